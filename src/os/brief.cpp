@@ -17,6 +17,9 @@ Inheritance::Inheritance() {
   if (::fcntl(inherited::lab, F_GETFD) >= 0) {
     lab_ = std::make_unique<LabBlock>(Descriptor{inherited::lab});
   }
+  if (::fcntl(inherited::demo, F_GETFD) >= 0) {
+    demo_ = std::make_unique<DemoBlock>(Descriptor{inherited::demo});
+  }
 }
 
 void Inheritance::refuse() {

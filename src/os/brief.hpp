@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "os/demo_block.hpp"
 #include "os/lab_block.hpp"
 #include "os/shared_memory.hpp"
 
@@ -15,7 +16,8 @@ namespace tidal::os {
 namespace inherited {
 inline constexpr int brief = 3;
 inline constexpr int records = 4;
-inline constexpr int lab = 5;  // only in a drill
+inline constexpr int lab = 5;   // only in a drill
+inline constexpr int demo = 6;  // only for the gateways of `tidal up`
 }  // namespace inherited
 
 struct GatewayBrief {
@@ -74,11 +76,15 @@ class Inheritance {
   // Null except in a drill.
   [[nodiscard]] const LabBlock* lab() const { return lab_.get(); }
 
+  // Null except in the gateway of a demo array.
+  [[nodiscard]] const DemoBlock* demo() const { return demo_.get(); }
+
  private:
   [[noreturn]] static void refuse();
 
   std::vector<std::byte> brief_;
   std::unique_ptr<LabBlock> lab_;
+  std::unique_ptr<DemoBlock> demo_;
 };
 
 // The whole `main` of a child: runs `program`, and turns an InputError into a message and status 2.

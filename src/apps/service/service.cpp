@@ -11,6 +11,7 @@
 #include "os/disk_file.hpp"
 #include "os/incarnation.hpp"
 #include "os/supervisor/loopback_lease.hpp"
+#include "os/supervisor/saboteur.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "os/supervisor/supervisor.hpp"
 #include "os/termination.hpp"
@@ -111,10 +112,13 @@ void run_array(const UpOptions& options) {
   launch.token = os::read_or_create_secret(folder / names.gateway_token);
   launch.data = folder / names.data;
   launch.run = folder;
+  const os::DemoBlock demo;
+  launch.demo = &demo;
 
   RunInfo info = describe_run("tidal up", RunKind::service, launch.schedule);
   write_run_info(folder, info);
   os::Supervisor supervisor{launch};
+  const os::Saboteur saboteur{demo, launch.schedule, supervisor};
   const gateway::Access access{os::gateway_urls(config), launch.token};
   say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", config.turbines,
                   config.turbines * replicas_per_unit, config.hosts.size(),

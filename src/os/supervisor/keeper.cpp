@@ -77,6 +77,14 @@ void Keeper::signal(int number) {
   killed_ = killed_ || number == SIGKILL;
 }
 
+void Keeper::kill_for(Duration span) {
+  {
+    const std::scoped_lock lock{mutex_};
+    dead_until_ = std::chrono::steady_clock::now() + span;
+  }
+  signal(SIGKILL);
+}
+
 void Keeper::restart(std::function<void()> prepare) {
   const std::scoped_lock lock{mutex_};
   if (!killed_ && (pid_ || starting_)) return;
@@ -130,7 +138,8 @@ void Keeper::keep() {
     lock.lock();
     if (!restart_dead_) continue;
     pause = true_now() - born > healthy_life ? shortest_pause : std::min(2 * pause, longest_pause);
-    changed_.wait_for(lock, pause, [this] { return retired_; });
+    changed_.wait_until(lock, std::max(std::chrono::steady_clock::now() + pause, dead_until_),
+                        [this] { return retired_; });
     starting_ = true;
     killed_ = false;
   }

@@ -22,6 +22,7 @@ class Keeper {
   ~Keeper();  // kills it
 
   void signal(int number);
+  void kill_for(Duration span);
   void restart(std::function<void()> prepare);
 
   // Asks it to end, for good.
@@ -46,6 +47,7 @@ class Keeper {
   bool retired_ = false;
   std::vector<int> signals_due_;  // sent while it was starting
   std::function<void()> prepare_;
+  std::chrono::steady_clock::time_point dead_until_;
   Duration cpu_of_past_lives_{};
 
   std::thread thread_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "clock/array_clock.hpp"
+#include "os/demo_block.hpp"
 #include "os/lab_block.hpp"
 #include "os/oscillator.hpp"
 #include "turbine/sea.hpp"
@@ -45,6 +46,8 @@ struct Launch {
   Cycle first_cycle;  // where a plant with nothing saved begins
 
   bool restart_dead = false;
+
+  const DemoBlock* demo = nullptr;  // for `tidal up` only
 
   // For drills only.
   const LabBlock* lab = nullptr;

@@ -16,6 +16,7 @@ struct Recipe {
   std::vector<std::byte> brief;
   int records = -1;  // descriptors to pass on
   std::optional<int> lab;
+  std::optional<int> demo;
 };
 
 // The kernel kills the child when the calling thread ends, even if the child is stopped just then.

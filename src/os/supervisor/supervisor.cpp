@@ -68,6 +68,9 @@ Supervisor::Supervisor(const Launch& launch) : parts_(std::make_unique<Parts>(la
     Recipe recipe{post.program, post.title, brief_for(post, launch, parts_->cores, origin)};
     recipe.records = parts_->recorder.descriptor();
     if (launch.lab != nullptr) recipe.lab = launch.lab->descriptor();
+    if (launch.demo != nullptr && post.nodes.front().is_gateway()) {
+      recipe.demo = launch.demo->descriptor();
+    }
     for (const NodeId node : post.nodes) parts_->post_of[node] = parts_->keepers.size();
     parts_->keepers.emplace_back(std::move(recipe), parts_->ordinary_cores, launch.restart_dead);
   }
@@ -82,6 +85,8 @@ void Supervisor::stop() {
 }
 
 void Supervisor::signal(NodeId node, int number) { parts_->keeper_of(node).signal(number); }
+
+void Supervisor::kill_for(NodeId node, Duration span) { parts_->keeper_of(node).kill_for(span); }
 
 void Supervisor::restart(NodeId node, std::function<void()> prepare) {
   parts_->keeper_of(node).restart(std::move(prepare));

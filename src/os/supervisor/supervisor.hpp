@@ -27,6 +27,9 @@ class Supervisor {
   // Never blocks. Does nothing to a process that is not running.
   void signal(NodeId node, int number);
 
+  // Where the dead are restarted, this one stays dead for `span` first.
+  void kill_for(NodeId node, Duration span);
+
   // Returns at once. The process starts as soon as any killed predecessor has gone, and `prepare`
   // is called in between, on another thread. Does nothing to a process that has not been killed.
   void restart(NodeId node, std::function<void()> prepare = {});
