@@ -26,6 +26,7 @@ struct GatewayBrief {
   std::vector<Peer> peers;
   std::string token;
   Window records;
+  std::string data_folder;
 };
 
 // Briefs hold strings and vectors, which base/codec.hpp leaves out because they allocate. Here each

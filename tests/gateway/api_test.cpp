@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 
+#include "gateway/manual_loop.hpp"
 #include "gateway/scripted_array.hpp"
 
 namespace tidal::gateway {
@@ -19,18 +20,19 @@ class TheApi : public testing::Test, protected ScriptedArray {
   void SetUp() override { run(warm_up); }
 
   // The response, or one without a body if it is yet to come.
-  const HttpResponse& call(std::string_view method, std::string_view path,
-                           std::string_view body = "",
-                           std::string_view authorization = "Bearer secret") {
+  const HttpResponse& call(const std::string& method, const std::string& path,
+                           const std::string& body = "",
+                           const std::string& authorization = "Bearer secret") {
     response = {};
-    api.handle({method, path, authorization, body}, now,
+    api.handle({method, path, {{"Authorization", authorization}}, body},
                [this](HttpResponse given) { response = std::move(given); });
     run(1ms);
-    api.answer_finished();
+    loop.turn();
+    api.advance();
     return response;
   }
 
-  Json get(std::string_view path) { return Json::parse(*call("GET", path).body); }
+  Json get(const std::string& path) { return Json::parse(*call("GET", path).body); }
 
   void expect_fields_described(const Json& object, const char* schema) {
     const Json described = get("/openapi.json")["components"]["schemas"][schema]["properties"];
@@ -41,15 +43,16 @@ class TheApi : public testing::Test, protected ScriptedArray {
     }
   }
 
-  Api api{gateway, schedule.units, "secret"};
+  ManualLoop loop{now};
+  Api api{gateway, loop, {.schedule = schedule, .token = "secret"}};
   HttpResponse response;
 };
 
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
   std::set<std::string> served;
-  for (const Api::Route& route : Api::routes()) {
-    served.insert(fmt::format("{} {} open={}", route.method, route.path,
-                              route.audience == Api::Audience::anyone));
+  for (const Route& route : api.routes()) {
+    served.insert(
+        fmt::format("{} {} open={}", route.method, route.path, route.least == Right::none));
   }
   std::set<std::string> described;
   const Json paths = get("/openapi.json")["paths"];
@@ -80,7 +83,7 @@ TEST_F(TheApi, AnswersASetpointOnceItIsSaved) {
   EXPECT_EQ(call("POST", "/api/v1/setpoints", R"({"turbines":[1],"run":false})").body, nullptr);
   answer({1, 0}, Outcome::on_disk);
   answer({1, 2}, Outcome::on_disk);
-  api.answer_finished();
+  api.advance();
   ASSERT_NE(response.body, nullptr);
   EXPECT_EQ(response.status, HttpStatus::ok);
   const Json body = Json::parse(*response.body);
@@ -99,7 +102,7 @@ TEST_F(TheApi, SendsNothingForBadCallsOrForReaders) {
     EXPECT_EQ(call("POST", "/api/v1/setpoints", stop, wrong).status, HttpStatus::unauthorized);
     EXPECT_EQ(call("GET", "/api/v1/status", "", wrong).status, HttpStatus::unauthorized);
   }
-  EXPECT_EQ(call("GET", "/api/v1/setpoints", stop).allow, "POST");
+  EXPECT_EQ(header_in(call("GET", "/api/v1/setpoints", stop).headers, "Allow"), "POST");
   EXPECT_EQ(call("POST", "/api/v1/curtail", stop).content_type, "application/problem+json");
   for (const char* turbine : {"2", "65536", "-1", "", "1x", "99999999999999999999999"}) {
     EXPECT_EQ(call("GET", fmt::format("/api/v1/turbines/{}", turbine)).status,
@@ -123,7 +126,7 @@ TEST_F(TheApi, ShowsWhatItHasAcknowledgedWithoutWaitingForAReport) {
   for_unit(1, [](Replica& one) { one.report.newest = {{{900}, {5}}, {.run = false}}; });
   answer({1, 0}, Outcome::on_disk);
   answer({1, 2}, Outcome::on_disk);
-  api.answer_finished();
+  api.advance();
   const Json turbine = get("/api/v1/status")["turbines"][1];
   EXPECT_EQ(turbine["revision"], 5);
   EXPECT_EQ(turbine["run"], false);

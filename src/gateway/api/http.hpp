@@ -5,37 +5,42 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "gateway/api/broadcast.hpp"
 #include "gateway/json/results.hpp"
 
 namespace tidal::gateway {
 
-// Good only during the call that it is passed to.
+using Headers = std::vector<std::pair<std::string, std::string>>;
+
+// Empty if there is none of that name, in any case.
+std::string_view header_in(const Headers& headers, std::string_view name);
+
 struct HttpRequest {
-  std::string_view method;
-  std::string_view target;
-  std::string_view authorization;
-  std::string_view body;
+  std::string method;
+  std::string target;
+  Headers headers;
+  std::string body;
+  std::string from;  // the client's address
 };
 
 struct HttpResponse {
   HttpStatus status = HttpStatus::ok;
   std::string_view content_type;
   std::shared_ptr<const std::string> body;  // shared, because every watcher is sent the same one
-  std::string_view allow;                   // the method to use, if the wrong one was
+  Headers headers;                          // without Cache-Control, nothing is stored
+  std::shared_ptr<Subscription> events;     // if these follow the body
 };
 
 // Called exactly once, at once or later.
 using Respond = std::function<void(HttpResponse)>;
 
-inline HttpResponse json_response(std::string body, HttpStatus status = HttpStatus::ok) {
-  return {status,
-          status < HttpStatus::bad_request ? "application/json" : "application/problem+json",
-          std::make_shared<const std::string>(std::move(body))};
-}
+HttpResponse json_response(std::string body, HttpStatus status = HttpStatus::ok);
+HttpResponse problem_response(HttpStatus status, std::string_view detail);
 
-inline HttpResponse problem_response(HttpStatus status, std::string_view detail) {
-  return json_response(problem_json(status, detail), status);
-}
+// Server-sent events: `first`, which may be empty, and then whatever is published. It ends when the
+// caller's session or token does.
+HttpResponse stream_response(Broadcast& broadcast, EventFrame first = {});
 
 }  // namespace tidal::gateway

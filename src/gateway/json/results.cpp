@@ -17,13 +17,20 @@ using Json = nlohmann::ordered_json;
 std::string_view title_of(HttpStatus status) {
   switch (status) {
     case HttpStatus::ok: return "OK";
+    case HttpStatus::created: return "Created";
     case HttpStatus::accepted: return "Accepted";
+    case HttpStatus::not_modified: return "Not Modified";
     case HttpStatus::bad_request: return "Bad Request";
     case HttpStatus::unauthorized: return "Unauthorized";
+    case HttpStatus::forbidden: return "Forbidden";
     case HttpStatus::not_found: return "Not Found";
     case HttpStatus::method_not_allowed: return "Method Not Allowed";
     case HttpStatus::conflict: return "Conflict";
     case HttpStatus::content_too_large: return "Content Too Large";
+    case HttpStatus::misdirected_request: return "Misdirected Request";
+    case HttpStatus::unprocessable_content: return "Unprocessable Content";
+    case HttpStatus::too_many_requests: return "Too Many Requests";
+    case HttpStatus::service_unavailable: return "Service Unavailable";
     case HttpStatus::gateway_timeout: return "Gateway Timeout";
   }
   broken_invariant("a status has no title");

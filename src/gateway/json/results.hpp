@@ -12,13 +12,20 @@ namespace tidal::gateway {
 
 enum class HttpStatus : unsigned {
   ok = 200,
+  created = 201,
   accepted = 202,
+  not_modified = 304,
   bad_request = 400,
   unauthorized = 401,
+  forbidden = 403,
   not_found = 404,
   method_not_allowed = 405,
   conflict = 409,
   content_too_large = 413,
+  misdirected_request = 421,
+  unprocessable_content = 422,
+  too_many_requests = 429,
+  service_unavailable = 503,
   gateway_timeout = 504,
 };
 

@@ -6,6 +6,7 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 
@@ -40,13 +41,13 @@ http::response<http::span_body<const char>> message_of(const HttpResponse& respo
   message.result(static_cast<unsigned>(response.status));
   message.set(http::field::content_type, response.content_type);
   message.set(http::field::cache_control, "no-store");
-  if (!response.allow.empty()) message.set(http::field::allow, response.allow);
+  for (const auto& [name, value] : response.headers) message.set(name, value);
   if (response.status == HttpStatus::unauthorized) {
     message.set(http::field::www_authenticate, "Bearer");
   }
   message.body() = {response.body->data(), response.body->size()};
   message.keep_alive(keep_alive);
-  message.prepare_payload();
+  if (!response.events) message.prepare_payload();
   return message;
 }
 
@@ -59,6 +60,21 @@ asio::awaitable<void> take_leave(boost::beast::tcp_stream& stream) {
   while (!error) {
     error = std::get<0>(co_await stream.async_read_some(asio::buffer(unwanted), without_throwing));
   }
+}
+
+asio::awaitable<void> relay(Subscription& events, boost::beast::tcp_stream& stream,
+                            Duration patience) {
+  asio::steady_timer news{stream.get_executor(), asio::steady_timer::time_point::max()};
+  events.wake = [&] { news.cancel(); };
+  while (!events.ended) {
+    if (const EventFrame frame = std::exchange(events.unsent, {})) {
+      stream.expires_after(patience);
+      if (std::get<0>(co_await async_write(stream, asio::buffer(*frame), without_throwing))) break;
+    } else {
+      co_await news.async_wait(without_throwing);
+    }
+  }
+  events.wake = [] {};
 }
 
 }  // namespace
@@ -111,16 +127,20 @@ asio::awaitable<void> HttpServer::converse(Stream stream) {
     if (error) {
       response = complaint(error, limits_);
     } else {
-      const HttpRequest request{message.method_string(), message.target(),
-                                message[http::field::authorization], message.body()};
-      response = co_await answer(request);
+      HttpRequest request{message.method_string(), message.target(), {}, message.body()};
+      for (const auto& field : message) {
+        request.headers.emplace_back(field.name_string(), field.value());
+      }
+      response = co_await answer(std::move(request));
     }
 
     // No route takes HEAD, and whoever sent one would mistake the complaint for the next response.
-    keep_alive = !error && message.keep_alive() && message.method() != http::verb::head;
+    keep_alive =
+        !error && !response.events && message.keep_alive() && message.method() != http::verb::head;
     auto reply = message_of(response, keep_alive);
     stream.expires_after(limits_.patience);
     if (std::get<0>(co_await http::async_write(stream, reply, without_throwing))) break;
+    if (response.events) co_await relay(*response.events, stream, limits_.patience);
     if (!keep_alive) co_await take_leave(stream);
   }
   by_last_turn_.erase(turn);

@@ -1,5 +1,6 @@
 #include "gateway/server/serve.hpp"
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
 #include "gateway/api/api.hpp"
@@ -22,7 +23,6 @@ constexpr Duration totals_period = 100ms;  // short, as a gateway is ended witho
 
 // A gateway keeps no synchronized clock, and needs only to measure short spans.
 LocalTime local(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
-LocalTime now() { return local(os::true_now()); }
 
 GatewayCharter charter_from(const os::GatewayBrief& brief) {
   const Schedule& schedule = brief.schedule;
@@ -30,24 +30,35 @@ GatewayCharter charter_from(const os::GatewayBrief& brief) {
           schedule.config.turbines, brief.peers};
 }
 
-class Shell {
+class Shell : public Loop {
  public:
   Shell(const os::GatewayBrief& brief, const os::LabBlock* lab)
       : self_(NodeId::gateway(brief.index)),
         records_(os::Descriptor{os::inherited::records}, brief.records),
         port_(self_, brief.schedule.gateways.at(brief.index), lab),
         gateway_(charter_from(brief), incarnation_),
-        api_(gateway_, brief.schedule.units, brief.token),
+        api_(gateway_, *this, {brief.index, brief.schedule, brief.token, brief.data_folder}),
         server_(io_, brief.schedule.config.gateways.at(brief.index).http_address,
                 brief.schedule.config.gateways.at(brief.index).http_port,
                 [this](const HttpRequest& request, const Respond& respond) {
-                  api_.handle(request, now(), respond);
+                  api_.handle(request, respond);
                   act();
                 }) {}
 
   void run() {
     on_beat();
     io_.run();
+  }
+
+  void post(std::function<void()> task) override {
+    boost::asio::post(io_, [this, task = std::move(task)] {
+      task();
+      act();
+    });
+  }
+  [[nodiscard]] LocalTime now() const override { return local(os::true_now()); }
+  [[nodiscard]] UtcTime utc() const override {
+    return std::chrono::floor<UtcTime::duration>(std::chrono::system_clock::now());
   }
 
  private:
@@ -68,7 +79,7 @@ class Shell {
   LocalTime act() {
     const LocalTime wake = gateway_.advance(now());
     while (const auto datagram = gateway_.transmit(now())) port_.send(*datagram);
-    api_.answer_finished();
+    api_.advance();
     return wake;
   }
 

@@ -68,7 +68,8 @@ Roster roster_of(const Launch& launch) {
   for (const auto gateway : launch.share.gateways) {
     roster.posts.push_back({.nodes = {NodeId::gateway(gateway)},
                             .title = fmt::format("gateway {}", gateway),
-                            .program = launch.programs / "tidal-gateway"});
+                            .program = launch.programs / "tidal-gateway",
+                            .data_folder = launch.data / fmt::format("gateway-{}", gateway)});
   }
   for (Post& post : roster.posts) {
     post.records = {roster.recording.size() * RecordRing::footprint,
@@ -86,9 +87,8 @@ void prepare(const Post& post, const Schedule& schedule) {
   if (const NodeId node = post.nodes.front(); node.is_gateway()) {
     const GatewayConfig& gateway = schedule.config.gateways[node.unit];
     reserve_tcp({parse_ip(gateway.http_address).value_or(0), gateway.http_port});
-  } else {
-    lock_folder(post.data_folder);
   }
+  lock_folder(post.data_folder);
 }
 
 std::vector<std::byte> brief_for(const Post& post, const Launch& launch, const CorePlan& cores,
@@ -102,7 +102,7 @@ std::vector<std::byte> brief_for(const Post& post, const Launch& launch, const C
     pack(ControllerBrief{node_brief(node), post.records, post.data_folder}, bytes);
   } else if (node.is_gateway()) {
     pack(GatewayBrief{node.unit, launch.schedule, peers_of(node, launch.schedule, launch.site_key),
-                      launch.token, post.records},
+                      launch.token, post.records, post.data_folder},
          bytes);
   } else {
     PlantBrief brief{{}, post.records, post.data_folder, launch.sea, launch.first_cycle};

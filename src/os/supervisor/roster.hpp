@@ -11,7 +11,7 @@ struct Post {
   std::vector<NodeId> nodes;  // one replica, one gateway, or a plant's turbines
   std::string title;
   std::filesystem::path program;
-  std::filesystem::path data_folder;  // empty for a gateway
+  std::filesystem::path data_folder;
   Window records;
 };
 

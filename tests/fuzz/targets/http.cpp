@@ -2,10 +2,12 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "fuzz/insider.hpp"
 #include "fuzz/target.hpp"
 #include "gateway/api/api.hpp"
+#include "gateway/manual_loop.hpp"
 
 namespace tidal::fuzz {
 namespace {
@@ -26,8 +28,12 @@ constexpr std::array bodies{
 // The pieces are the method, the target, the authorization and the body.
 std::vector<Input> seeds() {
   std::vector<Input> inputs;
-  for (const Api::Route& route : Api::routes()) {
-    const std::string target = fmt::format(fmt::runtime(route.path), fmt::arg("turbine", 0));
+  Gateway core = Insider::running().gateway();
+  const LocalTime now;
+  ManualLoop loop{now};
+  const Api api{core, loop, {.schedule = Rig::schedule(), .token = std::string{token}}};
+  for (const Route& route : api.routes()) {
+    const std::string target = std::regex_replace(route.path, std::regex{R"(\{\w+\})"}, "0");
     const std::string bearer = fmt::format("Bearer {}", token);
     for (const std::string_view body : bodies) {
       Input& input = inputs.emplace_back();
@@ -42,15 +48,16 @@ std::vector<Input> seeds() {
 std::size_t try_input(Bytes input) {
   std::vector<Bytes> pieces = pieces_of(input);
   pieces.resize(4);
-  const HttpRequest request{text_of(pieces[0]), text_of(pieces[1]), text_of(pieces[2]),
-                            text_of(pieces[3])};
+  const auto text = [&](std::size_t piece) { return std::string{text_of(pieces[piece])}; };
+  const HttpRequest request{text(0), text(1), {{"Authorization", text(2)}}, text(3)};
 
   Gateway core = Insider::running().gateway();
   core.take_finished();
-  Api api{core, Rig::schedule().units, std::string{token}};
   int answers = 0;
   LocalTime now = Insider::running().now();
-  api.handle(request, now, [&](const HttpResponse& response) {
+  ManualLoop loop{now};
+  Api api{core, loop, {.schedule = Rig::schedule(), .token = std::string{token}}};
+  api.handle(request, [&](const HttpResponse& response) {
     ++answers;
     const bool is_problem = response.status >= HttpStatus::bad_request;
     ensure(!is_problem || nlohmann::json::accept(*response.body), "a problem is no JSON");
@@ -58,9 +65,10 @@ std::size_t try_input(Bytes input) {
 
   for (const LocalTime end = now + 3s; now < end; now += 500ms) {
     core.advance(now);
-    ensure(!core.transmit(now) || request.authorization.ends_with(token), "no token was needed");
-    api.answer_finished();
+    ensure(!core.transmit(now) || text(2).ends_with(token), "no token was needed");
+    api.advance();
   }
+  loop.turn_until([&] { return answers > 0; });
   ensure(answers == 1, "a call was not answered exactly once");
   return 0;
 }

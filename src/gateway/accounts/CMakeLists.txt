@@ -1,0 +1,1 @@
+tidal_library(gateway_accounts tidal_gateway_ledger)

@@ -1,0 +1,44 @@
+#include "gateway/api/status_routes.hpp"
+
+#include "gateway/json/status.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+constexpr Duration status_lifetime = 50ms;  // half a report period
+
+}  // namespace
+
+StatusRoutes::StatusRoutes(Router& router, const ArrayView& array, std::span<const UnitPlan> units)
+    : array_(array), units_(units) {
+  router.add("GET", "/api/v1/cycles", Right::view, &StatusRoutes::get_cycles, this);
+  router.add("GET", "/api/v1/summary", Right::view, &StatusRoutes::get_summary, this);
+  router.add("GET", "/api/v1/status", Right::view, &StatusRoutes::get_status, this);
+  router.add("GET", "/api/v1/turbines/{turbine}", Right::view, &StatusRoutes::get_turbine, this);
+}
+
+void StatusRoutes::get_cycles(const Call& call) const {
+  call.respond(json_response(to_json(Cycles{array_.cycle_length(), array_.cycles(call.now)})));
+}
+
+void StatusRoutes::get_summary(const Call& call) const {
+  call.respond(json_response(to_json(array_.summary(call.now))));
+}
+
+void StatusRoutes::get_status(const Call& call) {
+  const std::uint64_t editions = array_.editions_heard();
+  if (!status_.body || call.now - status_written_ >= status_lifetime ||
+      editions != status_editions_) {
+    status_editions_ = editions;
+    status_ = json_response(array_json(array_, call.now));
+    status_written_ = call.now;
+  }
+  call.respond(status_);
+}
+
+void StatusRoutes::get_turbine(const Call& call) const {
+  const auto turbine = static_cast<TurbineId>(call.index("turbine", units_.size()));
+  call.respond(json_response(turbine_json(array_, turbine, units_[turbine], call.now)));
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,27 @@
+// The routes that show the array as it is now. They send nothing to any controller.
+#pragma once
+
+#include "gateway/api/router.hpp"
+#include "gateway/core/array_view.hpp"
+#include "schedule/schedule.hpp"
+
+namespace tidal::gateway {
+
+class StatusRoutes {
+ public:
+  StatusRoutes(Router& router, const ArrayView& array, std::span<const UnitPlan> units);
+
+ private:
+  void get_cycles(const Call& call) const;
+  void get_summary(const Call& call) const;
+  void get_status(const Call& call);
+  void get_turbine(const Call& call) const;
+
+  const ArrayView& array_;
+  std::span<const UnitPlan> units_;
+  HttpResponse status_;
+  LocalTime status_written_;
+  std::uint64_t status_editions_ = 0;  // heard by then
+};
+
+}  // namespace tidal::gateway

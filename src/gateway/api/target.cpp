@@ -1,0 +1,61 @@
+#include "gateway/api/target.hpp"
+
+#include <charconv>
+
+namespace tidal::gateway {
+namespace {
+
+// Takes from `text` what comes before the first `separator`, and the separator too.
+std::string_view take_until(char separator, std::string_view& text) {
+  const std::string_view piece = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(piece.size() + 1, text.size()));
+  return piece;
+}
+
+std::string decoded(std::string_view text) {
+  std::string plain;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    auto byte = static_cast<std::uint8_t>(text[at] == '+' ? ' ' : text[at]);
+    if (text[at] == '%') {
+      const std::string_view digits = text.substr(at + 1, 2);
+      const char* end = digits.data() + digits.size();
+      if (digits.size() != 2 || std::from_chars(digits.data(), end, byte, 16).ptr != end) {
+        throw InputError("in a URL, % must be followed by two hexadecimal digits");
+      }
+      at += 2;
+    }
+    plain += static_cast<char>(byte);
+  }
+  return plain;
+}
+
+}  // namespace
+
+std::string_view path_of(std::string_view target) { return take_until('?', target); }
+
+Parameters query_of(std::string_view target) {
+  Parameters query;
+  for (take_until('?', target); !target.empty();) {
+    std::string_view pair = take_until('&', target);
+    const std::string_view name = take_until('=', pair);
+    query[decoded(name)] = decoded(pair);
+  }
+  return query;
+}
+
+std::optional<Parameters> match(std::string_view pattern, std::string_view path) {
+  if (pattern.ends_with('/') != path.ends_with('/')) return std::nullopt;
+  Parameters parameters;
+  while (!pattern.empty() && !path.empty()) {
+    const std::string_view wanted = take_until('/', pattern);
+    const std::string_view given = take_until('/', path);
+    if (wanted.starts_with('{')) {
+      parameters.emplace(wanted.substr(1, wanted.size() - 2), decoded(given));
+    } else if (wanted != given) {
+      return std::nullopt;
+    }
+  }
+  return pattern.empty() && path.empty() ? std::optional{parameters} : std::nullopt;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,16 @@
+// The path and the query of a request's target.
+#pragma once
+
+#include "gateway/api/call.hpp"
+
+namespace tidal::gateway {
+
+std::string_view path_of(std::string_view target);
+
+// Throws InputError if it is wrongly encoded.
+Parameters query_of(std::string_view target);
+
+// The segments of `path` that stand for the {names} of `pattern`, if it fits. Throws likewise.
+std::optional<Parameters> match(std::string_view pattern, std::string_view path);
+
+}  // namespace tidal::gateway

@@ -1,0 +1,120 @@
+// As much of SQLite as a gateway needs: statements with typed values, transactions, and a schema
+// that grows by numbered steps. Every call may wait for the disk, so make them on a Worker.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <stdexcept>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace tidal::gateway {
+
+class DiskError : public std::runtime_error {
+ public:
+  DiskError(const std::string& what, bool is_damage)
+      : std::runtime_error(what), is_damage_(is_damage) {}
+
+  // The file's content is wrong, so trying again will not help.
+  [[nodiscard]] bool is_damage() const { return is_damage_; }
+
+ private:
+  bool is_damage_;
+};
+
+using Blob = std::vector<std::byte>;
+
+// Values and columns are integers, doubles, strings and Blobs, or optionals of those for NULL. All
+// that fails throws DiskError.
+class Database {
+ public:
+  // Opens or makes the file, and runs those of `migrations` that it has not had yet; so never edit
+  // one, but add another. An empty path is a database in memory. A commit outlives the process at
+  // once, and the machine after `sync`.
+  Database(const std::filesystem::path& file, std::span<const std::string_view> migrations);
+
+  // Like the constructor, but a damaged file is renamed to FILE.damaged and a new one begun.
+  static Database open_or_replace(const std::filesystem::path& file,
+                                  std::span<const std::string_view> migrations);
+
+  // One statement, which is compiled once and kept. Returns how many rows it changed.
+  template <typename... Values>
+  std::int64_t execute(std::string_view sql, const Values&... values) {
+    return run(sql, {parameter(values)...}, [](sqlite3_stmt*) {});
+  }
+
+  // Like: for (auto [id, name] : database.query<int, std::string>("SELECT ... > ?", 7))
+  template <typename... Columns, typename... Values>
+  std::vector<std::tuple<Columns...>> query(std::string_view sql, const Values&... values) {
+    std::vector<std::tuple<Columns...>> rows;
+    run(sql, {parameter(values)...}, [&](sqlite3_stmt* row) {
+      int column = 0;
+      std::apply([&](auto&... cells) { (read(row, column++, cells), ...); }, rows.emplace_back());
+    });
+    return rows;
+  }
+
+  // All of `work` or, if it throws, none.
+  void transaction(const std::function<void()>& work);
+
+  // Returns once all that any connection has committed to the file would survive a power cut.
+  void sync();
+
+ private:
+  using Parameter = std::variant<std::nullptr_t, std::int64_t, double, std::string_view,
+                                 std::span<const std::byte>>;
+
+  struct Closer {
+    void operator()(sqlite3* connection) const;
+    void operator()(sqlite3_stmt* statement) const;
+  };
+
+  template <typename T>
+  static Parameter parameter(const T& value) {
+    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+      return static_cast<std::int64_t>(value);
+    } else if constexpr (requires { value.has_value(); }) {
+      return value ? parameter(*value) : nullptr;
+    } else if constexpr (std::is_convertible_v<T, std::string_view>) {
+      return std::string_view{value};
+    } else {
+      return value;
+    }
+  }
+
+  template <typename T>
+  static void read(sqlite3_stmt* row, int column, T& cell) {
+    if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
+      cell = static_cast<T>(integer_at(row, column));
+    } else if (!is_null_at(row, column)) {
+      read(row, column, cell.emplace());
+    }
+  }
+  static void read(sqlite3_stmt* row, int column, double& cell);
+  static void read(sqlite3_stmt* row, int column, std::string& cell);
+  static void read(sqlite3_stmt* row, int column, Blob& cell);
+  static std::int64_t integer_at(sqlite3_stmt* row, int column);
+  static bool is_null_at(sqlite3_stmt* row, int column);
+
+  std::int64_t run(std::string_view sql, std::initializer_list<Parameter> parameters,
+                   const std::function<void(sqlite3_stmt*)>& on_row);
+  sqlite3_stmt* compiled(std::string_view sql);
+  void run_script(const std::string& sql);
+  void check(int code) const;
+
+  std::filesystem::path file_;
+  std::unique_ptr<sqlite3, Closer> connection_;
+  std::map<std::string, std::unique_ptr<sqlite3_stmt, Closer>, std::less<>> statements_;
+};
+
+}  // namespace tidal::gateway

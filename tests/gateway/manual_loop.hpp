@@ -1,0 +1,51 @@
+// A loop that runs only when a test turns it, on a clock that the test sets.
+#pragma once
+
+#include <mutex>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "gateway/storage/loop.hpp"
+
+namespace tidal::gateway {
+
+class ManualLoop : public Loop {
+ public:
+  explicit ManualLoop(const LocalTime& now) : now_(now) {}
+
+  void post(std::function<void()> task) override {
+    const std::scoped_lock lock{mutex_};
+    tasks_.push_back(std::move(task));
+  }
+  [[nodiscard]] LocalTime now() const override { return now_; }
+  [[nodiscard]] UtcTime utc() const override {
+    return UtcTime{1'800'000'000s} +
+           std::chrono::floor<std::chrono::milliseconds>(now_.time_since_epoch());
+  }
+
+  // Runs what has been posted so far.
+  void turn() {
+    std::unique_lock lock{mutex_};
+    const auto tasks = std::exchange(tasks_, {});
+    lock.unlock();
+    for (const auto& task : tasks) task();
+  }
+
+  // Gives workers real time, up to half a minute. False if `condition` still does not hold.
+  bool turn_until(const std::function<bool()>& condition) {
+    const auto deadline = std::chrono::steady_clock::now() + 30s;
+    for (turn(); !condition(); turn()) {
+      if (std::chrono::steady_clock::now() > deadline) return false;
+      std::this_thread::sleep_for(50us);
+    }
+    return true;
+  }
+
+ private:
+  const LocalTime& now_;
+  std::mutex mutex_;
+  std::vector<std::function<void()>> tasks_;
+};
+
+}  // namespace tidal::gateway
