@@ -91,7 +91,7 @@ class Client::Engine {
 
   awaitable<Reply> call(std::string path, std::string body) {
     Reply last;
-    Call call{std::move(path), body, body, span(head_start_cycles), span(patience_cycles)};
+    Inquiry call{std::move(path), body, body, span(head_start_cycles), span(patience_cycles)};
     call.settles = [&](Reply reply, bool /*alone*/) {
       last = std::move(reply);
       return last.status != 0;
@@ -110,10 +110,10 @@ class Client::Engine {
     }
     label.expiries = expiries_for(turbines, cycles);
 
-    Call call{.path = submission.change.release_stop ? "/api/v1/restart" : "/api/v1/setpoints",
-              .repeat_body = to_json(submission),
-              .head_start = span(head_start_of(submission)),
-              .patience = span(patience_cycles)};
+    Inquiry call{.path = submission.change.release_stop ? "/api/v1/restart" : "/api/v1/setpoints",
+                 .repeat_body = to_json(submission),
+                 .head_start = span(head_start_of(submission)),
+                 .patience = span(patience_cycles)};
     label.first_attempt = true;
     call.body = to_json(submission);
 

@@ -18,7 +18,7 @@ constexpr Duration shunned_for = 2s;
 }  // namespace
 
 struct Doors::Race {
-  Call call;
+  Inquiry call;
   asio::steady_timer bell;  // cancelled whenever an attempt ends
   std::deque<asio::cancellation_signal> attempts;
   std::size_t in_flight = 0;
@@ -40,7 +40,7 @@ Doors::Doors(const asio::any_io_executor& executor, const Access& access, std::s
   }
 }
 
-asio::awaitable<void> Doors::make(Call call) {
+asio::awaitable<void> Doors::make(Inquiry call) {
   Race race{std::move(call), asio::steady_timer{executor_}};
   while (!race.settled && race.attempts.size() < doors_.size()) {
     Door& door = best();
@@ -77,7 +77,7 @@ void Doors::attempt(Door& door, Race& race) {
     door.shunned_until = {};
     if (!race.settled) door.shun();
   };
-  const Call& call = race.call;
+  const Inquiry& call = race.call;
   const std::string& body = race.attempts.empty() ? call.body : call.repeat_body;
   ++race.in_flight;
   asio::co_spawn(executor_, door.connections.exchange(call.path, body, call.patience),

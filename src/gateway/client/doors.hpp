@@ -9,7 +9,7 @@
 
 namespace tidal::gateway {
 
-struct Call {
+struct Inquiry {
   std::string path;
   std::string body;         // for the first attempt; empty for a GET
   std::string repeat_body;  // for later ones
@@ -26,7 +26,7 @@ class Doors {
   Doors(const boost::asio::any_io_executor& executor, const Access& access, std::size_t preferred);
 
   // Makes at most one attempt more than there are gateways, and leaves none in flight.
-  boost::asio::awaitable<void> make(Call call);
+  boost::asio::awaitable<void> make(Inquiry call);
 
   // For a while, the gateway that would be asked next is asked last.
   void shun_best() { best().shun(); }
