@@ -27,6 +27,7 @@ concept Node = requires(T node, Bytes bytes, LocalTime now) {
   { node.transmit(now) } -> std::same_as<std::optional<Datagram>>;
   node.notes();
   node.clear_notes();
+  node.set_losing_records(true);
   { node.clock() } -> std::same_as<const ArrayClock&>;
   { node.traffic() } -> std::same_as<const Traffic&>;
 };

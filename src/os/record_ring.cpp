@@ -12,6 +12,7 @@ void RecordRing::push(Bytes record) {
   const std::uint64_t written = written_.load(std::memory_order_relaxed);
   if (written - read_.load(std::memory_order_acquire) + record.size() > capacity) {
     ++dropped_;
+    losing_ = true;
     return;
   }
   const std::size_t start = written % capacity;

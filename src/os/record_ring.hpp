@@ -29,12 +29,18 @@ class RecordRing {
 
   [[nodiscard]] std::uint64_t dropped() const { return dropped_; }
 
+  // Whether this node's records have lately been lost, here or at the disk. The node passes that
+  // on to the operators. An overrun sets it too, as the reader may be stuck on its disk.
+  [[nodiscard]] bool is_losing() const { return losing_; }
+  void set_losing(bool losing) { losing_ = losing; }
+
  private:
   static constexpr std::size_t cache_line = 64;
   static constexpr std::size_t capacity = footprint - 2 * cache_line;
 
   alignas(cache_line) std::atomic<std::uint64_t> written_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;
+  std::atomic<bool> losing_ = false;
   alignas(cache_line) std::atomic<std::uint64_t> read_ = 0;
   alignas(cache_line) std::array<std::byte, capacity> bytes_{};
 };

@@ -1,5 +1,9 @@
-// The layout of a record file: chunks, end to end, each a header and some whole entries compressed
-// by zstd. The header has a checksum of its own, so a damaged length is not taken for a torn tail.
+// The layout of a record file: chunks, end to end, each a header and some whole entries, arranged
+// by record/columns.hpp and compressed by zstd. The header has a checksum of its own, so a damaged
+// length is not taken for a torn tail.
+//
+// A file that is being written ends in an empty chunk, which the next one overwrites. It keeps room
+// on the disk in which to say what has been lost, when there is room for nothing else.
 #pragma once
 
 #include <cstdint>
@@ -12,14 +16,22 @@
 namespace tidal {
 
 // Raise this with any change to the encoding of an Entry.
-inline constexpr std::uint16_t record_format = 1;
+inline constexpr std::uint16_t record_format = 2;
+
+// Counts of entries that no file holds.
+struct LostEntries {
+  std::uint64_t refused = 0;  // by a full or failing disk
+  std::uint64_t overrun = 0;  // made faster than the disk took them
+
+  [[nodiscard]] std::uint64_t total() const { return refused + overrun; }
+};
 
 struct ChunkFacts {
   std::uint16_t format = record_format;
   std::uint32_t stored_bytes = 0;
   std::uint32_t plain_bytes = 0;
-  std::uint64_t lost_bytes_before = 0;  // since the last chunk that the disk took
-  Hash content{};                       // of the stored bytes
+  LostEntries lost_before;  // since the last chunk that the disk took
+  Hash content{};           // of the stored bytes
 };
 
 struct ChunkHeader {

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "record/columns.hpp"
 #include "record/file_format.hpp"
 
 namespace tidal {
@@ -25,6 +26,7 @@ class Reader {
   void read_series(const std::string& writer, const Segments& segments) {
     std::uint64_t expected = segments.begin()->first;
     begins_late_ = expected != 0;
+    losses_.files_capped += expected;
     for (const auto& [number, path] : segments) {
       if (number != expected) {
         losses_.damage.push_back(fmt::format("{}: file {} is missing", writer, expected));
@@ -54,10 +56,11 @@ class Reader {
         throw InputError(fmt::format("{}: record format {}, not {}; use the tidal that wrote it",
                                      path.string(), facts.format, record_format));
       }
-      if (facts.lost_bytes_before > 0) {
-        report(fmt::format("the disk refused {} bytes of records", facts.lost_bytes_before));
-      }
-      if (!read_exactly(file, facts.stored_bytes, stored_)) return;
+      const auto [refused, overrun] = facts.lost_before;
+      if (refused > 0) report(fmt::format("the disk refused {} records", refused));
+      if (overrun > 0)
+        report(fmt::format("{} records came faster than the disk took them", overrun));
+      if (facts.stored_bytes == 0 || !read_exactly(file, facts.stored_bytes, stored_)) return;
       if (!unpack(facts) || !take_entries()) report("a damaged chunk was skipped");
       offset += chunk_header_bytes + facts.stored_bytes;
     }
@@ -65,9 +68,10 @@ class Reader {
 
   bool unpack(const ChunkFacts& facts) {
     if (hash_bytes(stored_) != facts.content) return false;
-    plain_.resize(facts.plain_bytes);
-    return ZSTD_decompress(plain_.data(), plain_.size(), stored_.data(), stored_.size()) ==
-           plain_.size();
+    columns_.resize(facts.plain_bytes);
+    return ZSTD_decompress(columns_.data(), columns_.size(), stored_.data(), stored_.size()) ==
+               columns_.size() &&
+           from_columns(columns_, plain_);
   }
 
   bool take_entries() {
@@ -87,6 +91,7 @@ class Reader {
   RecordLosses losses_;
   bool begins_late_ = false;
   std::vector<std::byte> stored_;
+  std::vector<std::byte> columns_;
   std::vector<std::byte> plain_;
 };
 

@@ -16,6 +16,7 @@ struct RecordLosses {
   std::vector<std::string> damage;  // a sentence for each place
   // Set if a cap dropped the oldest records: every writer's are complete from this time on.
   std::optional<TrueTime> complete_from;
+  std::uint64_t files_capped = 0;  // how many it deleted
 };
 
 // Calls `take` with each entry in `run`/records, writer by writer, in the order written. Throws

@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <tuple>
 
-#include "record/file_format.hpp"
+#include "record/columns.hpp"
 
 namespace tidal {
 namespace {
@@ -20,16 +20,27 @@ constexpr std::uint64_t largest_segment_bytes = std::uint64_t{64} << 20U;
 constexpr std::uint64_t segments_under_cap = 8;  // so a cap keeps at least 7/8 of what it allows
 constexpr int compression_level = 1;
 
+Encoded<ChunkHeader> header_of(const ChunkFacts& facts) {
+  return Encoded{ChunkHeader{facts, hash_of(facts)}};
+}
+
+bool write_at(int file, std::uint64_t offset, Bytes bytes) {
+  return ::pwrite(file, bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
+         std::ssize(bytes);
+}
+
+void cut_at(int file, std::uint64_t offset) {
+  std::ignore = ::ftruncate(file, static_cast<off_t>(offset));
+}
+
 }  // namespace
 
 RecordWriter::RecordWriter(const fs::path& run, std::string name,
                            std::optional<std::uint64_t> cap_bytes)
     : folder_(records_folder(run)), name_(std::move(name)), cap_bytes_(cap_bytes) {
-  std::error_code shown_by_open;
-  fs::create_directories(folder_, shown_by_open);
   const Segments earlier = find_segments(folder_)[name_];
   for (const auto& [number, path] : earlier) segments_.push_back({number, fs::file_size(path)});
-  if (!start_segment()) {
+  if (!start_segment() && errno != ENOSPC && errno != EDQUOT) {
     throw InputError(fmt::format("{}: cannot write records ({}); choose a writable folder",
                                  folder_.string(), std::generic_category().message(errno)));
   }
@@ -37,6 +48,8 @@ RecordWriter::RecordWriter(const fs::path& run, std::string name,
 
 RecordWriter::~RecordWriter() {
   flush();
+  if (file_ < 0) return;
+  if (untold_.total() == 0) cut_at(file_, segments_.back().bytes);
   ::close(file_);
 }
 
@@ -45,57 +58,84 @@ void RecordWriter::append_encoded(Bytes entries) {
   if (waiting_.size() >= full_chunk_bytes) flush();
 }
 
+void RecordWriter::note_overrun(std::uint64_t entries) {
+  lost_.overrun += entries;
+  untold_.overrun += entries;
+}
+
 void RecordWriter::flush() {
-  if (waiting_.empty()) return;
-  const std::uint64_t segment_bytes =
-      std::min(largest_segment_bytes, cap_bytes_.value_or(UINT64_MAX) / segments_under_cap);
-  if (segments_.back().bytes >= segment_bytes) start_segment();  // or else this one grows on
-  if (write_chunk(pack_chunk())) {
-    lost_bytes_told_ = lost_bytes_;
-  } else {
-    lost_bytes_ += waiting_.size();
-  }
+  if (waiting_.empty() && untold_.total() == 0) return;
+  ensure(waiting_.size() <= largest_chunk_bytes / 2, "a batch of records outgrew a chunk");
+  const std::size_t entries = to_columns(waiting_, columns_);
   waiting_.clear();
+  pack_chunk();
+  if ((file_ >= 0 || start_segment()) && write_chunk()) {
+    untold_ = {};
+    const std::uint64_t segment_bytes =
+        std::min(largest_segment_bytes, cap_bytes_.value_or(UINT64_MAX) / segments_under_cap);
+    if (segments_.back().bytes >= segment_bytes) start_segment();  // or else this one grows on
+  } else {
+    lost_.refused += entries;
+    untold_.refused += entries;
+    if (file_ >= 0) std::ignore = write_last_word(file_, segments_.back().bytes);
+  }
   drop_oldest_segments();
 }
 
-Bytes RecordWriter::pack_chunk() {
-  ensure(waiting_.size() <= largest_chunk_bytes, "a batch of records outgrew a chunk");
-  chunk_.resize(chunk_header_bytes + ZSTD_compressBound(waiting_.size()));
+// Makes a chunk of the columns, and the empty one that follows it.
+void RecordWriter::pack_chunk() {
+  chunk_.resize(2 * chunk_header_bytes + ZSTD_compressBound(columns_.size()));
   const auto room = std::span{chunk_}.subspan(chunk_header_bytes);
   const std::size_t stored =
-      ZSTD_compress(room.data(), room.size(), waiting_.data(), waiting_.size(), compression_level);
+      ZSTD_compress(room.data(), room.size(), columns_.data(), columns_.size(), compression_level);
   ensure(ZSTD_isError(stored) == 0, "zstd could not compress");
   const ChunkFacts facts{.stored_bytes = static_cast<std::uint32_t>(stored),
-                         .plain_bytes = static_cast<std::uint32_t>(waiting_.size()),
-                         .lost_bytes_before = lost_bytes_ - lost_bytes_told_,
+                         .plain_bytes = static_cast<std::uint32_t>(columns_.size()),
+                         .lost_before = untold_,
                          .content = hash_bytes(room.first(stored))};
-  Encoder{chunk_}.put(ChunkHeader{facts, hash_of(facts)});
-  return Bytes{chunk_}.first(chunk_header_bytes + stored);
+  Encoder{chunk_}.put_raw(header_of(facts).bytes());
+  Encoder{room.subspan(stored)}.put_raw(header_of({}).bytes());
+  chunk_.resize(2 * chunk_header_bytes + stored);
 }
 
-bool RecordWriter::write_chunk(Bytes chunk) {
-  const auto end = static_cast<off_t>(segments_.back().bytes);
-  const auto size = static_cast<ssize_t>(chunk.size());
-  if (::pwrite(file_, chunk.data(), chunk.size(), end) != size) {
-    std::ignore = ::ftruncate(file_, end);
+bool RecordWriter::write_chunk() {
+  std::uint64_t& end = segments_.back().bytes;
+  if (!write_at(file_, end, chunk_)) {
+    cut_at(file_, end + chunk_header_bytes);
     return false;
   }
-  segments_.back().bytes += chunk.size();
+  end += chunk_.size() - chunk_header_bytes;
   // Left alone, the kernel writes many seconds' worth at once, and a controller's fdatasync on the
   // same disk waits behind all of it. Only whole pages go, as the last will be written to again.
-  constexpr off_t page_bytes = 4096;
-  const off_t whole_pages = (end + size) / page_bytes * page_bytes;
+  constexpr std::uint64_t page_bytes = 4096;
+  const auto whole_pages = static_cast<off_t>(end / page_bytes * page_bytes);
   if (whole_pages > 0) ::sync_file_range(file_, 0, whole_pages, SYNC_FILE_RANGE_WRITE);
   return true;
 }
 
+bool RecordWriter::write_last_word(int file, std::uint64_t offset) const {
+  return write_at(file, offset, header_of({.lost_before = untold_}).bytes());
+}
+
+// Leaves errno set if it fails.
 bool RecordWriter::start_segment() {
+  std::error_code error;
+  fs::create_directories(folder_, error);
+  errno = error.value();
+  if (error) return false;
   const std::uint64_t number = segments_.empty() ? 0 : segments_.back().number + 1;
   const fs::path path = segment_path(folder_, name_, number);
   const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
   if (file < 0) return false;
-  if (file_ >= 0) ::close(file_);
+  if (!write_last_word(file, 0)) {
+    ::close(file);
+    ::unlink(path.c_str());
+    return false;
+  }
+  if (file_ >= 0) {
+    cut_at(file_, segments_.back().bytes);
+    ::close(file_);
+  }
   file_ = file;
   segments_.push_back({.number = number});
   return true;
@@ -103,7 +143,7 @@ bool RecordWriter::start_segment() {
 
 void RecordWriter::drop_oldest_segments() {
   if (!cap_bytes_) return;
-  std::uint64_t total_bytes = 0;
+  std::uint64_t total_bytes = chunk_header_bytes;
   for (const Segment& segment : segments_) total_bytes += segment.bytes;
   while (total_bytes > *cap_bytes_ && segments_.size() > 1) {
     ::unlink(segment_path(folder_, name_, segments_.front().number).c_str());

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "record/file_format.hpp"
 #include "record/records.hpp"
 
 namespace tidal {
@@ -15,7 +16,8 @@ namespace tidal {
 class RecordWriter {
  public:
   // Writes `run`/records/`name`.N.rec, after any that an earlier writer of that name left. With a
-  // cap, the oldest are deleted to stay under it, and the reader can tell. Throws InputError.
+  // cap, the oldest are deleted to stay under it, and the reader can tell. Throws InputError
+  // if the folder is not writable, but not if it is merely full.
   RecordWriter(const std::filesystem::path& run, std::string name,
                std::optional<std::uint64_t> cap_bytes = std::nullopt);
   ~RecordWriter();
@@ -30,8 +32,11 @@ class RecordWriter {
   // Hands the kernel what has been appended. This also happens whenever a chunk fills.
   void flush();
 
-  // What a full or failing disk did not take. The reader can tell this too.
-  [[nodiscard]] std::uint64_t lost_bytes() const { return lost_bytes_; }
+  // Notes entries that were lost on their way here.
+  void note_overrun(std::uint64_t entries);
+
+  // Since the writer was made. The reader can tell this too.
+  [[nodiscard]] const LostEntries& lost() const { return lost_; }
 
  private:
   struct Segment {
@@ -39,8 +44,9 @@ class RecordWriter {
     std::uint64_t bytes = 0;
   };
 
-  Bytes pack_chunk();
-  bool write_chunk(Bytes chunk);
+  void pack_chunk();
+  bool write_chunk();
+  [[nodiscard]] bool write_last_word(int file, std::uint64_t offset) const;
   bool start_segment();
   void drop_oldest_segments();
 
@@ -50,9 +56,10 @@ class RecordWriter {
   std::deque<Segment> segments_;  // the last is the one being written
   int file_ = -1;
   std::vector<std::byte> waiting_;
+  std::vector<std::byte> columns_;
   std::vector<std::byte> chunk_;
-  std::uint64_t lost_bytes_ = 0;
-  std::uint64_t lost_bytes_told_ = 0;  // in the header of some chunk
+  LostEntries lost_;
+  LostEntries untold_;  // by any chunk that will stay
 };
 
 }  // namespace tidal

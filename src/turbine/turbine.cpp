@@ -158,6 +158,7 @@ Sample Turbine::open(Cycle cycle, LocalTime now) {
   actuator_.open(cycle, on_time);
 
   Sample sample{cycle, machine_.read_sensors(), actuator_.echo()};
+  sample.echo.losing_records = losing_records_;
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     sample.echo.hears[seat] = heard_[seat] && now - *heard_[seat] <= 2 * timing.cycle;
   }

@@ -54,6 +54,9 @@ class Turbine {
   [[nodiscard]] bool awaits_save() const { return leap_ || is_near_end_of_lease(used_); }
   void memory_saved(Cycle used) { saved_ = used; }
 
+  // Only passed on, in the echo.
+  void set_losing_records(bool losing) { losing_records_ = losing; }
+
   // For fault injection.
   void set_sensor_fault(SensorFault fault) { machine_.set_sensor_fault(fault); }
 
@@ -76,6 +79,7 @@ class Turbine {
   Machine machine_;
   Actuator actuator_;
   TurbineNotes notes_;
+  bool losing_records_ = false;
 
   bool fence_forgotten_;  // by a restart, until the first cycle after it
   Cycle used_;

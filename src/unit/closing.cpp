@@ -37,6 +37,7 @@ Report Replica::report(LocalTime now) const {
   report.sure = clock_state_ == ClockState::sure;
   report.whole = report.whole && cycle() - report.decided <= limits::tolerated_empty_cycles;
   report.disk_failing = keeper_.is_failing();
+  report.losing_records = losing_records_;
   report.clock_error = clock_.error_bound(now);
   report.sample = sample_;
   report.newest = keeper_.book().newest_edition();

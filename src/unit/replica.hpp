@@ -48,6 +48,9 @@ class Replica {
   const OrderBook* next_save() { return keeper_.next_save(); }
   void save_finished(bool synced);
 
+  // Only passed on, to the gateways.
+  void set_losing_records(bool losing) { losing_records_ = losing; }
+
   // For fault injection and its selectors.
   void flip_state_bit(std::size_t bit) { agreement_.flip_state_bit(bit); }
   [[nodiscard]] bool is_leading() const;
@@ -132,6 +135,7 @@ class Replica {
   Roster roster_;
   Agreement agreement_;
   BookKeeper keeper_;
+  bool losing_records_ = false;
   Report last_decided_;                 // the fields that describe a decided value
   std::optional<Version> to_be_whole_;  // what its disk must hold, once admitted
   int troubled_cycles_ = 0;             // in a row, as leader

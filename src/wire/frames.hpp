@@ -47,6 +47,7 @@ struct Echo {
   Latch latch;
   Revision secured;                             // from the last accepted command
   std::array<bool, replicas_per_unit> hears{};  // whose frames arrived in the last two cycles
+  bool losing_records = false;                  // its log of commands has a recent hole
 };
 
 struct Sample {
@@ -169,6 +170,7 @@ struct Report {
   bool sure = false;
   bool whole = false;  // a present member whose disk has caught up
   bool disk_failing = false;
+  bool losing_records = false;  // its host cannot keep them
   Duration clock_error{};
   Sample sample;  // the last one heard
   // From here on: of the last cycle that it knows was decided, or else from its disk.

@@ -135,9 +135,30 @@ TEST_F(RecordFiles, OutliveAFullDiskAndReportWhatItRefused) {
   writer.append(entry(2));
   writer.flush();
 
-  EXPECT_GT(writer.lost_bytes(), 0);
+  EXPECT_EQ(writer.lost().refused, 1);
   EXPECT_THAT(read(), ElementsAre(2));
   EXPECT_THAT(losses.damage, ElementsAre(HasSubstr("the disk refused")));
+}
+
+TEST_F(RecordFiles, SayWhatWasLostEvenIfTheDiskNeverTakesAnotherChunk) {
+  RecordWriter writer{run(), "host"};
+  writer.append(entry(1));
+  writer.flush();
+  rlimit usual{};
+  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &usual), 0);
+  const rlimit full{fs::file_size(file(0)), usual.rlim_max};
+  ASSERT_NE(std::signal(SIGXFSZ, SIG_IGN), SIG_ERR);
+  ::setrlimit(RLIMIT_FSIZE, &full);
+  writer.note_overrun(7);
+  for (std::uint64_t number = 2; number <= 4; ++number) {
+    writer.append(entry(number));
+    writer.flush();
+  }
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+
+  EXPECT_THAT(read(), ElementsAre(1));
+  EXPECT_THAT(losses.damage,
+              ElementsAre(HasSubstr("refused 3 records"), HasSubstr("7 records came faster")));
 }
 
 TEST_F(RecordFiles, AreRefusedInAnotherFormat) {

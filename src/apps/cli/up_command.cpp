@@ -1,5 +1,7 @@
 #include "apps/cli/commands.hpp"
+#include "apps/cli/operator_flags.hpp"
 #include "apps/service/service.hpp"
+#include "schedule/config/config.hpp"
 
 namespace tidal {
 
@@ -16,6 +18,10 @@ void add_up_command(CLI::App& app) {
   command->add_option("--hosts", options->hosts, "on this many hosts")
       ->check(CLI::Range(std::size_t{replicas_per_unit}, limits::hosts))
       ->excludes(config);
+  command
+      ->add_option("--records-cap-mib", options->records_cap_mib,
+                   "The oldest records go beyond this; by default, 1024")
+      ->check(number_within(smallest_records_cap_mib, largest_records_cap_mib));
   command->callback([options] { run_array(*options); });
 }
 

@@ -27,7 +27,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint64_t records_cap_bytes = std::uint64_t{1} << 30U;
+constexpr double bytes_per_mib = 1024 * 1024;
 constexpr Duration largest_clock_offset = 1s;
 constexpr Duration glance_period = 250ms;
 
@@ -43,7 +43,7 @@ ArrayConfig fitted_config(const UpOptions& options) {
   return loopback_config(turbines, options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6)));
 }
 
-os::Launch service_launch(const ArrayConfig& config, os::Share share, double drift_ppm) {
+os::Launch service_launch(const SiteConfig& site, os::Share share, double drift_ppm) {
   const auto crystal_of = [random = Random{static_cast<std::uint64_t>(os::draw_incarnation())},
                            drift_ppm](NodeId) mutable {
     return os::Crystal{.offset = Duration{random.below(largest_clock_offset.count())},
@@ -53,11 +53,12 @@ os::Launch service_launch(const ArrayConfig& config, os::Share share, double dri
     say("Without the right to real-time priority nothing is pinned, and more cycles will be "
         "missed. Root has that right, as has anyone with `ulimit -r` of 60 or more.");
   }
-  return {.schedule = plan(config),
-          .share = std::move(share),
-          .records_cap_bytes = records_cap_bytes,
-          .crystal_of = crystal_of,
-          .restart_dead = true};
+  return {
+      .schedule = plan(site.array),
+      .share = std::move(share),
+      .records_cap_bytes = static_cast<std::uint64_t>(site.files.records_cap_mib * bytes_per_mib),
+      .crystal_of = crystal_of,
+      .restart_dead = true};
 }
 
 // A run is judged by itself, so the last one's records make way. Saved setpoints stay.
@@ -99,15 +100,17 @@ void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Acc
 void run_array(const UpOptions& options) {
   os::catch_termination();
   std::optional<os::LoopbackLease> lease;
-  const ArrayConfig config = options.config ? read_config(*options.config).array
-                                            : lease.emplace(fitted_config(options)).config();
+  SiteConfig site = options.config ? read_config(*options.config)
+                                   : SiteConfig{lease.emplace(fitted_config(options)).config()};
+  if (options.records_cap_mib) site.files.records_cap_mib = *options.records_cap_mib;
+  const ArrayConfig& config = site.array;
   if (config.gateways.empty()) throw InputError("the config has no gateway; add a [[gateway]]");
 
   const fs::path& folder = options.folder;
   const os::Descriptor lock = os::lock_folder(folder);
   clear_last_run(folder);
   const SiteFiles names;
-  os::Launch launch = service_launch(config, os::Share::whole(config), config.timing.drift_ppm);
+  os::Launch launch = service_launch(site, os::Share::whole(config), config.timing.drift_ppm);
   launch.site_key = os::to_site_key(os::read_or_create_secret(folder / names.site_key));
   launch.token = os::read_or_create_secret(folder / names.gateway_token);
   launch.data = folder / names.data;
@@ -138,7 +141,7 @@ void run_share(const fs::path& config, const os::Share& share) {
   os::catch_termination();
   const SiteConfig site = read_config(config);
   // Separate machines drift by themselves too, so the software clocks take only half the bound.
-  os::Launch launch = service_launch(site.array, share, site.array.timing.drift_ppm / 2);
+  os::Launch launch = service_launch(site, share, site.array.timing.drift_ppm / 2);
   launch.site_key = os::to_site_key(os::read_secret(site.files.site_key));
   if (!share.gateways.empty()) launch.token = os::read_secret(site.files.gateway_token);
   launch.data = site.files.data;

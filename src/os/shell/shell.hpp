@@ -32,6 +32,7 @@ class Shell {
   void listen(Node auto& node, Inbox& inbox) {
     const TrueTime woke = true_now();
     if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
+    node.set_losing_records(records_.is_losing());
     if (panel_ != nullptr) follow_lab_clock();
     for (int batch = 0; batch < batches_per_wake; ++batch) {
       const auto arrivals = port_.receive(inbox);

@@ -1,6 +1,10 @@
 #include "os/supervisor/recorder.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <csignal>
+#include <cstdio>
 
 #include "base/overloaded.hpp"
 #include "os/true_clock.hpp"
@@ -10,6 +14,9 @@ namespace {
 
 constexpr Duration drain_period = 100ms;
 constexpr Duration starting_drain_period = 5ms;  // a drill counts time from the first commands
+
+// A loss stays on show for longer than Prometheus leaves between two looks.
+constexpr Duration loss_shown_for = 20s;
 
 bool shows_service(const Record& record) {
   return std::visit(
@@ -27,6 +34,7 @@ Recorder::Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path
     : memory_(std::max<std::size_t>(nodes.size(), 1) * RecordRing::footprint),
       rings_(RecordRing::all_in(memory_.bytes())),
       writer_(run, std::move(name), cap_bytes) {
+  (void)std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is one more full disk
   memory_.populate();
   for (const NodeId node : nodes) {
     if (node.is_turbine()) uncommanded_.insert(node);
@@ -52,6 +60,7 @@ std::optional<TrueTime> Recorder::all_commanded_at() const {
 }
 
 void Recorder::drain() {
+  writer_.note_overrun(dropped() - writer_.lost().overrun);
   for (RecordRing& ring : rings_) {
     drained_.clear();
     ring.drain_into(drained_);
@@ -60,6 +69,22 @@ void Recorder::drain() {
   }
   writer_.flush();
   all_commanded_ = uncommanded_.empty();
+  tell_of_losses();
+}
+
+void Recorder::tell_of_losses() {
+  const LostEntries lost = writer_.lost();
+  const bool was_losing = last_loss_.has_value();
+  if (std::exchange(lost_seen_, lost.total()) != lost.total()) last_loss_ = true_now();
+  if (last_loss_ && true_now() > *last_loss_ + loss_shown_for) last_loss_.reset();
+  if (last_loss_.has_value() == was_losing) return;
+
+  for (RecordRing& ring : rings_) ring.set_losing(!was_losing);
+  const std::string news =
+      was_losing ? fmt::format("tidal: records are kept again; {} were lost in all\n", lost.total())
+                 : "tidal: records are being lost, as their disk is full, failing or slow; control "
+                   "goes on\n";
+  (void)std::fputs(news.c_str(), stderr);
 }
 
 void Recorder::look_for_commands(Bytes records) {

@@ -27,12 +27,15 @@ class Recorder {
 
  private:
   void drain();
+  void tell_of_losses();
   void look_for_commands(Bytes records);
 
   SharedMemory memory_;
   std::span<RecordRing> rings_;
   RecordWriter writer_;
   std::vector<std::byte> drained_;
+  std::uint64_t lost_seen_ = 0;
+  std::optional<TrueTime> last_loss_;  // while that is recent
   std::set<NodeId> uncommanded_;
   TrueTime last_first_command_;
   std::atomic<bool> all_commanded_ = false;

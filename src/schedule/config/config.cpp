@@ -76,7 +76,9 @@ SiteFiles read_files(TomlTable table, const std::filesystem::path& folder) {
   const SiteFiles usual;
   SiteFiles files{.site_key = path("site_key", usual.site_key),
                   .gateway_token = path("gateway_token", usual.gateway_token),
-                  .data = path("data", usual.data)};
+                  .data = path("data", usual.data),
+                  .records_cap_mib = table.number("records_cap_mib", smallest_records_cap_mib,
+                                                  largest_records_cap_mib, usual.records_cap_mib)};
   table.refuse_other_keys();
   return files;
 }
@@ -92,7 +94,8 @@ toml::table as_table(const Timing& timing) {
 toml::table as_table(const SiteFiles& files) {
   return toml::table{{"site_key", files.site_key.string()},
                      {"gateway_token", files.gateway_token.string()},
-                     {"data", files.data.string()}};
+                     {"data", files.data.string()},
+                     {"records_cap_mib", files.records_cap_mib}};
 }
 
 toml::table as_table(const PortRange& ports) {

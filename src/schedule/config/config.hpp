@@ -14,7 +14,11 @@ struct SiteFiles {
   std::filesystem::path site_key = "site.key";
   std::filesystem::path gateway_token = "gateway.token";
   std::filesystem::path data = "data";
+  double records_cap_mib = 1024;  // for each `tidal host` or `tidal up`
 };
+
+inline constexpr double smallest_records_cap_mib = 0.1;
+inline constexpr double largest_records_cap_mib = 1e9;
 
 struct SiteConfig {
   ArrayConfig array;
