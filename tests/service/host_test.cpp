@@ -1,8 +1,11 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <csignal>
 #include <deque>
+#include <fstream>
+#include <sstream>
 
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -66,6 +69,19 @@ TEST_F(Host, SeparateSharesFormAnArrayAndAKilledControllerComesBack) {
   }));
   EXPECT_EQ(hosts[2].end_with(SIGTERM), 0);
   EXPECT_TRUE(eventually(is_saved));
+}
+
+TEST_F(Host, PlaysNoDemoFaultEvenForTheTokenThatHasEveryRight) {
+  const RunningTidal site{
+      {"host", "--config", folder_ / "array.toml", "--host", "0", "--gateway", "0"}};
+  gateway::Client client{access_};
+  ASSERT_TRUE(eventually([&] { return client.get("/api/v1/demo").body == R"({"demo":false})"; }));
+  EXPECT_EQ(client.post("/api/v1/demo/faults", R"({"fault": "stall_host", "host": 0})").status,
+            404);
+  std::ostringstream maps;
+  maps << std::ifstream{fmt::format("/proc/{}/maps", site.children().at("gateway 0"))}.rdbuf();
+  EXPECT_EQ(maps.str().find("memfd:tidal"), maps.str().rfind("memfd:tidal"))
+      << "it shares only its records";
 }
 
 TEST_F(Host, ItsRecordsCanBeExported) {

@@ -20,6 +20,7 @@ void add_set_command(CLI::App& app);
 void add_curtail_command(CLI::App& app);
 void add_restart_command(CLI::App& app);
 void add_reform_command(CLI::App& app);
+void add_demo_command(CLI::App& app);
 
 // Judging a run.
 void add_check_command(CLI::App& app);

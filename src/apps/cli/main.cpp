@@ -26,6 +26,7 @@ void add_commands(CLI::App& app) {
   add_curtail_command(app);
   add_restart_command(app);
   add_reform_command(app);
+  add_demo_command(app);
 
   // Judging a run.
   add_check_command(app);

@@ -3,6 +3,6 @@
 int main() {
   using namespace tidal;
   return os::run_child("tidal-gateway", [](const os::Inheritance& inheritance) {
-    gateway::serve(inheritance.brief<os::GatewayBrief>(), inheritance.lab());
+    gateway::serve(inheritance.brief<os::GatewayBrief>(), inheritance.lab(), inheritance.demo());
   });
 }

@@ -1,4 +1,4 @@
-tidal_library(gateway_api tidal_gateway_json tidal_gateway_accounts)
+tidal_library(gateway_api tidal_os tidal_gateway_json tidal_gateway_accounts)
 
 # The gateway serves its own description, so that the two cannot be of different versions.
 set(description ${PROJECT_SOURCE_DIR}/spec/openapi.json)

@@ -21,6 +21,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       ledger_(loop),
       trail_(ledger_),
       router_(trail_, setup_.token),
+      demo_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
       status_(router_, gateway.view(), setup_.schedule.units),
       orders_(router_, gateway) {
   add_fixed_route(router_, "/",

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "gateway/api/demo_routes.hpp"
 #include "gateway/api/order_routes.hpp"
 #include "gateway/api/status_routes.hpp"
 
@@ -13,6 +14,7 @@ struct ApiSetup {
   Schedule schedule;
   std::string token;
   std::filesystem::path folder;  // for its databases; if empty, they are kept in memory
+  const os::DemoBlock* demo = nullptr;
 };
 
 class Api {
@@ -34,6 +36,7 @@ class Api {
   Ledger ledger_;
   AuditTrail trail_;
   Router router_;
+  DemoRoutes demo_;
   StatusRoutes status_;
   OrderRoutes orders_;
 };

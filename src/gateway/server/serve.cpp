@@ -32,12 +32,12 @@ GatewayCharter charter_from(const os::GatewayBrief& brief) {
 
 class Shell : public Loop {
  public:
-  Shell(const os::GatewayBrief& brief, const os::LabBlock* lab)
+  Shell(const os::GatewayBrief& brief, const os::LabBlock* lab, const os::DemoBlock* demo)
       : self_(NodeId::gateway(brief.index)),
         records_(os::Descriptor{os::inherited::records}, brief.records),
         port_(self_, brief.schedule.gateways.at(brief.index), lab),
         gateway_(charter_from(brief), incarnation_),
-        api_(gateway_, *this, {brief.index, brief.schedule, brief.token, brief.data_folder}),
+        api_(gateway_, *this, {brief.index, brief.schedule, brief.token, brief.data_folder, demo}),
         server_(io_, brief.schedule.config.gateways.at(brief.index).http_address,
                 brief.schedule.config.gateways.at(brief.index).http_port,
                 [this](const HttpRequest& request, const Respond& respond) {
@@ -104,6 +104,8 @@ class Shell : public Loop {
 
 }  // namespace
 
-void serve(const os::GatewayBrief& brief, const os::LabBlock* lab) { Shell{brief, lab}.run(); }
+void serve(const os::GatewayBrief& brief, const os::LabBlock* lab, const os::DemoBlock* demo) {
+  Shell{brief, lab, demo}.run();
+}
 
 }  // namespace tidal::gateway

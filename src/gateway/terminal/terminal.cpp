@@ -88,6 +88,17 @@ bool Terminal::reform(TurbineId turbine, Version seen) {
   return !held;
 }
 
+bool Terminal::play(std::string demo_fault_json) {
+  const Reply reply = client_.post("/api/v1/demo/faults", std::move(demo_fault_json));
+  const bool began = HttpStatus{reply.status} == HttpStatus::accepted;
+  if (!began && HttpStatus{reply.status} != HttpStatus::conflict) body_of(reply);
+  const std::string text = began ? "The fault has begun, and ends by itself. `tidal status "
+                                   "--watch` shows what comes of it."
+                                 : "refused: " + detail_of(reply.body);
+  fmt::print("{}\n", output_ == Output::json ? reply.body : text);
+  return began;
+}
+
 std::string Terminal::page(std::optional<TurbineId> turbine) {
   const std::string json = body_of(client_.get(turbine ? turbine_path(*turbine) : status_path));
   if (output_ == Output::json) return json + '\n';

@@ -22,6 +22,7 @@ class Terminal {
   // No turbines means all of them. These say whether it succeeded.
   bool order(std::vector<TurbineId> turbines, const Change& change);
   bool reform(TurbineId turbine, Version seen);
+  bool play(std::string demo_fault_json);
 
  private:
   std::string page(std::optional<TurbineId> turbine);

@@ -1,0 +1,109 @@
+#include "gateway/api/demo_routes.hpp"
+
+#include "gateway/json/fields.hpp"
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using nlohmann::json;
+using os::DemoFault;
+using Kind = DemoFault::Kind;
+
+std::string_view name_of(Kind kind) {
+  return name_among(kind, "kill_leader", "stall_host", "lose_two_replicas");
+}
+
+Kind take_kind(Fields& fields) {
+  const std::optional<json> name = fields.take("fault");
+  for (const Kind kind : {Kind::kill_leader, Kind::stall_host, Kind::lose_two_replicas}) {
+    if (name == json(name_of(kind))) return kind;
+  }
+  reject("fault", "must be kill_leader, stall_host or lose_two_replicas");
+}
+
+const char* target_field(Kind kind) { return kind == Kind::stall_host ? "host" : "turbine"; }
+
+json json_of(const DemoFault& fault) {
+  json object{{"fault", name_of(fault.kind)},
+              {target_field(fault.kind), fault.target},
+              {"for_ms", fault.for_ms}};
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    if (fault.kills(seat)) object["seats"].push_back(seat);
+  }
+  return object;
+}
+
+Deed deed_of(const DemoFault& fault) {
+  Deed deed{.action = fmt::format("demo.{}", name_of(fault.kind)), .after = json_of(fault)};
+  if (fault.kind == Kind::stall_host) {
+    deed.subject = fmt::format("host {}", fault.target);
+  } else {
+    deed.turbines = {fault.target};
+  }
+  return deed;
+}
+
+}  // namespace
+
+DemoRoutes::DemoRoutes(Router& router, const ArrayView& array, std::size_t hosts,
+                       const os::DemoBlock* demo)
+    : array_(array), hosts_(hosts), demo_(demo) {
+  router.add("GET", "/api/v1/demo", Right::view, &DemoRoutes::get_demo, this);
+  router.add("POST", "/api/v1/demo/faults", Right::operate, &DemoRoutes::post_fault, this);
+}
+
+void DemoRoutes::get_demo(const Call& call) const {
+  json answer{{"demo", demo_ != nullptr}};
+  if (const auto fault = demo_ != nullptr ? demo_->playing() : std::nullopt)
+    answer["playing"] = json_of(*fault);
+  call.respond(json_response(answer.dump()));
+}
+
+void DemoRoutes::post_fault(const Call& call) const {
+  if (demo_ == nullptr) {
+    throw HttpError(HttpStatus::not_found,
+                    "this is a real site; only an array started by `tidal up` plays faults");
+  }
+  DemoFault fault = parse_fault(call.request.body);
+  if (fault.kind != Kind::stall_host) fault.leader = leader_of(fault.target, call.now);
+  call.audit(deed_of(fault), [this, fault, respond = call.respond](const auto& conclude) {
+    if (demo_->begin(fault)) {
+      conclude({.outcome = "done"});
+      return respond(json_response(json_of(fault).dump(), HttpStatus::accepted));
+    }
+    const char* reason = "another fault is playing; try again a second after its end";
+    conclude({.outcome = "refused", .detail = reason});
+    respond(problem_response(HttpStatus::conflict, reason));
+  });
+}
+
+DemoFault DemoRoutes::parse_fault(std::string_view body) const {
+  Fields fields{body};
+  const Kind kind = take_kind(fields);
+  const std::size_t targets = kind == Kind::stall_host ? hosts_ : array_.turbines();
+  const auto target = fields.integer<std::size_t>(target_field(kind), 0, targets - 1);
+  const auto for_ms = fields.integer("for_ms", DemoFault::shortest_ms, DemoFault::longest_ms);
+  fields.expect_no_more();
+  if (!target) reject(target_field(kind), "is missing; give its number");
+  return {.kind = kind,
+          .target = static_cast<std::uint16_t>(*target),
+          .for_ms = for_ms.value_or(DemoFault::usual_ms)};
+}
+
+// A deposed leader's last report may still be fresh, so the highest epoch decides.
+Seat DemoRoutes::leader_of(TurbineId turbine, LocalTime now) const {
+  const Report* newest = nullptr;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const std::optional<Heard>& heard = array_.replica(turbine, seat);
+    if (!array_.is_fresh(heard, now) || heard->report.role != Role::leading) continue;
+    if (newest == nullptr || heard->report.epoch > newest->epoch) newest = &heard->report;
+  }
+  if (newest == nullptr) {
+    throw HttpError(HttpStatus::conflict,
+                    fmt::format("turbine {} has no leader just now", turbine));
+  }
+  return owner_of(newest->epoch);
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,26 @@
+// The routes that break a demo array on purpose, for people who want to watch it cope.
+#pragma once
+
+#include "gateway/api/router.hpp"
+#include "gateway/core/array_view.hpp"
+#include "os/demo_block.hpp"
+
+namespace tidal::gateway {
+
+class DemoRoutes {
+ public:
+  // `demo` is null on a site, where there is then no way to ask for a fault.
+  DemoRoutes(Router& router, const ArrayView& array, std::size_t hosts, const os::DemoBlock* demo);
+
+ private:
+  void get_demo(const Call& call) const;
+  void post_fault(const Call& call) const;
+  [[nodiscard]] os::DemoFault parse_fault(std::string_view body) const;
+  [[nodiscard]] Seat leader_of(TurbineId turbine, LocalTime now) const;
+
+  const ArrayView& array_;
+  std::size_t hosts_;
+  const os::DemoBlock* demo_;
+};
+
+}  // namespace tidal::gateway

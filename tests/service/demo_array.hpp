@@ -1,0 +1,44 @@
+// A small healthy array under `tidal up`, and the ways in which a test talks to it.
+#pragma once
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "service/attendant.hpp"
+
+namespace tidal {
+
+class DemoArray : public ::testing::Test {
+ protected:
+  void start(const std::filesystem::path& run,
+             std::vector<std::string> flags = {"--turbines", "2", "--hosts", "3"}) {
+    run_ = run;
+    flags.insert(flags.begin(), {"up", "--dir", run});
+    array_.emplace(flags);
+    ASSERT_TRUE(eventually([&] { return exists(run / "access.json"); })) << array_->output();
+    access_ = gateway::read_access(run / "access.json");
+    ASSERT_TRUE(attendant_.sees_health(access_));
+  }
+
+  // What an operator's command prints. It must succeed.
+  std::string tidal(std::vector<std::string> arguments) {
+    arguments.insert(arguments.end(), {"--dir", run_});
+    RunningTidal command{arguments};
+    EXPECT_EQ(command.end_with(0), 0) << command.output();
+    return command.output();
+  }
+
+  nlohmann::json get(const std::string& path) {
+    return nlohmann::json::parse(gateway::Client{access_}.get(path).body);
+  }
+
+  Attendant attendant_;
+  const ScratchFolder folder_;
+  std::filesystem::path run_;
+  std::optional<RunningTidal> array_;
+  gateway::Access access_;
+};
+
+}  // namespace tidal

@@ -1,0 +1,72 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "service/demo_array.hpp"
+
+namespace tidal {
+namespace {
+
+using nlohmann::json;
+
+class Demo : public DemoArray {
+ protected:
+  void SetUp() override { start(folder_.path()); }
+
+  json turbine() { return get(gateway::turbine_path(1)); }
+  bool sees_the_fault_end() {
+    return eventually([&] { return !get("/api/v1/demo").contains("playing"); });
+  }
+};
+
+TEST_F(Demo, KillsTheLeaderAndBringsItBackByItself) {
+  const auto before = array_->children();
+  const json fault =
+      json::parse(tidal({"demo", "kill-leader", "--turbine", "1", "--for-ms", "1500", "--json"}));
+  const int seat = fault["seats"][0];
+  const json replica = turbine()["replicas"][seat];
+  EXPECT_EQ(replica["role"], "leading") << "as last heard";
+  const std::string title = fmt::format("turbine 1 seat {} host {}", seat, int{replica["host"]});
+  EXPECT_TRUE(
+      eventually([&] { return !is_alive(before.at(title)) && turbine()["whole_replicas"] == 2; }));
+
+  EXPECT_TRUE(attendant_.sees_health(access_));
+  auto after = array_->children();
+  EXPECT_NE(std::exchange(after.at(title), before.at(title)), before.at(title));
+  EXPECT_EQ(after, before);
+}
+
+TEST_F(Demo, StallsAHostWithoutKillingItAndPlaysOneFaultAtATime) {
+  const auto before = array_->children();
+  tidal({"demo", "stall-host", "--host", "2", "--for-ms", "2000"});
+  const gateway::Reply second = gateway::Client{access_, 1}.post(
+      "/api/v1/demo/faults", R"({"fault": "stall_host", "host": 0})");
+  EXPECT_EQ(second.status, 409) << second.body;
+  EXPECT_TRUE(eventually([&] { return get(gateway::summary_path)["whole_replicas"] == 4; }));
+
+  EXPECT_TRUE(sees_the_fault_end());
+  EXPECT_TRUE(attendant_.sees_health(access_));
+  EXPECT_EQ(array_->children(), before);
+}
+
+TEST_F(Demo, LosingTwoReplicasStopsTheTurbineUntilItIsRestarted) {
+  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "500"});
+  EXPECT_TRUE(sees_the_fault_end());
+  EXPECT_TRUE(eventually([&] { return turbine()["condition"] == "stopped"; }));
+  tidal({"restart", "--turbine", "1"});
+  EXPECT_TRUE(attendant_.sees_health(access_));
+}
+
+TEST_F(Demo, RefusesWhatIsOutOfBounds) {
+  for (const char* body :
+       {R"({"fault": "kill_leader"})", R"({"fault": "kill_leader", "turbine": 2})",
+        R"({"fault": "kill_leader", "host": 0})", R"({"fault": "stall_host", "host": 3})",
+        R"({"fault": "stall_host", "host": 0, "for_ms": 30001})",
+        R"({"fault": "fire", "host": 0})"}) {
+    EXPECT_EQ(gateway::Client{access_}.post("/api/v1/demo/faults", body).status, 400) << body;
+  }
+  EXPECT_EQ(get("/api/v1/demo"), json({{"demo", true}}));
+}
+
+}  // namespace
+}  // namespace tidal
