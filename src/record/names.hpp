@@ -53,7 +53,7 @@ constexpr std::string_view name_of(RequestOutcome outcome) {
 
 constexpr std::string_view name_of(EventKind kind) {
   return name_among(kind, "started", "sure", "unsure", "admitted", "whole", "leading", "stood_down",
-                    "absent", "present", "corrupt", "disk_failed");
+                    "absent", "present", "corrupt", "disk_failed", "drained", "undrained");
 }
 
 constexpr std::string_view name_of(FaultKind kind) {

@@ -68,13 +68,16 @@ std::vector<UnitPlan> lay_out_units(const ArrayConfig& config, const Placement& 
   return units;
 }
 
-// Covers all that nodes must agree on. Zone names and HTTP addresses may change under them.
+// Covers all that nodes must agree on: the timing, and who sits where and talks to whom. Addresses
+// are left out, so that a machine can be replaced by one with another while the rest run.
 Hash fingerprint_of(const Schedule& schedule) {
   Hash hash = hash_of(schedule.config.timing);
-  for (const UnitPlan& unit : schedule.units) hash = hash_of(std::array{hash, hash_of(unit)});
-  for (const Address gateway : schedule.gateways)
-    hash = hash_of(std::array{hash, hash_of(gateway)});
-  return hash;
+  for (UnitPlan unit : schedule.units) {
+    unit.turbine_address = {};
+    for (ReplicaPlan& replica : unit.replicas) replica.address = {};
+    hash = hash_of(std::array{hash, hash_of(unit)});
+  }
+  return hash_of(std::array{hash, hash_of(schedule.gateways.size())});
 }
 
 }  // namespace

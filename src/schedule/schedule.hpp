@@ -74,6 +74,16 @@ struct Schedule {
     return {config.timing, units[turbine].phase};
   }
 
+  [[nodiscard]] std::vector<NodeId> replicas_on(HostId host) const {
+    std::vector<NodeId> replicas;
+    for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
+      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+        if (units[turbine].replicas[seat].host == host) replicas.push_back({turbine, seat});
+      }
+    }
+    return replicas;
+  }
+
   [[nodiscard]] Address address_of(NodeId node) const {
     if (node.is_gateway()) return gateways[node.unit];
     const UnitPlan& unit = units[node.unit];

@@ -8,7 +8,8 @@ void Replica::close(LocalTime now) {
 
   // Whoever has been neither spoken to nor skipped hears from it now, and so can read its clock.
   const Standing standing{.promised = agreement_.promised(),
-                          .joining = !agreement_.is_member() && clock_state_ == ClockState::sure};
+                          .joining = !agreement_.is_member() && clock_state_ == ClockState::sure,
+ .law = build_.law};
   for (const NodeId other : other_replicas_) {
     if (!round_.spoke_to[other.seat] || !is_decided()) tell(other.seat, standing);
   }
@@ -39,6 +40,7 @@ Report Replica::report(LocalTime now) const {
   report.disk_failing = keeper_.is_failing();
   report.losing_records = losing_records_;
   report.clock_error = clock_.error_bound(now);
+  report.build = build_;
   report.sample = sample_;
   report.newest = keeper_.book().newest_edition();
   return report;

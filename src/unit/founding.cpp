@@ -8,6 +8,7 @@ void Founding::add(Seat seat, Incarnation incarnation, const Offer& offer) {
   incarnations_[seat] = incarnation;
   latest_ = std::max({latest_, offer.latest, offer.book.version.formation + 1});
   if (offer.book.version > best_.version) best_ = offer.book;
+  if (offer.drain.since > drain_.since) drain_ = offer.drain;
 }
 
 int Founding::offers() const {
@@ -24,6 +25,7 @@ GroundState Founding::state(Seat founder) const {
   GroundState state{.cycle = latest_, .book = best_};
   state.book.version.formation = latest_;
   state.membership.leader = founder;
+  state.membership.drain = {drain_.seat, latest_};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     state.membership.members[seat] = {.incarnation = incarnations_[seat],
                                       .present = incarnations_[seat] != Incarnation{},

@@ -29,6 +29,7 @@ class Founding {
   std::array<Incarnation, replicas_per_unit> incarnations_{};
   Cycle latest_;
   OrderBook best_;
+  Drain drain_;  // the newest that anyone remembers; it is not saved
 };
 
 }  // namespace tidal

@@ -62,7 +62,8 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
         agreement_.count(vote);
         roster_.heard_taking_part(from, vote.cycle, vote.fit_to_lead);
         roster_.heard_saved(from, vote.saved);
-        newcomer_votes_ = vote.hears_newcomer ? newcomer_votes_ + 1 : 0;
+        if (vote.whole && vote.fit_to_lead) roster_.heard_whole(from, vote.cycle);
+        newcomer_wait_.count_vote(vote.hears_newcomer);
         highest_epoch_ = std::max(highest_epoch_, vote.epoch);
         if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now);
       },
@@ -84,7 +85,9 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       },
       [&](const Standing& standing) {
         highest_epoch_ = std::max(highest_epoch_, standing.promised);
-        if (standing.joining) roster_.heard_joining(from, frame.incarnation, now);
+        if (standing.joining && standing.law == build_.law) {
+          roster_.heard_joining(from, frame.incarnation, now);
+        }
       },
       [](const auto& /*only its time stamps matter*/) {},
   };
@@ -95,6 +98,7 @@ void Replica::file_from_gateway(const Delivery& frame, Cycle now) {
   if (const auto* request = std::get_if<Request>(&frame.message)) {
     desk_.receive(*request, frame.from, now);
   }
+  if (const auto* order = std::get_if<DrainOrder>(&frame.message)) drain_order_ = *order;
   const auto* word = std::get_if<Override>(&frame.message);
   if (word != nullptr && hold() != Hold::none) consent_ = Consent{word->seen, now + consent_cycles};
 }

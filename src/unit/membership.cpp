@@ -18,12 +18,49 @@ void strike(Member& member, Cycle cycle) {
   member.steady_since = cycle;
 }
 
-bool has_served_probation(const Member& member, Cycle cycle) {
-  const std::int64_t needed = probation_cycles << std::min(member.strikes, most_strikes);
-  return member.present && cycle - member.steady_since >= needed;
+bool has_been_steady(const Member& member, std::int64_t cycles, Cycle now) {
+  return member.present && now - member.steady_since >= cycles;
+}
+
+// To end a drain is to vouch for the host, which may be a new machine, so it starts with no strikes.
+void obey(Membership& membership, const DrainOrder& order, Cycle cycle) {
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    if (membership.drain.seat == seat) membership.members[seat].strikes = 0;
+  }
+  membership.drain = {order.seat, cycle};
+}
+
+// Whom the leader hands over to, which is mostly itself.
+Seat next_leader(const Membership& membership, Cycle cycle) {
+  const Member& home = membership.members[home_seat];
+  const std::int64_t probation = probation_cycles << std::min(home.strikes, most_strikes);
+  if (membership.drain.seat != home_seat && has_been_steady(home, probation, cycle)) {
+    return home_seat;
+  }
+  if (membership.drain.seat != membership.leader) return membership.leader;
+
+  // This host may be switched off, so even a successor with strikes is the better choice.
+  for (int place = 1; place < replicas_per_unit; ++place) {
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      const bool steady = has_been_steady(membership.members[seat], probation_cycles, cycle);
+      if (steady && place_in_line(membership, seat) == place) return seat;
+    }
+  }
+  return membership.leader;
 }
 
 }  // namespace
+
+bool may_obey(const Membership& membership, const DrainOrder& order,
+              const std::array<bool, replicas_per_unit>& sound) {
+  if (order.seen != membership.drain.since) return false;
+  if (!order.seat) return true;
+  int left = 0;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    if (seat != order.seat && sound[seat]) ++left;
+  }
+  return *order.seat < replicas_per_unit && !membership.drain.seat && left == 2;
+}
 
 Membership next_membership(Membership membership, const Inputs& inputs) {
   auto& members = membership.members;
@@ -37,15 +74,16 @@ Membership next_membership(Membership membership, const Inputs& inputs) {
     if (!member.present) member.steady_since = inputs.cycle;
   }
 
-  const bool hand_over = has_served_probation(members[home_seat], inputs.cycle);
-  membership.leader = hand_over ? home_seat : inputs.proposer;
+  if (inputs.drain) obey(membership, *inputs.drain, inputs.cycle);
+  membership.leader = inputs.proposer;
+  membership.leader = next_leader(membership, inputs.cycle);
   return membership;
 }
 
 int place_in_line(const Membership& membership, Seat seat) {
   const auto merit = [&](Seat each) {
     const Member& member = membership.members[each];
-    return std::tuple{each != membership.leader, !member.present, member.strikes, each};
+    return std::tuple{each != membership.leader, !member.present, each == membership.drain.seat, member.strikes, each};
   };
   int ahead = 0;
   for (Seat other = 0; other < replicas_per_unit; ++other) {

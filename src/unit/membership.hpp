@@ -8,9 +8,14 @@ namespace tidal {
 // The schedule spreads these seats evenly over the hosts, so leadership returns here when it can.
 inline constexpr Seat home_seat = 0;
 
+// Two replicas are never drained at once. `sound` is who can be relied on to carry the unit.
+bool may_obey(const Membership& membership, const DrainOrder& order,
+              const std::array<bool, replicas_per_unit>& sound);
+
 Membership next_membership(Membership membership, const Inputs& inputs);
 
-// 0 for the leader, 1 for its successor, 2 for the last.
+// 0 for the leader, 1 for its successor, 2 for the last. A drained replica gives way to any
+// other that is present.
 int place_in_line(const Membership& membership, Seat seat);
 
 inline bool names(const Membership& membership, Seat seat, Incarnation incarnation) {

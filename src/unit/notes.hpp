@@ -55,7 +55,9 @@ enum class EventKind : std::uint8_t {
   present,  // likewise
   corrupt,  // its state failed its hash, so it joins again as a new incarnation
   disk_failed,
-  last = disk_failed,
+  drained,    // noted by the leader, of `subject`
+  undrained,  // likewise
+  last = undrained,
 };
 
 struct Event {

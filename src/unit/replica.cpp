@@ -27,6 +27,7 @@ bool needs_sure_clock(const Message& message) {
 
 Replica::Replica(const Charter& charter, const ReplicaStart& start)
     : self_(charter.self),
+      build_(start.build),
       timetable_(charter.timetable),
       clock_(charter, start.now, first_guess(timetable_, start), ArrayTime{}, start.sync),
       round_(timetable_, Cycle{}),
@@ -95,8 +96,13 @@ void Replica::save_finished(bool synced) {
 }
 
 bool Replica::is_leading() const {
-  return agreement_.is_leading() || (agreement_.is_member() && membership().leader == self_.seat &&
-                                     !stood_down_ && highest_epoch_ <= agreement_.accepted().epoch);
+  return agreement_.is_leading() ||
+         (is_due_to_lead() && highest_epoch_ <= agreement_.accepted().epoch);
+}
+
+// The membership names it, though after a handover it has yet to claim its epoch.
+bool Replica::is_due_to_lead() const {
+  return agreement_.is_member() && membership().leader == self_.seat && !stood_down_;
 }
 
 void Replica::keep_time(LocalTime now) {
@@ -129,6 +135,7 @@ void Replica::follow() {
     case Acceptance::evicted: count(Branch::evicted); return rejoin();
   }
   stood_down_ = false;
+  drain_order_.reset();
   learn();
 
   const Reserve reserve{command(secured), signature};
@@ -140,6 +147,7 @@ void Replica::follow() {
                   .hash = value.hash,
                   .hears_newcomer = roster_.joining(cycle()) > 0,
                   .fit_to_lead = has_sample() && sample_.echo.hears[self_.seat],
+                  .whole = is_sound(),
                   .saved = keeper_.saved(),
                   .overlooked = desk_.overlooked(value.state.book, cycle())};
   if (vote.overlooked) count(Branch::forwarded_request);
@@ -180,6 +188,7 @@ void Replica::propose(const std::optional<Inputs>& inputs) {
   proposal.secured = roster_.secured(proposal.base.book.version.formation, keeper_.saved());
   proposal.signature = endpoint_.sign(NodeId::turbine(self_.unit), command(proposal.secured));
   claim_.reset();  // a late proposal is a quicker answer to it than a promise
+  drain_order_.reset();  // obeyed or not; its gateway repeats it for as long as it wants it
   round_.proposed = true;
   round_.secured = proposal.secured;
   if (inputs) note_step(proposal.base);
@@ -196,6 +205,9 @@ Inputs Replica::gather_inputs() const {
                 .requests = desk_.due(base.book, cycle())};
   // One change of members at a time, each decided before the next.
   if (agreement_.is_firm()) inputs.admission = roster_.applicant(base.membership, cycle());
+  if (drain_order_ && may_obey(base.membership, *drain_order_, roster_.whole(base.cycle, is_sound()))) {
+    inputs.drain = drain_order_;
+  }
   return inputs;
 }
 
@@ -213,6 +225,10 @@ void Replica::note_step(const GroundState& base) {
     const bool present = state.membership.members[seat].present;
     if (present != base.membership.members[seat].present) {
       note(present ? EventKind::present : EventKind::absent, seat);
+    }
+    const bool drained = state.membership.drain.seat == seat;
+    if (drained != (base.membership.drain.seat == seat)) {
+      note(drained ? EventKind::drained : EventKind::undrained, seat);
     }
   }
 }
@@ -275,9 +291,7 @@ void Replica::ask_for_safe_stop() {
 
 // While all is well a follower wakes once a cycle and the leader twice, and only by the timer.
 Wake Replica::next_wake(ArrayTime time) const {
-  const bool leads = agreement_.is_leading() ||
-                     (agreement_.is_member() && membership().leader == self_.seat && !stood_down_);
-  const Slot first = leads ? Slot::proposal : Slot::vote;
+  const Slot first = agreement_.is_leading() || is_due_to_lead() ? Slot::proposal : Slot::vote;
   if (round_.closed) return {clock_.when(timetable_.start_of(cycle() + 1, first))};
 
   const bool awaits_answer = round_.claimed_in && !round_.proposed;

@@ -13,6 +13,7 @@
 #include "unit/agreement.hpp"
 #include "unit/branches.hpp"
 #include "unit/founding.hpp"
+#include "unit/newcomer_wait.hpp"
 #include "unit/notes.hpp"
 #include "unit/request_desk.hpp"
 #include "unit/roster.hpp"
@@ -26,6 +27,7 @@ struct ReplicaStart {
   LocalTime now;
   Law law = pitch_and_brake_law;
   Sync sync = Sync::on;
+  Build build;
 };
 
 class Replica {
@@ -68,6 +70,7 @@ class Replica {
   void file_from_gateway(const Delivery& frame, Cycle now);
 
   // replica.cpp
+  [[nodiscard]] bool is_due_to_lead() const;
   void keep_time(LocalTime now);
   void follow();
   [[nodiscard]] bool may_skip_other_follower() const;
@@ -105,6 +108,7 @@ class Replica {
   [[nodiscard]] Cycle cycle() const { return round_.cycle(); }
   [[nodiscard]] bool has_sample() const { return sample_.cycle == cycle(); }
   [[nodiscard]] bool is_decided() const { return keeper_.cycle() >= cycle(); }
+  [[nodiscard]] bool is_sound() const { return last_decided_.whole && !keeper_.is_failing(); }
   [[nodiscard]] const Membership& membership() const {
     return agreement_.accepted().state.membership;
   }
@@ -124,6 +128,7 @@ class Replica {
   void count(Branch branch) { ++branches_[static_cast<std::size_t>(branch)]; }
 
   NodeId self_;
+  Build build_;
   Timetable timetable_;
   Recipients other_replicas_;
   Recipients distant_peers_;
@@ -139,7 +144,7 @@ class Replica {
   Report last_decided_;                 // the fields that describe a decided value
   std::optional<Version> to_be_whole_;  // what its disk must hold, once admitted
   int troubled_cycles_ = 0;             // in a row, as leader
-  std::int64_t newcomer_votes_ = 0;     // in a row, that told of a replica still waiting to join
+  NewcomerWait newcomer_wait_;
   bool stood_down_ = false;
   Epoch highest_epoch_;  // that anyone is known to have promised or used
 
@@ -150,6 +155,7 @@ class Replica {
   std::optional<Claim> claim_;
   std::optional<Proposal> proposal_;
   std::optional<Consent> consent_;
+  std::optional<DrainOrder> drain_order_;
   Founding founding_;
   bool setpoints_lost_ = false;
 

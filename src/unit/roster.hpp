@@ -25,6 +25,7 @@ class Roster {
     if (fit_to_lead) peers_[seat].fit = std::max(peers_[seat].fit, cycle);
   }
   void heard_saved(Seat seat, Version version) { peers_[seat].saved = version; }
+  void heard_whole(Seat seat, Cycle cycle) { peers_[seat].whole = cycle; }
 
   // Who took part in the cycle `last` or the one before: one lost frame makes nobody absent.
   [[nodiscard]] std::array<bool, replicas_per_unit> present(Cycle last) const {
@@ -33,6 +34,15 @@ class Roster {
       present[seat] = seat == self_ || last - peers_[seat].fit <= 1;
     }
     return present;
+  }
+
+  // Who voted as a whole replica in the cycle `last`.
+  [[nodiscard]] std::array<bool, replicas_per_unit> whole(Cycle last, bool self_is_whole) const {
+    std::array<bool, replicas_per_unit> whole{};
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      whole[seat] = seat == self_ ? self_is_whole : peers_[seat].whole == last;
+    }
+    return whole;
   }
 
   [[nodiscard]] std::optional<Admission> applicant(const Membership& membership, Cycle now) const {
@@ -67,6 +77,7 @@ class Roster {
   struct Peer {
     Cycle heard;
     Cycle fit;
+    Cycle whole;
     Cycle joining_at;
     Incarnation joining{};
     Version saved;

@@ -1,5 +1,4 @@
-// How a replica gives up the lead, grants it, claims it, and founds a unit that has lost its
-// majority.
+// How a replica gives up the lead, grants it and claims it, and how it founds a unit anew.
 #include <algorithm>
 #include <utility>
 
@@ -9,22 +8,20 @@
 namespace tidal {
 
 // A leader that is deaf, or that the turbine cannot hear, looks healthy to the others. Only it can
-// tell, so it falls silent, and the turns do the rest within that cycle. The reserve serves the
-// turbine meanwhile, so it need not be hasty: when cores are merely behind, takeovers add to the
-// load.
+// tell, so it falls silent, and the turns do the rest within that cycle. It is not hasty, since
+// the reserve serves the turbine meanwhile, and takeovers add to the load of cores that are behind.
 void Replica::review_leadership() {
   constexpr int patience_cycles = 3;
-  constexpr int admission_cycles = 30;
   if (!agreement_.is_leading() || !has_sample() || std::exchange(round_.reviewed, true)) return;
   const Echo& echo = sample_.echo;
   const bool unheard = echo.empty_cycles > 0 || echo.used_reserve;
   const bool unanswered = !agreement_.is_firm();
-  // A newcomer that waits this long is cut off from this leader, but not from the follower.
-  const bool bars_newcomer = newcomer_votes_ > admission_cycles;
+  const bool bars_newcomer = newcomer_wait_.is_overdue();
   troubled_cycles_ = unheard || unanswered || bars_newcomer ? troubled_cycles_ + 1 : 0;
 
   if (troubled_cycles_ == patience_cycles) {
-    count(unanswered ? Branch::stood_down_without_vote : Branch::stood_down_on_echo);
+    count(unanswered ? Branch::stood_down_without_vote : unheard ? Branch::stood_down_on_echo : Branch::stood_down_for_newcomer);
+    if (bars_newcomer) newcomer_wait_.stood_down();
     note(EventKind::stood_down);
     stood_down_ = true;
     agreement_.resign();
@@ -63,8 +60,9 @@ void Replica::grant_claim(ArrayTime time) {
 }
 
 std::optional<Slot> Replica::turn() const {
-  if (!has_sample() || is_decided() || round_.yielded || agreement_.is_leading())
+  if (!has_sample() || is_decided() || round_.yielded || agreement_.is_leading()) {
     return std::nullopt;
+  }
   if (wants_founding()) {
     constexpr std::array by_seat{Slot::first_claim, Slot::second_claim, Slot::third_claim};
     return round_.claimed_in ? std::nullopt : std::optional{by_seat[self_.seat]};
@@ -100,7 +98,7 @@ void Replica::count_promise(const Delivery& frame, const Promise& promise) {
 void Replica::begin_leading() {
   stood_down_ = false;
   troubled_cycles_ = 0;
-  newcomer_votes_ = 0;
+  newcomer_wait_.begin_leading();
   round_.reviewed = true;
   note(EventKind::leading);
 }
@@ -143,7 +141,7 @@ Hold Replica::hold() const {
 
 Offer Replica::offer(Epoch epoch) const {
   const Cycle accepted = agreement_.is_member() ? agreement_.accepted().state.cycle : Cycle{};
-  return {epoch, std::max({sample_.cycle, keeper_.cycle(), accepted}), keeper_.book()};
+  return {epoch, std::max({sample_.cycle, keeper_.cycle(), accepted}), keeper_.book(), last_decided_.membership.drain};
 }
 
 // Starts over as a restart would, but keeps the clock and the last decided setpoints.

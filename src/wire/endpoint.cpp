@@ -5,11 +5,14 @@
 namespace tidal {
 namespace {
 
-constexpr std::uint16_t format = 0x0154;  // 'T', then the version
+constexpr std::uint16_t format = frame_version << 8U | 'T';
 
 // Replayed frames of past lives draw greetings too. This keeps a flood of them from being passed
 // on.
 constexpr Duration greeting_spacing = 2ms;
+
+// A seat that is heard from is not given to a second machine that claims it.
+constexpr Duration silence_before_move = 500ms;
 
 static_assert(max_encoded_bytes<Header>() + max_encoded_bytes<Message>() + sizeof(Tag) <=
               limits::datagram_bytes);

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/time.hpp"
+#include "wire/build.hpp"
 #include "wire/ground_state.hpp"
 #include "wire/keys.hpp"
 
@@ -98,6 +99,7 @@ struct Vote {
   Hash hash{};  // as the voter computed it
   bool hears_newcomer = false;
   bool fit_to_lead = false;  // it and the turbine hear each other
+  bool whole = false;        // as in a Report, and its disk works
   Version saved;
   std::optional<Request> overlooked;  // one that seems not to have reached the leader
 };
@@ -121,15 +123,17 @@ struct Offer {
   Epoch epoch;
   Cycle latest;  // no life of the sender has voted in a later cycle
   OrderBook book;
+  Drain drain;  // as it last knew
 };
 
 // What a replica says in a cycle in which it has nothing else to say.
 struct Standing {
   Epoch promised;
   bool joining = false;  // it is no member, and its clock is sure
+  Hash law{};            // a newcomer that would compute differently is not admitted
 };
 
-// ---- Between replicas and gateways; a gateway sends Request or Override ----
+// ---- Between replicas and gateways; a gateway sends Request, Override or DrainOrder ----
 
 enum class Outcome : std::uint8_t {
   on_disk,  // decided, and on the sender's disk. Two of these that match make an acknowledgement
@@ -172,6 +176,7 @@ struct Report {
   bool disk_failing = false;
   bool losing_records = false;  // its host cannot keep them
   Duration clock_error{};
+  Build build;
   Sample sample;  // the last one heard
   // From here on: of the last cycle that it knows was decided, or else from its disk.
   Cycle decided;
@@ -183,6 +188,6 @@ struct Report {
 };
 
 using Message = std::variant<Greeting, TimeOnly, Sample, Command, Reserve, SafeStop, Proposal, Vote,
-                             Claim, Promise, Offer, Standing, Request, Override, Answer, Report>;
+                             Claim, Promise, Offer, Standing, Request, Override, Answer, Report, DrainOrder>;
 
 }  // namespace tidal

@@ -79,9 +79,24 @@ struct Member {
   Cycle steady_since;
 };
 
+// The one replica that engineers may take out of service. It votes as before, but leads only if
+// nobody else can.
+struct Drain {
+  std::optional<Seat> seat;
+  Cycle since;  // when this was last decided
+};
+
+// Counts only against the Drain that its sender saw, so one that is late, repeated or beaten by
+// another engineer's does nothing.
+struct DrainOrder {
+  std::optional<Seat> seat;  // none to end the drain
+  Cycle seen;
+};
+
 struct Membership {
   std::array<Member, replicas_per_unit> members;
   Seat leader = 0;  // who should propose the next cycle
+  Drain drain;
 };
 
 struct GroundState {
@@ -106,6 +121,7 @@ struct Inputs {
   Seat proposer = 0;
   std::array<bool, replicas_per_unit> present{};
   std::optional<Admission> admission;
+  std::optional<DrainOrder> drain;
   Bounded<Request, limits::requests_per_cycle> requests;
 };
 

@@ -56,6 +56,11 @@ void ArrayView::hear(NodeId replica, const Report& report, LocalTime arrived) {
     unit.newest = {};
   }
   hear(replica.unit, report.newest, arrived);
+  if (is_deciding(report) && (report.decided > unit.membership_decided || arrived - unit.membership_told >= stale_after())) {
+    unit.membership = report.membership;
+    unit.membership_decided = report.decided;
+    unit.membership_told = arrived;
+  }
 }
 
 void ArrayView::hear(TurbineId turbine, const Edition& edition, LocalTime arrived) {
@@ -71,13 +76,17 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   TurbineView view{.cycle = cycle_of(unit, now),
                    .newest = unit.newest,
                    .sample = unit.sample,
-                   .mode = unit.mode};
-  for (const std::optional<Heard>& heard : unit.replicas) {
+                   .mode = unit.mode,
+  .drain = unit.membership.drain, .leader = unit.membership.leader};
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const std::optional<Heard>& heard = unit.replicas[seat];
     if (!heard) continue;
     view.age = std::clamp(now - heard->arrived, 0ns, view.age.value_or(Duration::max()));
     if (!is_fresh(heard, now)) continue;
     const Report& report = heard->report;
-    if (report.whole && is_deciding(report)) ++view.whole_replicas;
+    const bool whole = report.whole && is_deciding(report);
+    if (whole) ++view.whole_replicas;
+    view.sound[seat] = whole && !report.disk_failing;
     view.hold = std::max(view.hold, report.hold);
     if (report.newest.version > view.at_hand.version) view.at_hand = report.newest;
   }

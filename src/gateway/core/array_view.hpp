@@ -40,6 +40,9 @@ struct TurbineView {
   std::uint8_t whole_replicas = 0;
   Hold hold = Hold::none;
   Edition at_hand;  // the newest among the replicas heard lately: what a held unit would form from
+  Drain drain;      // as last decided. It stays while the drained replica is down
+  Seat leader = 0;  // likewise
+  std::array<bool, replicas_per_unit> sound{};  // whole, and with a disk that works
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -90,6 +93,9 @@ class ArrayView {
     Cycle cycle;                               // as last told by a replica that should know
     LocalTime cycle_told;
     Mode mode{};
+    Membership membership;  // the newest decided
+    Cycle membership_decided;
+    LocalTime membership_told;
     Edition newest;
     LocalTime formation_told;  // when a replica last named that of `newest`
     Sample sample;

@@ -1,0 +1,86 @@
+// Drains a host in all of its units, or in none.
+//
+// Each unit decides for itself whether it can spare a replica (unit/membership.hpp), so no race
+// between gateways can drain two of its three. A gateway only asks, and reads the decisions off the
+// reports. If any unit will not have it, the others are asked to take their replica back.
+#pragma once
+
+#include <vector>
+
+#include "gateway/core/array_view.hpp"
+
+namespace tidal::gateway {
+
+enum class DrainOutcome : std::uint8_t {
+  done,
+  refused,  // and all is as it was
+  unknown,  // some units did not answer, so the host may be drained in part
+  last = unknown,
+};
+
+struct Obstacle {
+  enum class Kind : std::uint8_t {
+    other_drained,    // the replica in `seat` is drained
+    other_not_whole,  // the replica in `seat` is not whole, or its disk is failing
+    overtaken,        // another engineer's order came first
+    still_leading,    // nobody has taken over from it
+    no_answer,
+    last = no_answer,
+  };
+
+  TurbineId turbine = 0;
+  Kind kind = Kind::no_answer;
+  Seat seat = 0;
+};
+
+using DrainTicket = Ordinal<struct DrainTicketTag>;
+
+struct DrainResult {
+  DrainTicket ticket;
+  DrainOutcome outcome = DrainOutcome::done;
+  std::vector<Obstacle> obstacles;
+};
+
+struct DrainLetter {
+  TurbineId turbine = 0;  // for all three of its replicas
+  DrainOrder order;
+};
+
+class Drainer {
+ public:
+  // `replicas` are those of one host. Each job finishes within some three hundred cycles.
+  DrainTicket drain(const std::vector<NodeId>& replicas, LocalTime now);
+  DrainTicket undrain(const std::vector<NodeId>& replicas, LocalTime now);
+
+  // What to send now. While it is busy, call it every few cycles.
+  std::vector<DrainLetter> advance(const ArrayView& array, LocalTime now);
+  [[nodiscard]] bool is_busy() const { return !jobs_.empty(); }
+
+  std::vector<DrainResult> take_finished();
+
+ private:
+  struct Errand {
+    NodeId replica;
+    std::optional<Cycle> ordered_against;  // the Drain::since that this job's order named
+  };
+
+  struct Job {
+    std::vector<Errand> errands;
+    bool draining = false;  // or else undraining, as asked or after a refusal
+    LocalTime since;
+    DrainResult result;
+  };
+
+  DrainTicket begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now);
+
+  // These say whether the job is finished.
+  bool pursue_drain(Job& job, const ArrayView& array, LocalTime now);
+  bool pursue_undrain(Job& job, const ArrayView& array, LocalTime now);
+
+  DrainTicket last_ticket_;
+  std::vector<Job> jobs_;
+  std::vector<DrainLetter> letters_;
+  std::vector<DrainResult> finished_;
+};
+
+}  // namespace tidal::gateway
