@@ -17,6 +17,10 @@ add_compile_options(-ffp-contract=off)
 add_compile_options(-Wall -Wextra -Wpedantic -Wshadow -Wconversion -Wno-sign-conversion
                     -Wno-missing-field-initializers -Werror)
 
+# Each program tells its release, and the linker's digest of it: see src/os/this_build.cpp.
+string(REPLACE . , release ${PROJECT_VERSION})
+add_link_options(LINKER:--build-id)
+
 include(cmake/libraries.cmake)
 include(cmake/targets.cmake)
 

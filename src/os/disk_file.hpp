@@ -16,6 +16,10 @@ Descriptor lock_folder(const std::filesystem::path& folder);
 // The same for one who must carry on with a broken disk: only another's claim is an error.
 Descriptor lock_folder_if_there(const std::filesystem::path& folder);
 
+// Throws InputError if the store in this folder has a foreign version. To start from it as from an
+// empty disk would lose setpoints that are there.
+void require_readable(const std::filesystem::path& folder, std::optional<std::uint16_t> foreign_version);
+
 // Nothing is created or synced before the first write, so a slow or full disk delays no start.
 class DiskFile final : public File {
  public:

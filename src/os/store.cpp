@@ -7,19 +7,18 @@
 namespace tidal::os {
 namespace {
 
-constexpr std::uint16_t current_format = 1;
-
 // Slots never share a block, so a torn write cannot reach the other one.
 constexpr std::size_t block_bytes = 4096;
 
 // Follows the checksum, which covers it and the value.
 struct Label {
-  std::uint16_t format = current_format;
+  std::uint16_t version = disk_version;
   std::uint64_t sequence = 0;
   std::uint32_t value_bytes = 0;
 };
 
 struct Contents {
+  std::uint16_t version = 0;
   std::uint64_t sequence = 0;
   Bytes value;
 };
@@ -36,8 +35,8 @@ std::optional<Contents> contents_of(Bytes slot) {
   decoder.get(checksum);
   if (!decoder.get(label) || label.value_bytes > decoder.rest().size()) return std::nullopt;
   const Bytes covered = slot.subspan(sizeof(Hash), max_encoded_bytes<Label>() + label.value_bytes);
-  if (hash_bytes(covered) != checksum || label.format != current_format) return std::nullopt;
-  return Contents{label.sequence, covered.last(label.value_bytes)};
+  if (hash_bytes(covered) != checksum) return std::nullopt;
+  return Contents{label.version, label.sequence, covered.last(label.value_bytes)};
 }
 
 }  // namespace
@@ -50,7 +49,8 @@ Store::Store(File& file, std::size_t most_value_bytes)
       continue;
     }
     const auto contents = contents_of(slot_);
-    if (!contents || contents->sequence <= sequence_) continue;
+    if (contents && contents->version != disk_version) foreign_version_ = contents->version;
+    if (!contents || foreign_version_ || contents->sequence <= sequence_) continue;
     found_.emplace(contents->value.begin(), contents->value.end());
     found_unsynced_ = true;
     sequence_ = contents->sequence;
@@ -63,9 +63,11 @@ std::size_t Store::file_bytes(std::size_t most_value_bytes) {
 }
 
 bool Store::write(Bytes value) {
+  written_ = false;
+  if (foreign_version_) return false;
+
   // A process killed between its write and its sync leaves the only durable value in the older
   // slot.
-  written_ = false;
   if (found_unsynced_ && !sync()) return false;
 
   // A slot that could not be read might later be, and its old value outrank the new.

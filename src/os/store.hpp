@@ -1,8 +1,11 @@
 // Keeps one value through crashes and power cuts, in a file of two slots.
 //
-// A slot holds a checksum, a format, a sequence number and the value. Writes go to the slot that
+// A slot holds a checksum, a version, a sequence number and the value. Writes go to the slot that
 // does not hold the last synced value, so one that is torn or lost costs only itself. Loading takes
 // the sound slot with the higher number.
+//
+// Every version lays a slot out alike, and only the value's encoding differs. So a build can tell a
+// damaged slot, which it may use again, from one that another build wrote, which it leaves alone.
 #pragma once
 
 #include <optional>
@@ -12,6 +15,9 @@
 #include "base/codec.hpp"
 
 namespace tidal::os {
+
+// Raise this with any change to the encoding of a value that is stored.
+inline constexpr std::uint16_t disk_version = 2;
 
 // All that a store asks of a disk. Each call says whether it worked.
 class File {
@@ -32,14 +38,21 @@ class Store {
 
   [[nodiscard]] std::optional<Bytes> found() const { return found_; }
 
+  // The version of a sound value that this build cannot read. If there is one, nothing is written.
+  [[nodiscard]] std::optional<std::uint16_t> foreign_version() const { return foreign_version_; }
+
   // A value is saved once a write and then a sync have both worked.
   bool write(Bytes value);
   bool sync();
+
+ protected:
+  void cannot_read_found() { foreign_version_ = disk_version; }
 
  private:
   File& file_;
   std::vector<std::byte> slot_;
   std::optional<std::vector<std::byte>> found_;
+  std::optional<std::uint16_t> foreign_version_;
   std::uint64_t sequence_ = 0;
   std::size_t spare_ = 0;  // the slot that may be overwritten
   bool found_unsynced_ = false;
@@ -51,7 +64,9 @@ class Store {
 template <typename T>
 class StoreOf : private Store {
  public:
-  explicit StoreOf(File& file) : Store(file, max_encoded_bytes<T>()) {}
+  explicit StoreOf(File& file) : Store(file, max_encoded_bytes<T>()) {
+    if (Store::found() && !found()) cannot_read_found();
+  }
 
   static std::size_t file_bytes() { return Store::file_bytes(max_encoded_bytes<T>()); }
 
@@ -60,6 +75,7 @@ class StoreOf : private Store {
     return bytes ? decode<T>(*bytes) : std::nullopt;
   }
   bool write(const T& value) { return Store::write(Encoded<T>{value}.bytes()); }
+  using Store::foreign_version;
   using Store::sync;
 };
 

@@ -34,7 +34,7 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
       roster_(self_.seat),
       agreement_(self_.seat, start.incarnation, {start.law, timetable_.timing.cycle}),
       keeper_(start.disk),
-      endpoint_(self_, start.incarnation, charter.schedule, charter.peers) {
+      endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address) {
   for (const Peer& peer : charter.peers) {
     if (peer.id.is_gateway()) gateways_.push_back(peer.id);
     if (peer.id.is_replica()) {

@@ -7,6 +7,9 @@
 // echoes something I sent after my last switch, which an earlier life cannot have heard. None of
 // this needs a clock or a disk. The same echo gives each frame a round trip, so time rides on all
 // of them.
+//
+// A header also says where its sender listens. Frames go there from the switch to that life on, so a
+// machine can be replaced by one with another address, and nobody else need be told.
 #pragma once
 
 #include <array>
@@ -39,6 +42,7 @@ struct Header {
   Hash schedule{};
   NodeId from;
   NodeId to;
+  Address address;  // the sender's; none from a gateway, which only ever answers
   Incarnation incarnation{};
   std::uint64_t sequence = 0;
   Incarnation echoed_incarnation{};
@@ -75,7 +79,7 @@ struct Traffic {
 
 class Endpoint {
  public:
-  Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers);
+  Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers, Address address = {});
 
   // The frame in `bytes`, or null if it was dropped. Valid until the next call.
   const Delivery* open(Bytes bytes, LocalTime arrived);
@@ -102,6 +106,7 @@ class Endpoint {
     Incarnation incarnation{};
     std::uint64_t sequence = 0;
     LocalTime arrived;
+    Address address;  // to answer to
   };
 
   struct Link {
@@ -129,6 +134,7 @@ class Endpoint {
                 Stamp stamp);
 
   NodeId self_;
+  Address address_;
   Incarnation incarnation_;
   Hash schedule_;
   std::vector<Link> links_;  // sorted by peer

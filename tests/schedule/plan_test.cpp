@@ -132,12 +132,17 @@ TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {
       plan(usual).fingerprint,
       fingerprint_after([](auto& config) { ++config.turbines; }),
       fingerprint_after([](auto& config) { config.timing.clock_bound -= 1us; }),
-      fingerprint_after([](auto& config) { config.hosts[5].ports.address = "10.0.0.1"; }),
-      fingerprint_after([](auto& config) { ++config.plants[0].ports.first_port; }),
+      fingerprint_after([](auto& config) { config.hosts.pop_back(); }),
+      fingerprint_after([](auto& config) { config.plants.push_back({{"10.0.0.1", 20'000}}); }),
       fingerprint_after([](auto& config) { config.gateways.pop_back(); })};
   EXPECT_EQ(fingerprints.size(), 6);
-  EXPECT_EQ(fingerprint_after([](auto& config) { ++config.gateways[0].http_port; }),
-            plan(usual).fingerprint);
+}
+
+TEST(Plan, KeepsItsFingerprintWhenMachinesChangeTheirAddresses) {
+  ArrayConfig moved = loopback_config(12, 6, 0, 2, 7);
+  moved.hosts[5].ports = {"10.0.0.1", 30'000};
+  ++moved.gateways[0].http_port;
+  EXPECT_EQ(plan(moved).fingerprint, plan(loopback_config(12, 6)).fingerprint);
 }
 
 TEST(Loopback, KeepsArraysOnDifferentNetworksApart) {

@@ -13,6 +13,18 @@ class Leadership : public testing::Test {
         next_membership(membership, {.cycle = cycle, .proposer = proposer, .present = present});
   }
 
+  void lead_for(int cycles, std::array<bool, 3> present = {true, true, true}) {
+    for (; cycles > 0; --cycles) step(membership.leader, present);
+  }
+
+  bool order(std::optional<Seat> seat, Cycle seen, std::array<bool, 3> sound = {true, true, true}) {
+    if (!may_obey(membership, {seat, seen}, sound)) return false;
+    cycle = cycle + 1;
+    membership = next_membership(membership, {.cycle = cycle, .proposer = membership.leader, .present = {true, true, true}, .drain = DrainOrder{seat, seen}});
+    return true;
+  }
+  bool order(std::optional<Seat> seat) { return order(seat, membership.drain.since); }
+
   // Seat 1 takes over, and leads for this many cycles before it hands back.
   int cycles_until_handed_back() {
     int cycles = 0;
@@ -44,6 +56,55 @@ TEST_F(Leadership, PassesOverAnAbsentSuccessor) {
   EXPECT_EQ(place_in_line(membership, 0), 0);
   EXPECT_EQ(place_in_line(membership, 2), 1);
   EXPECT_EQ(place_in_line(membership, 1), 2);
+}
+
+TEST_F(Leadership, LeavesADrainedReplicaAtOnceAndReturnsWhenTheDrainEnds) {
+  lead_for(200);
+  ASSERT_TRUE(order(home_seat));
+  EXPECT_EQ(membership.leader, 1);
+  EXPECT_EQ(place_in_line(membership, home_seat), 2);
+  lead_for(1'000);
+  EXPECT_EQ(membership.leader, 1);
+  ASSERT_TRUE(order(std::nullopt));
+  EXPECT_EQ(membership.leader, home_seat);
+}
+
+TEST_F(Leadership, StaysWithADrainedReplicaOnlyWhileNoOtherIsSteady) {
+  lead_for(200);
+  ASSERT_TRUE(order(home_seat));
+  step(home_seat, {true, false, false});
+  lead_for(500, {true, false, false});
+  EXPECT_EQ(membership.leader, home_seat);
+  lead_for(100, {true, false, true});
+  EXPECT_EQ(membership.leader, 2);
+}
+
+TEST_F(Leadership, ComesHomeToAReplacedHostWithoutItsPredecessorsStrikes) {
+  for (int failures = 0; failures < 5; ++failures) cycles_until_handed_back();
+  ASSERT_TRUE(order(home_seat));
+  lead_for(10, {false, true, true});
+  ASSERT_TRUE(order(std::nullopt));
+  lead_for(100);
+  EXPECT_EQ(membership.leader, home_seat);
+}
+
+using Draining = Leadership;
+
+TEST_F(Draining, NeedsTheOtherTwoSoundButNotTheReplicaItself) {
+  EXPECT_FALSE(order(1, {}, {true, true, false}));
+  EXPECT_FALSE(order(turbine_seat));
+  EXPECT_TRUE(order(1, {}, {true, false, true}));
+}
+
+TEST_F(Draining, IsGrantedToOneOfTwoWhoAsk) {
+  EXPECT_TRUE(order(1, {}));
+  EXPECT_FALSE(order(2, {}));
+  EXPECT_FALSE(order(2));
+}
+
+TEST_F(Draining, IgnoresAnOrderThatArrivesAfterItsOwnUndoing) {
+  EXPECT_TRUE(order(std::nullopt, {}));
+  EXPECT_FALSE(order(1, {}));
 }
 
 }  // namespace

@@ -15,5 +15,6 @@ set_target_properties(tidal-controller PROPERTIES INTERPROCEDURAL_OPTIMIZATION O
                                                   EXPORT_COMPILE_COMMANDS OFF) # or linted twice
 target_include_directories(tidal-controller PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(tidal-controller PRIVATE ${sodium_STATIC_LDFLAGS} ${xxhash_STATIC_LDFLAGS})
+target_compile_definitions(tidal-controller PRIVATE TIDAL_RELEASE=${release})
 target_compile_options(tidal-controller PRIVATE -fPIE)
 target_link_options(tidal-controller PRIVATE -static-pie LINKER:--gc-sections)

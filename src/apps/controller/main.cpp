@@ -1,3 +1,8 @@
 #include "os/shell/controller.hpp"
+#include "os/this_build.hpp"
 
-int main() { return tidal::os::run_child("tidal-controller", tidal::os::run_controller); }
+int main(int argc, char** argv) {
+  using namespace tidal;
+  if (os::asks_for_version(argc, argv)) return os::print(os::controller_build(pitch_and_brake_law));
+  return os::run_child("tidal-controller", os::run_controller);
+}

@@ -1,7 +1,9 @@
 #include "gateway/server/serve.hpp"
+#include "os/this_build.hpp"
 
-int main() {
+int main(int argc, char** argv) {
   using namespace tidal;
+  if (os::asks_for_version(argc, argv)) return os::print(os::this_build());
   return os::run_child("tidal-gateway", [](const os::Inheritance& inheritance) {
     gateway::serve(inheritance.brief<os::GatewayBrief>(), inheritance.lab(), inheritance.demo());
   });

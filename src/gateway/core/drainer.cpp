@@ -6,6 +6,8 @@
 namespace tidal::gateway {
 namespace {
 
+constexpr std::int64_t look_period_cycles = 3;
+
 // A successor that has only just come back takes the lead after a hundred cycles.
 constexpr std::int64_t drain_patience_cycles = 200;
 constexpr std::int64_t undrain_patience_cycles = 100;
@@ -53,10 +55,12 @@ DrainTicket Drainer::begin(const std::vector<NodeId>& replicas, bool draining, L
   Job job{.draining = draining, .since = now, .result = {last_ticket_}};
   for (const NodeId replica : replicas) job.errands.push_back({replica});
   jobs_.push_back(std::move(job));
+  due_ = now;
   return last_ticket_;
 }
 
 std::vector<DrainLetter> Drainer::advance(const ArrayView& array, LocalTime now) {
+  if (!due_ || now < *due_) return {};
   for (auto job = jobs_.begin(); job != jobs_.end();) {
     if (job->draining ? pursue_drain(*job, array, now) : pursue_undrain(*job, array, now)) {
       finished_.push_back(std::move(job->result));
@@ -65,6 +69,8 @@ std::vector<DrainLetter> Drainer::advance(const ArrayView& array, LocalTime now)
       ++job;
     }
   }
+  due_ = now + array.cycle_length() * look_period_cycles;
+  if (jobs_.empty()) due_.reset();
   return std::exchange(letters_, {});
 }
 

@@ -52,9 +52,9 @@ class Drainer {
   DrainTicket drain(const std::vector<NodeId>& replicas, LocalTime now);
   DrainTicket undrain(const std::vector<NodeId>& replicas, LocalTime now);
 
-  // What to send now. While it is busy, call it every few cycles.
+  // What to send now.
   std::vector<DrainLetter> advance(const ArrayView& array, LocalTime now);
-  [[nodiscard]] bool is_busy() const { return !jobs_.empty(); }
+  [[nodiscard]] std::optional<LocalTime> next_due() const { return due_; }
 
   std::vector<DrainResult> take_finished();
 
@@ -78,6 +78,7 @@ class Drainer {
   bool pursue_undrain(Job& job, const ArrayView& array, LocalTime now);
 
   DrainTicket last_ticket_;
+  std::optional<LocalTime> due_;  // while there are jobs
   std::vector<Job> jobs_;
   std::vector<DrainLetter> letters_;
   std::vector<DrainResult> finished_;

@@ -81,19 +81,25 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
   return last_ticket_;
 }
 
+void Gateway::tell_unit(TurbineId turbine, const auto& message) {
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    outbox_.push_back({NodeId::replica(turbine, seat), message});
+  }
+}
+
 bool Gateway::reform(TurbineId turbine, Version seen, LocalTime now) {
   const TurbineView view = view_.turbine(turbine, now);
   if (view.hold == Hold::none || view.at_hand.version != seen) return false;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    outbox_.push_back({NodeId::replica(turbine, seat), Override{seen}});
-  }
+  tell_unit(turbine, Override{seen});
   return true;
 }
 
 LocalTime Gateway::advance(LocalTime now) {
+  for (const auto& [turbine, order] : drainer_.advance(view_, now)) tell_unit(turbine, order);
+  const LocalTime latest = drainer_.next_due().value_or(now + 1s);
   for (std::size_t done = 0; !agenda_.empty(); ++done) {
     const auto [due, key] = *agenda_.begin();
-    if (due > now || done == errands_per_batch) return std::max(due, now);
+    if (due > now || done == errands_per_batch) return std::max(std::min(due, latest), now);
     const auto entry = errands_.find(key);
     if (entry->second.request) {
       ask(entry, now);
@@ -101,7 +107,7 @@ LocalTime Gateway::advance(LocalTime now) {
       begin(entry, now);
     }
   }
-  return now + 1s;
+  return latest;
 }
 
 std::optional<Datagram> Gateway::transmit(LocalTime now) {

@@ -18,6 +18,7 @@
 
 #include "base/random.hpp"
 #include "gateway/core/array_view.hpp"
+#include "gateway/core/drainer.hpp"
 #include "gateway/core/tally.hpp"
 
 namespace tidal::gateway {
@@ -56,6 +57,9 @@ class Gateway {
   // version that its replicas report.
   bool reform(TurbineId turbine, Version seen, LocalTime now);
 
+  // Takes engineers' orders to drain hosts, and gives their results. `advance` carries them out.
+  Drainer& drainer() { return drainer_; }
+
   // When to call again. Work is done in small batches, so that may be at once.
   LocalTime advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
@@ -87,9 +91,10 @@ class Gateway {
 
   struct Outgoing {
     NodeId to;
-    std::variant<Request, Override> message;
+    std::variant<Request, Override, DrainOrder> message;
   };
 
+  void tell_unit(TurbineId turbine, const auto& message);
   void count(NodeId replica, const Answer& answer);
   void begin(Errands::iterator entry, LocalTime now);
   void ask(Errands::iterator entry, LocalTime now);
@@ -102,6 +107,7 @@ class Gateway {
 
   Endpoint endpoint_;
   ArrayView view_;
+  Drainer drainer_;
   Random ids_;
   Ticket last_ticket_;
   std::map<Ticket, Job> jobs_;

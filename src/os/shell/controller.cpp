@@ -4,6 +4,7 @@
 #include "os/shell/book_saver.hpp"
 #include "os/shell/shell.hpp"
 #include "os/termination.hpp"
+#include "os/this_build.hpp"
 #include "unit/replica.hpp"
 
 namespace tidal::os {
@@ -19,8 +20,10 @@ class Controller {
         replica_(brief.node.charter, {.incarnation = shell_.first_incarnation(),
                                       .disk = store_.found(),
                                       .now = shell_.now(),
-                                      .sync = brief.node.sync}),
-        flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {}
+                                      .sync = brief.node.sync, .build = controller_build(pitch_and_brake_law)}),
+        flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
+    require_readable(brief.data_folder, store_.foreign_version());
+  }
 
   void run() {
     while (!termination_requested()) {

@@ -18,6 +18,7 @@ PlantMemory::PlantMemory(const std::filesystem::path& folder, std::size_t turbin
     : lock_(lock_folder(folder)),
       file_(folder / store_file_name, Store::file_bytes(packed_bytes(turbines))),
       store_(file_, packed_bytes(turbines)) {
+  require_readable(folder, store_.foreign_version());
   Decoder decoder{store_.found().value_or(Bytes{})};
   if (!unpack(decoder, found_)) found_.clear();
 }

@@ -89,6 +89,10 @@ void prepare(const Post& post, const Schedule& schedule) {
     reserve_tcp({parse_ip(gateway.http_address).value_or(0), gateway.http_port});
   }
   lock_folder(post.data_folder);
+  if (post.nodes.front().is_replica()) {
+    DiskFile file{post.data_folder / store_file_name, StoreOf<OrderBook>::file_bytes()};
+    require_readable(post.data_folder, StoreOf<OrderBook>{file}.foreign_version());
+  }
 }
 
 std::vector<std::byte> brief_for(const Post& post, const Launch& launch, const CorePlan& cores,

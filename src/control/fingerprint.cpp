@@ -1,0 +1,50 @@
+#include "control/fingerprint.hpp"
+
+#include "base/hash.hpp"
+#include "base/random.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr int episodes = 40;
+constexpr int steps_per_episode = 50;
+
+std::int32_t up_to(std::int32_t most, Random& random) {
+  return static_cast<std::int32_t>(random.below(most + 1));
+}
+
+// From slack water to beyond cut-out, and from rest to overspeed.
+LawInput drawn_situation(Random& random) {
+  return {.sensors = {.flow_mm_s = up_to(3'300, random),
+                      .rotor_speed_urad_s = up_to(rated_speed_urad_s * 5 / 4, random),
+                      .pitch_mdeg = up_to(90'000, random) / (1 + up_to(9, random)),
+                      .torque_nm = up_to(8'300, random),
+                      .power_w = up_to(rated_power_w, random)},
+          .setpoints = {.power_limit_w = up_to(rated_power_w, random),
+                        .speed_limit_urad_s = rated_speed_urad_s - up_to(rated_speed_urad_s / 4, random),
+                        .run = up_to(7, random) != 0},
+          .stop_latched = up_to(15, random) == 0};
+}
+
+}  // namespace
+
+Hash fingerprint_of(Law law) {
+  Random random{0};
+  Hash hash = hash_of(law_version);
+  for (int episode = 0; episode < episodes; ++episode) {
+    LawMemory memory{};
+    LawInput input = drawn_situation(random);
+    for (int step = 0; step < steps_per_episode; ++step) {
+      const Actuation actuation = law(memory, input);
+      hash = hash_of(std::array{hash, hash_of(actuation), hash_of(memory)});
+      input.elapsed = 10ms * (1 + up_to(4, random));
+      input.sensors.flow_mm_s += up_to(20, random) - 10;
+      input.sensors.rotor_speed_urad_s += up_to(4'000, random) - 2'000;
+      input.sensors.pitch_mdeg = actuation.pitch_mdeg;
+      input.sensors.torque_nm = actuation.torque_nm;
+    }
+  }
+  return hash;
+}
+
+}  // namespace tidal

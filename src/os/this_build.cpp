@@ -1,0 +1,77 @@
+#include "os/this_build.hpp"
+
+#include <elf.h>
+#include <link.h>
+
+#include <cinttypes>
+#include <cstdio>
+#include <span>
+
+#include "control/fingerprint.hpp"
+#include "os/store.hpp"
+
+namespace tidal::os {
+namespace {
+
+// The linker digests each program into a note. It differs whenever the code does, needs no version
+// control, and outlives `strip`.
+std::uint32_t build_id_in(Bytes notes) {
+  const auto padded = [](std::size_t bytes) { return (bytes + 3) / 4 * 4; };
+  while (notes.size() >= sizeof(Elf64_Nhdr)) {
+    Elf64_Nhdr note;
+    std::memcpy(&note, notes.data(), sizeof note);
+    const Bytes description = notes.subspan(sizeof note + padded(note.n_namesz));
+    if (note.n_type == NT_GNU_BUILD_ID) {
+      return __builtin_bswap32(decode<std::uint32_t>(description.first(4)).value_or(0));
+    }
+    notes = description.subspan(padded(note.n_descsz));
+  }
+  return 0;
+}
+
+std::uint32_t build_id() {
+  std::uint32_t id = 0;
+  const auto search = [](dl_phdr_info* program, std::size_t /*size*/, void* found) {
+    for (const Elf64_Phdr& segment : std::span{program->dlpi_phdr, program->dlpi_phnum}) {
+      if (segment.p_type != PT_NOTE) continue;
+      // NOLINTNEXTLINE(performance-no-int-to-ptr): the loader gives addresses as numbers
+      const auto* start = reinterpret_cast<const std::byte*>(program->dlpi_addr + segment.p_vaddr);
+      *static_cast<std::uint32_t*>(found) |= build_id_in({start, segment.p_memsz});
+    }
+    return 1;  // the program comes first, and its libraries do not count
+  };
+  ::dl_iterate_phdr(search, &id);
+  return id;
+}
+
+}  // namespace
+
+Build this_build() { return {.release = {TIDAL_RELEASE}, .id = build_id()}; }
+
+Build controller_build(Law law) {
+  Build build = this_build();
+  build.disk = disk_version;
+  build.law = fingerprint_of(law);
+  return build;
+}
+
+// With snprintf, because a controller links no library for formatting.
+std::string name_of(const Build& build) {
+  std::array<char, 32> text{};
+  const auto [major, minor, patch] = build.release;
+  (void)std::snprintf(text.data(), text.size(), "%d.%d.%d+%08" PRIx32, major, minor, patch, build.id);
+  return text.data();
+}
+
+std::string to_json(const Build& build) {
+  std::array<char, 128> text{};
+  (void)std::snprintf(text.data(), text.size(), R"({"name":"%s","frames":%d,"disk":%d,"law":"%016)" PRIx64 R"("})",
+                      name_of(build).c_str(), build.frames, build.disk, static_cast<std::uint64_t>(build.law));
+  return text.data();
+}
+
+bool asks_for_version(int argc, char** argv) { return argc == 2 && std::string_view{argv[1]} == "--version"; }
+
+int print(const Build& build) { return std::puts(to_json(build).c_str()) < 0 ? 1 : 0; }
+
+}  // namespace tidal::os
