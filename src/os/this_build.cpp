@@ -59,18 +59,22 @@ Build controller_build(Law law) {
 std::string name_of(const Build& build) {
   std::array<char, 32> text{};
   const auto [major, minor, patch] = build.release;
-  (void)std::snprintf(text.data(), text.size(), "%d.%d.%d+%08" PRIx32, major, minor, patch, build.id);
+  (void)std::snprintf(text.data(), text.size(), "%d.%d.%d+%08" PRIx32, major, minor, patch,
+                      build.id);
   return text.data();
 }
 
 std::string to_json(const Build& build) {
   std::array<char, 128> text{};
-  (void)std::snprintf(text.data(), text.size(), R"({"name":"%s","frames":%d,"disk":%d,"law":"%016)" PRIx64 R"("})",
-                      name_of(build).c_str(), build.frames, build.disk, static_cast<std::uint64_t>(build.law));
+  (void)std::snprintf(
+      text.data(), text.size(), R"({"name":"%s","frames":%d,"disk":%d,"law":"%016)" PRIx64 R"("})",
+      name_of(build).c_str(), build.frames, build.disk, static_cast<std::uint64_t>(build.law));
   return text.data();
 }
 
-bool asks_for_version(int argc, char** argv) { return argc == 2 && std::string_view{argv[1]} == "--version"; }
+bool asks_for_version(int argc, char** argv) {
+  return argc == 2 && std::string_view{argv[1]} == "--version";
+}
 
 int print(const Build& build) { return std::puts(to_json(build).c_str()) < 0 ? 1 : 0; }
 

@@ -22,7 +22,8 @@ bool has_been_steady(const Member& member, std::int64_t cycles, Cycle now) {
   return member.present && now - member.steady_since >= cycles;
 }
 
-// To end a drain is to vouch for the host, which may be a new machine, so it starts with no strikes.
+// To end a drain is to vouch for the host, which may be a new machine, so it starts with no
+// strikes.
 void obey(Membership& membership, const DrainOrder& order, Cycle cycle) {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     if (membership.drain.seat == seat) membership.members[seat].strikes = 0;
@@ -83,7 +84,8 @@ Membership next_membership(Membership membership, const Inputs& inputs) {
 int place_in_line(const Membership& membership, Seat seat) {
   const auto merit = [&](Seat each) {
     const Member& member = membership.members[each];
-    return std::tuple{each != membership.leader, !member.present, each == membership.drain.seat, member.strikes, each};
+    return std::tuple{each != membership.leader, !member.present, each == membership.drain.seat,
+                      member.strikes, each};
   };
   int ahead = 0;
   for (Seat other = 0; other < replicas_per_unit; ++other) {

@@ -187,7 +187,7 @@ void Replica::propose(const std::optional<Inputs>& inputs) {
   Proposal proposal = agreement_.propose(inputs);
   proposal.secured = roster_.secured(proposal.base.book.version.formation, keeper_.saved());
   proposal.signature = endpoint_.sign(NodeId::turbine(self_.unit), command(proposal.secured));
-  claim_.reset();  // a late proposal is a quicker answer to it than a promise
+  claim_.reset();        // a late proposal is a quicker answer to it than a promise
   drain_order_.reset();  // obeyed or not; its gateway repeats it for as long as it wants it
   round_.proposed = true;
   round_.secured = proposal.secured;
@@ -205,7 +205,8 @@ Inputs Replica::gather_inputs() const {
                 .requests = desk_.due(base.book, cycle())};
   // One change of members at a time, each decided before the next.
   if (agreement_.is_firm()) inputs.admission = roster_.applicant(base.membership, cycle());
-  if (drain_order_ && may_obey(base.membership, *drain_order_, roster_.whole(base.cycle, is_sound()))) {
+  if (drain_order_ &&
+      may_obey(base.membership, *drain_order_, roster_.whole(base.cycle, is_sound()))) {
     inputs.drain = drain_order_;
   }
   return inputs;

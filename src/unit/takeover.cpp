@@ -20,7 +20,9 @@ void Replica::review_leadership() {
   troubled_cycles_ = unheard || unanswered || bars_newcomer ? troubled_cycles_ + 1 : 0;
 
   if (troubled_cycles_ == patience_cycles) {
-    count(unanswered ? Branch::stood_down_without_vote : unheard ? Branch::stood_down_on_echo : Branch::stood_down_for_newcomer);
+    count(unanswered ? Branch::stood_down_without_vote
+          : unheard  ? Branch::stood_down_on_echo
+                     : Branch::stood_down_for_newcomer);
     if (bars_newcomer) newcomer_wait_.stood_down();
     note(EventKind::stood_down);
     stood_down_ = true;
@@ -141,7 +143,8 @@ Hold Replica::hold() const {
 
 Offer Replica::offer(Epoch epoch) const {
   const Cycle accepted = agreement_.is_member() ? agreement_.accepted().state.cycle : Cycle{};
-  return {epoch, std::max({sample_.cycle, keeper_.cycle(), accepted}), keeper_.book(), last_decided_.membership.drain};
+  return {epoch, std::max({sample_.cycle, keeper_.cycle(), accepted}), keeper_.book(),
+          last_decided_.membership.drain};
 }
 
 // Starts over as a restart would, but keeps the clock and the last decided setpoints.

@@ -27,10 +27,12 @@ bool is_plausible(const Header& header) {
 
 }  // namespace
 
-Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers, Address address)
+Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
+                   Address address)
     : self_(self), address_(address), incarnation_(incarnation), schedule_(schedule) {
   links_.reserve(peers.size());
-  for (const Peer& peer : peers) links_.push_back({.peer = peer, .newest = {.address = peer.address}});
+  for (const Peer& peer : peers)
+    links_.push_back({.peer = peer, .newest = {.address = peer.address}});
   std::sort(links_.begin(), links_.end(),
             [](const Link& a, const Link& b) { return a.peer.id < b.peer.id; });
   greetings_.reserve(links_.size());
@@ -119,7 +121,8 @@ Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_byte
 bool Endpoint::is_fresh(Link& link, const Header& header, bool is_greeting, LocalTime arrived) {
   const Heard heard{header.incarnation, header.sequence, arrived,
                     header.address == Address{} ? link.peer.address : header.address};
-  const bool is_taken = link.newest.incarnation != Incarnation{} && abs(arrived - link.newest.arrived) < silence_before_move;
+  const bool is_taken = link.newest.incarnation != Incarnation{} &&
+                        abs(arrived - link.newest.arrived) < silence_before_move;
   if (is_taken && heard.address != link.newest.address) return false;
 
   const bool for_this_life = header.echoed_incarnation == incarnation_;

@@ -8,8 +8,8 @@
 // this needs a clock or a disk. The same echo gives each frame a round trip, so time rides on all
 // of them.
 //
-// A header also says where its sender listens. Frames go there from the switch to that life on, so a
-// machine can be replaced by one with another address, and nobody else need be told.
+// A header also says where its sender listens. Frames go there from the switch to that life on, so
+// a machine can be replaced by one with another address, and nobody else need be told.
 #pragma once
 
 #include <array>
@@ -79,7 +79,8 @@ struct Traffic {
 
 class Endpoint {
  public:
-  Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers, Address address = {});
+  Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
+           Address address = {});
 
   // The frame in `bytes`, or null if it was dropped. Valid until the next call.
   const Delivery* open(Bytes bytes, LocalTime arrived);

@@ -187,7 +187,8 @@ struct Report {
   Edition newest;  // in force or about to be; what the sender would offer to form from
 };
 
-using Message = std::variant<Greeting, TimeOnly, Sample, Command, Reserve, SafeStop, Proposal, Vote,
-                             Claim, Promise, Offer, Standing, Request, Override, Answer, Report, DrainOrder>;
+using Message =
+    std::variant<Greeting, TimeOnly, Sample, Command, Reserve, SafeStop, Proposal, Vote, Claim,
+                 Promise, Offer, Standing, Request, Override, Answer, Report, DrainOrder>;
 
 }  // namespace tidal

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/hash.hpp"
 #include "os/disk_file.hpp"
 #include "os/scratch_folder.hpp"
 
@@ -45,6 +46,30 @@ bool save(Numbers& store, std::uint64_t value) { return store.write(value) && st
 TEST(Store, FindsNothingOnABlankDisk) {
   CachedFile file;
   EXPECT_EQ(Numbers{file}.found(), std::nullopt);
+}
+
+TEST(Store, NeverOverwritesAValueOfAnotherVersion) {
+  CachedFile file;
+  Numbers ours{file};
+  ASSERT_TRUE(save(ours, 1) && save(ours, 2));
+  const auto covered = std::span{file.cache}.subspan(file.last_write + sizeof(Hash), 14 + 8);
+  Encoder{covered}.put(std::uint16_t{disk_version + 1});
+  Encoder{std::span{file.cache}.subspan(file.last_write)}.put(hash_bytes(covered));
+  const auto before = file.cache;
+
+  Numbers store{file};
+  EXPECT_EQ(store.foreign_version(), disk_version + 1);
+  EXPECT_FALSE(save(store, 3));
+  EXPECT_EQ(file.cache, before);
+  EXPECT_THROW(require_readable("data", store.foreign_version()), InputError);
+}
+
+TEST(Store, NeverOverwritesASoundValueThatItCannotDecode) {
+  CachedFile file;
+  ASSERT_TRUE(StoreOf<std::uint16_t>{file}.write(7));
+  Numbers store{file};
+  EXPECT_FALSE(save(store, 3));
+  EXPECT_EQ(StoreOf<std::uint16_t>{file}.found(), 7);
 }
 
 TEST(Store, FindsTheLastValueSavedInAnyEarlierLife) {

@@ -49,7 +49,7 @@ void Rig::deliver(Seat to, Bytes bytes) {
   if (shells_[to].wakes_on_datagram) shells_[to].due = now_;
 }
 
-void Rig::restart(Seat seat, bool keeps_disk) {
+void Rig::restart(Seat seat, bool keeps_disk, const Build& build) {
   Shell& shell = shells_.at(seat);
   shell = {.born = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
   const Charter charter = charter_of({unit, seat}, schedule(), site_key);

@@ -38,7 +38,7 @@ class Rig {
   void run(Duration span, const Network& network);
   void deliver(Seat to, Bytes bytes);
 
-  void restart(Seat seat, bool keeps_disk);
+  void restart(Seat seat, bool keeps_disk, const Build& build = {});
   void stall(Seat seat, Duration span) { shells_.at(seat).stalled_until = now_ + span; }
 
   [[nodiscard]] TrueTime now() const { return now_; }

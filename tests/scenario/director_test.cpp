@@ -69,6 +69,7 @@ class Play : Executor {
   }
   void restart_turbine(TurbineId id) override { note("restart", id); }
   void reform(TurbineId id) override { note("reform", id); }
+  void set_drained(HostId id, bool drained) override { note(drained ? "drain" : "undrain", id); }
 
   void note(std::string_view what, auto amount) {
     diary.push_back(fmt::format("{} {} {}", in_ms(now_.time_since_epoch()), what, amount));

@@ -133,7 +133,9 @@ TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {
       fingerprint_after([](auto& config) { ++config.turbines; }),
       fingerprint_after([](auto& config) { config.timing.clock_bound -= 1us; }),
       fingerprint_after([](auto& config) { config.hosts.pop_back(); }),
-      fingerprint_after([](auto& config) { config.plants.push_back({{"10.0.0.1", 20'000}}); }),
+      fingerprint_after([](auto& config) {
+        config.plants.push_back({{"10.0.0.1", 20'000}});
+      }),
       fingerprint_after([](auto& config) { config.gateways.pop_back(); })};
   EXPECT_EQ(fingerprints.size(), 6);
 }

@@ -20,7 +20,10 @@ class Leadership : public testing::Test {
   bool order(std::optional<Seat> seat, Cycle seen, std::array<bool, 3> sound = {true, true, true}) {
     if (!may_obey(membership, {seat, seen}, sound)) return false;
     cycle = cycle + 1;
-    membership = next_membership(membership, {.cycle = cycle, .proposer = membership.leader, .present = {true, true, true}, .drain = DrainOrder{seat, seen}});
+    membership = next_membership(membership, {.cycle = cycle,
+                                              .proposer = membership.leader,
+                                              .present = {true, true, true},
+                                              .drain = DrainOrder{seat, seen}});
     return true;
   }
   bool order(std::optional<Seat> seat) { return order(seat, membership.drain.since); }

@@ -125,6 +125,34 @@ TEST(Replica, ALeaderThatIsCutOffFromANewcomerMakesWayForOneThatIsNot) {
   EXPECT_EQ(cycles_missed(rig, 10, delivers), 0);
 }
 
+TEST(Replica, ANewcomerThatNeverJoinsSoonStopsMovingTheLead) {
+  Rig rig = running_unit();
+  std::set<Epoch> reigns;
+  const auto hears_no_proposal = [&](Rig::Frame& frame) {
+    if (carries<Command>(frame)) reigns.insert(std::get<Command>(message_in(frame)).epoch);
+    return frame.to.seat != 2 || !carries<Proposal>(frame);
+  };
+  rig.restart(2, true);
+  EXPECT_EQ(cycles_missed(rig, 4'500, hears_no_proposal), 0);
+  reigns.clear();
+  EXPECT_EQ(cycles_missed(rig, 1'000, hears_no_proposal), 0);
+  EXPECT_LE(reigns.size(), 3);
+}
+
+TEST(Replica, ANewcomerWithAnotherLawIsNotAdmittedAndDisturbsNobody) {
+  Rig rig = running_unit();
+  const Epoch epoch = rig.last_obeyed().epoch;
+  rig.restart(2, true, Build{.law = Hash{1}});
+  int votes = 0;
+  const auto count_votes = [&](Rig::Frame& frame) {
+    if (frame.from.seat == 2 && carries<Vote>(frame)) ++votes;
+    return true;
+  };
+  EXPECT_EQ(cycles_missed(rig, 300, count_votes), 0);
+  EXPECT_EQ(votes, 0);
+  EXPECT_EQ(rig.last_obeyed().epoch, epoch);
+}
+
 TEST(Replica, TheLastTwoOutliveALostProposal) {
   Rig rig = running_unit();
   rig.stall(2, 1h);

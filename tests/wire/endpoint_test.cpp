@@ -120,6 +120,43 @@ TEST_F(Link, NeverReturnsToTheSendersEarlierLife) {
   EXPECT_TRUE(bob_takes(to_bob()));
 }
 
+class Move : public Link {
+ protected:
+  static constexpr Address old_address{1, 1};
+  static constexpr Address new_address{2, 2};
+
+  void start_alice(std::uint64_t life, Address address) {
+    const Peer bob_peer{.id = bob_id, .key = {1}};
+    alice = {alice_id, Incarnation{life}, Hash{1}, std::span{&bob_peer, 1}, address};
+  }
+  Address where_bob_sends() { return bob.seal(alice_id, TimeOnly{}, now).address; }
+};
+
+TEST_F(Move, IsFollowedOnceTheNewMachineHasProvedItselfAndNoReplayUndoesIt) {
+  start_alice(11, old_address);
+  shake_hands();
+  const Packet old = to_bob();
+  now += 1s;
+  start_alice(12, new_address);
+  EXPECT_FALSE(bob_takes(to_bob()));
+  EXPECT_EQ(bob.next_greeting(now)->address, new_address);
+  EXPECT_EQ(where_bob_sends(), old_address);
+  shake_hands();
+  EXPECT_EQ(where_bob_sends(), new_address);
+  now += 1s;
+  EXPECT_FALSE(bob_takes(old));
+  EXPECT_EQ(where_bob_sends(), new_address);
+}
+
+TEST_F(Move, IsIgnoredWhileTheOldMachineIsHeard) {
+  start_alice(11, old_address);
+  shake_hands();
+  start_alice(12, new_address);
+  shake_hands();
+  EXPECT_FALSE(bob_takes(to_bob()));
+  EXPECT_EQ(where_bob_sends(), old_address);
+}
+
 TEST_F(Link, DoesNotPassOnAFloodOfOldFrames) {
   const Packet old = to_bob();
   int greetings = 0;

@@ -24,6 +24,10 @@ inline std::string turbine_path(TurbineId turbine) {
   return "/api/v1/turbines/" + std::to_string(turbine);
 }
 
+inline std::string drain_path(HostId host, bool drained) {
+  return "/api/v1/hosts/" + std::to_string(host) + (drained ? "/drain" : "/undrain");
+}
+
 struct Reply {
   unsigned status = 0;  // zero if no gateway answered, and then `body` says why
   std::string body;

@@ -56,7 +56,8 @@ void ArrayView::hear(NodeId replica, const Report& report, LocalTime arrived) {
     unit.newest = {};
   }
   hear(replica.unit, report.newest, arrived);
-  if (is_deciding(report) && (report.decided > unit.membership_decided || arrived - unit.membership_told >= stale_after())) {
+  if (is_deciding(report) && (report.decided > unit.membership_decided ||
+                              arrived - unit.membership_told >= stale_after())) {
     unit.membership = report.membership;
     unit.membership_decided = report.decided;
     unit.membership_told = arrived;
@@ -77,7 +78,8 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
                    .newest = unit.newest,
                    .sample = unit.sample,
                    .mode = unit.mode,
-  .drain = unit.membership.drain, .leader = unit.membership.leader};
+                   .drain = unit.membership.drain,
+                   .leader = unit.membership.leader};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const std::optional<Heard>& heard = unit.replicas[seat];
     if (!heard) continue;

@@ -21,7 +21,8 @@ std::optional<Obstacle> obstacle_to(NodeId replica, std::optional<Cycle> ordered
                                     const TurbineView& view) {
   const auto& [drained, since] = view.drain;
   if (!is_deciding(view)) return Obstacle{replica.unit, Kind::no_answer};
-  if (drained && drained != replica.seat) return Obstacle{replica.unit, Kind::other_drained, *drained};
+  if (drained && drained != replica.seat)
+    return Obstacle{replica.unit, Kind::other_drained, *drained};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     if (seat != replica.seat && !view.sound[seat]) {
       return Obstacle{replica.unit, Kind::other_not_whole, seat};
@@ -41,14 +42,6 @@ bool is_final(const Obstacle& obstacle) {
 }
 
 }  // namespace
-
-DrainTicket Drainer::drain(const std::vector<NodeId>& replicas, LocalTime now) {
-  return begin(replicas, true, now);
-}
-
-DrainTicket Drainer::undrain(const std::vector<NodeId>& replicas, LocalTime now) {
-  return begin(replicas, false, now);
-}
 
 DrainTicket Drainer::begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now) {
   last_ticket_ = last_ticket_ + 1;
@@ -96,7 +89,8 @@ bool Drainer::pursue_drain(Job& job, const ArrayView& array, LocalTime now) {
     job.result = {job.result.ticket, DrainOutcome::refused, std::move(obstacles)};
     job.draining = false;
     job.since = now;
-    return std::ranges::none_of(job.errands, [](const Errand& each) { return each.ordered_against.has_value(); });
+    return std::ranges::none_of(
+        job.errands, [](const Errand& each) { return each.ordered_against.has_value(); });
   }
 
   for (auto& [replica, ordered_against] : job.errands) {

@@ -48,9 +48,8 @@ struct DrainLetter {
 
 class Drainer {
  public:
-  // `replicas` are those of one host. Each job finishes within some three hundred cycles.
-  DrainTicket drain(const std::vector<NodeId>& replicas, LocalTime now);
-  DrainTicket undrain(const std::vector<NodeId>& replicas, LocalTime now);
+  // Drains one host's replicas, or else undrains them. It finishes within some three hundred cycles.
+  DrainTicket begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now);
 
   // What to send now.
   std::vector<DrainLetter> advance(const ArrayView& array, LocalTime now);
@@ -70,8 +69,6 @@ class Drainer {
     LocalTime since;
     DrainResult result;
   };
-
-  DrainTicket begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now);
 
   // These say whether the job is finished.
   bool pursue_drain(Job& job, const ArrayView& array, LocalTime now);

@@ -28,6 +28,7 @@ class ControlRoom {
   void request(const OperatorRequest& request);
   void restart(TurbineId turbine);
   void reform(TurbineId turbine);
+  void set_drained(HostId host, bool drained);
 
   // Stops watching, and waits until every request has its outcome. Ask for nothing afterwards.
   Views drain();

@@ -1,6 +1,7 @@
 #include "lab/scenario/director.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/overloaded.hpp"
@@ -186,6 +187,7 @@ void Director::apply(FiringId id, const Firing& firing) {
       [&](const verb::Reform&) {
         for (const NodeId node : target) executor_.reform(node.unit);
       },
+      [&](const verb::Drain&) { set_drained(target, true); },
       [](const auto&) {}};
   conditions_.impose(id, *firing.verb, target);
   std::visit(act, *firing.verb);
@@ -201,7 +203,14 @@ void Director::undo(FiringId id) {
   if (std::holds_alternative<verb::Curtail>(*firing.verb)) {
     executor_.request(curtailment(executor_.now(), turbines_of(firing.target), 100));
   }
+  if (std::holds_alternative<verb::Drain>(*firing.verb)) set_drained(firing.target, false);
   record(firing, executor_.now());
+}
+
+void Director::set_drained(const Nodes& replicas, bool drained) {
+  std::set<HostId> hosts;
+  for (const NodeId node : replicas) hosts.insert(schedule_.units[node.unit].replicas[node.seat].host);
+  for (const HostId host : hosts) executor_.set_drained(host, drained);
 }
 
 void Director::record(Firing& firing, std::optional<TrueTime> until) {

@@ -52,6 +52,7 @@ class Director {
   Firing aim(FiringId id, std::uint32_t index, TurbineId acknowledged);
   void apply(FiringId id, const Firing& firing);
   void undo(FiringId id);
+  void set_drained(const Nodes& replicas, bool drained);
   void record(Firing& firing, std::optional<TrueTime> until);
 
   const Scenario& scenario_;

@@ -53,6 +53,9 @@ class Executor {
   virtual void request(const OperatorRequest& request) = 0;
   virtual void restart_turbine(TurbineId turbine) = 0;
   virtual void reform(TurbineId turbine) = 0;
+
+  // Hosts take turns at the gateways, so that two drains at once race. Either may be refused.
+  virtual void set_drained(HostId host, bool drained) = 0;
 };
 
 }  // namespace tidal::lab

@@ -80,13 +80,14 @@ struct Curtail {
 };
 struct RestartTurbine {};
 struct Reform {};  // an engineer overrides the hold of a unit that will not form by itself
+struct Drain {};   // undone by an undrain
 
 }  // namespace verb
 
 using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Cut, verb::Degrade, verb::Clock, verb::CorruptState,
                  verb::Garbage, verb::SlowDisk, verb::FullDisk, verb::FailingDisk, verb::Sensor,
-                 verb::CpuHog, verb::Curtail, verb::RestartTurbine, verb::Reform>;
+                 verb::CpuHog, verb::Curtail, verb::RestartTurbine, verb::Reform, verb::Drain>;
 
 struct ScenarioEvent {
   Duration at{};

@@ -14,6 +14,7 @@ enum class Reach : std::uint8_t {
   processes,  // replicas, gateways and the whole plant
   clocks,     // gateways keep no array time, and are passed over
   replicas,
+  hosts,
   turbines,  // whatever is selected stands for the turbines of its units
 };
 
@@ -40,6 +41,7 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"curtail", Reach::turbines},
     {"restart_turbine", Reach::turbines},
     {"reform", Reach::turbines},
+    {"drain", Reach::hosts},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

@@ -41,6 +41,10 @@ void ControlRoom::reform(TurbineId turbine) {
   asked->reform(turbine, newest);
 }
 
+void ControlRoom::set_drained(HostId host, bool drained) {
+  if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(host, drained);
+}
+
 void ControlRoom::finish() {
   for (const auto& [id, call] : std::exchange(calls_, {})) give_up(call, RequestOutcome::unknown);
 }

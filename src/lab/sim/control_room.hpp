@@ -17,6 +17,7 @@ class ControlRoom {
   void request(const OperatorRequest& request);
   void restart_turbine(TurbineId turbine);
   void reform(TurbineId turbine);
+  void set_drained(HostId host, bool drained);
 
   // Records every request that is still open as unknown.
   void finish();

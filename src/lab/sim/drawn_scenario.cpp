@@ -61,6 +61,14 @@ void draw_overlapping_faults(Scenario& scenario, Dice& dice) {
   }
 }
 
+// Engineers drain hosts amid the faults, often two at once and for less time than it takes.
+void draw_drains(Scenario& scenario, Dice& dice) {
+  for (Duration at = dice.between(0ms, 1000ms); at < fault_span; at += dice.spread(1ms, 5s)) {
+    const auto target = parse_selector(dice.one_of({"host:any", "hosts-of:any:2"}), scenario.array);
+    scenario.events.push_back({.at = at, .verb = verb::Drain{}, .target = {target}, .lasts = dice.spread(20ms, 4s)});
+  }
+}
+
 // An engineer is called only if more than one disk of some unit may have been destroyed.
 bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
@@ -100,6 +108,7 @@ Scenario draw_scenario(std::uint64_t seed) {
   const bool tolerated = dice.chance(0.3);
   scenario.name = fmt::format("seed {}, {}", seed, tolerated ? "one fault at a time" : "overlaps");
   (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, dice);
+  if (dice.chance(0.4)) draw_drains(scenario, dice);
   add_recovery(scenario, !tolerated && needs_engineer(scenario));
   return scenario;
 }

@@ -15,6 +15,11 @@ void GatewayProcess::reform(TurbineId turbine, Version seen) {
   if (gateway_->reform(turbine, seen, local_now())) interrupt();
 }
 
+void GatewayProcess::set_drained(HostId host, bool drained) {
+  gateway_->drainer().begin(stage().schedule.replicas_on(host), drained, local_now());
+  interrupt();
+}
+
 void GatewayProcess::halt() {
   gateway_.reset();
   callers_.clear();
@@ -22,6 +27,7 @@ void GatewayProcess::halt() {
 
 // The answer takes a moment to reach its caller, and is lost if the gateway dies in that moment.
 void GatewayProcess::write_notes() {
+  gateway_->drainer().take_finished();  // the units' own notes tell what came of them
   for (const gateway::Finished& finished : gateway_->take_finished()) {
     later(stage().scenario.network.delay,
           [this, finished] { callers_.extract(finished.ticket).mapped()(finished.result); });

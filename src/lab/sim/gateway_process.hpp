@@ -14,9 +14,10 @@ class GatewayProcess final : public Process {
 
   GatewayProcess(Stage& stage, NodeId id);
 
-  // These three only while it is running. If it dies first, `done` is never called.
+  // These four only while it is running. If it dies first, `done` is never called.
   void submit(const gateway::Submission& submission, Done done);
   void reform(TurbineId turbine, Version seen);
+  void set_drained(HostId host, bool drained);
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
 
  private:

@@ -42,6 +42,7 @@ class World final : public Executor {
   void request(const OperatorRequest& request) override { control_room_.request(request); }
   void restart_turbine(TurbineId turbine) override { control_room_.restart_turbine(turbine); }
   void reform(TurbineId turbine) override { control_room_.reform(turbine); }
+  void set_drained(HostId host, bool drained) override { control_room_.set_drained(host, drained); }
 
  private:
   ReplicaProcess& replica(NodeId node) {

@@ -20,7 +20,8 @@ class Controller {
         replica_(brief.node.charter, {.incarnation = shell_.first_incarnation(),
                                       .disk = store_.found(),
                                       .now = shell_.now(),
-                                      .sync = brief.node.sync, .build = controller_build(pitch_and_brake_law)}),
+                                      .sync = brief.node.sync,
+                                      .build = controller_build(pitch_and_brake_law)}),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_version());
   }

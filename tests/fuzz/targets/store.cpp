@@ -65,6 +65,10 @@ template <typename T>
 std::optional<T> load_and_save(MemoryFile file, const T& next) {
   os::StoreOf<T> store{file};
   const std::optional<T> found = store.found();
+  if (store.foreign_version()) {
+    ensure(!store.write(next), "another build's value was overwritten");
+    return std::nullopt;
+  }
   ensure(store.write(next) && store.sync(), "memory takes every write");
   ensure(hash_of(os::StoreOf<T>{file}.found()) == hash_of(std::optional{next}), "a save was lost");
   return found;
