@@ -58,7 +58,8 @@ void Rig::restart(Seat seat, bool keeps_disk, const Build& build) {
     const auto memory = keeps_disk ? std::optional{turbine_->memory()} : std::nullopt;
     turbine_.emplace(charter, TurbineStart{.incarnation = life, .sea = sea_, .memory = memory});
   } else {
-    replicas_[seat].emplace(charter, ReplicaStart{.incarnation = life, .disk = shell.disk});
+    replicas_[seat].emplace(charter,
+                            ReplicaStart{.incarnation = life, .disk = shell.disk, .build = build});
   }
 }
 

@@ -25,7 +25,8 @@ using Clock = std::chrono::steady_clock;
 constexpr std::int64_t head_start_cycles = 3;
 constexpr std::int64_t turbines_per_further_cycle = 25;
 constexpr std::int64_t longest_head_start_cycles = lifetime_cycles / 2;
-constexpr std::int64_t patience_cycles = 250;  // as long as a gateway can take
+constexpr std::int64_t patience_cycles = 250;        // as long as a gateway can take
+constexpr std::int64_t drain_patience_cycles = 400;  // likewise, to drain a host
 
 constexpr Duration cycles_refreshed_after = 500ms;
 constexpr Duration cycles_trusted_for = 2s;
@@ -89,9 +90,11 @@ class Client::Engine {
     return asio::co_spawn(thread_, std::move(task), std::move(completion));
   }
 
-  awaitable<Reply> call(std::string path, std::string body) {
+  awaitable<Reply> call(std::string path, std::string body,
+                        std::int64_t head_start = head_start_cycles,
+                        std::int64_t patience = patience_cycles) {
     Reply last;
-    Inquiry call{std::move(path), body, body, span(head_start_cycles), span(patience_cycles)};
+    Inquiry call{std::move(path), body, body, span(head_start), span(patience)};
     call.settles = [&](Reply reply, bool /*alone*/) {
       last = std::move(reply);
       return last.status != 0;
@@ -132,6 +135,12 @@ class Client::Engine {
     co_await doors_.make(std::move(call));
     co_return best ? std::move(*best)
                    : same_for_all(turbines, label, RequestOutcome::unknown, Reason::no_gateway);
+  }
+
+  awaitable<Reply> set_drained(HostId host, bool drained) {
+    co_await current_cycles();  // for their length
+    std::string path = "/api/v1/hosts/" + std::to_string(host) + (drained ? "/drain" : "/undrain");
+    co_return co_await call(std::move(path), "{}", drain_patience_cycles, drain_patience_cycles);
   }
 
   awaitable<void> reform(TurbineId turbine) {
@@ -199,6 +208,14 @@ void Client::submit(Submission submission, std::function<void(Result)> done) {
 
 void Client::get(std::string path, std::function<void(Reply)> done) {
   engine_->start(engine_->call(std::move(path), {}), passing_to(std::move(done)));
+}
+
+void Client::set_drained(HostId host, bool drained, std::function<void(Reply)> done) {
+  engine_->start(engine_->set_drained(host, drained), passing_to(std::move(done)));
+}
+
+Reply Client::set_drained(HostId host, bool drained) {
+  return engine_->start(engine_->set_drained(host, drained), asio::use_future).get();
 }
 
 void Client::reform(TurbineId turbine) { engine_->start(engine_->reform(turbine), asio::detached); }

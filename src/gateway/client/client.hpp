@@ -24,10 +24,6 @@ inline std::string turbine_path(TurbineId turbine) {
   return "/api/v1/turbines/" + std::to_string(turbine);
 }
 
-inline std::string drain_path(HostId host, bool drained) {
-  return "/api/v1/hosts/" + std::to_string(host) + (drained ? "/drain" : "/undrain");
-}
-
 struct Reply {
   unsigned status = 0;  // zero if no gateway answered, and then `body` says why
   std::string body;
@@ -45,11 +41,15 @@ class Client {
   // A watcher gets `status_path`. The body is not parsed, so watching costs the client little.
   void get(std::string path, std::function<void(Reply)> done);
 
+  // Drains or undrains a host. The next gateway is asked only once the last has had all its time.
+  void set_drained(HostId host, bool drained, std::function<void(Reply)> done);
+
   // Overrides a hold with whatever version it shows, unseen: for drills, not for people.
   void reform(TurbineId turbine);
 
   // For callers that can wait.
   Result submit(Submission submission);
+  Reply set_drained(HostId host, bool drained);
   Reply get(std::string path);
   Reply post(std::string path, std::string json);  // only for what is safe to repeat
   std::optional<Summary> summary();                // none if no gateway gave one

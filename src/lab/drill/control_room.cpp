@@ -52,7 +52,7 @@ void ControlRoom::restart(TurbineId turbine) {
 void ControlRoom::reform(TurbineId turbine) { clients_[turbine % clients_.size()].reform(turbine); }
 
 void ControlRoom::set_drained(HostId host, bool drained) {
-  clients_[host % clients_.size()].post(gateway::drain_path(host, drained), "", [](const gateway::Reply&) {});
+  clients_[host % clients_.size()].set_drained(host, drained, [](const gateway::Reply&) {});
 }
 
 Views ControlRoom::drain() {

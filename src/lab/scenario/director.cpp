@@ -209,7 +209,8 @@ void Director::undo(FiringId id) {
 
 void Director::set_drained(const Nodes& replicas, bool drained) {
   std::set<HostId> hosts;
-  for (const NodeId node : replicas) hosts.insert(schedule_.units[node.unit].replicas[node.seat].host);
+  for (const NodeId node : replicas)
+    hosts.insert(schedule_.units[node.unit].replicas[node.seat].host);
   for (const HostId host : hosts) executor_.set_drained(host, drained);
 }
 

@@ -100,8 +100,8 @@ std::optional<std::string_view> remedy_for(const Verb& verb, const Selector& sel
     return "one turbine is no process, so name the plant, or unit:N for its controllers";
   }
   if (reach == Reach::hosts && selector.kind != Kind::host && selector.kind != Kind::hosts_of) {
- return "name hosts, such as host:0 or hosts-of:0:2";
-}
+    return "name hosts, such as host:0 or hosts-of:0:2";
+  }
   if (reach == Reach::turbines && is_gateway)
     return "name turbines, such as turbine:0 or turbine:all";
   return std::nullopt;

@@ -65,7 +65,8 @@ void draw_overlapping_faults(Scenario& scenario, Dice& dice) {
 void draw_drains(Scenario& scenario, Dice& dice) {
   for (Duration at = dice.between(0ms, 1000ms); at < fault_span; at += dice.spread(1ms, 5s)) {
     const auto target = parse_selector(dice.one_of({"host:any", "hosts-of:any:2"}), scenario.array);
-    scenario.events.push_back({.at = at, .verb = verb::Drain{}, .target = {target}, .lasts = dice.spread(20ms, 4s)});
+    scenario.events.push_back(
+        {.at = at, .verb = verb::Drain{}, .target = {target}, .lasts = dice.spread(20ms, 4s)});
   }
 }
 
