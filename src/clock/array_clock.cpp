@@ -154,10 +154,12 @@ void ArrayClock::follow_latest(LocalTime now) {
   cold_ = settled_cycles_ < (hears_everyone ? settling_cycles : cold_patience_cycles);
 }
 
-// Two sure clocks that agree are the unit's time. Failing that, the turbine's is: it sets the
-// cycle.
+// Two sure clocks that agree are the unit's time, unless this one is close to either: then the
+// other is the odd one out, and will come by itself. Failing that, the turbine's time holds.
 void ArrayClock::recover(LocalTime now) {
-  auto target = agreeing_pair(offsets(Tier::unit, ClockState::sure, now));
+  const Offsets sure = offsets(Tier::unit, ClockState::sure, now);
+  auto target = agreeing_pair(sure);
+  if (target && abs(fault_tolerant_average(sure)) <= timing_.clock_bound / 4) return;
   if (!target) target = turbine_offset(ClockState::unsure, now);
   if (!target || abs(*target) <= timing_.clock_bound / 4) return;
   step(now, *target);
