@@ -13,7 +13,7 @@ constexpr double rate_gain = 0.002;
 constexpr double rate_leak = 0.01;
 
 // Tier two.
-constexpr double lean_gain = 0.04;  // of the offset, each cycle
+constexpr double lean_gain = 0.05;  // of the offset, each cycle
 constexpr double lean_limit_ppm = 500;
 
 constexpr int reading_lifetime_cycles = 25;
@@ -25,10 +25,19 @@ constexpr int estrangement_cycles = 100;
 
 double as_ppm(Duration gain, Duration span) { return 1e6 * in_s(gain) / in_s(span); }
 
-Duration median(Offsets offsets) {
+Duration upper_median(Offsets offsets) {
   auto* const middle = offsets.begin() + offsets.size() / 2;
   std::nth_element(offsets.begin(), middle, offsets.end());
   return *middle;
+}
+
+// Even one distant clock is worth following: if it is wrong, the unit outvotes whoever leans to it.
+// Of two that disagree, neither counts for more than `limit`.
+Duration limited_median(Offsets offsets, Duration limit) {
+  if (offsets.empty()) return 0ns;
+  for (Duration& offset : offsets) offset = std::clamp(offset, -limit, limit);
+  std::partial_sort(offsets.begin(), offsets.end(), offsets.end());
+  return (offsets[(offsets.size() - 1) / 2] + offsets[offsets.size() / 2]) / 2;
 }
 
 }  // namespace
@@ -131,7 +140,7 @@ void ArrayClock::warm_up(LocalTime now) {
   if (running.empty()) running = offsets(Tier::array, ClockState::unsure, now);
   if (running.empty()) return follow_latest(now);
 
-  const Duration fallback = turbine_offset(ClockState::unsure, now).value_or(median(running));
+  const Duration fallback = turbine_offset(ClockState::unsure, now).value_or(upper_median(running));
   step(now, agreeing_pair(running).value_or(fallback));
   cold_ = false;
 }
@@ -177,7 +186,7 @@ void ArrayClock::steer(LocalTime now) {
   rate_ppm_ += rate_gain * as_ppm(behind_unit, timing_.cycle) - rate_leak * rate_ppm_;
   rate_ppm_ = std::clamp(rate_ppm_, -rate_limit_ppm, rate_limit_ppm);
 
-  const Duration behind_array = fault_tolerant_average(offsets(Tier::array, ClockState::sure, now));
+  const Duration behind_array = limited_median(offsets(Tier::array, ClockState::sure, now), bound);
   const double lean_ppm =
       std::clamp(lean_gain * as_ppm(behind_array, timing_.cycle), -lean_limit_ppm, lean_limit_ppm);
 

@@ -35,6 +35,24 @@ TEST(Regression, AClockAtTheEdgeOfTheBoundDoesNotSilenceAGoodOne) {
   expect_to_pass({378, 10836, 23204});
 }
 
+TEST(Regression, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
+  expect_to_pass({3324721166823265});
+  Scenario scenario = scenario_with(R"({at_s = 0.1, do = "kill", target = "follower:0"},
+      {at_s = 0.6, do = "clock", target = "follower:0", step_us = -200})",
+                                    {.duration_s = 1, .setpoints_per_s = 0});
+  scenario.network = {.delay = 96us, .jitter = 79us};
+  for (scenario.seed = 0; scenario.seed < 400; ++scenario.seed) {
+    scenario.events.back().at += 25us;
+    play(scenario);
+  }
+}
+
+TEST(Regression, TheArrayStaysTogetherWithAThirdOfItsReplicasDead) {
+  const auto run = play(R"({at_s = 0.5, do = "kill", target = "leader:all"})",
+                        {.turbines = 40, .hosts = 10, .duration_s = 6, .setpoints_per_s = 0});
+  EXPECT_LT(run.report.figures.skew_array_us_p999, 500);
+}
+
 TEST(Regression, AHealedOscillatorDoesNotOvershoot) { expect_to_pass({23238}); }
 
 TEST(Regression, ARestartedPlantUsesNoCycleTwice) {
