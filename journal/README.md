@@ -11,6 +11,7 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 - [takeover-under-load](takeover-under-load.md): why 400 takeovers at once stopped turbines
 - [time](time.md): two tiers of clocks, and no master
 - [links](links.md): forged and replayed frames
+- [keys](keys.md): a keyring for each machine, changed while running
 - [placement](placement.md): which replica runs where
 
 **Around it**

@@ -58,10 +58,9 @@ about those branches.
 It also gives each process a core of its own. So it could not show survivors duelling for the lead
 when 400 takeovers overload a machine. A drill found that.
 
-## Still open
+## The last two seeds
 
 A fourth campaign, `tidal campaign --seeds 3324721166811136..3324721166919135`, ran 1,021 unit-hours and
 failed 2 of 108,000 seeds, both on P4. In the first, a clock had jumped to before cycle zero and its
-replica slept until time caught up; that is fixed. Seed 3324721166823265 is not. One replica is dead, and
-another's clock is still 150 µs out after a fault. The good replica then turns unsure for three cycles,
-and the turbine stops safely.
+replica slept until time caught up. In the second, 3324721166823265, a turbine
+[stepped away from its one good replica](time.md#a-step-too-many).

@@ -47,6 +47,15 @@ its bound has not failed, and the fix was in the system.
 The offset gain later went from 0.1 to 0.2: with one replica dead, a good follower sat 80 to 90 µs from
 its turbine, and one slow round trip could use up the rest of its bound.
 
+## A step too many
+
+In seed 3324721166823265 one replica was dead, and another's clock jumped by 178 µs on a slow network. The
+good replica went silent and the turbine stopped. We blamed the rule for who may vouch for whom, which had
+just changed. A print of every reading showed otherwise. The turbine read its two replicas at -30 and
+-184 µs, and was unsure because of the second. The two "agreed", being within the bound of each other, so
+it stepped to their middle: 107 µs away from the good one. Now a clock stays put if the fault-tolerant
+average says that it is close. Over 960 runs aimed at this case, P4 broke three times before and never after.
+
 ## Across the array
 
 | Lean, ppm for each µs | Simulated, 100 turbines | Real, 400 turbines |
@@ -54,4 +63,18 @@ its turbine, and one slow round trip could use up the rest of its bound.
 | 2 | 491 µs (42 in a unit) | 628 to 691 µs |
 | **4** | 268 µs (44 in a unit) | 333 to 585 µs |
 
-Nothing depends on this figure but how evenly the ten phases spread the load.
+With every leader dead for two seconds, real skew reached 850 µs. That looked like a transient, and was
+not: left dead in the simulator, the array kept drifting apart. The lean used the same average as tier
+one, which makes no correction from a single reading, and little from two. But tier two needs no such
+care, because a unit outvotes a replica that leans the wrong way. Simulated, 200 turbines, three seeds:
+
+| Lean towards | ppm for each µs | Calm, µs | Leaders dead for 6 s, µs | In a unit, µs |
+|---|---|---|---|---|
+| the fault-tolerant average | 4 | 253 to 299 | 1,869 to 2,423 | 32 to 35 |
+| the same, or half of a single reading | 4 | 256 to 300 | 841 to 1,063 | 32 to 35 |
+| the median of the others | 4 | 224 to 284 | 533 to 692 | 32 to 36 |
+| **the median of the others** | **5** | 218 to 282 | 440 to 666 | 33 to 38 |
+| the median of the others | 12 | 204 to 275 | 275 to 548 | 41 to 43 |
+
+More gain buys array skew with unit skew, which matters more. What remains probably comes from replicas
+whose four distant peers are all dead. Nothing depends on this figure but how evenly the ten phases spread the load.

@@ -14,6 +14,7 @@ Inheritance::Inheritance() {
   if (::fstat(file.number(), &status) != 0) refuse();
   brief_.resize(static_cast<std::size_t>(status.st_size));
   if (::pread(file.number(), brief_.data(), brief_.size(), 0) != status.st_size) refuse();
+  keys_.emplace(Descriptor{inherited::keys});
   if (::fcntl(inherited::lab, F_GETFD) >= 0) {
     lab_ = std::make_unique<LabBlock>(Descriptor{inherited::lab});
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "os/demo_block.hpp"
+#include "os/key_board.hpp"
 #include "os/lab_block.hpp"
 #include "os/shared_memory.hpp"
 
@@ -16,8 +17,9 @@ namespace tidal::os {
 namespace inherited {
 inline constexpr int brief = 3;
 inline constexpr int records = 4;
-inline constexpr int lab = 5;   // only in a drill
-inline constexpr int demo = 6;  // only for the gateways of `tidal up`
+inline constexpr int keys = 5;
+inline constexpr int lab = 6;   // only in a drill
+inline constexpr int demo = 7;  // only for the gateways of `tidal up`
 }  // namespace inherited
 
 struct GatewayBrief {
@@ -74,6 +76,8 @@ class Inheritance {
     return brief;
   }
 
+  [[nodiscard]] const KeyBoard& keys() const { return *keys_; }
+
   // Null except in a drill.
   [[nodiscard]] const LabBlock* lab() const { return lab_.get(); }
 
@@ -84,6 +88,7 @@ class Inheritance {
   [[noreturn]] static void refuse();
 
   std::vector<std::byte> brief_;
+  std::optional<KeyBoard> keys_;
   std::unique_ptr<LabBlock> lab_;
   std::unique_ptr<DemoBlock> demo_;
 };

@@ -7,8 +7,8 @@
 namespace tidal::os {
 namespace {
 
-Descriptor create(std::size_t bytes) {
-  Descriptor file{::memfd_create("tidal", MFD_CLOEXEC)};
+Descriptor create(std::size_t bytes, const char* label) {
+  Descriptor file{::memfd_create(label, MFD_CLOEXEC)};
   if (!file.is_open() || ::ftruncate(file.number(), static_cast<off_t>(bytes)) != 0) {
     fail_to("create shared memory", raise_limits);
   }
@@ -17,7 +17,8 @@ Descriptor create(std::size_t bytes) {
 
 }  // namespace
 
-SharedMemory::SharedMemory(std::size_t bytes) : SharedMemory(create(bytes)) {}
+SharedMemory::SharedMemory(std::size_t bytes, const char* label)
+    : SharedMemory(create(bytes, label)) {}
 
 SharedMemory::SharedMemory(Descriptor inherited, std::optional<Window> window)
     : file_(std::move(inherited)) {

@@ -17,7 +17,7 @@ struct Window {
 
 class SharedMemory {
  public:
-  explicit SharedMemory(std::size_t bytes);
+  explicit SharedMemory(std::size_t bytes, const char* label = "tidal");  // shown in /proc
   // Maps all of it, or only a window, which begins at a page boundary.
   explicit SharedMemory(Descriptor inherited, std::optional<Window> window = std::nullopt);
   SharedMemory(const SharedMemory&) = delete;

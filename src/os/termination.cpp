@@ -6,7 +6,10 @@
 namespace tidal::os {
 namespace {
 
-std::atomic<bool> requested;  // NOLINT(*-non-const-global-variables): a handler has nothing else
+// NOLINTBEGIN(*-non-const-global-variables): a handler has nothing else
+std::atomic<bool> requested;
+std::atomic<bool> reload_requested;
+// NOLINTEND(*-non-const-global-variables)
 
 }  // namespace
 
@@ -16,5 +19,11 @@ void catch_termination() {
 }
 
 bool termination_requested() { return requested; }
+
+void catch_reload() {
+  (void)std::signal(SIGHUP, [](int) { reload_requested = true; });
+}
+
+bool take_reload_request() { return reload_requested.exchange(false); }
 
 }  // namespace tidal::os

@@ -6,4 +6,8 @@ namespace tidal::os {
 void catch_termination();
 bool termination_requested();
 
+// Likewise for SIGHUP. Each is told once.
+void catch_reload();
+bool take_reload_request();
+
 }  // namespace tidal::os

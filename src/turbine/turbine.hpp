@@ -46,6 +46,7 @@ class Turbine {
   void clear_notes() { notes_.clear(); }
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
+  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
 
   // The shell saves this before the first advance. After that it may do so lazily, off the cycle's
   // thread: every second, and soon after a LatchChanged note or while `awaits_save`. It passes back

@@ -44,6 +44,7 @@ class Replica {
   void clear_notes() { notes_.clear(); }
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
+  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
 
   // After each advance the shell asks for a book to save, copies it, and saves it off the cycle's
   // thread. There is no other until it has called save_finished, which can wait for the next wake.

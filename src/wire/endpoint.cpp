@@ -95,7 +95,13 @@ Tag Endpoint::sign(NodeId peer, const Command& command) {
 }
 
 bool Endpoint::is_signed_by(NodeId peer, const Reserve& reserve) {
-  return is_authentic(link_to(peer).peer.key, Encoded{reserve.command}.bytes(), reserve.signature);
+  return link_to(peer).peer.has_sealed(Encoded{reserve.command}.bytes(), reserve.signature);
+}
+
+void Endpoint::rekey(const LinkKeys& keys) {
+  Peer& peer = link_to(keys.peer).peer;
+  peer.key = keys.key;
+  peer.spare_key = keys.spare_key;
 }
 
 Endpoint::Link& Endpoint::link_to(NodeId peer) {
@@ -115,7 +121,7 @@ Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_byte
   Link* link = header.to == self_ ? find(header.from) : nullptr;
   Tag tag;
   std::memcpy(tag.data(), tag_bytes.data(), tag.size());
-  return link != nullptr && is_authentic(link->peer.key, signed_bytes, tag) ? link : nullptr;
+  return link != nullptr && link->peer.has_sealed(signed_bytes, tag) ? link : nullptr;
 }
 
 bool Endpoint::is_fresh(Link& link, const Header& header, bool is_greeting, LocalTime arrived) {

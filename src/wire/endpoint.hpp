@@ -95,6 +95,9 @@ class Endpoint {
   Tag sign(NodeId peer, const Command& command);
   bool is_signed_by(NodeId peer, const Reserve& reserve);
 
+  // From now on the link has these keys. Nothing else about it changes.
+  void rekey(const LinkKeys& keys);
+
   // Begins a new life, to which no earlier frame is addressed.
   void reincarnate(Incarnation incarnation) { incarnation_ = incarnation; }
 

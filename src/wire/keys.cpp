@@ -19,6 +19,27 @@ LinkKey key_between(NodeId a, NodeId b, const SiteKey& site_key) {
   return key;
 }
 
+auto ends_of(const LinkKeys& link) { return std::pair{link.self, link.peer}; }
+
+}  // namespace
+
+// SipHash with a 128-bit result: a keyed function made for short inputs, which needs no nonce.
+Tag authenticate(const LinkKey& key, Bytes bytes) {
+  Tag tag;
+  crypto_shorthash_siphashx24(tag.data(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                              bytes.size(), key.data());
+  return tag;
+}
+
+bool is_authentic(const LinkKey& key, Bytes bytes, const Tag& tag) {
+  return crypto_verify_16(authenticate(key, bytes).data(), tag.data()) == 0;
+}
+
+const LinkKeys* Keyring::find(NodeId self, NodeId peer) const {
+  const auto found = std::ranges::lower_bound(links, std::pair{self, peer}, {}, ends_of);
+  return found != links.end() && ends_of(*found) == std::pair{self, peer} ? &*found : nullptr;
+}
+
 std::vector<NodeId> partners_of(NodeId node, const Schedule& schedule) {
   std::vector<NodeId> partners;
   if (node.is_gateway()) {
@@ -41,35 +62,45 @@ std::vector<NodeId> partners_of(NodeId node, const Schedule& schedule) {
   return partners;
 }
 
-}  // namespace
-
-// SipHash with a 128-bit result: a keyed function made for short inputs, which needs no nonce.
-Tag authenticate(const LinkKey& key, Bytes bytes) {
-  Tag tag;
-  crypto_shorthash_siphashx24(tag.data(), reinterpret_cast<const unsigned char*>(bytes.data()),
-                              bytes.size(), key.data());
-  return tag;
+Keyring keyring_of(std::span<const NodeId> nodes, const Schedule& schedule, const SiteKey& site_key,
+                   const std::optional<SiteKey>& spare_site_key) {
+  Keyring keyring;
+  for (const NodeId node : nodes) {
+    for (const NodeId partner : partners_of(node, schedule)) {
+      LinkKeys link{node, partner, key_between(node, partner, site_key)};
+      if (spare_site_key) link.spare_key = key_between(node, partner, *spare_site_key);
+      keyring.links.push_back(link);
+    }
+  }
+  std::ranges::sort(keyring.links, {}, ends_of);
+  return keyring;
 }
 
-bool is_authentic(const LinkKey& key, Bytes bytes, const Tag& tag) {
-  return crypto_verify_16(authenticate(key, bytes).data(), tag.data()) == 0;
-}
-
-std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {
   std::vector<Peer> peers;
   for (const NodeId partner : partners_of(node, schedule)) {
-    peers.push_back({partner, schedule.address_of(partner), key_between(node, partner, site_key)});
+    const LinkKeys* link = keyring.find(node, partner);
+    ensure(link != nullptr, "a node was started without the keys of its links");
+    peers.push_back({partner, schedule.address_of(partner), link->key, link->spare_key});
   }
   return peers;
 }
 
-Charter charter_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
+Charter charter_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {
   Charter charter{.self = node,
                   .address = schedule.address_of(node),
                   .schedule = schedule.fingerprint,
                   .timetable = schedule.timetable(node.unit)};
-  for (const Peer& peer : peers_of(node, schedule, site_key)) charter.peers.push_back(peer);
+  for (const Peer& peer : peers_of(node, schedule, keyring)) charter.peers.push_back(peer);
   return charter;
+}
+
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
+  return peers_of(node, schedule, keyring_of({&node, 1}, schedule, site_key));
+}
+
+Charter charter_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
+  return charter_of(node, schedule, keyring_of({&node, 1}, schedule, site_key));
 }
 
 }  // namespace tidal

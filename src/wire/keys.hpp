@@ -1,8 +1,14 @@
-// Each pair of nodes that talk shares a key of its own, derived from the site's. A node is given
-// only the keys of its own links.
+// Each pair of nodes that talk shares a key of its own, derived from the site's. The site's key
+// stays with its engineer: a machine is given a keyring, and a node only the keys of its own links.
+//
+// A key is changed in three steps: everyone accepts the new one, then everyone seals with it, then
+// everyone drops the old. Nodes that are one step apart understand each other, so nothing has to
+// happen at the same moment, and nothing is negotiated.
 #pragma once
 
 #include <array>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/codec.hpp"
@@ -18,14 +24,38 @@ using Tag = std::array<std::uint8_t, 16>;
 Tag authenticate(const LinkKey& key, Bytes bytes);
 bool is_authentic(const LinkKey& key, Bytes bytes, const Tag& tag);
 
+// One end of a link.
+struct LinkKeys {
+  NodeId self;
+  NodeId peer;
+  LinkKey key{};
+  std::optional<LinkKey> spare_key;  // also accepted, while the key is being changed
+};
+
+struct Keyring {
+  std::vector<LinkKeys> links;  // sorted by `self`, then `peer`
+
+  // Null if it is not on this ring.
+  [[nodiscard]] const LinkKeys* find(NodeId self, NodeId peer) const;
+};
+
+// Everyone that `node` talks to.
+std::vector<NodeId> partners_of(NodeId node, const Schedule& schedule);
+
+// The keys of all the links of `nodes`.
+Keyring keyring_of(std::span<const NodeId> nodes, const Schedule& schedule, const SiteKey& site_key,
+                   const std::optional<SiteKey>& spare_site_key = std::nullopt);
+
 struct Peer {
   NodeId id;
   Address address;
   LinkKey key{};
-};
+  std::optional<LinkKey> spare_key;
 
-// Everyone that `node` talks to.
-std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
+  [[nodiscard]] bool has_sealed(Bytes bytes, const Tag& tag) const {
+    return is_authentic(key, bytes, tag) || (spare_key && is_authentic(*spare_key, bytes, tag));
+  }
+};
 
 // All that a replica or a turbine needs to know of the schedule and the keys.
 struct Charter {
@@ -36,6 +66,11 @@ struct Charter {
   Bounded<Peer, limits::links> peers;
 };
 
+// The ring must hold all the node's links.
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring);
+Charter charter_of(NodeId node, const Schedule& schedule, const Keyring& keyring);
+
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
 Charter charter_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
 
 }  // namespace tidal

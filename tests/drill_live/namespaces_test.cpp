@@ -11,6 +11,7 @@
 #include "drill_live/drill_fixture.hpp"
 #include "lab/drill/control_room.hpp"
 #include "lab/drill/witness.hpp"
+#include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "os/true_clock.hpp"
@@ -68,7 +69,9 @@ class Namespaces : public Drills {
     for (HostId host = 0; host < hosts; ++host) plug_in(host);
     claim_run_folder(out_, info_);
     write_text(out_ / "array.toml", to_toml(SiteConfig{schedule_.config, {.data = "."}}));
-    os::read_or_create_secret(out_ / SiteFiles{}.site_key);
+    os::write_keyring(
+        out_ / SiteFiles{}.keyring,
+        os::SiteKeys::drawn().keyring_for(os::Share::whole(schedule_.config), schedule_));
     access_.token = os::read_or_create_secret(out_ / SiteFiles{}.gateway_token);
   }
 

@@ -87,8 +87,9 @@ TEST(Garbage, ReachesEachOfAnEndpointsDefencesAndPassesNone) {
   const NodeId victim_id = NodeId::replica(0, 0);
   const NodeId peer_id = NodeId::turbine(0);
   Endpoint victim{victim_id, Incarnation{1}, schedule.fingerprint,
-                  peers_of(victim_id, schedule, {})};
-  Endpoint peer{peer_id, Incarnation{2}, schedule.fingerprint, peers_of(peer_id, schedule, {})};
+                  peers_of(victim_id, schedule, SiteKey{})};
+  Endpoint peer{peer_id, Incarnation{2}, schedule.fingerprint,
+                peers_of(peer_id, schedule, SiteKey{})};
   GarbageMaker maker{schedule, victim_id, Random{1}};
   overhear_talk(peer, victim, victim_id, maker);
   ASSERT_GT(victim.traffic().delivered, 0U);

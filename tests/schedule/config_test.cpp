@@ -38,7 +38,7 @@ TEST(Config, ExamplePlansAndShowsTheTrueDefaults) {
   EXPECT_EQ(plan(config.array).units.size(), 12);
   EXPECT_EQ(config.array.timing, Timing{});
   const auto folder = std::filesystem::path{example}.parent_path();
-  EXPECT_EQ(config.files.site_key, folder / SiteFiles{}.site_key);
+  EXPECT_EQ(config.files.keyring, folder / SiteFiles{}.keyring);
   EXPECT_EQ(config.files.gateway_token, folder / SiteFiles{}.gateway_token);
   EXPECT_EQ(config.files.data, folder / SiteFiles{}.data);
 }

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "os/udp_socket.hpp"
@@ -25,13 +26,20 @@ class Host : public ::testing::Test {
  protected:
   Host() {
     os::write_private_file(folder_ / "array.toml", to_toml({lease_.config()}));
-    os::read_or_create_secret(folder_ / "site.key");
+    write_keyring();
+  }
+
+  void write_keyring() const {
+    const Schedule schedule = plan(lease_.config());
+    os::write_keyring(folder_ / "keyring",
+                      keys_.keyring_for(os::Share::whole(schedule.config), schedule));
   }
 
   [[nodiscard]] std::vector<std::string> share(const char* flag, const char* index) const {
     return {"host", "--config", folder_ / "array.toml", flag, index};
   }
 
+  os::SiteKeys keys_ = os::SiteKeys::drawn();
   const ScratchFolder folder_;
   const os::LoopbackLease lease_{loopback_config(2, 3, 0, 1)};
   const gateway::Access access_{os::gateway_urls(lease_.config()),
@@ -84,6 +92,44 @@ TEST_F(Host, PlaysNoDemoFaultEvenForTheTokenThatHasEveryRight) {
       << "it shares only its records";
 }
 
+TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
+  Attendant attendant;
+  std::deque<RunningTidal> machines;
+  for (const char* index : {"0", "1", "2"}) machines.emplace_back(share("--host", index));
+  machines.emplace_back(share("--gateway", "0"));
+  machines.emplace_back(share("--plant", "0"));
+  ASSERT_TRUE(attendant.sees_health(access_)) << machines[0].output();
+
+  const auto reload = [](const RunningTidal& machine) {
+    const std::size_t said = machine.output().size();
+    machine.signal(SIGHUP);
+    EXPECT_TRUE(
+        eventually([&] { return machine.output().find("keyring", said) != std::string::npos; }));
+    return machine.output().substr(said);
+  };
+  for (int step = 1; step <= 3; ++step) {
+    keys_.rotate();
+    write_keyring();
+    for (const RunningTidal& machine : machines) {
+      const auto before = machine.children();
+      ASSERT_THAT(reload(machine), HasSubstr("is in force"));
+      EXPECT_EQ(machine.children(), before);
+    }
+  }
+
+  // A host that has only ever held the new key is let in by all the rest.
+  const Cycle rotated = gateway::Client{access_}.summary().value().cycle;
+  ASSERT_EQ(machines.front().end_with(SIGTERM), 0);
+  const RunningTidal newcomer{share("--host", "0")};
+  EXPECT_TRUE(attendant.tends_until(access_, [&] {
+    return gateway::Client{access_}.summary().value().cycle > rotated + 100 && is_healthy(access_);
+  }));
+
+  for (int step = 1; step <= 2; ++step) keys_.rotate();
+  write_keyring();
+  EXPECT_THAT(reload(machines[1]), HasSubstr("Keeping the old keyring"));
+}
+
 TEST_F(Host, ItsRecordsCanBeExported) {
   RunningTidal plant{share("--plant", "0")};
   ASSERT_TRUE(eventually([&] { return plant.output().find("Running") != std::string::npos; }));
@@ -109,11 +155,11 @@ TEST_F(Host, AHostThatTheConfigLacksIsRefused) {
   EXPECT_THAT(host.output(), HasSubstr("there is no host 3"));
 }
 
-TEST_F(Host, ADamagedSiteKeyIsRefused) {
-  os::write_private_file(folder_ / "site.key", "hunter2\n");
+TEST_F(Host, ADamagedKeyringIsRefused) {
+  os::write_private_file(folder_ / "keyring", "hunter2\n");
   RunningTidal host{share("--host", "0")};
   EXPECT_EQ(host.end_with(0), 2);
-  EXPECT_THAT(host.output(), HasSubstr("site.key is not a secret"));
+  EXPECT_THAT(host.output(), HasSubstr("keyring is damaged"));
 }
 
 }  // namespace

@@ -75,6 +75,8 @@ RunningTidal::~RunningTidal() {
   if (pid_ > 0) end_with(SIGTERM);
 }
 
+void RunningTidal::signal(int number) const { ::kill(pid_, number); }
+
 int RunningTidal::end_with(int signal) {
   ::kill(pid_, signal);
   int status = 0;

@@ -29,6 +29,8 @@ class RunningTidal {
   RunningTidal& operator=(const RunningTidal&) = delete;
   ~RunningTidal();
 
+  void signal(int number) const;
+
   // The exit status, or -1 if a signal ended it. Signal 0 only waits.
   int end_with(int signal);
 

@@ -49,6 +49,25 @@ TEST_F(Link, DeliversOnlyAfterOneExchangeOfGreetings) {
   EXPECT_FALSE(bob.next_greeting(now));
 }
 
+TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
+  constexpr LinkKey old_key{1};
+  constexpr LinkKey new_key{2};
+  shake_hands();
+  const Packet under_old_key = to_bob();
+  for (LinkKeys step : {LinkKeys{.key = old_key, .spare_key = new_key},
+                        LinkKeys{.key = new_key, .spare_key = old_key}, LinkKeys{.key = new_key}}) {
+    for (Endpoint* end : {&alice, &bob}) {
+      step.peer = end == &alice ? bob_id : alice_id;
+      end->rekey(step);
+      EXPECT_TRUE(bob_takes(to_bob()));
+      EXPECT_NE(alice.open(from(bob, alice_id), now), nullptr);
+      EXPECT_TRUE(bob.is_signed_by(alice_id, {{}, alice.sign(bob_id, {})}));
+    }
+  }
+  EXPECT_FALSE(bob_takes(under_old_key));
+  EXPECT_EQ(bob.traffic().forged, 1U);
+}
+
 TEST_F(Link, RefusesAFrameWithAnyBitChanged) {
   shake_hands();
   const Packet genuine = to_bob();

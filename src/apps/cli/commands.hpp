@@ -9,6 +9,7 @@ namespace tidal {
 
 // Planning an array.
 void add_plan_command(CLI::App& app);
+void add_keys_command(CLI::App& app);
 
 // Running it.
 void add_up_command(CLI::App& app);

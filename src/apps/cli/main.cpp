@@ -15,6 +15,7 @@ void add_commands(CLI::App& app) {
 
   // Planning an array.
   add_plan_command(app);
+  add_keys_command(app);
 
   // Running it.
   add_up_command(app);

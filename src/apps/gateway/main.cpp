@@ -4,7 +4,5 @@
 int main(int argc, char** argv) {
   using namespace tidal;
   if (os::asks_for_version(argc, argv)) return os::print(os::this_build());
-  return os::run_child("tidal-gateway", [](const os::Inheritance& inheritance) {
-    gateway::serve(inheritance.brief<os::GatewayBrief>(), inheritance.lab(), inheritance.demo());
-  });
+  return os::run_child("tidal-gateway", gateway::serve);
 }

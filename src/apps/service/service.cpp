@@ -10,6 +10,7 @@
 #include "gateway/client/client.hpp"
 #include "os/disk_file.hpp"
 #include "os/incarnation.hpp"
+#include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/saboteur.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -95,6 +96,21 @@ void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Acc
   }
 }
 
+// A keyring that is refused leaves the old one in force.
+void reload_keys(const fs::path& file, os::Launch& launch, os::Supervisor& supervisor) {
+  try {
+    Keyring keyring = os::read_keyring(file, launch.share, launch.schedule);
+    if (!os::is_within_one_step(launch.keyring, keyring)) {
+      throw InputError(file.string() + " skips a step of a rotation, or is another site's");
+    }
+    supervisor.rekey(keyring);
+    launch.keyring = std::move(keyring);
+    say("The new keyring is in force.");
+  } catch (const InputError& error) {
+    say(fmt::format("Keeping the old keyring: {}", error.what()));
+  }
+}
+
 }  // namespace
 
 void run_array(const UpOptions& options) {
@@ -111,7 +127,8 @@ void run_array(const UpOptions& options) {
   clear_last_run(folder);
   const SiteFiles names;
   os::Launch launch = service_launch(site, os::Share::whole(config), config.timing.drift_ppm);
-  launch.site_key = os::to_site_key(os::read_or_create_secret(folder / names.site_key));
+  launch.keyring = os::SiteKeys::read_or_draw(folder / os::site_key_file_name)
+                       .keyring_for(launch.share, launch.schedule);
   launch.token = os::read_or_create_secret(folder / names.gateway_token);
   launch.data = folder / names.data;
   launch.run = folder;
@@ -139,22 +156,26 @@ void run_array(const UpOptions& options) {
 
 void run_share(const fs::path& config, const os::Share& share) {
   os::catch_termination();
+  os::catch_reload();
   const SiteConfig site = read_config(config);
   // Separate machines drift by themselves too, so the software clocks take only half the bound.
   os::Launch launch = service_launch(site, share, site.array.timing.drift_ppm / 2);
-  launch.site_key = os::to_site_key(os::read_secret(site.files.site_key));
+  launch.keyring = os::read_keyring(site.files.keyring, share, launch.schedule);
   if (!share.gateways.empty()) launch.token = os::read_secret(site.files.gateway_token);
   launch.data = site.files.data;
   launch.run = site.files.data;
 
-  const os::Supervisor supervisor{launch};
+  os::Supervisor supervisor{launch};
   try {
     write_run_info(launch.run, describe_run("tidal host", RunKind::service, launch.schedule));
   } catch (const InputError& error) {
     say(error.what());  // only `tidal export` needs it, and a full disk must stop no turbine
   }
   say(fmt::format("Running {} processes. Ctrl-C stops them.", supervisor.processes().size()));
-  while (!os::termination_requested()) os::sleep_until(os::true_now() + glance_period);
+  while (!os::termination_requested()) {
+    if (os::take_reload_request()) reload_keys(site.files.keyring, launch, supervisor);
+    os::sleep_until(os::true_now() + glance_period);
+  }
 }
 
 }  // namespace tidal

@@ -67,6 +67,7 @@ class Gateway {
 
   [[nodiscard]] const ArrayView& view() const { return view_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
+  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
 
  private:
   struct Job {

@@ -32,12 +32,14 @@ GatewayCharter charter_from(const os::GatewayBrief& brief) {
 
 class Shell : public Loop {
  public:
-  Shell(const os::GatewayBrief& brief, const os::LabBlock* lab, const os::DemoBlock* demo)
+  Shell(const os::GatewayBrief& brief, const os::Inheritance& inheritance)
       : self_(NodeId::gateway(brief.index)),
         records_(os::Descriptor{os::inherited::records}, brief.records),
-        port_(self_, brief.schedule.gateways.at(brief.index), lab),
+        port_(self_, brief.schedule.gateways.at(brief.index), inheritance.lab()),
+        keys_(inheritance.keys(), self_),
         gateway_(charter_from(brief), incarnation_),
-        api_(gateway_, *this, {brief.index, brief.schedule, brief.token, brief.data_folder, demo}),
+        api_(gateway_, *this,
+             {brief.index, brief.schedule, brief.token, brief.data_folder, inheritance.demo()}),
         server_(io_, brief.schedule.config.gateways.at(brief.index).http_address,
                 brief.schedule.config.gateways.at(brief.index).http_port,
                 [this](const HttpRequest& request, const Respond& respond) {
@@ -63,6 +65,7 @@ class Shell : public Loop {
 
  private:
   void on_beat() {
+    keys_.update(gateway_);
     for (int round = 0; round < inboxes_per_beat; ++round) {
       const std::span<const os::Arrival> arrivals = port_.receive(inbox_);
       for (const os::Arrival& arrival : arrivals) {
@@ -96,6 +99,7 @@ class Shell : public Loop {
   boost::asio::io_context io_{1};
   boost::asio::steady_timer timer_{io_};
   os::Port port_;
+  os::KeyBoard::Reader keys_;
   os::Inbox inbox_;
   Gateway gateway_;
   Api api_;
@@ -104,8 +108,9 @@ class Shell : public Loop {
 
 }  // namespace
 
-void serve(const os::GatewayBrief& brief, const os::LabBlock* lab, const os::DemoBlock* demo) {
-  Shell{brief, lab, demo}.run();
+void serve(const os::Inheritance& inheritance) {
+  const auto brief = inheritance.brief<os::GatewayBrief>();
+  Shell{brief, inheritance}.run();
 }
 
 }  // namespace tidal::gateway

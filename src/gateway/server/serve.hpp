@@ -5,8 +5,8 @@
 
 namespace tidal::gateway {
 
-// Runs until the process is ended; a gateway has nothing to save. `lab` is null except in a drill,
-// and `demo` except under `tidal up`. Throws InputError if an address cannot be had.
-void serve(const os::GatewayBrief& brief, const os::LabBlock* lab, const os::DemoBlock* demo);
+// Runs until the process is ended; a gateway has nothing to save.
+// Throws InputError if an address cannot be had.
+void serve(const os::Inheritance& inheritance);
 
 }  // namespace tidal::gateway

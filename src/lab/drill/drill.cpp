@@ -8,6 +8,7 @@
 #include "lab/drill/witness.hpp"
 #include "lab/scenario/crystals.hpp"
 #include "lab/scenario/director.hpp"
+#include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "record/run_folder.hpp"
@@ -90,18 +91,19 @@ class Drill {
 
  private:
   [[nodiscard]] os::Launch launch() const {
-    return {.schedule = schedule_,
-            .share = os::Share::whole(schedule_.config),
-            .site_key = os::to_site_key(os::random_secret()),
-            .token = access_.token,
-            .programs = setting_.programs,
-            .data = setting_.out / "data",
-            .run = setting_.out,
-            .crystal_of = [this](NodeId node) { return crystal_of(scenario_, node); },
-            .sea = sea_of(scenario_),
-            .first_cycle = scenario_.array.first_cycle,
-            .lab = &lab_,
-            .sync = scenario_.clocks.sync};
+    return {
+        .schedule = schedule_,
+        .share = os::Share::whole(schedule_.config),
+        .keyring = os::SiteKeys::drawn().keyring_for(os::Share::whole(schedule_.config), schedule_),
+        .token = access_.token,
+        .programs = setting_.programs,
+        .data = setting_.out / "data",
+        .run = setting_.out,
+        .crystal_of = [this](NodeId node) { return crystal_of(scenario_, node); },
+        .sea = sea_of(scenario_),
+        .first_cycle = scenario_.array.first_cycle,
+        .lab = &lab_,
+        .sync = scenario_.clocks.sync};
   }
 
   TrueTime await_first_commands() {

@@ -12,9 +12,9 @@ namespace {
 
 class Controller {
  public:
-  Controller(const ControllerBrief& brief, RecordRing& records, const LabBlock* lab)
+  Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance)
       : lock_(lock_folder_if_there(brief.data_folder)),
-        shell_(brief.node, records, lab),
+        shell_(brief.node, records, inheritance),
         file_(std::filesystem::path{brief.data_folder} / store_file_name,
               StoreOf<OrderBook>::file_bytes(), shell_.panel()),
         replica_(brief.node.charter, {.incarnation = shell_.first_incarnation(),
@@ -72,7 +72,7 @@ void run_controller(const Inheritance& inheritance) {
   const auto brief = inheritance.brief<ControllerBrief>();
   const SharedMemory records{Descriptor{inherited::records}, brief.records};
   records.populate();
-  Controller controller{brief, RecordRing::all_in(records.bytes()).front(), inheritance.lab()};
+  Controller controller{brief, RecordRing::all_in(records.bytes()).front(), inheritance};
   become_cycle_thread(brief.node.core, controller_priority);
   controller.run();
 }

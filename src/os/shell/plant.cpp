@@ -22,8 +22,8 @@ constexpr Duration stand_in_grid = 500us;
 class Berth {
  public:
   Berth(const NodeBrief& brief, const PlantBrief& plant, const PlantMemory& memory,
-        RecordRing& records, const LabBlock* lab)
-      : shell_(brief, records, lab),
+        RecordRing& records, const Inheritance& inheritance)
+      : shell_(brief, records, inheritance),
         turbine_(brief.charter, {.incarnation = shell_.first_incarnation(),
                                  .now = shell_.now(),
                                  .sync = brief.sync,
@@ -144,7 +144,7 @@ void run_plant(const Inheritance& inheritance) {
   Crews crews;
   for (const NodeBrief& turbine : brief.turbines) {
     RecordRing& ring = RecordRing::all_in(records.bytes())[berths.size()];
-    berths.emplace_back(turbine, brief, memory, ring, inheritance.lab());
+    berths.emplace_back(turbine, brief, memory, ring, inheritance);
     crews[turbine.core].push_back({&berths.back()});
   }
   add_stand_ins(crews);

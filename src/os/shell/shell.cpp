@@ -26,14 +26,15 @@ bool is_command(const Datagram& datagram) {
 
 }  // namespace
 
-Shell::Shell(const NodeBrief& brief, RecordRing& records, const LabBlock* lab)
+Shell::Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inheritance)
     : self_(brief.charter.self),
       incarnation_(draw_incarnation()),
-      port_(self_, brief.charter.address, lab),
+      port_(self_, brief.charter.address, inheritance.lab()),
+      keys_(inheritance.keys(), self_),
       oscillator_(brief.crystal, brief.origin),
       records_(records),
       next_probe_(first_probe_after(true_now())),
-      panel_(lab != nullptr ? &lab->panel(self_) : nullptr),
+      panel_(inheritance.lab() != nullptr ? &inheritance.lab()->panel(self_) : nullptr),
       own_drift_ppm_(brief.crystal.drift_ppm) {
   if (panel_ != nullptr) follow_lab_clock();
 }

@@ -5,6 +5,7 @@
 #include <sched.h>
 
 #include "clock/node.hpp"
+#include "os/brief.hpp"
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
 #include "os/shell/node_brief.hpp"
@@ -21,8 +22,8 @@ struct Alarm {
 
 class Shell {
  public:
-  // `lab` is null except in a drill. Throws InputError if the node's port is taken.
-  Shell(const NodeBrief& brief, RecordRing& records, const LabBlock* lab);
+  // Throws InputError if the node's port is taken.
+  Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inheritance);
 
   [[nodiscard]] LocalTime now() const { return oscillator_.read(true_now()); }
   [[nodiscard]] Incarnation first_incarnation() const { return incarnation_; }
@@ -34,6 +35,7 @@ class Shell {
     if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
     node.set_losing_records(records_.is_losing());
     if (panel_ != nullptr) follow_lab_clock();
+    keys_.update(node);
     for (int batch = 0; batch < batches_per_wake; ++batch) {
       const auto arrivals = port_.receive(inbox);
       for (const auto& [bytes, at] : arrivals) node.receive(bytes, oscillator_.read(at));
@@ -79,6 +81,7 @@ class Shell {
   NodeId self_;
   Incarnation incarnation_;
   Port port_;
+  KeyBoard::Reader keys_;
   Oscillator oscillator_;
   RecordRing& records_;
   TrueTime advanced_at_;

@@ -1,5 +1,6 @@
 #include "os/supervisor/launch.hpp"
 
+#include <algorithm>
 #include <numeric>
 
 namespace tidal::os {
@@ -16,6 +17,30 @@ std::vector<std::uint16_t> indexes_below(std::size_t count) {
 Share Share::whole(const ArrayConfig& config) {
   return {indexes_below(config.hosts.size()), indexes_below(config.plants.size()),
           indexes_below(config.gateways.size())};
+}
+
+Share Share::at(const ArrayConfig& config, std::string_view address) {
+  Share share = whole(config);
+  const auto keep_own = [&](std::vector<std::uint16_t>& indexes, const auto& machines) {
+    std::erase_if(indexes, [&](auto index) { return machines[index].ports.address != address; });
+  };
+  keep_own(share.hosts, config.hosts);
+  keep_own(share.plants, config.plants);
+  keep_own(share.gateways, config.gateways);
+  return share;
+}
+
+std::vector<NodeId> Share::nodes(const Schedule& schedule) const {
+  std::vector<NodeId> nodes;
+  for (TurbineId turbine = 0; turbine < schedule.config.turbines; ++turbine) {
+    const UnitPlan& unit = schedule.units[turbine];
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      if (std::ranges::count(hosts, unit.replicas[seat].host) > 0) nodes.push_back({turbine, seat});
+    }
+    if (std::ranges::count(plants, unit.plant) > 0) nodes.push_back(NodeId::turbine(turbine));
+  }
+  for (const std::uint16_t gateway : gateways) nodes.push_back(NodeId::gateway(gateway));
+  return nodes;
 }
 
 std::filesystem::path own_folder() {

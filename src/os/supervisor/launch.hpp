@@ -23,6 +23,9 @@ struct Share {
   std::vector<std::uint16_t> gateways;
 
   static Share whole(const ArrayConfig& config);
+  static Share at(const ArrayConfig& config, std::string_view address);
+
+  [[nodiscard]] std::vector<NodeId> nodes(const Schedule& schedule) const;
 };
 
 // The folder of the running program.
@@ -31,7 +34,7 @@ std::filesystem::path own_folder();
 struct Launch {
   Schedule schedule;
   Share share;
-  SiteKey site_key{};
+  Keyring keyring;  // with every link of the share
   std::string token;
 
   std::filesystem::path programs = own_folder();

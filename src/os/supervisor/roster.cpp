@@ -98,14 +98,14 @@ void prepare(const Post& post, const Schedule& schedule) {
 std::vector<std::byte> brief_for(const Post& post, const Launch& launch, const CorePlan& cores,
                                  TrueTime origin) {
   const auto node_brief = [&](NodeId node) {
-    return NodeBrief{charter_of(node, launch.schedule, launch.site_key), launch.crystal_of(node),
+    return NodeBrief{charter_of(node, launch.schedule, launch.keyring), launch.crystal_of(node),
                      origin, launch.sync, cores.core_of.at(node)};
   };
   std::vector<std::byte> bytes;
   if (const NodeId node = post.nodes.front(); node.is_replica()) {
     pack(ControllerBrief{node_brief(node), post.records, post.data_folder}, bytes);
   } else if (node.is_gateway()) {
-    pack(GatewayBrief{node.unit, launch.schedule, peers_of(node, launch.schedule, launch.site_key),
+    pack(GatewayBrief{node.unit, launch.schedule, peers_of(node, launch.schedule, launch.keyring),
                       launch.token, post.records, post.data_folder},
          bytes);
   } else {

@@ -4,14 +4,17 @@
 #include <sodium.h>
 #include <unistd.h>
 
+#include <array>
 #include <fstream>
 
+#include "base/errors.hpp"
 #include "os/descriptor.hpp"
 
 namespace tidal::os {
 namespace {
 
-constexpr std::size_t secret_digits = 2 * std::tuple_size_v<SiteKey>;
+constexpr std::size_t secret_bytes = 32;
+constexpr std::size_t secret_digits = 2 * secret_bytes;
 constexpr std::string_view how_to_make_one =
     "it must hold 64 hexadecimal digits, the same on every machine: make them with "
     "`openssl rand -hex 32`";
@@ -24,7 +27,7 @@ bool is_secret(std::string_view text) {
 }  // namespace
 
 std::string random_secret() {
-  SiteKey bytes{};
+  std::array<std::uint8_t, secret_bytes> bytes{};
   ::randombytes_buf(bytes.data(), bytes.size());
   std::array<char, secret_digits + 1> digits{};
   return ::sodium_bin2hex(digits.data(), digits.size(), bytes.data(), bytes.size());
@@ -45,13 +48,6 @@ std::string read_secret(const std::filesystem::path& file) {
 std::string read_or_create_secret(const std::filesystem::path& file) {
   if (::access(file.c_str(), F_OK) != 0) write_private_file(file, random_secret() + '\n');
   return read_secret(file);
-}
-
-SiteKey to_site_key(std::string_view secret) {
-  ensure(is_secret(secret), "a site key was made from something that is no secret");
-  SiteKey key{};
-  ::sodium_hex2bin(key.data(), key.size(), secret.data(), secret.size(), nullptr, nullptr, nullptr);
-  return key;
 }
 
 void write_private_file(const std::filesystem::path& file, std::string_view text) {

@@ -17,7 +17,7 @@ constexpr int first_unused_descriptor = inherited::demo + 1;
 
 // Runs in the parent's memory while the parent waits, so it may only make system calls. posix_spawn
 // would do, if it could ask for the death signal; fork would copy the supervisor's page tables.
-[[noreturn]] void become(char* const* arguments, std::array<int, 4> descriptors, pid_t parent) {
+[[noreturn]] void become(char* const* arguments, std::array<int, 5> descriptors, pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(1);
   ::setpgid(0, 0);
@@ -50,7 +50,7 @@ std::optional<pid_t> spawn(const Recipe& recipe) {
   std::string program = recipe.program;
   std::string title = recipe.title;
   const std::array<char*, 3> arguments{program.data(), title.data(), nullptr};
-  const std::array descriptors{brief.number(), recipe.records, recipe.lab.value_or(-1),
+  const std::array descriptors{brief.number(), recipe.records, recipe.keys, recipe.lab.value_or(-1),
                                recipe.demo.value_or(-1)};
   const pid_t parent = ::getpid();
 

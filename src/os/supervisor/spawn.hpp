@@ -15,6 +15,7 @@ struct Recipe {
   std::string title;  // its only argument, for people who list processes
   std::vector<std::byte> brief;
   int records = -1;  // descriptors to pass on
+  int keys = -1;
   std::optional<int> lab;
   std::optional<int> demo;
 };

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <deque>
 
+#include "os/key_board.hpp"
 #include "os/shell/node_brief.hpp"
 #include "os/supervisor/keeper.hpp"
 #include "os/supervisor/recorder.hpp"
@@ -59,7 +60,8 @@ struct Supervisor::Parts {
   const std::vector<Core> ordinary_cores;
   Recorder recorder;
   std::map<NodeId, std::size_t> post_of;
-  std::deque<Keeper> keepers;  // one for each post
+  std::deque<KeyBoard> key_boards;  // one for each post
+  std::deque<Keeper> keepers;       // likewise
 };
 
 Supervisor::Supervisor(const Launch& launch) : parts_(std::make_unique<Parts>(launch)) {
@@ -67,6 +69,7 @@ Supervisor::Supervisor(const Launch& launch) : parts_(std::make_unique<Parts>(la
   for (const Post& post : parts_->roster.posts) {
     Recipe recipe{post.program, post.title, brief_for(post, launch, parts_->cores, origin)};
     recipe.records = parts_->recorder.descriptor();
+    recipe.keys = parts_->key_boards.emplace_back(post.nodes, launch.keyring).descriptor();
     if (launch.lab != nullptr) recipe.lab = launch.lab->descriptor();
     if (launch.demo != nullptr && post.nodes.front().is_gateway()) {
       recipe.demo = launch.demo->descriptor();
@@ -90,6 +93,10 @@ void Supervisor::kill_for(NodeId node, Duration span) { parts_->keeper_of(node).
 
 void Supervisor::restart(NodeId node, std::function<void()> prepare) {
   parts_->keeper_of(node).restart(std::move(prepare));
+}
+
+void Supervisor::rekey(const Keyring& keyring) {
+  for (KeyBoard& board : parts_->key_boards) board.post(keyring);
 }
 
 std::vector<NodeId> Supervisor::processes() const {

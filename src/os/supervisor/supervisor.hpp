@@ -34,6 +34,9 @@ class Supervisor {
   // is called in between, on another thread. Does nothing to a process that has not been killed.
   void restart(NodeId node, std::function<void()> prepare = {});
 
+  // Gives every process its part of a new keyring, which must hold all the links of the first.
+  void rekey(const Keyring& keyring);
+
   // One node for each process.
   [[nodiscard]] std::vector<NodeId> processes() const;
   [[nodiscard]] std::optional<pid_t> pid_of(NodeId node) const;

@@ -74,7 +74,7 @@ SiteFiles read_files(TomlTable table, const std::filesystem::path& folder) {
     return folder / table.text(key, fallback.native());
   };
   const SiteFiles usual;
-  SiteFiles files{.site_key = path("site_key", usual.site_key),
+  SiteFiles files{.keyring = path("keyring", usual.keyring),
                   .gateway_token = path("gateway_token", usual.gateway_token),
                   .data = path("data", usual.data),
                   .records_cap_mib = table.number("records_cap_mib", smallest_records_cap_mib,
@@ -92,7 +92,7 @@ toml::table as_table(const Timing& timing) {
 }
 
 toml::table as_table(const SiteFiles& files) {
-  return toml::table{{"site_key", files.site_key.string()},
+  return toml::table{{"keyring", files.keyring.string()},
                      {"gateway_token", files.gateway_token.string()},
                      {"data", files.data.string()},
                      {"records_cap_mib", files.records_cap_mib}};

@@ -11,7 +11,7 @@ namespace tidal {
 
 // Where a machine keeps things. No part of the schedule, so machines may differ in these.
 struct SiteFiles {
-  std::filesystem::path site_key = "site.key";
+  std::filesystem::path keyring = "keyring";
   std::filesystem::path gateway_token = "gateway.token";
   std::filesystem::path data = "data";
   double records_cap_mib = 1024;  // for each `tidal host` or `tidal up`

@@ -1,0 +1,139 @@
+#include "os/supervisor/keyrings.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+#include <set>
+
+#include "base/hash.hpp"
+#include "os/brief.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "schedule/config/config.hpp"
+
+namespace tidal::os {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A file is one line that says what it is, a checksum, and the value.
+struct Kind {
+  std::string_view title;
+  std::string_view remedy;
+};
+constexpr Kind site_key_file{"Tidal site key 1\n",
+                             "restore it from the copy that you keep of the site's folder"};
+constexpr Kind keyring_file{"Tidal keyring 1\n",
+                            "copy this machine's from the site's folder, where `tidal keys write` "
+                            "makes it"};
+
+void write_file(const fs::path& file, const Kind& kind, const auto& value) {
+  std::vector<std::byte> body;
+  pack(value, body);
+  std::vector<std::byte> bytes;
+  pack(hash_bytes(body), bytes);
+  bytes.insert(bytes.end(), body.begin(), body.end());
+  std::string text{kind.title};
+  text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  write_private_file(file, text);
+}
+
+template <typename T>
+T read_file(const fs::path& file, const Kind& kind) {
+  std::ifstream stream{file, std::ios::binary};
+  if (!stream || fs::is_directory(file)) fail_to("read " + file.string(), kind.remedy);
+  const std::string text{std::istreambuf_iterator{stream}, {}};
+  if (text.starts_with(kind.title)) {
+    Decoder decoder{std::as_bytes(std::span{text}.subspan(kind.title.size()))};
+    Hash checksum{};
+    T value;
+    const bool sound = decoder.get(checksum) && checksum == hash_bytes(decoder.rest());
+    if (sound && unpack(decoder, value) && decoder.rest().empty()) return value;
+  }
+  throw InputError(
+      fmt::format("{} is damaged, or is another kind of file; {}", file.string(), kind.remedy));
+}
+
+SiteKey random_key() {
+  SiteKey key;
+  ::randombytes_buf(key.data(), key.size());
+  return key;
+}
+
+bool accepts(const LinkKeys& receiver, const LinkKeys& sender) {
+  return sender.key == receiver.key || sender.key == receiver.spare_key;
+}
+
+}  // namespace
+
+SiteKeys SiteKeys::drawn() { return {random_key()}; }
+
+SiteKeys SiteKeys::read(const fs::path& file) { return read_file<SiteKeys>(file, site_key_file); }
+
+SiteKeys SiteKeys::read_or_draw(const fs::path& file) {
+  if (std::error_code absent; !fs::exists(file, absent)) drawn().write(file);
+  return read(file);
+}
+
+void SiteKeys::write(const fs::path& file) const { write_file(file, site_key_file, *this); }
+
+void SiteKeys::rotate() {
+  switch (rotation) {
+    case Rotation::none: *this = {key, Rotation::accepting_next, random_key()}; break;
+    case Rotation::accepting_next: *this = {spare_key, Rotation::accepting_last, key}; break;
+    case Rotation::accepting_last: *this = {key}; break;
+  }
+}
+
+Keyring SiteKeys::keyring_for(const Share& share, const Schedule& schedule) const {
+  const auto spare = rotation == Rotation::none ? std::nullopt : std::optional{spare_key};
+  return keyring_of(share.nodes(schedule), schedule, key, spare);
+}
+
+void write_keyring(const fs::path& file, const Keyring& keyring) {
+  write_file(file, keyring_file, keyring);
+}
+
+Keyring read_keyring(const fs::path& file, const Share& share, const Schedule& schedule) {
+  auto keyring = read_file<Keyring>(file, keyring_file);
+  for (const NodeId node : share.nodes(schedule)) {
+    for (const NodeId partner : partners_of(node, schedule)) {
+      if (keyring.find(node, partner) != nullptr) continue;
+      throw InputError(fmt::format("{} was made for another machine or another config; {}",
+                                   file.string(), keyring_file.remedy));
+    }
+  }
+  return keyring;
+}
+
+std::vector<std::string> machine_addresses(const ArrayConfig& config) {
+  std::set<std::string> addresses;
+  for (const HostConfig& host : config.hosts) addresses.insert(host.ports.address);
+  for (const PlantConfig& plant : config.plants) addresses.insert(plant.ports.address);
+  for (const GatewayConfig& gateway : config.gateways) addresses.insert(gateway.ports.address);
+  return {addresses.begin(), addresses.end()};
+}
+
+fs::path machine_folder(const fs::path& site, std::string_view address) {
+  return site / "machines" / address;
+}
+
+void write_keyrings(const fs::path& site, const Schedule& schedule, const SiteKeys& keys) {
+  for (const std::string& address : machine_addresses(schedule.config)) {
+    std::error_code told_below;
+    fs::create_directories(machine_folder(site, address), told_below);
+    write_keyring(machine_folder(site, address) / SiteFiles{}.keyring,
+                  keys.keyring_for(Share::at(schedule.config, address), schedule));
+  }
+}
+
+bool is_within_one_step(const Keyring& now, const Keyring& next) {
+  return std::ranges::all_of(next.links, [&](const LinkKeys& link) {
+    const LinkKeys* held = now.find(link.self, link.peer);
+    return held == nullptr || (accepts(*held, link) && accepts(link, *held));
+  });
+}
+
+}  // namespace tidal::os

@@ -1,0 +1,82 @@
+#include "os/supervisor/keyrings.hpp"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "os/key_board.hpp"
+#include "os/scratch_folder.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "schedule/loopback.hpp"
+#include "schedule/plan.hpp"
+
+namespace tidal::os {
+namespace {
+
+class Keyrings : public testing::Test {
+ protected:
+  [[nodiscard]] Keyring ring() const { return keys.keyring_for(host, schedule); }
+
+  const Schedule schedule = plan(loopback_config(12, 6));
+  const Share host{.hosts = {2}};
+  const ScratchFolder site;
+  SiteKeys keys = SiteKeys::drawn();
+};
+
+TEST_F(Keyrings, AMachineGetsTheKeysOfItsOwnNodesOnly) {
+  write_keyrings(site.path(), schedule, keys);
+  const auto file = machine_folder(site.path(), schedule.config.hosts[2].ports.address) / "keyring";
+  const Keyring keyring = read_keyring(file, host, schedule);
+  ASSERT_FALSE(keyring.links.empty());
+  for (const LinkKeys& link : keyring.links) {
+    ASSERT_TRUE(link.self.is_replica());
+    EXPECT_EQ(schedule.units[link.self.unit].replicas[link.self.seat].host, 2);
+  }
+  EXPECT_THROW(read_keyring(file, {.hosts = {3}}, schedule), InputError);
+}
+
+TEST_F(Keyrings, AFileWithAnyByteChangedIsRefused) {
+  keys.write(site / "key");
+  ASSERT_EQ(SiteKeys::read(site / "key").key, keys.key);
+  std::ifstream stream{site / "key"};
+  const std::string sound{std::istreambuf_iterator{stream}, {}};
+  for (std::size_t place = 0; place < sound.size(); ++place) {
+    std::string damaged = sound;
+    damaged[place] ^= 1;
+    write_private_file(site / "key", damaged);
+    EXPECT_THROW(SiteKeys::read(site / "key"), InputError) << place;
+  }
+}
+
+TEST_F(Keyrings, OnlyNeighbouringStepsOfARotationUnderstandEachOther) {
+  std::vector<Keyring> steps;
+  for (int step = 0; step <= 3; ++step, keys.rotate()) steps.push_back(ring());
+  for (int a = 0; a <= 3; ++a) {
+    for (int b = 0; b <= 3; ++b) {
+      EXPECT_EQ(is_within_one_step(steps[a], steps[b]), std::abs(a - b) <= 1) << a << ' ' << b;
+    }
+  }
+  EXPECT_FALSE(steps.back().links.front().spare_key);
+}
+
+TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
+  struct {
+    std::vector<LinkKeys> given;
+    void rekey(const LinkKeys& link) { given.push_back(link); }
+  } node;
+  const std::vector<NodeId> nodes = host.nodes(schedule);
+  KeyBoard board{nodes, ring()};
+  KeyBoard::Reader reader{board, nodes[1]};
+  for (int step = 0; step < 2; ++step) {
+    keys.rotate();
+    board.post(ring());
+  }
+  reader.update(node);
+  reader.update(node);
+  ASSERT_EQ(node.given.size(), partners_of(nodes[1], schedule).size());
+  const Keyring last = ring();
+  for (const LinkKeys& link : node.given) EXPECT_EQ(link.key, last.find(nodes[1], link.peer)->key);
+}
+
+}  // namespace
+}  // namespace tidal::os
