@@ -10,10 +10,6 @@ constexpr Duration ceiling_lead = 1h;
 // After a step back it must wait for new cycles. Beyond this, it is the replicas that have to move.
 constexpr Duration longest_step_back = 1s;
 
-// How far past the saved cycle it may run: a period of saving, and slack. A restart waits it out.
-constexpr Duration lease = 1500ms;
-constexpr Duration time_to_renew = 250ms;
-
 // A sample that leaves later than this does not give the unit its fair chance.
 constexpr int on_time_slots = 2;
 
@@ -51,10 +47,9 @@ Turbine::Turbine(const Charter& charter, const TurbineStart& start, const Turbin
       machine_(start.sea, id_),
       actuator_(timetable_.timing.cycle, memory.latch, memory.secured),
       fence_forgotten_(start.memory.has_value()),
-      used_(timetable_.if_possible(memory.used)),
+      lease_(timetable_.timing.cycle, timetable_.if_possible(memory.used),
+             start.memory.has_value()),
       ceiling_(ceiling_above(timetable_.cycle_at(guess), timetable_.timing)),
-      saved_(used_),
-      leased_before_(start.memory ? used_ + lease / timetable_.timing.cycle : used_),
       wake_(start.now) {
   notes_.reserve(reserved_notes);
 }
@@ -85,8 +80,8 @@ Wake Turbine::advance(LocalTime now) {
   clock_.correct(now);
   sample_.reset();
   const Cycle cycle = timetable_.cycle_at(clock_.estimate(now));
-  leap_.reset();
-  if (may_open(cycle, now) && is_leased(cycle)) {
+  lease_.forget_leap();
+  if (may_open(cycle, now) && lease_.covers(cycle)) {
     move_machine_to(cycle);
     sample_ = open(cycle, now);
   }
@@ -103,8 +98,9 @@ std::optional<Datagram> Turbine::transmit(LocalTime now) {
 }
 
 TurbineMemory Turbine::memory() const {
-  const Cycle ceiling = leap_ ? ceiling_above(*leap_, timetable_.timing) : ceiling_;
-  return {leap_.value_or(used_), ceiling, actuator_.echo().latch, actuator_.echo().secured};
+  const Cycle ceiling =
+      lease_.is_leaping() ? ceiling_above(lease_.to_save(), timetable_.timing) : ceiling_;
+  return {lease_.to_save(), ceiling, actuator_.echo().latch, actuator_.echo().secured};
 }
 
 Arrival Turbine::arrival_of(Seat from, LocalTime arrived) const {
@@ -117,39 +113,25 @@ Arrival Turbine::arrival_of(Seat from, LocalTime arrived) const {
 // leave the turbine waiting until time caught up, so an unsure clock first hears the replicas.
 bool Turbine::may_open(Cycle cycle, LocalTime now) {
   const ClockState state = clock_.state(now);
-  const bool doubtful = state != ClockState::sure && cycle > used_ + limits::watchdog_cycles;
+  const Cycle last = lease_.last_used();
+  const bool doubtful = state != ClockState::sure && cycle > last + limits::watchdog_cycles;
   doubts_ = doubtful ? doubts_ + 1 : 0;
-  return state != ClockState::cold && cycle > used_ && (!doubtful || doubts_ > patience_cycles);
-}
-
-bool Turbine::is_near_end_of_lease(Cycle cycle) const {
-  return cycle > saved_ + (lease - time_to_renew) / timetable_.timing.cycle;
-}
-
-// The replicas' time cannot be trusted to lie past every cycle of an earlier life, for clocks can
-// go back. The disk can, so a leap beyond the lease is saved first. A turbine that is merely
-// running on does not stop for a slow disk.
-bool Turbine::is_leased(Cycle cycle) {
-  if (cycle <= leased_before_) return false;
-  const bool runs_on = cycle <= used_ + limits::watchdog_cycles;
-  if (!runs_on && is_near_end_of_lease(cycle)) leap_ = cycle;
-  return !leap_;
+  return state != ClockState::cold && cycle > last && (!doubtful || doubts_ > patience_cycles);
 }
 
 void Turbine::move_machine_to(Cycle cycle) {
   const Duration length = timetable_.timing.cycle;
   const std::int64_t most = std::max<std::int64_t>(longest_catch_up / length, 1);
-  for (std::int64_t left = std::min(cycle - used_, most); left > 0; --left) {
+  for (std::int64_t left = std::min(cycle - lease_.last_used(), most); left > 0; --left) {
     machine_.advance(length, actuator_.demand(machine_.rotor().speed_rad_s()));
   }
 }
 
 Sample Turbine::open(Cycle cycle, LocalTime now) {
   const Timing& timing = timetable_.timing;
-  // No epoch accepted before a restart is this high. The echo tells the leader to claim one that
-  // is.
+  // No epoch from before a restart is this high. The echo tells the leader to claim a new one.
   if (std::exchange(fence_forgotten_, false)) actuator_.raise_fence(epoch_floor(cycle));
-  used_ = cycle;
+  lease_.use(cycle);
   clock_.raise_floor(timetable_.start_of(cycle) - longest_step_back);
   ceiling_ = ceiling_above(cycle, timing);
 

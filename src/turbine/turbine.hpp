@@ -11,6 +11,7 @@
 
 #include "clock/node.hpp"
 #include "turbine/actuator.hpp"
+#include "turbine/lease.hpp"
 #include "turbine/machine.hpp"
 
 namespace tidal {
@@ -52,8 +53,8 @@ class Turbine {
   // thread: every second, and soon after a LatchChanged note or while `awaits_save`. It passes back
   // the `used` of whatever it has synced.
   [[nodiscard]] TurbineMemory memory() const;
-  [[nodiscard]] bool awaits_save() const { return leap_ || is_near_end_of_lease(used_); }
-  void memory_saved(Cycle used) { saved_ = used; }
+  [[nodiscard]] bool awaits_save() const { return lease_.awaits_save(); }
+  void memory_saved(Cycle used) { lease_.note_saved(used); }
 
   // Only passed on, in the echo.
   void set_losing_records(bool losing) { losing_records_ = losing; }
@@ -66,8 +67,6 @@ class Turbine {
           ArrayTime guess);
 
   [[nodiscard]] Arrival arrival_of(Seat from, LocalTime arrived) const;
-  [[nodiscard]] bool is_near_end_of_lease(Cycle cycle) const;
-  bool is_leased(Cycle cycle);
   bool may_open(Cycle cycle, LocalTime now);
   void move_machine_to(Cycle cycle);
   Sample open(Cycle cycle, LocalTime now);
@@ -83,12 +82,9 @@ class Turbine {
   bool losing_records_ = false;
 
   bool fence_forgotten_;  // by a restart, until the first cycle after it
-  Cycle used_;
+  Lease lease_;
   Cycle ceiling_;
-  Cycle saved_;
-  Cycle leased_before_;        // an earlier life may have opened anything up to here
-  std::optional<Cycle> leap_;  // where it would be, if that were saved
-  std::int64_t doubts_ = 0;    // wakes in a row at which it would not trust its clock
+  std::int64_t doubts_ = 0;  // wakes in a row at which it would not trust its clock
   LocalTime wake_;
   std::array<std::optional<LocalTime>, replicas_per_unit> heard_;
   std::optional<Sample> sample_;             // without one, this wake's frames carry only time

@@ -38,8 +38,9 @@ TEST(Regression, AClockAtTheEdgeOfTheBoundDoesNotSilenceAGoodOne) {
 TEST(Regression, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
   expect_to_pass({3324721166823265});
   Scenario scenario = scenario_with(R"({at_s = 0.1, do = "kill", target = "follower:0"},
-      {at_s = 0.6, do = "clock", target = "follower:0", step_us = -200})",
+      {at_s = 0.6, do = "clock", target = "follower:0", step_us = -240})",
                                     {.duration_s = 1, .setpoints_per_s = 0});
+  scenario.clocks.pattern = DriftPattern::uniform;
   scenario.network = {.delay = 96us, .jitter = 79us};
   for (scenario.seed = 0; scenario.seed < 400; ++scenario.seed) {
     scenario.events.back().at += 25us;
