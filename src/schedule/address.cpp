@@ -1,5 +1,7 @@
 #include "schedule/address.hpp"
 
+#include <fmt/format.h>
+
 #include <charconv>
 
 namespace tidal {
@@ -26,6 +28,18 @@ std::string format_ip(std::uint32_t ip) {
 
 std::string to_string(Address address) {
   return format_ip(address.ip) + ':' + std::to_string(address.port);
+}
+
+bool needs_tls(const GatewayConfig& gateway) { return !gateway.http_address.starts_with("127."); }
+
+std::string http_host_of(const GatewayConfig& gateway) {
+  if (!gateway.http_name.empty()) return gateway.http_name;
+  return gateway.http_address == "0.0.0.0" ? gateway.ports.address : gateway.http_address;
+}
+
+std::string url_of(const GatewayConfig& gateway) {
+  return fmt::format("{}://{}:{}", needs_tls(gateway) ? "https" : "http", http_host_of(gateway),
+                     gateway.http_port);
 }
 
 }  // namespace tidal

@@ -14,4 +14,10 @@ std::optional<std::uint32_t> parse_ip(std::string_view dotted);
 std::string format_ip(std::uint32_t ip);  // "10.0.0.7"
 std::string to_string(Address address);   // "10.0.0.7:20003"
 
+// Off loopback a gateway speaks only TLS.
+bool needs_tls(const GatewayConfig& gateway);
+
+std::string http_host_of(const GatewayConfig& gateway);  // the name or address in its URL
+std::string url_of(const GatewayConfig& gateway);        // "https://10.0.8.1:8443"
+
 }  // namespace tidal

@@ -32,6 +32,7 @@ struct GatewayConfig {
   PortRange ports;  // just one
   std::string http_address;
   std::uint16_t http_port = 0;
+  std::string http_name;  // by which people reach it, if not by that address
 };
 
 // What a site engineer writes down.

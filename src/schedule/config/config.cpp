@@ -51,7 +51,8 @@ PlantConfig read_plant(TomlTable& table) {
 GatewayConfig read_gateway(TomlTable& table) {
   return {{read_address(table, "address"), read_port(table, "port")},
           read_address(table, "http_address", "127.0.0.1"),
-          read_port(table, "http_port")};
+          read_port(table, "http_port"),
+          table.text("http_name", "")};
 }
 
 template <typename Machine>
@@ -76,6 +77,7 @@ SiteFiles read_files(TomlTable table, const std::filesystem::path& folder) {
   const SiteFiles usual;
   SiteFiles files{.keyring = path("keyring", usual.keyring),
                   .gateway_token = path("gateway_token", usual.gateway_token),
+                  .certificate = path("certificate", usual.certificate),
                   .data = path("data", usual.data),
                   .records_cap_mib = table.number("records_cap_mib", smallest_records_cap_mib,
                                                   largest_records_cap_mib, usual.records_cap_mib)};
@@ -94,6 +96,7 @@ toml::table as_table(const Timing& timing) {
 toml::table as_table(const SiteFiles& files) {
   return toml::table{{"keyring", files.keyring.string()},
                      {"gateway_token", files.gateway_token.string()},
+                     {"certificate", files.certificate.string()},
                      {"data", files.data.string()},
                      {"records_cap_mib", files.records_cap_mib}};
 }
@@ -111,10 +114,12 @@ toml::table as_table(const HostConfig& host) {
 }
 
 toml::table as_table(const GatewayConfig& gateway) {
-  return toml::table{{"address", gateway.ports.address},
-                     {"port", gateway.ports.first_port},
-                     {"http_address", gateway.http_address},
-                     {"http_port", gateway.http_port}};
+  toml::table table{{"address", gateway.ports.address},
+                    {"port", gateway.ports.first_port},
+                    {"http_address", gateway.http_address},
+                    {"http_port", gateway.http_port}};
+  if (!gateway.http_name.empty()) table.insert("http_name", gateway.http_name);
+  return table;
 }
 
 void insert_machines(toml::table& root, std::string_view key, const auto& machines) {

@@ -13,6 +13,7 @@ namespace tidal {
 struct SiteFiles {
   std::filesystem::path keyring = "keyring";
   std::filesystem::path gateway_token = "gateway.token";
+  std::filesystem::path certificate = "gateway.pem";
   std::filesystem::path data = "data";
   double records_cap_mib = 1024;  // for each `tidal host` or `tidal up`
 };

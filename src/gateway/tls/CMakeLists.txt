@@ -1,0 +1,1 @@
+tidal_library(gateway_tls tidal_supervisor OpenSSL::Crypto)
