@@ -6,6 +6,7 @@
 #   make bench    measure it; takes BASELINE=<commit> and BENCH="<flags>" (see bench/README.md)
 #   make fuzz     run each fuzzer for FUZZ_SECONDS, or those named in FUZZERS="codec http"
 #   make format   lay the sources out; `make tidy` lints them. Both take FILES="a.cpp b.hpp"
+#   make screenshots   take those in docs/images again, from an array of 400
 #
 # The first five install any Debian 12 packages that they need and that are missing.
 
@@ -21,6 +22,7 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 # Real-time tests must have the machine to themselves, so steps never overlap.
 .NOTPARALLEL:
 .PHONY: programs run test bench fuzz format tidy clean configure everything packages
+.PHONY: screenshots test-console
 .PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime
 
 programs: packages configure
@@ -29,7 +31,7 @@ programs: packages configure
 run: programs
 	exec build/tidal up --dir run
 
-test: test-packages test-format test-layers test-units test-mutants tidy test-sanitized test-builds test-realtime
+test: test-packages test-format test-console test-layers test-units test-mutants tidy test-sanitized test-builds test-realtime
 	@echo "All checks and tests passed."
 
 bench: programs
@@ -42,8 +44,12 @@ fuzz: test-packages
 	cmake --build --preset sanitized --target fuzzers
 	scripts/fuzz $(FUZZ_SECONDS) $(FUZZERS)
 
+screenshots: programs console/node_modules
+	npm --prefix console --silent run screenshots
+
 format:
 	@clang-format -i $(FILES)
+	@[ ! -d console/node_modules ] || npm --prefix console --silent run format
 
 tidy: configure
 	@scripts/tidy $(JOBS) $(filter src/%.cpp,$(FILES))
@@ -66,6 +72,12 @@ test-packages:
 test-format:
 	@clang-format --dry-run --Werror $(FILES) || { echo "Run \`make format\`."; exit 1; }
 
+test-console: console/node_modules
+	npm --prefix console --silent run check
+
+console/node_modules: console/package-lock.json
+	npm --prefix console ci --prefer-offline --loglevel=error
+
 test-layers: everything
 	scripts/check-layers build
 
@@ -83,6 +95,6 @@ test-sanitized:
 test-builds: everything test-sanitized
 	scripts/compare-builds
 
-test-realtime: everything
+test-realtime: everything console/node_modules
 	@echo "Real-time tests run alone, on arrays sized to this machine's $$(nproc) cores."
 	ctest --preset realtime

@@ -1,4 +1,4 @@
-tidal_library(gateway_api tidal_os tidal_gateway_json tidal_gateway_accounts)
+tidal_library(gateway_api tidal_supervisor tidal_gateway_json tidal_gateway_accounts tidal_gateway_console)
 
 # The gateway serves its own description, so that the two cannot be of different versions.
 set(description ${PROJECT_SOURCE_DIR}/spec/openapi.json)

@@ -1,5 +1,8 @@
 #include "gateway/api/api.hpp"
 
+#include "gateway/console/page.hpp"
+#include "os/supervisor/loopback_lease.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -13,6 +16,13 @@ void add_fixed_route(Router& router, std::string path, std::string json) {
        [response = json_response(std::move(json))](const Call& call) { call.respond(response); }});
 }
 
+void add_console_route(Router& router, std::span<const std::string> gateway_urls) {
+  const HttpResponse page{.content_type = "text/html; charset=utf-8",
+                          .body = std::make_shared<const std::string>(console_page()),
+                          .headers = {{"Content-Security-Policy", console_policy(gateway_urls)}}};
+  router.add({"GET", "/", Right::none, [page](const Call& call) { call.respond(page); }});
+}
+
 }  // namespace
 
 Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
@@ -24,8 +34,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       demo_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
       status_(router_, gateway.view(), setup_.schedule.units),
       orders_(router_, gateway) {
-  add_fixed_route(router_, "/",
-                  R"({"name":"Tidal gateway","description":"/openapi.json","health":"/healthz"})");
+  add_console_route(router_, os::gateway_urls(setup_.schedule.config));
   add_fixed_route(router_, "/healthz", R"({"status":"ok"})");
   add_fixed_route(router_, "/openapi.json", description);
   router_.add({"GET", "/metrics", Right::view, [this, &gateway](const Call& call) {

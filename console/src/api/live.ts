@@ -1,0 +1,96 @@
+// The live stream, and the one judgement that every page relies on: whether it is current.
+import { batch, computed, signal } from "@preact/signals";
+import { between, Freshness, instant, type Instant } from "./freshness";
+import { callAt, gateways, learnGateways, sleep, turnToNextGateway } from "./gateways";
+import { checkSession } from "./session";
+import type { Schema } from "./types";
+
+export type Frame = Schema<"Frame">;
+
+export const stale_after_ms = 700; // with a tick's delay, still within the second
+const give_up_after_ms = 1200;
+const cut_off_for_ms = 3000;
+const tick_ms = 100;
+
+export const now = signal(instant());
+const tick = () => (now.value = instant());
+setInterval(tick, tick_ms);
+document.addEventListener("visibilitychange", tick); // a hidden tab's timers may not have run
+
+export const newest = signal<{ frame: Frame; written: Instant } | undefined>(undefined);
+
+export const age_ms = computed(() =>
+  newest.value ? between(newest.value.written, now.value) : Infinity,
+);
+export const isStale = computed(() => age_ms.value > stale_after_ms);
+
+/** Nothing, once it is stale: a page cannot show an old value by mistake. */
+export const frame = computed(() => (isStale.value ? undefined : newest.value?.frame));
+
+export const turbineCount = computed(() => newest.value?.frame.summary.turbines ?? 0);
+
+/** The gateway's time, which labels all history; it runs on while the stream is down. */
+export const utc_ms = computed(() =>
+  newest.value ? newest.value.frame.utc_ms + age_ms.value : now.value.wall_ms,
+);
+
+/** The array's cycle, likewise. It errs low, by the stream's delay. */
+export function cycleNow(): number {
+  if (!newest.value) return 0;
+  const { cycle, cycle_us } = newest.value.frame.summary;
+  return cycle + Math.floor((between(newest.value.written, instant()) * 1000) / cycle_us);
+}
+
+async function* eventsOf(body: ReadableStream<BufferSource>): AsyncGenerator<string> {
+  const reader = body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let unfinished = ""; ;) {
+    const { value, done } = await reader.read();
+    if (done) return;
+    const lines = (unfinished + value).split("\n");
+    unfinished = lines.pop()!;
+    const last = lines.filter((line) => line.startsWith("data:")).at(-1);
+    if (last) yield last.slice("data:".length);
+  }
+}
+
+/** Ends when the gateway dies, hangs, falls behind, or serves on but hears nothing of the array. */
+async function watchThrough(gateway: string, ended: AbortSignal) {
+  const connection = new AbortController();
+  const freshness = new Freshness();
+  let heard = instant();
+  let heardArray = heard;
+  const watchdog = setInterval(() => {
+    const isSilent = between(heard, instant()) > give_up_after_ms;
+    const isCutOff = between(heardArray, instant()) > cut_off_for_ms;
+    if (isSilent || isCutOff || ended.aborted) connection.abort();
+  }, tick_ms);
+
+  try {
+    const response = await callAt(gateway, "/stream", { signal: connection.signal });
+    if (!response.ok) return;
+    for await (const data of eventsOf(response.body!)) {
+      const frame: Frame = JSON.parse(data);
+      heard = freshness.written(frame.utc_ms, instant());
+      if (frame.turbines.condition.some((condition) => condition !== "stale")) heardArray = heard;
+      batch(() => {
+        newest.value = { frame, written: heard };
+        tick();
+      });
+    }
+  } finally {
+    clearInterval(watchdog);
+    connection.abort();
+  }
+}
+
+export async function watchUntil(ended: AbortSignal) {
+  const ignore = () => {}; // whatever went wrong, the remedy is the next gateway
+  while (!ended.aborted) {
+    if (gateways.value.length === 1) await learnGateways().catch(ignore);
+    await watchThrough(gateways.value[0]!, ended).catch(ignore);
+    if (ended.aborted) return;
+    turnToNextGateway();
+    void checkSession();
+    await sleep(tick_ms);
+  }
+}

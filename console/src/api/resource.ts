@@ -1,0 +1,53 @@
+// What the stream does not carry is asked for, again and again while a page shows it.
+import { signal, useComputed, useSignal } from "@preact/signals";
+import { useEffect } from "preact/hooks";
+import { between, instant, type Instant } from "./freshness";
+import { gateways, get, sleep } from "./gateways";
+import { isStale, now, stale_after_ms } from "./live";
+
+/** Often enough that what is shown as current is under a second old. */
+export const live_ms = 200;
+export const each_second_ms = 1000;
+export const now_and_then_ms = 3000;
+
+/** Raised by whatever changes something, so that every list is read again at once. */
+export const edits = signal(0);
+
+export interface Resource<Body> {
+  value?: Body;
+  stale: boolean;
+  failure?: string;
+}
+
+export function useResource<Body>(path: string, period_ms: number, version = 0): Resource<Body> {
+  const last = useSignal<{ path: string; value: Body; asked: Instant } | undefined>(undefined);
+  const failure = useSignal<string | undefined>(undefined);
+
+  useEffect(() => {
+    let wanted = true;
+    void (async () => {
+      while (wanted) {
+        const asked = instant();
+        try {
+          const value = await get<Body>(path);
+          if (!wanted) return;
+          last.value = { path, value, asked };
+          failure.value = undefined;
+        } catch (error) {
+          if (wanted) failure.value = (error as Error).message;
+        }
+        await sleep(period_ms);
+      }
+    })();
+    return () => (wanted = false);
+  }, [path, version, edits.value, gateways.value]);
+
+  const isOld = useComputed(
+    () => !!last.value && between(last.value.asked, now.value) > period_ms + stale_after_ms,
+  );
+  return {
+    value: last.value?.path === path ? last.value.value : undefined,
+    stale: isOld.value || isStale.value,
+    failure: failure.value,
+  };
+}

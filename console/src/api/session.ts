@@ -1,0 +1,50 @@
+// Who is at the console.
+import { batch, signal } from "@preact/signals";
+import { callAny, get, Problem, token } from "./gateways";
+import type { Schema } from "./types";
+
+export type Role = Schema<"AccountRole">;
+export const roles: readonly Role[] = ["viewer", "operator", "engineer"];
+
+export const identity = signal<Schema<"Identity"> | undefined>(undefined);
+
+/** Why the login page is showing, if not by choice. */
+export const farewell = signal("");
+
+/** Only what the page offers. The gateway decides what is allowed. */
+export const may = (least: Role) =>
+  roles.indexOf(identity.value?.role ?? "viewer") >= roles.indexOf(least);
+
+export async function logIn(name: string, password: string) {
+  const response = await callAny("/session", { method: "POST", body: { name, password } });
+  const session: Schema<"Identity"> & { token: string } = await response.json();
+  batch(() => {
+    token.value = session.token;
+    identity.value = session;
+  });
+}
+
+/** Sessions end and roles change, so this is asked again whenever the stream breaks. */
+export async function checkSession() {
+  try {
+    identity.value = await get("/session");
+  } catch (error) {
+    if (error instanceof Problem && error.status === 401) forget("Your session has ended.");
+  }
+}
+
+export async function logOut() {
+  const why = await callAny("/session", { method: "DELETE" }).then(
+    () => "",
+    () => "No gateway could be told. This page has forgotten the session, which will expire.",
+  );
+  forget(why);
+}
+
+function forget(why: string) {
+  batch(() => {
+    token.value = null;
+    identity.value = undefined;
+    farewell.value = why;
+  });
+}

@@ -1,0 +1,85 @@
+// The console: a login, and then the page that the address names.
+import { render } from "preact";
+import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
+import { learnGateways, token } from "./api/gateways";
+import { turbineCount, watchUntil } from "./api/live";
+import { checkSession, identity } from "./api/session";
+import { useShortcut } from "./keys";
+import { AccountsPage } from "./pages/AccountsPage";
+import { AlarmsPage } from "./pages/AlarmsPage";
+import { ArrayPage } from "./pages/ArrayPage";
+import { AuditPage } from "./pages/AuditPage";
+import { Banner } from "./pages/Banner";
+import { ClusterPage } from "./pages/ClusterPage";
+import { ControlPage } from "./pages/ControlPage";
+import { showHelp } from "./pages/Help";
+import { Login } from "./pages/Login";
+import { selection } from "./pages/selection";
+import { StopPage } from "./pages/StopPage";
+import { TurbinePage } from "./pages/TurbinePage";
+import { Field } from "./parts/Field";
+import { ask, dismissAll, Prompts } from "./parts/prompts";
+import { go, route } from "./route";
+
+function turbinePage(named: string | undefined) {
+  const id = Number(named ?? [...selection.value][0] ?? 0);
+  const exists = Number.isInteger(id) && id >= 0 && id < turbineCount.value;
+  // The key keeps what was typed for one turbine from being sent to the next.
+  return exists ? <TurbinePage key={id} id={id} /> : <p class="empty">There is no such turbine.</p>;
+}
+
+const pages: Record<string, (subject: string | undefined) => preact.JSX.Element> = {
+  array: () => <ArrayPage />,
+  turbine: turbinePage,
+  cluster: (host) => <ClusterPage host={Number(host ?? 0)} />,
+  alarms: () => <AlarmsPage />,
+  stop: (id = "") => <StopPage id={id} />,
+  audit: () => <AuditPage />,
+  control: () => <ControlPage />,
+  accounts: () => <AccountsPage />,
+};
+
+function askForTurbine() {
+  const field = (
+    <Field label="Number" name="id" type="number" min={0} max={turbineCount.value - 1} />
+  );
+  ask("Go to a turbine", field, "Go", (form) => go("turbine", `${form.get("id")}`));
+}
+
+function Console() {
+  const [named = "", subject] = route.value;
+  const page = Object.hasOwn(pages, named) ? named : "array";
+  const isReady = turbineCount.value > 0;
+  const main = useRef<HTMLElement>(null);
+
+  useEffect(() => {
+    const session = new AbortController();
+    void watchUntil(session.signal);
+    return () => {
+      session.abort();
+      dismissAll();
+    };
+  }, []);
+  useLayoutEffect(() => {
+    (main.current!.querySelector<HTMLElement>("[role=grid]") ?? main.current!).focus();
+  }, [page, isReady]);
+  useShortcut("?", showHelp);
+  useShortcut("g", askForTurbine);
+
+  return (
+    <>
+      <Banner page={page === "stop" ? "alarms" : page} />
+      <main ref={main} tabIndex={-1}>
+        {isReady ? pages[page]!(subject) : <p class="empty">Waiting for a gateway…</p>}
+      </main>
+      <Prompts />
+    </>
+  );
+}
+
+const App = () => (identity.value ? <Console /> : <Login />);
+
+// Learnt before the login, so that even that outlives the gateway that served this page.
+void Promise.allSettled([learnGateways(), token.value && checkSession()]).then(() =>
+  render(<App />, document.body),
+);

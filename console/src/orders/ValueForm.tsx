@@ -1,0 +1,108 @@
+// One number that an operator types, confirms and sends.
+import { useRef, useState } from "preact/hooks";
+import { may } from "../api/session";
+import { number, ranges, unknown } from "../format";
+import { useShortcut } from "../keys";
+import { confirm } from "../parts/prompts";
+import { place, type Order } from "./orders";
+
+/** A value that an operator types, in units of `per` of the gateway's. */
+export interface Quantity {
+  label: string;
+  unit: string;
+  per: number;
+  digits: 0 | 3;
+  least: number;
+  most: number;
+}
+
+/** A turbine's value, and its revision, as the operator saw them. */
+export interface Seen {
+  id: number;
+  value?: number;
+  revision?: number;
+}
+
+function spread(seen: readonly Seen[], { digits, per }: Quantity): string {
+  const values = seen.flatMap((one) => one.value ?? []);
+  if (values.length === 0) return unknown;
+  const [least, most] = [Math.min(...values), Math.max(...values)];
+  return [...new Set([least, most])].map((value) => number(value, digits, per)).join("–");
+}
+
+export function confirmOrder(order: Order, facts: Record<string, string>) {
+  const rows = {
+    [order.turbines.length > 1 ? `${order.turbines.length} turbines` : "Turbine"]: ranges(
+      order.turbines,
+    ),
+    ...facts,
+  };
+  confirm(`${order.title}?`, rows, () => place(order));
+}
+
+/** A change that meets a conflict wherever its value has been set since the operator saw it. */
+export const unlessChanged = (seen: readonly Pick<Seen, "revision">[]) => ({
+  if_revision: seen.map((one) => one.revision ?? 0),
+});
+
+interface ValueProps {
+  quantity: Quantity;
+  seen: readonly Seen[];
+  path: Order["path"];
+  fieldsFor: (value: number) => object;
+  shortcut?: string;
+}
+
+export function ValueForm({ quantity, seen, path, fieldsFor, shortcut }: ValueProps) {
+  const { label, unit, per, digits } = quantity;
+  const input = useRef<HTMLInputElement>(null);
+  const [typed, setTyped] = useState("");
+  // An edit begins with its first key. What others change from then on is a conflict.
+  const base = useRef(seen);
+  const ids = seen.map((one) => one.id);
+  if (typed === "" || `${ids}` !== `${base.current.map((one) => one.id)}`) base.current = seen;
+  useShortcut(shortcut, () => input.current!.focus());
+
+  function submit(event: Event) {
+    event.preventDefault();
+    const value = Math.round(Number(typed) * per);
+    const wanted = `${number(value, digits, per)} ${unit}`.trim();
+    const fields = { ...fieldsFor(value), ...unlessChanged(base.current) };
+    confirmOrder(
+      { title: `${label} ${wanted}`, path, turbines: ids, fields },
+      { From: `${spread(base.current, quantity)} ${unit}`, To: wanted },
+    );
+    setTyped("");
+  }
+
+  const isOpen = may(path === "/parameters" ? "engineer" : "operator");
+  const isKnown = seen.some((one) => one.value !== undefined);
+  return (
+    <form class="value" onSubmit={submit}>
+      <span>{label}</span>
+      <span class="present">
+        {spread(seen, quantity)} <small>{unit}</small>
+      </span>
+      {isOpen && (
+        <>
+          <input
+            ref={input}
+            type="number"
+            aria-label={`New ${label.toLowerCase()}`}
+            placeholder={unit}
+            required
+            min={quantity.least / per}
+            max={quantity.most / per}
+            step={10 ** -digits}
+            value={typed}
+            disabled={seen.length === 0}
+            onInput={(event) => setTyped(event.currentTarget.value)}
+          />
+          <button disabled={!isKnown} aria-label={`Set ${label.toLowerCase()}`}>
+            Set
+          </button>
+        </>
+      )}
+    </form>
+  );
+}

@@ -1,0 +1,83 @@
+// One change on its way to the array. It carries an id and an expiry, so it may be given to several
+// gateways and still applies once; and a gateway that hung with it cannot apply it on waking.
+import { callAt, gateways, sleep } from "../api/gateways";
+import { cycleNow } from "../api/live";
+import type { Schema } from "../api/types";
+
+export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
+  reason?: Schema<"TurbineResult">["reason"] | "no_gateway" | "rejected";
+  detail?: string;
+};
+
+const lifetime_cycles = 42;
+const start_lead_cycles = 30;
+const head_start_ms = 150;
+
+/** The replicas' own verdicts. Other refusals are one gateway's word, and another may differ. */
+const finalReasons: readonly Outcome["reason"][] = ["conflict", "expired", "out_of_range"];
+
+const randomId = () =>
+  Array.from(crypto.getRandomValues(new Uint8Array(8)), (byte) =>
+    byte.toString(16).padStart(2, "0"),
+  ).join("");
+
+function weight({ outcome, reason }: Outcome): number {
+  if (outcome === "saved") return 4;
+  if (outcome === "refused") return finalReasons.includes(reason) ? 3 : 0;
+  return reason === "no_gateway" ? 1 : 2;
+}
+
+/** What two gateways' accounts of one turbine come to. */
+export const weightier = (one: Outcome, other: Outcome) =>
+  weight(other) > weight(one) ? other : one;
+
+async function ask(gateway: string, path: string, body: { turbines: readonly number[] }) {
+  const forAll = (outcome: Omit<Outcome, "turbine">): Outcome[] =>
+    body.turbines.map((turbine) => ({ turbine, ...outcome }));
+  try {
+    const response = await callAt(gateway, path, { method: "POST", body });
+    const answer: Partial<Schema<"Result"> & Schema<"Problem">> = await response.json();
+    const reason = response.status === 503 ? "unheard" : "rejected";
+    return answer.results ?? forAll({ outcome: "refused", reason, detail: answer.detail });
+  } catch {
+    return forAll({ outcome: "unknown", reason: "no_gateway" });
+  }
+}
+
+/** The outcome at each of `turbines`, in their order. `together` names one start cycle for all. */
+export async function send(
+  path: string,
+  turbines: readonly number[],
+  fields: object,
+  together: boolean,
+): Promise<Outcome[]> {
+  const cycle = cycleNow();
+  const body = {
+    ...fields,
+    turbines,
+    id: randomId(),
+    expires_cycle: cycle + lifetime_cycles,
+    ...(together && { start_cycle: cycle + start_lead_cycles }),
+  };
+
+  let known: Outcome[] | undefined;
+  const attempts: Promise<void>[] = [];
+  let settle = () => {};
+  const settled = new Promise<"settled">((resolve) => (settle = () => resolve("settled")));
+
+  for (const gateway of gateways.value) {
+    const attempt = ask(gateway, path, body).then((heard) => {
+      known = heard.map((one, place) => (known ? weightier(known[place]!, one) : one));
+      const isAlone = attempts.length === 1;
+      const isSure = (one: Outcome) =>
+        one.outcome === "saved" ||
+        (one.outcome === "refused" &&
+          (isAlone ? one.reason !== "unheard" : finalReasons.includes(one.reason)));
+      if (known.every(isSure)) settle();
+    });
+    attempts.push(attempt);
+    if ((await Promise.race([settled, attempt, sleep(head_start_ms)])) === "settled") break;
+  }
+  await Promise.race([settled, Promise.all(attempts)]);
+  return known!;
+}

@@ -1,0 +1,71 @@
+// Values and outcomes in an operator's words.
+import type { Schema } from "../api/types";
+import { kilowatts, number, radiansPerSecond } from "../format";
+import type { Severity } from "../parts/Mark";
+import type { Progress } from "./orders";
+
+const reasons: Record<NonNullable<Progress["reason"]>, string> = {
+  conflict: "someone else changed this value first",
+  out_of_range: "the value is outside what the turbine takes",
+  expiry_too_far: "this page's count of cycles was off; try again",
+  start_too_far: "this page's count of cycles was off; try again",
+  busy: "too many requests are waiting; try again",
+  unheard: "the gateway has no news of the turbine",
+  no_majority: "its controllers are not deciding cycles",
+  not_stopped: "no safe stop is latched",
+  other_stop: "it has stopped again since; look at the new stop first",
+  expired: "it was not decided in time; try again",
+  one_disk: "decided, but only one disk is known to hold it",
+  disk_failed: "decided, but a controller's disk could not save it",
+  forgotten: "its controllers can no longer tell what became of it",
+  no_answer: "its controllers did not answer in time",
+  key_unchecked: "the gateway could not tell whether it was a repeat",
+  no_gateway: "no gateway answered",
+  rejected: "the gateway rejected the request",
+};
+
+export function describeValues(values: Schema<"Values">): string {
+  const { power_limit_w, speed_limit_urad_s, run, parameters = {} } = values;
+  return [
+    run !== undefined && (run ? "run" : "stop"),
+    power_limit_w !== undefined && `${kilowatts(power_limit_w)} kW`,
+    speed_limit_urad_s !== undefined && `${radiansPerSecond(speed_limit_urad_s)} rad/s`,
+    ...Object.entries(parameters).map(([name, value]) => `${name} ${number(value)}`),
+  ]
+    .filter(Boolean)
+    .join(", ");
+}
+
+export interface Verdict {
+  text: string;
+  severity?: Severity;
+}
+
+export function verdictOn(one: Progress): Verdict {
+  if (one.outcome === "saved") {
+    const cycle = `cycle ${number(one.start_cycle)}${one.late ? ", later than named" : ""}`;
+    return { text: one.applied ? `Applied from ${cycle}` : `Saved for ${cycle}` };
+  }
+  const why = one.detail ?? reasons[one.reason ?? "no_answer"];
+  if (one.outcome === "unknown") {
+    return { text: `Unknown: ${why}. It may have been applied`, severity: "unknown" };
+  }
+  if (one.reason !== "conflict") return { text: `Refused: ${why}`, severity: "medium" };
+  const now = one.current ? `, to ${describeValues(one.current)}` : "";
+  return { text: `Conflict: ${why}${now}. Yours was not applied`, severity: "medium" };
+}
+
+export interface Group extends Verdict {
+  turbines: number[];
+}
+
+/** Turbines that fared alike, the failures first. */
+export function groupsOf(outcomes: readonly Progress[]): Group[] {
+  const groups = new Map<string, Group>();
+  for (const one of outcomes) {
+    const verdict = verdictOn(one);
+    if (!groups.has(verdict.text)) groups.set(verdict.text, { ...verdict, turbines: [] });
+    groups.get(verdict.text)!.turbines.push(one.turbine);
+  }
+  return [...groups.values()].sort((a, b) => Number(!a.severity) - Number(!b.severity));
+}

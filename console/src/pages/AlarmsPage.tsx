@@ -1,0 +1,174 @@
+// Alarms, to acknowledge, shelve and search; and the recordings of safe stops.
+import { useComputed } from "@preact/signals";
+import { useState } from "preact/hooks";
+import { callAny, query } from "../api/gateways";
+import { newest } from "../api/live";
+import { now_and_then_ms, useResource } from "../api/resource";
+import { may } from "../api/session";
+import { stopCauses } from "../api/turbines";
+import type { Got, Schema } from "../api/types";
+import { count, dateAndTime, timeOfDay, turbinesInBrief, words } from "../format";
+import { useShortcut } from "../keys";
+import { Field, Search } from "../parts/Field";
+import { Mark } from "../parts/Mark";
+import { Choice, Panel } from "../parts/Panel";
+import { ask, attempt } from "../parts/prompts";
+import { Table } from "../parts/Table";
+import { go, linkTo } from "../route";
+import { selection } from "./selection";
+
+type Alarm = Schema<"Alarm">;
+
+const views = { Current: "current", Shelved: "shelved", History: "all" };
+const shelves_s = { "1 hour": 3600, "15 minutes": 900, "8 hours": 28_800, "24 hours": 86_400 };
+
+export function useAlarms(filter: { show?: string; search?: string }) {
+  const version = useComputed(() => newest.value?.frame.alarms.version).value;
+  return useResource<Got<"/api/v1/alarms">>(`/alarms${query(filter)}`, now_and_then_ms, version);
+}
+
+const post = (alarm: Alarm, action: string, body?: object) =>
+  callAny(`/alarms/${encodeURIComponent(alarm.id)}/${action}`, { method: "POST", body });
+
+function acknowledge(alarms: readonly Alarm[]) {
+  if (alarms.length === 0) return;
+  const calls = Promise.all(alarms.map((alarm) => post(alarm, "acknowledge")));
+  void attempt(
+    `${count(alarms.length, "alarm")} acknowledged`,
+    calls.then(([first]) => first!),
+  );
+}
+
+function shelve(alarm: Alarm) {
+  const fields = (
+    <>
+      <p>{alarm.message}</p>
+      <Field label="Reason" name="reason" maxLength={200} />
+      <Field label="For" name="for_s" options={shelves_s} />
+    </>
+  );
+  ask("Shelve this alarm?", fields, "Shelve", (form) =>
+    attempt(
+      "Shelved",
+      post(alarm, "shelve", { for_s: Number(form.get("for_s")), reason: form.get("reason") }),
+    ),
+  );
+}
+
+export function AlarmsPage() {
+  const [show, setShow] = useState(views.Current);
+  const [search, setSearch] = useState("");
+  const source = useAlarms({ show, search });
+  const waiting =
+    (may("operator") && source.value?.alarms.filter((one) => !one.acknowledged)) || [];
+  useShortcut("a", () => acknowledge(waiting.slice(0, 1)));
+  const tools = (
+    <>
+      <Search label="Search alarms" onSearch={setSearch} />
+      <Choice label="Show" options={views} value={show} onChange={setShow} />
+      {may("operator") && (
+        <button disabled={waiting.length === 0} onClick={() => acknowledge(waiting)}>
+          Acknowledge all shown
+        </button>
+      )}
+    </>
+  );
+  return (
+    <div class="page alarms">
+      <Panel title="Alarms" source={source} tools={tools}>
+        <Table
+          label="Alarms"
+          rows={source.value?.alarms}
+          keyOf={(alarm) => alarm.id}
+          empty={search ? "No alarm matches" : "No alarms"}
+          columns={[
+            ["Priority", priority],
+            ["Raised (UTC)", (alarm) => dateAndTime(alarm.raised_utc_ms)],
+            ["Alarm", message, "wide"],
+            ["State", state],
+            ["", actions, "actions"],
+          ]}
+        />
+        {source.value?.more && <p class="empty">There are more. Search to narrow the list.</p>}
+      </Panel>
+      <Stops />
+    </div>
+  );
+}
+
+const priority = (alarm: Alarm) => (
+  <span class="marked">
+    <Mark severity={alarm.priority} hollow={alarm.state !== "unacknowledged"} />
+    {words(alarm.priority)}
+  </span>
+);
+
+function message({ message, advice, state, turbines, hosts, stops }: Alarm) {
+  function select(event: Event) {
+    event.preventDefault();
+    selection.value = new Set(turbines);
+    if (turbines.length === 1) go("turbine", turbines[0]!);
+    else go("array");
+  }
+  return (
+    <>
+      <p class={state}>{message}</p>
+      <p class="muted links">
+        <span>{advice}</span>
+        {turbines.length > 0 && (
+          <a href={linkTo("array")} onClick={select}>
+            {turbinesInBrief(turbines)}
+          </a>
+        )}
+        {hosts.length === 1 && <a href={linkTo("cluster", hosts[0]!)}>Host {hosts[0]}</a>}
+        {stops.length === 1 && <a href={linkTo("stop", stops[0]!)}>Recording</a>}
+      </p>
+    </>
+  );
+}
+
+const state = ({ active, returned_utc_ms, acknowledged, shelved }: Alarm) => (
+  <>
+    <p>{active ? "Active" : `Over${returned_utc_ms ? ` at ${timeOfDay(returned_utc_ms)}` : ""}`}</p>
+    <p class="muted">{acknowledged ? `Acknowledged by ${acknowledged.by}` : "Not acknowledged"}</p>
+    {shelved && (
+      <p class="muted wrapped">
+        Shelved by {shelved.by} until {timeOfDay(shelved.until_utc_ms)}: {shelved.reason}
+      </p>
+    )}
+  </>
+);
+
+const actions = (alarm: Alarm) =>
+  may("operator") && (
+    <>
+      {!alarm.acknowledged && <button onClick={() => acknowledge([alarm])}>Acknowledge</button>}
+      {alarm.shelved ? (
+        <button onClick={() => attempt("Taken off the shelf", post(alarm, "shelve", { for_s: 0 }))}>
+          Unshelve
+        </button>
+      ) : (
+        alarm.state !== "cleared" && <button onClick={() => shelve(alarm)}>Shelve</button>
+      )}
+    </>
+  );
+
+function Stops() {
+  const source = useResource<Got<"/api/v1/stops">>("/stops", now_and_then_ms);
+  return (
+    <Panel title="Recordings of safe stops" source={source}>
+      {source.value?.stops.length === 0 && <p class="empty">None</p>}
+      <ul class="entries">
+        {source.value?.stops.map((stop) => (
+          <li key={stop.id}>
+            <a href={linkTo("stop", stop.id)}>
+              <strong>Turbine {stop.turbine}</strong>
+              <time>{dateAndTime(stop.utc_ms)}</time>
+              <span class="muted">{words(stopCauses[stop.cause])}</span>
+            </a>
+          </li>
+        ))}
+      </ul>
+    </Panel>
+  );
+}

@@ -1,0 +1,199 @@
+// The whole array on one screen.
+import { frame, turbineCount } from "../api/live";
+import { each_second_ms, useResource } from "../api/resource";
+import { rated_power_w, stateOf, turbines, type Turbine } from "../api/turbines";
+import type { Schema } from "../api/types";
+import { kilowatts, megawatts, metresPerSecond, number, turbinesInBrief } from "../format";
+import { Changes } from "../orders/Changes";
+import { Operate } from "../orders/Operate";
+import { Grid, type Cell } from "../parts/Grid";
+import { Mark } from "../parts/Mark";
+import { Figure, Panel } from "../parts/Panel";
+import { Plot } from "../parts/Plot";
+import { go, linkTo } from "../route";
+import { useAlarms } from "./AlarmsPage";
+import { selectAll, selection } from "./selection";
+
+export function ArrayPage() {
+  return (
+    <div class="page array">
+      <Totals />
+      <TurbineGrid />
+      <aside>
+        <Selected />
+        <Attention />
+        <Changes />
+      </aside>
+    </div>
+  );
+}
+
+function Totals() {
+  const history = useResource<Schema<"ArrayHistory">>(
+    "/history?last_s=300&points=300",
+    each_second_ms,
+  );
+  const { utc_ms: x = [], power_w = [], power_limit_w = [], flow_mm_s = [] } = history.value ?? {};
+  const span = [x[0] ?? 0, x.at(-1) ?? 1] as const;
+  const { summary } = frame.value ?? {};
+  const count = turbineCount.value;
+  const unmeasured = summary?.stale ? `, without ${summary.stale} unknown` : "";
+  return (
+    <div class="totals">
+      <Panel title="Power" source={history} tools={<span class="key">limit</span>}>
+        <Figure value={megawatts(summary?.power_w)} unit="MW">
+          <small>
+            limit {megawatts(frame.value?.power_limit_w)} MW{unmeasured}
+          </small>
+        </Figure>
+        <Plot
+          label="Power and its limit over five minutes, in MW"
+          {...{ x, span }}
+          lines={[{ values: power_w }, { values: power_limit_w, isOrder: true }]}
+          atLeast={[0, count * rated_power_w]}
+          per={1e6}
+        />
+      </Panel>
+      <Panel title="Tide" source={history} tools="5 min">
+        <Figure value={metresPerSecond(frame.value?.flow_mm_s ?? undefined)} unit="m/s">
+          <small>mean flow</small>
+        </Figure>
+        <Plot
+          label="Flow over five minutes, in m/s"
+          {...{ x, span }}
+          lines={[{ values: flow_mm_s }]}
+          atLeast={[0, 3e3]}
+          per={1e3}
+        />
+      </Panel>
+      <Panel title="Commanded">
+        <Figure value={number(summary?.commanded)} unit={`of ${number(count)}`}>
+          <small>
+            {number(summary?.whole_replicas)} of {number(3 * count)} replicas
+          </small>
+        </Figure>
+      </Panel>
+    </div>
+  );
+}
+
+function cellOf(turbine: Turbine): Cell {
+  const { id, power_w, power_limit_w, run } = turbine;
+  const { label, severity } = stateOf(turbine);
+  const share = (watts: number) => `${Math.round(Math.max(0, (100 * watts) / rated_power_w))}%`;
+  const isLimited = power_limit_w !== undefined && power_limit_w < rated_power_w;
+  return {
+    label: `Turbine ${id}: ${label}${isLimited ? `, limit ${kilowatts(power_limit_w)} kW` : ""}`,
+    class: `${severity ?? ""} ${power_w === undefined ? "hatched" : ""} ${run === false ? "off" : ""}`,
+    content: (
+      <>
+        {id}
+        {severity ? <Mark severity={severity} /> : run === false && <small>off</small>}
+        {power_w !== undefined && (
+          <span class="bar">
+            <i style={{ width: share(power_w) }} />
+            {isLimited && <b style={{ left: share(power_limit_w) }} />}
+          </span>
+        )}
+      </>
+    ),
+  };
+}
+
+function TurbineGrid() {
+  const count = turbineCount.value;
+  const legend = (
+    <ul class="legend" aria-label="Legend">
+      <li>
+        <span class="bar">
+          <i />
+          <b />
+        </span>
+        power, limit
+      </li>
+      <li>
+        <Mark severity="medium" /> replica lost
+      </li>
+      <li>
+        <Mark severity="high" /> safe stop or not commanded
+      </li>
+      <li>
+        <Mark severity="unknown" /> no data
+      </li>
+    </ul>
+  );
+  return (
+    <Panel title="Turbines" class="overview" tools={legend}>
+      <Grid
+        label="Turbines"
+        class="turbines"
+        cells={turbines.value.map(cellOf)}
+        columns={10 * Math.max(1, Math.ceil(Math.sqrt(count) / 10))}
+        selected={selection.value}
+        onSelect={(selected) => (selection.value = selected)}
+        onOpen={(id) => go("turbine", id)}
+        multiple
+      />
+    </Panel>
+  );
+}
+
+function Selected() {
+  const chosen = turbines.value.filter((one) => selection.value.has(one.id));
+  const [only] = chosen.length === 1 ? chosen : [];
+  const tools = (
+    <>
+      <button onClick={selectAll}>All</button>
+      <button onClick={() => (selection.value = new Set())}>None</button>
+    </>
+  );
+  return (
+    <Panel title="Selection" class="selection" tools={tools}>
+      <p class="subject">
+        {only ? (
+          <>
+            <a href={linkTo("turbine", only.id)}>Turbine {only.id}</a>
+            <small>
+              {stateOf(only).label} · {kilowatts(only.power_w)} kW
+            </small>
+          </>
+        ) : chosen.length > 0 ? (
+          turbinesInBrief(chosen.map((one) => one.id))
+        ) : (
+          <small>Choose turbines in the grid</small>
+        )}
+      </p>
+      <Operate chosen={chosen} />
+    </Panel>
+  );
+}
+
+function Attention() {
+  const source = useAlarms({});
+  return (
+    <Panel
+      title="Needs attention"
+      class="attention"
+      source={source}
+      tools={<a href={linkTo("alarms")}>Alarms</a>}
+    >
+      {source.value?.alarms.length === 0 && !source.stale && <p class="empty">Nothing</p>}
+      <ul class="entries">
+        {source.value?.alarms.map((alarm) => (
+          <li key={alarm.id}>
+            <button
+              title="Select its turbines"
+              onClick={() => (selection.value = new Set(alarm.turbines))}
+            >
+              <span class={`marked ${alarm.state}`}>
+                <Mark severity={alarm.priority} hollow={alarm.state !== "unacknowledged"} />
+                {alarm.message}
+                {!alarm.active && " (over)"}
+              </span>
+            </button>
+          </li>
+        ))}
+      </ul>
+    </Panel>
+  );
+}

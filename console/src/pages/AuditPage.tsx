@@ -1,0 +1,94 @@
+// Who changed what, from what, and at which cycle.
+import { useState } from "preact/hooks";
+import { query } from "../api/gateways";
+import { now_and_then_ms, useResource } from "../api/resource";
+import type { Got, Schema } from "../api/types";
+import { dateAndTime, number, ranges, turbinesInBrief, words } from "../format";
+import { describeValues } from "../orders/wording";
+import { Search } from "../parts/Field";
+import { Mark } from "../parts/Mark";
+import { Panel } from "../parts/Panel";
+import { Table } from "../parts/Table";
+
+type Entry = Schema<"AuditEntry">;
+
+/** An entry's values may be of any shape. Setpoints get their units, and the rest is spelled out. */
+function describe(value: unknown): string {
+  if (value === null || typeof value !== "object") return `${value ?? ""}`;
+  if (Array.isArray(value)) return [...new Set(value.map(describe))].join("; ");
+  const spelled = () => Object.entries(value).map(([name, inner]) => `${name} ${describe(inner)}`);
+  return describeValues(value) || spelled().join(", ");
+}
+
+const subject = ({ turbines, subject }: Entry) =>
+  turbines?.length ? <span title={ranges(turbines)}>{turbinesInBrief(turbines)}</span> : subject;
+
+const outcome = ({ outcome, detail }: Entry) => (
+  <>
+    <p class="marked">
+      {outcome === "refused" && <Mark severity="medium" hollow />}
+      {(outcome === "unknown" || outcome === "begun") && <Mark severity="unknown" hollow />}
+      {outcome === "begun" ? "Begun; no outcome on record" : words(outcome)}
+    </p>
+    <p class="muted wrapped">{detail}</p>
+  </>
+);
+
+export function AuditPage() {
+  const [filter, setFilter] = useState({ text: "", turbine: "" });
+  const [pages, setPages] = useState<string[]>([]); // where each page after the first begins
+  const source = useResource<Got<"/api/v1/audit">>(
+    `/audit${query({ ...filter, before: pages.at(-1) })}`,
+    now_and_then_ms,
+  );
+  const next = source.value?.next;
+  function narrow(change: Partial<typeof filter>) {
+    setFilter({ ...filter, ...change });
+    setPages([]);
+  }
+  const tools = (
+    <>
+      <Search label="Search the trail" onSearch={(text) => narrow({ text })} />
+      <input
+        type="number"
+        min={0}
+        aria-label="Turbine"
+        placeholder="Turbine"
+        onInput={(event) => narrow({ turbine: event.currentTarget.value })}
+      />
+      <button disabled={pages.length === 0} onClick={() => setPages(pages.slice(0, -1))}>
+        Newer
+      </button>
+      <button disabled={!next} onClick={() => setPages([...pages, next!])}>
+        Older
+      </button>
+    </>
+  );
+  return (
+    <div class="page">
+      <Panel title="Audit trail" source={source} tools={tools}>
+        <Table
+          label="Audit trail"
+          rows={source.value?.entries}
+          keyOf={(entry) => entry.id}
+          empty={next ? "Nothing on this page; there may be older entries" : "Nothing"}
+          columns={[
+            ["Time (UTC)", (entry) => dateAndTime(entry.utc_ms)],
+            ["Cycle", (entry) => number(entry.cycle), "number"],
+            [
+              "Who",
+              (entry) => (
+                <span title={`From ${entry.from}, at gateway ${entry.gateway}`}>{entry.who}</span>
+              ),
+            ],
+            ["Action", (entry) => words(entry.action)],
+            ["Of", subject],
+            ["From", (entry) => <p class="wrapped">{describe(entry.before)}</p>],
+            ["To", (entry) => <p class="wrapped">{describe(entry.after)}</p>],
+            ["Outcome", outcome, "wide"],
+          ]}
+        />
+      </Panel>
+    </div>
+  );
+}

@@ -1,0 +1,103 @@
+// The cycles around one safe stop, as its turbine saw them.
+import { callAny } from "../api/gateways";
+import { each_second_ms, useResource } from "../api/resource";
+import { stopCauses } from "../api/turbines";
+import type { Got, Schema } from "../api/types";
+import { dateAndTime, number, words } from "../format";
+import { upTo } from "../parts/Grid";
+import type { Severity } from "../parts/Mark";
+import { Panel } from "../parts/Panel";
+import { warn } from "../parts/prompts";
+import { Trends, type Strip } from "../parts/Trends";
+import { linkTo } from "../route";
+
+type Recording = Got<"/api/v1/stops/{stop}">;
+type Moment = Schema<"Moment">;
+
+const cycles_each_side = 100;
+
+async function download(id: string, format: "csv" | "json") {
+  const file = await (await callAny(`/stops/${id}?format=${format}`)).blob();
+  const link = Object.assign(document.createElement("a"), {
+    href: URL.createObjectURL(file),
+    download: `stop-${id}.${format}`,
+  });
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+export function StopPage({ id }: { id: string }) {
+  const source = useResource<Recording>(`/stops/${encodeURIComponent(id)}`, each_second_ms);
+  const recording = source.value;
+  const tools = (["csv", "json"] as const).map((format) => (
+    <button onClick={() => download(id, format).catch(warn)}>Export {format.toUpperCase()}</button>
+  ));
+  return (
+    <div class="page stop">
+      <div class="heading">
+        <h1>
+          Safe stop{" "}
+          {recording && (
+            <>
+              of <a href={linkTo("turbine", recording.turbine)}>turbine {recording.turbine}</a>
+            </>
+          )}
+        </h1>
+        {recording && (
+          <span class="muted">
+            {words(stopCauses[recording.cause])} · {dateAndTime(recording.utc_ms)} UTC · cycle{" "}
+            {number(recording.since)}
+          </span>
+        )}
+      </div>
+      <Panel
+        title="Cycle by cycle, with the readings at the stop"
+        class="history"
+        source={source}
+        tools={tools}
+      >
+        {recording && <Recorded recording={recording} />}
+      </Panel>
+    </div>
+  );
+}
+
+function Recorded({ recording }: { recording: Recording }) {
+  const x = upTo(2 * cycles_each_side + 1, -cycles_each_side);
+  const moments = new Map(recording.cycles.map((one) => [one.cycle - recording.since, one]));
+  const column = (name: Extract<keyof Moment, `${string}_${"s" | "w" | "mdeg"}`>) =>
+    x.map((at) => moments.get(at)?.[name] ?? null);
+
+  function strip(label: string, holds: (moment: Moment) => boolean, severity?: Severity): Strip {
+    const marks = [...moments].filter(([, moment]) => holds(moment));
+    return { label, marks: marks.map(([at]) => ({ at, until: at + 1, text: label, severity })) };
+  }
+
+  return (
+    <Trends
+      x={x}
+      span={[-cycles_each_side, cycles_each_side + 1]}
+      measured={{
+        flow_mm_s: column("flow_mm_s"),
+        speed_urad_s: column("speed_urad_s"),
+        pitch_mdeg: column("pitch_mdeg"),
+        power_w: column("power_w"),
+      }}
+      ordered={{ pitch_mdeg: { name: "command", values: column("command_pitch_mdeg") } }}
+      readings={moments.get(0) ?? {}}
+      rules={[0]}
+      strips={[
+        ...upTo(3).map((seat) =>
+          strip(`Replica ${seat} heard`, (one) => one.replicas_heard.includes(seat)),
+        ),
+        strip("Commanded", (one) => one.outcome === "commanded" || one.outcome === "reserve"),
+        strip("Missed", (one) => one.outcome === "missed", "medium"),
+        strip("Stopped", (one) => one.outcome === "stopped", "high"),
+      ]}
+      ticks={x.filter((at) => at % 20 === 0 && Math.abs(at) < cycles_each_side)}
+      tickLabel={(at) =>
+        at === 0 ? "stop" : `${at > 0 ? "+" : "−"}${Math.abs((at * recording.cycle_us) / 1000)} ms`
+      }
+    />
+  );
+}

@@ -1,0 +1,239 @@
+// One turbine: its trends lined up with its events, and the three replicas that control it.
+import { useState } from "preact/hooks";
+import { callAny } from "../api/gateways";
+import { turbineCount } from "../api/live";
+import { each_second_ms, live_ms, useResource, type Resource } from "../api/resource";
+import { may } from "../api/session";
+import { stateOf, stopCauses, turbines } from "../api/turbines";
+import type { Got, Schema } from "../api/types";
+import { count, dateAndTime, number, timeOfDay, unknown, words } from "../format";
+import { useShortcut } from "../keys";
+import { Changes } from "../orders/Changes";
+import { Operate } from "../orders/Operate";
+import { describeValues } from "../orders/wording";
+import { Demo } from "../parts/Demo";
+import { upTo } from "../parts/Grid";
+import { Mark, type Severity } from "../parts/Mark";
+import { Choice, Panel } from "../parts/Panel";
+import { attempt, confirm } from "../parts/prompts";
+import { Table } from "../parts/Table";
+import { Trends } from "../parts/Trends";
+import { go, linkTo } from "../route";
+
+type Event = Schema<"Event">;
+type Unit = Got<"/api/v1/turbines/{turbine}">;
+type History = Resource<Schema<"TurbineHistory">>;
+
+const spans_s = { "1 min": 60, "10 min": 600, "1 h": 3600, "12 h": 43_200, "7 d": 604_800 };
+
+const eventTexts: Record<Event["kind"], (event: Event) => string> = {
+  leader: (event) => `Replica ${event.replica} leads, in epoch ${event.epoch}`,
+  missed: (event) => `${count(event.count ?? 1, "cycle")} missed`,
+  setpoint: (event) => `Setpoints: ${describeValues(event)}`,
+  stop: (event) => `Safe stop: ${stopCauses[event.cause!]}`,
+  restart: () => "Restarted",
+};
+const eventSeverities: Partial<Record<Event["kind"], Severity>> = {
+  missed: "medium",
+  stop: "high",
+};
+
+export function TurbinePage({ id }: { id: number }) {
+  const [span_s, setSpan] = useState(spans_s["1 min"]);
+  const history: History = useResource(`/turbines/${id}/history?last_s=${span_s}`, each_second_ms);
+  const unit = useResource<Unit>(`/turbines/${id}`, live_ms);
+  return (
+    <div class="page turbine">
+      <Heading id={id} />
+      <Panel
+        title="Trends"
+        class="history"
+        source={history}
+        tools={<Choice label="Span" options={spans_s} value={span_s} onChange={setSpan} />}
+      >
+        {history.value && <TurbineTrends id={id} history={history.value} span_s={span_s} />}
+      </Panel>
+      <Replicas unit={unit} />
+      <aside>
+        <Setpoints id={id} hold={unit.value?.hold} />
+        <Events id={id} history={history} />
+        <Changes />
+      </aside>
+    </div>
+  );
+}
+
+function Heading({ id }: { id: number }) {
+  const turbine = turbines.value[id]!;
+  const { label, severity } = stateOf(turbine);
+  const neighbour = (step: number) => () =>
+    go("turbine", (id + step + turbineCount.value) % turbineCount.value);
+  useShortcut("[", neighbour(-1));
+  useShortcut("]", neighbour(1));
+  return (
+    <div class="heading">
+      <button aria-label="Previous turbine" onClick={neighbour(-1)}>
+        ‹
+      </button>
+      <button aria-label="Next turbine" onClick={neighbour(1)}>
+        ›
+      </button>
+      <h1>Turbine {id}</h1>
+      <span class={`marked state ${severity ?? ""}`} data-testid="state">
+        {severity && <Mark severity={severity} />}
+        {label}
+        {turbine.stop && `: ${stopCauses[turbine.stop.cause]}`}
+      </span>
+      {turbine.stop && <a href={linkTo("stop", `${id}-${turbine.stop.since}`)}>Recording</a>}
+      <Demo
+        faults={{
+          "Kill the leader": { fault: "kill_leader", turbine: id },
+          "Lose two replicas": { fault: "lose_two_replicas", turbine: id },
+        }}
+      />
+    </div>
+  );
+}
+
+function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; span_s: number }) {
+  const { history, span_s } = props;
+  const { utc_ms: x, events, step_ms } = history;
+  const span = [x[0] ?? 0, (x.at(-1) ?? 0) + step_ms] as const;
+  const tick_ms =
+    (1000 * span_s) / (span_s === spans_s["7 d"] ? 7 : span_s === spans_s["10 min"] ? 5 : 6);
+  const strip = (label: string, ...kinds: Event["kind"][]) => ({
+    label,
+    marks: events
+      .filter((event) => kinds.includes(event.kind))
+      .map((event) => ({
+        at: event.utc_ms,
+        text: eventTexts[event.kind](event),
+        severity: eventSeverities[event.kind],
+      })),
+  });
+  return (
+    <Trends
+      {...{ x, span }}
+      measured={history}
+      ordered={{ power_w: { name: "limit", values: history.power_limit_w } }}
+      readings={turbines.value[props.id]!}
+      rules={events.filter((event) => event.kind !== "setpoint").map((event) => event.utc_ms)}
+      strips={[
+        strip("Leader changes", "leader"),
+        strip("Missed cycles, stops", "missed", "stop"),
+        strip("Setpoints", "setpoint", "restart"),
+      ]}
+      ticks={upTo(8, Math.ceil(span[0] / tick_ms)).map((n) => n * tick_ms)}
+      tickLabel={span_s > spans_s["12 h"] ? (at) => dateAndTime(at).slice(5, 16) : timeOfDay}
+    />
+  );
+}
+
+function troubleOf(replica: Schema<"Replica">): string | undefined {
+  if (replica.stale) return "Not heard";
+  if (replica.disk_failing) return "Disk failing";
+  if (!replica.clock_sure) return "Clock unsure";
+  return replica.whole ? undefined : "Catching up";
+}
+
+function Replicas({ unit }: { unit: Resource<Unit> }) {
+  function health(replica: Schema<"Replica">) {
+    const trouble = troubleOf(replica);
+    return (
+      <span class="marked">
+        {trouble && <Mark severity="medium" />}
+        {trouble ?? "Whole"}
+      </span>
+    );
+  }
+  return (
+    <Panel
+      title="Replicas"
+      class="replicas"
+      source={unit}
+      tools="Each hash is of the cycle beside it"
+    >
+      <Table
+        label="Replicas"
+        rows={unit.value?.replicas}
+        columns={[
+          ["Replica", (one) => one.replica],
+          ["Host", (one) => <a href={linkTo("cluster", one.host)}>Host {one.host}</a>],
+          [
+            "Role",
+            (one) =>
+              one.role === "leading" ? <strong>Leading</strong> : words(one.role ?? unknown),
+          ],
+          ["Health", health],
+          ["Epoch", (one) => number(one.epoch), "number"],
+          ["Decided cycle", (one) => number(one.decided_cycle), "number"],
+          ["State hash", (one) => <code>{one.hash ?? unknown}</code>],
+          [
+            "Clock bound",
+            (one) => (one.clock_sure ? `± ${number(one.clock_bound_us)} µs` : unknown),
+            "number",
+          ],
+        ]}
+      />
+    </Panel>
+  );
+}
+
+function Setpoints({ id, hold }: { id: number; hold: Unit["hold"] }) {
+  const turbine = turbines.value[id]!;
+  return (
+    <Panel title="Setpoints" tools={`Revision ${number(turbine.revision)}`}>
+      {hold ? <Hold id={id} hold={hold} /> : <Operate chosen={[turbine]} />}
+    </Panel>
+  );
+}
+
+function Hold({ id, hold }: { id: number; hold: NonNullable<Unit["hold"]> }) {
+  const { formation, revision, reason } = hold;
+  const why = reason === "replica_missing" ? "a replica is missing" : "saved setpoints were lost";
+  const facts = {
+    "Forms with": `${describeValues(hold)} (revision ${revision})`,
+    Risk: "Newer setpoints may have been saved. If so, they are lost for good.",
+  };
+  const reform = () =>
+    attempt(
+      `Turbine ${id} was told to re-form`,
+      callAny(`/turbines/${id}/reform`, { method: "POST", body: { formation, revision } }),
+    );
+  return (
+    <div class="operate">
+      <p>
+        The unit has restarted and {why}, so it will not guess. The newest setpoints at hand are{" "}
+        <strong>{describeValues(hold)}</strong>.
+      </p>
+      {may("engineer") ? (
+        <button onClick={() => confirm(`Re-form turbine ${id}?`, facts, reform)}>
+          Re-form with these
+        </button>
+      ) : (
+        <p class="muted">An engineer can re-form it.</p>
+      )}
+    </div>
+  );
+}
+
+function Events({ id, history }: { id: number; history: History }) {
+  const events = history.value?.events.slice(-100).reverse();
+  return (
+    <Panel title="Events" class="events" source={history}>
+      {events?.length === 0 && <p class="empty">None in this span</p>}
+      <ul class="log">
+        {events?.map((event) => (
+          <li title={`Cycle ${number(event.cycle)}, ${dateAndTime(event.utc_ms)}`}>
+            <time>{timeOfDay(event.utc_ms)}</time>
+            {event.kind === "stop" ? (
+              <a href={linkTo("stop", `${id}-${event.cycle}`)}>{eventTexts.stop(event)}</a>
+            ) : (
+              eventTexts[event.kind](event)
+            )}
+          </li>
+        ))}
+      </ul>
+    </Panel>
+  );
+}

@@ -1,0 +1,8 @@
+// The turbines chosen on the Array page. Other pages choose them too, or act on them.
+import { signal } from "@preact/signals";
+import { turbineCount } from "../api/live";
+import { upTo } from "../parts/Grid";
+
+export const selection = signal<ReadonlySet<number>>(new Set());
+
+export const selectAll = () => (selection.value = new Set(upTo(turbineCount.value)));

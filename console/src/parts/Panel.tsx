@@ -1,0 +1,74 @@
+// The boxes that pages are made of.
+import type { ComponentChildren } from "preact";
+import type { Resource } from "../api/resource";
+import { Mark } from "./Mark";
+
+interface Props {
+  title: string;
+  class?: string;
+  tools?: ComponentChildren;
+  /** Where its content comes from, if not from the stream. The panel says when that is stale. */
+  source?: Resource<unknown>;
+  children: ComponentChildren;
+}
+
+export function Panel({ title, class: kind = "", tools, source, children }: Props) {
+  const warning = source?.value ? source.stale && "Stale" : source?.failure;
+  return (
+    <section class={`panel ${kind} ${warning ? "stale" : ""}`} aria-label={title}>
+      <header>
+        <h2>{title}</h2>
+        {warning && (
+          <span class="marked">
+            <Mark severity="unknown" />
+            {warning}
+          </span>
+        )}
+        <div class="tools">{tools}</div>
+      </header>
+      <div class="body">{children}</div>
+    </section>
+  );
+}
+
+export function Facts({ of }: { of: Record<string, ComponentChildren> }) {
+  return (
+    <dl class="facts">
+      {Object.entries(of).map(([name, value]) => (
+        <>
+          <dt>{name}</dt>
+          <dd>{value}</dd>
+        </>
+      ))}
+    </dl>
+  );
+}
+
+export function Figure(props: { value: string; unit: string; children?: ComponentChildren }) {
+  return (
+    <div class="figure">
+      <p>
+        <strong>{props.value}</strong> <small>{props.unit}</small>
+      </p>
+      {props.children}
+    </div>
+  );
+}
+
+/** One of a few, as a row of buttons. */
+export function Choice<Value>(props: {
+  label: string;
+  options: Record<string, Value>;
+  value: Value;
+  onChange: (value: Value) => void;
+}) {
+  return (
+    <div class="choice" role="group" aria-label={props.label}>
+      {Object.entries(props.options).map(([name, value]) => (
+        <button aria-pressed={value === props.value} onClick={() => props.onChange(value)}>
+          {name}
+        </button>
+      ))}
+    </div>
+  );
+}

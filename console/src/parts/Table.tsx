@@ -1,0 +1,44 @@
+import type { ComponentChildren } from "preact";
+
+export type Column<Row> = [
+  heading: string,
+  cell: (row: Row) => ComponentChildren,
+  kind?: "number" | "wide" | "actions",
+];
+
+interface Props<Row> {
+  label: string;
+  rows: readonly Row[] | undefined; // none until they are known, which is not the same as empty
+  columns: readonly Column<Row>[];
+  empty?: string;
+  /** Keeps the focus, and so a button's meaning, with its row when rows come and go. */
+  keyOf?: (row: Row) => string;
+}
+
+export function Table<Row>({ label, rows, columns, empty, keyOf }: Props<Row>) {
+  return (
+    <div class="table">
+      <table aria-label={label}>
+        <thead>
+          <tr>
+            {columns.map(([heading, , kind]) => (
+              <th scope="col" class={kind}>
+                {heading}
+              </th>
+            ))}
+          </tr>
+        </thead>
+        <tbody>
+          {rows?.map((row) => (
+            <tr key={keyOf?.(row)}>
+              {columns.map(([, cell, kind]) => (
+                <td class={kind}>{cell(row)}</td>
+              ))}
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {rows?.length === 0 && <p class="empty">{empty}</p>}
+    </div>
+  );
+}

@@ -1,0 +1,68 @@
+// A real array from `tidal up`, and the means to harm it.
+import { spawn, spawnSync } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+
+export const patience_ms = 20_000;
+export const password = "slack water at noon";
+
+/** The first value that is not falsy. */
+export async function eventually<Value>(what: string, look: () => Value | Promise<Value>) {
+  for (const deadline = Date.now() + patience_ms; Date.now() < deadline; await sleep(50)) {
+    const value = await look();
+    if (value) return value;
+  }
+  throw new Error(`waited in vain for ${what}`);
+}
+
+export async function startArray(turbines: number, hosts: number) {
+  const folder = mkdtempSync(join(tmpdir(), "tidal-console-"));
+  const program = join(process.env.TIDAL_BINARY_DIR ?? "../build", "tidal");
+  const flags = ["up", "--dir", folder, "--turbines", `${turbines}`, "--hosts", `${hosts}`];
+  const up = spawn(program, flags, { stdio: ["ignore", "ignore", "inherit"] });
+  const ended = once(up, "exit");
+  process.on("exit", () => up.kill());
+
+  const file = join(folder, "access.json");
+  await eventually("the array to come up", () => existsSync(file));
+  const { gateways, token }: { gateways: string[]; token: string } = JSON.parse(
+    readFileSync(file, "utf8"),
+  );
+
+  async function call(path: string, body?: object, gateway = 0) {
+    const response = await fetch(`${gateways[gateway]}/api/v1${path}`, {
+      method: body ? "POST" : "GET",
+      body: body && JSON.stringify(body),
+      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+    });
+    return response.json();
+  }
+
+  return {
+    gateways,
+    call,
+
+    /** To this array's processes whose command line matches. The dead are started again at once. */
+    signal(signal: "KILL" | "STOP" | "CONT", pattern: string) {
+      const { status } = spawnSync("pkill", [
+        `-${signal}`,
+        "--parent",
+        `${up.pid}`,
+        "--full",
+        pattern,
+      ]);
+      if (status !== 0) throw new Error(`no process of the array matches "${pattern}"`);
+    },
+
+    async stop() {
+      up.kill();
+      await ended;
+      rmSync(folder, { recursive: true });
+    },
+  };
+}
+
+export type LiveArray = Awaited<ReturnType<typeof startArray>>;

@@ -1,0 +1,40 @@
+// The Chromium on PATH, or the one that CHROMIUM names.
+import { execSync } from "node:child_process";
+import { chromium, type Browser, type BrowserContextOptions, type Page } from "playwright-core";
+import { password, patience_ms } from "./array";
+
+export const laptop = { width: 1366, height: 768 };
+export const wall = { width: 3840, height: 2160 };
+
+export const launch = () =>
+  chromium.launch({
+    executablePath: process.env.CHROMIUM ?? `${execSync("command -v chromium")}`.trim(),
+    args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
+  });
+
+export async function open(browser: Browser, options: BrowserContextOptions = {}) {
+  const page = await browser.newPage({ viewport: laptop, ...options });
+  page.setDefaultTimeout(patience_ms);
+  return page;
+}
+
+/** By keyboard alone. */
+export async function logIn(page: Page, name: string, secret = password) {
+  await page.locator("[name=name]:focus").waitFor();
+  await page.keyboard.type(name);
+  await page.keyboard.press("Tab");
+  await page.keyboard.type(secret);
+  await page.keyboard.press("Enter");
+}
+
+export const panel = (page: Page, name: string) => page.getByRole("region", { name, exact: true });
+export const button = (within: Pick<Page, "getByRole">, name: string) =>
+  within.getByRole("button", { name, exact: true });
+export const cell = (page: Page, turbine: number, state = "") =>
+  page.getByRole("gridcell", { name: `Turbine ${turbine}: ${state}` });
+
+export async function setPowerLimit(page: Page, kilowatts: number) {
+  await page.getByLabel("New power limit").fill(`${kilowatts}`);
+  await button(page, "Set power limit").click();
+  await button(page, "Confirm").click();
+}
