@@ -1,8 +1,6 @@
 #include "lab/check/check.hpp"
 
 #include <algorithm>
-#include <future>
-#include <thread>
 
 #include "lab/check/ending.hpp"
 #include "lab/check/measures.hpp"
@@ -12,9 +10,6 @@
 
 namespace tidal::lab {
 namespace {
-
-constexpr std::size_t turbines_per_thread = 32;
-constexpr std::size_t most_threads = 8;
 
 struct UnitVerdict {
   Findings findings;
@@ -42,12 +37,12 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   }
 }
 
-UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, const Wholeness& wholeness,
-                       std::span<const Rejoin> rejoins, Law law) {
+UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Rejoin> rejoins, Law law) {
   UnitVerdict verdict{Findings{turbine}};
   Findings& findings = verdict.findings;
   look_for_missing_evidence(run, findings);
 
+  const Wholeness wholeness{run.evidence};
   const History history{run.evidence};
   const std::vector<Book> books = rebuild_books(run.evidence, history);
   const CycleSet served = replay(run, books, law, findings);
@@ -75,28 +70,36 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, const Wholeness& w
   return verdict;
 }
 
-// `make(turbine)` for every turbine, in their order.
-template <typename Make>
-auto for_each_turbine(TurbineId turbines, const Make& make) {
-  const std::size_t threads = std::min(turbines / turbines_per_thread + 1, most_threads);
-  const auto make_share = [&](std::size_t share) {
-    std::vector<decltype(make(TurbineId{}))> made;
-    for (auto id = turbines * share / threads; id < turbines * (share + 1) / threads; ++id) {
-      made.push_back(make(static_cast<TurbineId>(id)));
-    }
-    return made;
+// All that the rules for one unit need to know of the others.
+struct Survey {
+  CycleWindows windows;
+  std::vector<Rejoin> rejoins;
+};
+
+Survey survey(const RunInfo& info, const Archive& archive, TurbineId turbines) {
+  std::vector<CycleRun> own_windows;
+  std::vector<Rejoin> rejoins;
+  const auto look = [&](TurbineId /*turbine*/, const UnitEvidence& evidence) {
+    const Timeline timeline{evidence.samples, info.timing.cycle};
+    const UnitRun run{info, evidence, timeline, own_window(info, timeline)};
+    return std::pair{run.window, find_rejoins(run, Wholeness{evidence})};
   };
-  std::vector<std::future<decltype(make_share(0))>> others;
-  for (std::size_t share = 1; share < threads; ++share) {
-    others.push_back(std::async(std::launch::async, make_share, share));
-  }
-  auto all = make_share(0);
-  for (auto& other : others) std::ranges::move(other.get(), std::back_inserter(all));
-  return all;
+  archive.read(turbines, look, [&](TurbineId /*turbine*/, const auto& seen) {
+    own_windows.push_back(seen.first);
+    std::ranges::copy(seen.second, std::back_inserter(rejoins));
+  });
+  return {cycle_windows(std::move(own_windows)), std::move(rejoins)};
+}
+
+void add_ending(Report& report, TurbineId turbine, const Ending& ending) {
+  if (ending.stopped) report.stopped_turbines.push_back(turbine);
+  if (!ending.commanded) report.uncommanded_turbines.push_back(turbine);
+  if (!ending.whole) report.unwhole_turbines.push_back(turbine);
+  if (ending.stalled) report.stalled_turbines.push_back(turbine);
 }
 
 Report open_report(const RunInfo& run, const Evidence& evidence) {
-  Report report{.run = close_window(run, evidence), .missing_evidence = evidence.losses.damage};
+  Report report{.run = run, .missing_evidence = evidence.losses.damage};
   if (run.records_dropped > 0) {
     report.missing_evidence.push_back(fmt::format("{} records were dropped", run.records_dropped));
   }
@@ -119,60 +122,46 @@ Report open_report(const RunInfo& run, const Evidence& evidence) {
 
 }  // namespace
 
-Report check(const RunInfo& run, const Evidence& evidence, Law law) {
+Report check(const RunInfo& run, const Archive& archive, Law law) {
+  const Evidence& evidence = archive.outline();
   if (Timetable{run.timing}.if_possible(evidence.last_cycle) != evidence.last_cycle) {
     throw InputError(
         fmt::format("a record has the impossible cycle {}", evidence.last_cycle.value));
   }
-  Report report = open_report(run, evidence);
-  const RunInfo& info = report.run;
   const auto turbines =
-      static_cast<TurbineId>(std::min<std::size_t>(info.turbines(), evidence.units.size()));
+      static_cast<TurbineId>(std::min<std::size_t>(run.turbines(), evidence.units.size()));
+  Report report = open_report(close_window(run, archive, turbines), evidence);
+  const RunInfo& info = report.run;
   if (turbines == 0) return report;
 
-  const auto timelines = for_each_turbine(turbines, [&](TurbineId id) {
-    return Timeline{evidence.units[id].samples, info.timing.cycle};
-  });
-  const auto wholeness =
-      for_each_turbine(turbines, [&](TurbineId id) { return Wholeness{evidence.units[id]}; });
-  const CycleWindows windows = cycle_windows(info, timelines);
-  const auto unit_run = [&](TurbineId id) {
-    return UnitRun{info, evidence.units[id], timelines[id], windows.by_unit[id],
-                   evidence.losses.complete_from.has_value()};
+  const Survey array = survey(info, archive, turbines);
+  const auto judge = [&](TurbineId id, const UnitEvidence& unit) {
+    const Timeline timeline{unit.samples, info.timing.cycle};
+    const bool begins_late = evidence.losses.complete_from.has_value();
+    return check_unit(id, {info, unit, timeline, array.windows.by_unit[id], begins_late},
+                      array.rejoins, law);
   };
-  std::vector<Rejoin> rejoins;
-  for (TurbineId id = 0; id < turbines; ++id) {
-    std::ranges::copy(find_rejoins(unit_run(id), wholeness[id]), std::back_inserter(rejoins));
-  }
-  const auto verdicts = for_each_turbine(turbines, [&](TurbineId id) {
-    return check_unit(id, unit_run(id), wholeness[id], rejoins, law);
-  });
-
   Measures measures;
-  for (TurbineId id = 0; id < turbines; ++id) {
-    const UnitVerdict& verdict = verdicts[id];
+  archive.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
     verdict.findings.add_to(report);
     measures.merge(verdict.measures);
-    if (verdict.ending.stopped) report.stopped_turbines.push_back(id);
-    if (!verdict.ending.commanded) report.uncommanded_turbines.push_back(id);
-    if (!verdict.ending.whole) report.unwhole_turbines.push_back(id);
-    if (verdict.ending.stalled) report.stalled_turbines.push_back(id);
-  }
+    add_ending(report, id, verdict.ending);
+  });
   for (const UnitEvidence& gateway : evidence.gateways) measures.add_traffic(info, gateway);
   if (info.kind == RunKind::service) {  // elsewhere each is timed from the end of its fault
-    for (const auto& [started, whole] : rejoins) {
+    for (const auto& [started, whole] : array.rejoins) {
       measures.add_rejoin(whole.value_or(*info.judged_until) - started);
     }
   }
   report.figures = measures.figures(info);
-  report.figures.first_cycle = first_of(windows.common);
-  report.figures.last_cycle = last_of(windows.common);
+  report.figures.first_cycle = first_of(array.windows.common);
+  report.figures.last_cycle = last_of(array.windows.common);
   return report;
 }
 
 Report check_folder(const std::filesystem::path& run) {
   const RunInfo info = read_run_info(run);
-  Report report = check(info, load_evidence(run));
+  Report report = check(info, Archive{run, info.turbines()});
   write_report(run, report);
   return report;
 }

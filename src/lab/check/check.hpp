@@ -5,13 +5,16 @@
 #include <filesystem>
 
 #include "control/law.hpp"
-#include "lab/check/evidence.hpp"
+#include "lab/check/archive.hpp"
 #include "lab/check/report.hpp"
 
 namespace tidal::lab {
 
 // Uses several threads for a large array, and gives the same report however many.
-Report check(const RunInfo& run, const Evidence& evidence, Law law = pitch_and_brake_law);
+Report check(const RunInfo& run, const Archive& archive, Law law = pitch_and_brake_law);
+inline Report check(const RunInfo& run, const Evidence& evidence, Law law = pitch_and_brake_law) {
+  return check(run, Archive{evidence}, law);
+}
 
 // Checks a finished run's folder, and writes report.json there. Throws InputError.
 Report check_folder(const std::filesystem::path& run);

@@ -47,7 +47,7 @@ struct Reach {
 
 }  // namespace
 
-void Evidence::add(const Entry& entry) {
+UnitEvidence& Evidence::admit(const Entry& entry) {
   if (!is_possible(entry)) {
     throw InputError(
         fmt::format("seat {} of unit {} cannot have made one of the records under its name",
@@ -63,7 +63,11 @@ void Evidence::add(const Entry& entry) {
 
   std::vector<UnitEvidence>& owners = entry.node.is_gateway() ? gateways : units;
   if (owners.size() <= entry.node.unit) owners.resize(entry.node.unit + std::size_t{1});
-  UnitEvidence& unit = owners[entry.node.unit];
+  return owners[entry.node.unit];
+}
+
+void Evidence::add(const Entry& entry) {
+  UnitEvidence& unit = admit(entry);
   std::visit(
       [&]<typename T>(const T& record) {
         std::get<Notes<T>&>(lists_of(unit))

@@ -46,6 +46,9 @@ struct Evidence {
 
   // Throws InputError for an entry that no run can have made.
   void add(const Entry& entry);
+
+  // The same, but it only makes room for the entry, and says where.
+  UnitEvidence& admit(const Entry& entry);
 };
 
 // From the record files in a run's folder. Throws InputError.

@@ -14,36 +14,50 @@ constexpr Duration ragged_end = 200ms;
 // Units on one array time differ by their phases, and so by no more than this.
 constexpr std::int64_t cycles_apart_in_step = 2;
 
+// From its first command until its records may end.
+struct Life {
+  TrueTime commanded;
+  std::optional<TrueTime> ends;
+};
+
+Life life_of(TurbineId /*turbine*/, const UnitEvidence& unit) {
+  Life life;
+  const auto first = std::ranges::find_if(unit.commands, is_accepted_control);
+  if (first != unit.commands.end()) life.commanded = first->at;
+  if (!unit.samples.empty()) life.ends = unit.samples.back().at - ragged_end;
+  return life;
+}
+
 }  // namespace
 
-RunInfo close_window(RunInfo run, const Evidence& evidence) {
-  TrueTime all_commanded{};
-  std::optional<TrueTime> first_plant_ends;
-  for (const UnitEvidence& unit : evidence.units) {
-    const auto first = std::ranges::find_if(unit.commands, is_accepted_control);
-    if (first != unit.commands.end()) all_commanded = std::max(all_commanded, first->at);
-    if (unit.samples.empty()) continue;
-    first_plant_ends =
-        std::min(unit.samples.back().at - ragged_end, first_plant_ends.value_or(TrueTime::max()));
+RunInfo close_window(RunInfo run, const Archive& archive, TurbineId turbines) {
+  Life all;
+  if (!run.judged_from || !run.judged_until) {
+    archive.read(turbines, life_of, [&](TurbineId /*turbine*/, const Life& one) {
+      all.commanded = std::max(all.commanded, one.commanded);
+      if (one.ends) all.ends = std::min(*one.ends, all.ends.value_or(*one.ends));
+    });
   }
-  TrueTime from = run.judged_from.value_or(all_commanded);
-  if (const auto complete = evidence.losses.complete_from) {
+  TrueTime from = run.judged_from.value_or(all.commanded);
+  if (const auto complete = archive.outline().losses.complete_from) {
     from = std::max(from, *complete + writers_in_step_after);
   }
   run.judged_from = from;
-  run.judged_until = std::max(from, run.judged_until.value_or(first_plant_ends.value_or(from)));
+  run.judged_until = std::max(from, run.judged_until.value_or(all.ends.value_or(from)));
   return run;
 }
 
-CycleWindows cycle_windows(const RunInfo& run, const std::vector<Timeline>& timelines) {
+CycleRun own_window(const RunInfo& run, const Timeline& timeline) {
   // A cycle's command is noted as the next begins, so the last must have ended well inside.
   const TrueTime until = *run.judged_until - run.timing.cycle / 2;
-  CycleWindows windows;
+  return {number_of(timeline.cycle_at(*run.judged_from)) + 1, number_of(timeline.cycle_at(until))};
+}
+
+CycleWindows cycle_windows(std::vector<CycleRun> own_windows) {
+  CycleWindows windows{.by_unit = std::move(own_windows)};
   std::int64_t first = 0;
   std::int64_t end = INT64_MAX;
-  for (const Timeline& timeline : timelines) {
-    const CycleRun& own = windows.by_unit.emplace_back(
-        number_of(timeline.cycle_at(*run.judged_from)) + 1, number_of(timeline.cycle_at(until)));
+  for (const CycleRun& own : windows.by_unit) {
     first = std::max(first, own.lower());
     end = std::min(end, own.upper());
   }

@@ -44,6 +44,7 @@ Stalls Witness::testify(Logbook& logbook, const RunInfo& run) {
       if (stall.until < run.judged_from || stall.from > run.judged_until) continue;
       seen = {seen.count + 1, std::max(seen.longest, stall.until - stall.from)};
     }
+    logbook.flush();
   }
   posts_.clear();
   return seen;
