@@ -7,6 +7,27 @@ function(tidal_library name)
   target_link_libraries(tidal_${name} PUBLIC ${ARGN})
 endfunction()
 
+# tidal_whole_program(TARGET LAYER...): links a program that wakes with cold caches, and pays for each
+# page that it touches (journal/cold-wakes.md). It is optimized as a whole, from its layers' sources,
+# and linked statically. Whatever it does not call is dropped, and with it the layers' need for their
+# other libraries. Name the top layer first.
+function(tidal_whole_program target top_layer)
+  if(CMAKE_CXX_FLAGS MATCHES -fsanitize)
+    target_link_libraries(${target} PRIVATE tidal_${top_layer})
+    return()
+  endif()
+  foreach(layer ${top_layer} ${ARGN})
+    target_sources(${target} PRIVATE $<TARGET_PROPERTY:tidal_${layer},SOURCES>)
+  endforeach()
+  set_target_properties(${target} PROPERTIES INTERPROCEDURAL_OPTIMIZATION ON
+                                             EXPORT_COMPILE_COMMANDS OFF) # or linted twice
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(${target} PRIVATE ${sodium_STATIC_LDFLAGS} ${xxhash_STATIC_LDFLAGS})
+  target_compile_definitions(${target} PRIVATE TIDAL_RELEASE=${release})
+  target_compile_options(${target} PRIVATE -fPIE)
+  target_link_options(${target} PRIVATE -static-pie LINKER:--gc-sections)
+endfunction()
+
 # tidal_tests(NAME [REALTIME] [libraries...]): the GoogleTest sources of this folder as one program.
 # REALTIME tests start Tidal's own programs, found in TIDAL_BINARY_DIR, and need the machine to
 # themselves: they carry the label `realtime` and run one at a time.

@@ -6,11 +6,11 @@
 
 namespace tidal::bench {
 
-BareReplica::BareReplica(const Schedule& schedule, NodeId self)
-    : timing_(schedule.config.timing),
-      unit_(schedule.units[self.unit]),
-      leads_(self.seat == 0),
-      socket_(schedule.address_of(self)) {}
+BareReplica::BareReplica(const BareBrief& brief)
+    : timing_(brief.timing),
+      unit_(brief.unit),
+      leads_(brief.seat == 0),
+      socket_(unit_.replicas.at(brief.seat).address) {}
 
 void BareReplica::run() {
   for (Cycle cycle{1};; cycle = std::max(cycle + 1, sample_)) {
@@ -39,7 +39,9 @@ void BareReplica::follow(Cycle cycle) {
 }
 
 bool BareReplica::await(Cycle cycle, Slot slot, const Cycle& input) {
-  os::sleep_until(start_of(cycle) + timing_.slot * static_cast<int>(slot));
+  // A timer for a time that has passed is dear, and a core that is behind would fall further.
+  const TrueTime opens = start_of(cycle) + timing_.slot * static_cast<int>(slot);
+  if (os::true_now() < opens) os::sleep_until(opens);
   for (listen(); input < cycle && sample_ <= cycle; listen()) socket_.await(os::true_now() + 1s);
   return sample_ <= cycle;
 }

@@ -4,13 +4,21 @@
 // vote. Nothing synchronizes clocks, so slots are counted from when samples arrive.
 #pragma once
 
+#include "os/realtime.hpp"
 #include "token.hpp"
 
 namespace tidal::bench {
 
+struct BareBrief {
+  Timing timing;
+  UnitPlan unit;
+  Seat seat = 0;
+  os::Core core = 0;
+};
+
 class BareReplica {
  public:
-  BareReplica(const Schedule& schedule, NodeId self);
+  explicit BareReplica(const BareBrief& brief);
 
   [[noreturn]] void run();
 

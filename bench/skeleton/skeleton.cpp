@@ -1,6 +1,5 @@
 #include "skeleton.hpp"
 
-#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -10,7 +9,9 @@
 
 #include "bare_plant.hpp"
 #include "bare_replica.hpp"
+#include "os/brief.hpp"
 #include "os/supervisor/core_plan.hpp"
+#include "os/supervisor/spawn.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::bench {
@@ -26,14 +27,12 @@ Duration read_clock(clockid_t clock) {
 class Controller {
  public:
   Controller(const Schedule& schedule, NodeId node, os::Core core) {
-    BareReplica replica{schedule, node};  // before the fork, so that a port in use stops the run
-    process_ = ::fork();
-    if (process_ < 0) os::fail_to("start a controller", os::raise_limits);
-    if (process_ == 0) {
-      ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-      os::become_cycle_thread(core, os::controller_priority);
-      replica.run();
-    }
+    const BareBrief brief{schedule.config.timing, schedule.units[node.unit], node.seat, core};
+    os::Recipe recipe{std::filesystem::read_symlink("/proc/self/exe").concat("-replica")};
+    os::pack(brief, recipe.brief);
+    const auto started = os::spawn(recipe);
+    if (!started) os::fail_to("start a controller", os::raise_limits);
+    process_ = *started;
     ::clock_getcpuclockid(process_, &cpu_clock_);
   }
   Controller(const Controller&) = delete;
@@ -43,7 +42,12 @@ class Controller {
     ::waitpid(process_, nullptr, 0);
   }
 
-  [[nodiscard]] Duration cpu_time() const { return read_clock(cpu_clock_); }
+  [[nodiscard]] Duration cpu_time() const {
+    siginfo_t ended{};
+    ::waitid(P_PID, process_, &ended, WEXITED | WNOHANG | WNOWAIT);
+    if (ended.si_pid != 0) throw InputError("a replica has ended, so the figures would be wrong");
+    return read_clock(cpu_clock_);
+  }
 
  private:
   pid_t process_ = 0;
