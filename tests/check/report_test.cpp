@@ -4,6 +4,8 @@
 
 #include "check/story.hpp"
 #include "lab/check/export.hpp"
+#include "lab/scenario/scenario_file.hpp"
+#include "lab/sim/simulation.hpp"
 #include "os/scratch_folder.hpp"
 #include "record/record_writer.hpp"
 
@@ -219,6 +221,28 @@ TEST_F(RunFolder, GetsAReportWithThePublishedKeys) {
   // These commands are not the real law's.
   EXPECT_GT(json["promises"]["P1"]["broken"], 0);
   EXPECT_EQ(json["promises"]["P2"]["broken"], 0);
+}
+
+TEST(LongRun, GetsTheSameReportWhenItIsCheckedInBundles) {
+  const ScratchFolder folder;
+  const Scenario scenario = parse_scenario(R"(
+    name = "two hosts lost, and back"
+    duration_s = 2
+    array = { turbines = 11, hosts = 4 }
+    operators = { count = 2, setpoints_per_s = 50 }
+    event = [{ at_s = 0.5, do = "kill", target = "hosts-of:0:2", for_ms = 300 }])",
+                                           "the test");
+  const Report whole = sim::simulate_into(folder.path(), scenario, {}).report;
+  const auto files = [&] {
+    return std::distance(std::filesystem::directory_iterator{folder.path()}, {});
+  };
+  const auto files_before = files();
+  {
+    const Archive bundles{folder.path(), whole.run.turbines(), 1000};
+    EXPECT_THAT(bundles.outline().units, testing::Each(testing::Field(&UnitEvidence::count, 0)));
+    EXPECT_EQ(report_json(check(whole.run, bundles)), report_json(whole));
+  }
+  EXPECT_EQ(files(), files_before);
 }
 
 }  // namespace

@@ -225,11 +225,9 @@ TEST_F(P5, CountsALeadersProposalAndCommandButNotItsHearingAVote) {
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 2);
 }
 
-TEST_F(P5, DoesNotCountASuccessorsHearingAVoteForTheValueItTookOver) {
+TEST_F(P5, CountsAVoteUnderAnothersEpochEvenFromAReplicaThatHasBegunToLead) {
   event(2, EventKind::leading);
   event(2, EventKind::unsure);
-  serve();
-  EXPECT_EQ(broken(), "");
   serve();
   EXPECT_EQ(broken(), "P5");
 }

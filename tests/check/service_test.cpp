@@ -113,6 +113,17 @@ TEST_F(P4, GivesANewPlantTwoSecondsUnlessItsUnitFailedToo) {
   EXPECT_EQ(report().tally(PromiseId::p4).broken, 0);
 }
 
+TEST_F(P4, DoesNotExcuseANewPlantByFaultsThatBeginOnceItIsOverdue) {
+  fault(turbine_seat, FaultKind::kill, 100ms);
+  sleep(250);
+  for (const Seat seat : {Seat{1}, Seat{2}}) {
+    add(seat, 0ms, Fault{.kind = FaultKind::pause, .until = now() + 10ms});
+  }
+  sleep(100);
+  serve(10);
+  EXPECT_EQ(broken(), "P4");
+}
+
 TEST_F(P4, ExcusesAMachineStallOnlyInADrillAndKeepsItsFigures) {
   fault(1, FaultKind::kill);
   fault(2, FaultKind::machine_stall, 25ms);

@@ -61,7 +61,7 @@ void Archive::deal_out(const fs::path& run, TurbineId turbines) {
   });
   for (RecordWriter& writer : writers) {
     writer.flush();
-    if (writer.lost_bytes() > 0) throw unwritable(bundles_);
+    if (writer.lost().total() > 0) throw unwritable(bundles_);
   }
 }
 

@@ -55,7 +55,8 @@ void Archive::read(TurbineId turbines, const Make& make, const Take& take) const
     const Evidence bundle = bundles_.empty() ? Evidence{} : load_bundle(first);
     const std::vector<UnitEvidence>& units = bundles_.empty() ? whole_->units : bundle.units;
     std::vector<decltype(make(TurbineId{}, units.front()))> made;
-    for (auto id = first; id < std::min<std::size_t>(first + turbines_per_bundle_, turbines); ++id) {
+    for (auto id = first; id < std::min<std::size_t>(first + turbines_per_bundle_, turbines);
+         ++id) {
       made.push_back(make(static_cast<TurbineId>(id), units[id]));
     }
     return made;

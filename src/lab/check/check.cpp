@@ -37,7 +37,8 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   }
 }
 
-UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Rejoin> rejoins, Law law) {
+UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Rejoin> rejoins,
+                       Law law) {
   UnitVerdict verdict{Findings{turbine}};
   Findings& findings = verdict.findings;
   look_for_missing_evidence(run, findings);

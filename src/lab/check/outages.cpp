@@ -87,23 +87,26 @@ std::optional<Cycle> first_lost(const UnitRun& run, const Noted<Fault>& fault) {
 }
 
 // A new plant must wait for its unit if two replicas failed with it: until they are back and have
-// found the time, or for an engineer if two disks are gone.
+// found the time, or for an engineer if two disks are gone. A fault that begins once the plant is
+// overdue adds nothing, and nor does any number of faults of one replica.
 std::optional<TrueTime> unit_ready(const UnitRun& run, TrueTime killed, TrueTime restarted) {
+  const auto two_replicas = [](const auto& seats) { return seats[0] + seats[1] + seats[2] >= 2; };
   std::array<bool, turbine_seat + 1> hit{};
   std::array<bool, turbine_seat + 1> wiped{};
   TrueTime calm = restarted;
-  for (const auto& fault : run.evidence.faults) {
+  TrueTime ready = restarted;
+  Notes<Fault> faults = run.evidence.faults;
+  std::ranges::sort(faults, {}, &Noted<Fault>::at);
+  for (const auto& fault : faults) {
+    if (fault.at > ready + recovery_allowance) break;
     const TrueTime until = fault.until.value_or(*run.info.judged_until);
-    const bool overlaps = until + recovery_allowance >= killed &&
-                          fault.at <= calm + cold_start_allowance + recovery_allowance;
-    if (!overlaps || !disables(fault, RunKind::simulation)) continue;
+    if (until + recovery_allowance < killed || !disables(fault, RunKind::simulation)) continue;
     hit.at(fault.seat) = true;
     wiped.at(fault.seat) |= destroys_disk(fault);
     calm = std::max(calm, until);
+    if (two_replicas(hit)) ready = calm + cold_start_allowance;
   }
-  const auto two_replicas = [](const auto& seats) { return seats[0] + seats[1] + seats[2] >= 2; };
-  if (two_replicas(wiped)) return std::nullopt;
-  return two_replicas(hit) ? calm + cold_start_allowance : restarted;
+  return two_replicas(wiped) ? std::nullopt : std::optional{ready};
 }
 
 // The last moment at which the node can count as lost.

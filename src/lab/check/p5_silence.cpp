@@ -9,18 +9,6 @@ namespace {
 
 constexpr PromiseId p5 = PromiseId::p5;
 
-// A leader notes a decision on hearing a vote: for its own value, or for one that it has just taken
-// over from the last leader. That may be an earlier cycle's, if the vote came late with the
-// promise.
-bool only_heard_a_vote(const UnitEvidence& evidence, const Noted<Decided>& decision) {
-  return owner_of(decision.epoch) == decision.seat ||
-         std::ranges::any_of(evidence.events, [&](const Noted<Event>& event) {
-           const bool came_late = event.cycle > decision.cycle && event.at == decision.at;
-           return event.kind == EventKind::leading && event.seat == decision.seat &&
-                  (event.cycle == decision.cycle || came_late) && event.order < decision.order;
-         });
-}
-
 // A turbine's clock that goes back within a cycle dates that cycle's command before the cycle
 // began.
 bool is_backdated(const UnitRun& run, const Noted<Judged>& command) {
@@ -49,8 +37,9 @@ void check_speech(const UnitRun& run, Findings& findings) {
                     step.seat);
   }
   for (const auto& decision : run.evidence.decisions) {
-    findings.expect(sure.held_at(decision) || only_heard_a_vote(run.evidence, decision), p5,
-                    decision.cycle, "replica {} voted while unsure", decision.seat);
+    const bool only_heard_a_vote = owner_of(decision.epoch) == decision.seat;
+    findings.expect(sure.held_at(decision) || only_heard_a_vote, p5, decision.cycle,
+                    "replica {} voted while unsure", decision.seat);
   }
   for (const auto& command : run.evidence.commands) {
     if (command.kind != CommandKind::control || command.replica >= replicas_per_unit) continue;
