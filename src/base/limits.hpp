@@ -18,6 +18,7 @@ inline constexpr std::size_t links = 3 + distant_peers + gateways;
 inline constexpr std::uint8_t tolerated_empty_cycles = 2;
 inline constexpr std::uint8_t watchdog_cycles = 4;
 static_assert(watchdog_cycles > tolerated_empty_cycles + 1);
+inline constexpr std::int64_t recorded_cycles = 100;  // kept on each side of a stop
 
 // Setpoints.
 inline constexpr std::size_t requests_per_cycle = 2;

@@ -25,19 +25,22 @@ Actuator::Actuator(Duration cycle_length, Latch latch, Revision secured)
 
 void Actuator::raise_fence(Epoch epoch) { echo_.fence = std::max(echo_.fence, epoch); }
 
-void Actuator::open(Cycle cycle, bool on_time) { open_ = OpenCycle{cycle, on_time}; }
+void Actuator::open(Cycle cycle, bool on_time) {
+  count_missed_through(cycle + -1);
+  open_ = OpenCycle{cycle, on_time};
+}
 
 void Actuator::close(TurbineNotes& notes) {
   if (!open_) return;
   use_reserve(notes);
   const bool commanded = echo_.accepted_cycle == open_->cycle;
+  count_missed_through(open_->cycle);
   if (open_->held_stop) {
     open_->held_stop->verdict = commanded ? Verdict::duplicate : Verdict::accepted;
     notes.emplace_back(*open_->held_stop);
     if (!commanded) set_latch({open_->cycle, StopCause::no_majority}, notes);
   }
-  const bool armed = echo_.accepted_cycle != Cycle{} && !echo_.latch.is_set();
-  if (armed && !commanded && open_->on_time) count_empty_cycle(notes);
+  if (is_armed() && !commanded && open_->on_time) count_empty_cycle(notes);
   open_.reset();
 }
 
@@ -84,6 +87,11 @@ Demand Actuator::demand(double speed_rad_s) const {
   return {ratings::feathered_deg, commanded_.torque_nm, false};
 }
 
+std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {
+  if (cycle != echo_.accepted_cycle) return std::nullopt;
+  return Obeyed{echo_.fence, actuation_, echo_.used_reserve};
+}
+
 bool Actuator::is_timely(Cycle cycle, const Arrival& arrival) const {
   return open_ && cycle == open_->cycle && cycle == arrival.cycle;
 }
@@ -108,6 +116,7 @@ void Actuator::accept(const Command& command, TurbineNotes& notes) {
   commanded_ = {actuation.pitch_mdeg / 1e3, static_cast<double>(actuation.torque_nm),
                 actuation.brake};
   revision_ = command.revision;
+  actuation_ = actuation;
   echo_.accepted_cycle = command.cycle;
   echo_.fence = command.epoch;
   echo_.empty_cycles = 0;
@@ -115,6 +124,16 @@ void Actuator::accept(const Command& command, TurbineNotes& notes) {
   echo_.secured = command.secured;
   if (echo_.latch.is_set()) set_latch({}, notes);
   if (actuation.trip != Trip::none) set_latch({command.cycle, cause_of(actuation.trip)}, notes);
+}
+
+// A turbine that is stopped, or has yet to be commanded, misses nothing.
+bool Actuator::is_armed() const { return echo_.accepted_cycle != Cycle{} && !echo_.latch.is_set(); }
+
+void Actuator::count_missed_through(Cycle cycle) {
+  const std::int64_t missed = cycle - std::max(echo_.accepted_cycle, echo_.last_missed);
+  if (!is_armed() || missed <= 0) return;
+  echo_.missed_cycles += static_cast<std::uint32_t>(missed);
+  echo_.last_missed = cycle;
 }
 
 void Actuator::count_empty_cycle(TurbineNotes& notes) {

@@ -45,6 +45,9 @@ class Actuator {
   // The last accepted command, or while a stop is latched, the stopping sequence.
   [[nodiscard]] Demand demand(double speed_rad_s) const;
 
+  // The command that was accepted in this cycle, if it is the last that had one.
+  [[nodiscard]] std::optional<Obeyed> obeyed_in(Cycle cycle) const;
+
   // All but `hears`.
   [[nodiscard]] const Echo& echo() const { return echo_; }
 
@@ -67,6 +70,8 @@ class Actuator {
                                 const Arrival& arrival) const;
   void use_reserve(TurbineNotes& notes);
   void accept(const Command& command, TurbineNotes& notes);
+  [[nodiscard]] bool is_armed() const;
+  void count_missed_through(Cycle cycle);
   void count_empty_cycle(TurbineNotes& notes);
   void set_latch(Latch latch, TurbineNotes& notes);
 
@@ -74,7 +79,8 @@ class Actuator {
   Echo echo_;
   std::optional<OpenCycle> open_;
   Demand commanded_;
-  Revision revision_;  // of the last accepted command
+  Revision revision_;    // of the last accepted command
+  Actuation actuation_;  // likewise
 };
 
 }  // namespace tidal

@@ -77,6 +77,10 @@ Wake Turbine::advance(LocalTime now) {
   if (now < wake_ && wake_ - now <= 2 * timetable_.timing.cycle) return {wake_};
 
   actuator_.close(notes_);
+  if (sample_) {
+    black_box_.record({sample_->cycle, sample_->sensors, sample_->echo.hears,
+                       actuator_.obeyed_in(sample_->cycle), actuator_.echo().latch});
+  }
   clock_.correct(now);
   sample_.reset();
   const Cycle cycle = timetable_.cycle_at(clock_.estimate(now));
@@ -139,7 +143,7 @@ Sample Turbine::open(Cycle cycle, LocalTime now) {
   const bool on_time = late <= on_time_slots * timing.slot;
   actuator_.open(cycle, on_time);
 
-  Sample sample{cycle, machine_.read_sensors(), actuator_.echo()};
+  Sample sample{cycle, machine_.read_sensors(), actuator_.echo(), black_box_.next()};
   sample.echo.losing_records = losing_records_;
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     sample.echo.hears[seat] = heard_[seat] && now - *heard_[seat] <= 2 * timing.cycle;

@@ -12,6 +12,7 @@
 #include "clock/node.hpp"
 #include "turbine/actuator.hpp"
 #include "turbine/lease.hpp"
+#include "turbine/black_box.hpp"
 #include "turbine/machine.hpp"
 
 namespace tidal {
@@ -78,6 +79,7 @@ class Turbine {
   ArrayClock clock_;
   Machine machine_;
   Actuator actuator_;
+  BlackBox black_box_;
   TurbineNotes notes_;
   bool losing_records_ = false;
 

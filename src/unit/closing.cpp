@@ -19,7 +19,10 @@ void Replica::close(LocalTime now) {
 
   // Units and seats take turns, so that neither a gateway nor a cycle gets everything at once.
   const std::uint64_t beat = cycle().value + self_.unit + std::uint64_t{3} * self_.seat;
-  if (beat % limits::report_period_cycles == 0) outbox_.post(gateways_, report(now));
+  if (beat % limits::report_period_cycles == 0) {
+    outbox_.post(gateways_, report(now));
+    recorded_.clear();
+  }
   if (clock_state_ == ClockState::cold) {
     outbox_.post(distant_peers_, TimeOnly{});
   } else if (const auto index = (beat - 1) % limits::distant_period_cycles;
@@ -43,6 +46,7 @@ Report Replica::report(LocalTime now) const {
   report.build = build_;
   report.sample = sample_;
   report.newest = keeper_.book().newest_edition();
+  report.recorded = recorded_;
   return report;
 }
 

@@ -42,6 +42,7 @@ void Replica::file_from_turbine(const Delivery& frame, LocalTime arrived) {
   agreement_.hear_sample(sample->cycle);
   sample_ = *sample;
   sample_arrived_ = arrived;
+  if (sample->recorded && !recorded_.full()) recorded_.push_back(*sample->recorded);
   highest_epoch_ = std::max(highest_epoch_, sample->echo.fence);
 }
 

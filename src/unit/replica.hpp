@@ -152,6 +152,7 @@ class Replica {
   // What has arrived and not been dealt with.
   Sample sample_;
   LocalTime sample_arrived_;
+  decltype(Report::recorded) recorded_;
   Cycle safe_stop_cycle_;
   std::optional<Claim> claim_;
   std::optional<Proposal> proposal_;

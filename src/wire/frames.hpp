@@ -49,12 +49,30 @@ struct Echo {
   Revision secured;                             // from the last accepted command
   std::array<bool, replicas_per_unit> hears{};  // whose frames arrived in the last two cycles
   bool losing_records = false;                  // its log of commands has a recent hole
+  std::uint32_t missed_cycles = 0;  // ever since the turbine started, those it slept through too
+  Cycle last_missed;
+};
+
+struct Obeyed {
+  Epoch epoch;
+  Actuation actuation;
+  bool from_reserve = false;
+};
+
+// One cycle near a safe stop, as the turbine saw it; turbine/black_box.hpp says how it travels.
+struct Moment {
+  Cycle cycle;
+  Sensors sensors;
+  std::array<bool, replicas_per_unit> hears{};
+  std::optional<Obeyed> command;
+  Latch latch;  // as the cycle closed
 };
 
 struct Sample {
   Cycle cycle;
   Sensors sensors;
   Echo echo;
+  std::optional<Moment> recorded;
 };
 
 struct Command {
@@ -185,6 +203,8 @@ struct Report {
   Membership membership;
   Actuation actuation;
   Edition newest;  // in force or about to be; what the sender would offer to form from
+  // What samples have brought since the last report.
+  Bounded<Moment, limits::report_period_cycles> recorded;
 };
 
 using Message =

@@ -51,6 +51,23 @@ class ActuatorTest : public testing::Test {
   TurbineNotes notes;
 };
 
+TEST_F(ActuatorTest, CountsEveryCycleMissedWhileRunningAndNoOther) {
+  pass(10);
+  send(command());
+  pass(3);
+  EXPECT_EQ(actuator.echo().missed_cycles, 2U);
+  EXPECT_EQ(actuator.echo().last_missed, cycle + -1);
+
+  send(command());
+  cycle = cycle + 7;  // the plant sleeps
+  next_cycle();
+  EXPECT_EQ(actuator.echo().missed_cycles, 9U);
+
+  pass(50);
+  EXPECT_EQ(actuator.echo().missed_cycles, 9U + limits::watchdog_cycles);
+  EXPECT_EQ(actuator.echo().last_missed, latch().since);
+}
+
 TEST_F(ActuatorTest, TakesOneCommandACycle) {
   EXPECT_EQ(send(command(3)), Verdict::accepted);
   EXPECT_EQ(send(command(3)), Verdict::duplicate);

@@ -51,6 +51,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
   if (delivery == nullptr || !delivery->from.is_replica()) return;
   if (const auto* report = std::get_if<Report>(&delivery->message)) {
     view_.hear(delivery->from, *report, arrived);
+    if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
     view_.hear(delivery->from.unit, answer->newest, arrived);
     count(delivery->from, *answer);

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 #include <vector>
@@ -49,6 +50,10 @@ class Gateway {
   Gateway(const GatewayCharter& charter, Incarnation incarnation);
 
   void receive(Bytes bytes, LocalTime arrived);
+
+  // Shown each report, once the view has taken it in.
+  using Listener = std::function<void(NodeId, const Report&, ArrayTime sent, LocalTime arrived)>;
+  void set_listener(Listener listener) { listener_ = std::move(listener); }
 
   // Every submission finishes, at the latest after some two hundred cycles.
   Ticket submit(Submission submission, LocalTime now);
@@ -109,6 +114,7 @@ class Gateway {
   Endpoint endpoint_;
   ArrayView view_;
   Drainer drainer_;
+  Listener listener_;
   Random ids_;
   Ticket last_ticket_;
   std::map<Ticket, Job> jobs_;

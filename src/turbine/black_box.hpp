@@ -1,0 +1,38 @@
+// Keeps the cycles around each safe stop, for the operators to study.
+//
+// A stop usually means that two replicas are gone, or all three, so only the turbine saw it whole.
+// It has no link to a gateway. Instead each sample carries one kept cycle, and replicas pass those
+// on in their reports. They go round for as long as the stop is latched, and a little longer, so
+// nothing needs acknowledging and whoever returns late still gets them all. A turbine that runs
+// well sends none.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "wire/frames.hpp"
+
+namespace tidal {
+
+class BlackBox {
+ public:
+  BlackBox();
+
+  // Each cycle that was opened, once it has closed.
+  void record(const Moment& moment);
+
+  // What the next sample should carry.
+  std::optional<Moment> next();
+
+ private:
+  void keep(const Moment& moment);
+
+  std::array<Moment, limits::recorded_cycles> recent_{};  // by cycle, modulo their number
+  std::vector<Moment> kept_;                              // in order
+  std::size_t next_ = 0;
+  Cycle keep_until_;
+  Cycle repeat_until_;
+};
+
+}  // namespace tidal

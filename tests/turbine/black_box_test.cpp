@@ -1,0 +1,69 @@
+#include "turbine/black_box.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace tidal {
+namespace {
+
+class BlackBoxTest : public testing::Test {
+ protected:
+  // The cycles that it hands over meanwhile.
+  std::set<std::uint64_t> run(int cycles) {
+    std::set<std::uint64_t> handed;
+    for (; cycles > 0; --cycles, cycle = cycle + 1) {
+      if (const auto moment = box.next()) handed.insert(moment->cycle.value);
+      box.record({.cycle = cycle, .latch = latch});
+    }
+    return handed;
+  }
+
+  void stop() { latch = {cycle, StopCause::watchdog}; }
+
+  static std::set<std::uint64_t> span(std::uint64_t first, std::uint64_t last) {
+    std::set<std::uint64_t> all;
+    while (first <= last) all.insert(first++);
+    return all;
+  }
+
+  BlackBox box;
+  Cycle cycle{1000};
+  Latch latch;
+};
+
+TEST_F(BlackBoxTest, RepeatsTheCyclesAroundAStopUntilSoonAfterTheRestart) {
+  EXPECT_TRUE(run(500).empty());
+  stop();
+  EXPECT_EQ(run(202), span(1400, 1600));
+  run(10'000);
+  EXPECT_EQ(run(201), span(1400, 1600));
+  latch = {};
+  EXPECT_EQ(run(1300), span(1400, 1600));
+  EXPECT_TRUE(run(500).empty());
+}
+
+TEST_F(BlackBoxTest, LeavesOutCyclesThatTheTurbineSleptThrough) {
+  run(500);
+  cycle = cycle + 70;
+  stop();
+  std::set<std::uint64_t> expected = span(1470, 1499);
+  expected.merge(span(1570, 1670));
+  EXPECT_EQ(run(300), expected);
+}
+
+TEST_F(BlackBoxTest, LosesNothingOfStopsThatComeOneUponAnother) {
+  run(500);
+  std::set<std::uint64_t> handed;
+  for (int stops = 0; stops < 20; ++stops) {
+    stop();
+    handed.merge(run(20));
+    latch = {};
+    handed.merge(run(130));
+  }
+  handed.merge(run(1000));
+  EXPECT_EQ(handed, span(1400, 1500 + 19 * 150 + 100));
+}
+
+}  // namespace
+}  // namespace tidal
