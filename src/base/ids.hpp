@@ -59,5 +59,6 @@ constexpr Seat owner_of(Epoch epoch) { return static_cast<Seat>(epoch.value % re
 // An epoch is no lower than ten times the cycle in which it was claimed. Cycles never go back, so
 // neither do epochs, even when everyone who knew the last one has restarted.
 constexpr Epoch epoch_floor(Cycle cycle) { return {cycle.value * 10}; }
+constexpr Cycle claimed_in(Epoch epoch) { return {epoch.value / 10}; }
 
 }  // namespace tidal

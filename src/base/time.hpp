@@ -1,4 +1,4 @@
-// Three kinds of instant that must never be mixed up, so each is a type of its own.
+// Four kinds of instant that must never be mixed up, so each is a type of its own.
 #pragma once
 
 #include <chrono>
@@ -17,6 +17,10 @@ using ArrayTime = std::chrono::time_point<struct ArrayTimeTag, Duration>;
 
 // The machine's monotonic clock, or the simulator's. For shells and measuring code only.
 using TrueTime = std::chrono::time_point<struct TrueTimeTag, Duration>;
+
+// A gateway's wall clock, which may be stepped at any moment. Only ever a label, for people.
+using UtcTime = std::chrono::sys_time<std::chrono::milliseconds>;
+constexpr std::int64_t milliseconds_of(UtcTime utc) { return utc.time_since_epoch().count(); }
 
 // Two times within 73 years of zero can be added or subtracted without overflow. Whatever comes
 // from a frame or a file is held to that as it comes in.

@@ -11,8 +11,8 @@
 
 #include "clock/node.hpp"
 #include "turbine/actuator.hpp"
-#include "turbine/lease.hpp"
 #include "turbine/black_box.hpp"
+#include "turbine/lease.hpp"
 #include "turbine/machine.hpp"
 
 namespace tidal {

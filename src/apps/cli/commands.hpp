@@ -17,6 +17,9 @@ void add_host_command(CLI::App& app);
 
 // Operating it.
 void add_status_command(CLI::App& app);
+void add_alarms_command(CLI::App& app);
+void add_history_command(CLI::App& app);
+void add_stops_command(CLI::App& app);
 void add_set_command(CLI::App& app);
 void add_curtail_command(CLI::App& app);
 void add_restart_command(CLI::App& app);

@@ -23,6 +23,9 @@ void add_commands(CLI::App& app) {
 
   // Operating it.
   add_status_command(app);
+  add_alarms_command(app);
+  add_history_command(app);
+  add_stops_command(app);
   add_set_command(app);
   add_curtail_command(app);
   add_restart_command(app);

@@ -33,6 +33,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       router_(trail_, setup_.token),
       demo_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
       status_(router_, gateway.view(), setup_.schedule.units),
+      watch_(router_, gateway, loop, ledger_, {setup_.index, setup_.schedule, setup_.folder}),
       orders_(router_, gateway) {
   add_console_route(router_, os::gateway_urls(setup_.schedule.config));
   add_fixed_route(router_, "/healthz", R"({"status":"ok"})");
@@ -45,6 +46,9 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
                }});
 }
 
-void Api::advance() { orders_.answer_finished(); }
+void Api::advance() {
+  watch_.advance();
+  orders_.answer_finished();
+}
 
 }  // namespace tidal::gateway

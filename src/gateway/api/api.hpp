@@ -6,6 +6,7 @@
 #include "gateway/api/demo_routes.hpp"
 #include "gateway/api/order_routes.hpp"
 #include "gateway/api/status_routes.hpp"
+#include "gateway/api/watch_routes.hpp"
 
 namespace tidal::gateway {
 
@@ -38,6 +39,7 @@ class Api {
   Router router_;
   DemoRoutes demo_;
   StatusRoutes status_;
+  WatchRoutes watch_;
   OrderRoutes orders_;
 };
 

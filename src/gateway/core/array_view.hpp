@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "gateway/core/calendar.hpp"
 #include "wire/frames.hpp"
 
 namespace tidal::gateway {
@@ -72,6 +73,9 @@ class ArrayView {
 
   [[nodiscard]] TurbineView turbine(TurbineId turbine, LocalTime now) const;
   [[nodiscard]] Summary summary(LocalTime now) const;
+  [[nodiscard]] Calendar calendar(LocalTime now, UtcTime utc) const {
+    return {now, utc, median_cycle(now), cycle_length_};
+  }
   [[nodiscard]] const std::optional<Heard>& replica(TurbineId turbine, Seat seat) const {
     return units_[turbine].replicas[seat];
   }

@@ -11,18 +11,16 @@
 
 namespace tidal::gateway {
 
-using Utc = std::chrono::sys_time<std::chrono::milliseconds>;
-
 // A gateway's three clocks, read together. It maps cycles to UTC to within about one cycle.
 struct Calendar {
   LocalTime local;  // never steps, but means nothing to another gateway or after a reboot
-  Utc utc;
+  UtcTime utc;
   Cycle cycle;  // the same at every gateway; zero until the array has been heard
   Duration cycle_length{};
 
   // Holds back to the last time that the whole site was down, when cycles leapt ahead.
-  [[nodiscard]] Utc utc_of(Cycle other) const {
-    return utc + std::chrono::round<Utc::duration>(cycle_length * (other - cycle));
+  [[nodiscard]] UtcTime utc_of(Cycle other) const {
+    return utc + std::chrono::round<UtcTime::duration>(cycle_length * (other - cycle));
   }
 };
 

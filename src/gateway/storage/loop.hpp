@@ -8,8 +8,6 @@
 
 namespace tidal::gateway {
 
-using UtcTime = std::chrono::sys_time<std::chrono::milliseconds>;
-
 class Loop {
  public:
   virtual ~Loop() = default;

@@ -7,6 +7,7 @@
 
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
+#include "gateway/terminal/cells.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -15,20 +16,6 @@ using Json = nlohmann::json;
 
 constexpr std::size_t most_rows = 20;
 constexpr std::size_t map_columns = 50;
-
-// A dash stands for whatever the gateway left out as not current.
-std::string scaled(const Json& object, const char* field, double per_unit, int decimals) {
-  if (!object.contains(field)) return "-";
-  return fmt::format("{:.{}f}", object.at(field).get<double>() / per_unit, decimals);
-}
-
-std::string plain(const Json& object, const char* field) {
-  const Json value = object.value(field, Json("-"));
-  if (!value.is_string()) return value.dump();
-  std::string words = value;
-  std::ranges::replace(words, '_', ' ');
-  return words;
-}
 
 std::string remark_on(const Json& turbine) {
   if (turbine.contains("hold")) return "held: " + plain(turbine.at("hold"), "reason");

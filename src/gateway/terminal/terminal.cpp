@@ -30,14 +30,31 @@ std::string body_of(Reply reply) {
 
 }  // namespace
 
-void Terminal::show(std::optional<TurbineId> turbine) { fmt::print("{}", page(turbine)); }
+std::string percent_encoded(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char byte : text) encoded += fmt::format("%{:02X}", byte);
+  return encoded;
+}
 
-void Terminal::watch(std::optional<TurbineId> turbine) {
+void Terminal::get(const std::string& path, Page page) {
+  fmt::print("{}", text_of(client_.get(path), page));
+}
+
+void Terminal::get_csv(const std::string& path) {
+  get(output_ == Output::json ? path : path + "?format=csv",
+      [](std::string_view csv) { return std::string{csv}; });
+}
+
+void Terminal::post(const std::string& path, std::string json, Page page) {
+  fmt::print("{}", text_of(client_.post(path, std::move(json)), page));
+}
+
+void Terminal::watch(const std::string& path, Page page) {
   const bool redraws = output_ == Output::text && ::isatty(STDOUT_FILENO) == 1;
   for (;; std::this_thread::sleep_for(watch_period)) {
     std::string text;
     try {
-      text = page(turbine);
+      text = text_of(client_.get(path), page);
     } catch (const InputError&) {
       throw;
     } catch (const std::runtime_error& silence) {
@@ -73,7 +90,7 @@ bool Terminal::reform(TurbineId turbine, Version seen) {
   const std::string path = turbine_path(turbine);
   const auto hold = [&] { return held_version_from(body_of(client_.get(path))); };
   if (hold() != seen) {
-    show(turbine);
+    get(path, turbine_page);
     fmt::print(stderr, "refused: the turbine shows no hold with this formation and revision\n");
     return false;
   }
@@ -83,7 +100,7 @@ bool Terminal::reform(TurbineId turbine, Version seen) {
     std::this_thread::sleep_for(reform_period);
     held = hold().has_value();
   }
-  show(turbine);
+  get(path, turbine_page);
   if (held) fmt::print(stderr, "the unit has not formed; it needs two replicas that can talk\n");
   return !held;
 }
@@ -99,10 +116,9 @@ bool Terminal::play(std::string demo_fault_json) {
   return began;
 }
 
-std::string Terminal::page(std::optional<TurbineId> turbine) {
-  const std::string json = body_of(client_.get(turbine ? turbine_path(*turbine) : status_path));
-  if (output_ == Output::json) return json + '\n';
-  return turbine ? turbine_page(json) : array_page(json);
+std::string Terminal::text_of(Reply reply, Page page) const {
+  const std::string json = body_of(std::move(reply));
+  return output_ == Output::json ? json + '\n' : page(json);
 }
 
 }  // namespace tidal::gateway

@@ -11,13 +11,20 @@ namespace tidal::gateway {
 
 enum class Output : std::uint8_t { text, json };
 
+// Turns a gateway's answer into text.
+using Page = std::string (*)(std::string_view json);
+
+// For one segment of a path, or one value of a query.
+std::string percent_encoded(std::string_view text);
+
 class Terminal {
  public:
   Terminal(const Access& access, Output output) : client_(access), output_(output) {}
 
-  // One turbine, or else the array.
-  void show(std::optional<TurbineId> turbine);
-  [[noreturn]] void watch(std::optional<TurbineId> turbine);
+  void get(const std::string& path, Page page);
+  void get_csv(const std::string& path);
+  [[noreturn]] void watch(const std::string& path, Page page);
+  void post(const std::string& path, std::string json, Page page);  // if it is safe to repeat
 
   // No turbines means all of them. These say whether it succeeded.
   bool order(std::vector<TurbineId> turbines, const Change& change);
@@ -25,7 +32,7 @@ class Terminal {
   bool play(std::string demo_fault_json);
 
  private:
-  std::string page(std::optional<TurbineId> turbine);
+  [[nodiscard]] std::string text_of(Reply reply, Page page) const;
 
   Client client_;
   Output output_;

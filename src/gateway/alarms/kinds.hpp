@@ -1,0 +1,92 @@
+// Every alarm there is. Following ISA-18.2, each has a priority and something for an operator to
+// do, and must last a while before it is raised, so that what mends itself disturbs nobody.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "base/time.hpp"
+
+namespace tidal::gateway {
+
+enum class AlarmKind : std::uint8_t {
+  safe_stop,
+  unit_held,
+  not_commanded,
+  turbine_silent,
+  turbine_unheard,
+  replica_down,
+  plant_lost,
+  host_lost,
+  zone_lost,
+  disk_failing,
+  clock_unsure,
+  gateway_lost,
+  gateway_cut_off,
+  history_failing,
+  host_records_lost,
+  plant_records_lost,
+};
+
+enum class Priority : std::uint8_t { high, medium, low, last = low };
+enum class Subject : std::uint8_t { turbine, plant, host, zone, gateway, last = gateway };
+
+struct AlarmTraits {
+  AlarmKind kind;
+  std::string_view name;
+  Subject subject;
+  Priority priority;
+  Duration on_delay;
+  std::string_view trouble;
+  std::string_view advice;
+};
+
+// So that a flapping host stays one alarm.
+inline constexpr Duration alarm_off_delay = 5s;
+
+inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
+    {AlarmKind::safe_stop, "safe_stop", Subject::turbine, Priority::high, 0s, "safe stop",
+     "Look at the recording, mend the cause, and restart."},
+    {AlarmKind::unit_held, "unit_held", Subject::turbine, Priority::high, 3s,
+     "held, unsure of the saved setpoints",
+     "Bring back the missing replica, or have an engineer accept the setpoints at hand."},
+    {AlarmKind::not_commanded, "not_commanded", Subject::turbine, Priority::high, 5s,
+     "not commanded", "Check the unit's hosts, and their links to each other and to the turbine."},
+    {AlarmKind::turbine_silent, "turbine_silent", Subject::turbine, Priority::high, 1s,
+     "no samples", "Check the turbine's interface and its link."},
+    {AlarmKind::turbine_unheard, "turbine_unheard", Subject::turbine, Priority::high, 1s,
+     "no replica heard", "Check the unit's hosts. Another gateway may still hear them."},
+    {AlarmKind::replica_down, "replica_down", Subject::turbine, Priority::low, 3s,
+     "a replica is down", "See its host's log. One more failure stops the turbine."},
+    {AlarmKind::plant_lost, "plant_lost", Subject::plant, Priority::high, 1s,
+     "no samples from any turbine", "Check the plant's machine and its link."},
+    {AlarmKind::host_lost, "host_lost", Subject::host, Priority::medium, 1s, "lost",
+     "Restore or replace the host. Its turbines run on two replicas meanwhile."},
+    {AlarmKind::zone_lost, "zone_lost", Subject::zone, Priority::high, 1s, "every host lost",
+     "Check the zone's power and switch. Losing any other host now stops turbines."},
+    {AlarmKind::disk_failing, "disk_failing", Subject::host, Priority::medium, 1s,
+     "cannot save setpoints", "Free or replace the host's disk."},
+    {AlarmKind::clock_unsure, "clock_unsure", Subject::host, Priority::medium, 3s,
+     "cannot keep the array's time", "Check the host's clock, load and links."},
+    {AlarmKind::gateway_lost, "gateway_lost", Subject::gateway, Priority::medium, 3s,
+     "out of touch with another gateway", "Restore the gateway or its link. No turbine needs it."},
+    {AlarmKind::gateway_cut_off, "gateway_cut_off", Subject::gateway, Priority::high, 1s,
+     "hears nothing of the array", "Use another gateway. If none hears it, check the hosts."},
+    {AlarmKind::history_failing, "history_failing", Subject::gateway, Priority::low, 3s,
+     "cannot record history", "Free or replace the gateway's disk. Control is not affected."},
+    {AlarmKind::host_records_lost, "host_records_lost", Subject::host, Priority::low, 1s,
+     "losing records", "Free or replace the host's disk. Control is not affected."},
+    {AlarmKind::plant_records_lost, "plant_records_lost", Subject::plant, Priority::low, 1s,
+     "losing its log of commands", "Free or replace the plant's disk. Control is not affected."},
+});
+
+constexpr const AlarmTraits& traits_of(AlarmKind kind) {
+  return alarm_traits.at(static_cast<std::size_t>(kind));
+}
+
+static_assert(std::ranges::all_of(alarm_traits, [](const AlarmTraits& it) {
+  return &traits_of(it.kind) == &it;
+}));
+
+}  // namespace tidal::gateway

@@ -1,0 +1,133 @@
+#include "gateway/alarms/rules.hpp"
+
+#include <algorithm>
+
+namespace tidal::gateway {
+namespace {
+
+Opinion abnormal_if(bool is_wrong) { return is_wrong ? Opinion::abnormal : Opinion::normal; }
+
+// For what has an alarm of its own whenever it is part of something larger.
+Opinion unless(bool is_explained, Opinion opinion) {
+  return is_explained && opinion == Opinion::abnormal ? Opinion::unknown : opinion;
+}
+
+}  // namespace
+
+std::vector<Zone> zones_of(const ArrayConfig& config) {
+  std::vector<Zone> zones;
+  for (std::size_t host = 0; host < config.hosts.size(); ++host) {
+    const std::string& name = config.hosts[host].zone;
+    if (name.empty()) continue;
+    const auto known = std::ranges::find(zones, name, &Zone::name);
+    Zone& zone = known == zones.end() ? zones.emplace_back(Zone{name}) : *known;
+    zone.hosts.push_back(static_cast<HostId>(host));
+  }
+  return zones;
+}
+
+AlarmRules::AlarmRules(const Schedule& schedule, const Survey& survey, const Company& company,
+                       bool is_history_failing)
+    : schedule_(schedule),
+      survey_(survey),
+      company_(company),
+      is_history_failing_(is_history_failing),
+      zones_(zones_of(schedule.config)),
+      silent_plants_(schedule.config.plants.size(), Opinion::unknown),
+      plant_records_(silent_plants_) {
+  for (std::size_t id = 0; id < survey.turbines.size(); ++id) {
+    const TurbineView& turbine = survey.turbines[id];
+    if (turbine.condition == Condition::stale) continue;
+    is_cut_off_ = false;
+    const std::uint16_t plant = schedule.units[id].plant;
+    if (turbine.is_measured()) {
+      silent_plants_[plant] = Opinion::normal;
+      plant_records_[plant] =
+          std::max(plant_records_[plant], abnormal_if(turbine.sample.echo.losing_records));
+    } else if (silent_plants_[plant] == Opinion::unknown) {
+      silent_plants_[plant] = Opinion::abnormal;
+    }
+  }
+}
+
+std::size_t AlarmRules::count(Subject subject) const {
+  return std::array{survey_.turbines.size(), silent_plants_.size(), survey_.hosts.size(),
+                    zones_.size(), company_.is_up.size()}
+      .at(static_cast<std::size_t>(subject));
+}
+
+Opinion AlarmRules::opinion_on(const AlarmPoint& point) const {
+  switch (traits_of(point.kind).subject) {
+    case Subject::turbine: return on_turbine(point.kind, point.subject);
+    case Subject::plant:
+      return (point.kind == AlarmKind::plant_lost ? silent_plants_ : plant_records_)[point.subject];
+    case Subject::host: return on_host(point.kind, point.subject);
+    case Subject::zone: return on_zone(zones_[point.subject]);
+    case Subject::gateway: break;
+  }
+  return on_gateway(point.kind, point.subject);
+}
+
+Opinion AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
+  const TurbineView& turbine = survey_.turbines[id];
+  const bool is_stale = turbine.condition == Condition::stale;
+  if (kind == AlarmKind::turbine_unheard) return unless(is_cut_off_, abnormal_if(is_stale));
+  if (is_stale) return Opinion::unknown;
+  if (kind == AlarmKind::replica_down) return on_replicas_of(id);
+  if (kind == AlarmKind::turbine_silent) {
+    return unless(silent_plants_[schedule_.units[id].plant] == Opinion::abnormal,
+                  abnormal_if(!turbine.is_measured()));
+  }
+  if (!turbine.is_measured()) return Opinion::unknown;
+  const bool is_held = turbine.hold != Hold::none;
+  if (kind == AlarmKind::unit_held) return abnormal_if(is_held);
+  return unless(is_held || turbine.sample.echo.latch.is_set(),
+                abnormal_if(turbine.condition != Condition::commanded));
+}
+
+Opinion AlarmRules::on_replicas_of(TurbineId id) const {
+  Opinion opinion = Opinion::normal;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const bool is_drained = survey_.turbines[id].drain.seat == seat;
+    if (survey_.health[id][seat] != Health::down || is_drained) continue;
+    const HostSurvey& host = survey_.hosts[schedule_.units[id].replicas[seat].host];
+    if (host.state != HostState::lost) return Opinion::abnormal;
+    opinion = Opinion::unknown;
+  }
+  return opinion;
+}
+
+Opinion AlarmRules::on_host(AlarmKind kind, HostId id) const {
+  const HostSurvey& host = survey_.hosts[id];
+  const bool is_lost = host.state == HostState::lost;
+  const bool is_drained = host.drained_replicas == std::ssize(host.replicas);
+  if (host.state == HostState::unknown || (is_lost && is_drained)) return Opinion::unknown;
+  if (kind == AlarmKind::host_lost) {
+    const auto zone = std::ranges::find(zones_, schedule_.config.hosts[id].zone, &Zone::name);
+    return unless(zone != zones_.end() && on_zone(*zone) == Opinion::abnormal,
+                  abnormal_if(is_lost));
+  }
+  if (is_lost) return Opinion::unknown;
+  if (kind == AlarmKind::disk_failing) return abnormal_if(host.failing_disks > 0);
+  if (kind == AlarmKind::host_records_lost) return abnormal_if(host.is_losing_records);
+  return abnormal_if(std::ranges::count(host.replicas, Health::unsure) > 0);
+}
+
+Opinion AlarmRules::on_zone(const Zone& zone) const {
+  Opinion opinion = Opinion::unknown;
+  for (const HostId id : zone.hosts) {
+    const HostState state = survey_.hosts[id].state;
+    if (state == HostState::unknown) continue;
+    if (state != HostState::lost) return Opinion::normal;
+    opinion = Opinion::abnormal;
+  }
+  return opinion;
+}
+
+Opinion AlarmRules::on_gateway(AlarmKind kind, std::uint16_t index) const {
+  if (kind == AlarmKind::gateway_lost) return abnormal_if(!company_.is_up[index]);
+  if (index != company_.self) return Opinion::unknown;
+  return abnormal_if(kind == AlarmKind::gateway_cut_off ? is_cut_off_ : is_history_failing_);
+}
+
+}  // namespace tidal::gateway

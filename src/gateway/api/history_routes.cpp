@@ -1,0 +1,123 @@
+#include "gateway/api/history_routes.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "gateway/history/recordings.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+// Readers can fill only part of the queue, so they cannot make a gap.
+constexpr std::size_t most_jobs_to_read = 100;
+constexpr std::size_t most_jobs = 200;
+
+constexpr std::int64_t longest_span_s = 10LL * 366 * 86'400;
+constexpr std::int64_t latest_utc_ms = 10'000'000'000'000;
+
+std::optional<std::pair<TurbineId, Cycle>> parse_stop(std::string_view id) {
+  const char* end = id.data() + id.size();
+  std::pair<TurbineId, Cycle> stop;
+  const auto first = std::from_chars(id.data(), end, stop.first);
+  if (first.ec != std::errc{} || first.ptr == end || *first.ptr != '-') return std::nullopt;
+  const auto second = std::from_chars(first.ptr + 1, end, stop.second.value);
+  return second.ec == std::errc{} && second.ptr == end ? std::optional{stop} : std::nullopt;
+}
+
+HttpResponse no_such_stop() {
+  return problem_response(HttpStatus::not_found,
+                          "this gateway has recorded no such stop; /api/v1/stops lists those that "
+                          "it has, and another gateway may have more");
+}
+
+}  // namespace
+
+HistoryRoutes::HistoryRoutes(Router& router, Loop& loop, const ArrayView& array,
+                             const std::filesystem::path& folder)
+    : loop_(loop),
+      array_(array),
+      archive_(folder.empty() ? folder : folder / "history.db"),
+      worker_(loop) {
+  router.add("GET", "/api/v1/history", Right::view, &HistoryRoutes::get_history, this);
+  router.add("GET", "/api/v1/turbines/{turbine}/history", Right::view, &HistoryRoutes::get_history,
+             this);
+  router.add("GET", "/api/v1/stops", Right::view, &HistoryRoutes::get_stops, this);
+  router.add("GET", "/api/v1/stops/{stop}", Right::view, &HistoryRoutes::get_stop, this);
+  router.add("GET", "/api/v1/time", Right::view, &HistoryRoutes::get_time, this);
+}
+
+void HistoryRoutes::record(Chapter chapter) {
+  if (worker_.backlog() >= most_jobs) {
+    is_failing_ = true;
+    return;
+  }
+  worker_.run([this, chapter = std::move(
+                         chapter)]() mutable { return archive_.record(std::move(chapter)); },
+              [this](bool has_written) { is_failing_ = is_failing_ && !has_written; },
+              [this](const std::string& why) {
+                if (!std::exchange(is_failing_, true))
+                  fmt::print(stderr, "history is failing: {}\n", why);
+              });
+}
+
+void HistoryRoutes::get_history(const Call& call) {
+  const Calendar now = calendar();
+  const auto instant = [&](std::string_view name, UtcTime otherwise) {
+    return UtcTime{1ms * call.number(name, 0, latest_utc_ms).value_or(milliseconds_of(otherwise))};
+  };
+  HistoryQuery query{.to = instant("to_utc_ms", now.utc),
+                     .most_points = call.number("points", 1, 5'000).value_or(600)};
+  query.from = instant("from_utc_ms",
+                       query.to - 1s * call.number("last_s", 1, longest_span_s).value_or(600));
+  if (query.from >= query.to) throw InputError("from_utc_ms must be before to_utc_ms");
+  if (call.path.contains("turbine")) {
+    query.turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
+  }
+  answer(call, [this, query, now] { return json_response(archive_.history(query, now).dump()); });
+}
+
+void HistoryRoutes::get_stops(const Call& call) {
+  const std::optional<TurbineId> turbine{call.number("turbine", 0, array_.turbines() - 1)};
+  answer(call, [this, turbine, now = calendar()] {
+    return json_response(archive_.stops(turbine, now).dump());
+  });
+}
+
+void HistoryRoutes::get_stop(const Call& call) {
+  const std::string format = call.text("format").value_or("json");
+  if (format != "json" && format != "csv") throw InputError("format must be json or csv");
+  const auto id = parse_stop(call.path.at("stop"));
+  if (!id) return call.respond(no_such_stop());
+  answer(call, [this, id = *id, format, now = calendar()] {
+    const Archive::Json stop = archive_.stop(id.first, id.second, now);
+    if (stop.is_null()) return no_such_stop();
+    if (format == "json") return json_response(stop.dump());
+    HttpResponse response = json_response(recording_csv(stop["cycles"]));
+    response.content_type = "text/csv";
+    return response;
+  });
+}
+
+void HistoryRoutes::get_time(const Call& call) {
+  const Calendar now = calendar();
+  if (now.cycle == Cycle{}) {
+    throw HttpError(HttpStatus::service_unavailable, "this gateway has not heard the array yet");
+  }
+  const std::int64_t present = now.cycle - Cycle{};
+  const Cycle cycle =
+      Cycle{} + call.number("cycle", 0, horizon / now.cycle_length).value_or(present);
+  answer(call, [this, cycle, now] { return json_response(archive_.time_of(cycle, now).dump()); });
+}
+
+void HistoryRoutes::answer(const Call& call, std::function<HttpResponse()> read) {
+  if (worker_.backlog() >= most_jobs_to_read) {
+    throw HttpError(HttpStatus::service_unavailable, "history is busy; try another gateway");
+  }
+  worker_.run(std::move(read), call.respond, [respond = call.respond](const std::string& why) {
+    respond(problem_response(HttpStatus::service_unavailable,
+                             fmt::format("cannot read history ({}); try another gateway", why)));
+  });
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,82 @@
+#include "gateway/api/watch_routes.hpp"
+
+#include "gateway/watch/frame.hpp"
+#include "schedule/config/describe.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+constexpr Duration survey_period = 100ms;
+
+}  // namespace
+
+WatchRoutes::WatchRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& ledger,
+                         const Place& place)
+    : array_(gateway.view()),
+      loop_(loop),
+      ledger_(ledger),
+      index_(place.index),
+      schedule_(place.schedule),
+      cluster_(schedule_),
+      alarms_(router, loop, ledger, array_, schedule_.config),
+      lookout_(schedule_, alarms_.book()),
+      history_(router, loop, array_, place.folder) {
+  gateway.set_listener(std::bind_front(&WatchRoutes::hear, this));
+  router.add({"GET", "/api/v1/stream", Right::view,
+              [this](const Call& call) { call.respond(stream_response(stream_)); }});
+  router.add("GET", "/api/v1/cluster", Right::view, &WatchRoutes::get_cluster, this);
+  router.add({"GET", "/api/v1/schedule", Right::view,
+              [response = json_response(describe_in_json(schedule_))](const Call& call) {
+                call.respond(response);
+              }});
+}
+
+void WatchRoutes::advance() {
+  const LocalTime now = loop_.now();
+  if (now < survey_due_) return;
+  survey_due_ = now + survey_period - now.time_since_epoch() % survey_period;
+
+  const Survey seen = survey();
+  alarms_.book();
+  alarms_.write(lookout_.review(seen, company(), history_.is_failing()));
+  history_.record(chronicle_.take(seen));
+  if (stream_.readers() == 0) return;
+  const std::string counts = alarms_.list().counts(seen.calendar).dump();
+  stream_.publish(event_frame("frame", frame_json(seen, counts)));
+}
+
+void WatchRoutes::hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived) {
+  if (report.sure) cluster_.hear_time(replica, sent, arrived);
+
+  // A replica that is cut off from its turbine goes on reporting its last sample.
+  if (report.cycle - report.sample.cycle > limits::report_period_cycles) return;
+  hear_of(replica.unit, report.sample.echo.latch);
+  for (const Moment& moment : report.recorded) {
+    hear_of(replica.unit, moment.latch);
+    chronicle_.hear(replica.unit, moment);
+  }
+}
+
+void WatchRoutes::hear_of(TurbineId turbine, const Latch& latch) {
+  if (!latch.is_set()) return;
+  lookout_.hear_of_stop(turbine, latch);
+  chronicle_.hear_of_stop(turbine, latch);
+}
+
+void WatchRoutes::get_cluster(const Call& call) const {
+  call.respond(json_response(cluster_.json(survey(), company())));
+}
+
+Survey WatchRoutes::survey() const {
+  return survey_of(array_, schedule_, loop_.now(), loop_.utc());
+}
+
+Company WatchRoutes::company() const {
+  Company company{index_};
+  for (std::uint16_t index = 0; index < schedule_.gateways.size(); ++index) {
+    company.is_up.push_back(true);
+  }
+  return company;
+}
+
+}  // namespace tidal::gateway

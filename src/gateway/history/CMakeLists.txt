@@ -1,0 +1,1 @@
+tidal_library(gateway_history tidal_gateway_watch tidal_gateway_storage)

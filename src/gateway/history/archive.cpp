@@ -1,0 +1,209 @@
+#include "gateway/history/archive.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "gateway/history/recordings.hpp"
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = Archive::Json;
+using std::chrono::floor;
+
+// Events are found by time, not by turbine, so that writing them touches few pages.
+constexpr std::array<std::string_view, 1> migrations{R"(
+  CREATE TABLE trends (step INT, at INT, first INT, means BLOB, PRIMARY KEY (step, at, first));
+  CREATE TABLE events (kind TEXT, at INT, turbine INT, cycle INT, details TEXT,
+                       PRIMARY KEY (kind, at, turbine)) WITHOUT ROWID;
+  CREATE TABLE stops (turbine INT, since INT, cause TEXT, at INT, PRIMARY KEY (turbine, since));
+  CREATE TABLE moments (turbine INT, cycle INT, list TEXT, PRIMARY KEY (turbine, cycle));
+  CREATE TABLE anchors (cycle INT, at INT);
+  CREATE TABLE last_seen (at INT, utc INT))"};
+
+constexpr std::array event_kinds{"leader", "missed", "setpoint", "restart"};
+constexpr std::int64_t events_kept = 250'000;  // of each kind, so that none crowds out another
+constexpr std::int64_t events_shown = 500;
+constexpr std::int64_t stops_kept = 4'000;
+constexpr std::int64_t stops_shown = 1'000;
+constexpr std::int64_t anchors_kept = 100'000;
+constexpr Duration pruning_period = 1min;
+
+// The newest second may not be written yet, and must not pass for a gap.
+constexpr Filed writing_lag = 300ms;
+
+void prune(Database& database) {
+  prune_trends(database);
+  for (const char* kind : event_kinds) {
+    database.execute(
+        "DELETE FROM events WHERE kind = ?1 AND at <= "
+        "(SELECT at FROM events WHERE kind = ?1 ORDER BY at DESC LIMIT 1 OFFSET ?2)",
+        kind, events_kept);
+  }
+  const auto keep_newest = [&](const char* table, std::int64_t rows) {
+    database.execute(
+        fmt::format("DELETE FROM {0} WHERE rowid <= (SELECT max(rowid) FROM {0}) - ?", table),
+        rows);
+  };
+  keep_newest("stops", stops_kept);
+  keep_newest("moments", stops_kept * (2 * limits::recorded_cycles + 1));
+  keep_newest("anchors", anchors_kept);
+}
+
+Json column_of(const Trend& trend, Reading reading) {
+  Json column = Json::array();
+  for (const Readings& means : trend.means) {
+    column.push_back(
+        is_gap(means) ? Json{} : Json(std::llround(means.at(static_cast<std::size_t>(reading)))));
+  }
+  return column;
+}
+
+}  // namespace
+
+Archive::Open::Open(const std::filesystem::path& file, const Calendar& now)
+    : database(Database::open_or_replace(file, migrations)), timeline(database, now) {}
+
+Archive::Open& Archive::open(const Calendar& now) {
+  return open_ ? *open_ : open_.emplace(file_, now);
+}
+
+bool Archive::record(Chapter chapter) try {
+  const Timeline& timeline = open(chapter.calendar).timeline;
+  const auto second_of = [&](const Chapter& it) {
+    return floor<Seconds>(timeline.present(it.calendar));
+  };
+  std::vector<Chapter> complete;
+  if (!unwritten_.empty() && second_of(unwritten_.back()) != second_of(chapter)) {
+    complete = std::exchange(unwritten_, {});
+  }
+  unwritten_.push_back(std::move(chapter));
+  if (complete.empty()) return false;
+  write(std::move(complete));
+  return true;
+} catch (const DiskError& error) {
+  if (error.is_damage()) open_.reset();  // opening it again puts it aside
+  throw;
+}
+
+void Archive::write(std::vector<Chapter> chapters) {
+  const Calendar now = chapters.back().calendar;
+  Database& database = open(now).database;
+  Timeline& timeline = open(now).timeline;
+  database.transaction([&] {
+    timeline.record(now);
+    std::vector<std::vector<Readings>> surveys;
+    for (Chapter& chapter : chapters) {
+      surveys.push_back(std::move(chapter.readings));
+      for (const TurbineEvent& event : chapter.events) {
+        database.execute("INSERT OR IGNORE INTO events VALUES (?, ?, ?, ?, ?)", event.kind,
+                         timeline.of(event.cycle, now).count(), event.turbine, event.cycle.value,
+                         event.details.dump());
+      }
+      for (const auto& [turbine, latch] : chapter.stops) {
+        record_stop(database, turbine, latch, timeline.of(latch.since, now));
+      }
+      for (const auto& [turbine, moment] : chapter.moments) {
+        record_moment(database, turbine, moment);
+      }
+    }
+    record_second(database, floor<Seconds>(timeline.present(now)), surveys);
+    if (now.local < prune_at_) return;
+    prune_at_ = now.local + pruning_period;
+    prune(database);
+  });
+}
+
+Json Archive::history(const HistoryQuery& query, const Calendar& now) {
+  auto& [database, timeline] = open(now);
+  const Filed from = timeline.of(query.from, now);
+  const Filed to = timeline.of(query.to, now);
+  const Filed written = timeline.present(now) - writing_lag;
+  const Trend trend = read_trend(database, {.series = query.turbine ? *query.turbine + 1U : 0U,
+                                            .from = floor<Seconds>(from),
+                                            .to = floor<Seconds>(std::min(to, written)),
+                                            .now = floor<Seconds>(written),
+                                            .most_points = query.most_points});
+  Json json{{"step_ms", Filed{trend.step}.count()},
+            {"utc_ms", Json::array()},
+            {"flow_mm_s", column_of(trend, Reading::flow)},
+            {"power_w", column_of(trend, Reading::power)},
+            {"power_limit_w", column_of(trend, Reading::power_limit)}};
+  for (std::int64_t point = 0; point < std::ssize(trend.means); ++point) {
+    json["utc_ms"].push_back(timeline.utc_ms(trend.first + trend.step * point, now));
+  }
+  if (!query.turbine) {
+    json["commanded"] = column_of(trend, Reading::commanded);
+    return json;
+  }
+  json["turbine"] = *query.turbine;
+  json["speed_urad_s"] = column_of(trend, Reading::speed);
+  json["pitch_mdeg"] = column_of(trend, Reading::pitch);
+  json["events"] = events(*query.turbine, from, to, now);
+  return json;
+}
+
+Json Archive::events(TurbineId turbine, Filed from, Filed to, const Calendar& now) {
+  Open& file = open(now);
+  std::vector<Json> found;
+  const auto add = [&](const char* kind, std::string_view table) {
+    for (const auto& [at, cycle, details] :
+         file.database.query<std::int64_t, std::uint64_t, std::string>(
+             fmt::format("SELECT at, cycle, details FROM {} WHERE kind = ? AND turbine = ? AND "
+                         "at BETWEEN ? AND ? ORDER BY at DESC LIMIT ?",
+                         table),
+             kind, turbine, from.count(), to.count(), events_shown)) {
+      Json event{
+          {"kind", kind}, {"cycle", cycle}, {"utc_ms", file.timeline.utc_ms(Filed{at}, now)}};
+      event.update(Json::parse(details));
+      found.push_back(std::move(event));
+    }
+  };
+  for (const char* kind : event_kinds) add(kind, "events");
+  add("stop",
+      "(SELECT 'stop' AS kind, at, turbine, since AS cycle, json_object('cause', cause) AS details "
+      "FROM stops)");
+  std::ranges::stable_sort(found, {},
+                           [](const Json& it) { return it["utc_ms"].get<std::int64_t>(); });
+  return found;
+}
+
+Json Archive::stops(std::optional<TurbineId> turbine, const Calendar& now) {
+  return {{"stops", select_stops(turbine, std::nullopt, now)}};
+}
+
+Json Archive::stop(TurbineId turbine, Cycle since, const Calendar& now) {
+  const Json found = select_stops(turbine, since.value, now);
+  if (found.empty()) return nullptr;
+  Json json = found.front();
+  json["cycle_us"] = now.cycle_length / 1us;
+  json["cycles"] = read_recording(open(now).database, turbine, since);
+  return json;
+}
+
+Json Archive::select_stops(std::optional<TurbineId> turbine, std::optional<std::uint64_t> since,
+                           const Calendar& now) {
+  auto& [database, timeline] = open(now);
+  Json list = Json::array();
+  for (const auto& [id, cycle, cause, at] :
+       database.query<TurbineId, std::uint64_t, std::string, std::int64_t>(
+           "SELECT * FROM stops WHERE turbine = coalesce(?, turbine) AND "
+           "since = coalesce(?, since) ORDER BY at DESC LIMIT ?",
+           turbine, since, stops_shown)) {
+    list.push_back({{"id", fmt::format("{}-{}", id, cycle)},
+                    {"turbine", id},
+                    {"since", cycle},
+                    {"cause", cause},
+                    {"utc_ms", timeline.utc_ms(Filed{at}, now)}});
+  }
+  return list;
+}
+
+Json Archive::time_of(Cycle cycle, const Calendar& now) {
+  const Timeline& timeline = open(now).timeline;
+  return {{"cycle", cycle.value}, {"utc_ms", timeline.utc_ms(timeline.of(cycle, now), now)}};
+}
+
+}  // namespace tidal::gateway

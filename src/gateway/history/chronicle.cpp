@@ -1,0 +1,90 @@
+#include "gateway/history/chronicle.hpp"
+
+#include <utility>
+
+namespace tidal::gateway {
+namespace {
+
+// What a failing disk has dropped is offered again after this long.
+constexpr Duration memory = 1min;
+
+Readings readings_of(auto... values) { return {static_cast<float>(values)...}; }
+
+Readings readings_of(const Survey& survey) {
+  if (!survey.flow_mm_s) return no_readings;
+  return readings_of(*survey.flow_mm_s, 0, 0, survey.summary.power_w, survey.power_limit_w,
+                     survey.summary.commanded);
+}
+
+Readings readings_of(const TurbineView& turbine) {
+  if (!turbine.is_measured()) return no_readings;
+  const Sensors& sensors = turbine.sample.sensors;
+  return readings_of(sensors.flow_mm_s, sensors.rotor_speed_urad_s, sensors.pitch_mdeg,
+                     sensors.power_w, power_limit_of(turbine), 0);
+}
+
+// The count starts again with the turbine's interface.
+std::uint32_t missed_between(const Echo& before, const Echo& after) {
+  if (after.last_missed <= before.last_missed) return 0;
+  const bool has_restarted = after.missed_cycles <= before.missed_cycles;
+  return after.missed_cycles - (has_restarted ? 0 : before.missed_cycles);
+}
+
+}  // namespace
+
+void Chronicle::hear_of_stop(TurbineId turbine, const Latch& latch) {
+  if (stops_heard_.emplace(turbine, latch.since).second) next_.stops.emplace_back(turbine, latch);
+}
+
+void Chronicle::hear(TurbineId turbine, const Moment& moment) {
+  if (moments_heard_.emplace(turbine, moment.cycle).second) {
+    next_.moments.emplace_back(turbine, moment);
+  }
+}
+
+Chapter Chronicle::take(const Survey& survey) {
+  next_.calendar = survey.calendar;
+  next_.readings.push_back(readings_of(survey));
+  last_measured_.resize(survey.turbines.size());
+  for (TurbineId id = 0; id < survey.turbines.size(); ++id) {
+    const TurbineView& turbine = survey.turbines[id];
+    next_.readings.push_back(readings_of(turbine));
+    if (!turbine.is_measured() || turbine.sample.echo.accepted_cycle == Cycle{}) continue;
+    if (last_measured_[id].is_measured()) compare(id, last_measured_[id], turbine);
+    last_measured_[id] = turbine;
+  }
+  if (survey.calendar.local >= forget_at_) {
+    forget_at_ = survey.calendar.local + memory;
+    stops_heard_.clear();
+    moments_heard_.clear();
+  }
+  return std::exchange(next_, {});
+}
+
+void Chronicle::compare(TurbineId id, const TurbineView& before, const TurbineView& after) {
+  const Echo& was = before.sample.echo;
+  const Echo& is = after.sample.echo;
+  const auto note = [&](std::string_view kind, Cycle cycle, nlohmann::json details) {
+    next_.events.push_back({id, kind, cycle, std::move(details)});
+  };
+  if (is.fence > was.fence) {
+    note("leader", claimed_in(is.fence),
+         {{"replica", owner_of(is.fence)}, {"epoch", is.fence.value}});
+  }
+  if (const std::uint32_t missed = missed_between(was, is); missed > 0) {
+    note("missed", is.last_missed, {{"count", missed}});
+  }
+  if (was.latch.is_set() && is.latch != was.latch) {
+    note("restart", after.sample.cycle, nlohmann::json::object());
+  }
+  const auto& [version, setpoints] = after.newest;
+  if (version.revision != before.newest.version.revision) {
+    note("setpoint", after.cycle,
+         {{"revision", version.revision.value},
+          {"power_limit_w", setpoints.power_limit_w},
+          {"speed_limit_urad_s", setpoints.speed_limit_urad_s},
+          {"run", setpoints.run}});
+  }
+}
+
+}  // namespace tidal::gateway

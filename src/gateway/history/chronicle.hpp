@@ -1,0 +1,51 @@
+// Picks out of each survey what is worth remembering.
+//
+// Surveys come only ten times a second, so nothing here is guessed from how they look: missed
+// cycles are the actuator's own count, and an epoch tells the cycle in which it was claimed.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <set>
+#include <vector>
+
+#include "gateway/history/trends.hpp"
+#include "gateway/watch/survey.hpp"
+
+namespace tidal::gateway {
+
+struct TurbineEvent {
+  TurbineId turbine = 0;
+  std::string_view kind;
+  Cycle cycle;
+  nlohmann::json details;
+};
+
+struct Chapter {
+  Calendar calendar;
+  std::vector<Readings> readings;  // the array's, and then each turbine's
+  std::vector<TurbineEvent> events;
+  std::vector<std::pair<TurbineId, Latch>> stops;
+  std::vector<std::pair<TurbineId, Moment>> moments;
+};
+
+class Chronicle {
+ public:
+  void hear_of_stop(TurbineId turbine, const Latch& latch);
+  void hear(TurbineId turbine, const Moment& moment);
+
+  // All since the last call.
+  Chapter take(const Survey& survey);
+
+ private:
+  void compare(TurbineId id, const TurbineView& before, const TurbineView& after);
+
+  Chapter next_;
+  std::vector<TurbineView> last_measured_;
+
+  // Turbines repeat these for as long as they are stopped.
+  std::set<std::pair<TurbineId, Cycle>> stops_heard_;
+  std::set<std::pair<TurbineId, Cycle>> moments_heard_;
+  LocalTime forget_at_;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,22 @@
+// Safe stops, and the cycles around them.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "gateway/history/timeline.hpp"
+#include "wire/frames.hpp"
+
+namespace tidal::gateway {
+
+// Both are harmless to repeat.
+void record_stop(Database& database, TurbineId turbine, const Latch& latch, Filed at);
+void record_moment(Database& database, TurbineId turbine, const Moment& moment);
+
+// The list of cycles in /api/v1/stops/{stop}.
+nlohmann::ordered_json read_recording(Database& database, TurbineId turbine, Cycle since);
+
+// That list, with a header line.
+std::string recording_csv(const nlohmann::ordered_json& cycles);
+
+}  // namespace tidal::gateway

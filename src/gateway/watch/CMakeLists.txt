@@ -1,0 +1,1 @@
+tidal_library(gateway_watch tidal_gateway_json)

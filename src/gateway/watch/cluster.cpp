@@ -1,0 +1,95 @@
+#include "gateway/watch/cluster.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Offsets = std::vector<Duration>;
+
+Json in_whole_us(std::optional<Duration> span) { return span ? Json(*span / 1us) : Json{}; }
+
+std::optional<Duration> median(Offsets offsets) {
+  if (offsets.empty()) return std::nullopt;
+  std::ranges::sort(offsets);
+  return offsets[offsets.size() / 2];
+}
+
+// A median passes over a report that was slow to come.
+Offsets medians(const std::vector<Offsets>& groups) {
+  Offsets found;
+  for (const Offsets& group : groups) {
+    if (const auto middle = median(group)) found.push_back(*middle);
+  }
+  return found;
+}
+
+std::optional<Duration> spread(const Offsets& offsets) {
+  if (offsets.empty()) return std::nullopt;
+  return std::ranges::max(offsets) - std::ranges::min(offsets);
+}
+
+Json host_json(std::size_t index, const HostConfig& config, const HostSurvey& host) {
+  return {{"host", index},
+          {"address", config.ports.address},
+          {"zone", config.zone},
+          {"state", name_among(host.state, "up", "degraded", "lost", "unknown")},
+          {"replicas", host.replicas.size()},
+          {"whole_replicas", host.whole_replicas},
+          {"leaders", host.leaders},
+          {"unsure_clocks", host.unsure_clocks},
+          {"failing_disks", host.failing_disks},
+          {"clock_bound_us", in_whole_us(host.clock_bound)},
+          {"clock_offset_us", nullptr}};
+}
+
+}  // namespace
+
+Cluster::Cluster(const Schedule& schedule)
+    : schedule_(schedule), readings_(schedule.units.size()) {}
+
+void Cluster::hear_time(NodeId replica, ArrayTime sent, LocalTime arrived) {
+  readings_[replica.unit][replica.seat] = {sent.time_since_epoch() - arrived.time_since_epoch(),
+                                           arrived};
+}
+
+std::string Cluster::json(const Survey& survey, const Company& company) const {
+  const Timing& timing = schedule_.config.timing;
+  const LocalTime oldest = survey.calendar.local - 2 * limits::report_period_cycles * timing.cycle;
+  std::vector<Offsets> by_unit(readings_.size());
+  std::vector<Offsets> by_host(survey.hosts.size());
+  std::array<int, replicas_per_unit + 1> units_by_whole_replicas{};
+  for (std::size_t unit = 0; unit < readings_.size(); ++unit) {
+    ++units_by_whole_replicas.at(survey.turbines[unit].whole_replicas);
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      const Reading& reading = readings_[unit][seat];
+      if (reading.arrived < oldest) continue;
+      by_unit[unit].push_back(reading.offset);
+      by_host[schedule_.units[unit].replicas[seat].host].push_back(reading.offset);
+    }
+  }
+
+  const HostSurvey& widest = *std::ranges::max_element(survey.hosts, {}, &HostSurvey::clock_bound);
+  Json json{{"cycle", survey.calendar.cycle.value},
+            {"units_by_whole_replicas", units_by_whole_replicas},
+            {"clock_bound_us", timing.clock_bound / 1us},
+            {"unit_skew_us", in_whole_us(widest.clock_bound)},
+            {"array_skew_us", in_whole_us(spread(medians(by_unit)))}};
+  const Duration middle = median(medians(by_host)).value_or(0ns);
+  for (std::size_t index = 0; index < survey.hosts.size(); ++index) {
+    Json host = host_json(index, schedule_.config.hosts[index], survey.hosts[index]);
+    if (const auto own = median(by_host[index])) host["clock_offset_us"] = (*own - middle) / 1us;
+    json["hosts"].push_back(host);
+  }
+  for (std::size_t index = 0; index < company.is_up.size(); ++index) {
+    json["gateways"].push_back(
+        {{"gateway", index}, {"self", index == company.self}, {"up", company.is_up[index]}});
+  }
+  return json.dump();
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,97 @@
+#include "gateway/watch/survey.hpp"
+
+#include <algorithm>
+
+namespace tidal::gateway {
+namespace {
+
+// Null for a replica that has not been heard lately.
+using Reports = std::array<const Report*, replicas_per_unit>;
+
+Reports fresh_reports(const ArrayView& array, TurbineId turbine, LocalTime now) {
+  Reports reports{};
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const std::optional<Heard>& heard = array.replica(turbine, seat);
+    if (heard && array.is_fresh(heard, now)) reports[seat] = &heard->report;
+  }
+  return reports;
+}
+
+Health health_of(Seat seat, const Reports& reports) {
+  if (reports == Reports{}) return Health::unknown;
+  const Report* witness = nullptr;
+  for (const Report* report : reports) {
+    if (report == nullptr || !report->whole) continue;
+    if (witness == nullptr || report->decided > witness->decided) witness = report;
+  }
+  const Report* own = reports[seat];
+  if (witness == nullptr) return own == nullptr ? Health::down : Health::waiting;
+  if (witness->membership.members[seat].present) return Health::serving;
+  return own != nullptr && !own->sure ? Health::unsure : Health::down;
+}
+
+void count_report(HostSurvey& host, const Report& report) {
+  if (report.whole) ++host.whole_replicas;
+  if (report.disk_failing) ++host.failing_disks;
+  host.is_losing_records = host.is_losing_records || report.losing_records;
+  if (report.sure) {
+    host.clock_bound = std::max(report.clock_error, host.clock_bound.value_or(0ns));
+  } else {
+    ++host.unsure_clocks;
+  }
+}
+
+HostState state_of(const HostSurvey& host) {
+  const auto count = [&](Health health) { return std::ranges::count(host.replicas, health); };
+  if (count(Health::unknown) == std::ssize(host.replicas)) return HostState::unknown;
+  if (count(Health::serving) == std::ssize(host.replicas)) return HostState::up;
+  const bool is_lost = count(Health::serving) == 0 && count(Health::down) > count(Health::unsure);
+  return is_lost ? HostState::lost : HostState::degraded;
+}
+
+void add_totals(Survey& survey) {
+  std::int64_t measured = 0;
+  std::int64_t flow_mm_s = 0;
+  for (const TurbineView& turbine : survey.turbines) {
+    if (!turbine.is_measured()) continue;
+    ++measured;
+    flow_mm_s += turbine.sample.sensors.flow_mm_s;
+    survey.power_limit_w += power_limit_of(turbine);
+  }
+  if (measured > 0) survey.flow_mm_s = flow_mm_s / measured;
+}
+
+}  // namespace
+
+Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc) {
+  Survey survey{array.calendar(now, utc), array.summary(now)};
+  survey.hosts.resize(schedule.config.hosts.size());
+  for (TurbineId id = 0; id < array.turbines(); ++id) {
+    const TurbineView& turbine = survey.turbines.emplace_back(array.turbine(id, now));
+    const Reports reports = fresh_reports(array, id, now);
+    auto& health = survey.health.emplace_back();
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      HostSurvey& host = survey.hosts[schedule.units[id].replicas[seat].host];
+      health[seat] = health_of(seat, reports);
+      host.replicas.push_back(health[seat]);
+      if (turbine.drain.seat == seat) ++host.drained_replicas;
+      if (leader_of(turbine) == seat) ++host.leaders;
+      if (reports[seat] != nullptr) count_report(host, *reports[seat]);
+    }
+  }
+  for (HostSurvey& host : survey.hosts) host.state = state_of(host);
+  add_totals(survey);
+  return survey;
+}
+
+std::optional<Seat> leader_of(const TurbineView& turbine) {
+  if (turbine.condition != Condition::commanded) return std::nullopt;
+  return owner_of(turbine.sample.echo.fence);
+}
+
+std::int32_t power_limit_of(const TurbineView& turbine) {
+  const Setpoints& setpoints = turbine.newest.setpoints;
+  return setpoints.run ? setpoints.power_limit_w : 0;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,57 @@
+// The whole array at one instant, worked out once for the stream, the alarms and the history.
+//
+// Silence proves little, since it may be this gateway that is cut off. So a replica counts as down
+// only on the evidence of its own unit, and where there is none its health is unknown.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "gateway/core/array_view.hpp"
+#include "gateway/core/calendar.hpp"
+#include "schedule/schedule.hpp"
+
+namespace tidal::gateway {
+
+enum class Health : std::uint8_t {
+  unknown,  // none of its unit is heard
+  down,     // its unit goes on without it, or is heard while it is not
+  unsure,   // its unit goes on without it, and it says that its clock is why
+  waiting,  // it is heard, but its unit decides nothing
+  serving,
+};
+
+enum class HostState : std::uint8_t { up, degraded, lost, unknown, last = unknown };
+
+struct HostSurvey {
+  std::vector<Health> replicas;
+  int whole_replicas = 0;
+  int drained_replicas = 0;
+  int leaders = 0;
+  int unsure_clocks = 0;
+  int failing_disks = 0;
+  bool is_losing_records = false;
+  std::optional<Duration> clock_bound;  // the widest among its sure replicas
+  HostState state = HostState::unknown;
+};
+
+struct Survey {
+  Calendar calendar;
+  Summary summary;
+  std::vector<TurbineView> turbines;
+  std::vector<std::array<Health, replicas_per_unit>> health;  // by turbine
+  std::vector<HostSurvey> hosts;
+  std::int64_t power_limit_w = 0;         // the sum over the turbines that are measured
+  std::optional<std::int64_t> flow_mm_s;  // their mean
+};
+
+Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc);
+
+// The replica whose commands the actuator is taking.
+std::optional<Seat> leader_of(const TurbineView& turbine);
+
+// Zero for a turbine that is ordered to stop.
+std::int32_t power_limit_of(const TurbineView& turbine);
+
+}  // namespace tidal::gateway
