@@ -37,7 +37,7 @@ HistoryRoutes::HistoryRoutes(Router& router, Loop& loop, const ArrayView& array,
                              const std::filesystem::path& folder)
     : loop_(loop),
       array_(array),
-      archive_(folder.empty() ? folder : folder / "history.db"),
+      history_(folder.empty() ? folder : folder / "history.db"),
       worker_(loop) {
   router.add("GET", "/api/v1/history", Right::view, &HistoryRoutes::get_history, this);
   router.add("GET", "/api/v1/turbines/{turbine}/history", Right::view, &HistoryRoutes::get_history,
@@ -53,7 +53,7 @@ void HistoryRoutes::record(Chapter chapter) {
     return;
   }
   worker_.run([this, chapter = std::move(
-                         chapter)]() mutable { return archive_.record(std::move(chapter)); },
+                         chapter)]() mutable { return history_.record(std::move(chapter)); },
               [this](bool has_written) { is_failing_ = is_failing_ && !has_written; },
               [this](const std::string& why) {
                 if (!std::exchange(is_failing_, true))
@@ -74,13 +74,13 @@ void HistoryRoutes::get_history(const Call& call) {
   if (call.path.contains("turbine")) {
     query.turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
   }
-  answer(call, [this, query, now] { return json_response(archive_.history(query, now).dump()); });
+  answer(call, [this, query, now] { return json_response(history_.history(query, now).dump()); });
 }
 
 void HistoryRoutes::get_stops(const Call& call) {
   const std::optional<TurbineId> turbine{call.number("turbine", 0, array_.turbines() - 1)};
   answer(call, [this, turbine, now = calendar()] {
-    return json_response(archive_.stops(turbine, now).dump());
+    return json_response(history_.stops(turbine, now).dump());
   });
 }
 
@@ -90,7 +90,7 @@ void HistoryRoutes::get_stop(const Call& call) {
   const auto id = parse_stop(call.path.at("stop"));
   if (!id) return call.respond(no_such_stop());
   answer(call, [this, id = *id, format, now = calendar()] {
-    const Archive::Json stop = archive_.stop(id.first, id.second, now);
+    const History::Json stop = history_.stop(id.first, id.second, now);
     if (stop.is_null()) return no_such_stop();
     if (format == "json") return json_response(stop.dump());
     HttpResponse response = json_response(recording_csv(stop["cycles"]));
@@ -107,7 +107,7 @@ void HistoryRoutes::get_time(const Call& call) {
   const std::int64_t present = now.cycle - Cycle{};
   const Cycle cycle =
       Cycle{} + call.number("cycle", 0, horizon / now.cycle_length).value_or(present);
-  answer(call, [this, cycle, now] { return json_response(archive_.time_of(cycle, now).dump()); });
+  answer(call, [this, cycle, now] { return json_response(history_.time_of(cycle, now).dump()); });
 }
 
 void HistoryRoutes::answer(const Call& call, std::function<HttpResponse()> read) {

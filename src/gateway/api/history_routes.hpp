@@ -3,7 +3,7 @@
 #pragma once
 
 #include "gateway/api/router.hpp"
-#include "gateway/history/archive.hpp"
+#include "gateway/history/history.hpp"
 #include "gateway/storage/worker.hpp"
 
 namespace tidal::gateway {
@@ -28,7 +28,7 @@ class HistoryRoutes {
   Loop& loop_;
   const ArrayView& array_;
   bool is_failing_ = false;
-  Archive archive_;
+  History history_;
   Worker worker_;
 };
 

@@ -21,7 +21,7 @@ using Readings = std::array<float, 6>;  // by Reading
 inline constexpr Readings no_readings{NAN};
 inline bool is_gap(const Readings& readings) { return std::isnan(readings[0]); }
 
-// Seconds on the archive's own timeline; see timeline.hpp.
+// Seconds on history's own timeline; see timeline.hpp.
 using Seconds = std::chrono::seconds;
 
 struct Trend {

@@ -1,4 +1,4 @@
-#include "gateway/history/archive.hpp"
+#include "gateway/history/history.hpp"
 
 #include <fmt/format.h>
 
@@ -10,7 +10,7 @@
 namespace tidal::gateway {
 namespace {
 
-using Json = Archive::Json;
+using Json = History::Json;
 using std::chrono::floor;
 
 // Events are found by time, not by turbine, so that writing them touches few pages.
@@ -63,14 +63,14 @@ Json column_of(const Trend& trend, Reading reading) {
 
 }  // namespace
 
-Archive::Open::Open(const std::filesystem::path& file, const Calendar& now)
+History::Open::Open(const std::filesystem::path& file, const Calendar& now)
     : database(Database::open_or_replace(file, migrations)), timeline(database, now) {}
 
-Archive::Open& Archive::open(const Calendar& now) {
+History::Open& History::open(const Calendar& now) {
   return open_ ? *open_ : open_.emplace(file_, now);
 }
 
-bool Archive::record(Chapter chapter) try {
+bool History::record(Chapter chapter) try {
   const Timeline& timeline = open(chapter.calendar).timeline;
   const auto second_of = [&](const Chapter& it) {
     return floor<Seconds>(timeline.present(it.calendar));
@@ -88,7 +88,7 @@ bool Archive::record(Chapter chapter) try {
   throw;
 }
 
-void Archive::write(std::vector<Chapter> chapters) {
+void History::write(std::vector<Chapter> chapters) {
   const Calendar now = chapters.back().calendar;
   Database& database = open(now).database;
   Timeline& timeline = open(now).timeline;
@@ -116,7 +116,7 @@ void Archive::write(std::vector<Chapter> chapters) {
   });
 }
 
-Json Archive::history(const HistoryQuery& query, const Calendar& now) {
+Json History::history(const HistoryQuery& query, const Calendar& now) {
   auto& [database, timeline] = open(now);
   const Filed from = timeline.of(query.from, now);
   const Filed to = timeline.of(query.to, now);
@@ -145,7 +145,7 @@ Json Archive::history(const HistoryQuery& query, const Calendar& now) {
   return json;
 }
 
-Json Archive::events(TurbineId turbine, Filed from, Filed to, const Calendar& now) {
+Json History::events(TurbineId turbine, Filed from, Filed to, const Calendar& now) {
   Open& file = open(now);
   std::vector<Json> found;
   const auto add = [&](const char* kind, std::string_view table) {
@@ -170,11 +170,11 @@ Json Archive::events(TurbineId turbine, Filed from, Filed to, const Calendar& no
   return found;
 }
 
-Json Archive::stops(std::optional<TurbineId> turbine, const Calendar& now) {
+Json History::stops(std::optional<TurbineId> turbine, const Calendar& now) {
   return {{"stops", select_stops(turbine, std::nullopt, now)}};
 }
 
-Json Archive::stop(TurbineId turbine, Cycle since, const Calendar& now) {
+Json History::stop(TurbineId turbine, Cycle since, const Calendar& now) {
   const Json found = select_stops(turbine, since.value, now);
   if (found.empty()) return nullptr;
   Json json = found.front();
@@ -183,7 +183,7 @@ Json Archive::stop(TurbineId turbine, Cycle since, const Calendar& now) {
   return json;
 }
 
-Json Archive::select_stops(std::optional<TurbineId> turbine, std::optional<std::uint64_t> since,
+Json History::select_stops(std::optional<TurbineId> turbine, std::optional<std::uint64_t> since,
                            const Calendar& now) {
   auto& [database, timeline] = open(now);
   Json list = Json::array();
@@ -201,7 +201,7 @@ Json Archive::select_stops(std::optional<TurbineId> turbine, std::optional<std::
   return list;
 }
 
-Json Archive::time_of(Cycle cycle, const Calendar& now) {
+Json History::time_of(Cycle cycle, const Calendar& now) {
   const Timeline& timeline = open(now).timeline;
   return {{"cycle", cycle.value}, {"utc_ms", timeline.utc_ms(timeline.of(cycle, now), now)}};
 }

@@ -19,11 +19,11 @@ struct HistoryQuery {
   std::int64_t most_points = 0;
 };
 
-class Archive {
+class History {
  public:
   using Json = nlohmann::ordered_json;
 
-  explicit Archive(std::filesystem::path file) : file_(std::move(file)) {}
+  explicit History(std::filesystem::path file) : file_(std::move(file)) {}
 
   // Whether it wrote anything; otherwise it waits for the rest of the second.
   bool record(Chapter chapter);
