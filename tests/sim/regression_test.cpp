@@ -88,6 +88,14 @@ TEST(Regression, ASimulatedTimerIsNotMovedByAClockStepDuringItsTurn) {
 
 TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {
   expect_to_pass({3421759335312591, 3421759335316137, 3421759335361759, 3421759335407548});
+  expect_to_pass({3204513426048064});
+  const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:1", for_ms = 100},
+      {at_s = 0.55, do = "pause", target = "host:1", for_ms = 200, before_send = true},
+      {at_s = 0.7, do = "pause", target = "host:1", for_ms = 2700, before_send = true},
+      {at_s = 3.2, do = "pause", target = "host:2", for_ms = 100},
+      {at_s = 3.6, do = "restart_turbine", target = "turbine:0"})",
+                        {.duration_s = 4});
+  EXPECT_EQ(run.report.figures.safe_stops, 1);
 }
 
 TEST(Regression, TheCheckerRaisesNoFalseAlarm) {

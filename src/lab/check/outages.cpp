@@ -1,6 +1,7 @@
 #include "lab/check/outages.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace tidal::lab {
 namespace {
@@ -51,7 +52,7 @@ std::optional<TrueTime> turbine_back(const UnitRun& run, const CycleSet& served,
 
 // A pause that waits for a command begins when its replica has one to send. Or else when a kill or
 // a plain pause halts that replica, which is then let go only when the last of them ends.
-std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& fault) {
+std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault) {
   const TrueTime until = fault.until.value_or(TrueTime::max());
   std::optional<TrueTime> start;
   const auto halted_at = [&](TrueTime at) { start = std::min(at, start.value_or(at)); };
@@ -69,6 +70,24 @@ std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& f
     if (halts && meanwhile && other.seat == fault.seat) halted_at(other.at);
   }
   return start;
+}
+
+// Or else when another such pause, which did begin, ends and leaves the replica in its hands.
+std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& fault) {
+  if (const auto start = own_start(run, fault)) return start;
+  std::multimap<TrueTime, const Noted<Fault>*> ending_before;
+  for (const auto& other : run.evidence.faults) {
+    const bool ends_before = other.until && *other.until < fault.until.value_or(TrueTime::max());
+    if (other.deferred && other.seat == fault.seat && ends_before) {
+      ending_before.emplace(*other.until, &other);
+    }
+  }
+  std::optional<TrueTime> held_until;
+  for (const auto& [until, other] : ending_before) {
+    if (held_until > other->at || own_start(run, *other)) held_until = until;
+    if (held_until > fault.at) return held_until;
+  }
+  return std::nullopt;
 }
 
 // None for a pause that never began.
