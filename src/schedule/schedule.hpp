@@ -28,11 +28,18 @@ struct PlantConfig {
   PortRange ports;  // one for each turbine; the plants share the turbines in equal runs
 };
 
+struct ModbusConfig {
+  std::string address = "127.0.0.1";
+  std::uint16_t port = 0;  // zero if Modbus is not served
+  std::string writes_as;   // the name in the audit trail; empty if it is read-only
+};
+
 struct GatewayConfig {
   PortRange ports;  // just one
   std::string http_address;
   std::uint16_t http_port = 0;
   std::string http_name;  // by which people reach it, if not by that address
+  ModbusConfig modbus;
 };
 
 // What a site engineer writes down.

@@ -22,6 +22,10 @@ void add_up_command(CLI::App& app) {
       ->add_option("--records-cap-mib", options->records_cap_mib,
                    "The oldest records go beyond this; by default, 1024")
       ->check(number_within(smallest_records_cap_mib, largest_records_cap_mib));
+  command
+      ->add_option("--modbus-writes-as", options->modbus_writes_as,
+                   "Allow Modbus writes, under this name in the audit trail")
+      ->type_name("NAME");
   command->callback([options] { run_array(*options); });
 }
 

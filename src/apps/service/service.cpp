@@ -80,12 +80,13 @@ bool every_gateway_sees_service(const gateway::Access& access) {
 }
 
 void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Access& access,
-                            const fs::path& access_file) {
+                            std::uint16_t modbus_port, const fs::path& access_file) {
   gateway::Client client{access};
   StatusLine line;
   for (bool announced = false; !os::termination_requested();) {
     if (!announced && supervisor.all_commanded_at() && every_gateway_sees_service(access)) {
-      const nlohmann::json json{{"gateways", access.gateways}, {"token", access.token}};
+      const nlohmann::json json{
+          {"gateways", access.gateways}, {"token", access.token}, {"modbus_port", modbus_port}};
       os::write_private_file(access_file, json.dump(2) + '\n');
       say(fmt::format("The array is up; {} lets clients in. Ctrl-C stops it.",
                       access_file.string()));
@@ -119,6 +120,9 @@ void run_array(const UpOptions& options) {
   SiteConfig site = options.config ? read_config(*options.config)
                                    : SiteConfig{lease.emplace(fitted_config(options)).config()};
   if (options.records_cap_mib) site.files.records_cap_mib = *options.records_cap_mib;
+  for (GatewayConfig& gateway : site.array.gateways) {
+    gateway.modbus.writes_as = options.modbus_writes_as.value_or(gateway.modbus.writes_as);
+  }
   const ArrayConfig& config = site.array;
   if (config.gateways.empty()) throw InputError("the config has no gateway; add a [[gateway]]");
 
@@ -143,7 +147,8 @@ void run_array(const UpOptions& options) {
   say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", config.turbines,
                   config.turbines * replicas_per_unit, config.hosts.size(),
                   fmt::join(access.gateways, " ")));
-  watch_until_terminated(supervisor, access, folder / "access.json");
+  watch_until_terminated(supervisor, access, config.gateways.front().modbus.port,
+                         folder / "access.json");
 
   fs::remove(folder / "access.json");
   info.judged_until = os::true_now();

@@ -13,6 +13,7 @@ struct UpOptions {
   std::filesystem::path folder;  // for secrets, data, records and access.json
   std::optional<std::filesystem::path> config;
   std::optional<double> records_cap_mib;
+  std::optional<std::string> modbus_writes_as;
   // Without a config. What is left out is fitted to the machine.
   std::optional<TurbineId> turbines;
   std::optional<HostId> hosts;

@@ -3,10 +3,12 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "gateway/accounts/caller.hpp"
 #include "gateway/api/broadcast.hpp"
 #include "gateway/json/results.hpp"
 
@@ -22,7 +24,8 @@ struct HttpRequest {
   std::string target;
   Headers headers;
   std::string body;
-  std::string from;  // the client's address
+  std::string from;              // the client's address
+  std::optional<Caller> caller;  // only in a call that the gateway makes itself, for Modbus
 };
 
 struct HttpResponse {

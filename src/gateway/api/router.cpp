@@ -16,7 +16,7 @@ Router::Router(AuditTrail& trail, std::string token) : trail_(trail), token_(std
 
 void Router::handle(const HttpRequest& request, LocalTime now, const Respond& respond) {
   Call call{.request = request, .now = now, .respond = respond};
-  call.caller = identify(call.header("Authorization"));
+  call.caller = request.caller ? *request.caller : identify(call.header("Authorization"));
   call.audit = [&](Deed deed, const AuditTrail::Act& act) {
     deed.who = call.caller.name;
     deed.from = request.from;

@@ -4,6 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "gateway/api/api.hpp"
+#include "gateway/modbus/server.hpp"
 #include "gateway/server/http_server.hpp"
 #include "os/incarnation.hpp"
 #include "os/port.hpp"
@@ -45,7 +46,9 @@ class Shell : public Loop {
                 [this](const HttpRequest& request, const Respond& respond) {
                   api_.handle(request, respond);
                   act();
-                }) {}
+                }) {
+    serve_modbus(brief.schedule.config.gateways.at(brief.index).modbus);
+  }
 
   void run() {
     on_beat();
@@ -64,6 +67,15 @@ class Shell : public Loop {
   }
 
  private:
+  void serve_modbus(const ModbusConfig& config) {
+    if (config.port == 0) return;
+    device_.emplace(gateway_.view(), std::bind_front(&Api::handle, &api_), config.writes_as);
+    modbus_.emplace(io_, config.address, config.port,
+                    [this](const auto& request, const auto& from, const auto& reply) {
+                      device_->handle(request, from, now(), reply);
+                    });
+  }
+
   void on_beat() {
     keys_.update(gateway_);
     for (int round = 0; round < inboxes_per_beat; ++round) {
@@ -104,6 +116,8 @@ class Shell : public Loop {
   Gateway gateway_;
   Api api_;
   HttpServer server_;
+  std::optional<modbus::Device> device_;
+  std::optional<modbus::Server> modbus_;
 };
 
 }  // namespace

@@ -40,7 +40,9 @@ LoopbackLease::LoopbackLease(ArrayConfig config) : config_(std::move(config)) {
   for (GatewayConfig& gateway : config_.gateways) {
     move_to(network, gateway.ports);
     gateway.http_address = format_ip(INADDR_LOOPBACK);
-    gateway.http_port = bound_address(held_.emplace_back(reserve_tcp({INADDR_LOOPBACK, 0}))).port;
+    for (std::uint16_t* port : {&gateway.http_port, &gateway.modbus.port}) {
+      *port = bound_address(held_.emplace_back(reserve_tcp({INADDR_LOOPBACK, 0}))).port;
+    }
   }
 }
 

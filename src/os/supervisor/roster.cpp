@@ -87,6 +87,7 @@ void prepare(const Post& post, const Schedule& schedule) {
   if (const NodeId node = post.nodes.front(); node.is_gateway()) {
     const GatewayConfig& gateway = schedule.config.gateways[node.unit];
     reserve_tcp({parse_ip(gateway.http_address).value_or(0), gateway.http_port});
+    reserve_tcp({parse_ip(gateway.modbus.address).value_or(0), gateway.modbus.port});
   }
   lock_folder(post.data_folder);
   if (post.nodes.front().is_replica()) {

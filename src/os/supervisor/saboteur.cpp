@@ -40,11 +40,7 @@ void Saboteur::play(const DemoFault& fault, const std::stop_token& stop) {
 }
 
 void Saboteur::signal_host(HostId host, int number) {
-  for (const NodeId node : supervisor_.processes()) {
-    if (node.is_replica() && schedule_.units[node.unit].replicas[node.seat].host == host) {
-      supervisor_.signal(node, number);
-    }
-  }
+  for (const NodeId node : schedule_.replicas_on(host)) supervisor_.signal(node, number);
 }
 
 void Saboteur::rest(Duration span, const std::stop_token& stop) {

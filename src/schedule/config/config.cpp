@@ -48,11 +48,23 @@ PlantConfig read_plant(TomlTable& table) {
   return {{read_address(table, "address"), read_port(table, "first_port")}};
 }
 
+ModbusConfig read_modbus(TomlTable& gateway) {
+  if (!gateway.has("modbus_port")) {
+    for (const char* key : {"modbus_address", "modbus_writes_as"}) {
+      if (gateway.has(key)) gateway.refuse(key, "needs a `modbus_port`");
+    }
+    return {};
+  }
+  return {read_address(gateway, "modbus_address", ModbusConfig{}.address),
+          read_port(gateway, "modbus_port"), gateway.text("modbus_writes_as", "")};
+}
+
 GatewayConfig read_gateway(TomlTable& table) {
   return {{read_address(table, "address"), read_port(table, "port")},
           read_address(table, "http_address", "127.0.0.1"),
           read_port(table, "http_port"),
-          table.text("http_name", "")};
+          table.text("http_name", ""),
+          read_modbus(table)};
 }
 
 template <typename Machine>
@@ -119,6 +131,11 @@ toml::table as_table(const GatewayConfig& gateway) {
                     {"http_address", gateway.http_address},
                     {"http_port", gateway.http_port}};
   if (!gateway.http_name.empty()) table.insert("http_name", gateway.http_name);
+  if (const ModbusConfig& modbus = gateway.modbus; modbus.port != 0) {
+    table.insert("modbus_address", modbus.address);
+    table.insert("modbus_port", modbus.port);
+    if (!modbus.writes_as.empty()) table.insert("modbus_writes_as", modbus.writes_as);
+  }
   return table;
 }
 

@@ -1,0 +1,1 @@
+tidal_library(gateway_modbus tidal_gateway_api PkgConfig::modbus)

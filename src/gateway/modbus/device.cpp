@@ -1,0 +1,91 @@
+#include "gateway/modbus/device.hpp"
+
+#include <algorithm>
+
+#include "gateway/json/requests.hpp"
+
+namespace tidal::gateway::modbus {
+namespace {
+
+// Totals visit every turbine, so readers share them for half a report period.
+constexpr Duration totals_lifetime = 50ms;
+
+// A write to the array that only some turbines took is neither done nor refused.
+WriteOutcome outcome_of(const HttpResponse& response, const Result& result) {
+  if (response.status == HttpStatus::ok) return WriteOutcome::done;
+  const bool none_applied = response.status < HttpStatus::gateway_timeout &&
+                            result.count(RequestOutcome::refused) == result.turbines.size();
+  return none_applied ? WriteOutcome::refused : WriteOutcome::unknown;
+}
+
+Cycle last_start(const Result& result) {
+  Cycle last;
+  for (const TurbineResult& one : result.turbines) last = std::max(last, one.start);
+  return last;
+}
+
+}  // namespace
+
+void Device::handle(const Frame& request, const std::string& from, LocalTime now,
+                    const Reply& reply) {
+  const auto decoded = codec_.decode(request);
+  if (const auto* refusal = std::get_if<Refusal>(&decoded))
+    return reply(codec_.refuse(request, *refusal));
+  const auto& query = std::get<Query>(decoded);
+  if (query.written.empty()) return reply(read(request, query, now));
+  write(request, query, from, reply);
+}
+
+Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
+  Words words;
+  while (words.size() < query.count) {
+    const auto place = place_of(query.unit, query.address + words.size(), array_.turbines());
+    if (!place) return codec_.refuse(request, Refusal::illegal_address);
+    const Block block = block_of(place->owner, now);
+    words.insert(words.end(), block.begin() + place->offset, block.end());
+  }
+  words.resize(query.count);
+  return codec_.answer(request, query.address, std::move(words));
+}
+
+void Device::write(const Frame& request, const Query& query, const std::string& from,
+                   const Reply& reply) {
+  if (writer_.empty()) return reply(codec_.refuse(request, Refusal::illegal_function));
+  const auto place = place_of(query.unit, query.address, array_.turbines());
+  if (!place || !is_writable(*place, query.count))
+    return reply(codec_.refuse(request, Refusal::illegal_address));
+  const std::optional<Change> change = change_of(*place, query.written);
+  if (!change) return reply(codec_.refuse(request, Refusal::illegal_value));
+
+  LastWrite& last = last_writes_[place->owner];
+  last = {static_cast<std::uint16_t>(last.number + 1), WriteOutcome::pending};
+  const Submission submission{
+      place->owner ? std::vector{*place->owner} : every_turbine(array_.turbines()), *change};
+  const HttpRequest call{.method = "POST",
+                         .target = change->release_stop ? "/api/v1/restart" : "/api/v1/setpoints",
+                         .body = to_json(submission),
+                         .from = from,
+                         .caller = Caller{writer_ + " (Modbus)", Right::operate}};
+  api_(call, [=, this, &last, number = last.number](const HttpResponse& response) {
+    const Result result = result_from(*response.body).value_or(Result{});
+    const WriteOutcome outcome = outcome_of(response, result);
+    if (last.number == number) last = {number, outcome, last_start(result)};
+    totalled_.reset();
+    if (outcome == WriteOutcome::done)
+      return reply(codec_.answer(request, query.address, query.written));
+    reply(codec_.refuse(request,
+                        outcome == WriteOutcome::refused ? Refusal::not_done : Refusal::no_answer));
+  });
+}
+
+Block Device::block_of(Owner owner, LocalTime now) {
+  if (!owner && (!totalled_ || now - *totalled_ >= totals_lifetime)) {
+    totals_ = array_block(array_, !writer_.empty(), now);
+    totalled_ = now;
+  }
+  Block block = owner ? turbine_block(array_.turbine(*owner, now)) : totals_;
+  add_last_write(block, last_writes_[owner]);
+  return block;
+}
+
+}  // namespace tidal::gateway::modbus

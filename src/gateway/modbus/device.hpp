@@ -1,0 +1,43 @@
+// The array as a Modbus device, with no socket behind it.
+//
+// A write becomes the HTTP call that an operator would make, so it passes the same checks and
+// enters the same audit trail. It is answered only once its outcome is known, and normally only if
+// saved.
+#pragma once
+
+#include <map>
+
+#include "gateway/api/http.hpp"
+#include "gateway/modbus/codec.hpp"
+#include "gateway/modbus/register_map.hpp"
+
+namespace tidal::gateway::modbus {
+
+class Device {
+ public:
+  using Api = std::function<void(const HttpRequest&, const Respond&)>;
+  // Called exactly once, at once or later.
+  using Reply = std::function<void(Frame)>;
+
+  // Writes are made in the name of `writer`. If that is empty, there are none.
+  Device(const ArrayView& array, Api api, std::string writer)
+      : array_(array), api_(std::move(api)), writer_(std::move(writer)) {}
+
+  // `request` is as long as its prefix says.
+  void handle(const Frame& request, const std::string& from, LocalTime now, const Reply& reply);
+
+ private:
+  Frame read(const Frame& request, const Query& query, LocalTime now);
+  void write(const Frame& request, const Query& query, const std::string& from, const Reply& reply);
+  Block block_of(Owner owner, LocalTime now);
+
+  const ArrayView& array_;
+  Api api_;
+  std::string writer_;
+  Codec codec_;
+  std::map<Owner, LastWrite> last_writes_;
+  Block totals_{};
+  std::optional<LocalTime> totalled_;
+};
+
+}  // namespace tidal::gateway::modbus

@@ -1,0 +1,181 @@
+#include "gateway/modbus/register_map.hpp"
+
+#include <algorithm>
+
+namespace tidal::gateway::modbus {
+namespace {
+
+// Offsets in a block. A name that ends in _32 takes two registers, the high half first.
+namespace at {
+
+// In every block.
+constexpr std::size_t quality = 0;
+constexpr std::size_t whole_replicas = 10;
+constexpr std::size_t cycle_32 = 12;
+constexpr std::size_t power_limit = 15;
+constexpr std::size_t speed_limit = 16;
+constexpr std::size_t run = 17;
+constexpr std::size_t restart = 18;
+constexpr std::size_t write_number = 20;
+constexpr std::size_t write_outcome = 21;
+constexpr std::size_t write_start_32 = 22;
+
+// In a turbine's.
+constexpr std::size_t age = 1;
+constexpr std::size_t condition = 2;
+constexpr std::size_t mode = 3;
+constexpr std::size_t power = 4;
+constexpr std::size_t flow = 5;
+constexpr std::size_t speed = 6;
+constexpr std::size_t pitch = 7;
+constexpr std::size_t torque = 8;
+constexpr std::size_t stop_cause = 9;
+constexpr std::size_t revision = 11;
+
+// In the array's.
+constexpr std::size_t turbines = 1;
+constexpr std::size_t commanded = 2;
+constexpr std::size_t stopped = 3;
+constexpr std::size_t total_power_32 = 4;
+constexpr std::size_t total_limit_32 = 6;
+constexpr std::size_t stale = 8;
+constexpr std::size_t writable = 9;
+
+}  // namespace at
+
+// What one step of a register stands for.
+constexpr std::int32_t power_step_w = 100;
+constexpr std::int32_t total_power_step_w = 1000;
+constexpr std::int32_t array_limit_step_w = rated_power_w / 10'000;  // 0.01% for each turbine
+constexpr std::int32_t speed_step_urad_s = 1000;
+constexpr std::int32_t pitch_step_mdeg = 10;
+
+// Enumerators go out as their numbers.
+static_assert(static_cast<int>(Condition::commanded) == 5 &&
+              static_cast<int>(Mode::stopping) == 3 &&
+              static_cast<int>(StopCause::bad_sensor) == 4);
+
+template <typename Value>
+std::uint16_t word(Value value) {
+  return static_cast<std::uint16_t>(value);
+}
+
+// A wild sensor saturates, and never wraps round to something plausible.
+std::uint16_t saturated(std::int64_t value) {
+  return word(std::clamp<std::int64_t>(value, -INT16_MAX, INT16_MAX));
+}
+
+void put_32(Block& block, std::size_t offset, std::uint64_t value) {
+  block.at(offset) = word(value >> 16U);
+  block.at(offset + 1) = word(value);
+}
+
+Block blank_block() {
+  Block block;
+  block.fill(no_value);
+  block[at::quality] = word(Quality::invalid);
+  block[at::restart] = 0;
+  return block;
+}
+
+}  // namespace
+
+std::optional<Place> place_of(std::uint8_t unit, std::size_t address, TurbineId turbines) {
+  // Clients that take a TCP server for one device send 0 or 255.
+  const std::size_t first = unit == 0 || unit == UINT8_MAX ? 0 : (unit - 1) * turbines_per_unit;
+  if (first >= turbines) return std::nullopt;
+  if (address < block_words) return Place{std::nullopt, address};
+  if (address < first_turbine_address) return std::nullopt;
+  const std::size_t nth = (address - first_turbine_address) / block_words;
+  if (nth >= turbines_per_unit || first + nth >= turbines) return std::nullopt;
+  return Place{static_cast<TurbineId>(first + nth),
+               (address - first_turbine_address) % block_words};
+}
+
+Block turbine_block(const TurbineView& turbine) {
+  Block block = blank_block();
+  if (turbine.age) block[at::age] = saturated(*turbine.age / 1ms);
+  block[at::condition] = word(turbine.condition);
+  block[at::whole_replicas] = turbine.whole_replicas;
+  if (!turbine.is_measured()) return block;
+
+  const Sensors& sensors = turbine.sample.sensors;
+  const Setpoints& setpoints = turbine.newest.setpoints;
+  block[at::quality] = word(Quality::good);
+  if (turbine.condition != Condition::no_majority) block[at::mode] = word(turbine.mode);
+  block[at::power] = saturated(sensors.power_w / power_step_w);
+  block[at::flow] = saturated(sensors.flow_mm_s);
+  block[at::speed] = saturated(sensors.rotor_speed_urad_s / speed_step_urad_s);
+  block[at::pitch] = saturated(sensors.pitch_mdeg / pitch_step_mdeg);
+  block[at::torque] = saturated(sensors.torque_nm);
+  block[at::stop_cause] = word(turbine.sample.echo.latch.cause);
+  block[at::revision] = word(turbine.newest.version.revision.value % no_value);
+  put_32(block, at::cycle_32, turbine.sample.cycle.value);
+  block[at::power_limit] = word(setpoints.power_limit_w / power_step_w);
+  block[at::speed_limit] = word(setpoints.speed_limit_urad_s / speed_step_urad_s);
+  block[at::run] = word(setpoints.run);
+  return block;
+}
+
+Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
+  const Summary summary = array.summary(now);
+  Block block = blank_block();
+  block[at::turbines] = word(summary.turbines);
+  block[at::commanded] = word(summary.commanded);
+  block[at::stopped] = word(summary.stopped);
+  block[at::stale] = word(summary.stale);
+  block[at::writable] = word(is_writable);
+  block[at::whole_replicas] = word(summary.whole_replicas);
+  const auto measured = static_cast<std::int64_t>(summary.turbines - summary.stale);
+  if (measured == 0) return block;
+
+  std::int64_t limit_w = 0;
+  for (TurbineId id = 0; id < array.turbines(); ++id) {
+    const TurbineView turbine = array.turbine(id, now);
+    if (turbine.is_measured()) limit_w += turbine.newest.setpoints.power_limit_w;
+  }
+  block[at::quality] = word(summary.stale == 0 ? Quality::good : Quality::partial);
+  put_32(block, at::total_power_32, summary.power_w / total_power_step_w);
+  put_32(block, at::total_limit_32, limit_w / total_power_step_w);
+  put_32(block, at::cycle_32, summary.cycle.value);
+  block[at::power_limit] = word(limit_w / measured / array_limit_step_w);
+  return block;
+}
+
+void add_last_write(Block& block, const LastWrite& write) {
+  block[at::write_number] = write.number;
+  block[at::write_outcome] = word(write.outcome);
+  put_32(block, at::write_start_32, write.start.value);
+}
+
+// A restart is a request of another kind, so it cannot share one outcome with setpoints.
+bool is_writable(const Place& first, std::size_t count) {
+  if (first.offset == at::restart) return count == 1;
+  return first.offset >= at::power_limit && first.offset + count <= at::restart;
+}
+
+std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values) {
+  Change change;
+  for (std::size_t offset = first.offset; const std::int32_t value : values) {
+    bool fits = false;
+    if (offset == at::power_limit) {
+      change.power_limit_w = value * (first.owner ? power_step_w : array_limit_step_w);
+      fits = change.power_limit_w <= rated_power_w;
+    } else if (offset == at::speed_limit) {
+      change.speed_limit_urad_s = value * speed_step_urad_s;
+      fits = change.speed_limit_urad_s >= lowest_speed_limit_urad_s &&
+             change.speed_limit_urad_s <= rated_speed_urad_s;
+    } else if (offset == at::run) {
+      change.run = value == 1;
+      fits = value <= 1;
+    } else {
+      change.release_stop = the_latched_stop;
+      fits = value == 1;
+    }
+    if (!fits) return std::nullopt;
+    ++offset;
+  }
+  return change;
+}
+
+}  // namespace tidal::gateway::modbus

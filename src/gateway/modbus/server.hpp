@@ -1,0 +1,44 @@
+// Serves Modbus TCP on the gateway's thread without ever waiting for a client. Modbus has no
+// passwords, so anyone who can connect may be hostile: all clients together get a fixed share of
+// the thread, in turn, and one that has never asked anything is the first to make room for another.
+#pragma once
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <map>
+
+#include "gateway/modbus/device.hpp"
+
+namespace tidal::gateway::modbus {
+
+class Server {
+ public:
+  using Handler = std::function<void(const Frame&, const std::string& from, const Device::Reply&)>;
+
+  static constexpr std::size_t most_connections = 32;
+
+  // Port 0 takes any free one. Throws InputError if the address cannot be had.
+  Server(boost::asio::io_context& io, const std::string& address, std::uint16_t port,
+         Handler handler);
+
+  [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
+
+ private:
+  using Socket = boost::asio::ip::tcp::socket;
+  using Clock = std::chrono::steady_clock;
+  // Whether it has ever sent a frame, and when it last did or came. The lowest makes room.
+  using Standing = std::pair<bool, Clock::time_point>;
+
+  boost::asio::awaitable<void> accept();
+  boost::asio::awaitable<void> converse(std::shared_ptr<Socket> socket);
+  boost::asio::awaitable<Frame> answer(Frame request, std::string from);
+  boost::asio::awaitable<void> take_turn();
+
+  boost::asio::ip::tcp::acceptor acceptor_;
+  Handler handler_;
+  std::map<std::shared_ptr<Socket>, Standing> connections_;
+  Clock::time_point next_turn_;
+};
+
+}  // namespace tidal::gateway::modbus

@@ -1,0 +1,220 @@
+#include <gmock/gmock.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <deque>
+#include <thread>
+
+#include "gateway/json/requests.hpp"
+#include "gateway/modbus/server.hpp"
+#include "gateway/scripted_array.hpp"
+
+namespace tidal::gateway::modbus {
+namespace {
+
+namespace asio = boost::asio;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::uint8_t read_holding = 3;
+constexpr std::uint8_t read_input = 4;
+constexpr std::uint8_t write_one = 6;
+
+Frame frame_of(std::uint8_t function, const Words& words, std::uint8_t unit = 1) {
+  Frame frame{0xAB, 0xCD, 0, 0, 0, static_cast<std::uint8_t>(2 + 2 * words.size()), unit, function};
+  for (const std::uint16_t word : words) {
+    frame.insert(frame.end(),
+                 {static_cast<std::uint8_t>(word >> 8U), static_cast<std::uint8_t>(word)});
+  }
+  return frame;
+}
+
+class ModbusDevice : public testing::Test, protected ScriptedArray {
+ protected:
+  void SetUp() override {
+    for_unit(1, [](Replica& one) {
+      one.report.sample.sensors = {-1500, 1'204'000, 9000, 99'999, 211'000};
+    });
+    run(warm_up);
+  }
+
+  void ask(const Frame& request, Device& whom) {
+    reply.clear();
+    whom.handle(request, "10.0.0.9", now, [this](Frame given) { reply = std::move(given); });
+  }
+
+  Words read(std::uint16_t address, std::uint16_t count) {
+    Words words;
+    device.handle(frame_of(read_input, {address, count}), "", now, [&](Frame given) {
+      for (std::size_t at = 9; at < given.size(); at += 2) {
+        words.push_back(static_cast<std::uint16_t>(given[at] << 8U | given[at + 1]));
+      }
+    });
+    return words;
+  }
+
+  [[nodiscard]] std::optional<Refusal> refusal() const {
+    return reply.at(7) > 0x80 ? std::optional{Refusal{reply.at(8)}} : std::nullopt;
+  }
+  std::optional<Refusal> refusal_of(const Frame& request) {
+    ask(request, device);
+    return refusal();
+  }
+
+  void conclude(const Result& result) {
+    respond(json_response(to_json(result), status_of(result)));
+  }
+
+  std::vector<HttpRequest> calls;
+  Respond respond;
+  Device::Api api = [this](const HttpRequest& call, const Respond& later) {
+    calls.push_back(call);
+    respond = later;
+  };
+  Device device{gateway.view(), api, "scada"};
+  Frame reply;
+};
+
+TEST_F(ModbusDevice, ShowsATurbineWhereTheDocumentSays) {
+  EXPECT_THAT(read(127, 9), ElementsAre(5, 0, 2110, 65536 - 1500, 1204, 900, INT16_MAX, 0, 3));
+  EXPECT_THAT(read(140, 4), ElementsAre(5000, 1204, 1, 0));
+  EXPECT_THAT(read(0, 11), ElementsAre(1, 2, 2, 0, 0, 211, 0, 1000, 0, 1, 6));
+  EXPECT_EQ(read(100, 50).at(29), 2110);
+}
+
+TEST_F(ModbusDevice, NeverShowsOldDataAsLive) {
+  EXPECT_THAT(read(125, 1), ElementsAre(1));
+  for_unit(1, [](Replica& one) { one.reports = false; });
+  run(500ms);
+  EXPECT_THAT(read(125, 1), ElementsAre(0));
+  EXPECT_GE(read(126, 1).at(0), 500);
+  EXPECT_THAT(read(128, 7), Each(no_value));
+  EXPECT_THAT(read(140, 3), Each(no_value));
+  EXPECT_THAT(read(0, 9), ElementsAre(2, 2, 1, 0, 0, 0, 0, 500, 1));
+
+  for_unit(0, [](Replica& one) { one.hears_samples = false; });
+  run(600ms);
+  EXPECT_THAT(read(0, 5), ElementsAre(0, 2, 0, 0, no_value));
+}
+
+TEST(ModbusMap, ReachesEveryTurbineOfTheLargestArrayAndNoOther) {
+  for (std::size_t turbine = 0; turbine < limits::turbines; ++turbine) {
+    const auto unit = static_cast<std::uint8_t>(1 + turbine / 1000);
+    ASSERT_EQ(place_of(unit, 100 + turbine % 1000 * 25, limits::turbines).value().owner, turbine);
+  }
+  EXPECT_FALSE(place_of(1, 100 + 1000 * 25, limits::turbines));
+  EXPECT_FALSE(place_of(11, 100, limits::turbines));
+}
+
+TEST_F(ModbusDevice, RefusesWhatIsMalformedOrOutOfRangeAndSendsNothing) {
+  EXPECT_EQ(refusal_of(frame_of(1, {0, 1})), Refusal::illegal_function);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {0})), Refusal::illegal_value);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {0, 1, 2})), Refusal::illegal_value);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {100, 126})), Refusal::illegal_value);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {149, 2})), Refusal::illegal_address);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {0, 1}, 2)), Refusal::illegal_address);
+  EXPECT_EQ(refusal_of(frame_of(write_one, {104, 1})), Refusal::illegal_address);
+  for (const Words& write : {Words{115, 5001},
+                             {115, 0xFFFF},
+                             {116, 399},
+                             {116, 1205},
+                             {117, 2},
+                             {118, 0},
+                             {15, 10'001}}) {
+    EXPECT_EQ(refusal_of(frame_of(write_one, write)), Refusal::illegal_value) << write[0];
+  }
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {0, 25})), std::nullopt);
+  EXPECT_THAT(calls, IsEmpty());
+}
+
+TEST_F(ModbusDevice, IsReadOnlyWithoutANameToWriteUnder) {
+  Device read_only{gateway.view(), api, ""};
+  ask(frame_of(write_one, {117, 0}), read_only);
+  EXPECT_EQ(refusal(), Refusal::illegal_function);
+  EXPECT_THAT(calls, IsEmpty());
+}
+
+TEST_F(ModbusDevice, ConfirmsAWriteOnlyOnceItIsSaved) {
+  const Frame request = frame_of(write_one, {140, 3000});
+  ask(request, device);
+  EXPECT_THAT(reply, IsEmpty());
+  EXPECT_THAT(read(145, 2), ElementsAre(1, 1));
+  EXPECT_EQ(calls.at(0).caller.value().name, "scada (Modbus)");
+  EXPECT_EQ(calls.at(0).body, to_json(Submission{{1}, {.power_limit_w = 300'000}}));
+
+  conclude({RequestId{1}, {{1, RequestOutcome::saved, Reason::none, {5}, {70'000}}}});
+  EXPECT_EQ(reply, request);
+  EXPECT_THAT(read(145, 4), ElementsAre(1, 2, 1, 70'000 - 65'536));
+}
+
+TEST_F(ModbusDevice, CallsAWriteRefusedOnlyIfNoTurbineCanHaveTakenIt) {
+  const auto curtail = [&](RequestOutcome second) {
+    ask(frame_of(write_one, {15, 6000}), device);
+    conclude({RequestId{1}, {{0, RequestOutcome::refused, Reason::busy}, {1, second}}});
+    return std::pair{refusal(), read(21, 1).at(0)};
+  };
+  EXPECT_THAT(curtail(RequestOutcome::refused), testing::Pair(Refusal::not_done, 3));
+  EXPECT_THAT(curtail(RequestOutcome::unknown), testing::Pair(Refusal::no_answer, 4));
+  EXPECT_THAT(curtail(RequestOutcome::saved), testing::Pair(Refusal::no_answer, 4));
+  EXPECT_EQ(calls.at(0).body, to_json(Submission{{0, 1}, curtailment(60)}));
+}
+
+// Echoes every frame.
+class ModbusServer : public testing::Test {
+ protected:
+  ~ModbusServer() override { io.stop(); }
+
+  asio::ip::tcp::socket connect() {
+    asio::ip::tcp::socket socket{clients};
+    socket.connect({asio::ip::address_v4::loopback(), server.port()});
+    return socket;
+  }
+
+  bool hears_echo(asio::ip::tcp::socket& socket) const {
+    Frame echo(request.size());
+    boost::system::error_code closed;
+    asio::read(socket, asio::buffer(echo), closed);
+    return echo == request;
+  }
+
+  bool is_served(asio::ip::tcp::socket& socket) const {
+    asio::write(socket, asio::buffer(request));
+    return hears_echo(socket);
+  }
+
+  const Frame request = frame_of(read_input, {0, 1});
+  asio::io_context clients;
+  asio::io_context io;
+  Server server{io, "127.0.0.1", 0, [](const Frame& frame, auto&&, auto&& reply) { reply(frame); }};
+  std::jthread thread{[this] { io.run(); }};
+};
+
+TEST_F(ModbusServer, ServesOthersWhileOneClientStopsInTheMiddleOfAFrame) {
+  auto slow = connect();
+  asio::write(slow, asio::buffer(request, 8));
+  auto prompt = connect();
+  EXPECT_TRUE(is_served(prompt));
+  asio::write(slow, asio::buffer(request) + 8);
+  EXPECT_TRUE(hears_echo(slow));
+}
+
+TEST_F(ModbusServer, DropsIdlersToMakeRoomAndKeepsAClientThatAsks) {
+  auto poller = connect();
+  ASSERT_TRUE(is_served(poller));
+  std::deque<asio::ip::tcp::socket> idlers;
+  while (idlers.size() < 3 * Server::most_connections) idlers.push_back(connect());
+  auto newcomer = connect();
+  EXPECT_TRUE(is_served(newcomer));
+  EXPECT_TRUE(is_served(poller));
+  EXPECT_FALSE(hears_echo(idlers.front()));
+}
+
+TEST_F(ModbusServer, HangsUpOnAnotherProtocol) {
+  auto browser = connect();
+  asio::write(browser, asio::buffer("POST / HTTP/1.1\r\n\r\n"));
+  EXPECT_FALSE(hears_echo(browser));
+}
+
+}  // namespace
+}  // namespace tidal::gateway::modbus
