@@ -46,6 +46,16 @@ void add_keys_command(CLI::App& app) {
   };
   add("write", "Write the keyrings, as for a machine with a new address", false);
   add("rotate", "Take the next of the three steps to a new key", true);
+
+  auto turbine = std::make_shared<TurbineId>();
+  auto* charter = keys->add_subcommand("turbine", "Print the keys and timing of a real turbine");
+  charter->add_option("--site", *site, "The folder that `tidal init` made")->required();
+  charter->add_option("--turbine", *turbine, "Its number, counting from 0")->required();
+  charter->callback([site, turbine] {
+    const Schedule schedule = plan(read_config(*site / "array.toml").array);
+    const auto site_keys = os::SiteKeys::read(*site / os::site_key_file_name);
+    fmt::print("{}\n", os::turbine_charter_json(*turbine, schedule, site_keys));
+  });
 }
 
 }  // namespace tidal

@@ -6,11 +6,13 @@
 #include <algorithm>
 #include <fstream>
 #include <iterator>
+#include <nlohmann/json.hpp>
 #include <set>
 
 #include "base/hash.hpp"
 #include "os/brief.hpp"
 #include "os/supervisor/secrets.hpp"
+#include "schedule/address.hpp"
 #include "schedule/config/config.hpp"
 
 namespace tidal::os {
@@ -87,9 +89,13 @@ void SiteKeys::rotate() {
   }
 }
 
-Keyring SiteKeys::keyring_for(const Share& share, const Schedule& schedule) const {
+Keyring SiteKeys::keyring_for(std::span<const NodeId> nodes, const Schedule& schedule) const {
   const auto spare = rotation == Rotation::none ? std::nullopt : std::optional{spare_key};
-  return keyring_of(share.nodes(schedule), schedule, key, spare);
+  return keyring_of(nodes, schedule, key, spare);
+}
+
+Keyring SiteKeys::keyring_for(const Share& share, const Schedule& schedule) const {
+  return keyring_for(share.nodes(schedule), schedule);
 }
 
 void write_keyring(const fs::path& file, const Keyring& keyring) {
@@ -127,6 +133,33 @@ void write_keyrings(const fs::path& site, const Schedule& schedule, const SiteKe
     write_keyring(machine_folder(site, address) / SiteFiles{}.keyring,
                   keys.keyring_for(Share::at(schedule.config, address), schedule));
   }
+}
+
+std::string turbine_charter_json(TurbineId turbine, const Schedule& schedule,
+                                 const SiteKeys& keys) {
+  if (turbine >= schedule.config.turbines) {
+    throw InputError(fmt::format("there is no turbine {}: the config has {}, and they count from 0",
+                                 turbine, schedule.config.turbines));
+  }
+  const NodeId self = NodeId::turbine(turbine);
+  const Charter charter = charter_of(self, schedule, keys.keyring_for({&self, 1}, schedule));
+  const auto hex = [](const LinkKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); };
+  const Timing& timing = charter.timetable.timing;
+  nlohmann::ordered_json json{
+      {"turbine", turbine},
+      {"address", to_string(charter.address)},
+      {"schedule", fmt::format("{:016x}", static_cast<std::uint64_t>(charter.schedule))},
+      {"cycle_ns", timing.cycle.count()},
+      {"phase_ns", charter.timetable.phase.count()},
+      {"slot_ns", timing.slot.count()},
+      {"clock_bound_ns", timing.clock_bound.count()},
+      {"drift_ppm", timing.drift_ppm}};
+  for (const Peer& peer : charter.peers) {
+    auto& replica = json["replicas"].emplace_back();
+    replica = {{"address", to_string(peer.address)}, {"key", hex(peer.key)}};
+    if (peer.spare_key) replica["spare_key"] = hex(*peer.spare_key);
+  }
+  return json.dump(2);
 }
 
 bool is_within_one_step(const Keyring& now, const Keyring& next) {

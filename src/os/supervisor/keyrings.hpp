@@ -31,6 +31,7 @@ struct SiteKeys {
   // Takes the next of the three steps.
   void rotate();
 
+  [[nodiscard]] Keyring keyring_for(std::span<const NodeId> nodes, const Schedule& schedule) const;
   [[nodiscard]] Keyring keyring_for(const Share& share, const Schedule& schedule) const;
 };
 
@@ -44,6 +45,9 @@ std::filesystem::path machine_folder(const std::filesystem::path& site, std::str
 
 void write_keyrings(const std::filesystem::path& site, const Schedule& schedule,
                     const SiteKeys& keys);
+
+// What a real turbine's interface is given in place of a keyring: see docs/turbine-interface.md.
+std::string turbine_charter_json(TurbineId turbine, const Schedule& schedule, const SiteKeys& keys);
 
 // Whether a machine that holds `next` and one that holds `now` understand each other. If not, a
 // step was skipped, or `next` is another site's.
