@@ -26,6 +26,7 @@ include(cmake/targets.cmake)
 
 add_subdirectory(src)
 add_subdirectory(bench/skeleton)
+add_subdirectory(deploy)
 
 enable_testing()
 add_subdirectory(tests)

@@ -3,12 +3,13 @@
 #   make          build the programs, in build/
 #   make run      start an array sized to this machine, and show its status
 #   make test     every check and test, as CI runs them
+#   make deb      the Debian package, as build/tidal.deb
 #   make bench    measure it; takes BASELINE=<commit> and BENCH="<flags>" (see bench/README.md)
 #   make fuzz     run each fuzzer for FUZZ_SECONDS, or those named in FUZZERS="codec http"
 #   make format   lay the sources out; `make tidy` lints them. Both take FILES="a.cpp b.hpp"
 #   make screenshots   take those in docs/images again, from an array of 400
 #
-# The first five install any Debian 12 packages that they need and that are missing.
+# The first six install any Debian 12 packages that they need and that are missing.
 
 JOBS ?= $(shell nproc)
 export CMAKE_BUILD_PARALLEL_LEVEL = $(JOBS)
@@ -21,7 +22,7 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 
 # Real-time tests must have the machine to themselves, so steps never overlap.
 .NOTPARALLEL:
-.PHONY: programs run test bench fuzz format tidy clean configure everything packages
+.PHONY: programs run test deb test-deploy bench fuzz format tidy clean configure everything packages
 .PHONY: screenshots test-console
 .PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime
 
@@ -31,8 +32,12 @@ programs: packages configure
 run: programs
 	exec build/tidal up --dir run
 
-test: test-packages test-format test-console test-layers test-units test-mutants tidy test-sanitized test-builds test-realtime
+test: test-packages test-format test-console test-layers test-units test-mutants tidy test-sanitized test-builds test-deploy test-realtime
 	@echo "All checks and tests passed."
+
+deb: programs
+	@scripts/install-packages deb
+	deploy/make-package build
 
 bench: programs
 	@scripts/install-packages bench
@@ -94,6 +99,9 @@ test-sanitized:
 
 test-builds: everything test-sanitized
 	scripts/compare-builds
+
+test-deploy: deb
+	deploy/check build
 
 test-realtime: everything console/node_modules
 	@echo "Real-time tests run alone, on arrays sized to this machine's $$(nproc) cores."

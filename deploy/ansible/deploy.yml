@@ -1,0 +1,23 @@
+# Brings a site's machines from plain Debian 12 to running. It restarts nothing, so it is safe on a
+# running array, and with --limit it sets up the replacement of a dead host.
+#
+#   ansible-playbook -i SITE/inventory.yml deploy.yml -e package=$PWD/tidal.deb
+---
+- name: Deploy Tidal
+  hosts: tidal
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Install the package
+      ansible.builtin.import_tasks: tasks/package.yml
+
+    - name: Give the machine its config and keys
+      ansible.builtin.import_tasks: tasks/folder.yml
+
+    - name: Start the machine's units, now and at every boot
+      ansible.builtin.systemd:
+        name: tidal-{{ item.kind }}@{{ item.number }}
+        enabled: true
+        state: started
+      loop: "{{ tidal_parts }}"
+      tags: start

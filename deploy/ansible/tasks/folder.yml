@@ -1,0 +1,10 @@
+---
+- name: Copy the machine's folder, and no other part of the site's
+  ansible.builtin.copy:
+    src: "{{ inventory_dir }}/machines/{{ inventory_hostname }}/"
+    dest: /etc/tidal/
+    owner: root
+    group: tidal
+    mode: "0640"
+    directory_mode: "0750"
+  diff: false
