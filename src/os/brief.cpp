@@ -1,6 +1,7 @@
 #include "os/brief.hpp"
 
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -28,6 +29,7 @@ void Inheritance::refuse() {
 }
 
 int run_child(const char* name, void (*program)(const Inheritance&)) {
+  ::prctl(PR_SET_NAME, name);  // or `top` would show the number of the descriptor it was run from
   try {
     program(Inheritance{});
     return 0;

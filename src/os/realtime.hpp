@@ -2,6 +2,7 @@
 // behind whatever else runs on its core.
 #pragma once
 
+#include <string_view>
 #include <vector>
 
 namespace tidal::os {
@@ -16,6 +17,8 @@ inline constexpr int plant_priority = 60;
 std::vector<Core> allowed_cores();
 
 bool may_run_in_real_time();
+inline constexpr std::string_view how_to_get_real_time =
+    "allow it with LimitRTPRIO=60 in a systemd unit, or with `ulimit -r 60` in a shell";
 
 // These apply to the calling thread, and say whether they worked. Threads that it goes on to start
 // inherit the core, but not the priority.

@@ -17,13 +17,8 @@ void require(bool holds, fmt::format_string<const Values&...> complaint, const V
   if (!holds) throw InputError{"unsound schedule: " + fmt::format(complaint, values...)};
 }
 
-// A round trip proves another clock only to within one trip, steering by such readings leaves
-// clocks up to half a trip apart, and then they drift. That must stay within the bound for as long
-// as a turbine would wait for its next command.
 void verify_clock_bound(const Timing& timing) {
-  const Duration attainable =
-      timing.network_delay * 3 / 2 +
-      gain_over(timing.cycle * limits::watchdog_cycles, 2 * timing.drift_ppm);
+  const Duration attainable = least_clock_bound(timing);
   require(timing.clock_bound >= attainable,
           "with this drift and network delay, clocks cannot be kept within {} us: "
           "raise clock_bound_us to {} or more",
@@ -149,13 +144,25 @@ void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
 
 }  // namespace
 
+// A round trip proves another clock only to within one trip, steering by such readings leaves
+// clocks up to half a trip apart, and then they drift. That must stay within the bound for as long
+// as a turbine would wait for its next command.
+Duration least_clock_bound(const Timing& timing) {
+  return timing.network_delay * 3 / 2 +
+         gain_over(timing.cycle * limits::watchdog_cycles, 2 * timing.drift_ppm);
+}
+
+void verify(const Timing& timing) {
+  verify_clock_bound(timing);
+  verify_slots(timing);
+}
+
 void verify(const Schedule& schedule) {
   const ArrayConfig& config = schedule.config;
   require(!schedule.units.empty() && schedule.units.size() == config.turbines &&
               schedule.gateways.size() == config.gateways.size(),
           "it does not have exactly the config's turbines and gateways");
-  verify_clock_bound(config.timing);
-  verify_slots(config.timing);
+  verify(config.timing);
   for (std::size_t turbine = 0; turbine < schedule.units.size(); ++turbine) {
     verify_unit(config, schedule.units[turbine], turbine);
   }

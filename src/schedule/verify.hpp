@@ -8,5 +8,8 @@ namespace tidal {
 
 // Throws InputError, naming the first thing that is wrong.
 void verify(const Schedule& schedule);
+void verify(const Timing& timing);
+
+Duration least_clock_bound(const Timing& timing);
 
 }  // namespace tidal

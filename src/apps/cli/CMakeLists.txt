@@ -6,6 +6,9 @@ target_link_libraries(tidal PRIVATE CLI11::CLI11)
 # plan
 target_link_libraries(tidal PRIVATE tidal_config)
 
+# init, doctor
+target_link_libraries(tidal PRIVATE tidal_site)
+
 # up, host
 target_link_libraries(tidal PRIVATE tidal_service)
 

@@ -9,6 +9,8 @@ namespace tidal {
 
 // Planning an array.
 void add_plan_command(CLI::App& app);
+void add_init_command(CLI::App& app);
+void add_doctor_command(CLI::App& app);
 void add_keys_command(CLI::App& app);
 
 // Running it.

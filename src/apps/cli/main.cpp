@@ -15,6 +15,8 @@ void add_commands(CLI::App& app) {
 
   // Planning an array.
   add_plan_command(app);
+  add_init_command(app);
+  add_doctor_command(app);
   add_keys_command(app);
 
   // Running it.

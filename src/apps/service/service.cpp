@@ -5,11 +5,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "apps/service/service_launch.hpp"
 #include "apps/service/status_line.hpp"
-#include "base/random.hpp"
 #include "gateway/client/client.hpp"
 #include "os/disk_file.hpp"
-#include "os/incarnation.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/saboteur.hpp"
@@ -28,8 +27,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr double bytes_per_mib = 1024 * 1024;
-constexpr Duration largest_clock_offset = 1s;
 constexpr Duration glance_period = 250ms;
 
 // The checker judges service up to here, so that every record of the last cycles is in.
@@ -42,24 +39,6 @@ ArrayConfig fitted_config(const UpOptions& options) {
   const std::size_t turbines = options.turbines.value_or(cores >= 32 ? full_array : 12 * cores);
   if (!options.turbines) say(fmt::format("Fitting the array to this machine's {} cores.", cores));
   return loopback_config(turbines, options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6)));
-}
-
-os::Launch service_launch(const SiteConfig& site, os::Share share, double drift_ppm) {
-  const auto crystal_of = [random = Random{static_cast<std::uint64_t>(os::draw_incarnation())},
-                           drift_ppm](NodeId) mutable {
-    return os::Crystal{.offset = Duration{random.below(largest_clock_offset.count())},
-                       .drift_ppm = random.between(-drift_ppm, drift_ppm)};
-  };
-  if (!os::may_run_in_real_time()) {
-    say("Without the right to real-time priority nothing is pinned, and more cycles will be "
-        "missed. Root has that right, as has anyone with `ulimit -r` of 60 or more.");
-  }
-  return {
-      .schedule = plan(site.array),
-      .share = std::move(share),
-      .records_cap_bytes = static_cast<std::uint64_t>(site.files.records_cap_mib * bytes_per_mib),
-      .crystal_of = crystal_of,
-      .restart_dead = true};
 }
 
 // A run is judged by itself, so the last one's records make way. Saved setpoints stay.
@@ -92,23 +71,9 @@ void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Acc
                       access_file.string()));
       announced = true;
     }
+    if (supervisor.any_refused_to_start()) throw InputError("the array cannot start without it");
     os::sleep_until(os::true_now() + glance_period);
     line.show(client.summary());
-  }
-}
-
-// A keyring that is refused leaves the old one in force.
-void reload_keys(const fs::path& file, os::Launch& launch, os::Supervisor& supervisor) {
-  try {
-    Keyring keyring = os::read_keyring(file, launch.share, launch.schedule);
-    if (!os::is_within_one_step(launch.keyring, keyring)) {
-      throw InputError(file.string() + " skips a step of a rotation, or is another site's");
-    }
-    supervisor.rekey(keyring);
-    launch.keyring = std::move(keyring);
-    say("The new keyring is in force.");
-  } catch (const InputError& error) {
-    say(fmt::format("Keeping the old keyring: {}", error.what()));
   }
 }
 
@@ -130,7 +95,8 @@ void run_array(const UpOptions& options) {
   const os::Descriptor lock = os::lock_folder(folder);
   clear_last_run(folder);
   const SiteFiles names;
-  os::Launch launch = service_launch(site, os::Share::whole(config), config.timing.drift_ppm);
+  os::Launch launch = service_launch(site, os::Share::whole(config));
+  launch.crystal_of = made_up_crystals(config.timing);
   launch.keyring = os::SiteKeys::read_or_draw(folder / os::site_key_file_name)
                        .keyring_for(launch.share, launch.schedule);
   launch.token = os::read_or_create_secret(folder / names.gateway_token);
@@ -157,30 +123,6 @@ void run_array(const UpOptions& options) {
   info.records_dropped = supervisor.records_dropped();
   write_run_info(folder, info);
   say(fmt::format("Stopped. `tidal check {}` judges the run.", folder.string()));
-}
-
-void run_share(const fs::path& config, const os::Share& share) {
-  os::catch_termination();
-  os::catch_reload();
-  const SiteConfig site = read_config(config);
-  // Separate machines drift by themselves too, so the software clocks take only half the bound.
-  os::Launch launch = service_launch(site, share, site.array.timing.drift_ppm / 2);
-  launch.keyring = os::read_keyring(site.files.keyring, share, launch.schedule);
-  if (!share.gateways.empty()) launch.token = os::read_secret(site.files.gateway_token);
-  launch.data = site.files.data;
-  launch.run = site.files.data;
-
-  os::Supervisor supervisor{launch};
-  try {
-    write_run_info(launch.run, describe_run("tidal host", RunKind::service, launch.schedule));
-  } catch (const InputError& error) {
-    say(error.what());  // only `tidal export` needs it, and a full disk must stop no turbine
-  }
-  say(fmt::format("Running {} processes. Ctrl-C stops them.", supervisor.processes().size()));
-  while (!os::termination_requested()) {
-    if (os::take_reload_request()) reload_keys(site.files.keyring, launch, supervisor);
-    os::sleep_until(os::true_now() + glance_period);
-  }
 }
 
 }  // namespace tidal

@@ -1,5 +1,5 @@
-// The two ways to run Tidal around the clock. Both restart what dies, return after SIGINT or
-// SIGTERM, and throw InputError only while starting.
+// Runs a whole array on this machine. It restarts what dies, returns after SIGINT or SIGTERM, and
+// throws InputError only while starting.
 #pragma once
 
 #include <filesystem>
@@ -19,10 +19,6 @@ struct UpOptions {
   std::optional<HostId> hosts;
 };
 
-// A whole array on this machine.
 void run_array(const UpOptions& options);
-
-// One machine's share of a site.
-void run_share(const std::filesystem::path& config, const os::Share& share);
 
 }  // namespace tidal

@@ -1,5 +1,6 @@
 #include "os/supervisor/keeper.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sched.h>
@@ -21,6 +22,10 @@ namespace {
 constexpr Duration shortest_pause = 10ms;
 constexpr Duration longest_pause = 5s;
 constexpr Duration healthy_life = 1s;
+
+// How a child ends that has found bad input and said so, and how long it may take to find it.
+constexpr std::string_view refusal = "exited with status 2";
+constexpr Duration longest_start = 10s;
 
 Duration cpu_time_of(pid_t pid) {
   clockid_t clock{};
@@ -55,6 +60,7 @@ std::string await_exit(pid_t pid) {
 
 Keeper::Keeper(Recipe recipe, std::vector<Core> cores, bool restart_dead)
     : recipe_(std::move(recipe)),
+      program_(::open(recipe_.program.c_str(), O_PATH | O_CLOEXEC)),
       restart_dead_(restart_dead),
       thread_([this, on = std::move(cores)] {
         pin_to(on);
@@ -115,6 +121,11 @@ std::optional<pid_t> Keeper::pid() const {
   return pid_;
 }
 
+bool Keeper::refused_to_start() const {
+  const std::scoped_lock lock{mutex_};
+  return refused_to_start_;
+}
+
 Duration Keeper::cpu_time() const {
   const std::scoped_lock lock{mutex_};
   return cpu_of_past_lives_ + (pid_ ? cpu_time_of(*pid_) : 0ns);
@@ -123,12 +134,14 @@ Duration Keeper::cpu_time() const {
 void Keeper::keep() {
   std::unique_lock lock{mutex_};
   Duration pause = shortest_pause;
-  while (true) {
+  for (bool is_first_life = true;; is_first_life = false) {
     changed_.wait(lock, [this] { return starting_ || retired_; });
     if (retired_) return;
     const TrueTime born = true_now();
     const std::string end = live(lock);
     if (retired_ || starting_ || (killed_ && !restart_dead_)) continue;
+    refused_to_start_ = is_first_life && end == refusal && true_now() - born < longest_start;
+    if (refused_to_start_) continue;
 
     lock.unlock();
     (void)std::fputs(fmt::format("tidal: {} {}{}\n", recipe_.title, end,
@@ -153,7 +166,7 @@ std::string Keeper::live(std::unique_lock<std::mutex>& lock) {
     lock.lock();
   }
   lock.unlock();
-  const std::optional<pid_t> pid = spawn(recipe_);
+  const std::optional<pid_t> pid = spawn(recipe_, program_);
   lock.lock();
   pid_ = pid;
   starting_ = false;

@@ -32,11 +32,15 @@ class Keeper {
   [[nodiscard]] std::optional<pid_t> pid() const;
   [[nodiscard]] Duration cpu_time() const;
 
+  // Whether its first life ended in a complaint about its files, which another would only repeat.
+  [[nodiscard]] bool refused_to_start() const;
+
  private:
   void keep();
   std::string live(std::unique_lock<std::mutex>& lock);
 
   const Recipe recipe_;
+  const Descriptor program_;  // held open, as an upgrade may put another build at its path
   const bool restart_dead_;
 
   mutable std::mutex mutex_;
@@ -45,6 +49,7 @@ class Keeper {
   bool starting_ = true;      // from when a start is asked for until there is a pid
   bool killed_ = false;
   bool retired_ = false;
+  bool refused_to_start_ = false;
   std::vector<int> signals_due_;  // sent while it was starting
   std::function<void()> prepare_;
   std::chrono::steady_clock::time_point dead_until_;

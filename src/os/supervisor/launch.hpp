@@ -25,6 +25,7 @@ struct Share {
   static Share whole(const ArrayConfig& config);
   static Share at(const ArrayConfig& config, std::string_view address);
 
+  [[nodiscard]] bool keeps_a_timetable() const { return !hosts.empty() || !plants.empty(); }
   [[nodiscard]] std::vector<NodeId> nodes(const Schedule& schedule) const;
 };
 

@@ -13,11 +13,12 @@
 namespace tidal::os {
 namespace {
 
-constexpr int first_unused_descriptor = inherited::demo + 1;
+constexpr int executable_descriptor = inherited::demo + 1;
+constexpr int first_unused_descriptor = executable_descriptor + 1;
 
 // Runs in the parent's memory while the parent waits, so it may only make system calls. posix_spawn
 // would do, if it could ask for the death signal; fork would copy the supervisor's page tables.
-[[noreturn]] void become(char* const* arguments, std::array<int, 5> descriptors, pid_t parent) {
+[[noreturn]] void become(char* const* arguments, std::array<int, 6> descriptors, pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(1);
   ::setpgid(0, 0);
@@ -35,13 +36,14 @@ constexpr int first_unused_descriptor = inherited::demo + 1;
   sigset_t none;
   ::sigemptyset(&none);
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
-  ::execv(arguments[0], arguments);
+  ::fcntl(executable_descriptor, F_SETFD, FD_CLOEXEC);
+  ::fexecve(executable_descriptor, arguments, environ);
   ::_exit(1);
 }
 
 }  // namespace
 
-std::optional<pid_t> spawn(const Recipe& recipe) {
+std::optional<pid_t> spawn(const Recipe& recipe, const Descriptor& executable) {
   const Descriptor brief{::memfd_create("brief", MFD_CLOEXEC)};
   if (::write(brief.number(), recipe.brief.data(), recipe.brief.size()) !=
       std::ssize(recipe.brief)) {
@@ -50,8 +52,9 @@ std::optional<pid_t> spawn(const Recipe& recipe) {
   std::string program = recipe.program;
   std::string title = recipe.title;
   const std::array<char*, 3> arguments{program.data(), title.data(), nullptr};
-  const std::array descriptors{brief.number(), recipe.records, recipe.keys, recipe.lab.value_or(-1),
-                               recipe.demo.value_or(-1)};
+  const std::array descriptors{
+      brief.number(),          recipe.records,           recipe.keys,
+      recipe.lab.value_or(-1), recipe.demo.value_or(-1), executable.number()};
   const pid_t parent = ::getpid();
 
   const pid_t child = ::vfork();                                  // NOLINT(*vfork*): see `become`

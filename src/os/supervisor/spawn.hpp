@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "os/descriptor.hpp"
+
 namespace tidal::os {
 
 struct Recipe {
@@ -22,6 +24,6 @@ struct Recipe {
 
 // The kernel kills the child when the calling thread ends, even if the child is stopped just then.
 // The child has a process group of its own, so a terminal's Ctrl-C reaches only the supervisor.
-std::optional<pid_t> spawn(const Recipe& recipe);
+std::optional<pid_t> spawn(const Recipe& recipe, const Descriptor& executable);
 
 }  // namespace tidal::os

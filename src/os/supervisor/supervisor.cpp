@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <deque>
 
@@ -124,6 +125,10 @@ std::vector<Core> Supervisor::spare_cores() const {
 
 std::optional<TrueTime> Supervisor::all_commanded_at() const {
   return parts_->recorder.all_commanded_at();
+}
+
+bool Supervisor::any_refused_to_start() const {
+  return std::ranges::any_of(parts_->keepers, &Keeper::refused_to_start);
 }
 
 std::uint64_t Supervisor::records_dropped() const { return parts_->recorder.dropped(); }

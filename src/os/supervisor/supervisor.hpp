@@ -50,6 +50,9 @@ class Supervisor {
   // When the last of this share's turbines took its first command, or woke to a latched stop.
   [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;
 
+  // Such a process has said why, and is not started again.
+  [[nodiscard]] bool any_refused_to_start() const;
+
   [[nodiscard]] std::uint64_t records_dropped() const;
 
  private:

@@ -1,0 +1,18 @@
+# Changes every link's key while the array runs. If it fails, mend the machine that it names and run
+# it again: it takes no step before every machine has taken the last.
+#
+#   ansible-playbook -i SITE/inventory.yml rotate-keys.yml
+---
+- name: Rotate the keys
+  hosts: tidal
+  any_errors_fatal: true
+  gather_facts: false
+  tasks:
+    - name: Finish whatever step was begun
+      ansible.builtin.import_tasks: tasks/reload.yml
+
+    - name: Take the steps that are left
+      ansible.builtin.include_tasks: tasks/key-step.yml
+      loop: [1, 2, 3]
+      loop_control:
+        loop_var: step

@@ -1,0 +1,17 @@
+---
+- name: Take one step, unless the last has been taken
+  when: not rotated | default(false)
+  block:
+    - name: Write the next keyrings # noqa: run-once[task]
+      ansible.builtin.command: tidal keys rotate --site {{ inventory_dir | quote }}
+      register: written
+      delegate_to: localhost
+      run_once: true
+      changed_when: true
+
+    - name: Hand them out
+      ansible.builtin.import_tasks: reload.yml
+
+    - name: Note whether that was the last step
+      ansible.builtin.set_fact:
+        rotated: "{{ 'They accept one key' in written.stdout }}"

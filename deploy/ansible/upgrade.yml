@@ -1,0 +1,50 @@
+# Moves a running array to another build, one machine at a time. To roll back, run it with the
+# earlier package. It stops at the first machine that fails, and may be run again.
+#
+#   ansible-playbook -i SITE/inventory.yml upgrade.yml -e package=$PWD/tidal.deb
+---
+- name: Upgrade Tidal
+  hosts: tidal
+  serial: 1
+  any_errors_fatal: true
+  gather_facts: false
+  vars:
+    site: "{{ inventory_dir }}"
+    # A plant stands for the turbines themselves, which would miss cycles while it restarted.
+    restarted: "{{ tidal_parts | rejectattr('kind', 'eq', 'plant') }}"
+    host_numbers: "{{ tidal_parts | selectattr('kind', 'eq', 'host') | map(attribute='number') }}"
+  tasks:
+    - name: Ask the package's build whether it can run beside the array
+      ansible.builtin.shell: |
+        set -e
+        unpacked=$(mktemp --directory)
+        trap 'rm -r "$unpacked"' EXIT
+        dpkg-deb --extract {{ package | quote }} "$unpacked"
+        "$unpacked/usr/bin/tidal" upgrade --check --config array.toml --dir .
+      args:
+        chdir: "{{ site }}"
+      delegate_to: localhost
+      changed_when: false
+
+    - name: Move leadership off the host
+      ansible.builtin.command: tidal drain {{ item }} --dir {{ site | quote }}
+      loop: "{{ host_numbers }}"
+      delegate_to: localhost
+      changed_when: true
+
+    - name: Install the package
+      ansible.builtin.import_tasks: tasks/package.yml
+      become: true
+
+    - name: Restart the machine's units
+      ansible.builtin.systemd:
+        name: tidal-{{ item.kind }}@{{ item.number }}
+        state: restarted
+      loop: "{{ restarted }}"
+      become: true
+
+    - name: Wait until the host is whole, and let it lead again
+      ansible.builtin.command: tidal {{ item.0 }} {{ item.1 }} --dir {{ site | quote }}
+      loop: "{{ ['wait', 'undrain'] | product(host_numbers) }}"
+      delegate_to: localhost
+      changed_when: true

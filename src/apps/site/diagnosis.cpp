@@ -1,0 +1,171 @@
+#include "apps/site/diagnosis.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "os/realtime.hpp"
+#include "schedule/address.hpp"
+#include "schedule/verify.hpp"
+
+namespace tidal {
+namespace {
+
+using Steps = std::chrono::duration<std::int64_t, std::ratio<50, 1'000'000>>;  // of 50 us
+constexpr std::string_view see_timing = "or use the timing below";
+
+std::int64_t whole_us(Duration span) {
+  return std::chrono::ceil<std::chrono::microseconds>(span).count();
+}
+
+Finding finding(std::string subject, std::string seen, bool is_well, std::string remedy) {
+  return {std::move(subject), std::move(seen), is_well ? "" : std::move(remedy)};
+}
+
+std::string against(const Spread& spread, Duration allowed) {
+  return fmt::format("median {} us, p99 {} us, worst {} us; the schedule allows {} us at p99",
+                     whole_us(spread.median), whole_us(spread.p99), whole_us(spread.worst),
+                     whole_us(allowed));
+}
+
+// Gateways are left out, as no slot waits for one. One slow peer of many is too few to show in a
+// percentile of them all, so its median counts too.
+Spread one_way_delay(const std::vector<os::Hearing>& hearings) {
+  std::vector<Duration> trips;
+  Duration slowest_median{};
+  for (const os::Hearing& hearing : hearings) {
+    if (hearing.peer.nodes.front().is_gateway()) continue;
+    for (const Duration round_trip : hearing.round_trips) trips.push_back(round_trip / 2);
+    slowest_median = std::max(slowest_median, Spread::of(hearing.round_trips).median / 2);
+  }
+  Spread delay = Spread::of(std::move(trips));
+  delay.p99 = std::max(delay.p99, slowest_median);
+  return delay;
+}
+
+Finding judge_ports(const Vitals& vitals, const Schedule& schedule, const os::Share& share) {
+  if (!vitals.taken_ports.empty()) {
+    return {"ports", "another program has " + to_string(vitals.taken_ports.front()),
+            "stop it, or give the config other ports"};
+  }
+  for (const os::Part& part : os::parts_of(schedule, share)) {
+    if (!os::lacks_its_port(part, schedule)) continue;
+    return {"ports", part.name() + " has no port for the roll call",
+            "in the config, leave one port free below its first"};
+  }
+  return {"ports", "free, or in Tidal's own hands"};
+}
+
+Finding judge_peers(const std::vector<os::Hearing>& hearings) {
+  const std::string seen = fmt::format(
+      "{} of {} answer with the same keys and schedule",
+      std::ranges::count(hearings, os::Stance::agrees, &os::Hearing::stance), hearings.size());
+  const std::string dissent = os::describe_dissent(hearings);
+  if (!dissent.empty()) return {"peers", seen, dissent};
+  const std::string silent = os::who_takes(os::Stance::silent, hearings);
+  return finding("peers", seen, silent.empty(),
+                 fmt::format("no answer from {}; run Tidal or its doctor there at the same time, "
+                             "and let UDP through",
+                             silent));
+}
+
+bool is_sound(const Timing& timing) {
+  try {
+    verify(timing);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+nlohmann::ordered_json config_keys_of(const Timing& timing) {
+  return {{"cycle_us", whole_us(timing.cycle)},
+          {"slot_us", whole_us(timing.slot)},
+          {"network_delay_us", whole_us(timing.network_delay)},
+          {"clock_bound_us", whole_us(timing.clock_bound)},
+          {"drift_ppm", timing.drift_ppm}};
+}
+
+}  // namespace
+
+Timing timing_for(Timing timing, Duration network_delay, Duration lateness) {
+  const auto raise = [](Duration& figure, Duration least) {
+    if (figure < least) figure = std::chrono::ceil<Steps>(least);
+  };
+  raise(timing.network_delay, network_delay);
+  raise(timing.slot, lateness + timing.network_delay);
+  for (;; timing.slot += Steps{1}) {
+    raise(timing.cycle, timing.slot * static_cast<int>(Slot::count));
+    // Clocks on real networks kept losing a bound near the least that the planner takes.
+    raise(timing.clock_bound, least_clock_bound(timing) + timing.network_delay / 2);
+    if (is_sound(timing)) return timing;
+  }
+}
+
+Diagnosis diagnose(const Vitals& vitals, const Schedule& schedule, const os::Share& share) {
+  const Timing& timing = schedule.config.timing;
+  const Spread delay = one_way_delay(vitals.hearings);
+  const Duration slack = timing.slot - timing.network_delay;
+  const Duration save = timing.cycle * limits::start_lead_cycles;
+  const bool is_punctual = vitals.lateness.p99 <= slack;
+  const bool is_near = delay.p99 <= timing.network_delay;
+
+  Diagnosis diagnosis{{{"files", "the config is sound, and the keyring has every link"},
+                       judge_ports(vitals, schedule, share),
+                       judge_peers(vitals.hearings)}};
+  const auto add = [&](Finding next) { diagnosis.findings.push_back(std::move(next)); };
+  if (share.keeps_a_timetable()) {
+    add(finding("rights", vitals.real_time ? "real-time priority" : "ordinary priority only",
+                vitals.real_time, std::string{os::how_to_get_real_time}));
+    add(finding("wake-up", against(vitals.lateness, slack), is_punctual,
+                fmt::format("take other work off the machine and turn deep CPU sleep off, {}",
+                            see_timing)));
+    add(finding("network",
+                delay.worst > 0ns ? against(delay, timing.network_delay) : "not measured", is_near,
+                fmt::format("give the array a faster or quieter network, {}", see_timing)));
+    add(finding("clock", fmt::format("steered by {:.0f} ppm", vitals.slew_ppm),
+                std::abs(vitals.slew_ppm) <= timing.drift_ppm,
+                fmt::format("make the time daemon steer more gently (chrony: maxslewrate {:.0f})",
+                            timing.drift_ppm / 2)));
+    if (!is_punctual || !is_near) {
+      diagnosis.timing = timing_for(timing, delay.p99, vitals.lateness.p99);
+    }
+  }
+  add(finding("disk", against(vitals.disk_sync, save), vitals.disk_sync.p99 <= save,
+              "put the data folder on a faster or quieter disk, or setpoints will be in force "
+              "before they are acknowledged"));
+  return diagnosis;
+}
+
+bool Diagnosis::is_healthy() const {
+  return std::ranges::all_of(findings, [](const Finding& found) { return found.remedy.empty(); });
+}
+
+std::string Diagnosis::in_words() const {
+  std::string text;
+  for (const Finding& found : findings) {
+    text += fmt::format("{:7}{:9}{}\n", found.remedy.empty() ? "ok" : "CHANGE", found.subject,
+                        found.seen);
+    if (!found.remedy.empty()) text += fmt::format("{:16}{}\n", "", found.remedy);
+  }
+  if (!timing) return text;
+  text +=
+      "\nThis would suit the machine. All must have the same, so take the slowest's:\n\n[timing]\n";
+  const nlohmann::ordered_json keys = config_keys_of(*timing);
+  for (const auto& key : keys.items())
+    text += fmt::format("{} = {}\n", key.key(), key.value().dump());
+  return text;
+}
+
+std::string Diagnosis::in_json() const {
+  nlohmann::ordered_json json{{"healthy", is_healthy()}};
+  for (const Finding& found : findings) {
+    json["findings"][found.subject] = {{"seen", found.seen}};
+    if (!found.remedy.empty()) json["findings"][found.subject]["remedy"] = found.remedy;
+  }
+  if (timing) json["timing"] = config_keys_of(*timing);
+  return json.dump(2) + '\n';
+}
+
+}  // namespace tidal

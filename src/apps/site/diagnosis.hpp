@@ -1,0 +1,31 @@
+// Holds a machine's vitals against the schedule, and says what to change.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "apps/site/vitals.hpp"
+
+namespace tidal {
+
+struct Finding {
+  std::string subject;
+  std::string seen;
+  std::string remedy;  // empty if all is well
+};
+
+struct Diagnosis {
+  std::vector<Finding> findings;
+  std::optional<Timing> timing;  // that would suit this machine, if the config's does not
+
+  [[nodiscard]] bool is_healthy() const;
+  [[nodiscard]] std::string in_words() const;
+  [[nodiscard]] std::string in_json() const;
+};
+
+Diagnosis diagnose(const Vitals& vitals, const Schedule& schedule, const os::Share& share);
+
+// No faster than `timing`, and accepted by the planner.
+Timing timing_for(Timing timing, Duration network_delay, Duration lateness);
+
+}  // namespace tidal

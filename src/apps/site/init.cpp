@@ -1,0 +1,85 @@
+#include "apps/site/init.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "os/disk_file.hpp"
+#include "os/roll_call/calls.hpp"
+#include "os/supervisor/keyrings.hpp"
+#include "os/supervisor/loopback_lease.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "schedule/config/config.hpp"
+#include "schedule/config/toml_table.hpp"
+#include "schedule/plan.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view config_name = "array.toml";
+
+std::string inventory_of(const Schedule& schedule) {
+  std::string text =
+      "# Written by `tidal init`, and written over by the next.\n---\ntidal:\n  hosts:\n";
+  for (const std::string& address : os::machine_addresses(schedule.config)) {
+    std::vector<std::string> parts;
+    for (const os::Part& part : os::parts_of(schedule, os::Share::at(schedule.config, address))) {
+      parts.push_back(fmt::format("{{kind: {}, number: {}}}", part.kind, part.number));
+    }
+    text += fmt::format("    {}:\n      tidal_parts: [{}]\n", address, fmt::join(parts, ", "));
+  }
+  return text;
+}
+
+void equip_gateways(const fs::path& site, const ArrayConfig& config) {
+  const fs::path token_name = SiteFiles{}.gateway_token;
+  const std::string token = os::read_or_create_secret(site / token_name);
+  for (const GatewayConfig& gateway : config.gateways) {
+    const fs::path folder = os::machine_folder(site, gateway.ports.address);
+    os::write_private_file(folder / token_name, token + '\n');
+  }
+  const nlohmann::json access{{"gateways", os::gateway_urls(config)}, {"token", token}};
+  os::write_private_file(site / "access.json", access.dump(2) + '\n');
+}
+
+// A fresh key beside folders cut from another would lock every new machine out of the array.
+os::SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
+  const bool has_machines = std::ranges::any_of(
+      os::machine_addresses(config),
+      [&](const std::string& address) { return fs::exists(os::machine_folder(site, address)); });
+  const fs::path file = site / os::site_key_file_name;
+  return has_machines ? os::SiteKeys::read(file) : os::SiteKeys::read_or_draw(file);
+}
+
+}  // namespace
+
+std::vector<std::string> init_site(const fs::path& site, const std::optional<SiteSketch>& sketch) {
+  const fs::path file = site / config_name;
+  if (std::error_code absent; fs::exists(file, absent) == sketch.has_value()) {
+    throw InputError(file.string() +
+                     (sketch
+                          ? " exists; edit it, and run `tidal init` with only the folder"
+                          : " does not exist; to begin a site, give --turbines and its machines"));
+  }
+  const std::string text = sketch ? commented_config(*sketch) : read_text_file(file);
+  const Schedule schedule = plan(parse_config(text, file).array);
+
+  const os::Descriptor lock = os::lock_folder(site);
+  if (sketch) {
+    fs::permissions(site, fs::perms::owner_all);
+    os::write_private_file(file, text);
+  }
+  os::write_keyrings(site, schedule, site_keys_of(site, schedule.config));
+  std::vector<std::string> machines = os::machine_addresses(schedule.config);
+  for (const std::string& address : machines) {
+    os::write_private_file(os::machine_folder(site, address) / config_name, text);
+  }
+  equip_gateways(site, schedule.config);
+  os::write_private_file(site / "inventory.yml", inventory_of(schedule));
+  return machines;
+}
+
+}  // namespace tidal

@@ -1,0 +1,128 @@
+#include "apps/site/vitals.hpp"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <future>
+#include <set>
+#include <sstream>
+
+#include "os/realtime.hpp"
+#include "os/roll_call/responder.hpp"
+#include "os/true_clock.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+using Samples = std::vector<Duration>;
+
+constexpr Duration wake_period = 2ms;
+constexpr Duration sync_period = 50ms;
+
+Samples lateness_on(os::Core core, TrueTime end) {
+  if (os::raise_to_real_time(os::controller_priority - 1)) os::pin_to({core});
+  Samples samples;
+  // A stall makes every wake-up late that was due during it, as it would every slot.
+  for (TrueTime due = os::true_now() + wake_period; due < end; due += wake_period) {
+    os::sleep_until(due);
+    samples.push_back(os::true_now() - due);
+  }
+  return samples;
+}
+
+// As a setpoint is saved: one block, written over and synced. The file never has a name for long.
+Samples sync_times(const fs::path& data, TrueTime end) {
+  const auto fail = [&] {
+    os::fail_to("write in " + data.string(), "free some space, or let this user write there");
+  };
+  std::error_code told_below;
+  fs::create_directories(data, told_below);
+  std::string name = data / "doctor.XXXXXX";
+  const os::Descriptor file{::mkostemp(name.data(), O_CLOEXEC)};
+  if (!file.is_open() || ::unlink(name.c_str()) != 0) fail();
+
+  const std::array<std::byte, 4096> block{};
+  Samples samples;
+  for (TrueTime start = os::true_now(); start < end; start = os::true_now()) {
+    if (::pwrite(file.number(), block.data(), block.size(), 0) < 0) fail();
+    if (::fdatasync(file.number()) != 0) fail();
+    samples.push_back(os::true_now() - start);
+    os::sleep_until(start + sync_period);
+  }
+  return samples;
+}
+
+// How far the monotonic clock has been steered from the bare oscillator.
+Duration steering() {
+  timespec raw{};
+  ::clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
+  return os::true_now().time_since_epoch() - os::to_duration(raw);
+}
+
+// From the kernel's list, as trying a port could keep a restarting controller from it.
+std::set<Address> udp_ports_in_use() {
+  std::set<Address> used;
+  std::ifstream table{"/proc/net/udp"};
+  for (std::string line; std::getline(table, line);) {
+    std::string row;
+    Address address;
+    char colon = 0;
+    if (std::istringstream{line} >> row >> std::hex >> address.ip >> colon >> address.port) {
+      used.insert({ntohl(address.ip), address.port});
+    }
+  }
+  return used;
+}
+
+// A part whose roll call port is in use is running, and has its ports by right.
+std::vector<Address> taken_ports(const Schedule& schedule, const os::Share& share) {
+  const std::set<Address> used = udp_ports_in_use();
+  std::vector<Address> taken;
+  for (const os::Part& part : os::parts_of(schedule, share)) {
+    const bool is_running = used.contains(part.roll_call);
+    for (const NodeId node : part.nodes) {
+      const Address address = schedule.address_of(node);
+      if (used.contains({INADDR_ANY, address.port}) || (used.contains(address) && !is_running)) {
+        taken.push_back(address);
+      }
+    }
+  }
+  return taken;
+}
+
+}  // namespace
+
+Spread Spread::of(Samples samples) {
+  if (samples.empty()) return {};
+  std::ranges::sort(samples);
+  return {samples[samples.size() / 2], samples[(samples.size() - 1) * 99 / 100], samples.back()};
+}
+
+Vitals take_vitals(const Schedule& schedule, const os::Share& share, const Keyring& keyring,
+                   const fs::path& data, Duration span) {
+  Vitals vitals{.real_time = os::may_run_in_real_time(),
+                .taken_ports = taken_ports(schedule, share)};
+  const os::Responder responder{schedule, share, keyring};
+  const TrueTime start = os::true_now();
+  const Duration steered = steering();
+
+  auto disk = std::async(std::launch::async, sync_times, data, start + span);
+  std::vector<std::future<Samples>> cores;
+  for (const os::Core core : os::allowed_cores()) {
+    cores.push_back(std::async(std::launch::async, lateness_on, core, start + span));
+  }
+  vitals.hearings = os::call_roll(schedule, share, keyring, span);
+
+  vitals.slew_ppm = 1e6 * in_us(steering() - steered) / in_us(os::true_now() - start);
+  vitals.disk_sync = Spread::of(disk.get());
+  Samples lateness;
+  for (auto& core : cores) std::ranges::copy(core.get(), std::back_inserter(lateness));
+  vitals.lateness = Spread::of(std::move(lateness));
+  return vitals;
+}
+
+}  // namespace tidal

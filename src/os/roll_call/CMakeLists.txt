@@ -1,0 +1,1 @@
+tidal_library(roll_call tidal_supervisor)

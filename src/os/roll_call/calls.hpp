@@ -1,0 +1,68 @@
+// The roll call, by which a machine finds out whether it belongs with its peers, and how far away
+// they are. Controllers drop a frame with a wrong key or schedule in silence, as they must, so it
+// is their supervisors that tell each other.
+//
+// Every host, plant and gateway answers on the UDP port just below its first. A call is signed with
+// the key of some link between the two, so the roll call has no keys of its own to look after.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "os/supervisor/launch.hpp"
+
+namespace tidal::os {
+
+// One [[host]], [[plant]] or [[gateway]] of the config.
+struct Part {
+  std::string kind;
+  std::uint16_t number = 0;
+  Address roll_call;
+  std::vector<NodeId> nodes;
+
+  [[nodiscard]] std::string name() const;  // "host 7"
+};
+
+std::vector<Part> parts_of(const Schedule& schedule, const Share& share);
+
+// Whether the config has given the part's roll call port to a node, which then keeps it.
+bool lacks_its_port(const Part& part, const Schedule& schedule);
+
+// Frames begin with 'T', so neither of these can pass for one.
+enum class RollCallKind : std::uint8_t { call = 'C', answer = 'A' };
+enum class Nonce : std::uint64_t {};
+
+struct Call {
+  RollCallKind kind = RollCallKind::call;
+  Nonce nonce{};
+  NodeId from;
+  NodeId to;
+  Address reply_to;
+  std::uint32_t padding = 0;  // so that no answer is longer than its call
+};
+
+struct Answer {
+  RollCallKind kind = RollCallKind::answer;
+  Nonce nonce{};
+  Hash schedule{};
+  Duration held{};  // from the call's arrival until this left
+};
+static_assert(max_encoded_bytes<Answer>() <= max_encoded_bytes<Call>());
+
+// An answer without a tag says "I do not have your key", and proves nothing.
+template <typename Body>
+struct Signed {
+  Body body;
+  std::optional<Tag> tag;
+
+  static Signed with(const LinkKeys& keys, const Body& body) {
+    return {body, authenticate(keys.key, Encoded{body}.bytes())};
+  }
+
+  [[nodiscard]] bool is_by(const LinkKeys& keys) const {
+    const Peer holder{.key = keys.key, .spare_key = keys.spare_key};
+    return tag && holder.has_sealed(Encoded{body}.bytes(), *tag);
+  }
+};
+
+}  // namespace tidal::os

@@ -1,0 +1,255 @@
+// A site as `tidal init` makes it, with each machine run from its own folder, and the mistakes that
+// can be made on one of them.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <linux/capability.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <deque>
+#include <nlohmann/json.hpp>
+
+#include "apps/site/init.hpp"
+#include "gateway/client/access.hpp"
+#include "os/roll_call/calls.hpp"
+#include "os/supervisor/keyrings.hpp"
+#include "os/supervisor/loopback_lease.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "os/supervisor/supervisor.hpp"
+#include "os/udp_socket.hpp"
+#include "schedule/config/config.hpp"
+#include "schedule/config/toml_table.hpp"
+#include "schedule/loopback.hpp"
+#include "schedule/plan.hpp"
+#include "service/attendant.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+
+class Site : public ::testing::Test {
+ protected:
+  Site() { make_site("site"); }
+
+  void make_site(const char* name) const {
+    fs::create_directory(folder_ / name);
+    os::write_private_file(folder_ / name / "array.toml", to_toml({config_}));
+    init_site(folder_ / name, std::nullopt);
+  }
+
+  [[nodiscard]] fs::path folder_of(const PortRange& machine, const char* site = "site") const {
+    return os::machine_folder(folder_ / site, machine.address);
+  }
+  [[nodiscard]] fs::path host_folder(HostId host, const char* site = "site") const {
+    return folder_of(config_.hosts[host].ports, site);
+  }
+
+  static std::vector<std::string> run(const fs::path& machine, const char* flag, int index) {
+    return {"host", "--config", machine / "array.toml", flag, std::to_string(index)};
+  }
+  [[nodiscard]] std::vector<std::string> host(HostId index, const char* site = "site") const {
+    return run(host_folder(index, site), "--host", index);
+  }
+  [[nodiscard]] std::vector<std::string> doctor(HostId index) const {
+    return {"doctor", "--config", host_folder(index) / "array.toml", "--seconds", "2", "--json"};
+  }
+
+  void change_the_schedule_of(HostId index) const {
+    ArrayConfig other = config_;
+    other.timing.cycle += 1ms;
+    os::write_private_file(host_folder(index) / "array.toml", to_toml({other}));
+  }
+
+  // Everything is started, so that the units form; then host 0 is taken away to be meddled with.
+  void run_all_but_host_0() {
+    RunningTidal first{host(0)};
+    machines_.emplace_back(host(1));
+    machines_.emplace_back(host(2));
+    machines_.emplace_back(run(folder_of(config_.gateways[0].ports), "--gateway", 0));
+    machines_.emplace_back(run(folder_of(config_.plants[0].ports), "--plant", 0));
+    ASSERT_TRUE(attendant_.sees_health(access())) << first.output();
+    for (const RunningTidal& machine : machines_) children_.push_back(machine.children());
+  }
+
+  void expect_no_harm() {
+    const RunningTidal back{host(0)};
+    const Cycle now = gateway::Client{access()}.summary().value().cycle;
+    EXPECT_TRUE(attendant_.tends_until(access(), [&] {
+      return gateway::Client{access()}.summary().value().cycle > now + 50 && is_healthy(access());
+    }));
+    for (std::size_t index = 0; index < machines_.size(); ++index) {
+      EXPECT_EQ(machines_[index].children(), children_[index]) << machines_[index].output();
+    }
+  }
+
+  static void expect_one_message(std::vector<std::string> command, int status, const char* words) {
+    RunningTidal program{std::move(command)};
+    EXPECT_EQ(program.end_with(0), status);
+    std::string output = program.output();
+    if (output.starts_with("Without the right")) output.erase(0, output.find('\n') + 1);
+    EXPECT_THAT(output, HasSubstr(words));
+    EXPECT_EQ(std::ranges::count(output, '\n'), 1) << output;
+  }
+
+  static bool says(const RunningTidal& program, const char* words) {
+    return eventually([&] { return program.output().find(words) != std::string::npos; });
+  }
+
+  static nlohmann::json findings_of(RunningTidal& doctor) {
+    doctor.end_with(0);
+    const std::string output = doctor.output();
+    return nlohmann::json::parse(output.substr(output.find('{'))).at("findings");
+  }
+
+  [[nodiscard]] gateway::Access access() const {
+    return gateway::read_access(folder_ / "site" / "access.json");
+  }
+
+  const ScratchFolder folder_;
+  const os::LoopbackLease lease_{loopback_config(2, 3, 0, 1)};
+  const ArrayConfig& config_ = lease_.config();
+  Attendant attendant_;
+  std::deque<RunningTidal> machines_;
+  std::vector<std::map<std::string, pid_t>> children_;
+};
+
+TEST_F(Site, EachMistakeOnAHostGivesOneMessageAndHarmsNoRunningUnit) {
+  ASSERT_NO_FATAL_FAILURE(run_all_but_host_0());
+  const fs::path keyring = host_folder(0) / "keyring";
+
+  make_site("another");
+  expect_one_message(host(0, "another"), 1, "this machine's keys differ from those of host 1");
+
+  change_the_schedule_of(0);
+  expect_one_message(host(0), 1, "gives another schedule than that of host 1");
+
+  os::write_private_file(host_folder(0) / "array.toml", "turbines = \n");
+  expect_one_message(host(0), 2, "array.toml:1");
+  init_site(folder_ / "site", std::nullopt);
+
+  fs::resize_file(keyring, fs::file_size(keyring) - 1);
+  expect_one_message(host(0), 2, "keyring is damaged");
+
+  fs::copy_file(host_folder(1) / "keyring", keyring, fs::copy_options::overwrite_existing);
+  expect_one_message(host(0), 2, "was made for another machine");
+  init_site(folder_ / "site", std::nullopt);
+
+  expect_one_message(host(1), 2, "cannot listen on");  // it runs already
+  expect_no_harm();
+}
+
+TEST_F(Site, AMissingRightToRealTimeGivesOneMessage) {
+  const rlimit none{};
+  ::setrlimit(RLIMIT_RTPRIO, &none);
+  std::vector<std::string> command = host(0);
+  command.emplace_back("--require-real-time");
+  std::thread{[&] {
+    ::prctl(PR_CAPBSET_DROP, CAP_SYS_NICE);  // from root, and only in what this thread starts
+    expect_one_message(command, 2, "no right to real-time priority");
+  }}.join();
+}
+
+TEST_F(Site, AWrongHostThatStartedFirstLeavesAndTheRightOnesStay) {
+  change_the_schedule_of(0);
+  RunningTidal wrong{host(0)};
+  ASSERT_TRUE(says(wrong, "Running"));
+  RunningTidal first{host(1)};
+  EXPECT_TRUE(says(first, "Carrying on, though"));
+  RunningTidal second{host(2)};
+  EXPECT_EQ(wrong.end_with(0), 1);
+  EXPECT_EQ(first.end_with(SIGTERM), 0);
+  EXPECT_EQ(second.end_with(SIGTERM), 0);
+}
+
+// This forger sits at the addresses of all the peers but one, and answers every call that it sees.
+TEST_F(Site, AForgerWhoOutnumbersItsPeersDrivesNoHostAway) {
+  const RunningTidal peer{host(1)};
+  ASSERT_TRUE(says(peer, "Running"));
+  std::deque<os::UdpSocket> impostors;
+  for (const os::Part& part : os::parts_of(plan(config_), {{2}, {0}, {0}})) {
+    impostors.emplace_back(part.roll_call);
+  }
+  RunningTidal victim{host(0)};
+  os::Inbox inbox;
+  int forged = 0;
+  ASSERT_TRUE(eventually([&] {
+    for (os::UdpSocket& impostor : impostors) {
+      for (const os::Arrival& arrival : impostor.receive(inbox)) {
+        const auto call = decode<os::Signed<os::Call>>(arrival.bytes).value();
+        const os::Signed<os::Answer> answer{{.nonce = call.body.nonce}, call.tag};
+        impostor.send(call.body.reply_to, Encoded{answer}.bytes());
+        forged +=
+            call.body.reply_to.ip == os::parts_of(plan(config_), {{0}})[0].roll_call.ip ? 1 : 0;
+      }
+    }
+    return forged > 150;  // two whole roll calls
+  }));
+  EXPECT_EQ(victim.end_with(SIGTERM), 0) << victim.output();
+}
+
+TEST_F(Site, AHostDoesNotGetTwoStepsOfARotationAheadOfARunningPeer) {
+  const RunningTidal eager{host(0)};
+  const RunningTidal forgotten{host(1)};
+  ASSERT_TRUE(says(eager, "Running") && says(forgotten, "Running"));
+  for (const char* outcome : {"keyring is in force", "Keeping the old keyring: host 1"}) {
+    ASSERT_EQ(RunningTidal({"keys", "rotate", "--site", folder_ / "site"}).end_with(0), 0);
+    eager.signal(SIGHUP);
+    EXPECT_TRUE(says(eager, outcome)) << eager.output();
+  }
+}
+
+TEST_F(Site, DoctorsAnswerEachOtherBeforeTheArrayRuns) {
+  const Schedule schedule = plan(config_);
+  const os::UdpSocket squatter{schedule.address_of(os::Share{{1}}.nodes(schedule).back())};
+  RunningTidal first{doctor(0)};
+  RunningTidal second{doctor(1)};
+  const nlohmann::json findings = findings_of(first);
+  EXPECT_THAT(findings.at("peers").at("seen"), HasSubstr("1 of 4 answer"));
+  EXPECT_THAT(findings.at("peers").at("remedy"), HasSubstr("no answer from host 2"));
+  EXPECT_THAT(findings.at("network").at("seen"), HasSubstr("median"));
+  EXPECT_FALSE(findings.at("ports").contains("remedy"));
+  EXPECT_TRUE(findings_of(second).at("ports").contains("remedy"));
+}
+
+TEST_F(Site, TheDoctorIsHarmlessBesideARunningArrayAndAStartingHost) {
+  ASSERT_NO_FATAL_FAILURE(run_all_but_host_0());
+  RunningTidal beside_running{doctor(1)};
+  RunningTidal beside_starting{doctor(0)};
+  ASSERT_TRUE(says(beside_starting, "Measuring"));
+  expect_no_harm();
+  const nlohmann::json findings = findings_of(beside_running);
+  EXPECT_THAT(findings.at("peers").at("seen"), HasSubstr("4 of 4 answer"));
+  EXPECT_FALSE(findings.at("ports").contains("remedy"));
+}
+
+TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade) {
+  fs::create_directory(folder_ / "bin");
+  fs::copy(TIDAL_BINARY_DIR "/tidal-controller", folder_ / "bin");
+  const Schedule schedule = plan(config_);
+  const os::Share share{.hosts = {0}};
+  os::Supervisor supervisor{{.schedule = schedule,
+                             .share = share,
+                             .keyring = os::SiteKeys::drawn().keyring_for(share, schedule),
+                             .programs = folder_ / "bin",
+                             .data = folder_ / "data",
+                             .run = folder_ / "data",
+                             .restart_dead = true}};
+  const NodeId node = supervisor.processes().front();
+  ASSERT_TRUE(eventually([&] { return supervisor.pid_of(node).has_value(); }));
+  const pid_t first = supervisor.pid_of(node).value();
+  os::write_private_file(folder_ / "bin" / "tidal-controller", "another build");
+  ::kill(first, SIGKILL);
+  EXPECT_TRUE(eventually([&] {
+    std::error_code not_running;
+    const pid_t next = supervisor.pid_of(node).value_or(first);
+    return next != first &&
+           fs::read_symlink(fs::path{"/proc"} / std::to_string(next) / "exe", not_running)
+                   .filename() == "tidal-controller (deleted)";
+  }));
+}
+
+}  // namespace
+}  // namespace tidal

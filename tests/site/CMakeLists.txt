@@ -1,0 +1,1 @@
+tidal_tests(site tidal_site)

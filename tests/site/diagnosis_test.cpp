@@ -1,0 +1,81 @@
+#include "apps/site/diagnosis.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "schedule/config/config.hpp"
+#include "schedule/loopback.hpp"
+#include "schedule/plan.hpp"
+
+namespace tidal {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class Doctor : public ::testing::Test {
+ protected:
+  Doctor() {
+    for (const os::Part& peer : os::parts_of(schedule_, {.hosts = {1, 2}, .gateways = {0}})) {
+      vitals_.hearings.push_back({peer, os::Stance::agrees, std::vector<Duration>(1000, 100us)});
+    }
+  }
+
+  [[nodiscard]] Diagnosis diagnosis() const { return diagnose(vitals_, schedule_, {.hosts = {0}}); }
+
+  [[nodiscard]] std::vector<std::string> troubles() const {
+    std::vector<std::string> subjects;
+    for (const Finding& found : diagnosis().findings) {
+      if (!found.remedy.empty()) subjects.push_back(found.subject);
+    }
+    return subjects;
+  }
+
+  const Schedule schedule_ = plan(loopback_config(3, 3));
+  Vitals vitals_{.real_time = true, .lateness = {50us, 200us, 5ms}, .disk_sync = {1ms, 3ms, 9ms}};
+};
+
+TEST_F(Doctor, AFitMachineIsToldToChangeNothingHoweverFarItsGateway) {
+  vitals_.hearings.back().round_trips.assign(1000, 20ms);
+  EXPECT_THAT(troubles(), IsEmpty());
+  EXPECT_FALSE(diagnosis().timing);
+}
+
+TEST_F(Doctor, EachTroubleIsNamed) {
+  vitals_.taken_ports = {schedule_.gateways[0]};
+  vitals_.hearings[1].stance = os::Stance::silent;
+  vitals_.real_time = false;
+  vitals_.lateness.p99 = 900us;
+  vitals_.slew_ppm = -500;
+  vitals_.disk_sync.p99 = 87ms;
+  EXPECT_THAT(troubles(), ElementsAre("ports", "peers", "rights", "wake-up", "clock", "disk"));
+}
+
+TEST_F(Doctor, OneSlowPeerAmongManyFastAnswersGetsATimingToPasteIntoTheConfig) {
+  vitals_.hearings[0].round_trips.assign(5, 2200us);
+  EXPECT_THAT(troubles(), ElementsAre("network"));
+
+  const std::string words = diagnosis().in_words();
+  std::string config = to_toml({schedule_.config});
+  config.replace(config.find("[timing]"),
+                 config.find("\n\n", config.find("[timing]")) - config.find("[timing]"),
+                 words.substr(words.find("[timing]")));
+  const Schedule slower = plan(parse_config(config).array);
+  EXPECT_EQ(slower.config.timing.network_delay, 1100us);
+  EXPECT_TRUE(diagnose(vitals_, slower, {.hosts = {0}}).is_healthy());
+}
+
+TEST_F(Doctor, ThePlannerAcceptsEveryTimingThatItAdvises) {
+  ArrayConfig config = schedule_.config;
+  for (Duration delay = 10us; delay < 100ms; delay = delay * 3 / 2) {
+    for (Duration lateness = 10us; lateness < 100ms; lateness *= 3) {
+      config.timing = timing_for({}, delay, lateness);
+      EXPECT_NO_THROW(plan(config));
+      EXPECT_GE(config.timing.network_delay, delay);
+      EXPECT_GE(config.timing.slot - config.timing.network_delay, lateness);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidal

@@ -1,0 +1,95 @@
+#include "apps/site/init.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "os/scratch_folder.hpp"
+#include "os/supervisor/keyrings.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "schedule/config/config.hpp"
+#include "schedule/config/toml_table.hpp"
+#include "schedule/plan.hpp"
+#include "schedule/refusal.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using ::testing::UnorderedElementsAre;
+
+class Init : public ::testing::Test {
+ protected:
+  Init() { init_site(site_, sketch_); }
+
+  [[nodiscard]] fs::path machine(const char* address) const {
+    return os::machine_folder(site_, address);
+  }
+
+  static std::vector<std::string> names_in(const fs::path& folder) {
+    std::vector<std::string> names;
+    for (const auto& entry : fs::directory_iterator{folder})
+      names.push_back(entry.path().filename());
+    return names;
+  }
+
+  const ScratchFolder scratch_;
+  const fs::path site_ = scratch_ / "site";
+  const SiteSketch sketch_{.turbines = 8,
+                           .hosts = {"10.1.0.1:a", "10.1.0.2:b", "10.1.0.3:c", "10.1.0.4:c"},
+                           .plants = {"10.1.0.9"},
+                           .gateways = {"10.1.0.9", "10.1.0.1"}};
+};
+
+TEST_F(Init, TheConfigHasTheSitesMachinesAndTheExamplesComments) {
+  const SiteConfig config = read_config(machine("10.1.0.2") / "array.toml");
+  EXPECT_EQ(config.array.turbines, 8);
+  ASSERT_EQ(config.array.hosts.size(), 4U);
+  EXPECT_EQ(config.array.hosts[3].ports.address, "10.1.0.4");
+  EXPECT_EQ(config.array.hosts[3].zone, "c");
+  EXPECT_EQ(config.array.gateways.at(1).http_address, "10.1.0.1");
+  EXPECT_EQ(config.files.data, "/var/lib/tidal");
+  EXPECT_THAT(read_text_file(site_ / "array.toml"), HasSubstr("# A zone is a group of hosts"));
+  EXPECT_THAT(read_text_file(site_ / "inventory.yml"),
+              HasSubstr("10.1.0.1:\n      tidal_parts: [{kind: host, number: 0}, "
+                        "{kind: gateway, number: 1}]\n"));
+}
+
+TEST_F(Init, AHostGetsOnlyTheConfigAndTheKeysOfItsOwnLinks) {
+  EXPECT_THAT(names_in(machine("10.1.0.2")), UnorderedElementsAre("array.toml", "keyring"));
+  const Schedule schedule = plan(read_config(site_ / "array.toml").array);
+  for (const LinkKeys& link :
+       os::read_keyring(machine("10.1.0.2") / "keyring", {.hosts = {1}}, schedule).links) {
+    ASSERT_TRUE(link.self.is_replica());
+    EXPECT_EQ(schedule.units[link.self.unit].replicas[link.self.seat].host, 1);
+  }
+  EXPECT_EQ(fs::status(site_).permissions(), fs::perms::owner_all);
+}
+
+TEST_F(Init, RunAgainItSpreadsAnEditAndReplacesNoSecret) {
+  const std::string keyring = read_text_file(machine("10.1.0.9") / "keyring");
+  const std::string token = read_text_file(machine("10.1.0.9") / "gateway.token");
+  const std::string edited = read_text_file(site_ / "array.toml") + "# edited\n";
+  os::write_private_file(site_ / "array.toml", edited);
+  init_site(site_, std::nullopt);
+  EXPECT_EQ(read_text_file(machine("10.1.0.9") / "array.toml"), edited);
+  EXPECT_EQ(read_text_file(machine("10.1.0.9") / "keyring"), keyring);
+  EXPECT_EQ(read_text_file(machine("10.1.0.9") / "gateway.token"), token);
+}
+
+TEST_F(Init, NeitherASiteNorALostKeyIsMadeAnew) {
+  EXPECT_THAT(refusal_of([&] { init_site(site_, sketch_); }), HasSubstr("exists; edit it"));
+  fs::remove(site_ / "site.key");
+  EXPECT_THAT(refusal_of([&] { init_site(site_, std::nullopt); }), HasSubstr("restore it"));
+}
+
+TEST_F(Init, AnUnsoundSketchLeavesNothingBehind) {
+  SiteSketch sketch = sketch_;
+  sketch.hosts.back() = "turbine-hall-4";
+  EXPECT_THAT(refusal_of([&] { init_site(scratch_ / "other", sketch); }),
+              HasSubstr("\"turbine-hall-4\" is not an IPv4 address"));
+  EXPECT_FALSE(fs::exists(scratch_ / "other"));
+}
+
+}  // namespace
+}  // namespace tidal
