@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "gateway/tls/authority.hpp"
 #include "os/disk_file.hpp"
 #include "os/roll_call/calls.hpp"
 #include "os/supervisor/keyrings.hpp"
@@ -34,12 +35,25 @@ std::string inventory_of(const Schedule& schedule) {
   return text;
 }
 
+// Gateways on one machine share its certificate.
+std::vector<std::string> names_at(const std::string& address, const ArrayConfig& config) {
+  std::vector<std::string> names{address};
+  for (const GatewayConfig& gateway : config.gateways) {
+    if (gateway.ports.address != address) continue;
+    if (gateway.http_address != address) names.push_back(gateway.http_address);
+    if (!gateway.http_name.empty()) names.push_back(gateway.http_name);
+  }
+  return names;
+}
+
 void equip_gateways(const fs::path& site, const ArrayConfig& config) {
   const fs::path token_name = SiteFiles{}.gateway_token;
   const std::string token = os::read_or_create_secret(site / token_name);
   for (const GatewayConfig& gateway : config.gateways) {
     const fs::path folder = os::machine_folder(site, gateway.ports.address);
     os::write_private_file(folder / token_name, token + '\n');
+    if (fs::exists(folder / SiteFiles{}.certificate)) continue;
+    gateway::issue_certificate(site, names_at(gateway.ports.address, config), folder);
   }
   const nlohmann::json access{{"gateways", os::gateway_urls(config)}, {"token", token}};
   os::write_private_file(site / "access.json", access.dump(2) + '\n');

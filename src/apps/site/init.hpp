@@ -2,6 +2,7 @@
 //
 //   array.toml           the config, to be edited here and nowhere else
 //   inventory.yml        the machines and what each runs, for Ansible
+//   access.json          lets the command line in, as `--dir SITE`
 //   site.key, ...        the secrets that all others are cut from
 //   machines/<address>/  the config, the keys of that machine's own links, and for a gateway the
 //                        operators' token and its certificate: its /etc/tidal
