@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "record/record_reader.hpp"
 #include "schedule/loopback.hpp"
@@ -25,8 +26,11 @@ class Supervised : public ::testing::Test {
   const ScratchFolder folder_;
   const LoopbackLease lease_{loopback_config(1, 3, 0, 0)};
   const LabBlock lab_{1};
-  Supervisor supervisor_{{.schedule = plan(lease_.config()),
-                          .share = Share::whole(lease_.config()),
+  const Schedule schedule_ = plan(lease_.config());
+  const Share share_ = Share::whole(lease_.config());
+  Supervisor supervisor_{{.schedule = schedule_,
+                          .share = share_,
+                          .keyring = SiteKeys::drawn().keyring_for(share_, schedule_),
                           .programs = TIDAL_BINARY_DIR,
                           .data = folder_ / "data",
                           .run = folder_.path(),

@@ -9,3 +9,4 @@
   ansible.builtin.apt:
     deb: /var/cache/tidal.deb
     allow_downgrade: true
+    install_recommends: false
