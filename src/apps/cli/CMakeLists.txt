@@ -15,6 +15,9 @@ target_link_libraries(tidal PRIVATE tidal_service)
 # status, set, curtail, restart, reform
 target_link_libraries(tidal PRIVATE tidal_gateway_terminal)
 
+# hosts, drain, wait, undrain, upgrade
+target_link_libraries(tidal PRIVATE tidal_gateway_maintenance)
+
 # check, export
 target_link_libraries(tidal PRIVATE tidal_check)
 

@@ -28,6 +28,10 @@ void add_restart_command(CLI::App& app);
 void add_reform_command(CLI::App& app);
 void add_demo_command(CLI::App& app);
 
+// Maintaining it.
+void add_drain_commands(CLI::App& app);  // hosts, drain, wait and undrain
+void add_upgrade_command(CLI::App& app);
+
 // Judging a run.
 void add_check_command(CLI::App& app);
 void add_export_command(CLI::App& app);

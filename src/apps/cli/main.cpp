@@ -34,6 +34,10 @@ void add_commands(CLI::App& app) {
   add_reform_command(app);
   add_demo_command(app);
 
+  // Maintaining it.
+  add_drain_commands(app);
+  add_upgrade_command(app);
+
   // Judging a run.
   add_check_command(app);
   add_export_command(app);

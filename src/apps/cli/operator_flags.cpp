@@ -22,10 +22,6 @@ void GatewayFlags::add_to(CLI::App& command) {
   command.add_flag("--json", json_, "Print JSON, as /openapi.json describes it");
 }
 
-gateway::Terminal GatewayFlags::open() const {
-  return {access(), json_ ? gateway::Output::json : gateway::Output::text};
-}
-
 gateway::Access GatewayFlags::access() const {
   if (gateways_.empty()) return gateway::read_access(std::filesystem::path{dir_} / "access.json");
   std::string token;

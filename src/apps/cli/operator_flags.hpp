@@ -13,11 +13,13 @@ namespace tidal {
 class GatewayFlags {
  public:
   void add_to(CLI::App& command);
-  [[nodiscard]] gateway::Terminal open() const;
+  [[nodiscard]] gateway::Terminal open() const { return {access(), output()}; }
+  [[nodiscard]] gateway::Access access() const;
+  [[nodiscard]] gateway::Output output() const {
+    return json_ ? gateway::Output::json : gateway::Output::text;
+  }
 
  private:
-  [[nodiscard]] gateway::Access access() const;
-
   std::string dir_ = "run";
   std::vector<std::string> gateways_;
   std::string token_file_;

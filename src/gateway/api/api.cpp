@@ -32,6 +32,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       trail_(ledger_),
       router_(trail_, setup_.token),
       demo_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
+      hosts_(router_, gateway, loop, setup_.schedule, setup_.index),
       status_(router_, gateway.view(), setup_.schedule.units),
       watch_(router_, gateway, loop, ledger_, {setup_.index, setup_.schedule, setup_.folder}),
       orders_(router_, gateway) {
@@ -49,6 +50,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
 void Api::advance() {
   watch_.advance();
   orders_.answer_finished();
+  hosts_.answer_finished();
 }
 
 }  // namespace tidal::gateway

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "gateway/api/demo_routes.hpp"
+#include "gateway/api/host_routes.hpp"
 #include "gateway/api/order_routes.hpp"
 #include "gateway/api/status_routes.hpp"
 #include "gateway/api/watch_routes.hpp"
@@ -38,6 +39,7 @@ class Api {
   AuditTrail trail_;
   Router router_;
   DemoRoutes demo_;
+  HostRoutes hosts_;
   StatusRoutes status_;
   WatchRoutes watch_;
   OrderRoutes orders_;

@@ -105,6 +105,7 @@ Summary ArrayView::summary(LocalTime now) const {
   for (TurbineId id = 0; id < turbines(); ++id) {
     const TurbineView view = turbine(id, now);
     summary.whole_replicas += view.whole_replicas;
+    if (view.drain.seat) ++summary.drained_replicas;
     if (!view.is_measured()) {
       ++summary.stale;
       continue;

@@ -58,6 +58,7 @@ struct Summary {
   std::size_t stopped = 0;  // latched, whether or not their units have a majority
   std::size_t stale = 0;    // or silent
   std::size_t whole_replicas = 0;
+  std::size_t drained_replicas = 0;
   std::int64_t power_w = 0;  // of those that are not stale
 };
 

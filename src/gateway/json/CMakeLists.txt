@@ -1,1 +1,1 @@
-tidal_library(gateway_json tidal_gateway_core nlohmann_json::nlohmann_json)
+tidal_library(gateway_json tidal_gateway_core tidal_os nlohmann_json::nlohmann_json)

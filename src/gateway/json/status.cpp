@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/json/names.hpp"
+#include "os/this_build.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -60,6 +61,7 @@ void put_report(std::string& text, const Report& report) {
       report.decided.value, static_cast<std::uint64_t>(report.hash));
   put(text, R"(,"clock_sure":{},"clock_bound_us":{},"disk_failing":{})", report.sure,
       report.clock_error / 1us, report.disk_failing);
+  put(text, R"(,"build":"{}")", os::name_of(report.build));
   put_edition(text, report.newest);
 }
 
@@ -74,10 +76,10 @@ std::string to_json(const Cycles& cycles) {
 
 std::string to_json(const Summary& summary) {
   return fmt::format(R"({{"cycle":{},"cycle_us":{},"turbines":{},"commanded":{},"stopped":{},)"
-                     R"("stale":{},"whole_replicas":{},"power_w":{}}})",
+                     R"("stale":{},"whole_replicas":{},"drained_replicas":{},"power_w":{}}})",
                      summary.cycle.value, summary.cycle_length / 1us, summary.turbines,
                      summary.commanded, summary.stopped, summary.stale, summary.whole_replicas,
-                     summary.power_w);
+                     summary.drained_replicas, summary.power_w);
 }
 
 std::string array_json(const ArrayView& array, LocalTime now) {
@@ -94,13 +96,15 @@ std::string array_json(const ArrayView& array, LocalTime now) {
 std::string turbine_json(const ArrayView& array, TurbineId turbine, const UnitPlan& plan,
                          LocalTime now) {
   std::string text;
-  put_turbine(text, turbine, array.turbine(turbine, now));
+  const TurbineView view = array.turbine(turbine, now);
+  put_turbine(text, turbine, view);
   text += R"(,"replicas":[)";
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const std::optional<Heard>& heard = array.replica(turbine, seat);
     const bool is_fresh = array.is_fresh(heard, now);
     put(text, R"({}{{"replica":{},"host":{},"stale":{})", seat == 0 ? "" : ",", seat,
         plan.replicas[seat].host, !is_fresh);
+    put(text, R"(,"drained":{})", view.drain.seat == seat);
     if (heard) put(text, R"(,"age_ms":{})", std::max(now - heard->arrived, 0ns) / 1ms);
     if (heard && is_fresh) put_report(text, heard->report);
     text += '}';
@@ -128,6 +132,7 @@ std::optional<Summary> summary_from(std::string_view json) try {
                  .stopped = body.at("stopped"),
                  .stale = body.at("stale"),
                  .whole_replicas = body.at("whole_replicas"),
+                 .drained_replicas = body.at("drained_replicas"),
                  .power_w = body.at("power_w")};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;

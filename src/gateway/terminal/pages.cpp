@@ -73,14 +73,15 @@ std::string map_of(const Json& turbines) {
 std::string replica_row(const Json& replica) {
   const std::string seat =
       fmt::format("{:>7}{:>6}  ", plain(replica, "replica"), plain(replica, "host"));
-  if (replica.at("stale") == true) return seat + "not heard\n";
-  return fmt::format("{}{:<11}{:>10}{:>10}  {}{:>10}{}{}{}\n", seat, plain(replica, "role"),
-                     plain(replica, "epoch"), plain(replica, "decided_cycle"),
-                     plain(replica, "hash"),
-                     replica.at("clock_sure") == true ? plain(replica, "clock_bound_us") : "unsure",
-                     replica.at("whole") == true ? "" : "  not whole",
-                     replica.at("disk_failing") == true ? "  disk failing" : "",
-                     replica.at("hold") == "none" ? "" : "  held: " + plain(replica, "hold"));
+  const std::string drained = replica.at("drained") == true ? "  drained" : "";
+  if (replica.at("stale") == true) return seat + "not heard" + drained + '\n';
+  return fmt::format(
+      "{}{:<11}{:>10}{:>10}  {}{:>10}  {}{}{}{}{}\n", seat, plain(replica, "role"),
+      plain(replica, "epoch"), plain(replica, "decided_cycle"), plain(replica, "hash"),
+      replica.at("clock_sure") == true ? plain(replica, "clock_bound_us") : "unsure",
+      plain(replica, "build"), drained, replica.at("whole") == true ? "" : "  not whole",
+      replica.at("disk_failing") == true ? "  disk failing" : "",
+      replica.at("hold") == "none" ? "" : "  held: " + plain(replica, "hold"));
 }
 
 std::string advice_on_hold(const Json& turbine) {
@@ -117,6 +118,10 @@ std::string array_page(std::string_view array_json) {
       plain(summary, "cycle"), plain(summary, "commanded"), turbines.size(),
       plain(summary, "stopped"), plain(summary, "whole_replicas"),
       turbines.size() * replicas_per_unit, scaled(summary, "power_w", 1e6, 2));
+  if (summary.at("drained_replicas") != 0) {
+    text +=
+        plain(summary, "drained_replicas") + " replicas are drained; `tidal hosts` shows where\n";
+  }
   if (turbines.size() > most_rows) text += map_of(turbines);
 
   // When there is no room for all, those that need attention come first.
@@ -141,7 +146,7 @@ std::string turbine_page(std::string_view turbine_json) {
   std::string text = fmt::format(
       "cycle {}   speed limit {} rad/s\n\n{}{}\n", plain(turbine, "cycle"),
       scaled(turbine, "speed_limit_urad_s", 1e6, 3), table_heading(), table_row(turbine));
-  text += "replica  host  role            epoch   decided  hash              clock us\n";
+  text += "replica  host  role            epoch   decided  hash              clock us  build\n";
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);
   return turbine.contains("hold") ? text + '\n' + advice_on_hold(turbine) : text;
 }

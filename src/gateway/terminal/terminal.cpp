@@ -18,6 +18,8 @@ constexpr Duration watch_period = 500ms;
 constexpr Duration reform_period = 200ms;
 constexpr int reform_rounds = 15;
 
+}  // namespace
+
 std::string body_of(Reply reply) {
   if (reply.status == 0) throw std::runtime_error("no gateway answers; " + reply.body);
   const HttpStatus status{reply.status};
@@ -27,8 +29,6 @@ std::string body_of(Reply reply) {
   }
   throw InputError(detail_of(reply.body));
 }
-
-}  // namespace
 
 std::string percent_encoded(std::string_view text) {
   std::string encoded;

@@ -17,6 +17,9 @@ using Page = std::string (*)(std::string_view json);
 // For one segment of a path, or one value of a query.
 std::string percent_encoded(std::string_view text);
 
+// The body of a success. For anything else it throws, as above.
+std::string body_of(Reply reply);
+
 class Terminal {
  public:
   Terminal(const Access& access, Output output) : client_(access), output_(output) {}

@@ -1,0 +1,61 @@
+#include "apps/cli/commands.hpp"
+#include "apps/cli/operator_flags.hpp"
+#include "gateway/maintenance/engineer.hpp"
+
+namespace tidal {
+namespace {
+
+struct HostFlags {
+  GatewayFlags gateway;
+  HostId host = 0;
+
+  void add_to(CLI::App& command) {
+    command.add_option("host", host, "By place in the config, counting from 0")
+        ->type_name("N")
+        ->required();
+    gateway.add_to(command);
+  }
+  [[nodiscard]] gateway::Engineer engineer() const { return {gateway.access(), gateway.output()}; }
+};
+
+void add_order(CLI::App& command, bool drained) {
+  const auto flags = std::make_shared<HostFlags>();
+  flags->add_to(command);
+  command.callback([flags, drained] {
+    if (!flags->engineer().set_drained(flags->host, drained)) throw CLI::RuntimeError(1);
+  });
+}
+
+void add_wait(CLI::App& command) {
+  const auto flags = std::make_shared<HostFlags>();
+  const auto timeout_s = std::make_shared<std::uint16_t>(60);
+  flags->add_to(command);
+  command.add_option("--timeout", *timeout_s, "Give up, and exit with 1, after this long")
+      ->type_name("SECONDS")
+      ->capture_default_str();
+  command.callback([flags, timeout_s] {
+    if (!flags->engineer().await_whole(flags->host, *timeout_s * 1s)) throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace
+
+void add_drain_commands(CLI::App& app) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  CLI::App* hosts =
+      app.add_subcommand("hosts", "Show each host's replicas, leaders, drain and build");
+  flags->add_to(*hosts);
+  hosts->callback([flags] { gateway::Engineer{flags->access(), flags->output()}.show_hosts(); });
+
+  CLI::App* drain =
+      app.add_subcommand("drain", "Move leadership off a host, so that it may be stopped");
+  drain->footer(
+      "Exits with 0 once the host may be stopped, and with 1 if that would leave a unit with one "
+      "replica. The drain lasts, through restarts, until `tidal undrain`.");
+  add_order(*drain, true);
+  add_wait(*app.add_subcommand("wait", "Wait until all of a host's replicas are whole"));
+  add_order(*app.add_subcommand("undrain", "Put a host back in service; its leaders return"),
+            false);
+}
+
+}  // namespace tidal

@@ -1,0 +1,49 @@
+#include "apps/cli/commands.hpp"
+#include "apps/cli/operator_flags.hpp"
+#include "gateway/maintenance/rollout.hpp"
+#include "os/supervisor/launch.hpp"
+#include "schedule/config/config.hpp"
+#include "schedule/plan.hpp"
+
+namespace tidal {
+
+void add_upgrade_command(CLI::App& app) {
+  struct Flags {
+    GatewayFlags gateway;
+    std::filesystem::path config;
+    gateway::RolloutOptions options;
+    std::uint16_t timeout_s = 60;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App* command =
+      app.add_subcommand("upgrade", "Move a running array to this build, one machine at a time");
+  command->add_option("--config", flags->config, "The array's TOML file")->required();
+  auto* action = command->add_option_group("Action");
+  action->add_flag("--check")->description(
+      "Only say whether this build can serve beside the array");
+  action
+      ->add_option("--restart", flags->options.restart,
+                   "A shell command that restarts one machine's service on this build. It is given "
+                   "TIDAL_ROLE (host or gateway), TIDAL_INDEX and TIDAL_ADDRESS")
+      ->type_name("COMMAND");
+  action->require_option(1);
+  command->add_flag("--all", flags->options.even_if_current,
+                    "Also restart what runs this build already, as for a new config");
+  command->add_option("--timeout", flags->timeout_s, "How long a machine may take to be whole")
+      ->type_name("SECONDS")
+      ->capture_default_str();
+  flags->gateway.add_to(*command);
+  command->footer(
+      "Run the `tidal` of the build that you want: the new one to upgrade, the old one to roll "
+      "back. Exits with 1 if the build is refused, or at the first trouble.");
+  command->callback([flags] {
+    flags->options.patience = flags->timeout_s * 1s;
+    const auto candidate =
+        gateway::candidate_in(os::own_folder(), plan(read_config(flags->config).array));
+    if (!gateway::roll_out(candidate, flags->options, flags->gateway.access(),
+                           flags->gateway.output()))
+      throw CLI::RuntimeError(1);
+  });
+}
+
+}  // namespace tidal

@@ -1,0 +1,64 @@
+// The array as one who maintains it sees it: by host and by build. And what came of a drain.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "gateway/core/drainer.hpp"
+#include "gateway/json/results.hpp"
+#include "schedule/schedule.hpp"
+
+namespace tidal::gateway {
+
+// A Build, as the interface tells it.
+struct BuildFacts {
+  std::string name;
+  int frames = 0;
+  int disk = 0;
+  std::string law;
+};
+
+// All but the first and the last count replicas.
+struct HostFacts {
+  HostId host = 0;
+  int replicas = 0;
+  int whole = 0;  // and with a disk that works
+  int drained = 0;
+  int leading = 0;
+  int planned_leading = 0;
+  std::set<std::string> builds;  // of those that are heard
+
+  [[nodiscard]] bool is_whole() const { return whole == replicas; }
+};
+
+struct Fleet {
+  std::uint16_t gateway = 0;  // the one that tells this
+  BuildFacts gateway_build;
+  std::string schedule;            // its fingerprint
+  std::vector<BuildFacts> builds;  // of whole replicas, which a newcomer must get on with
+  std::vector<HostFacts> hosts;
+};
+
+std::string text_of(Hash fingerprint);
+
+// As the running program, gateway number `gateway`, sees it.
+Fleet fleet_of(const ArrayView& array, const Schedule& schedule, std::uint16_t gateway,
+               LocalTime now);
+
+std::string to_json(const Fleet& fleet);
+std::optional<Fleet> fleet_from(std::string_view json);
+std::optional<BuildFacts> build_from(std::string_view json);
+
+struct DrainAnswer {
+  HttpStatus status = HttpStatus::ok;
+  std::string outcome;
+  std::string detail;
+  std::string json;
+};
+
+DrainAnswer answer_for(const DrainResult& result, HostId host, bool draining,
+                       const Schedule& schedule);
+
+}  // namespace tidal::gateway

@@ -1,0 +1,1 @@
+tidal_library(gateway_maintenance tidal_gateway_terminal tidal_supervisor)

@@ -1,0 +1,72 @@
+#include "gateway/maintenance/candidate.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <cstdio>
+
+namespace tidal::gateway {
+namespace {
+
+BuildFacts build_of(const std::filesystem::path& program) {
+  const std::string quoted = boost::replace_all_copy(program.string(), "'", R"('\'')");
+  const auto build = build_from(output_of(fmt::format("'{}' --version", quoted)).value_or(""));
+  if (!build) {
+    throw InputError(fmt::format(
+        "{} does not tell its version; keep all of a build's programs together", program.string()));
+  }
+  return *build;
+}
+
+std::optional<std::string> difference(const BuildFacts& ours, const BuildFacts& theirs) {
+  const auto differs = [&](std::string_view what, const auto& our, const auto& their) {
+    return fmt::format("{} has {} {}, and {}, which runs now, has {}", ours.name, what, our,
+                       theirs.name, their);
+  };
+  if (ours.frames != theirs.frames) {
+    return differs("frame version", ours.frames, theirs.frames) + ", so they cannot talk";
+  }
+  if (ours.disk != theirs.disk) {
+    return differs("disk version", ours.disk, theirs.disk) +
+           ", so neither reads what the other saves";
+  }
+  if (ours.law != theirs.law) {
+    return differs("the control law", ours.law, theirs.law) +
+           ", so they would compute different commands";
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Candidate candidate_in(const std::filesystem::path& programs, Schedule schedule) {
+  return {build_of(programs / "tidal-controller"), build_of(programs / "tidal-gateway"),
+          std::move(schedule)};
+}
+
+std::optional<std::string> objection_to(const Candidate& candidate, const Fleet& fleet) {
+  if (fleet.builds.empty()) return "no replica is whole, so there is nothing to compare it with";
+  for (const BuildFacts& serving : fleet.builds) {
+    if (auto reason = difference(candidate.controller, serving)) return reason;
+  }
+  if (auto reason = difference(candidate.gateway, fleet.gateway_build)) return reason;
+  if (const std::string planned = text_of(candidate.schedule.fingerprint);
+      planned != fleet.schedule) {
+    return fmt::format(
+        "from this config it plans schedule {}, and the array runs {}; only addresses may change "
+        "while it runs",
+        planned, fleet.schedule);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::string> output_of(const std::string& command) {
+  std::FILE* pipe =
+      ::popen(command.c_str(), "re");  // NOLINT(cert-env33-c): engineers write for a shell
+  if (pipe == nullptr) return std::nullopt;
+  std::string output;
+  for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) output += static_cast<char>(letter);
+  return ::pclose(pipe) == 0 ? std::optional{output} : std::nullopt;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,89 @@
+// Planned work on hosts, through the production gateway and replicas.
+#include "schedule/plan.hpp"
+#include "sim/play.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+constexpr Setting small_array{.turbines = 12, .hosts = 6, .duration_s = 8};
+constexpr int replicas_per_host = 6;
+
+// How many commands came from the replicas of a host, between two times of the scenario.
+std::int64_t commands_from(const sim::Run& run, HostId host, Duration from, Duration to) {
+  const Schedule schedule = plan(array_config(scenario_with("", small_array)));
+  std::int64_t commands = 0;
+  for (const NodeId replica : schedule.replicas_on(host)) {
+    for (const auto& command : run.evidence.units.at(replica.unit).commands) {
+      const Duration at = command.at - run.report.run.judged_from;
+      if (from <= at && at < to && owner_of(command.epoch) == replica.seat) ++commands;
+    }
+  }
+  return commands;
+}
+
+TEST(Drain, MovesEveryLeaderAwayAndBackAndMissesNoCycle) {
+  const auto run =
+      play(R"({at_s = 3, do = "drain", target = "host:2", for_ms = 2000})", small_array);
+  EXPECT_EQ(run.report.figures.missed_per_million, 0);
+  EXPECT_EQ(count(run, EventKind::drained), replicas_per_host);
+  EXPECT_EQ(count(run, EventKind::stood_down), 0);
+  EXPECT_EQ(commands_from(run, 2, 3100ms, 5s), 0);
+  EXPECT_NEAR(static_cast<double>(commands_from(run, 2, 6s, 7s)), 2 * 100, 2);
+}
+
+TEST(Drain, OutlivesARestartOfItsHostWithAnEmptyDisk) {
+  const auto run = play(R"({at_s = 3, do = "drain", target = "host:2"},
+                           {at_s = 3.5, do = "kill", target = "host:2", for_ms = 500, disk = "empty"})",
+                        small_array);
+  EXPECT_EQ(run.report.figures.missed_per_million, 0);
+  EXPECT_EQ(run.report.figures.leader_faults, 0);
+  EXPECT_EQ(commands_from(run, 2, 3100ms, 8s), 0);
+}
+
+TEST(Drain, OutlivesAFoundingIfAnyReplicaRemembersIt) {
+  const auto run = play(R"({at_s = 1, do = "drain", target = "host:0"},
+                           {at_s = 2, do = "kill", target = ["host:0", "host:1"], for_ms = 100},
+                           {at_s = 4, do = "drain", target = "host:1"})",
+                        {.duration_s = 5});
+  EXPECT_EQ(run.evidence.units.at(0).foundings.size(), 2);
+  EXPECT_EQ(count(run, EventKind::drained), 1);
+}
+
+TEST(Drain, LeavesAReplicaThatVotesAndLeadsWhenItMust) {
+  const auto run = play(R"({at_s = 1, do = "drain", target = "host:0"},
+                           {at_s = 2, do = "kill", target = "host:1"},
+                           {at_s = 3, do = "cut", target = "host:2", from = "plant", one_way = true})",
+                        {.duration_s = 5});
+  EXPECT_EQ(count(run, EventKind::drained), 1);
+  EXPECT_EQ(run.report.figures.missed_per_million, 0);
+}
+
+TEST(Drain, IsRefusedWhileAnotherReplicaIsDown) {
+  // At first the gateway still takes the dead replica for whole, so the unit itself must refuse.
+  for (const double at_s : {1.021, 2.0}) {
+    const auto run = play(fmt::format(R"({{at_s = 1, do = "kill", target = "host:1"}},
+                                         {{at_s = {}, do = "drain", target = "host:0"}})",
+                                      at_s),
+                          {.duration_s = 5});
+    EXPECT_EQ(count(run, EventKind::drained), 0) << at_s;
+  }
+}
+
+// Hosts 0 and 1 go to different gateways, and share some units but not all.
+TEST(Drain, OfTwoHostsAtOnceLeavesOneWhollyDrainedOrNeither) {
+  std::int64_t undone = 0;
+  for (const double lag_s : {0.0, 0.002, 0.005, 0.02, 0.2}) {
+    const auto run = play(fmt::format(R"({{at_s = 3, do = "drain", target = "host:0"}},
+                                         {{at_s = {}, do = "drain", target = "host:1"}})",
+                                      3 + lag_s),
+                          small_array);
+    const std::int64_t left = count(run, EventKind::drained) - count(run, EventKind::undrained);
+    EXPECT_TRUE(left == 0 || left == replicas_per_host) << lag_s << ": " << left;
+    EXPECT_EQ(run.report.figures.missed_per_million, 0);
+    undone += count(run, EventKind::undrained);
+  }
+  EXPECT_GT(undone, 0);
+}
+
+}  // namespace
+}  // namespace tidal::lab::sim
