@@ -21,6 +21,7 @@ class ScriptedArray {
     std::int64_t offset_cycles = 0;  // of its clock from the array's
     std::vector<Request> requests;   // every one received, repeats included
     std::vector<Override> overrides;
+    std::vector<DrainOrder> drain_orders;
   };
 
   // Long enough for greetings, and then a report from everyone.
@@ -68,6 +69,8 @@ class ScriptedArray {
           receiver.requests.push_back(*request);
         } else if (const auto* word = std::get_if<Override>(&delivery->message)) {
           receiver.overrides.push_back(*word);
+        } else if (const auto* order = std::get_if<DrainOrder>(&delivery->message)) {
+          receiver.drain_orders.push_back(*order);
         }
       }
       if (const auto greeting = receiver.endpoint.next_greeting(now)) {

@@ -14,7 +14,7 @@ std::int64_t commands_from(const sim::Run& run, HostId host, Duration from, Dura
   std::int64_t commands = 0;
   for (const NodeId replica : schedule.replicas_on(host)) {
     for (const auto& command : run.evidence.units.at(replica.unit).commands) {
-      const Duration at = command.at - run.report.run.judged_from;
+      const Duration at = command.at - *run.report.run.judged_from;
       if (from <= at && at < to && owner_of(command.epoch) == replica.seat) ++commands;
     }
   }

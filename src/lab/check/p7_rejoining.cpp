@@ -1,5 +1,5 @@
 // P7: a returning replica takes no part until it is admitted, agrees from then on, is soon whole,
-// and costs nobody a cycle.
+// and costs nobody a cycle. Nor does draining it beforehand, or undraining it afterwards.
 #include "lab/check/promises.hpp"
 #include "lab/check/spells.hpp"
 
@@ -136,6 +136,17 @@ void check_recovery(const UnitRun& run, const History& history, const Wholeness&
   }
 }
 
+// From each drain or undrain until its handover is due, which may wait for a replica to be steady.
+CycleSet handing_over(const UnitRun& run) {
+  constexpr std::int64_t handover_cycles = 100 + aftermath_cycles;
+  CycleSet cycles;
+  for (const auto& event : run.evidence.events) {
+    if (event.kind != EventKind::drained && event.kind != EventKind::undrained) continue;
+    cycles += through(event.cycle + -1, event.cycle + handover_cycles);
+  }
+  return cycles;
+}
+
 }  // namespace
 
 std::vector<Rejoin> find_rejoins(const UnitRun& run, const Wholeness& wholeness) {
@@ -175,10 +186,12 @@ void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,
     rejoining += run.timeline.during(
         started, std::min(whole.value_or(TrueTime::max()), started + recovery_allowance));
   }
+  const CycleSet draining = handing_over(run);
   for (const CycleRun& gap : service.missed) {
-    if (!intersects(rejoining, gap)) continue;
+    if (!intersects(rejoining, gap) && !intersects(draining, gap)) continue;
     findings.expect(intersects(explained, gap), p7, first_of(gap),
-                    "missed while a replica was rejoining, with nothing else at fault");
+                    "missed while a replica was {}, with nothing else at fault",
+                    intersects(rejoining, gap) ? "rejoining" : "drained or undrained");
   }
 }
 

@@ -1,0 +1,84 @@
+// Draining a host against units that answer as a test tells them to. tests/sim has real ones.
+#include <gtest/gtest.h>
+
+#include "gateway/json/hosts.hpp"
+#include "gateway/scripted_array.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+// Two turbines on three hosts, so that host 0 has a replica of each.
+class ADrain : public testing::Test, protected ScriptedArray {
+ protected:
+  void SetUp() override {
+    decide(0, {}, 0);
+    decide(1, {}, 0);
+    run(warm_up);
+  }
+
+  void decide(TurbineId turbine, std::optional<Seat> drained, Seat leader) {
+    for_unit(turbine, [&](Replica& each) {
+      each.report.membership = {.leader = leader, .drain = {drained, cycle()}};
+    });
+  }
+  [[nodiscard]] Seat own(TurbineId turbine) const {
+    return schedule.replicas_on(0).at(turbine).seat;
+  }
+  [[nodiscard]] Seat other(TurbineId turbine) const {
+    return static_cast<Seat>((own(turbine) + 1) % replicas_per_unit);
+  }
+
+  void begin() { gateway.drainer().begin(schedule.replicas_on(0), true, now); }
+  std::optional<DrainResult> result_after(Duration span) {
+    run(span);
+    const auto finished = gateway.drainer().take_finished();
+    return finished.empty() ? std::nullopt : std::optional{finished.front()};
+  }
+};
+
+TEST_F(ADrain, IsDoneOnlyWhenNoUnitIsLedFromTheHost) {
+  begin();
+  run(50ms);
+  EXPECT_EQ(replica(1, 0).drain_orders.back().seat, own(1));
+  decide(0, own(0), other(0));
+  decide(1, own(1), own(1));
+  EXPECT_FALSE(result_after(500ms));
+  decide(1, own(1), other(1));
+  EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
+}
+
+TEST_F(ADrain, ThatLosesOneUnitGivesBackTheOthersAndNamesTheWinner) {
+  begin();
+  run(50ms);
+  decide(0, own(0), other(0));
+  decide(1, other(1), own(1));
+  EXPECT_FALSE(result_after(200ms));
+  EXPECT_EQ(replica(0, 0).drain_orders.back().seat, std::nullopt);
+  EXPECT_EQ(replica(1, 0).drain_orders.back().seat, own(1));
+  decide(0, {}, other(0));
+
+  const DrainAnswer answer = answer_for(result_after(200ms).value(), 0, true, schedule);
+  EXPECT_EQ(answer.status, HttpStatus::conflict);
+  const HostId winner = schedule.units[1].replicas[other(1)].host;
+  EXPECT_NE(answer.detail.find("host " + std::to_string(winner) + " is drained"),
+            std::string::npos);
+}
+
+TEST_F(ADrain, IsRefusedUnsentWhileAnotherReplicasDiskFails) {
+  replica(1, other(1)).report.disk_failing = true;
+  run(warm_up);
+  begin();
+  const DrainResult result = result_after(3s).value();
+  EXPECT_EQ(result.outcome, DrainOutcome::refused);
+  ASSERT_EQ(result.obstacles.size(), 1);
+  EXPECT_EQ(result.obstacles[0].kind, Obstacle::Kind::other_not_whole);
+  EXPECT_TRUE(replica(0, 0).drain_orders.empty());
+}
+
+TEST_F(ADrain, IsUnknownIfAUnitNeitherObeysItNorItsUndoing) {
+  begin();
+  EXPECT_EQ(result_after(4s).value().outcome, DrainOutcome::unknown);
+}
+
+}  // namespace
+}  // namespace tidal::gateway
