@@ -49,13 +49,24 @@ TEST(Drain, OutlivesAFoundingIfAnyReplicaRemembersIt) {
   EXPECT_EQ(count(run, EventKind::drained), 1);
 }
 
-TEST(Drain, LeavesAReplicaThatVotesAndLeadsWhenItMust) {
+TEST(Drain, LeavesAReplicaThatStillVotes) {
   const auto run = play(R"({at_s = 1, do = "drain", target = "host:0"},
-                           {at_s = 2, do = "kill", target = "host:1"},
-                           {at_s = 3, do = "cut", target = "host:2", from = "plant", one_way = true})",
+                           {at_s = 2, do = "kill", target = "host:1"})",
                         {.duration_s = 5});
   EXPECT_EQ(count(run, EventKind::drained), 1);
   EXPECT_EQ(run.report.figures.missed_per_million, 0);
+}
+
+// Two faults cost some cycles in any case, but no more for the drain.
+TEST(Drain, LeavesAReplicaThatLeadsWhenNobodyElseCan) {
+  constexpr std::string_view faults = R"({at_s = 2, do = "kill", target = "host:1"},
+      {at_s = 3, do = "cut", target = "host:2", from = "plant", one_way = true})";
+  const auto undrained = play(faults, {.duration_s = 5});
+  const auto run = play(fmt::format(R"({{at_s = 1, do = "drain", target = "host:0"}}, {})", faults),
+                        {.duration_s = 5});
+  EXPECT_EQ(count(run, EventKind::drained), 1);
+  EXPECT_EQ(run.report.figures.safe_stops, 0);
+  EXPECT_LE(run.report.figures.missed_per_million, undrained.report.figures.missed_per_million);
 }
 
 TEST(Drain, IsRefusedWhileAnotherReplicaIsDown) {

@@ -12,7 +12,7 @@ namespace tidal::gateway {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, frames, disk, law)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFacts, host, replicas, whole, drained, leading,
                                    planned_leading, builds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, builds, hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts)
 
 namespace {
 
@@ -61,7 +61,8 @@ std::string text_of(Hash fingerprint) {
 
 Fleet fleet_of(const ArrayView& array, const Schedule& schedule, std::uint16_t gateway,
                LocalTime now) {
-  Fleet fleet{gateway, facts_of(os::this_build()), text_of(schedule.fingerprint)};
+  Fleet fleet{gateway, facts_of(os::this_build()), text_of(schedule.fingerprint),
+              array.cycle_length() / 1us};
   for (HostId host = 0; host < schedule.config.hosts.size(); ++host) fleet.hosts.push_back({host});
 
   std::set<Build> serving;

@@ -36,7 +36,8 @@ struct HostFacts {
 struct Fleet {
   std::uint16_t gateway = 0;  // the one that tells this
   BuildFacts gateway_build;
-  std::string schedule;            // its fingerprint
+  std::string schedule;  // its fingerprint
+  std::int64_t cycle_us = 0;
   std::vector<BuildFacts> builds;  // of whole replicas, which a newcomer must get on with
   std::vector<HostFacts> hosts;
 };

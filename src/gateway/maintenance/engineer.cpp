@@ -11,9 +11,8 @@ namespace {
 
 constexpr Duration look_period = 50ms;
 
-// A gateway takes a dead replica for whole until its last report is forty cycles old. This covers
-// that for cycles of up to 20 ms.
-constexpr Duration steady_span = 1s;
+// A gateway takes a dead replica for whole until its last report is forty cycles old.
+constexpr std::int64_t steady_cycles = 60;
 
 std::string_view service_of(const HostFacts& host) {
   if (host.drained == 0) return "in service";
@@ -49,8 +48,11 @@ bool await_steady(Client& client, Duration patience,
   const TrueTime deadline = os::true_now() + patience;
   for (TrueTime last_unwanted = os::true_now(); last_unwanted < deadline;) {
     const auto fleet = fleet_from(client.get("/api/v1/hosts").body);
-    if (!fleet || !wanted(*fleet)) last_unwanted = os::true_now();
-    if (os::true_now() - last_unwanted >= steady_span) return true;
+    if (!fleet || !wanted(*fleet)) {
+      last_unwanted = os::true_now();
+    } else if (os::true_now() - last_unwanted >= steady_cycles * fleet->cycle_us * 1us) {
+      return true;
+    }
     os::sleep_until(os::true_now() + look_period);
   }
   return false;
