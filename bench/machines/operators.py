@@ -2,7 +2,8 @@
 """Loads an array through its gateways, and prints what was sent and what came back as JSON lines.
 
 Setpoints leave on time whether or not earlier ones were answered, and each has a power limit of its
-own. One operator watches the array, and restarts the turbines that have stopped.
+own. One operator watches the array, and restarts the turbines that have stopped. SIGTERM ends the
+load early.
 """
 
 import argparse
@@ -12,17 +13,20 @@ import itertools
 import json
 import pathlib
 import random
+import signal
 import threading
 import time
 
 ZIPF = 1.1
 LOOK_PERIOD_S = 0.2
 RESTART_PERIOD_S = 1
+WATCH_PERIOD_S = 0.1
 PATIENCE_S = 15
 
 
 class ControlRoom:
-    def __init__(self, gateways, token):
+    def __init__(self, gateways, token, duration_s):
+        self.duration_s = duration_s
         self.gateways = gateways
         self.headers = {"Authorization": f"Bearer {token}"}
         self.began = time.monotonic()
@@ -52,11 +56,22 @@ class ControlRoom:
         due_s = self.now_s()
         self.pool.submit(lambda: self.note(due_s=due_s, sent=body, answer=self.call(path, body)))
 
-    def watch(self, duration_s):
+    def look_on(self, gateway):
+        """Fetches the whole array ten times a second, as an operator's screen would."""
+        connection = http.client.HTTPConnection(gateway, timeout=PATIENCE_S)
+        while self.now_s() < self.duration_s:
+            try:
+                connection.request("GET", "/api/v1/status", None, self.headers)
+                connection.getresponse().read()
+            except (OSError, http.client.HTTPException):
+                connection.close()
+            time.sleep(WATCH_PERIOD_S)
+
+    def watch(self):
         """Notes the totals at each look, and a turbine's setpoints whenever they have changed."""
         shown = {}
         restarted_s = 0
-        while self.now_s() < duration_s:
+        while self.now_s() < self.duration_s:
             time.sleep(LOOK_PERIOD_S)
             if not (status := self.call("status")):
                 continue
@@ -71,12 +86,12 @@ class ControlRoom:
                 restarted_s = self.now_s()
                 self.send("restart", {"turbines": stopped})
 
-    def set_limits(self, turbines, per_s, duration_s):
+    def set_limits(self, turbines, per_s):
         weights = list(itertools.accumulate(rank**-ZIPF for rank in range(1, turbines + 1)))
         due_s = self.now_s()
         for limit_w in itertools.cycle(range(300_000, 500_000)):
             due_s += random.expovariate(per_s)
-            if due_s > duration_s:
+            if due_s > self.duration_s:
                 return
             time.sleep(max(due_s - self.now_s(), 0))
             chosen = random.choices(range(turbines), cum_weights=weights)
@@ -89,14 +104,18 @@ def main():
     parser.add_argument("--token-file", type=pathlib.Path, required=True)
     parser.add_argument("--setpoints-per-s", type=float, default=200)
     parser.add_argument("--duration", type=float, default=60, help="seconds")
+    parser.add_argument("--onlookers", type=int, default=0, help="further operators, who only watch")
     flags = parser.parse_args()
 
-    room = ControlRoom(flags.gateways, flags.token_file.read_text().strip())
+    room = ControlRoom(flags.gateways, flags.token_file.read_text().strip(), flags.duration)
+    signal.signal(signal.SIGTERM, lambda *_: setattr(room, "duration_s", 0))
     if not (turbines := room.call("summary").get("turbines")):
         parser.error("a gateway did not answer, or refused the token")
-    watcher = threading.Thread(target=room.watch, args=[flags.duration])
+    watcher = threading.Thread(target=room.watch)
     watcher.start()
-    room.set_limits(turbines, flags.setpoints_per_s, flags.duration)
+    for gateway in itertools.islice(itertools.cycle(flags.gateways), flags.onlookers):
+        room.pool.submit(room.look_on, gateway)
+    room.set_limits(turbines, flags.setpoints_per_s)
     watcher.join()
     room.pool.shutdown()
 

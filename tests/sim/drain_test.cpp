@@ -57,16 +57,15 @@ TEST(Drain, LeavesAReplicaThatStillVotes) {
   EXPECT_EQ(run.report.figures.missed_per_million, 0);
 }
 
-// Two faults cost some cycles in any case, but no more for the drain.
+// The only other replica hears no samples, so it can vote but not lead. The cut ends before its
+// clock can grow unsure, which would leave the unit no majority, drained or not.
 TEST(Drain, LeavesAReplicaThatLeadsWhenNobodyElseCan) {
-  constexpr std::string_view faults = R"({at_s = 2, do = "kill", target = "host:1"},
-      {at_s = 3, do = "cut", target = "host:2", from = "plant", one_way = true})";
-  const auto undrained = play(faults, {.duration_s = 5});
-  const auto run = play(fmt::format(R"({{at_s = 1, do = "drain", target = "host:0"}}, {})", faults),
+  const auto run = play(R"({at_s = 1, do = "drain", target = "host:0"},
+      {at_s = 2, do = "kill", target = "host:1"},
+      {at_s = 3, do = "cut", target = "plant", from = "host:2", one_way = true, for_ms = 100})",
                         {.duration_s = 5});
   EXPECT_EQ(count(run, EventKind::drained), 1);
-  EXPECT_EQ(run.report.figures.safe_stops, 0);
-  EXPECT_LE(run.report.figures.missed_per_million, undrained.report.figures.missed_per_million);
+  EXPECT_EQ(run.report.figures.missed_per_million, 0);
 }
 
 TEST(Drain, IsRefusedWhileAnotherReplicaIsDown) {

@@ -1,0 +1,94 @@
+"""A site on this one machine. Each of its machines is a `tidal host` with a loopback address and
+a folder of its own, as `tidal init` makes them."""
+
+import json
+import os
+import random
+import shutil
+import subprocess
+
+GATEWAYS = 2
+CORES_TO_DIVIDE = 32
+
+
+def cores_for(role):
+    """Every `tidal host` lays itself out as if it had a machine to itself. So on a large one the
+    plant is given cores apart, and gateways and operators the ones that hosts leave spare."""
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) < CORES_TO_DIVIDE:
+        return cores
+    return {"plant": cores[6:10], "host": cores[1:6] + cores[10:]}.get(role, cores[:6])
+
+
+def tied(role, *command):
+    """The command, on its role's cores, and ending with this process."""
+    cores = ",".join(map(str, cores_for(role)))
+    return ["setpriv", "--pdeathsig", "TERM", "taskset", "-c", cores, *map(str, command)]
+
+
+class Site:
+    def __init__(self, folder, programs, turbines, hosts):
+        self.folder = folder
+        self.tidal = programs / "tidal"
+        self.network = f"127.{random.randrange(200, 255)}"
+        self.addresses = {
+            "plant": [f"{self.network}.100.1"],
+            "host": [f"{self.network}.0.{n + 1}" for n in range(hosts)],
+            "gateway": [f"{self.network}.200.{n + 1}" for n in range(GATEWAYS)],
+        }
+        self.running = {}
+        machines = [word for role, each in self.addresses.items() for word in (f"--{role}s", *each)]
+        self.init("--turbines", str(turbines), "--data", "data", *machines)
+
+    def init(self, *flags):
+        subprocess.run([self.tidal, "init", self.folder, *flags], check=True, capture_output=True)
+
+    def machine(self, role, index):
+        return self.folder / "machines" / self.addresses[role][index]
+
+    def start_all(self, programs):
+        for role, addresses in self.addresses.items():
+            for index in range(len(addresses)):
+                self.start(role, index, programs)
+
+    def start(self, role, index, programs):
+        machine = self.machine(role, index)
+        command = programs / "tidal", "host", "--config", machine / "array.toml", f"--{role}", index
+        with (machine / "log").open("a") as log:
+            self.running[role, index] = subprocess.Popen(tied(role, *command), stdout=log, stderr=log)
+
+    def stop(self, role, index, dies=False):
+        process = self.running.pop((role, index))
+        process.kill() if dies else process.terminate()
+        process.wait()
+
+    def stop_all(self):
+        """The plant goes first, so that no turbine sees its controllers go."""
+        if ("plant", 0) in self.running:
+            self.stop("plant", 0)
+        for process in self.running.values():
+            process.terminate()
+        for role, index in list(self.running):
+            self.stop(role, index)
+
+    def give_new_address(self, host):
+        """As docs/operations.md says. No other machine is told."""
+        old, new = self.addresses["host"][host], f"{self.network}.50.{host + 1}"
+        config = self.folder / "array.toml"
+        config.write_text(config.read_text().replace(f'"{old}"', f'"{new}"'))
+        self.addresses["host"][host] = new
+        self.init()
+
+    def ask(self, *words):
+        """The exit status and JSON answer of a command to the array."""
+        command = tied("engineer", self.tidal, *words, "--dir", self.folder, "--json")
+        done = subprocess.run(command, capture_output=True, text=True)
+        return done.returncode, json.loads(done.stdout or "null")
+
+    def gather_records(self, run):
+        """Those of every machine that ever ran, as one run for `tidal check`."""
+        (run / "records").mkdir(parents=True)
+        for machine in (self.folder / "machines").iterdir():
+            for file in machine.glob("data/records/*"):
+                file.rename(run / "records" / f"{machine.name.replace('.', '-')}-{file.name}")
+        shutil.copy(self.machine("plant", 0) / "data" / "run.json", run)

@@ -1,0 +1,235 @@
+#!/usr/bin/env python3
+"""Rehearses docs/operations.md on real processes under operator load: a rolling upgrade of every
+host and gateway, its rollback, and the replacement of a dead host by an empty one with another
+address. Prints one JSON object, and exits 1 if a step failed, a promise broke, a saved setpoint was
+lost, or a turbine missed a cycle while one of its hosts was being worked on.
+"""
+
+import argparse
+import collections
+import csv
+import json
+import pathlib
+import subprocess
+import sys
+import tempfile
+import time
+
+from machines import Site, tied
+
+OPERATORS = pathlib.Path(__file__).parents[1] / "machines" / "operators.py"
+PATIENCE_S = 120
+REPLACED_HOST = 1
+# `tidal upgrade` runs this for each machine. It asks this script to do the restart, and waits.
+RESTART = 'echo "restart $TIDAL_ROLE $TIDAL_INDEX"; read -r _'
+
+
+def require(holds, what):
+    if not holds:
+        sys.exit(f"failed: {what}")
+
+
+def await_that(condition, what):
+    deadline = time.monotonic() + PATIENCE_S
+    while not condition():
+        require(time.monotonic() < deadline, what)
+        time.sleep(0.1)
+
+
+class Rehearsal:
+    def __init__(self, site):
+        self.site = site
+        self.figures = {}
+        self.work = []  # (host, from cycle, to cycle)
+
+    def hosts(self):
+        return (self.site.ask("hosts")[1] or {}).get("hosts", [])
+
+    def cycle(self):
+        return self.site.ask("status")[1]["summary"]["cycle"]
+
+    def leaders(self):
+        """How many hosts lead how many units."""
+        return dict(collections.Counter(host["leading"] for host in self.hosts()))
+
+    def await_calm(self):
+        def is_calm(host):
+            at_home = host["leading"] == host["planned_leading"]
+            return at_home and host["whole"] == host["replicas"] and not host["drained"]
+
+        await_that(lambda: (hosts := self.hosts()) and all(map(is_calm, hosts)), "a calm array")
+
+    def upgrade(self, programs, *flags, restarts_on=None, config=None):
+        """Returns the last event. A host's work counts from the end of the last one's until the
+        end of the next one's, which takes in the return of its leaders."""
+        site = self.site
+        command = tied("engineer", programs / "tidal", "upgrade", "--dir", site.folder, "--json")
+        command += ["--config", config or site.folder / "array.toml", "--restart", RESTART, *flags]
+        marks, hosts = [self.cycle()], []
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        with subprocess.Popen(command, text=True, bufsize=1, **pipes) as process:
+            for line in process.stdout:
+                print(line, end="", file=sys.stderr)
+                if line.startswith("restart"):
+                    role, index = line.split()[1], int(line.split()[2])
+                    site.stop(role, index)
+                    site.start(role, index, restarts_on or programs)
+                    hosts += [index] if role == "host" else []
+                    process.stdin.write("\n")
+                elif (last := json.loads(line))["event"] == "upgraded":
+                    marks.append(self.cycle())
+        marks += [self.cycle()] * 2
+        self.work += zip(hosts, marks, marks[2:])
+        require((process.returncode == 0) == (last["event"] == "done"), "a true exit status")
+        return last
+
+    def move_to(self, programs, name):
+        began = time.monotonic()
+        # A machine that stalls can stop a turbine, and so the upgrade. An engineer would go on.
+        while "a turbine has stopped" in (last := self.upgrade(programs))["detail"]:
+            self.figures["resumed"] = self.figures.get("resumed", 0) + 1
+        require(last["event"] == "done", last["detail"])
+        builds = {build for host in self.hosts() for build in host["builds"]}
+        require(len(builds) == 1, f"one build, not {builds}")
+        self.await_calm()
+        seconds = round(time.monotonic() - began)
+        self.figures[name] = {"build": builds.pop(), "s": seconds, "leaders": self.leaders()}
+
+    def meet_trouble(self, old, new):
+        """Another schedule is refused with nothing stopped. A host that comes back on the wrong
+        build stops the upgrade there, and no host that shares a unit with it can be drained."""
+        site, other = self.site, self.site.folder / "other.toml"
+        text = (site.folder / "array.toml").read_text()
+        other.write_text(text.replace("turbines = ", "turbines = 1", 1))
+        require(self.upgrade(new, config=other)["event"] == "refused" and not self.work, "a refusal")
+        last = self.upgrade(new, "--timeout", "2", restarts_on=old)
+        require(last["event"] == "stopped" and last["step"] == 1, "a stop at the first host")
+        drained = [host["host"] for host in self.hosts() if host["drained"]]
+        require(len(drained) == 1, "that host left drained")
+        neighbour = next(each for each in self.units() if drained[0] in each)
+        status, answer = site.ask("drain", max(set(neighbour) - set(drained)))
+        require(status == 1 and answer["outcome"] == "refused", "a second drain refused")
+
+    def replace_host(self, programs):
+        site, began = self.site, self.cycle()
+        site.stop("host", REPLACED_HOST, dies=True)
+        require(site.ask("drain", REPLACED_HOST)[0] == 0, "the dead host drained")
+        await_that(lambda: not self.hosts()[REPLACED_HOST]["builds"], "the dead host unheard")
+        leaders_meanwhile = self.leaders()
+        site.give_new_address(REPLACED_HOST)
+        started = time.monotonic()
+        site.start("host", REPLACED_HOST, programs)
+        require(site.ask("wait", REPLACED_HOST)[0] == 0, "the new machine whole")
+        require(site.ask("undrain", REPLACED_HOST)[0] == 0, "the new machine undrained")
+        self.await_calm()
+        self.work.append((REPLACED_HOST, began, self.cycle()))
+        self.figures["replacement"] = {
+            "s": round(time.monotonic() - started, 1),
+            "leaders_meanwhile": leaders_meanwhile,
+            "leaders": self.leaders(),
+        }
+
+    def units(self):
+        plan = [self.site.tidal, "plan", "--config", self.site.folder / "array.toml", "--json"]
+        return [unit["hosts"] for unit in json.loads(subprocess.check_output(plan))["units"]]
+
+    def judge_setpoints(self, log, status):
+        """Revisions count up through the whole run, so one that is lost is given out again, or
+        leaves its turbine's last revision short or with another value."""
+        outcomes, saved = collections.Counter(), collections.defaultdict(list)
+        for row in map(json.loads, log.read_text().splitlines()):
+            if limit_w := row.get("sent", {}).get("power_limit_w"):
+                result = row["answer"].get("results", [{"outcome": "unanswered"}])[0]
+                outcomes[result["outcome"]] += 1
+                if result["outcome"] == "saved":
+                    saved[result["turbine"]].append((result["revision"], limit_w))
+        lost = 0
+        for turbine, revisions in saved.items():
+            view, (last, limit_w) = status["turbines"][turbine], max(revisions)
+            lost += len(revisions) - len(dict(revisions))
+            lost += view["revision"] < last
+            lost += view["revision"] == last and view["power_limit_w"] != limit_w
+        self.figures["setpoints"] = {**outcomes, "lost": lost}
+
+    def judge_cycles(self, run, first, end):
+        self.site.gather_records(run)
+        subprocess.run([self.site.tidal, "check", run], stdout=sys.stderr)
+        report = json.loads((run / "report.json").read_text())
+        missed = missed_cycles(self.site.tidal, run, first, end) if report["worst_gap"] else []
+        units = self.units()
+        in_work = [
+            (turbine, cycle)
+            for turbine, cycle in missed
+            if any(host in units[turbine] and a <= cycle <= b for host, a, b in self.work)
+        ]
+        self.figures |= {
+            "turbine_cycles": len(units) * (end - first),
+            "missed": len(missed),
+            "missed_in_cycles": len({cycle for _, cycle in missed}),
+            "missed_during_own_hosts_work": len(in_work),
+            "plant_late_cycles": report["plant_late_cycles"],
+            "safe_stops": report["safe_stops"],
+            "promises_broken": sum(each["broken"] for each in report["promises"].values()),
+        }
+
+
+def missed_cycles(tidal, run, first, end):
+    subprocess.run([tidal, "export", run], check=True, stdout=sys.stderr)
+    missed, last = [], collections.defaultdict(lambda: first - 1)
+    with (run / "commands.csv").open() as table:
+        for turbine, cycle, _, _, _, kind, accepted, *_ in csv.reader(table):
+            if kind == "control" and accepted == "1":
+                turbine, cycle = int(turbine), int(cycle)
+                missed += [(turbine, each) for each in range(last[turbine] + 1, min(cycle, end))]
+                last[turbine] = max(last[turbine], cycle)
+    return missed + [(turbine, each) for turbine in last for each in range(last[turbine] + 1, end)]
+
+
+def rehearse(flags, folder):
+    site = Site(folder / "site", flags.old, flags.turbines, flags.hosts)
+    rehearsal, log = Rehearsal(site), folder / "operators.jsonl"
+    access = json.loads((site.folder / "access.json").read_text())
+    load = ["--gateways", *(url.split("//")[1] for url in access["gateways"])]
+    load += ["--token-file", site.folder / "gateway.token", "--duration", 3600]
+    load += ["--setpoints-per-s", flags.turbines / 2, "--onlookers", flags.turbines // 10]
+    try:
+        site.start_all(flags.old)
+        rehearsal.await_calm()
+        with log.open("w") as output:
+            operators = subprocess.Popen(tied("operators", OPERATORS, *load), stdout=output)
+        first = rehearsal.cycle()
+        rehearsal.meet_trouble(flags.old, flags.new)
+        rehearsal.move_to(flags.new, "upgrade")
+        rehearsal.move_to(flags.old, "rollback")
+        rehearsal.replace_host(flags.old)
+        operators.terminate()
+        operators.wait()
+        end = rehearsal.cycle()
+        time.sleep(1)  # for the last reports and records
+        rehearsal.judge_setpoints(log, site.ask("status")[1])
+    finally:
+        site.stop_all()
+    rehearsal.judge_cycles(folder / "run", first, end)
+    return rehearsal.figures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    for build in ("old", "new"):
+        parser.add_argument(build, type=lambda text: pathlib.Path(text).resolve(), help="programs")
+    parser.add_argument("--turbines", type=int, default=400)
+    parser.add_argument("--hosts", type=int, default=40)
+    parser.add_argument("--busy-machine", action="store_true", help="only count missed cycles")
+    flags = parser.parse_args()
+
+    with tempfile.TemporaryDirectory(prefix="tidal-") as folder:
+        figures = rehearse(flags, pathlib.Path(folder))
+    print(json.dumps(figures))
+    require(figures["upgrade"]["build"] != figures["rollback"]["build"], "two builds")
+    require(figures["setpoints"].get("saved") and not figures["setpoints"]["lost"], "setpoints")
+    require(not figures["promises_broken"], "promises")
+    require(flags.busy_machine or not figures["missed_during_own_hosts_work"], "no missed cycle")
+
+
+if __name__ == "__main__":
+    main()

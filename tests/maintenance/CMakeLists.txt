@@ -1,0 +1,1 @@
+tidal_tests(maintenance tidal_gateway_maintenance tidal_record)
