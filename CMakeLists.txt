@@ -27,6 +27,7 @@ include(cmake/targets.cmake)
 add_subdirectory(src)
 add_subdirectory(bench/skeleton)
 add_subdirectory(deploy)
+add_subdirectory(bench/watchers)
 
 enable_testing()
 add_subdirectory(tests)

@@ -95,6 +95,18 @@ def soak(setting):
     return judged(setting, "drill", "bench/scenarios/soak.toml", *flags, watch=watch)
 
 
+def watched(setting, watchers):
+    """`calm`, with readers of one gateway's live stream in place of operators who poll."""
+    with tempfile.TemporaryDirectory(prefix="tidal-bench-") as out:
+        flags = [*size_flags(setting.turbines), "--duration", setting.duration_s, "--out", out]
+        program = setting.programs / "tidal-watchers"
+        ages = json.loads(output_of(program, "scenarios/calm.toml", *flags, "--watchers", watchers))
+        check = subprocess.run([setting.programs / "tidal", "check", out], capture_output=True)
+        if check.returncode not in (0, 1):
+            raise RunFailed(check.stderr.decode())
+        return json.loads(Path(out, "report.json").read_text()) | ages
+
+
 def sweep(setting):
     said = output_of(setting.programs / "tidal", "sweep")
     missed = re.findall(r"([\d.]+) cycles missed per leader fault", said)
@@ -143,6 +155,7 @@ PARTS = [
     drill_part("pauses", "leaders", "bench/scenarios/leader-pauses.toml"),
     drill_part("hosts", "hosts", "bench/scenarios/host-failures.toml"),
     drill_part("dispatch", "dispatch", "scenarios/dispatch.toml"),
+    *(Part(f"{n} watchers", "watchers", "tidal", partial(watched, watchers=n)) for n in (0, 40, 400)),
     Part("small", "scale", "skeleton", partial(skeleton, scale=0.1)),
     Part("small", "scale", "tidal", partial(calm, scale=0.1)),
     Part("large", "scale", "skeleton", partial(skeleton, scale=3)),

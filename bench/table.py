@@ -29,6 +29,14 @@ def against_floor(results, subject):
     )
 
 
+def added_by_watchers(figure):
+    def differences(results, subject):
+        many, none = (results.figure(subject, f"{n} watchers", figure) for n in (400, 0))
+        return [many[number] - none[number] for number in many if number in none]
+
+    return differences
+
+
 def spread_percent(figure, parts):
     """How far a figure's greatest value lies above its least, over the sizes of one round."""
 
@@ -57,6 +65,10 @@ ROWS = [
     Row("In effect, host failing, ms", 60, "hosts", "setpoint_effect_ms_p99"),
     Row("Not saved, host failing, %", 0.1, "hosts", "setpoints_unsaved_percent"),
     Row("Curtailment at 2 Hz, ms", 250, "dispatch", "curtail_effect_ms_max"),
+    Row("40 watchers: age p99, ms", 250, "40 watchers", "shown_age_ms_p99"),
+    Row("… cores of both gateways", 1, "40 watchers", "gateway_cores"),
+    Row("400: added datagrams/cycle", 0.01, "400 watchers", added_by_watchers(DATAGRAMS)),
+    Row("… missed/million", 10, "400 watchers", "missed_per_million"),
     Row("CPU / skeleton's", 1.75, "calm", against_floor),
     Row("Controller PSS, KiB", 2048, "calm", "controller_pss_kib"),
     Row("PSS growth in {soak_s} s", 0, "soak", "pss_growth_kib"),

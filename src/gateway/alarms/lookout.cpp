@@ -40,7 +40,7 @@ std::vector<Mark> Lookout::review(const Survey& survey, const Company& company,
     marks.push_back({.point = point,
                      .cycle = point.stop,
                      .verb = Mark::Verb::raise,
-                     .utc = now.cycle == Cycle{} ? now.utc : now.utc_of(point.stop),
+                     .utc = now.utc_of(point.stop),
                      .note = std::string{name_of(cause)}});
   }
   if (now.local >= *quiet_until_) raise_points(now, company.self, marks);

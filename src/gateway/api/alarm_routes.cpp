@@ -36,11 +36,6 @@ AlarmRoutes::AlarmRoutes(Router& router, Loop& loop, Ledger& ledger, const Array
              this);
 }
 
-const AlarmBook& AlarmRoutes::book() {
-  book_.refresh();
-  return book_;
-}
-
 // Entries are saved in order, so the last one answers for all.
 void AlarmRoutes::write(std::span<const Mark> marks, const Ledger::Settled& settled) {
   while (!marks.empty()) {
@@ -110,7 +105,8 @@ void AlarmRoutes::post_shelve(const Call& call) {
 }
 
 Alarm AlarmRoutes::alarm_named_in(const Call& call) {
-  if (auto alarm = book().find(call.path.at("alarm"))) return std::move(*alarm);
+  book_.refresh();
+  if (auto alarm = book_.find(call.path.at("alarm"))) return std::move(*alarm);
   throw HttpError(HttpStatus::not_found,
                   "there is no such alarm, or more have joined it; list the alarms again");
 }
@@ -125,7 +121,7 @@ void AlarmRoutes::perform(const Call& call, const Alarm& alarm, Deed deed,
                                respond = call.respond](const AuditTrail::Conclude& conclude) {
     write(marks, [this, alarm, respond, conclude](Receipt receipt) {
       conclude({receipt.saved ? "saved" : "done"});
-      const Json after = list_.describe(book().find(alarm.id).value_or(alarm), calendar());
+      const Json after = list_.describe(book_.find(alarm.id).value_or(alarm), calendar());
       respond(json_response(with_receipt(after, receipt).dump()));
     });
   });

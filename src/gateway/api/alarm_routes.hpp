@@ -12,8 +12,10 @@ class AlarmRoutes {
   AlarmRoutes(Router& router, Loop& loop, Ledger& ledger, const ArrayView& array,
               const ArrayConfig& config);
 
-  // With all that the ledger has brought by now.
-  const AlarmBook& book();
+  // Takes in all that the ledger has brought.
+  void refresh() { book_.refresh(); }
+
+  [[nodiscard]] const AlarmBook& book() const { return book_; }
   [[nodiscard]] const AlarmList& list() const { return list_; }
 
   void write(std::span<const Mark> marks, const Ledger::Settled& settled = {});

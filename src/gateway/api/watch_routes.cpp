@@ -37,9 +37,11 @@ void WatchRoutes::advance() {
   survey_due_ = now + survey_period - now.time_since_epoch() % survey_period;
 
   const Survey seen = survey();
-  alarms_.book();
+  Chapter chapter = chronicle_.take(seen);
+  alarms_.refresh();
+  for (const auto& [turbine, latch] : chapter.stops) lookout_.hear_of_stop(turbine, latch);
   alarms_.write(lookout_.review(seen, company(), history_.is_failing()));
-  history_.record(chronicle_.take(seen));
+  history_.record(std::move(chapter));
   if (stream_.readers() == 0) return;
   const std::string counts = alarms_.list().counts(seen.calendar).dump();
   stream_.publish(event_frame("frame", frame_json(seen, counts)));
@@ -47,20 +49,7 @@ void WatchRoutes::advance() {
 
 void WatchRoutes::hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived) {
   if (report.sure) cluster_.hear_time(replica, sent, arrived);
-
-  // A replica that is cut off from its turbine goes on reporting its last sample.
-  if (report.cycle - report.sample.cycle > limits::report_period_cycles) return;
-  hear_of(replica.unit, report.sample.echo.latch);
-  for (const Moment& moment : report.recorded) {
-    hear_of(replica.unit, moment.latch);
-    chronicle_.hear(replica.unit, moment);
-  }
-}
-
-void WatchRoutes::hear_of(TurbineId turbine, const Latch& latch) {
-  if (!latch.is_set()) return;
-  lookout_.hear_of_stop(turbine, latch);
-  chronicle_.hear_of_stop(turbine, latch);
+  chronicle_.hear(replica.unit, report);
 }
 
 void WatchRoutes::get_cluster(const Call& call) const {

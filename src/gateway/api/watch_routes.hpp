@@ -24,7 +24,6 @@ class WatchRoutes {
 
  private:
   void hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived);
-  void hear_of(TurbineId turbine, const Latch& latch);
   void get_cluster(const Call& call) const;
 
   [[nodiscard]] Survey survey() const;

@@ -20,6 +20,7 @@ struct Calendar {
 
   // Holds back to the last time that the whole site was down, when cycles leapt ahead.
   [[nodiscard]] UtcTime utc_of(Cycle other) const {
+    if (cycle == Cycle{}) return utc;
     return utc + std::chrono::round<UtcTime::duration>(cycle_length * (other - cycle));
   }
 };

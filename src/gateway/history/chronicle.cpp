@@ -32,13 +32,21 @@ std::uint32_t missed_between(const Echo& before, const Echo& after) {
 
 }  // namespace
 
-void Chronicle::hear_of_stop(TurbineId turbine, const Latch& latch) {
-  if (stops_heard_.emplace(turbine, latch.since).second) next_.stops.emplace_back(turbine, latch);
+void Chronicle::hear(TurbineId turbine, const Report& report) {
+  // A replica that is cut off from its turbine goes on reporting its last sample.
+  if (report.cycle - report.sample.cycle > 2 * limits::report_period_cycles) return;
+  hear_of(turbine, report.sample.echo.latch);
+  for (const Moment& moment : report.recorded) {
+    hear_of(turbine, moment.latch);
+    if (moments_heard_.emplace(turbine, moment.cycle).second) {
+      next_.moments.emplace_back(turbine, moment);
+    }
+  }
 }
 
-void Chronicle::hear(TurbineId turbine, const Moment& moment) {
-  if (moments_heard_.emplace(turbine, moment.cycle).second) {
-    next_.moments.emplace_back(turbine, moment);
+void Chronicle::hear_of(TurbineId turbine, const Latch& latch) {
+  if (latch.is_set() && stops_heard_.emplace(turbine, latch.since).second) {
+    next_.stops.emplace_back(turbine, latch);
   }
 }
 

@@ -24,19 +24,19 @@ struct Chapter {
   Calendar calendar;
   std::vector<Readings> readings;  // the array's, and then each turbine's
   std::vector<TurbineEvent> events;
-  std::vector<std::pair<TurbineId, Latch>> stops;
+  std::vector<std::pair<TurbineId, Latch>> stops;  // however briefly they were latched
   std::vector<std::pair<TurbineId, Moment>> moments;
 };
 
 class Chronicle {
  public:
-  void hear_of_stop(TurbineId turbine, const Latch& latch);
-  void hear(TurbineId turbine, const Moment& moment);
+  void hear(TurbineId turbine, const Report& report);
 
   // All since the last call.
   Chapter take(const Survey& survey);
 
  private:
+  void hear_of(TurbineId turbine, const Latch& latch);
   void compare(TurbineId id, const TurbineView& before, const TurbineView& after);
 
   Chapter next_;

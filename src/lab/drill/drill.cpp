@@ -129,6 +129,7 @@ class Drill {
     Acknowledgements acknowledgements;
     ControlRoom control_room{scenario_.operators, access_, logbook_, acknowledgements};
     ProcessExecutor executor{{lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
+    setting_.began(access_);
     const ResourceMeter meter{supervisor_};
     Director director{scenario_, schedule_, executor};
 
@@ -141,6 +142,7 @@ class Drill {
     info_.judged_from = first_commanded;
     info_.judged_until = std::min(end, os::true_now());
     info_.resources = meter.read();
+    setting_.ended();
 
     if (const Views views = control_room.drain(); views.asked > 0) {
       setting_.tell(

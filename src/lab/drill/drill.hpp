@@ -6,6 +6,7 @@
 #include <functional>
 #include <string_view>
 
+#include "gateway/client/access.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "os/supervisor/launch.hpp"
 
@@ -21,6 +22,11 @@ struct DrillSetting {
   // Hears several times a second how much has been played, and returns false to end the drill
   // early.
   std::function<bool(Duration played)> carry_on = [](Duration) { return true; };
+
+  // For clients of the caller's own: as the scenario begins, and as it ends with the array still
+  // up.
+  std::function<void(const gateway::Access&)> began = [](const gateway::Access&) {};
+  std::function<void()> ended = [] {};
 };
 
 // Throws InputError for a folder or a machine that will not do, and std::runtime_error if the array

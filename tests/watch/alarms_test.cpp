@@ -1,0 +1,202 @@
+// Two gateways that watch 400 scripted turbines, and share their marks.
+#include <gmock/gmock.h>
+
+#include "gateway/alarms/alarm_list.hpp"
+#include "gateway/alarms/lookout.hpp"
+#include "gateway/watch/frame.hpp"
+#include "schedule/loopback.hpp"
+#include "schedule/plan.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const Schedule& full_schedule() {
+  static const Schedule planned = [] {
+    ArrayConfig config = loopback_config(400, 40);
+    for (std::size_t host = 0; host < config.hosts.size(); ++host) {
+      config.hosts[host].zone = std::array{"north", "mid", "south"}.at(host % 3);
+    }
+    return plan(config);
+  }();
+  return planned;
+}
+
+class Alarms : public testing::Test {
+ protected:
+  struct Post {
+    explicit Post(const AlarmBook& book) : lookout(full_schedule(), book) {}
+
+    ArrayView view{400, 10ms};
+    Lookout lookout;
+    bool is_up = true;
+    std::set<HostId> deaf_to;
+  };
+
+  void SetUp() override { run(1s); }
+
+  [[nodiscard]] Cycle cycle() const { return Cycle{1000} + now.time_since_epoch() / 10ms; }
+  [[nodiscard]] HostId host_of(NodeId id) const {
+    return schedule.units[id.unit].replicas[id.seat].host;
+  }
+  [[nodiscard]] bool is_alive(NodeId id) const {
+    return !dead_hosts.contains(host_of(id)) && !dead_replicas.contains(id);
+  }
+  [[nodiscard]] Survey survey() const { return survey_of(posts[0].view, schedule, now, {}); }
+
+  [[nodiscard]] Report report_of(TurbineId turbine) const {
+    Report report{.cycle = cycle(), .role = Role::following, .sure = true};
+    int alive = 0;
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      report.membership.members[seat].present = is_alive({turbine, seat});
+      alive += is_alive({turbine, seat}) ? 1 : 0;
+      if (host_of({turbine, seat}) == drained) report.membership.drain.seat = seat;
+    }
+    report.sample.cycle = report.sample.echo.accepted_cycle = plant_died.value_or(cycle());
+    report.sample.echo.latch = latches[turbine];
+    report.whole = alive >= 2 && !plant_died;
+    if (report.whole) report.decided = cycle();
+    return report;
+  }
+
+  void survey_from(Post& post, std::uint16_t index) {
+    for (TurbineId turbine = 0; turbine < 400; ++turbine) {
+      const Report report = report_of(turbine);
+      for (NodeId id{turbine}; id.is_replica(); ++id.seat) {
+        if (!is_alive(id) || post.deaf_to.contains(host_of(id))) continue;
+        post.view.hear(id, report, now);
+        if (latches[turbine].is_set()) post.lookout.hear_of_stop(turbine, latches[turbine]);
+      }
+    }
+    const Company company{index, {posts[0].is_up, posts[1].is_up}};
+    for (const Mark& mark :
+         post.lookout.review(survey_of(post.view, schedule, now, {}), company, false)) {
+      book.add(mark);
+    }
+    book.refresh();
+  }
+
+  void run(Duration span) {
+    for (const LocalTime end = now + span; now < end; now += 100ms) {
+      for (std::uint16_t index = 0; index < 2; ++index) {
+        if (posts.at(index).is_up) survey_from(posts.at(index), index);
+      }
+    }
+  }
+
+  std::vector<std::string> shown(std::string search = "") {
+    const Json json = AlarmList{book, schedule.config}.list(
+        {AlarmQuery::Show::current, std::move(search), 1000}, survey().calendar);
+    std::vector<std::string> lines;
+    for (const Json& alarm : json["alarms"]) {
+      lines.push_back(alarm.value("message", "") + ", " + alarm.value("state", ""));
+    }
+    return lines;
+  }
+
+  const Schedule& schedule = full_schedule();
+  LocalTime now;
+  AlarmBook book;
+  std::array<Post, 2> posts{Post{book}, Post{book}};
+  std::set<HostId> dead_hosts;
+  std::set<NodeId> dead_replicas;
+  std::optional<HostId> drained;
+  std::optional<Cycle> plant_died;
+  std::vector<Latch> latches{400};
+};
+
+TEST_F(Alarms, ALostHostIsOneAlarmThatStaysUntilAcknowledged) {
+  dead_hosts = {7};
+  run(10s);
+  EXPECT_THAT(shown(), ElementsAre("Host 7: lost, unacknowledged"));
+  const Json cluster = Json::parse(Cluster{schedule}.json(survey(), {0, {true, true}}));
+  EXPECT_EQ(cluster["hosts"][7]["state"], "lost");
+  EXPECT_EQ(cluster["units_by_whole_replicas"][2], cluster["hosts"][7]["replicas"]);
+  dead_hosts = {};
+  run(6s);
+  EXPECT_THAT(shown(), ElementsAre("Host 7: lost, returned"));
+}
+
+TEST_F(Alarms, ABriefStallIsNoneAndAFlappingHostIsOne) {
+  const auto flap = [&](Duration down) {
+    for (int times = 0; times < 4; ++times) {
+      dead_hosts = {7};
+      run(down);
+      dead_hosts = {};
+      run(2s);
+    }
+  };
+  flap(500ms);
+  EXPECT_THAT(shown(), IsEmpty());
+  flap(2s);
+  EXPECT_THAT(shown(), ElementsAre("Host 7: lost, unacknowledged"));
+}
+
+TEST_F(Alarms, ADrainedHostMayBeDown) {
+  drained = 7;
+  dead_hosts = {7};
+  run(5s);
+  EXPECT_THAT(shown(), IsEmpty());
+}
+
+TEST_F(Alarms, ALostZoneIsOneAlarm) {
+  for (HostId host = 2; host < 40; host += 3) dead_hosts.insert(host);
+  run(10s);
+  EXPECT_THAT(shown(), ElementsAre("Zone south: every host lost, unacknowledged"));
+}
+
+TEST_F(Alarms, ALostPlantIsOneAlarm) {
+  plant_died = cycle();
+  run(10s);
+  EXPECT_THAT(shown(), ElementsAre("Plant 0: no samples from any turbine, unacknowledged"));
+}
+
+TEST_F(Alarms, AGatewayThatIsCutOffBlamesOnlyItself) {
+  posts[1].deaf_to = {7};
+  run(5s);
+  EXPECT_THAT(shown(), IsEmpty());
+  for (HostId host = 0; host < 40; ++host) posts[1].deaf_to.insert(host);
+  run(10s);
+  EXPECT_THAT(shown(), ElementsAre("Gateway 1: hears nothing of the array, unacknowledged"));
+}
+
+TEST_F(Alarms, WhatALostGatewayRaisedIsClearedByAnother) {
+  dead_hosts = {7};
+  run(2s);
+  posts[1].is_up = false;
+  dead_hosts = {};
+  run(6s);
+  EXPECT_THAT(shown("host"), ElementsAre("Host 7: lost, returned"));
+  EXPECT_THAT(shown("GATEWAY 1"), ElementsAre(testing::StartsWith("Gateway 1: out of touch")));
+}
+
+TEST_F(Alarms, EachStopIsAnAlarmButAllAtOnceAreOne) {
+  dead_replicas = {{12, 0}};
+  latches[1] = {cycle(), StopCause::overspeed};
+  run(4s);
+  latches.assign(400, {cycle(), StopCause::watchdog});
+  run(1s);
+  EXPECT_THAT(shown(), ElementsAre("400 turbines: safe stop (watchdog), unacknowledged",
+                                   "Turbine 1: safe stop (overspeed), returned",
+                                   "Turbine 12: a replica is down, unacknowledged"));
+  EXPECT_THAT(shown("replica 1"), IsEmpty());
+  EXPECT_EQ(shown("stop 399").size(), 1U);
+}
+
+TEST_F(Alarms, AFrameShowsNoValueThatIsHalfASecondOld) {
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) dead_replicas.insert({5, seat});
+  run(400ms);
+  const Json frame =
+      Json::parse(frame_json(survey_of(posts[0].view, schedule, now - 100ms, {}), "0"));
+  const Json& columns = frame["turbines"];
+  EXPECT_EQ(columns["condition"][5], "stale");
+  EXPECT_EQ(columns["power_w"][5], nullptr);
+  EXPECT_EQ(columns["power_w"][6], 0);
+  EXPECT_EQ(frame["power_limit_w"], 399 * rated_power_w);
+}
+
+}  // namespace
+}  // namespace tidal::gateway

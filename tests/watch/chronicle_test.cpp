@@ -1,0 +1,108 @@
+// A real unit in virtual time, and what a gateway makes of its reports.
+#include <gmock/gmock.h>
+
+#include "gateway/core/gateway.hpp"
+#include "gateway/history/history.hpp"
+#include "gateway/history/recordings.hpp"
+#include "rig/rig.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = History::Json;
+using testing::ElementsAre;
+
+class TheChronicle : public testing::Test {
+ protected:
+  void SetUp() override {
+    gateway.set_listener([this](NodeId from, const Report& report, ArrayTime, LocalTime) {
+      chronicle.hear(from.unit, report);
+    });
+    run(5s);
+  }
+
+  [[nodiscard]] LocalTime now() const { return LocalTime{rig.now().time_since_epoch()}; }
+  [[nodiscard]] UtcTime utc() const {
+    return UtcTime{1000h + std::chrono::floor<Filed>(now().time_since_epoch())};
+  }
+  [[nodiscard]] Calendar calendar() const { return gateway.view().calendar(now(), utc()); }
+
+  void run(Duration span) {
+    for (; span > 0ms; span -= 10ms) {
+      rig.run(10ms, [&](const Rig::Frame& frame) {
+        if (frame.to == NodeId::gateway(0)) gateway.receive(frame.bytes, now());
+        return takes_commands || !frame.to.is_turbine();
+      });
+      while (const auto datagram = gateway.transmit(now())) {
+        rig.deliver(datagram->to.seat, datagram->bytes);
+      }
+      if (now().time_since_epoch() % 100ms != 0ms) continue;
+      history.record(chronicle.take(survey_of(gateway.view(), Rig::schedule(), now(), utc())));
+    }
+  }
+
+  std::vector<Json> events(std::string_view kind) {
+    const Json answer = history.history({Rig::unit, utc() - 1min, utc(), 1}, calendar());
+    std::vector<Json> found;
+    std::ranges::copy_if(answer["events"], std::back_inserter(found),
+                         [&](const Json& event) { return event["kind"] == kind; });
+    return found;
+  }
+
+  Rig rig;
+  Gateway gateway{gateway_charter_of(0, Rig::schedule(), Rig::site_key), Incarnation{77}};
+  Chronicle chronicle;
+  History history{""};
+  bool takes_commands = true;
+};
+
+TEST_F(TheChronicle, CountsASingleMissedCycleBetweenTwoReports) {
+  for (int times = 0; times < 7; ++times) {
+    takes_commands = false;
+    run(10ms);
+    takes_commands = true;
+    run(20ms);
+  }
+  run(2s);
+  int missed = 0;
+  for (const Json& event : events("missed")) missed += event["count"].get<int>();
+  EXPECT_EQ(missed, 7);
+}
+
+TEST_F(TheChronicle, DatesATakeoverToItsCycle) {
+  run(30ms);
+  const Judged before = rig.last_obeyed();
+  rig.stall(before.replica, 1h);
+  run(20ms);
+  const Judged after = rig.last_obeyed();
+  run(2s);
+  ASSERT_EQ(events("leader").size(), 1U);
+  EXPECT_EQ(events("leader")[0]["replica"], after.replica);
+  EXPECT_GT(events("leader")[0]["cycle"], before.cycle.value);
+  EXPECT_LE(events("leader")[0]["cycle"], after.cycle.value);
+  EXPECT_TRUE(events("missed").empty());
+}
+
+TEST_F(TheChronicle, HasEveryCycleAroundAStopThatNoReplicaLivedToSee) {
+  const Judged last = rig.last_obeyed();
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) rig.stall(seat, 1h);
+  run(30s);
+  rig.restart(2, false);
+  run(10s);
+
+  const Json stops = history.stops(std::nullopt, calendar())["stops"];
+  ASSERT_EQ(stops.size(), 1U);
+  EXPECT_EQ(stops[0]["cause"], "watchdog");
+  const Json cycles = history.stop(Rig::unit, {stops[0]["since"]}, calendar())["cycles"];
+  std::string outcomes;
+  for (const Json& cycle : cycles) outcomes += cycle["outcome"].get<std::string>().front();
+  EXPECT_EQ(outcomes, std::string(97, 'c') + "mmmm" + std::string(100, 's'));
+  EXPECT_EQ(cycles[96]["cycle"], last.cycle.value);
+  EXPECT_EQ(cycles[96]["epoch"], last.epoch.value);
+  EXPECT_EQ(cycles[96]["command_pitch_mdeg"], last.actuation.pitch_mdeg);
+  EXPECT_EQ(std::ranges::count(recording_csv(cycles), '\n'), 202);
+  EXPECT_EQ(events("stop").size(), 1U);
+}
+
+}  // namespace
+}  // namespace tidal::gateway
