@@ -41,7 +41,7 @@ deb: programs
 
 bench: programs
 	@scripts/install-packages bench
-	cmake --build --preset release --target tidal-skeleton
+	cmake --build --preset release --target tidal-skeleton tidal-watchers
 	@/usr/bin/python3 -m bench $(if $(BASELINE),--baseline $(BASELINE)) $(BENCH)
 
 fuzz: test-packages

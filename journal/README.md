@@ -17,6 +17,7 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 **Around it**
 - [control-law](control-law.md): a law that does not trip by itself
 - [setpoint-gateway](setpoint-gateway.md): saved, refused or unknown
+- [watching](watching.md): alarms without an owner, and a stop that nobody saw
 - [processes](processes.md): 1,200 real controllers
 - [cold-wakes](cold-wakes.md): where their CPU goes
 - [system-calls](system-calls.md): plain calls against batching and io_uring
