@@ -27,7 +27,10 @@ inline constexpr std::size_t pending_revisions = requests_per_cycle * start_lead
 inline constexpr std::int64_t request_lifetime_cycles = 50;  // the furthest expiry that is taken
 inline constexpr std::int64_t receipt_grace_cycles = 30;     // answerable this long past expiry
 inline constexpr std::int64_t receipt_kept_cycles = request_lifetime_cycles + receipt_grace_cycles;
-inline constexpr std::size_t receipts = 56;
+// A crowded book keeps its receipts for less long, but still until their requests have expired.
+inline constexpr std::int64_t crowded_receipt_cycles = request_lifetime_cycles + 5;
+static_assert(receipt_kept_cycles + start_lead_cycles <= UINT8_MAX);  // see Receipt
+inline constexpr std::size_t receipts = 68;
 inline constexpr std::size_t receipts_kept_for_stops = 2;  // a busy turbine can still be stopped
 inline constexpr std::size_t waiting_requests = 64;
 

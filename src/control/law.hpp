@@ -1,6 +1,10 @@
-// The interface that a control engineer implements.
+// The interface that a control engineer implements. docs/control-law.md shows how.
 #pragma once
 
+#include <span>
+#include <string_view>
+
+#include "base/ids.hpp"
 #include "base/time.hpp"
 #include "control/signals.hpp"
 
@@ -17,7 +21,38 @@ struct LawInput {
 // integers and IEEE + - * / but not libm, and must return for any input without trapping.
 using Law = Actuation (*)(LawMemory& memory, const LawInput& input);
 
+// A gain or limit that an engineer may change while the turbine runs.
+struct Parameter {
+  std::string_view name;  // with its unit last
+  std::string_view meaning;
+  std::uint16_t minimum = 1;  // never zero
+  std::uint16_t usual = 1;
+  std::uint16_t maximum = 1;
+
+  [[nodiscard]] constexpr bool allows(std::uint16_t value) const {
+    return minimum <= value && value <= maximum;
+  }
+  [[nodiscard]] constexpr std::uint16_t or_usual(std::uint16_t value) const {
+    return allows(value) ? value : usual;
+  }
+};
+
+struct ControlLaw {
+  std::string_view name;
+  Law step = nullptr;
+  std::span<const Parameter> parameters;  // in the order of a Tuning
+
+  // Whether each value is zero, or one that its parameter allows.
+  [[nodiscard]] bool allows(const Tuning& tuning) const;
+
+  // Of the names alone: a saved Tuning means the same to all laws that share this.
+  [[nodiscard]] Hash vocabulary() const;
+};
+
 // The law that Tidal ships: torque below rated flow, pitch above it.
 Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input);
+
+// The law of this build. It is the shipped one, unless another definition of this is linked in.
+ControlLaw installed_law();
 
 }  // namespace tidal

@@ -17,18 +17,41 @@
 namespace tidal {
 namespace {
 
-constexpr double power_ramp_w_s = 150'000;
-constexpr double speed_ramp_rad_s2 = 0.1;
+// None of these is part of the state, and the loop that they tune yields only changes of pitch. So
+// a new value makes no bump. The gains are at fine pitch; a pitched blade bites harder, so they
+// fall.
+constexpr auto parameters = std::to_array<Parameter>({
+    {"proportional_gain", "Degrees of pitch for each rad/s of error", 120, 150, 250},
+    {"integral_gain_per_s", "The same, for each second that the error lasts", 100, 250, 350},
+    {"gain_halving_deg", "The pitch at which both gains have fallen to half", 15, 25, 40},
+    {"power_ramp_kw_s", "How fast a new power limit is approached", 10, 150, 150},
+    {"speed_ramp_mrad_s2", "How fast a new speed limit is approached", 10, 100, 100},
+    {"cut_in_mm_s", "The mean flow at which the turbine starts", 500, 500, 1'500},
+    {"cut_out_mm_s", "The mean flow at which it parks", 2'000, 3'000, 3'000},
+});
+
+struct Settings {
+  double proportional_gain;
+  double integral_gain_per_s;
+  double gain_halving_deg;
+  double power_ramp_w_s;
+  double speed_ramp_rad_s2;
+  double cut_in_m_s;
+  double cut_out_m_s;
+};
+
+Settings settings_of(const Tuning& tuning) {
+  const auto at = [&](std::size_t place) -> double {
+    return parameters[place].or_usual(tuning[place]);
+  };
+  return {at(0), at(1), at(2), at(3) * 1e3, at(4) / 1e3, at(5) / 1e3, at(6) / 1e3};
+}
+
 constexpr double torque_rate_nm_s = 40'000;
 
 // Torque is flat within this share of the target speed, and steep on either side.
 constexpr double speed_band = 0.04;
 constexpr double steep_nm_per_rad_s = ratings::torque_nm / 0.1;
-
-// Degrees for each rad/s of error, at fine pitch. A pitched blade bites harder, so they fall.
-constexpr double proportional_gain = 150;
-constexpr double integral_gain_per_s = 250;
-constexpr double gain_halving_deg = 25;
 
 // Anti-windup: the demand is never further than this from where the blades really are.
 constexpr double pitch_lead_deg = 1;
@@ -64,6 +87,7 @@ struct Situation {
   double power_limit_w;
   double speed_limit_rad_s;
   double step_s;
+  Settings tuned;
 };
 
 Situation situation_of(const LawInput& input) {
@@ -80,6 +104,7 @@ Situation situation_of(const LawInput& input) {
       .power_limit_w = std::clamp<double>(setpoints.power_limit_w, 0, ratings::power_w),
       .speed_limit_rad_s = speed_limit_urad_s / 1e6,
       .step_s = in_s(std::clamp(input.elapsed, 0ns, longest_step)),
+      .tuned = settings_of(setpoints.tuning),
   };
 }
 
@@ -110,8 +135,8 @@ void take_over(State& state, const Situation& now) {
 void watch_flow(State& state, const Situation& now) {
   state.mean_flow_m_s += (now.flow_m_s - state.mean_flow_m_s) * (now.step_s / flow_averaging_s);
   const bool working = state.flow_is_workable != 0;
-  const double least_m_s = ratings::cut_in_m_s * (working ? 1 - flow_hysteresis : 1);
-  const double most_m_s = ratings::cut_out_m_s * (working ? 1 : 1 - flow_hysteresis);
+  const double least_m_s = now.tuned.cut_in_m_s * (working ? 1 - flow_hysteresis : 1);
+  const double most_m_s = now.tuned.cut_out_m_s * (working ? 1 : 1 - flow_hysteresis);
   state.flow_is_workable = is_between(state.mean_flow_m_s, least_m_s, most_m_s) ? 1 : 0;
 }
 
@@ -130,9 +155,9 @@ void approach_limits(State& state, const Situation& now) {
   const double wanted_w = state.mode == Mode::generating ? now.power_limit_w : 0;
   // A falling ceiling skips the room that was not being used.
   const double from_w = std::min(state.power_ceiling_w, std::max(wanted_w, now.power_w));
-  state.power_ceiling_w = approach(from_w, wanted_w, power_ramp_w_s * now.step_s);
-  state.target_speed_rad_s =
-      approach(state.target_speed_rad_s, now.speed_limit_rad_s, speed_ramp_rad_s2 * now.step_s);
+  state.power_ceiling_w = approach(from_w, wanted_w, now.tuned.power_ramp_w_s * now.step_s);
+  state.target_speed_rad_s = approach(state.target_speed_rad_s, now.speed_limit_rad_s,
+                                      now.tuned.speed_ramp_rad_s2 * now.step_s);
 }
 
 double steeply_above(double threshold_rad_s, double speed_rad_s) {
@@ -158,9 +183,9 @@ double next_torque_nm(const State& state, const Situation& now) {
 // PI in velocity form: it yields a change of pitch, so at a limit there is nothing to wind up.
 double pitch_change_deg(const State& state, const Situation& now) {
   const double error_rad_s = now.speed_rad_s - state.target_speed_rad_s;
-  const double change_deg = proportional_gain * (now.speed_rad_s - state.speed_rad_s) +
-                            integral_gain_per_s * error_rad_s * now.step_s;
-  return change_deg / (1 + now.pitch_deg / gain_halving_deg);
+  const double change_deg = now.tuned.proportional_gain * (now.speed_rad_s - state.speed_rad_s) +
+                            now.tuned.integral_gain_per_s * error_rad_s * now.step_s;
+  return change_deg / (1 + now.pitch_deg / now.tuned.gain_halving_deg);
 }
 
 double next_pitch_deg(const State& state, const Situation& now) {
@@ -178,7 +203,7 @@ void steer(State& state, const LawInput& input) {
   if (state.primed == 0) {
     state.primed = 1;
     state.mean_flow_m_s = now.flow_m_s;
-    state.flow_is_workable = now.flow_m_s >= ratings::cut_in_m_s ? 1 : 0;
+    state.flow_is_workable = now.flow_m_s >= now.tuned.cut_in_m_s ? 1 : 0;
   }
   watch_flow(state, now);
   state.mode = next_mode(state, now, input.setpoints.run);
@@ -204,6 +229,10 @@ Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
       .mode = state.mode,
       .trip = finding.trip,
   };
+}
+
+[[gnu::weak]] ControlLaw installed_law() {
+  return {"pitch_and_brake", pitch_and_brake_law, parameters};
 }
 
 }  // namespace tidal

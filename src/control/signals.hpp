@@ -19,10 +19,14 @@ struct Sensors {
   friend bool operator==(const Sensors&, const Sensors&) = default;
 };
 
+// The values of a law's parameters, by their places in its list. Zero stands for the usual one.
+using Tuning = std::array<std::uint16_t, 8>;
+
 struct Setpoints {
   std::int32_t power_limit_w = rated_power_w;
   std::int32_t speed_limit_urad_s = rated_speed_urad_s;
   bool run = true;
+  Tuning tuning{};
 
   friend bool operator==(const Setpoints&, const Setpoints&) = default;
 };

@@ -19,7 +19,8 @@ constexpr std::string_view name_of(ClockState state) {
 }
 
 constexpr std::string_view name_of(Outcome outcome) {
-  return name_among(outcome, "on_disk", "disk_failed", "expired", "forgotten");
+  return name_among(outcome, "on_disk", "disk_failed", "expired", "forgotten", "conflict",
+                    "unchecked");
 }
 
 constexpr std::string_view name_of(Mode mode) {

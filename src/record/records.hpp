@@ -38,6 +38,10 @@ struct Requested {
   TrueTime due;
   TrueTime sent;
   bool retried = false;  // through another gateway; only the simulator's operators say
+  std::optional<Revision> seen;
+  Cycle named_start;                // zero unless the turbine was to wait for it
+  std::optional<Setpoints> before;  // as it was told; only the values that it names count
+  bool conflict = false;            // why it was refused
 };
 
 enum class FaultKind : std::uint8_t {

@@ -14,8 +14,10 @@ class BookKeeper {
 
   // Only decided books: an undecided one could outrank, on disk, what was acknowledged instead.
   void keep(const OrderBook& decided, Cycle cycle) {
+    const bool is_new = decided.version != book_.version;
     book_ = decided;
     cycle_ = cycle;
+    if (is_new) remember_editions();
   }
 
   const OrderBook* next_save() {
@@ -36,6 +38,13 @@ class BookKeeper {
   [[nodiscard]] const OrderBook& book() const { return book_; }
   [[nodiscard]] Cycle cycle() const { return cycle_; }
 
+  // Those of a recent revision, unless it came and went while this replica was away.
+  [[nodiscard]] std::optional<Setpoints> setpoints_of(Revision revision) const {
+    const Edition& edition = editions_[revision.value % editions_.size()];
+    if (edition.version != Version{book_.version.formation, revision}) return std::nullopt;
+    return edition.setpoints;
+  }
+
   [[nodiscard]] Version saved() const { return saved_; }
   [[nodiscard]] bool is_failing() const { return failed_.has_value(); }
   [[nodiscard]] bool has_saved(Revision revision) const { return covers(saved_, revision); }
@@ -50,12 +59,23 @@ class BookKeeper {
     return version.formation == book_.version.formation && version.revision >= revision;
   }
 
+  void remember_editions() {
+    Version version{book_.version.formation, book_.revision_in_force()};
+    const auto remember = [&](const Orders& orders) {
+      editions_[version.revision.value % editions_.size()] = {version, orders.setpoints};
+      version.revision = version.revision + 1;
+    };
+    remember(book_.in_force);
+    for (const Orders& orders : book_.pending) remember(orders);
+  }
+
   OrderBook book_;
   Cycle cycle_;
   Version saved_;
   std::optional<Version> saving_;
   std::optional<Version> failed_;
   Cycle retry_at_;
+  std::array<Edition, limits::receipts + 1> editions_{};
 };
 
 }  // namespace tidal

@@ -1,6 +1,7 @@
 #include "unit/founding.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidal {
 
@@ -21,9 +22,13 @@ Hold Founding::hold(Revision secured) const {
   return best_.version.revision < secured ? Hold::setpoints_lost : Hold::none;
 }
 
-GroundState Founding::state(Seat founder) const {
+GroundState Founding::state(Seat founder, Hash vocabulary) const {
   GroundState state{.cycle = latest_, .book = best_};
   state.book.version.formation = latest_;
+  if (std::exchange(state.book.vocabulary, vocabulary) != vocabulary) {
+    state.book.in_force.setpoints.tuning = {};
+    for (Orders& orders : state.book.pending) orders.setpoints.tuning = {};
+  }
   state.membership.leader = founder;
   state.membership.drain = {drain_.seat, latest_};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {

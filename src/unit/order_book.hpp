@@ -1,8 +1,11 @@
 // How requests become revisions.
 //
 // A request is taken only in the last request_lifetime_cycles before its expiry, and its receipt is
-// kept until well after that. So a repeat always finds either its receipt or its expiry passed, and
+// kept until after that. So a repeat always finds either its receipt or its expiry passed, and
 // applies once however many gateways send it.
+//
+// Every revision starts start_lead_cycles after its decision. A request for a later cycle is not
+// taken until then, so it waits outside the book and nothing can queue behind it.
 #pragma once
 
 #include <optional>
@@ -11,11 +14,22 @@
 
 namespace tidal {
 
+Orders with(Orders orders, const Change& change);
 bool is_valid(const Change& change);
 bool is_stop(const Change& change);
 
-// Whether the request is new to this book, and within its lifetime.
+// The newest revision to set a value that the request would overwrite unseen, if there is one.
+// Revisions only grow, so a conflict is for ever, and needs no receipt to refuse a repeat alike.
+std::optional<Revision> conflict_of(const OrderBook& book, const Request& request);
+
+// Whether another gateway may have served its idempotency key unbeknown to its own. Also for ever.
+bool may_repeat_a_key(const OrderBook& book, const Request& request);
+
+// Whether the request is new to this book, its time has come, and nothing stands against it.
 bool is_due(const OrderBook& book, const Request& request, Cycle cycle);
+
+// Whether a request with no receipt was surely never taken.
+bool would_remember(const OrderBook& book, const Request& request);
 
 // Puts in force what starts by `cycle`, and drops the receipts that nobody may ask about any more.
 void turn_to(OrderBook& book, Cycle cycle);

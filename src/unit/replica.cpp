@@ -11,8 +11,7 @@ namespace {
 // Array time cannot be earlier than anything on the disk, should the turbine have forgotten it.
 ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
   const Cycle formation = start.disk ? start.disk->version.formation : Cycle{};
-  const bool has_receipts = start.disk && !start.disk->receipts.empty();
-  const Cycle latest = has_receipts ? start.disk->receipts.back().start : formation;
+  const Cycle latest = start.disk ? start.disk->newest_start : Cycle{};
   return timetable.start_of(timetable.if_possible(std::max(latest, formation))) +
          std::max(start.now.time_since_epoch(), 0ns);
 }
@@ -29,10 +28,11 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
     : self_(charter.self),
       build_(start.build),
       timetable_(charter.timetable),
+      vocabulary_(start.law.vocabulary()),
       clock_(charter, start.now, first_guess(timetable_, start), ArrayTime{}, start.sync),
       round_(timetable_, Cycle{}),
       roster_(self_.seat),
-      agreement_(self_.seat, start.incarnation, {start.law, timetable_.timing.cycle}),
+      agreement_(self_.seat, start.incarnation, {start.law.step, timetable_.timing.cycle}),
       keeper_(start.disk),
       endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address) {
   for (const Peer& peer : charter.peers) {
@@ -219,8 +219,8 @@ void Replica::note_step(const GroundState& base) {
       Stepped{state.cycle, state.parent, hash, book.revision_in_force(), book.in_force.setpoints});
   for (std::int64_t back = book.version.revision - base.book.version.revision; back > 0; --back) {
     const Receipt& receipt = *(book.receipts.end() - back);
-    notes_.push_back(
-        Enrolled{hash, receipt.request, book.version.revision + (1 - back), receipt.start});
+    notes_.push_back(Enrolled{hash, receipt.request, book.version.revision + (1 - back),
+                              book.start_of(receipt)});
   }
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const bool present = state.membership.members[seat].present;

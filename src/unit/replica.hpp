@@ -25,7 +25,7 @@ struct ReplicaStart {
   Incarnation incarnation{};      // random, never zero
   std::optional<OrderBook> disk;  // what was found there, if anything was sound
   LocalTime now;
-  Law law = pitch_and_brake_law;
+  ControlLaw law = installed_law();
   Sync sync = Sync::on;
   Build build;
 };
@@ -131,6 +131,7 @@ class Replica {
   NodeId self_;
   Build build_;
   Timetable timetable_;
+  Hash vocabulary_;  // of its law
   Recipients other_replicas_;
   Recipients distant_peers_;
   Recipients gateways_;

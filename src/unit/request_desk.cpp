@@ -9,21 +9,37 @@ namespace {
 
 constexpr int answers_per_cycle = 8;
 
+std::optional<Outcome> refusal_of(const Request& request, const BookKeeper& keeper) {
+  const OrderBook& book = keeper.book();
+  if (may_repeat_a_key(book, request)) return Outcome::unchecked;
+  const bool certain = would_remember(book, request);
+  // Were the other revision lost in a power cut, the conflict would go with it.
+  const std::optional<Revision> other = conflict_of(book, request);
+  if (certain && other && keeper.has_saved(*other)) return Outcome::conflict;
+  if (keeper.cycle() <= request.expiry) return std::nullopt;
+  return certain ? Outcome::expired : Outcome::forgotten;
+}
+
 std::optional<Answer> answer_to(const Request& request, const BookKeeper& keeper) {
+  const Edition newest = keeper.book().newest_edition();
   if (const auto enrolment = enrolment_of(keeper.book(), request.id)) {
     const auto [revision, start] = *enrolment;
-    if (keeper.has_saved(revision)) return Answer{request.id, Outcome::on_disk, revision, start};
-    if (!keeper.failed_to_save(revision)) return std::nullopt;
-    return Answer{request.id, Outcome::disk_failed, revision, start};
+    const bool saved = keeper.has_saved(revision);
+    if (!saved && !keeper.failed_to_save(revision)) return std::nullopt;
+    return Answer{request.id, saved ? Outcome::on_disk : Outcome::disk_failed,
+                  revision,   start,
+                  newest,     keeper.setpoints_of(revision + -1)};
   }
-  if (keeper.cycle() <= request.expiry) return std::nullopt;
+  const std::optional<Outcome> refusal = refusal_of(request, keeper);
+  if (!refusal) return std::nullopt;
+  return Answer{.request = request.id, .outcome = *refusal, .newest = newest};
+}
 
-  // No receipt proves that it never applied only if a receipt would still be there, and if no
-  // earlier formation could have taken the request and lost it.
-  const Cycle formation = keeper.book().version.formation;
-  const bool certain = keeper.cycle() - request.expiry <= limits::receipt_grace_cycles &&
-                       request.expiry - formation > limits::request_lifetime_cycles;
-  return Answer{request.id, certain ? Outcome::expired : Outcome::forgotten};
+enum class Urgency : std::uint8_t { stop, timed, plain };
+
+Urgency urgency_of(const Request& request) {
+  if (is_stop(request.change)) return Urgency::stop;
+  return request.start != Cycle{} ? Urgency::timed : Urgency::plain;
 }
 
 }  // namespace
@@ -32,9 +48,8 @@ void RequestDesk::receive(const Request& request, NodeId from, Cycle now) {
   auto* entry = std::find_if(waiting_.begin(), waiting_.end(),
                              [&](const Waiting& each) { return each.request.id == request.id; });
   if (entry == waiting_.end()) {
-    const std::size_t kept_back = is_stop(request.change) ? 0 : limits::receipts_kept_for_stops;
-    if (waiting_.size() + kept_back >= limits::waiting_requests) return;
-    if (!is_valid(request.change)) return;
+    if (!is_valid(request.change) || (waiting_.full() && !is_stop(request.change))) return;
+    if (waiting_.full()) waiting_.pop_front();
     entry = &waiting_.push_back({request, now});
   }
   Recipients& gateways = entry->gateways;
@@ -46,9 +61,9 @@ void RequestDesk::receive(const Request& request, NodeId from, Cycle now) {
 Bounded<Request, limits::requests_per_cycle> RequestDesk::due(const OrderBook& book,
                                                               Cycle cycle) const {
   Bounded<Request, limits::requests_per_cycle> chosen;
-  for (const bool stops : {true, false}) {
+  for (const Urgency urgency : {Urgency::stop, Urgency::timed, Urgency::plain}) {
     for (const Waiting& each : waiting_) {
-      if (chosen.full() || is_stop(each.request.change) != stops) continue;
+      if (chosen.full() || urgency_of(each.request) != urgency) continue;
       if (is_due(book, each.request, cycle)) chosen.push_back(each.request);
     }
   }
@@ -66,9 +81,8 @@ void RequestDesk::answer(const BookKeeper& keeper, Outbox& outbox) {
   int answered = 0;
   waiting_.erase_if([&](const Waiting& each) {
     if (answered == answers_per_cycle) return false;
-    auto answer = answer_to(each.request, keeper);
+    const auto answer = answer_to(each.request, keeper);
     if (!answer) return false;
-    answer->newest = keeper.book().newest_edition();
     outbox.post(each.gateways, *answer);
     ++answered;
     return true;

@@ -13,10 +13,11 @@ namespace tidal {
 
 class RequestDesk {
  public:
-  // Drops what is invalid or finds no room; the gateway sends again until it has its answers.
+  // Drops what is invalid or finds no room, but a stop pushes out the oldest. The gateway sends
+  // again until it has its answers.
   void receive(const Request& request, NodeId from, Cycle now);
 
-  // For a proposal that builds on `book`. Stops go first.
+  // For a proposal that builds on `book`. Stops go first, and then those that name their cycle.
   [[nodiscard]] Bounded<Request, limits::requests_per_cycle> due(const OrderBook& book,
                                                                  Cycle cycle) const;
 

@@ -119,7 +119,7 @@ void Replica::try_founding() {
     return agreement_.withdraw_claim();
   }
 
-  agreement_.found(founding_.state(self_.seat));
+  agreement_.found(founding_.state(self_.seat, vocabulary_));
   const Value& first = agreement_.accepted();
   notes_.push_back(Founded{first.hash, first.state.cycle, founding_.best(), overridden});
   begin_leading();

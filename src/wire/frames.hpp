@@ -158,7 +158,9 @@ enum class Outcome : std::uint8_t {
   disk_failed,  // decided, so it takes effect, but the sender could not save it
   expired,      // never applied, and never will be
   forgotten,    // too old for the sender to tell
-  last = forgotten,
+  conflict,     // overtaken by a revision that is on the sender's disk. Two make a refusal
+  unchecked,    // not taken, since a gateway that was alone may have served the same key
+  last = unchecked,
 };
 
 struct Answer {
@@ -166,7 +168,8 @@ struct Answer {
   Outcome outcome = Outcome::forgotten;
   Revision revision;  // these two only if it was decided
   Cycle start;
-  Edition newest;  // so that a gateway never shows less than it has acknowledged
+  Edition newest;                   // so that a gateway never shows less than it has acknowledged
+  std::optional<Setpoints> before;  // as the revision found them, if the sender saw that
 };
 
 enum class Role : std::uint8_t { joining, following, leading, last = leading };

@@ -26,8 +26,16 @@ struct Change {
   std::optional<std::int32_t> speed_limit_urad_s;
   std::optional<bool> run;
   std::optional<Cycle> release_stop;
+  Tuning tuning{};  // a zero leaves that parameter as it is
 
   friend bool operator==(const Change&, const Change&) = default;
+};
+
+// Goes with a request that has an idempotency key; gateway/core/key_book.hpp has the argument.
+struct KeyCheck {
+  std::uint8_t gateway = 0;
+  bool alone = false;  // it could not tell all the others of this key
+  Cycle shared_until;  // it knows of every key that another gateway had used by then
 };
 
 // Applies at most once however often it is sent, and never after its expiry.
@@ -35,6 +43,9 @@ struct Request {
   RequestId id{};
   Cycle expiry;
   Change change;
+  Cycle start;                   // it is in force no earlier; zero for as soon as may be
+  std::optional<Revision> seen;  // it is refused if a value that it names has been set since
+  std::optional<KeyCheck> key;
 };
 
 // Orders the saved copies of one unit's setpoints.
@@ -51,10 +62,29 @@ struct Edition {
   Setpoints setpoints;
 };
 
-// Proof that a request became a revision.
+// Proof that a request became a revision. Receipts are most of a full datagram, so they are small.
 struct Receipt {
   RequestId request{};
-  Cycle start;
+  std::uint8_t start_low_byte = 0;  // OrderBook::start_of knows the rest
+};
+
+// The revisions that last set each value. Parameters are tuned together, so they count as one.
+struct LastSet {
+  Revision power_limit;
+  Revision speed_limit;
+  Revision run;
+  Revision tuning;
+};
+
+// When requests were last taken from gateways that were `alone`.
+struct LoneWork {
+  std::uint8_t gateway = 0;  // the latest such
+  Cycle latest;
+  Cycle latest_of_others;
+
+  [[nodiscard]] Cycle latest_but_for(std::uint8_t one) const {
+    return one == gateway ? latest_of_others : latest;
+  }
 };
 
 // The part of the state that cannot be recomputed, and so the part that goes to disk.
@@ -64,7 +94,15 @@ struct OrderBook {
   // Both lists end at the newest revision and run oldest first, so entries need no number.
   Bounded<Orders, limits::pending_revisions> pending;
   Bounded<Receipt, limits::receipts> receipts;
+  Cycle newest_start;   // of the newest revision
+  Cycle dropped_start;  // of the newest whose receipt is gone
+  LastSet last_set;
+  LoneWork lone_work;
+  Hash vocabulary{};  // of the law that the tunings are meant for
 
+  [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
+    return newest_start + -static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
+  }
   [[nodiscard]] Revision revision_in_force() const {
     return version.revision + -static_cast<std::int64_t>(pending.size());
   }

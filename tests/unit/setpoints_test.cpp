@@ -116,7 +116,9 @@ TEST_F(Desk, RefusesOnlyOnceTheExpiryIsPast) {
 }
 
 TEST_F(Desk, CannotRefuseOnceAReceiptMightHaveBeenDropped) {
-  EXPECT_EQ(outcome_at(1051), Outcome::forgotten);
+  enrol(book, limit(2, 1000, 970), Cycle{970});  // the first cycle in which it could be taken
+  turn_to(book, Cycle{1054});
+  EXPECT_EQ(outcome_at(1054), Outcome::forgotten);
 }
 
 TEST_F(Desk, CannotRefuseWhatAnEarlierFormationMightHaveApplied) {

@@ -24,6 +24,7 @@ void add_history_command(CLI::App& app);
 void add_stops_command(CLI::App& app);
 void add_set_command(CLI::App& app);
 void add_curtail_command(CLI::App& app);
+void add_parameters_command(CLI::App& app);
 void add_restart_command(CLI::App& app);
 void add_reform_command(CLI::App& app);
 void add_demo_command(CLI::App& app);

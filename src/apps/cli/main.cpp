@@ -31,6 +31,7 @@ void add_commands(CLI::App& app) {
   add_set_command(app);
   add_curtail_command(app);
   add_restart_command(app);
+  add_parameters_command(app);
   add_reform_command(app);
   add_demo_command(app);
 

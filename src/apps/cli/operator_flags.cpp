@@ -50,8 +50,17 @@ void OrderFlags::add_to(CLI::App& command, Unnamed unnamed) {
       "Exits with 0 if it was saved on two disks, 1 if refused or unknown, 2 on bad input.");
 }
 
+void OrderFlags::add_terms_to(CLI::App& command) {
+  command
+      .add_option("--if-revision", seen_,
+                  "Refuse if a value named has been set since this revision, as in `tidal status`")
+      ->type_name("N")
+      ->check(CLI::NonNegativeNumber.description(""));
+}
+
 void OrderFlags::order(const Change& change) const {
-  if (!gateway_.open().order(turbines_, change)) throw CLI::RuntimeError(1);
+  const auto seen = seen_ ? std::optional{Revision{*seen_}} : std::nullopt;
+  if (!gateway_.open().order(turbines_, change, seen)) throw CLI::RuntimeError(1);
 }
 
 CLI::Validator number_within(double low, double high) {

@@ -33,12 +33,16 @@ class OrderFlags {
 
   void add_to(CLI::App& command, Unnamed unnamed);
 
+  // For an order that could overwrite what someone else has set.
+  void add_terms_to(CLI::App& command);
+
   // Exits with 1 unless the change is saved.
   void order(const Change& change) const;
 
  private:
   GatewayFlags gateway_;
   std::vector<TurbineId> turbines_;
+  std::optional<std::uint64_t> seen_;
 };
 
 // Unlike CLI::Range, it refuses NaN.

@@ -1,6 +1,7 @@
 #include "gateway/api/order_routes.hpp"
 
 #include "gateway/json/requests.hpp"
+#include "gateway/json/values.hpp"
 
 namespace tidal::gateway {
 
@@ -8,6 +9,8 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway) : gateway_(gateway) {
   router.add("POST", "/api/v1/setpoints", Right::operate, &OrderRoutes::post_setpoints, this);
   router.add("POST", "/api/v1/curtail", Right::operate, &OrderRoutes::post_curtail, this);
   router.add("POST", "/api/v1/restart", Right::operate, &OrderRoutes::post_restart, this);
+  router.add("GET", "/api/v1/parameters", Right::view, &OrderRoutes::get_parameters, this);
+  router.add("POST", "/api/v1/parameters", Right::engineer, &OrderRoutes::post_parameters, this);
   router.add("POST", "/api/v1/turbines/{turbine}/reform", Right::engineer,
              &OrderRoutes::post_reform, this);
 }
@@ -31,6 +34,14 @@ void OrderRoutes::post_curtail(const Call& call) {
 
 void OrderRoutes::post_restart(const Call& call) {
   submit(parse_restart(call.request.body, gateway_.view().turbines()), call);
+}
+
+void OrderRoutes::get_parameters(const Call& call) {
+  call.respond(json_response(law_json(gateway_.view(), call.now)));
+}
+
+void OrderRoutes::post_parameters(const Call& call) {
+  submit(parse_parameters(call.request.body, gateway_.view().turbines()), call);
 }
 
 void OrderRoutes::post_reform(const Call& call) {

@@ -20,6 +20,8 @@ class OrderRoutes {
   void post_setpoints(const Call& call);
   void post_curtail(const Call& call);
   void post_restart(const Call& call);
+  void get_parameters(const Call& call);
+  void post_parameters(const Call& call);
   void post_reform(const Call& call);
   void submit(Submission submission, const Call& call);
 

@@ -49,9 +49,11 @@ Result same_for_all(const std::vector<TurbineId>& turbines, const Label& label,
 }
 
 // A restart that worked leaves no stop for a second attempt to name, so it is not hurried.
-std::int64_t head_start_of(const Submission& submission) {
+std::int64_t head_start_of(const Submission& submission, Cycle now) {
   if (submission.change.release_stop) return patience_cycles;
-  return std::min(head_start_cycles + std::ssize(submission.turbines) / turbines_per_further_cycle,
+  const std::int64_t wait = std::max(submission.start, now) - now;
+  return wait +
+         std::min(head_start_cycles + std::ssize(submission.turbines) / turbines_per_further_cycle,
                   longest_head_start_cycles);
 }
 
@@ -59,7 +61,7 @@ std::int64_t head_start_of(const Submission& submission) {
 void doubt_refusals(Result& result) {
   for (TurbineResult& one : result.turbines) {
     if (one.outcome == RequestOutcome::refused && one.reason != Reason::expired &&
-        one.reason != Reason::out_of_range) {
+        one.reason != Reason::conflict && one.reason != Reason::out_of_range) {
       one.outcome = RequestOutcome::unknown;
     }
   }
@@ -112,10 +114,11 @@ class Client::Engine {
       co_return same_for_all(turbines, label, RequestOutcome::refused, reason);
     }
     label.expiries = expiries_for(turbines, cycles);
+    submission.start = start_for(submission, cycles);
 
-    Inquiry call{.path = submission.change.release_stop ? "/api/v1/restart" : "/api/v1/setpoints",
+    Inquiry call{.path = "/api/v1/" + std::string{action_of(submission.change)},
                  .repeat_body = to_json(submission),
-                 .head_start = span(head_start_of(submission)),
+                 .head_start = span(head_start_of(submission, common_cycle(submission, cycles))),
                  .patience = span(patience_cycles)};
     label.first_attempt = true;
     call.body = to_json(submission);
@@ -127,6 +130,7 @@ class Client::Engine {
         result = same_for_all(turbines, label, RequestOutcome::refused, Reason::out_of_range);
       }
       if (!result) return false;
+      result->change = submission.change;
       if (!alone) doubt_refusals(*result);
       const std::size_t unknown = result->count(RequestOutcome::unknown);
       if (!best || unknown < best->count(RequestOutcome::unknown)) best = std::move(result);

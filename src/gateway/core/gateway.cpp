@@ -62,10 +62,13 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
   const std::optional<Label>& label = submission.label;
   ensure(!submission.turbines.empty(), "a submission names no turbine");
   ensure(!label || label->expiries.size() == submission.turbines.size(), "a label does not fit");
+  ensure(submission.seen.empty() || submission.seen.size() == submission.turbines.size(),
+         "the revisions seen do not fit");
   last_ticket_ = last_ticket_ + 1;
   Job job{.result = {.id = label ? label->id : RequestId{ids_.next() | 1U}},
           .submitted = now,
           .open_errands = submission.turbines.size()};
+  job.result.change = submission.change;
   job.result.turbines.resize(job.open_errands);
 
   for (std::size_t place = 0; place < job.open_errands; ++place) {
@@ -76,6 +79,13 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
     const bool is_new = errands_.emplace(key, errand).second;
     ensure(is_new && key.first < view_.turbines(), "a submission names a turbine wrongly");
     agenda_.emplace(due, key);
+  }
+  if (submission.turbines.size() > 1 || submission.start != Cycle{}) {
+    const std::vector<Cycle> cycles = view_.cycles(now);
+    const Cycle common = common_cycle(submission, cycles);
+    job.result.start = start_for(submission, cycles);
+    // A client's guess of the cycle may be a little ahead of this gateway's.
+    job.starts_too_far = job.result.start > common + (furthest_start_cycles + 2);
   }
   job.submission = std::move(submission);
   jobs_.emplace(last_ticket_, std::move(job));
@@ -138,7 +148,7 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   const auto [turbine, ticket] = entry->first;
   Errand& errand = entry->second;
   const Job& job = jobs_.at(ticket);
-  const Reason reason = objection(turbine, job.submission, errand.expiry, now);
+  const Reason reason = objection(turbine, job, errand.expiry, now);
   if (reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles)) {
     return postpone(entry, now + cycles(1));
   }
@@ -153,6 +163,13 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   if (!job.submission.label) errand.expiry = view.cycle + lifetime_cycles;
   Request& request =
       errand.request.emplace(Request{job.result.id, errand.expiry, job.submission.change});
+  // A unit whose clocks have jumped may be far behind the rest. It must not wait for their cycle.
+  if (job.result.start <= std::max(view.cycle + lifetime_cycles, request.expiry))
+    request.start = job.result.start;
+  if (!job.submission.seen.empty()) request.seen = job.submission.seen[errand.place];
+  if (const auto& label = job.submission.label; label && !label->checks.empty()) {
+    request.key = label->checks[errand.place];
+  }
   if (request.change.release_stop) request.change.release_stop = view.sample.echo.latch.since;
   // A slow disk can answer for as long as its replica has the receipt.
   const Cycle last_answer =
@@ -196,8 +213,8 @@ void Gateway::finish(Errands::iterator entry, TurbineResult result) {
 }
 
 // Why the submission should not be sent to this turbine, if there is a reason.
-Reason Gateway::objection(TurbineId turbine, const Submission& submission, Cycle expiry,
-                          LocalTime now) const {
+Reason Gateway::objection(TurbineId turbine, const Job& job, Cycle expiry, LocalTime now) const {
+  const Submission& submission = job.submission;
   const Change& change = submission.change;
   if (!is_valid(change)) return Reason::out_of_range;
   // A retry is sent all the same: the replicas that are left may know what became of it.
@@ -209,6 +226,7 @@ Reason Gateway::objection(TurbineId turbine, const Submission& submission, Cycle
   if (expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;
   }
+  if (job.starts_too_far) return Reason::start_too_far;
   if (!is_stop(change) && is_crowded(turbine)) return Reason::busy;
   return change.release_stop ? objection_to_restart(*change.release_stop, view) : Reason::none;
 }

@@ -80,6 +80,7 @@ class Gateway {
     Result result;
     LocalTime submitted;
     std::size_t open_errands = 0;
+    bool starts_too_far = false;
   };
 
   // One turbine's share of a job.
@@ -106,7 +107,7 @@ class Gateway {
   void ask(Errands::iterator entry, LocalTime now);
   void postpone(Errands::iterator entry, LocalTime until);
   void finish(Errands::iterator entry, TurbineResult result);
-  [[nodiscard]] Reason objection(TurbineId turbine, const Submission& submission, Cycle expiry,
+  [[nodiscard]] Reason objection(TurbineId turbine, const Job& job, Cycle expiry,
                                  LocalTime now) const;
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
   [[nodiscard]] bool is_crowded(TurbineId turbine) const;

@@ -4,8 +4,14 @@
 #include <cmath>
 #include <numeric>
 
+#include "unit/order_book.hpp"
+
 namespace tidal::gateway {
 namespace {
+
+// Two cycles for the units' phases and the error in a guess of their cycle, and four for a resend.
+constexpr std::int64_t start_margin_cycles = limits::start_lead_cycles + 2 + 4;
+constexpr std::int64_t turbines_reached_per_cycle = 300;
 
 struct Wording {
   std::string_view name;
@@ -27,6 +33,9 @@ constexpr auto wordings = std::to_array<Wording>({
     {"forgotten", "it is too old for its controllers to tell what became of it"},
     {"no_answer", "its controllers did not answer in time"},
     {"no_gateway", "no gateway gave an answer"},
+    {"conflict", "someone else has set that value since the revision that was seen"},
+    {"start_too_far", "the start is too far ahead of the turbines' cycle"},
+    {"key_unchecked", "a gateway that is out of touch may have served this idempotency key"},
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 
@@ -54,6 +63,23 @@ std::vector<Cycle> expiries_for(std::span<const TurbineId> turbines,
   std::vector<Cycle> expiries;
   for (const TurbineId turbine : turbines) expiries.push_back(cycles[turbine] + lifetime_cycles);
   return expiries;
+}
+
+Cycle common_cycle(const Submission& submission, std::span<const Cycle> cycles) {
+  std::vector<Cycle> theirs;
+  for (const TurbineId turbine : submission.turbines) theirs.push_back(cycles[turbine]);
+  const auto middle = theirs.begin() + std::ssize(theirs) / 2;
+  std::ranges::nth_element(theirs, middle);
+  return *middle;
+}
+
+Cycle start_for(const Submission& submission, std::span<const Cycle> cycles) {
+  if (is_stop(submission.change)) return {};
+  if (submission.start != Cycle{} || submission.turbines.size() == 1) return submission.start;
+  const Cycle now = common_cycle(submission, cycles);
+  const std::int64_t lead =
+      start_margin_cycles + std::ssize(submission.turbines) / turbines_reached_per_cycle;
+  return now == Cycle{} ? now : now + std::min(lead, furthest_start_cycles);
 }
 
 Change curtailment(double percent) {

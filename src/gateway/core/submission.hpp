@@ -18,6 +18,8 @@ namespace tidal::gateway {
 // A little short of what replicas take, because the cycle is only estimated outside the unit.
 inline constexpr std::int64_t lifetime_cycles = limits::request_lifetime_cycles - 5;
 
+inline constexpr std::int64_t furthest_start_cycles = lifetime_cycles - 10;
+
 // As Change::release_stop: whichever stop the gateway sees latched at each turbine.
 inline constexpr Cycle the_latched_stop{};
 
@@ -28,13 +30,16 @@ struct Label {
   RequestId id{};
   // One for each turbine, in order: a unit that was cut off may be far from the others' cycle.
   std::vector<Cycle> expiries;
-  bool first_attempt = false;  // no gateway has been given it before, so one may refuse it unsent
+  bool first_attempt = false;    // no gateway has been given it before, so one may refuse it unsent
+  std::vector<KeyCheck> checks;  // one for each turbine, if it stands for an idempotency key
 };
 
 struct Submission {
   std::vector<TurbineId> turbines;  // at least one, none twice, all in the array
   Change change;
   std::optional<Label> label;  // if none, the gateway makes one
+  std::vector<Revision> seen;  // none, or Request::seen for each turbine
+  Cycle start;                 // if zero, the gateway takes it from `start_for`
 };
 
 enum class Reason : std::uint8_t {
@@ -52,7 +57,10 @@ enum class Reason : std::uint8_t {
   forgotten,
   no_answer,
   no_gateway,
-  last = no_gateway,
+  conflict,
+  start_too_far,
+  key_unchecked,
+  last = key_unchecked,
 };
 
 struct TurbineResult {
@@ -61,13 +69,21 @@ struct TurbineResult {
   Reason reason = Reason::none;  // unless saved
   Revision revision;             // these two if saved
   Cycle start;
-  Cycle released_stop;  // the stop that a restart named
-  Cycle expiry;         // zero if the gateway was to choose it, and sent nothing
+  Cycle released_stop;              // the stop that a restart named
+  Cycle expiry;                     // zero if the gateway was to choose it, and sent nothing
+  std::optional<Setpoints> before;  // if saved, and a replica that answered saw the decision
+  std::optional<Edition> current;   // on a conflict
 };
 
 struct Result {
   RequestId id{};
   std::vector<TurbineResult> turbines;  // in the order submitted
+  Cycle start;                          // the one that was named for all, if any
+  Change change;                        // as it was asked for
+
+  [[nodiscard]] bool is_late(const TurbineResult& one) const {
+    return start != Cycle{} && one.start > start;
+  }
 
   [[nodiscard]] std::size_t count(RequestOutcome outcome) const;
 
@@ -79,6 +95,14 @@ std::vector<TurbineId> every_turbine(std::size_t turbines);
 
 // The expiries for a label, given the current cycle of every turbine in the array.
 std::vector<Cycle> expiries_for(std::span<const TurbineId> turbines, std::span<const Cycle> cycles);
+
+// The cycle that a submission's turbines are at, or most of them. Zero if `cycles` are.
+Cycle common_cycle(const Submission& submission, std::span<const Cycle> cycles);
+
+// The cycle from which a submission is to be in force at all its turbines: the one that it names,
+// or else the first that leaves time to reach them all twice. Zero, which is as soon as each can,
+// for a stop, and by default for a single turbine.
+Cycle start_for(const Submission& submission, std::span<const Cycle> cycles);
 
 // Limits power to `percent`, from 0 to 100, of rated.
 Change curtailment(double percent);

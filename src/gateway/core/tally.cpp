@@ -11,17 +11,26 @@ bool Tally::awaits(Seat seat) const {
 
 bool Tally::is_final() const {
   return result().outcome != RequestOutcome::unknown || said(Outcome::disk_failed) >= 2 ||
-         said(Outcome::forgotten) == replicas_per_unit;
+         said(Outcome::unchecked) >= 2 || said(Outcome::forgotten) == replicas_per_unit;
 }
 
 TurbineResult Tally::result() const {
   if (const Answer* saved = on_two_disks()) {
-    return {.outcome = RequestOutcome::saved, .revision = saved->revision, .start = saved->start};
+    TurbineResult result{
+        .outcome = RequestOutcome::saved, .revision = saved->revision, .start = saved->start};
+    for (const std::optional<Answer>& answer : answers_) {
+      if (answer && answer->before && answer->start == saved->start) result.before = answer->before;
+    }
+    return result;
   }
   // A unit that formed again may have dropped a revision that was already in force, so a word that
   // it was decided outweighs a word that it expired.
   if (said(Outcome::disk_failed) > 0) return {.reason = Reason::disk_failed};
   if (said(Outcome::on_disk) > 0) return {.reason = Reason::one_disk};
+  if (said(Outcome::unchecked) > 0) return {.reason = Reason::key_unchecked};
+  if (said(Outcome::conflict) >= 2) {
+    return {.outcome = RequestOutcome::refused, .reason = Reason::conflict, .current = newest()};
+  }
   if (said(Outcome::expired) > 0) {
     return {.outcome = RequestOutcome::refused, .reason = Reason::expired};
   }
@@ -38,6 +47,14 @@ const Answer* Tally::on_two_disks() const {
     }
   }
   return nullptr;
+}
+
+Edition Tally::newest() const {
+  Edition newest;
+  for (const std::optional<Answer>& answer : answers_) {
+    if (answer && answer->newest.version > newest.version) newest = answer->newest;
+  }
+  return newest;
 }
 
 int Tally::said(Outcome outcome) const {

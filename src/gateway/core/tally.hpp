@@ -23,6 +23,7 @@ class Tally {
 
  private:
   [[nodiscard]] const Answer* on_two_disks() const;
+  [[nodiscard]] Edition newest() const;
   [[nodiscard]] int said(Outcome outcome) const;
 
   std::array<std::optional<Answer>, replicas_per_unit> answers_;

@@ -39,7 +39,7 @@ class Fields {
     if (keys != object_.size()) throw InputError("the body gives a field twice");
   }
 
-  std::optional<Json> take(const char* name) {
+  std::optional<Json> take(std::string_view name) {
     known_.emplace_back(name);
     const auto found = object_.find(name);
     if (found == object_.end()) return std::nullopt;
@@ -49,7 +49,7 @@ class Fields {
   }
 
   template <typename Integer>
-  std::optional<Integer> integer(const char* name, Integer low, Integer high) {
+  std::optional<Integer> integer(std::string_view name, Integer low, Integer high) {
     const std::optional<Json> value = take(name);
     if (!value) return std::nullopt;
     if (!is_integer_within(*value, low, high)) {
@@ -59,12 +59,12 @@ class Fields {
   }
 
   template <typename Number>
-  std::optional<Number> ordinal(const char* name, std::int64_t low) {
+  std::optional<Number> ordinal(std::string_view name, std::int64_t low) {
     const auto value = integer(name, low, largest_ordinal);
     return value ? std::optional{Number{} + *value} : std::nullopt;
   }
 
-  std::optional<bool> flag(const char* name) {
+  std::optional<bool> flag(std::string_view name) {
     const std::optional<Json> value = take(name);
     if (!value) return std::nullopt;
     if (!value->is_boolean()) reject(name, "must be true or false");

@@ -6,6 +6,7 @@
 #include <charconv>
 
 #include "gateway/json/fields.hpp"
+#include "gateway/json/values.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -33,17 +34,19 @@ std::vector<TurbineId> take_turbines(Fields& fields, TurbineId turbines) {
   return chosen;
 }
 
-// One for all, or a list with one for each.
-std::vector<Cycle> expiries_from(const Json& given, std::size_t count) {
-  std::vector<Cycle> expiries;
+// From one for all, or a list with one for each.
+template <typename Number>
+std::vector<Number> one_for_each(std::string_view name, const Json& given, std::size_t count,
+                                 std::uint64_t least) {
+  std::vector<Number> numbers;
   for (std::size_t place = 0; place < count; ++place) {
     const Json& item = given.is_array() && given.size() == count ? given[place] : given;
-    if (!Fields::is_integer_within(item, 1, largest_ordinal)) {
-      reject("expires_cycle", "must be a cycle, or a list with one for each turbine");
+    if (!Fields::is_integer_within(item, least, largest_ordinal)) {
+      reject(name, "must be a whole number, or a list with one for each turbine");
     }
-    expiries.push_back({item.get<std::uint64_t>()});
+    numbers.push_back({item.get<std::uint64_t>()});
   }
-  return expiries;
+  return numbers;
 }
 
 std::optional<Label> take_label(Fields& fields, std::size_t count) {
@@ -61,12 +64,18 @@ std::optional<Label> take_label(Fields& fields, std::size_t count) {
                        "turbine's cycle, and keep both the same in every retry",
                        lifetime_cycles));
   }
-  return Label{*id, expiries_from(*expiry, count), first_attempt.value_or(false)};
+  return Label{*id, one_for_each<Cycle>("expires_cycle", *expiry, count, 1),
+               first_attempt.value_or(false)};
 }
 
 Submission complete(Fields& fields, const Change& change, TurbineId turbines) {
   Submission submission{take_turbines(fields, turbines), change};
-  submission.label = take_label(fields, submission.turbines.size());
+  const std::size_t count = submission.turbines.size();
+  submission.label = take_label(fields, count);
+  if (const std::optional<Json> seen = fields.take("if_revision")) {
+    submission.seen = one_for_each<Revision>("if_revision", *seen, count, 0);
+  }
+  submission.start = fields.ordinal<Cycle>("start_cycle", 1).value_or(Cycle{});
   fields.expect_no_more();
   return submission;
 }
@@ -98,6 +107,12 @@ Submission parse_restart(std::string_view body, TurbineId turbines) {
   return complete(fields, {.release_stop = stop}, turbines);
 }
 
+Submission parse_parameters(std::string_view body, TurbineId turbines) {
+  Fields fields{body};
+  const Tuning tuning = tuning_from(fields.take("parameters").value_or(Json{}));
+  return complete(fields, {.tuning = tuning}, turbines);
+}
+
 Version parse_reform(std::string_view body) {
   Fields fields{body};
   const auto formation = fields.ordinal<Cycle>("formation", 0);
@@ -109,12 +124,17 @@ Version parse_reform(std::string_view body) {
   return {*formation, *revision};
 }
 
+std::string_view action_of(const Change& change) {
+  if (change.release_stop) return "restart";
+  return change.tuning != Tuning{} ? "parameters" : "setpoints";
+}
+
 std::string to_json(const Submission& submission) {
   const Change& change = submission.change;
-  Json body{{"turbines", submission.turbines}};
-  if (change.power_limit_w) body["power_limit_w"] = *change.power_limit_w;
-  if (change.speed_limit_urad_s) body["speed_limit_urad_s"] = *change.speed_limit_urad_s;
-  if (change.run) body["run"] = *change.run;
+  Json body = values_json(change);
+  body["turbines"] = submission.turbines;
+  for (const Revision seen : submission.seen) body["if_revision"].push_back(seen.value);
+  if (submission.start != Cycle{}) body["start_cycle"] = submission.start.value;
   if (change.release_stop && *change.release_stop != the_latched_stop) {
     body["stop"] = change.release_stop->value;
   }

@@ -13,9 +13,11 @@ namespace tidal::gateway {
 Submission parse_setpoints(std::string_view body, TurbineId turbines);
 Submission parse_curtailment(std::string_view body, TurbineId turbines);
 Submission parse_restart(std::string_view body, TurbineId turbines);
+Submission parse_parameters(std::string_view body, TurbineId turbines);
 Version parse_reform(std::string_view body);
 
-// For parse_restart if it releases a stop, and otherwise for parse_setpoints.
+// The end of the path that takes such a change, and the body to post there.
+std::string_view action_of(const Change& change);
 std::string to_json(const Submission& submission);
 std::string to_json(Version seen);
 

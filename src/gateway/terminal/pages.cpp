@@ -1,13 +1,17 @@
 #include "gateway/terminal/pages.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
 #include "gateway/terminal/cells.hpp"
+
+#include "gateway/json/values.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -98,13 +102,36 @@ std::string advice_on_hold(const Json& turbine) {
                     plain(turbine, "turbine"), plain(hold, "formation"), plain(hold, "revision"));
 }
 
-std::string line_of(const TurbineResult& one) {
+std::string line_of(const TurbineResult& one, const Result& result) {
+  if (one.current) {
+    return fmt::format("turbine {}: refused: someone else has set that; revision {} has {}\n",
+                       one.turbine, one.current->version.revision.value,
+                       values_json(one.current->setpoints, result.change).dump());
+  }
   if (one.outcome != RequestOutcome::saved) {
     return fmt::format("turbine {}: {}: {}\n", one.turbine, name_of(one.outcome),
                        explain(one.reason));
   }
-  return fmt::format("turbine {}: saved as revision {}, in force from cycle {}\n", one.turbine,
-                     one.revision.value, one.start.value);
+  return fmt::format("turbine {}: saved as revision {}, in force from cycle {}{}\n", one.turbine,
+                     one.revision.value, one.start.value, result.is_late(one) ? " (late)" : "");
+}
+
+// Like "150", or "150 at 397; 100 at turbine 3, 4, 17" if they differ.
+std::string values_at(const Json& turbines, const std::string& parameter) {
+  constexpr std::size_t most_named = 4;
+  std::map<int, std::vector<int>> by_value;
+  for (const Json& each : turbines) {
+    if (!each.contains("parameters")) continue;
+    by_value[each.at("parameters").at(parameter)].push_back(each.at("turbine"));
+  }
+  std::vector<std::string> parts;
+  for (const auto& [value, where] : by_value) {
+    parts.push_back(where.size() == turbines.size() ? fmt::to_string(value)
+                    : where.size() > most_named
+                        ? fmt::format("{} at {} turbines", value, where.size())
+                        : fmt::format("{} at turbine {}", value, fmt::join(where, ", ")));
+  }
+  return parts.empty() ? "not known" : fmt::format("{}", fmt::join(parts, "; "));
 }
 
 }  // namespace
@@ -151,13 +178,25 @@ std::string turbine_page(std::string_view turbine_json) {
   return turbine.contains("hold") ? text + '\n' + advice_on_hold(turbine) : text;
 }
 
+std::string parameters_page(std::string_view law_json) {
+  const Json law = Json::parse(law_json);
+  std::string text = fmt::format("control law {}\n", plain(law, "law"));
+  for (const Json& each : law.at("parameters")) {
+    text += fmt::format("\n{} = {}\n  {}. From {} to {}, by default {}.\n", plain(each, "name"),
+                        values_at(law.at("turbines"), each.at("name")), plain(each, "meaning"),
+                        plain(each, "minimum"), plain(each, "maximum"), plain(each, "default"));
+  }
+  return text;
+}
+
 std::string result_page(const Result& result) {
   const bool has_room = result.turbines.size() <= most_rows;
   std::string text;
   std::size_t rows = 0;
   for (const TurbineResult& one : result.turbines) {
-    const bool is_ordinary = one.reason == Reason::none || one.reason == Reason::not_stopped;
-    if ((has_room || !is_ordinary) && ++rows <= most_rows) text += line_of(one);
+    const bool is_ordinary =
+        !result.is_late(one) && (one.reason == Reason::none || one.reason == Reason::not_stopped);
+    if ((has_room || !is_ordinary) && ++rows <= most_rows) text += line_of(one, result);
   }
   if (!has_room) text += describe(result) + '\n';
   if (!has_room && result.count(RequestOutcome::saved) > 0) {

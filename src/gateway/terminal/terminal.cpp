@@ -9,6 +9,7 @@
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
 #include "gateway/json/status.hpp"
+#include "gateway/json/values.hpp"
 #include "gateway/terminal/pages.hpp"
 
 namespace tidal::gateway {
@@ -34,6 +35,17 @@ std::string percent_encoded(std::string_view text) {
   std::string encoded;
   for (const unsigned char byte : text) encoded += fmt::format("%{:02X}", byte);
   return encoded;
+}
+
+Tuning tuning_from_words(const std::vector<std::string>& assignments) {
+  nlohmann::json values;
+  for (const std::string& word : assignments) {
+    const std::size_t sign = word.find('=');
+    if (sign == std::string::npos) throw InputError(fmt::format("write {} as NAME=VALUE", word));
+    const auto number = nlohmann::json::parse(word.substr(sign + 1), nullptr, false);
+    values[word.substr(0, sign)] = number.is_number() ? number : nlohmann::json{};
+  }
+  return tuning_from(values);
 }
 
 void Terminal::get(const std::string& path, Page page) {
@@ -68,7 +80,8 @@ void Terminal::watch(const std::string& path, Page page) {
   }
 }
 
-bool Terminal::order(std::vector<TurbineId> turbines, const Change& change) {
+bool Terminal::order(std::vector<TurbineId> turbines, const Change& change,
+                     std::optional<Revision> seen) {
   const std::size_t count =
       summary_from(body_of(client_.get(summary_path))).value_or(Summary{}).turbines;
   if (count == 0) throw InputError("that is no Tidal gateway; check its URL");
@@ -80,7 +93,9 @@ bool Terminal::order(std::vector<TurbineId> turbines, const Change& change) {
                                  turbines.back(), count - 1));
   }
 
-  const Result result = client_.submit({std::move(turbines), change});
+  Submission submission{std::move(turbines), change};
+  if (seen) submission.seen.assign(submission.turbines.size(), *seen);
+  const Result result = client_.submit(std::move(submission));
   fmt::print("{}", output_ == Output::json ? to_json(result) + '\n' : result_page(result));
   return result.succeeded();
 }

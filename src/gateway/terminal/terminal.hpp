@@ -20,6 +20,9 @@ std::string percent_encoded(std::string_view text);
 // The body of a success. For anything else it throws, as above.
 std::string body_of(Reply reply);
 
+// From words like "power_ramp_kw_s=100".
+Tuning tuning_from_words(const std::vector<std::string>& assignments);
+
 class Terminal {
  public:
   Terminal(const Access& access, Output output) : client_(access), output_(output) {}
@@ -30,7 +33,7 @@ class Terminal {
   void post(const std::string& path, std::string json, Page page);  // if it is safe to repeat
 
   // No turbines means all of them. These say whether it succeeded.
-  bool order(std::vector<TurbineId> turbines, const Change& change);
+  bool order(std::vector<TurbineId> turbines, const Change& change, std::optional<Revision> seen);
   bool reform(TurbineId turbine, Version seen);
   bool play(std::string demo_fault_json);
 

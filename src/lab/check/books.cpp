@@ -80,7 +80,9 @@ void InForce::advance_to(const Stepped& step) {
     if (!change) continue;
     setpoints_ = {change->power_limit_w.value_or(setpoints_.power_limit_w),
                   change->speed_limit_urad_s.value_or(setpoints_.speed_limit_urad_s),
-                  change->run.value_or(setpoints_.run)};
+                  change->run.value_or(setpoints_.run), setpoints_.tuning};
+    std::ranges::transform(change->tuning, setpoints_.tuning, setpoints_.tuning.begin(),
+                           [](auto asked, auto old) { return asked != 0 ? asked : old; });
   }
   if (!known_) setpoints_ = step.setpoints;
   known_ = true;

@@ -11,8 +11,8 @@
 namespace tidal::lab {
 
 // Uses several threads for a large array, and gives the same report however many.
-Report check(const RunInfo& run, const Archive& archive, Law law = pitch_and_brake_law);
-inline Report check(const RunInfo& run, const Evidence& evidence, Law law = pitch_and_brake_law) {
+Report check(const RunInfo& run, const Archive& archive, Law law = installed_law().step);
+inline Report check(const RunInfo& run, const Evidence& evidence, Law law = installed_law().step) {
   return check(run, Archive{evidence}, law);
 }
 

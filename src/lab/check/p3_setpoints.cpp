@@ -113,6 +113,12 @@ void check_setpoints(const UnitRun& run, std::span<const Book> books, Findings& 
   for (const auto& request : run.evidence.requests) {
     const auto place = find_place(places, books, request);
     const bool applied = place.has_value();
+    if (applied) {
+      const std::span amendments{books[place->book].amendments};
+      check_terms(request, amendments.first(place->amendment + 1), findings);
+    }
+    if (request.conflict)
+      check_conflict(request, books, run.timeline.cycle_at(request.at), findings);
     if (request.outcome == RequestOutcome::refused) {
       findings.expect(!applied, p3, run.timeline.cycle_at(request.at),
                       "request {} was refused, and yet applied", number_of(request.request));

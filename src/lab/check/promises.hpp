@@ -20,6 +20,13 @@ std::vector<Rejoin> find_rejoins(const UnitRun& run, const Wholeness& wholeness)
 void check_fence(const UnitRun& run, std::span<const Book> books, Findings& findings);
 void check_agreement(const UnitRun& run, const History& history, Findings& findings);
 void check_setpoints(const UnitRun& run, std::span<const Book> books, Findings& findings);
+
+// Of the request that made the last of `amendments`, and of one that was refused for a conflict.
+void check_terms(const Requested& request, std::span<const Amendment> amendments,
+                 Findings& findings);
+void check_conflict(const Requested& request, std::span<const Book> books, Cycle answered,
+                    Findings& findings);
+
 void check_continuity(const Service& service, Findings& findings);
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);
 void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);

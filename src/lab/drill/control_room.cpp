@@ -17,9 +17,10 @@ bool wait_until(const std::stop_token& stop, TrueTime time) {
 
 }  // namespace
 
-ControlRoom::ControlRoom(const Operators& operators, const gateway::Access& access,
-                         Logbook& logbook, Acknowledgements& acknowledgements)
-    : logbook_(logbook), acknowledgements_(acknowledgements) {
+ControlRoom::ControlRoom(const Scenario& scenario, const gateway::Access& access, Logbook& logbook,
+                         Acknowledgements& acknowledgements)
+    : logbook_(logbook), acknowledgements_(acknowledgements), shift_(scenario.array.turbines) {
+  const Operators& operators = scenario.operators;
   // Even a scenario without operators needs someone to curtail and restart.
   do clients_.emplace_back(access, clients_.size());
   while (clients_.size() < operators.count);
@@ -35,11 +36,13 @@ ControlRoom::ControlRoom(const Operators& operators, const gateway::Access& acce
 }
 
 void ControlRoom::request(const OperatorRequest& request) {
-  clients_[request.sender].submit(
-      {request.turbines, request.change},
-      [this, request, sent = os::true_now()](const gateway::Result& result) {
-        conclude(request, sent, result);
-      });
+  std::unique_lock lock{shift_mutex_};
+  const gateway::Submission submission = shift_.submission_for(request);
+  lock.unlock();
+  clients_[request.sender].submit(submission, [this, request, submission, sent = os::true_now()](
+                                                  const gateway::Result& result) {
+    conclude(request, submission, sent, result);
+  });
 }
 
 void ControlRoom::restart(TurbineId turbine) {
@@ -62,17 +65,17 @@ Views ControlRoom::drain() {
   return {views_asked_, views_served_};
 }
 
-void ControlRoom::conclude(const OperatorRequest& request, TrueTime sent,
-                           const gateway::Result& result) {
+void ControlRoom::conclude(const OperatorRequest& request, const gateway::Submission& submission,
+                           TrueTime sent, const gateway::Result& result) {
   const TrueTime answered = os::true_now();
-  for (const gateway::TurbineResult& each : result.turbines) {
+  std::unique_lock lock{shift_mutex_};
+  const std::vector<Requested> records = shift_.conclude(request, submission, sent, result);
+  lock.unlock();
+  for (std::size_t place = 0; place < records.size(); ++place) {
+    const gateway::TurbineResult& each = result.turbines[place];
     if (each.reason == gateway::Reason::not_stopped) continue;  // there was nothing to restart
     if (each.outcome == RequestOutcome::saved) acknowledgements_.add(each.turbine);
-    Change change = request.change;
-    if (change.release_stop) change.release_stop = each.released_stop;
-    logbook_.add({answered, NodeId::turbine(each.turbine),
-                  Requested{result.id, change, request.curtailment, each.outcome, each.revision,
-                            each.start, request.due, sent}});
+    logbook_.add({answered, NodeId::turbine(each.turbine), records[place]});
   }
 }
 

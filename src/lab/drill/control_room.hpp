@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <deque>
+#include <mutex>
 #include <thread>
 
 #include "gateway/client/client.hpp"
@@ -22,7 +23,7 @@ struct Views {
 class ControlRoom {
  public:
   // The operators start watching at once.
-  ControlRoom(const Operators& operators, const gateway::Access& access, Logbook& logbook,
+  ControlRoom(const Scenario& scenario, const gateway::Access& access, Logbook& logbook,
               Acknowledgements& acknowledgements);
 
   void request(const OperatorRequest& request);
@@ -34,12 +35,15 @@ class ControlRoom {
   Views drain();
 
  private:
-  void conclude(const OperatorRequest& request, TrueTime sent, const gateway::Result& result);
+  void conclude(const OperatorRequest& request, const gateway::Submission& submission,
+                TrueTime sent, const gateway::Result& result);
   void watch(const std::stop_token& stop, double hz);
   void look_for_stops(const std::stop_token& stop, AutoRestart policy);
 
   Logbook& logbook_;
   Acknowledgements& acknowledgements_;
+  std::mutex shift_mutex_;
+  Shift shift_;
   std::uint64_t views_asked_ = 0;
   std::atomic<std::uint64_t> views_served_ = 0;
   std::deque<gateway::Client> clients_;

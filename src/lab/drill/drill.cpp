@@ -127,7 +127,7 @@ class Drill {
     os::sleep_until(first_commanded + lead_in(scenario_));
     disks_.keep_copies(supervisor_);
     Acknowledgements acknowledgements;
-    ControlRoom control_room{scenario_.operators, access_, logbook_, acknowledgements};
+    ControlRoom control_room{scenario_, access_, logbook_, acknowledgements};
     ProcessExecutor executor{{lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
     setting_.began(access_);
     const ResourceMeter meter{supervisor_};

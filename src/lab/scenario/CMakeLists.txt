@@ -1,1 +1,1 @@
-tidal_library(scenario tidal_config tidal_record tidal_os nlohmann_json::nlohmann_json fmt::fmt)
+tidal_library(scenario tidal_config tidal_gateway_core tidal_os nlohmann_json::nlohmann_json fmt::fmt)

@@ -62,6 +62,7 @@ void describe(Form& form, Operators& operators) {
   form.number("zipf", operators.zipf, 0, 10);
   form.number("watch_hz", operators.watch_hz, 0, 1000);
   form.number("dispatch_hz", operators.dispatch_hz, 0, 100);
+  form.number("variety", operators.variety, 0, 1);
   form.whole("auto_restarts", operators.auto_restarts, 0, 1'000'000);
   form.span("auto_restart_after_ms", operators.auto_restart_after, 1ms, 0s, longest);
 }

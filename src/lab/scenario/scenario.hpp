@@ -36,6 +36,7 @@ struct Operators {
   double zipf = 0;
   double watch_hz = 0;
   double dispatch_hz = 0;  // array-wide power limits
+  double variety = 0;  // the share of their setpoints that are something else: see Workload::vary
   // They restart a stopped turbine unbidden, this often at most and this long after they see it.
   std::uint32_t auto_restarts = 0;
   Duration auto_restart_after = 1s;
@@ -120,7 +121,7 @@ struct Scenario {
 };
 
 // Each use of the seed has a stream of its own, so adding load does not change whom faults hit.
-enum class Purpose : std::uint8_t { crystals, events, operators, sea };
+enum class Purpose : std::uint8_t { crystals, events, operators, sea, variety, ledger };
 Random random_for(const Scenario& scenario, Purpose purpose);
 
 // How long after the first commands the scenario begins. The judged window opens with the first

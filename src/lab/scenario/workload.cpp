@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "control/law.hpp"
+
 namespace tidal::lab {
 namespace {
 
@@ -26,9 +28,42 @@ OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, doubl
           .curtailment = true};
 }
 
+gateway::Submission Shift::submission_for(const OperatorRequest& request) const {
+  gateway::Submission submission{request.turbines, request.change};
+  if (!request.conditional) return submission;
+  for (const TurbineId turbine : request.turbines) submission.seen.push_back(told_[turbine]);
+  return submission;
+}
+
+std::vector<Requested> Shift::conclude(const OperatorRequest& request,
+                                       const gateway::Submission& sent, TrueTime sent_at,
+                                       const gateway::Result& result) {
+  std::vector<Requested> records;
+  for (const gateway::TurbineResult& each : result.turbines) {
+    Requested record{.request = result.id,
+                     .change = request.change,
+                     .curtailment = request.curtailment,
+                     .outcome = each.outcome,
+                     .revision = each.revision,
+                     .start = each.start,
+                     .due = request.due,
+                     .sent = sent_at,
+                     .named_start = result.start <= each.expiry ? result.start : Cycle{},
+                     .before = each.before,
+                     .conflict = each.current.has_value()};
+    if (!sent.seen.empty()) record.seen = sent.seen[records.size()];
+    if (each.released_stop != Cycle{}) record.change.release_stop = each.released_stop;
+    records.push_back(record);
+    Revision& told = told_[each.turbine];
+    told = std::max(told, each.current ? each.current->version.revision : each.revision);
+  }
+  return records;
+}
+
 Workload::Workload(const Scenario& scenario, TrueTime start)
     : operators_(scenario.operators),
       random_(random_for(scenario, Purpose::operators)),
+      variety_(random_for(scenario, Purpose::variety)),
       turbines_(scenario.array.turbines) {
   std::iota(turbines_.begin(), turbines_.end(), 0);
   // Shuffled, or the busiest turbines would be neighbours in the schedule.
@@ -61,8 +96,29 @@ OperatorRequest Workload::take_setpoint() {
   } else {
     request.change.power_limit_w = percent_of(rated_power_w, random_.between(40, 100));
   }
+  if (variety_.chance(operators_.variety)) vary(request);
   next_setpoint_ += draw_gap();
   return request;
+}
+
+// Makes it a stop or a start, a change of parameters, or one for all turbines; and perhaps a
+// conditional one, or one with an idempotency key.
+void Workload::vary(OperatorRequest& request) {
+  const std::span<const Parameter> parameters = installed_law().parameters;
+  if (variety_.chance(0.15)) {
+    request.change = {.run = variety_.chance(0.7)};
+  } else if (variety_.chance(0.3) && !parameters.empty()) {
+    const std::size_t place = variety_.below(parameters.size());
+    const Parameter& parameter = parameters[place];
+    request.change = {};
+    request.change.tuning.at(place) = static_cast<std::uint16_t>(
+        parameter.minimum + variety_.below(parameter.maximum - parameter.minimum + 1));
+  }
+  request.curtailment = variety_.chance(std::min(0.1, 1.0 / static_cast<double>(turbines_.size())));
+  if (request.curtailment) request.turbines = turbines_;
+  request.conditional = variety_.chance(0.5);
+  // A stop is applied even where its key cannot be checked, so a repeat may apply again.
+  request.keyed = variety_.chance(0.3) && request.change.run.value_or(true);
 }
 
 OperatorRequest Workload::take_dispatch() {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "gateway/core/submission.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace tidal::lab {
@@ -13,9 +14,26 @@ namespace tidal::lab {
 struct OperatorRequest {
   TrueTime due;
   std::uint16_t sender = 0;         // which operator; zero if the scenario has none
-  std::vector<TurbineId> turbines;  // just one, unless it is a curtailment
+  std::vector<TurbineId> turbines;  // several only if it is a curtailment
   Change change;
   bool curtailment = false;
+  bool conditional = false;  // on the newest revisions that the operators have been told of
+  bool keyed = false;        // by an idempotency key, and repeated; only in the simulator
+};
+
+// The operators' shared memory of what they were told, and their record of it.
+class Shift {
+ public:
+  explicit Shift(TurbineId turbines) : told_(turbines) {}
+
+  [[nodiscard]] gateway::Submission submission_for(const OperatorRequest& request) const;
+
+  // One for each turbine of the result, in order.
+  std::vector<Requested> conclude(const OperatorRequest& request, const gateway::Submission& sent,
+                                  TrueTime sent_at, const gateway::Result& result);
+
+ private:
+  std::vector<Revision> told_;
 };
 
 // A curtailment of these turbines to a share of their rated power.
@@ -32,10 +50,12 @@ class Workload {
  private:
   OperatorRequest take_setpoint();
   OperatorRequest take_dispatch();
+  void vary(OperatorRequest& request);
   Duration draw_gap();
 
   Operators operators_;
   Random random_;
+  Random variety_;
   std::vector<TurbineId> turbines_;
   std::vector<TurbineId> by_rank_;
   std::vector<double> weight_up_to_rank_;

@@ -5,21 +5,31 @@ namespace {
 
 constexpr Duration look_period = 100ms;
 constexpr std::int64_t patience_cycles = 300;
+constexpr Duration longest_until_repeat = 2500ms;  // well past a receipt's life
+
+Hash key_of(RequestId call) { return Hash{static_cast<std::uint64_t>(call)}; }
 
 }  // namespace
 
 ControlRoom::ControlRoom(Stage& stage, std::deque<GatewayProcess>& gateways)
-    : stage_(stage), gateways_(gateways), auto_restart_(stage.scenario.operators) {
+    : stage_(stage),
+      gateways_(gateways),
+      ledger_(stage, gateways),
+      shift_(stage.scenario.array.turbines),
+      auto_restart_(stage.scenario.operators) {
   stage.agenda.every(look_period, [this] { look_around(); });
 }
 
 void ControlRoom::request(const OperatorRequest& request) {
-  Call call{request, {.id = RequestId{stage_.random.next()}}, stage_.now()};
+  Call call{request, shift_.submission_for(request), RequestId{stage_.random.next()}, stage_.now()};
   const GatewayProcess* asked = running_gateway(request.sender);
   if (asked == nullptr) return give_up(call, RequestOutcome::refused);
-  call.label.expiries =
-      gateway::expiries_for(request.turbines, asked->view().cycles(asked->local_now()));
-  attempt(calls_[call.label.id] = call);
+  if (!request.keyed) {
+    const std::vector<Cycle> cycles = asked->view().cycles(asked->local_now());
+    call.submission.label = {call.id, gateway::expiries_for(request.turbines, cycles)};
+    call.submission.start = gateway::start_for(call.submission, cycles);
+  }
+  attempt(calls_[call.id] = call);
 }
 
 void ControlRoom::restart_turbine(TurbineId turbine) {
@@ -54,13 +64,14 @@ void ControlRoom::attempt(Call& call) {
   if (asked == nullptr) return;
   call.gateway = asked;
   call.gateway_life = asked->incarnation();
-  call.label.first_attempt = ++call.attempts == 1;
-  asked->submit({call.request.turbines, call.request.change, call.label},
-                [this, id = call.label.id, number = call.attempts](const gateway::Result& result) {
-                  const auto open = calls_.find(id);
-                  if (open == calls_.end() || open->second.attempts != number) return;
-                  conclude(calls_.extract(open).mapped(), result.turbines);
-                });
+  const auto hear = [this, id = call.id, number = ++call.attempts](const gateway::Result& result) {
+    const auto open = calls_.find(id);
+    if (open == calls_.end() || open->second.attempts != number) return;
+    conclude(calls_.extract(open).mapped(), result);
+  };
+  if (call.request.keyed) return ledger_.submit(*asked, key_of(call.id), call.submission, hear);
+  call.submission.label->first_attempt = call.attempts == 1;
+  asked->submit(call.submission, hear);
 }
 
 void ControlRoom::look_around() {
@@ -81,19 +92,31 @@ void ControlRoom::look_around() {
   }
 }
 
-void ControlRoom::conclude(const Call& call, const std::vector<gateway::TurbineResult>& results) {
-  for (const gateway::TurbineResult& result : results) {
-    stage_.record(
-        {stage_.now(), NodeId::turbine(result.turbine),
-         Requested{call.label.id, call.request.change, call.request.curtailment, result.outcome,
-                   result.revision, result.start, call.request.due, call.sent, call.attempts > 1}});
+// A client with a key may repeat its request at any time, as if the answer had been lost.
+void ControlRoom::conclude(const Call& call, const gateway::Result& result) {
+  record(call, result);
+  if (!call.request.keyed || call.attempts > 2 || result.count(RequestOutcome::refused) > 0) return;
+  stage_.agenda.after(draw_between(stage_.random, 1ms, longest_until_repeat), [this, call] {
+    Call& repeat = calls_[call.id] = call;
+    repeat.request.due = repeat.sent = stage_.now();
+    attempt(repeat);
+  });
+}
+
+void ControlRoom::record(const Call& call, const gateway::Result& result) {
+  std::size_t place = 0;
+  for (Requested& record : shift_.conclude(call.request, call.submission, call.sent, result)) {
+    if (call.request.keyed) record.request = gateway::id_for(key_of(call.id), {});
+    record.retried = call.attempts > 1;
+    stage_.record({stage_.now(), NodeId::turbine(result.turbines[place++].turbine), record});
   }
 }
 
 void ControlRoom::give_up(const Call& call, RequestOutcome outcome) {
-  std::vector<gateway::TurbineResult> results;
-  for (const TurbineId turbine : call.request.turbines) results.push_back({turbine, outcome});
-  conclude(call, results);
+  gateway::Result result{call.id};
+  for (const TurbineId turbine : call.request.turbines)
+    result.turbines.push_back({turbine, outcome});
+  record(call, result);
 }
 
 GatewayProcess* ControlRoom::running_gateway(std::size_t preferred) {

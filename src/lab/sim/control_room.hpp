@@ -6,7 +6,7 @@
 #include <map>
 
 #include "lab/scenario/workload.hpp"
-#include "lab/sim/gateway_process.hpp"
+#include "lab/sim/key_ledger.hpp"
 
 namespace tidal::lab::sim {
 
@@ -25,7 +25,8 @@ class ControlRoom {
  private:
   struct Call {
     OperatorRequest request;
-    gateway::Label label;
+    gateway::Submission submission;
+    RequestId id{};
     TrueTime sent;
     std::uint32_t attempts = 0;  // only the latest one's answer is listened to
     GatewayProcess* gateway = nullptr;
@@ -34,13 +35,16 @@ class ControlRoom {
 
   void attempt(Call& call);
   void look_around();
-  void conclude(const Call& call, const std::vector<gateway::TurbineResult>& results);
+  void conclude(const Call& call, const gateway::Result& result);
+  void record(const Call& call, const gateway::Result& result);
   void give_up(const Call& call, RequestOutcome outcome);
   GatewayProcess* running_gateway(std::size_t preferred);
   Latch latch_of(TurbineId turbine);
 
   Stage& stage_;
   std::deque<GatewayProcess>& gateways_;
+  KeyLedger ledger_;
+  Shift shift_;
   std::map<RequestId, Call> calls_;
   AutoRestart auto_restart_;
 };

@@ -47,6 +47,24 @@ void count_reformations(Coverage& coverage, const Run& run) {
   count(coverage, "re-formed: by override", overridden);
 }
 
+void count_terms(Coverage& coverage, const Evidence& evidence) {
+  const auto count_if = [&](std::string_view what, auto is_one) {
+    std::uint64_t times = 0;
+    for (const UnitEvidence& unit : evidence.units)
+      times += std::ranges::count_if(unit.requests, is_one);
+    count(coverage, fmt::format("request: {}", what), times);
+  };
+  count_if("conflict", [](const Requested& one) { return one.conflict; });
+  count_if("parameters", [](const Requested& one) { return one.change.tuning != Tuning{}; });
+  count_if("told what was before", [](const Requested& one) { return one.before.has_value(); });
+  count_if("started as named", [](const Requested& one) {
+    return one.named_start != Cycle{} && one.start == one.named_start;
+  });
+  count_if("started late", [](const Requested& one) {
+    return one.named_start != Cycle{} && one.start > one.named_start;
+  });
+}
+
 }  // namespace
 
 Coverage coverage_of(const Run& run) {
@@ -62,6 +80,7 @@ Coverage coverage_of(const Run& run) {
     count(coverage, fmt::format("replica: {}", branch_names.at(index)), run.branches.at(index));
   }
   count_reformations(coverage, run);
+  count_terms(coverage, evidence);
   count(coverage, "fault: on a leader", run.report.figures.leader_faults);
   return coverage;
 }

@@ -110,6 +110,7 @@ Scenario draw_scenario(std::uint64_t seed) {
   scenario.name = fmt::format("seed {}, {}", seed, tolerated ? "one fault at a time" : "overlaps");
   (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, dice);
   if (dice.chance(0.4)) draw_drains(scenario, dice);
+  scenario.operators.variety = dice.one_of({0.0, 0.3, 1.0});
   add_recovery(scenario, !tolerated && needs_engineer(scenario));
   return scenario;
 }

@@ -20,7 +20,18 @@ void GatewayProcess::set_drained(HostId host, bool drained) {
   interrupt();
 }
 
+void GatewayProcess::write_down(const gateway::KeyClaim& claim) {
+  keys_->hear(claims_on_disk_.emplace_back(claim), local_now());
+}
+
+void GatewayProcess::boot(DiskFate /*disk*/) {
+  gateway_.emplace(charter_, incarnation());
+  keys_.emplace(static_cast<std::uint8_t>(id().unit), stage().schedule.gateways.size(), view());
+  for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->hear(claim, local_now());
+}
+
 void GatewayProcess::halt() {
+  keys_.reset();
   gateway_.reset();
   callers_.clear();
 }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "gateway/core/gateway.hpp"
+#include "gateway/core/key_book.hpp"
 #include "lab/sim/process.hpp"
 
 namespace tidal::lab::sim {
@@ -14,14 +15,16 @@ class GatewayProcess final : public Process {
 
   GatewayProcess(Stage& stage, NodeId id);
 
-  // These four only while it is running. If it dies first, `done` is never called.
+  // These only while it is running. If it dies first, `done` is never called.
   void submit(const gateway::Submission& submission, Done done);
   void reform(TurbineId turbine, Version seen);
   void set_drained(HostId host, bool drained);
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
+  gateway::KeyBook& keys() { return *keys_; }
+  void write_down(const gateway::KeyClaim& claim);
 
  private:
-  void boot(DiskFate /*disk*/) override { gateway_.emplace(charter_, incarnation()); }
+  void boot(DiskFate /*disk*/) override;
   void halt() override;
   void receive(Bytes bytes, LocalTime arrived) override { gateway_->receive(bytes, arrived); }
   Wake advance(LocalTime now) override { return {gateway_->advance(now), true}; }
@@ -32,6 +35,8 @@ class GatewayProcess final : public Process {
 
   gateway::GatewayCharter charter_;
   std::optional<gateway::Gateway> gateway_;
+  std::optional<gateway::KeyBook> keys_;
+  std::vector<gateway::KeyClaim> claims_on_disk_;
   std::map<gateway::Ticket, Done> callers_;
 };
 

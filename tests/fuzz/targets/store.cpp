@@ -79,7 +79,7 @@ std::optional<T> load_and_save(MemoryFile file, const T& next) {
 std::vector<Input> seeds() {
   OrderBook book{.version = {Cycle{100}, Revision{1}}};
   book.pending.push_back({});
-  book.receipts.push_back({RequestId{1}, Cycle{200}});
+  book.receipts.push_back({RequestId{1}, 200});
   return {seed_of(book), seed_of(TurbineMemory{Cycle{100}, Cycle{200}})};
 }
 

@@ -1,0 +1,94 @@
+// Makes an idempotency key apply at most once, for far longer than a unit keeps a receipt.
+//
+// The first gateway to meet a key *claims* it: it fixes the request's label, and writes that to the
+// ledger before it sends anything. Whoever meets the key again sends the same label, so the units
+// know it for a repeat, or find it expired.
+//
+// A gateway that cannot reach the others goes on *alone*, or the loss of one would stop them all.
+// It cannot tell whether they are dead or doing the same, but the unit can. The unit notes when it
+// last took a key from a gateway that was alone, and takes none from another gateway that has not
+// read the ledger up to then. So two gateways that are cut off from each other never both apply a
+// key, and the one that comes second says that it cannot know.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "gateway/core/array_view.hpp"
+#include "gateway/core/submission.hpp"
+
+namespace tidal::gateway {
+
+inline constexpr Duration key_lifetime = 1h;
+
+struct KeyClaim {
+  Hash key{};
+  Hash body{};
+  std::uint8_t gateway = 0;
+  Cycle start;
+  std::vector<Cycle> expiries;      // these two by the submission's turbines
+  std::vector<Cycle> shared_until;  // see KeyCheck
+
+  friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
+};
+
+class KeyBook {
+ public:
+  KeyBook(std::uint8_t self, std::size_t gateways, const ArrayView& array)
+      : self_(self), gateways_(gateways), array_(array) {}
+
+  // Call often. This gateway has heard every claim that any other made before `caught_up_at`.
+  void advance(std::optional<LocalTime> caught_up_at, LocalTime now);
+
+  [[nodiscard]] const KeyClaim* find(Hash key) const;
+
+  // For a new key. Null if the book is full, or this gateway has not caught up since it started:
+  // its disk may be old without its knowing.
+  const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
+
+  // So many gateways have this one's claim on their disks.
+  void settle(Hash key, std::size_t copies);
+
+  // From the ledger.
+  void hear(const KeyClaim& claim, LocalTime now);
+
+  // The submission under its key's label. None while no disk holds the claim, unless it is a stop.
+  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key,
+                                                   bool first_attempt) const;
+
+  // Takes back the refusals that the same key under another gateway's label could still belie.
+  void doubt_refusals(Result& result, Hash key) const;
+
+ private:
+  struct Entry {
+    KeyClaim claim;
+    std::size_t copies = 0;
+    bool contested = false;  // another gateway claimed the key too
+  };
+
+  // Each unit had decided its cycle by then.
+  struct Snapshot {
+    LocalTime taken;
+    std::vector<Cycle> decided;
+  };
+
+  const KeyClaim& add(const Entry& entry, LocalTime now);
+  [[nodiscard]] Snapshot snapshot(LocalTime now) const;
+
+  std::uint8_t self_;
+  std::size_t gateways_;
+  const ArrayView& array_;
+  std::optional<Snapshot> shared_;  // the newest from before it had caught up
+  std::optional<Snapshot> next_shared_;
+  std::map<Hash, Entry> entries_;
+  std::deque<std::pair<LocalTime, Hash>> by_age_;
+  std::size_t bytes_ = 0;
+};
+
+// Units know a keyed request by this.
+RequestId id_for(Hash key, Hash body);
+
+// The answer to a key that can be neither claimed nor sent.
+Result unchecked(const Submission& submission);
+
+}  // namespace tidal::gateway

@@ -1,0 +1,26 @@
+// Setpoints and the control law's parameters, under the names that the HTTP interface gives them.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "gateway/core/array_view.hpp"
+
+namespace tidal::gateway {
+
+// Of `setpoints`, only the values that `named` sets.
+nlohmann::json values_json(const Setpoints& setpoints, const Change& named);
+
+// The values that a change asks for.
+nlohmann::json values_json(const Change& change);
+
+// Whatever is not given is left at its default.
+Setpoints values_from(const nlohmann::json& values);
+
+// From an object of parameters by name. Throws InputError for one that the law would not take.
+Tuning tuning_from(const nlohmann::json& parameters);
+
+// The law, its parameters, and their values at each turbine.
+std::string law_json(const ArrayView& array, LocalTime now);
+
+}  // namespace tidal::gateway

@@ -1,0 +1,93 @@
+// P3, for what a request asks beyond its values: it overwrites nothing unseen, it starts no earlier
+// than the cycle that it names, and what its answer says of other revisions is true.
+#include <algorithm>
+
+#include "lab/check/promises.hpp"
+
+namespace tidal::lab {
+namespace {
+
+constexpr PromiseId p3 = PromiseId::p3;
+
+bool set_the_same_value(const Change& one, const Change& other) {
+  return (one.power_limit_w && other.power_limit_w) ||
+         (one.speed_limit_urad_s && other.speed_limit_urad_s) || (one.run && other.run) ||
+         (one.tuning != Tuning{} && other.tuning != Tuning{});
+}
+
+bool is_conditional(const Requested& request) {
+  return request.seen && request.change.run.value_or(true);
+}
+
+// Those among `amendments` that came after what the operator saw.
+std::span<const Amendment> unseen(std::span<const Amendment> amendments, const Requested& request) {
+  const auto first =
+      std::ranges::upper_bound(amendments, request.seen.value_or(Revision{}), {},
+                               [](const Amendment& each) { return each.enrolled.revision; });
+  return {first, amendments.end()};
+}
+
+// What the newest of `earlier` to set a value made it, unless that is not on record.
+template <typename Value>
+std::optional<Value> last_set(std::span<const Amendment> earlier, auto value_of) {
+  for (auto each = earlier.rbegin(); each != earlier.rend() && each->change; ++each) {
+    if (const std::optional<Value> value = std::invoke(value_of, *each->change)) return value;
+  }
+  return std::nullopt;
+}
+
+// Whether `told` gives each value that `named` sets as `earlier` left it.
+bool tells_truly(const Setpoints& told, const Change& named, std::span<const Amendment> earlier) {
+  const auto agrees = [&]<typename Value>(Value value, auto value_of) {
+    return !std::invoke(value_of, named) ||
+           last_set<Value>(earlier, value_of).value_or(value) == value;
+  };
+  for (std::size_t place = 0; place < told.tuning.size(); ++place) {
+    const auto parameter = [place](const Change& change) {
+      return change.tuning[place] != 0 ? std::optional{change.tuning[place]} : std::nullopt;
+    };
+    if (!agrees(told.tuning[place], parameter)) return false;
+  }
+  return agrees(told.power_limit_w, &Change::power_limit_w) &&
+         agrees(told.speed_limit_urad_s, &Change::speed_limit_urad_s) &&
+         agrees(told.run, &Change::run);
+}
+
+}  // namespace
+
+void check_terms(const Requested& request, std::span<const Amendment> amendments,
+                 Findings& findings) {
+  const Enrolled& enrolled = amendments.back().enrolled;
+  const std::span<const Amendment> earlier = amendments.first(amendments.size() - 1);
+  if (request.named_start != Cycle{}) {
+    findings.expect(enrolled.start >= request.named_start, p3, enrolled.start,
+                    "revision {} started before cycle {}, which was named", enrolled.revision.value,
+                    request.named_start.value);
+  }
+  if (is_conditional(request)) {
+    const bool overwrites = std::ranges::any_of(unseen(earlier, request), [&](const auto& other) {
+      return other.change && set_the_same_value(*other.change, request.change);
+    });
+    findings.expect(!overwrites, p3, enrolled.start, "revision {} overwrote a value unseen",
+                    enrolled.revision.value);
+  }
+  if (request.before && request.start == enrolled.start) {
+    findings.expect(tells_truly(*request.before, request.change, earlier), p3, enrolled.start,
+                    "revision {} was told other values than came before it",
+                    enrolled.revision.value);
+  }
+}
+
+void check_conflict(const Requested& request, std::span<const Book> books, Cycle answered,
+                    Findings& findings) {
+  const auto may_explain = [&](const Amendment& other) {
+    return !other.change || set_the_same_value(*other.change, request.change);
+  };
+  const bool is_real = is_conditional(request) && std::ranges::any_of(books, [&](const Book& book) {
+                         return !book.origin_known ||
+                                std::ranges::any_of(unseen(book.amendments, request), may_explain);
+                       });
+  findings.expect(is_real, p3, answered, "a request was refused for a conflict that it had not");
+}
+
+}  // namespace tidal::lab

@@ -1,0 +1,62 @@
+#include "lab/sim/key_ledger.hpp"
+
+#include <algorithm>
+
+namespace tidal::lab::sim {
+namespace {
+
+constexpr Duration exchange_period = 100ms;
+constexpr double chance_of_link_change = 0.05;  // in each period
+constexpr Duration write_time = 3ms;
+
+void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
+          bool first_attempt, const GatewayProcess::Done& done) {
+  const auto labelled = asked.keys().labelled(submission, key, first_attempt);
+  if (!labelled) return done(gateway::unchecked(submission));
+  asked.submit(*labelled, [&asked, key, done](gateway::Result result) {
+    asked.keys().doubt_refusals(result, key);
+    done(result);
+  });
+}
+
+}  // namespace
+
+KeyLedger::KeyLedger(Stage& stage, std::deque<GatewayProcess>& gateways)
+    : stage_(stage), gateways_(gateways), random_(random_for(stage.scenario, Purpose::ledger)) {
+  stage.agenda.every(exchange_period, [this] {
+    if (random_.chance(chance_of_link_change)) linked_ = !linked_;
+    exchange();
+  });
+}
+
+void KeyLedger::submit(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
+                       const GatewayProcess::Done& done) {
+  if (asked.keys().find(key) != nullptr) return send(asked, key, submission, false, done);
+  const gateway::KeyClaim* made = asked.keys().claim(key, {}, submission, asked.local_now());
+  if (made == nullptr) return done(gateway::unchecked(submission));
+
+  const auto settle = [=, this, &asked, claim = *made, life = asked.incarnation()] {
+    if (!asked.is_running() || asked.incarnation() != life) return;
+    asked.write_down(claim);
+    unshared_.push_back(claim);
+    asked.keys().settle(key, exchange() ? gateways_.size() : 1);
+    send(asked, key, submission, true, done);
+  };
+  stage_.agenda.after(write_time, settle);
+}
+
+bool KeyLedger::exchange() {
+  if (!linked_ && gateways_.size() > 1) return false;
+  if (!std::ranges::all_of(gateways_, &GatewayProcess::is_running)) return false;
+  for (std::size_t index = 0; index < gateways_.size(); ++index) {
+    GatewayProcess& each = gateways_[index];
+    for (const gateway::KeyClaim& claim : unshared_) {
+      if (claim.gateway != index) each.write_down(claim);
+    }
+    each.keys().advance(each.local_now(), each.local_now());
+  }
+  unshared_.clear();
+  return true;
+}
+
+}  // namespace tidal::lab::sim
