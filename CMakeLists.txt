@@ -25,6 +25,7 @@ include(cmake/libraries.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(src)
+add_subdirectory(examples/own_law)
 add_subdirectory(bench/skeleton)
 add_subdirectory(deploy)
 add_subdirectory(bench/watchers)

@@ -48,6 +48,26 @@ function(tidal_tests name)
                        DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ${properties})
 endfunction()
 
+# tidal_programs_with_law(NAME source...): Tidal's four programs again, as the target NAME and in a
+# folder of that name, with the control law that these sources define. They are only linked anew.
+function(tidal_programs_with_law name)
+  add_library(${name}_objects OBJECT ${ARGN})
+  target_link_libraries(${name}_objects PRIVATE tidal_control)
+  add_custom_target(${name})
+  foreach(program tidal tidal-controller tidal-gateway tidal-plant)
+    set(twin ${name}-${program})
+    add_executable(${twin} $<TARGET_OBJECTS:${name}_objects> $<TARGET_OBJECTS:${program}>)
+    foreach(property LINK_LIBRARIES LINK_OPTIONS INTERPROCEDURAL_OPTIMIZATION)
+      get_property(value TARGET ${program} PROPERTY ${property})
+      set_property(TARGET ${twin} PROPERTY ${property} ${value})
+    endforeach()
+    set_target_properties(${twin} PROPERTIES OUTPUT_NAME ${program} LINKER_LANGUAGE CXX
+                                             RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/${name})
+    add_dependencies(${twin} ${program})
+    add_dependencies(${name} ${twin})
+  endforeach()
+endfunction()
+
 # tidal_folders(FOLDER...): adds these folders, in this order.
 function(tidal_folders)
   foreach(folder ${ARGN})

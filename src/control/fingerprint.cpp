@@ -29,14 +29,19 @@ LawInput drawn_situation(Random& random) {
 
 }  // namespace
 
-Hash fingerprint_of(Law law) {
+Hash fingerprint_of(const ControlLaw& law) {
   Random random{0};
-  Hash hash = hash_of(law_version);
+  ensure(law.parameters.size() <= Tuning{}.size(), "a law has more parameters than a Tuning holds");
+  Hash hash = hash_of(std::array{hash_of(law_version), law.vocabulary()});
+  for (const Parameter& each : law.parameters) {
+    ensure(each.minimum > 0 && each.allows(each.usual), "a parameter's range is wrong");
+    hash = hash_of(std::array{hash, hash_of(std::array{each.minimum, each.usual, each.maximum})});
+  }
   for (int episode = 0; episode < episodes; ++episode) {
     LawMemory memory{};
     LawInput input = drawn_situation(random);
     for (int step = 0; step < steps_per_episode; ++step) {
-      const Actuation actuation = law(memory, input);
+      const Actuation actuation = law.step(memory, input);
       hash = hash_of(std::array{hash, hash_of(actuation), hash_of(memory)});
       input.elapsed = 10ms * (1 + up_to(4, random));
       input.sensors.flow_mm_s += up_to(20, random) - 10;

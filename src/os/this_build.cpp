@@ -48,7 +48,7 @@ std::uint32_t build_id() {
 
 Build this_build() { return {.release = {TIDAL_RELEASE}, .id = build_id()}; }
 
-Build controller_build(Law law) {
+Build controller_build(const ControlLaw& law) {
   Build build = this_build();
   build.disk = disk_version;
   build.law = fingerprint_of(law);

@@ -9,7 +9,7 @@
 namespace tidal::os {
 
 Build this_build();
-Build controller_build(Law law);
+Build controller_build(const ControlLaw& law);
 
 // Such as "0.1.0+3fa9c2d1". `readelf -n` shows the same digits.
 std::string name_of(const Build& build);

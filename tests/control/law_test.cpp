@@ -148,6 +148,51 @@ TEST(Law, MakesNoBumpFromBlankMemoryOnASpinningRotor) {
   expect_no_bump(loop);
 }
 
+// Each parameter at one end of its range, as the bits of `corner` say.
+Tuning corner_of_the_ranges(unsigned corner) {
+  Tuning tuning{};
+  std::size_t place = 0;
+  for (const Parameter& parameter : installed_law().parameters) {
+    tuning.at(place) = (corner >> place & 1U) != 0 ? parameter.maximum : parameter.minimum;
+    ++place;
+  }
+  return tuning;
+}
+
+constexpr unsigned corners_of_gains_and_ramps = 1U << 5U;
+constexpr unsigned at_highest_cut_out = 1U << 6U;
+
+TEST(Law, MakesNoBumpWhenItsParametersChange) {
+  ClosedLoop loop = at_full_load();
+  for (unsigned corner = 0; corner < corners_of_gains_and_ramps; ++corner) {
+    loop.setpoints.tuning = corner_of_the_ranges(corner | at_highest_cut_out);
+    expect_no_bump(loop);
+  }
+}
+
+TEST(Law, NeitherRacesNorHuntsAtAnyCornerOfItsParameters) {
+  for (unsigned corner = 0; corner < corners_of_gains_and_ramps; ++corner) {
+    SCOPED_TRACE(corner);
+    ClosedLoop loop = at_full_load();
+    loop.setpoints.tuning = corner_of_the_ranges(corner | at_highest_cut_out);
+    for (const std::int32_t limit_w : {0, rated_power_w}) {
+      loop.setpoints.power_limit_w = limit_w;
+      loop.run_for(60s);
+      EXPECT_NEAR(loop.rotor().power_w(), limit_w, 500);
+      expect_no_bump(loop);
+    }
+    EXPECT_LT(loop.top_speed_rad_s, 1.1 * ratings::speed_rad_s);
+  }
+}
+
+TEST(Law, ParksWhenItsCutOutIsLoweredBelowTheFlow) {
+  ClosedLoop loop = at_full_load();
+  loop.setpoints.tuning = corner_of_the_ranges(0);
+  loop.run_for(20s);
+  EXPECT_EQ(loop.actuation.mode, Mode::parked);
+  EXPECT_FALSE(loop.latch().is_set());
+}
+
 TEST(Law, ResumesFromWhereASafeStopLeftTheBlades) {
   ClosedLoop loop = at_full_load();
   loop.stop_safely();
@@ -222,7 +267,10 @@ TEST(Law, AnswersWithinRangeWhateverItsMemoryAndInput) {
     for (std::uint64_t& word : memory) maybe_spoil(word);
     LawInput input{healthy, {}, random.chance(0.5), 10ms};
     boost::pfr::for_each_field(input.sensors, maybe_spoil);
-    boost::pfr::for_each_field(input.setpoints, maybe_spoil);
+    maybe_spoil(input.setpoints.power_limit_w);
+    maybe_spoil(input.setpoints.speed_limit_urad_s);
+    maybe_spoil(input.setpoints.run);
+    for (std::uint16_t& parameter : input.setpoints.tuning) maybe_spoil(parameter);
     if (random.chance(0.1)) input.elapsed = Duration{static_cast<std::int64_t>(any_bits())};
 
     const Actuation actuation = pitch_and_brake_law(memory, input);

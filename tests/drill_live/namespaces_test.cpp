@@ -142,7 +142,7 @@ class Namespaces : public Drills {
   void cut_under_load(Logbook& logbook) {
     scenario_ = {.array = {turbines, hosts}, .operators = {.count = 2, .setpoints_per_s = 20}};
     Acknowledgements unheeded;
-    ControlRoom control_room{scenario_.operators, access_, logbook, unheeded};
+    ControlRoom control_room{scenario_, access_, logbook, unheeded};
     const std::jthread load{[&](const std::stop_token& stop) {
       for (Workload workload{scenario_, os::true_now()}; !stop.stop_requested();) {
         os::sleep_until(workload.next_due());

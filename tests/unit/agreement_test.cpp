@@ -29,7 +29,7 @@ class Unit : public testing::Test {
       if (seat != a) replicas[seat].promise(claim);
       founding.add(seat, lives[seat], {});
     }
-    replicas[a].found(founding.state(a));
+    replicas[a].found(founding.state(a, {}));
     decide(a, propose(a, 1), {b, c});
   }
 
@@ -169,7 +169,7 @@ TEST(Founding, TakesTheNewestFormationThenTheNewestRevision) {
   founding.add(2, Incarnation{3}, {.latest = {940}, .book = {.version = {{500}, {8}}}});
   EXPECT_EQ(founding.hold(Revision{8}), Hold::none);
   EXPECT_EQ(founding.hold(Revision{9}), Hold::setpoints_lost);
-  EXPECT_EQ(founding.state(0).book.version, (Version{{950}, {8}}));
+  EXPECT_EQ(founding.state(0, {}).book.version, (Version{{950}, {8}}));
 }
 
 }  // namespace

@@ -108,6 +108,8 @@ void ControlRoom::record(const Call& call, const gateway::Result& result) {
   for (Requested& record : shift_.conclude(call.request, call.submission, call.sent, result)) {
     if (call.request.keyed) record.request = gateway::id_for(key_of(call.id), {});
     record.retried = call.attempts > 1;
+    // A gateway that has not heard of the key names a cycle of its own.
+    if (call.request.keyed && record.retried) record.named_start = {};
     stage_.record({stage_.now(), NodeId::turbine(result.turbines[place++].turbine), record});
   }
 }

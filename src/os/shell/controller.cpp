@@ -21,7 +21,7 @@ class Controller {
                                       .disk = store_.found(),
                                       .now = shell_.now(),
                                       .sync = brief.node.sync,
-                                      .build = controller_build(pitch_and_brake_law)}),
+                                      .build = controller_build(installed_law())}),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_version());
   }

@@ -1,0 +1,1 @@
+tidal_programs_with_law(own_law pitch_only_law.cpp)

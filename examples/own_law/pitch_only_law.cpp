@@ -1,0 +1,77 @@
+// A whole control law, as small as a safe one can be. docs/control-law.md walks through it.
+//
+// Torque always follows the curve that holds the best tip-speed ratio, so the rotor is never left
+// without load, and pitch alone keeps both of the operators' limits. The price is that it makes at
+// most two thirds of rated power.
+#include <bit>
+
+#include "control/arithmetic.hpp"
+#include "control/law.hpp"
+#include "control/protection.hpp"
+#include "control/ratings.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr Parameter gain{"pitch_gain", "Degrees of pitch for each rad/s of excess", 60, 100, 150};
+constexpr Parameter reset{"reset_ms", "How soon a lasting excess counts double", 500, 1'000, 4'000};
+constexpr std::array parameters{gain, reset};
+
+// Any bits must make a valid State: memory is blank at first, and comes off the wire.
+struct State {
+  std::int32_t pitch_mdeg;
+  std::int32_t speed_urad_s;
+  Protection protection;
+  std::array<std::uint64_t, 6> spare;
+};
+
+double best_torque_nm(double speed_rad_s) {
+  return ratings::best_torque_per_flow_squared / ratings::load_factor *
+         squared(ratings::matching_flow_m_s(speed_rad_s));
+}
+
+// Power goes as the cube of speed, so a third of its excess is that of speed.
+double excess_rad_s(const Sensors& sensors, const Setpoints& setpoints) {
+  const double of_speed = (1.0 * sensors.rotor_speed_urad_s - setpoints.speed_limit_urad_s) / 1e6;
+  const double of_power = (1.0 * sensors.power_w - setpoints.power_limit_w) / ratings::power_w / 3;
+  return std::max(of_speed, of_power);
+}
+
+// It yields only a change of pitch, so a new parameter makes no bump.
+double pitch_change_deg(const State& state, const LawInput& input, double step_s) {
+  const Tuning& tuning = input.setpoints.tuning;
+  const double gained_rad_s = (1.0 * input.sensors.rotor_speed_urad_s - state.speed_urad_s) / 1e6;
+  const double resets = step_s * 1e3 / reset.or_usual(tuning[1]);
+  return gain.or_usual(tuning[0]) *
+         (gained_rad_s + excess_rad_s(input.sensors, input.setpoints) * resets);
+}
+
+Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
+  auto state = std::bit_cast<State>(memory);
+  const Sensors& sensors = input.sensors;
+  const double speed_rad_s = std::clamp(sensors.rotor_speed_urad_s / 1e6, 0.0, 2.0);
+  const bool run = input.setpoints.run;
+  const bool parked = !run && speed_rad_s < ratings::braking_speed_rad_s;
+  const Finding finding = state.protection.examine(sensors, input.elapsed, parked);
+
+  if (input.elapsed == 0ns || input.stop_latched) state.pitch_mdeg = sensors.pitch_mdeg;
+  const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ms, 100ms));
+  const double reach_deg = finding.usable ? ratings::pitch_rate_deg_s * step_s : 0;
+  const double change_deg = run ? pitch_change_deg(state, input, step_s) : reach_deg;
+  const double pitch_deg = state.pitch_mdeg / 1e3 + std::clamp(change_deg, -reach_deg, reach_deg);
+  state.pitch_mdeg = rounded(std::clamp(pitch_deg, 0.0, ratings::feathered_deg) * 1e3);
+  state.speed_urad_s = sensors.rotor_speed_urad_s;
+
+  memory = std::bit_cast<LawMemory>(state);
+  return {.pitch_mdeg = state.pitch_mdeg,
+          .torque_nm = rounded(std::min(best_torque_nm(speed_rad_s), ratings::torque_nm)),
+          .brake = parked,
+          .mode = run ? Mode::generating : (parked ? Mode::parked : Mode::stopping),
+          .trip = finding.trip};
+}
+
+}  // namespace
+
+ControlLaw installed_law() { return {"pitch_only", pitch_only_law, parameters}; }
+
+}  // namespace tidal

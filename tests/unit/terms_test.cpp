@@ -1,0 +1,182 @@
+// What a request may ask beyond its values, and how a full book bears up.
+#include <gtest/gtest.h>
+
+#include "control/law.hpp"
+#include "unit/founding.hpp"
+#include "unit/order_book.hpp"
+#include "unit/request_desk.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr Change power{.power_limit_w = 1000};
+constexpr Change speed{.speed_limit_urad_s = 900'000};
+constexpr Change stop{.run = false};
+
+class Terms : public testing::Test {
+ protected:
+  Request request(const Change& change) { return {RequestId{++requests}, cycle + 45, change}; }
+
+  Request if_unchanged(const Change& change, std::uint64_t seen) {
+    Request conditional = request(change);
+    conditional.seen = Revision{seen};
+    return conditional;
+  }
+
+  // One cycle, with these requests newly at the desk.
+  void step(std::initializer_list<Request> arrivals = {}) {
+    for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), cycle);
+    cycle = cycle + 1;
+    const auto due = desk.due(book, cycle);
+    turn_to(book, cycle);
+    for (const Request& each : due) enrol(book, each, cycle);
+    keeper.keep(book, cycle);
+  }
+
+  void save() {
+    if (keeper.next_save() != nullptr) keeper.save_finished(true);
+  }
+
+  std::optional<Answer> answer_to(const Request& asked) {
+    Outbox outbox;
+    desk.answer(keeper, outbox);
+    for (Outbox::Letter* letter = nullptr; (letter = outbox.next()) != nullptr;
+         letter->to.clear()) {
+      const auto& answer = std::get<Answer>(letter->message);
+      if (answer.request == asked.id) return answer;
+    }
+    return std::nullopt;
+  }
+
+  Cycle start_of(const Request& asked) const {
+    return enrolment_of(book, asked.id).value_or(Enrolment{}).start;
+  }
+
+  std::uint64_t requests = 0;
+  Cycle cycle{1000};
+  OrderBook book{.version = {.formation = {10}}};
+  BookKeeper keeper{std::nullopt};
+  RequestDesk desk;
+};
+
+TEST_F(Terms, OfTwoEditsOfOneValueInOneCycleTheSecondIsAConflict) {
+  const Request second = if_unchanged({.power_limit_w = 2000}, 0);
+  step({if_unchanged(power, 0), second});
+  EXPECT_EQ(book.newest().setpoints.power_limit_w, 1000);
+  EXPECT_FALSE(answer_to(second)) << "a power cut could still undo the first";
+  save();
+  const Answer answer = answer_to(second).value();
+  EXPECT_EQ(answer.outcome, Outcome::conflict);
+  EXPECT_EQ(answer.newest.setpoints.power_limit_w, 1000);
+}
+
+TEST_F(Terms, AnEditOfAnotherValueIsNoConflict) {
+  step({if_unchanged(power, 0), if_unchanged(speed, 0)});
+  step({if_unchanged({.tuning = {200}}, 0), if_unchanged(power, 1)});
+  EXPECT_EQ(book.version.revision, Revision{4});
+}
+
+TEST_F(Terms, AConflictStandsThoughTheValueGoesBack) {
+  const Request stale = if_unchanged(power, 0);
+  step({request({.power_limit_w = 5}), stale});
+  step({request({.power_limit_w = rated_power_w})});
+  step({stale});
+  EXPECT_EQ(start_of(stale), Cycle{});
+}
+
+TEST_F(Terms, ARetryIsNoConflictWithItselfAndStillLearnsWhatWasBefore) {
+  const Request edit = if_unchanged({.power_limit_w = 7}, 1);
+  step({request(power), edit});
+  save();
+  answer_to(edit);
+  for (int count = 0; count < 20; ++count) step({request({.power_limit_w = 9})});
+  step({edit});
+  const Answer answer = answer_to(edit).value();
+  EXPECT_EQ(answer.outcome, Outcome::on_disk);
+  EXPECT_EQ(answer.before.value().power_limit_w, 1000);
+}
+
+TEST_F(Terms, ATimedChangeStartsAtItsCycleAndHoldsUpNothing) {
+  Request timed = request(power);
+  timed.start = cycle + 20;
+  const Request plain = request(speed);
+  step({timed, plain});
+  EXPECT_EQ(start_of(plain), cycle + limits::start_lead_cycles);
+  while (cycle < timed.start) step({request(speed), request(speed), request(speed)});
+  EXPECT_EQ(start_of(timed), timed.start);
+}
+
+TEST_F(Terms, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
+  Request timed = request(power);
+  timed.start = cycle + 2;
+  step({timed});
+  EXPECT_EQ(start_of(timed), cycle + limits::start_lead_cycles);
+}
+
+TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
+  for (int round = 0; round < 200; ++round) {
+    for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, cycle);
+    Request urgent = if_unchanged(stop, 0);
+    urgent.start = cycle + 20;
+    const bool runs = book.newest().setpoints.run;
+    round % 7 == 6 ? step({urgent}) : step();
+    if (round % 7 == 6 && runs) {
+      ASSERT_EQ(start_of(urgent), cycle + limits::start_lead_cycles) << round;
+    }
+    if (round > 60) save();
+    answer_to(urgent);
+  }
+}
+
+// As the hottest turbine is asked, when a cycle is 25 ms.
+TEST_F(Terms, ARequestInEveryCycleNeverWaitsForRoom) {
+  for (int count = 0; count < 600; ++count) {
+    const Request next = request(power);
+    step({next});
+    save();
+    ASSERT_EQ(answer_to(next).value().start, cycle + limits::start_lead_cycles) << count;
+  }
+}
+
+TEST_F(Terms, ACrowdedBookStillAppliesEachRequestOnce) {
+  std::vector<Request> all;
+  for (int count = 0; count < 300; ++count) {
+    cycle = cycle + 1;
+    turn_to(book, cycle);
+    all.push_back({RequestId{++requests}, cycle + limits::request_lifetime_cycles, power});
+    for (const Request& each : all) enrol(book, each, cycle);
+  }
+  EXPECT_EQ(book.version.revision.value, all.size());
+}
+
+TEST_F(Terms, AKeyIsNotTakenFromAGatewayThatMissedAnothersLoneWork) {
+  const auto keyed = [&](std::uint8_t gateway, Cycle shared_until) {
+    Request alone = request(power);
+    alone.key = {gateway, true, shared_until};
+    return alone;
+  };
+  const Cycle parted = cycle;
+  step({keyed(0, parted), keyed(0, parted)});
+  const Request unaware = keyed(1, parted);
+  step({unaware});
+  EXPECT_EQ(answer_to(unaware).value().outcome, Outcome::unchecked);
+  step({keyed(1, cycle), unaware});
+  EXPECT_EQ(book.version.revision, Revision{3});
+}
+
+TEST_F(Terms, ParametersOutsideTheLawsRangesAreNotTaken) {
+  step({request({.tuning = {1}}), request({.tuning = {0, 0, 0, 0, 0, 0, 0, 200}})});
+  EXPECT_EQ(book.version.revision, Revision{0});
+}
+
+TEST_F(Terms, SavedParametersAreNotHandedToALawThatMeansOthers) {
+  book.vocabulary = installed_law().vocabulary();
+  step({request({.power_limit_w = 5, .tuning = {200}})});
+  Founding founding;
+  founding.add(0, Incarnation{1}, {.book = book});
+  EXPECT_EQ(founding.state(0, book.vocabulary).book.newest(), book.newest());
+  EXPECT_EQ(founding.state(0, Hash{1}).book.newest().setpoints, Setpoints{.power_limit_w = 5});
+}
+
+}  // namespace
+}  // namespace tidal
