@@ -44,11 +44,12 @@ TEST(OrderBook, TakesNothingExpiredOrOutOfRange) {
 TEST(OrderBook, KeepsRoomForAStopWhenFull) {
   OrderBook book;
   Cycle cycle;
-  for (; cycle < Cycle{70}; cycle = cycle + 1) {
+  for (; cycle < Cycle{50}; cycle = cycle + 1) {
     turn_to(book, cycle);
-    enrol(book, limit(cycle.value, 1000, cycle.value), cycle);
+    enrol(book, limit(2 * cycle.value, 1000, cycle.value), cycle);
+    enrol(book, limit(2 * cycle.value + 1, 1000, cycle.value), cycle);
   }
-  EXPECT_FALSE(enrolment_of(book, RequestId{69}));
+  EXPECT_FALSE(enrolment_of(book, RequestId{98}));
   enrol(book, {RequestId{999}, cycle, {.run = false}}, cycle);
   EXPECT_TRUE(enrolment_of(book, RequestId{999}));
 }
