@@ -29,6 +29,7 @@ struct GatewayBrief {
   std::string token;
   Window records;
   std::string data_folder;
+  std::string certificate;  // its file; empty on loopback, where there is no TLS
 };
 
 // Briefs hold strings and vectors, which base/codec.hpp leaves out because they allocate. Here each

@@ -17,7 +17,13 @@ using testing::HasSubstr;
 
 class TheApi : public testing::Test, protected ScriptedArray {
  protected:
-  void SetUp() override { run(warm_up); }
+  void SetUp() override {
+    run(warm_up);
+    ASSERT_TRUE(loop.turn_until([&] {
+      api.advance();
+      return call("GET", "/api/v1/accounts").status == HttpStatus::ok;
+    }));
+  }
 
   // The response, or one without a body if it is yet to come.
   const HttpResponse& call(const std::string& method, const std::string& path,
@@ -25,9 +31,14 @@ class TheApi : public testing::Test, protected ScriptedArray {
                            const std::string& authorization = "Bearer secret") {
     response = {};
     api.handle({method, path, {{"Authorization", authorization}}, body},
-               [this](HttpResponse given) { response = std::move(given); });
-    run(1ms);
-    loop.turn();
+               [this, mine = ++calls](HttpResponse given) {
+                 if (mine == calls) response = std::move(given);
+               });
+    for (int beat = 0; beat < 10; ++beat) {
+      api.advance();
+      run(1ms);
+      loop.turn();
+    }
     api.advance();
     return response;
   }
@@ -44,8 +55,9 @@ class TheApi : public testing::Test, protected ScriptedArray {
   }
 
   ManualLoop loop{now};
-  Api api{gateway, loop, {.schedule = schedule, .token = "secret"}};
+  Api api{gateway, loop, {.schedule = schedule, .token = "secret", .hash_cost = HashCost::least}};
   HttpResponse response;
+  int calls = 0;
 };
 
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
@@ -63,7 +75,8 @@ TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
                                    operation.contains("security")));
       if (!operation.contains("requestBody")) continue;
       const Json example = operation["requestBody"]["content"]["application/json"]["example"];
-      call("POST", boost::replace_all_copy(path, "{turbine}", "0"), example.dump());
+      call(boost::to_upper_copy(method), boost::replace_all_copy(path, "{turbine}", "0"),
+           example.dump());
       EXPECT_NE(response.status, HttpStatus::bad_request) << path;
     }
   }

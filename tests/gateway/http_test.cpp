@@ -176,7 +176,7 @@ TEST(TheClient, RefusesOnlyWhatItNeverSent) {
 }
 
 TEST(TheClient, NamesAUrlThatItCannotUse) {
-  for (const char* url : {"127.0.0.1:80", "https://127.0.0.1:80", "http://127.0.0.1:80/x"}) {
+  for (const char* url : {"127.0.0.1:80", "ftp://127.0.0.1:80", "http://127.0.0.1:80/x"}) {
     EXPECT_THAT(
         [&] {
           Client({{url}, "secret"}).summary();

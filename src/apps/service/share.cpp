@@ -38,6 +38,7 @@ os::Launch launch_for(const ShareOptions& options, const SiteConfig& site) {
   if (shares_one_clock(launch.schedule)) launch.crystal_of = made_up_crystals(site.array.timing);
   launch.keyring = os::read_keyring(site.files.keyring, launch.share, launch.schedule);
   if (!launch.share.gateways.empty()) launch.token = os::read_secret(site.files.gateway_token);
+  launch.certificate = site.files.certificate;
   launch.data = site.files.data;
   launch.run = site.files.data;
   return launch;

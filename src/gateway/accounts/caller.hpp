@@ -23,6 +23,8 @@ constexpr std::string_view name_of(Right right) {
 struct Caller {
   std::string name;  // empty for a stranger
   Right right = Right::none;
+  std::string credential;  // the id of the session or token; empty for the site token
+  std::string token_name;  // if it is a token of an account's
 };
 
 }  // namespace tidal::gateway

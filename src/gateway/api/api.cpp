@@ -10,6 +10,23 @@ constexpr char description[] =  // NOLINT(*-avoid-c-arrays): the length comes wi
 #include "openapi.inc"
     ;
 
+constexpr std::string_view accounts_name = "accounts";
+constexpr std::string_view audit_name = "audit";
+constexpr std::int64_t most_audit_bytes = std::int64_t{8} << 30U;
+
+// The ledgers share one courier, so a message begins with the name of its ledger.
+LedgerSetup ledger_setup(const ApiSetup& api, std::string_view name, std::int64_t most_bytes) {
+  LedgerSetup setup{.most_bytes = most_bytes};
+  if (!api.folder.empty()) setup.file = (api.folder / name) += ".db";
+  if (!api.courier) return setup;
+  setup.gateway = api.index;
+  setup.gateways = static_cast<std::uint16_t>(api.schedule.gateways.size());
+  setup.courier = [name, courier = api.courier](auto gateway, std::string message, auto replied) {
+    courier(gateway, std::move(message.insert(0, name)), std::move(replied));
+  };
+  return setup;
+}
+
 void add_fixed_route(Router& router, std::string path, std::string json) {
   router.add(
       {"GET", std::move(path), Right::none,
@@ -26,11 +43,17 @@ void add_console_route(Router& router, std::span<const std::string> gateway_urls
 }  // namespace
 
 Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
-    : loop_(loop),
-      setup_(std::move(setup)),
-      ledger_(loop),
-      trail_(ledger_),
-      router_(trail_, setup_.token),
+    : setup_(std::move(setup)),
+      ledger_(loop, ledger_setup(setup_, accounts_name, INT64_MAX)),
+      audit_ledger_(loop, ledger_setup(setup_, audit_name, most_audit_bytes)),
+      trail_(loop, audit_ledger_, setup_.index,
+             [&] { return gateway.view().summary(loop.now()).cycle; }),
+      credentials_(loop, ledger_, setup_.token),
+      passwords_(loop, setup_.hash_cost),
+      router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
+      sessions_(router_, credentials_, passwords_),
+      accounts_(router_, credentials_, passwords_),
+      ledgers_(router_, ledger_, audit_ledger_, setup_.schedule.config.gateways, setup_.index),
       demo_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
       hosts_(router_, gateway, loop, setup_.schedule, setup_.index),
       status_(router_, gateway.view(), setup_.schedule.units),
@@ -47,7 +70,19 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
                }});
 }
 
+std::string Api::answer_gateway(std::string_view message) {
+  if (message.starts_with(audit_name))
+    return audit_ledger_.answer(message.substr(audit_name.size()));
+  if (message.starts_with(accounts_name))
+    return ledger_.answer(message.substr(accounts_name.size()));
+  return {};
+}
+
 void Api::advance() {
+  ledger_.advance();
+  audit_ledger_.advance();
+  trail_.advance();
+  router_.advance();
   watch_.advance();
   orders_.answer_finished();
   hosts_.answer_finished();

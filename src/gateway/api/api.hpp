@@ -3,9 +3,12 @@
 
 #include <filesystem>
 
+#include "gateway/api/account_routes.hpp"
 #include "gateway/api/demo_routes.hpp"
 #include "gateway/api/host_routes.hpp"
+#include "gateway/api/ledger_routes.hpp"
 #include "gateway/api/order_routes.hpp"
+#include "gateway/api/session_routes.hpp"
 #include "gateway/api/status_routes.hpp"
 #include "gateway/api/watch_routes.hpp"
 
@@ -17,6 +20,8 @@ struct ApiSetup {
   std::string token;
   std::filesystem::path folder;  // for its databases; if empty, they are kept in memory
   const os::DemoBlock* demo = nullptr;
+  Courier courier;  // to the other gateways' `answer_gateway`; without one, there are none
+  HashCost hash_cost = HashCost::full;
 };
 
 class Api {
@@ -24,20 +29,27 @@ class Api {
   Api(Gateway& gateway, Loop& loop, ApiSetup setup);
 
   void handle(const HttpRequest& request, const Respond& respond) {
-    router_.handle(request, loop_.now(), respond);
+    router_.handle(request, respond);
   }
 
-  // Call this after the core has advanced, and about every millisecond.
+  std::string answer_gateway(std::string_view message);
+
+  // Call this before and after the core advances, and about every millisecond.
   void advance();
 
   [[nodiscard]] std::span<const Route> routes() const { return router_.routes(); }
 
  private:
-  Loop& loop_;
   ApiSetup setup_;
   Ledger ledger_;
+  Ledger audit_ledger_;
   AuditTrail trail_;
+  Credentials credentials_;
+  Passwords passwords_;
   Router router_;
+  SessionRoutes sessions_;
+  AccountRoutes accounts_;
+  LedgerRoutes ledgers_;
   DemoRoutes demo_;
   HostRoutes hosts_;
   StatusRoutes status_;

@@ -16,6 +16,14 @@ std::optional<std::int64_t> whole_number(std::string_view text) {
 
 }  // namespace
 
+HttpResponse HttpError::response() const {
+  HttpResponse response = problem_response(status_, what());
+  if (retry_after_ > 0s) {
+    response.headers.emplace_back("Retry-After", std::to_string(retry_after_.count()));
+  }
+  return response;
+}
+
 std::size_t Call::index(std::string_view name, std::size_t count) const {
   const auto index = static_cast<std::size_t>(whole_number(path.find(name)->second).value_or(-1));
   if (index < count) return index;

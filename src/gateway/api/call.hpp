@@ -14,13 +14,14 @@ namespace tidal::gateway {
 // Thrown by a route that has not answered, this becomes the answer. An InputError becomes a 400.
 class HttpError : public std::runtime_error {
  public:
-  HttpError(HttpStatus status, const std::string& detail)
-      : std::runtime_error(detail), status_(status) {}
+  HttpError(HttpStatus status, const std::string& detail, std::chrono::seconds retry_after = {})
+      : std::runtime_error(detail), status_(status), retry_after_(retry_after) {}
 
-  [[nodiscard]] HttpStatus status() const { return status_; }
+  [[nodiscard]] HttpResponse response() const;
 
  private:
   HttpStatus status_;
+  std::chrono::seconds retry_after_;
 };
 
 using Parameters = std::map<std::string, std::string, std::less<>>;

@@ -34,6 +34,7 @@ struct HttpResponse {
   std::shared_ptr<const std::string> body;  // shared, because every watcher is sent the same one
   Headers headers;                          // without Cache-Control, nothing is stored
   std::shared_ptr<Subscription> events;     // if these follow the body
+  std::string caller;  // the router's word on whom it is for; empty for a stranger
 };
 
 // Called exactly once, at once or later.

@@ -1,9 +1,13 @@
-// Finds a request's route, and lets only those through who have the right to it.
+// Finds a request's route, and lets only those through who have the right to it. Whatever is not a
+// GET ends up in the audit trail, whether or not its route sees to that.
 #pragma once
 
 #include <span>
 
+#include "gateway/accounts/credentials.hpp"
+#include "gateway/accounts/throttle.hpp"
 #include "gateway/api/call.hpp"
+#include "gateway/api/origins.hpp"
 
 namespace tidal::gateway {
 
@@ -14,9 +18,12 @@ struct Route {
   std::function<void(const Call&)> serve;
 };
 
+// Throws a 503 unless accounts can be judged.
+void require_current(const Credentials& credentials);
+
 class Router {
  public:
-  Router(AuditTrail& trail, std::string token);
+  Router(Loop& loop, const Credentials& credentials, AuditTrail& trail, Origins origins);
 
   // Where two routes fit a request, the one added first gets it.
   void add(Route route) { routes_.push_back(std::move(route)); }
@@ -29,15 +36,48 @@ class Router {
 
   [[nodiscard]] std::span<const Route> routes() const { return routes_; }
 
-  void handle(const HttpRequest& request, LocalTime now, const Respond& respond);
+  void handle(const HttpRequest& request, const Respond& respond);
+
+  // Ends the streams of those who may no longer have them.
+  void advance();
 
  private:
-  [[nodiscard]] Caller identify(std::string_view authorization) const;
-  void dispatch(Call& call);
+  // What is kept of a request until it is answered.
+  struct Exchange {
+    Respond respond;
+    Headers headers;
+    std::string secret;
+    Caller caller;
+    std::string from;
+    Right least = Right::none;
+    std::optional<Deed> unaudited;
+  };
 
+  struct Reader {
+    std::weak_ptr<Subscription> events;
+    std::string secret;
+    Right least;
+  };
+
+  void dispatch(Call& call, Exchange& exchange);
+  void authorize(const Exchange& exchange) const;
+  void answer(Exchange& exchange, HttpResponse response);
+  void note(const Deed& deed, const HttpResponse& response);
+
+  Loop& loop_;
+  const Credentials& credentials_;
   AuditTrail& trail_;
-  std::string token_;
+  Origins origins_;
   std::vector<Route> routes_;
+
+  std::vector<Reader> readers_;
+  LocalTime readers_checked_;
+  std::uint64_t version_checked_ = 0;
+
+  // Or anyone could fill the trail, and push out what matters.
+  Throttle refusals_by_caller_{20, 1s};
+  Throttle refusals_of_strangers_{200, 1s};
+  std::size_t refusals_unnoted_ = 0;
 };
 
 }  // namespace tidal::gateway

@@ -63,7 +63,7 @@ Survey WatchRoutes::survey() const {
 Company WatchRoutes::company() const {
   Company company{index_};
   for (std::uint16_t index = 0; index < schedule_.gateways.size(); ++index) {
-    company.is_up.push_back(true);
+    company.is_up.push_back(ledger_.is_in_touch(index));
   }
   return company;
 }

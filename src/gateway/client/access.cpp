@@ -18,7 +18,7 @@ Access read_access(const std::filesystem::path& file) {
   }
   try {
     const auto access = nlohmann::json::parse(stream);
-    return {access.at("gateways"), access.at("token")};
+    return {access.at("gateways"), access.at("token"), access.value("authority", "")};
   } catch (const std::exception&) {
     throw InputError(fmt::format(R"({} must be JSON like {{"gateways": [URL], "token": TOKEN}})",
                                  file.string()));

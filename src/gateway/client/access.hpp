@@ -10,6 +10,7 @@ namespace tidal::gateway {
 struct Access {
   std::vector<std::string> gateways;  // each like http://127.0.0.1:8080
   std::string token;
+  std::filesystem::path authority;  // for https: whose certificates to trust, if not the system's
 };
 
 // Reads the access.json that `tidal up` writes. Throws InputError.

@@ -28,6 +28,8 @@ constexpr std::int64_t longest_head_start_cycles = lifetime_cycles / 2;
 constexpr std::int64_t patience_cycles = 250;        // as long as a gateway can take
 constexpr std::int64_t drain_patience_cycles = 400;  // likewise, to drain a host
 
+constexpr Duration send_patience = 15s;  // for a queue of passwords, and two disks
+
 constexpr Duration cycles_refreshed_after = 500ms;
 constexpr Duration cycles_trusted_for = 2s;
 constexpr int cycles_attempts = 5;  // a report period apart, for gateways that have just started
@@ -94,15 +96,24 @@ class Client::Engine {
 
   awaitable<Reply> call(std::string path, std::string body,
                         std::int64_t head_start = head_start_cycles,
-                        std::int64_t patience = patience_cycles) {
+                        std::int64_t patience = patience_cycles, std::string method = {}) {
     Reply last;
     Inquiry call{std::move(path), body, body, span(head_start), span(patience)};
+    if (!method.empty()) call.method = std::move(method);
     call.settles = [&](Reply reply, bool /*alone*/) {
-      last = std::move(reply);
-      return last.status != 0;
+      if (reply.status != 0 || last.status == 0) last = std::move(reply);
+      return last.status != 0 && HttpStatus{last.status} != HttpStatus::service_unavailable;
     };
     co_await doors_.make(std::move(call));
     co_return last;
+  }
+
+  // It is not hedged, so a call that is finds out first which gateway is awake.
+  awaitable<Reply> send(std::string method, std::string path, std::string body) {
+    co_await call("/healthz", {});
+    const std::int64_t patience = send_patience / cycles_.length;
+    co_return co_await call(std::move(path), std::move(body), patience, patience,
+                            std::move(method));
   }
 
   awaitable<Result> submit(Submission submission) {
@@ -232,6 +243,12 @@ Reply Client::get(std::string path) { return post(std::move(path), {}); }
 
 Reply Client::post(std::string path, std::string json) {
   return engine_->start(engine_->call(std::move(path), std::move(json)), asio::use_future).get();
+}
+
+Reply Client::send(std::string method, std::string path, std::string json) {
+  return engine_
+      ->start(engine_->send(std::move(method), std::move(path), std::move(json)), asio::use_future)
+      .get();
 }
 
 std::optional<Summary> Client::summary() { return summary_from(get(summary_path).body); }

@@ -52,8 +52,9 @@ class Client {
   Reply set_drained(HostId host, bool drained);
   Reply get(std::string path);
   Reply post(std::string path, std::string json);  // only for what is safe to repeat
-  std::optional<Summary> summary();                // none if no gateway gave one
-  std::vector<Latch> latches();                    // by turbine; empty if no gateway gave them
+  Reply send(std::string method, std::string path, std::string json = {});  // for what is not
+  std::optional<Summary> summary();  // none if no gateway gave one
+  std::vector<Latch> latches();      // by turbine; empty if no gateway gave them
 
  private:
   class Engine;

@@ -3,8 +3,7 @@
 
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
-#include <chrono>
+#include <boost/asio/ssl/context.hpp>
 #include <memory>
 #include <vector>
 
@@ -14,28 +13,28 @@ namespace tidal::gateway {
 
 class Connections {
  public:
-  // Throws InputError unless `url` is like http://HOST:PORT and the host is known.
-  Connections(boost::asio::any_io_executor executor, std::string url, const std::string& token);
+  // Throws InputError unless `url` is like http[s]://HOST:PORT and the host is known.
+  Connections(boost::asio::any_io_executor executor, std::string url, const Access& access);
+  Connections(Connections&&) noexcept;
+  ~Connections();
 
-  // One attempt: a POST if there is a body, or else a GET.
-  boost::asio::awaitable<Reply> exchange(std::string path, std::string body, Duration patience);
+  // One attempt.
+  boost::asio::awaitable<Reply> exchange(std::string method, std::string path, std::string body,
+                                         Duration patience);
 
  private:
-  using Stream = std::unique_ptr<boost::beast::tcp_stream>;
+  struct Line;
 
-  struct Idle {
-    Stream stream;
-    std::chrono::steady_clock::time_point since;
-  };
-
-  Stream take_stream();
+  std::unique_ptr<Line> take_line();
+  boost::asio::awaitable<void> connect(Line& line);
 
   boost::asio::any_io_executor executor_;
   std::string url_;
   std::string host_;
   std::string authorization_;
   boost::asio::ip::tcp::resolver::results_type addresses_;
-  std::vector<Idle> idle_;
+  std::optional<boost::asio::ssl::context> tls_;
+  std::vector<std::unique_ptr<Line>> idle_;
 };
 
 }  // namespace tidal::gateway

@@ -36,7 +36,7 @@ Doors::Doors(const asio::any_io_executor& executor, const Access& access, std::s
   const std::size_t count = access.gateways.size();
   if (count == 0) throw InputError("no gateway is named; give the URL of at least one");
   for (std::size_t place = 0; place < count; ++place) {
-    doors_.push_back({{executor, access.gateways[(preferred + place) % count], access.token}});
+    doors_.push_back({{executor, access.gateways[(preferred + place) % count], access}});
   }
 }
 
@@ -80,7 +80,7 @@ void Doors::attempt(Door& door, Race& race) {
   const Inquiry& call = race.call;
   const std::string& body = race.attempts.empty() ? call.body : call.repeat_body;
   ++race.in_flight;
-  asio::co_spawn(executor_, door.connections.exchange(call.path, body, call.patience),
+  asio::co_spawn(executor_, door.connections.exchange(call.method, call.path, body, call.patience),
                  asio::bind_cancellation_slot(race.attempts.emplace_back().slot(), hear));
 }
 

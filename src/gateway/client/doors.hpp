@@ -18,6 +18,8 @@ struct Inquiry {
 
   // Hears each reply until it says yes. `alone` if no other attempt has been made.
   std::function<bool(Reply reply, bool alone)> settles;
+
+  std::string method = body.empty() && repeat_body.empty() ? "GET" : "POST";
 };
 
 class Doors {

@@ -1,4 +1,9 @@
 // Who changed what, from what, to what, at which cycle, and what came of it.
+//
+// A deed is written down before it is done, and its conclusion afterwards. So a gateway that dies
+// in between leaves a deed that was `begun`, and not a change that nobody made. Waiting for a disk
+// would put a sync in front of every setpoint; it is enough that another gateway has the deed in
+// memory.
 #pragma once
 
 #include "base/ids.hpp"
@@ -21,7 +26,8 @@ struct Deed {
 struct Conclusion {
   std::string outcome;  // "saved", "done", "refused" or "unknown"
   std::string detail;
-  Cycle cycle;  // from which it holds; zero for the array's present one
+  Cycle cycle;            // from which it holds; zero for the array's present one
+  nlohmann::json before;  // if that was not known until now
 };
 
 class AuditTrail {
@@ -29,7 +35,8 @@ class AuditTrail {
   using Conclude = std::function<void(const Conclusion&)>;
   using Act = std::function<void(const Conclude&)>;
 
-  explicit AuditTrail(Ledger& ledger) : ledger_(ledger) {}
+  // The ledger is the trail's own, so that accounts never wait behind years of it.
+  AuditTrail(Loop& loop, Ledger& ledger, std::uint16_t gateway, std::function<Cycle()> cycle);
 
   // Writes the deed down and then calls `act`, which does it and concludes once, at any time. That
   // takes a few milliseconds at most, whatever the disk does, and acts keep their order. `act` may
@@ -39,8 +46,43 @@ class AuditTrail {
   // For what is over already, or was refused.
   void note(const Deed& deed, const Conclusion& conclusion);
 
+  // Call this after the ledger's.
+  void advance();
+
  private:
+  struct Pending {
+    Ledger::Place place;
+    LocalTime deadline;
+    Act act;
+  };
+
+  [[nodiscard]] nlohmann::json body_of(const Deed& deed, const Conclusion& conclusion) const;
+  [[nodiscard]] nlohmann::json body_of(const Conclusion& conclusion) const;
+  void act_on_first();
+
+  Loop& loop_;
   Ledger& ledger_;
+  std::uint16_t gateway_;
+  std::function<Cycle()> cycle_;
+  std::deque<Pending> pending_;
 };
+
+// Empty fields match anything.
+struct AuditQuery {
+  std::map<std::string, std::string> exactly;  // by the entry's field
+  std::optional<std::int64_t> turbine;
+  std::string text;
+  std::int64_t from_utc_ms = 0;
+  LedgerFile::Position before;
+  std::size_t limit = 100;
+};
+
+struct AuditPage {
+  nlohmann::json entries = nlohmann::json::array();  // newest first
+  std::optional<LedgerFile::Position> next;
+};
+
+// It reads a bounded part of the file, so a page may be short and still have a next.
+AuditPage search_trail(LedgerFile& file, const AuditQuery& query);
 
 }  // namespace tidal::gateway

@@ -8,7 +8,9 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
+#include <boost/beast/ssl/ssl_stream.hpp>
 
 namespace tidal::gateway {
 namespace {
@@ -16,9 +18,21 @@ namespace {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 using asio::ip::tcp;
+using boost::beast::get_lowest_layer;
+using boost::beast::tcp_stream;
 using boost::system::error_code;
 
 constexpr auto without_throwing = asio::as_tuple(asio::use_awaitable);
+
+asio::ssl::context tls_context(const std::filesystem::path& certificate) try {
+  asio::ssl::context context{asio::ssl::context::tlsv13_server};
+  context.use_certificate_chain_file(certificate);
+  context.use_private_key_file(certificate, asio::ssl::context::pem);
+  return context;
+} catch (const boost::system::system_error& error) {
+  throw InputError(fmt::format("{} must hold a key and its certificate, as PEM: {}",
+                               certificate.string(), error.code().message()));
+}
 
 // The request was unreadable, and not because the client left or dawdled.
 bool deserves_complaint(error_code error) {
@@ -34,13 +48,20 @@ HttpResponse complaint(error_code error, const HttpLimits& limits) {
                                 fmt::format("this is not HTTP/1.1: {}", error.message()));
 }
 
-// Points into `response`.
+HttpRequest request_of(http::request<http::string_body>& message, const std::string& from) {
+  HttpRequest request{
+      message.method_string(), message.target(), {}, std::move(message.body()), from};
+  for (const auto& field : message)
+    request.headers.emplace_back(field.name_string(), field.value());
+  return request;
+}
+
+// Points into `response`. A stream has no length: it ends with the connection.
 http::response<http::span_body<const char>> message_of(const HttpResponse& response,
                                                        bool keep_alive) {
   http::response<http::span_body<const char>> message;
   message.result(static_cast<unsigned>(response.status));
   message.set(http::field::content_type, response.content_type);
-  message.set(http::field::cache_control, "no-store");
   for (const auto& [name, value] : response.headers) message.set(name, value);
   if (response.status == HttpStatus::unauthorized) {
     message.set(http::field::www_authenticate, "Bearer");
@@ -51,8 +72,28 @@ http::response<http::span_body<const char>> message_of(const HttpResponse& respo
   return message;
 }
 
+template <typename Stream>
+asio::awaitable<void> relay(Subscription& events, Stream& stream, Duration patience) {
+  // Or the kernel would hold seconds of old frames for a slow reader, who should skip them.
+  using UnsentBytes = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>;
+  error_code error;
+  get_lowest_layer(stream).socket().set_option(UnsentBytes{16 * 1024}, error);
+
+  const auto news = std::make_shared<asio::steady_timer>(stream.get_executor(),
+                                                         asio::steady_timer::time_point::max());
+  events.wake = [news] { news->cancel(); };
+  while (!events.ended && !error) {
+    if (const EventFrame frame = std::exchange(events.unsent, {})) {
+      get_lowest_layer(stream).expires_after(patience);
+      error = std::get<0>(co_await async_write(stream, asio::buffer(*frame), without_throwing));
+    } else {
+      co_await news->async_wait(without_throwing);
+    }
+  }
+}
+
 // Closing with input unread would reset the connection, and could take the last response with it.
-asio::awaitable<void> take_leave(boost::beast::tcp_stream& stream) {
+asio::awaitable<void> take_leave(tcp_stream& stream) {
   error_code error;
   stream.socket().shutdown(tcp::socket::shutdown_send, error);
   stream.expires_after(1s);
@@ -62,88 +103,63 @@ asio::awaitable<void> take_leave(boost::beast::tcp_stream& stream) {
   }
 }
 
-asio::awaitable<void> relay(Subscription& events, boost::beast::tcp_stream& stream,
-                            Duration patience) {
-  asio::steady_timer news{stream.get_executor(), asio::steady_timer::time_point::max()};
-  events.wake = [&] { news.cancel(); };
-  while (!events.ended) {
-    if (const EventFrame frame = std::exchange(events.unsent, {})) {
-      stream.expires_after(patience);
-      if (std::get<0>(co_await async_write(stream, asio::buffer(*frame), without_throwing))) break;
-    } else {
-      co_await news.async_wait(without_throwing);
-    }
-  }
-  events.wake = [] {};
+asio::awaitable<void> take_leave(boost::beast::ssl_stream<tcp_stream&>& stream) {
+  stream.next_layer().expires_after(1s);
+  co_await stream.async_shutdown(without_throwing);
+  co_await take_leave(stream.next_layer());
 }
 
 }  // namespace
 
 HttpServer::HttpServer(asio::io_context& io, const std::string& address, std::uint16_t port,
-                       Handler handler, HttpLimits limits)
-    : acceptor_(io), handler_(std::move(handler)), limits_(limits) {
-  try {
-    acceptor_ = tcp::acceptor{io, {asio::ip::make_address(address), port}};
-  } catch (const boost::system::system_error& error) {
-    throw InputError(
-        fmt::format("cannot serve HTTP on {}:{}: {}; free it, or give the gateway another address",
-                    address, port, error.code().message()));
-  }
-  asio::co_spawn(io, accept(), asio::detached);
+                       Handler handler, HttpLimits limits, const std::filesystem::path& certificate)
+    : acceptor_(listen_on(io, address, port)), handler_(std::move(handler)), limits_(limits) {
+  if (!certificate.empty()) tls_ = tls_context(certificate);
+  asio::co_spawn(
+      io, crowd_.accept(acceptor_, limits.connections, std::bind_front(&HttpServer::attend, this)),
+      asio::detached);
 }
 
-asio::awaitable<void> HttpServer::accept() {
-  asio::steady_timer pause{acceptor_.get_executor()};
-  for (;;) {
-    auto [error, socket] = co_await acceptor_.async_accept(without_throwing);
-    if (error == asio::error::no_descriptors || by_last_turn_.size() >= limits_.connections) {
-      drop_quietest();
-    }
-    if (error) {
-      pause.expires_after(1ms);
-      co_await pause.async_wait(without_throwing);
-      continue;
-    }
-    socket.set_option(tcp::no_delay{true}, error);
-    asio::co_spawn(acceptor_.get_executor(), converse(Stream{std::move(socket)}), asio::detached);
-  }
+asio::awaitable<void> HttpServer::attend(tcp::socket socket) {
+  tcp_stream plain{std::move(socket)};
+  Crowd::Member member{crowd_, plain.socket()};
+  if (!tls_) co_return co_await converse(plain, member);
+
+  boost::beast::ssl_stream<tcp_stream&> secure{plain, *tls_};
+  plain.expires_after(limits_.patience);
+  const auto [error] =
+      co_await secure.async_handshake(asio::ssl::stream_base::server, without_throwing);
+  if (!error) co_await converse(secure, member);
 }
 
-asio::awaitable<void> HttpServer::converse(Stream stream) {
+template <typename Stream>
+asio::awaitable<void> HttpServer::converse(Stream& stream, Crowd::Member& member) {
   boost::beast::flat_buffer buffer;
-  std::uint64_t turn = 0;
   for (bool keep_alive = true; keep_alive;) {
-    by_last_turn_.erase(std::exchange(turn, ++turns_));
-    by_last_turn_.emplace(turn, &stream);
-
     http::request_parser<http::string_body> parser;
     parser.body_limit(limits_.body_bytes);
-    stream.expires_after(limits_.patience);
+    get_lowest_layer(stream).expires_after(limits_.patience);
     const auto [error, read] = co_await http::async_read(stream, buffer, parser, without_throwing);
-    if (error && !deserves_complaint(error)) break;
+    if (error && !deserves_complaint(error)) co_return;
 
-    const auto& message = parser.get();
+    auto& message = parser.get();
     HttpResponse response;
     if (error) {
       response = complaint(error, limits_);
     } else {
-      HttpRequest request{message.method_string(), message.target(), {}, message.body()};
-      for (const auto& field : message) {
-        request.headers.emplace_back(field.name_string(), field.value());
-      }
-      response = co_await answer(std::move(request));
+      response = co_await answer(request_of(message, member.address()));
     }
+    member.take_turn(response.caller);
 
     // No route takes HEAD, and whoever sent one would mistake the complaint for the next response.
     keep_alive =
         !error && !response.events && message.keep_alive() && message.method() != http::verb::head;
     auto reply = message_of(response, keep_alive);
-    stream.expires_after(limits_.patience);
-    if (std::get<0>(co_await http::async_write(stream, reply, without_throwing))) break;
+    get_lowest_layer(stream).expires_after(limits_.patience);
+    if (std::get<0>(co_await http::async_write(stream, reply, without_throwing))) co_return;
     if (response.events) co_await relay(*response.events, stream, limits_.patience);
-    if (!keep_alive) co_await take_leave(stream);
   }
-  by_last_turn_.erase(turn);
+  co_await take_leave(stream);
 }
 
 asio::awaitable<HttpResponse> HttpServer::answer(HttpRequest request) {
@@ -155,12 +171,6 @@ asio::awaitable<HttpResponse> HttpServer::answer(HttpRequest request) {
   });
   if (!response.body) co_await answered.async_wait(without_throwing);
   co_return response;
-}
-
-void HttpServer::drop_quietest() {
-  if (by_last_turn_.empty()) return;
-  by_last_turn_.begin()->second->close();
-  by_last_turn_.erase(by_last_turn_.begin());
 }
 
 }  // namespace tidal::gateway

@@ -1,16 +1,17 @@
 // Serves HTTP/1.1 on one thread without ever waiting for a client. Requests are small and must come
-// and be taken in good time, and when there are too many connections the one that has been quiet
-// longest makes room, so holding sockets open keeps nobody out.
+// and be taken in good time. When there are too many connections, whoever has the most loses the
+// one that has been quiet longest, so holding sockets open keeps nobody else out.
 #pragma once
 
 #include <boost/asio/awaitable.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
-#include <boost/beast/core/tcp_stream.hpp>
-#include <map>
+#include <boost/asio/ssl/context.hpp>
+#include <filesystem>
 
 #include "base/time.hpp"
 #include "gateway/api/http.hpp"
+#include "gateway/server/crowd.hpp"
 
 namespace tidal::gateway {
 
@@ -24,27 +25,28 @@ class HttpServer {
  public:
   using Handler = std::function<void(const HttpRequest&, const Respond&)>;
 
-  // Port 0 takes any free one. Throws InputError if the address cannot be had.
+  // Port 0 takes any free one. With a PEM file of a key and its certificates, it speaks only TLS.
+  // Throws InputError if the address or that file cannot be had.
   HttpServer(boost::asio::io_context& io, const std::string& address, std::uint16_t port,
-             Handler handler, HttpLimits limits = {});
+             Handler handler, HttpLimits limits = {},
+             const std::filesystem::path& certificate = {});
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
 
  private:
   template <typename T>
   using Task = boost::asio::awaitable<T>;
-  using Stream = boost::beast::tcp_stream;
 
-  Task<void> accept();
-  Task<void> converse(Stream stream);
+  Task<void> attend(boost::asio::ip::tcp::socket socket);
+  template <typename Stream>
+  Task<void> converse(Stream& stream, Crowd::Member& member);
   Task<HttpResponse> answer(HttpRequest request);
-  void drop_quietest();
 
   boost::asio::ip::tcp::acceptor acceptor_;
+  std::optional<boost::asio::ssl::context> tls_;
   Handler handler_;
   HttpLimits limits_;
-  std::map<std::uint64_t, Stream*> by_last_turn_;
-  std::uint64_t turns_ = 0;
+  Crowd crowd_;
 };
 
 }  // namespace tidal::gateway

@@ -5,6 +5,7 @@
 
 #include "gateway/api/api.hpp"
 #include "gateway/modbus/server.hpp"
+#include "gateway/server/gateway_link.hpp"
 #include "gateway/server/http_server.hpp"
 #include "os/incarnation.hpp"
 #include "os/port.hpp"
@@ -40,13 +41,18 @@ class Shell : public Loop {
         keys_(inheritance.keys(), self_),
         gateway_(charter_from(brief), incarnation_),
         api_(gateway_, *this,
-             {brief.index, brief.schedule, brief.token, brief.data_folder, inheritance.demo()}),
-        server_(io_, brief.schedule.config.gateways.at(brief.index).http_address,
-                brief.schedule.config.gateways.at(brief.index).http_port,
-                [this](const HttpRequest& request, const Respond& respond) {
-                  api_.handle(request, respond);
-                  act();
-                }) {
+             {brief.index, brief.schedule, brief.token, brief.data_folder, inheritance.demo(),
+              std::bind_front(&Shell::ask_gateway, this)}),
+        link_(io_, brief.schedule.gateways, brief.index, brief.token,
+              std::bind_front(&Api::answer_gateway, &api_)),
+        server_(
+            io_, brief.schedule.config.gateways.at(brief.index).http_address,
+            brief.schedule.config.gateways.at(brief.index).http_port,
+            [this](const HttpRequest& request, const Respond& respond) {
+              api_.handle(request, respond);
+              act();
+            },
+            {}, brief.certificate) {
     serve_modbus(brief.schedule.config.gateways.at(brief.index).modbus);
   }
 
@@ -91,7 +97,17 @@ class Shell : public Loop {
     timer_.async_wait([this](boost::system::error_code) { on_beat(); });
   }
 
+  void ask_gateway(std::uint16_t gateway, std::string message,
+                   std::function<void(const std::string&)> replied) {
+    link_.send(gateway, std::move(message),
+               [this, replied = std::move(replied)](const std::string& reply) {
+                 replied(reply);
+                 act();
+               });
+  }
+
   LocalTime act() {
+    api_.advance();
     const LocalTime wake = gateway_.advance(now());
     while (const auto datagram = gateway_.transmit(now())) port_.send(*datagram);
     api_.advance();
@@ -115,6 +131,7 @@ class Shell : public Loop {
   os::Inbox inbox_;
   Gateway gateway_;
   Api api_;
+  GatewayLink link_;
   HttpServer server_;
   std::optional<modbus::Device> device_;
   std::optional<modbus::Server> modbus_;

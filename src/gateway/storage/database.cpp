@@ -33,17 +33,23 @@ Database Database::open_or_replace(const std::filesystem::path& file,
                                    std::span<const std::string_view> migrations) {
   try {
     Database database{file, migrations};
-    if (std::get<0>(database.query<std::string>("PRAGMA quick_check(1)").at(0)) == "ok") {
-      return database;
-    }
+    if (database.is_sound()) return database;
   } catch (const DiskError& error) {
     if (!error.is_damage()) throw;
   }
+  set_aside(file);
+  return {file, migrations};
+}
+
+void Database::set_aside(const std::filesystem::path& file) {
   for (const char* suffix : {"", "-wal", "-shm"}) {
     std::error_code absent;
     std::filesystem::rename(file.string() + suffix, file.string() + ".damaged" + suffix, absent);
   }
-  return {file, migrations};
+}
+
+bool Database::is_sound() {
+  return std::get<0>(query<std::string>("PRAGMA integrity_check(1)").at(0)) == "ok";
 }
 
 void Database::transaction(const std::function<void()>& work) {

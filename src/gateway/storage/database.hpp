@@ -47,6 +47,11 @@ class Database {
   static Database open_or_replace(const std::filesystem::path& file,
                                   std::span<const std::string_view> migrations);
 
+  static void set_aside(const std::filesystem::path& file);  // which nobody may have open
+
+  // Reads the whole file.
+  bool is_sound();
+
   // One statement, which is compiled once and kept. Returns how many rows it changed.
   template <typename... Values>
   std::int64_t execute(std::string_view sql, const Values&... values) {

@@ -37,6 +37,7 @@ struct Launch {
   Share share;
   Keyring keyring;  // with every link of the share
   std::string token;
+  std::filesystem::path certificate;  // for gateways that are not on loopback
 
   std::filesystem::path programs = own_folder();
   std::filesystem::path data;  // gets a folder for each controller and plant

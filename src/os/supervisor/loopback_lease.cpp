@@ -1,7 +1,5 @@
 #include "os/supervisor/loopback_lease.hpp"
 
-#include <fmt/format.h>
-
 #include "os/socket_address.hpp"
 #include "schedule/address.hpp"
 
@@ -50,7 +48,7 @@ std::vector<std::string> gateway_urls(const ArrayConfig& config) {
   std::vector<std::string> urls;
   urls.reserve(config.gateways.size());
   for (const GatewayConfig& gateway : config.gateways) {
-    urls.push_back(fmt::format("http://{}:{}", gateway.http_address, gateway.http_port));
+    urls.push_back(url_of(gateway));
   }
   return urls;
 }

@@ -28,6 +28,20 @@ void require_in_config(std::string_view kind, const std::vector<std::uint16_t>& 
   }
 }
 
+// Empty if it needs none.
+std::string certificate_of(std::uint16_t gateway, const Launch& launch) {
+  return needs_tls(launch.schedule.config.gateways[gateway]) ? launch.certificate : "";
+}
+
+void require_certificate(std::uint16_t gateway, const Launch& launch) {
+  const GatewayConfig& config = launch.schedule.config.gateways[gateway];
+  if (!needs_tls(config) || ::access(launch.certificate.c_str(), R_OK) == 0) return;
+  throw InputError(fmt::format(
+      "gateway {} is to serve on {}, which needs TLS, but {} cannot be read; `tidal certificate` "
+      "makes one",
+      gateway, config.http_address, launch.certificate.string()));
+}
+
 Post plant_post(std::uint16_t plant, const Launch& launch) {
   Post post{.title = fmt::format("plant {}", plant),
             .program = launch.programs / "tidal-plant",
@@ -66,6 +80,7 @@ Roster roster_of(const Launch& launch) {
   for (const HostId host : launch.share.hosts) add_controller_posts(host, launch, roster.posts);
   std::erase_if(roster.posts, [](const Post& post) { return post.nodes.empty(); });
   for (const auto gateway : launch.share.gateways) {
+    require_certificate(gateway, launch);
     roster.posts.push_back({.nodes = {NodeId::gateway(gateway)},
                             .title = fmt::format("gateway {}", gateway),
                             .program = launch.programs / "tidal-gateway",
@@ -107,7 +122,8 @@ std::vector<std::byte> brief_for(const Post& post, const Launch& launch, const C
     pack(ControllerBrief{node_brief(node), post.records, post.data_folder}, bytes);
   } else if (node.is_gateway()) {
     pack(GatewayBrief{node.unit, launch.schedule, peers_of(node, launch.schedule, launch.keyring),
-                      launch.token, post.records, post.data_folder},
+                      launch.token, post.records, post.data_folder,
+                      certificate_of(node.unit, launch)},
          bytes);
   } else {
     PlantBrief brief{{}, post.records, post.data_folder, launch.sea, launch.first_cycle};

@@ -21,7 +21,21 @@ constexpr std::array bodies{
     R"({"turbines":"all","percent":62.5})",
     R"({"turbines":[0],"stop":9,"id":"00000000000000a1","expires_cycle":550,"first_attempt":true})",
     R"({"formation":300,"revision":1})",
+    R"({"name":"ada","role":"operator","password":"correct horse battery"})",
+    R"({"name":"ada","password":"correct horse battery"})",
+    R"({"name":"prometheus","role":"viewer","days":7})",
+    R"({"life":7,"after":0,"through":1,"rows":[{"number":1,"tick":1,"utc_ms":1,)"
+    R"("expires_utc_ms":2,"kind":"credential","body":"{\"hash\":\"ab\",\"lifetime_s\":9}"}]})",
 };
+
+bool has_opened_its_ledger(Api& api) {
+  api.advance();
+  bool has = false;
+  api.handle({"GET", "/api/v1/gateways"}, [&](const HttpResponse& response) {
+    has = response.body->find("current") != std::string::npos;
+  });
+  return has;
+}
 
 }  // namespace
 
@@ -33,7 +47,8 @@ std::vector<Input> seeds() {
   ManualLoop loop{now};
   const Api api{core, loop, {.schedule = Rig::schedule(), .token = std::string{token}}};
   for (const Route& route : api.routes()) {
-    const std::string target = std::regex_replace(route.path, std::regex{R"(\{\w+\})"}, "0");
+    const char* any = route.path.ends_with("{ledger}") ? "accounts" : "0";
+    const std::string target = std::regex_replace(route.path, std::regex{R"(\{\w+\})"}, any);
     const std::string bearer = fmt::format("Bearer {}", token);
     for (const std::string_view body : bodies) {
       Input& input = inputs.emplace_back();
@@ -56,7 +71,10 @@ std::size_t try_input(Bytes input) {
   int answers = 0;
   LocalTime now = Insider::running().now();
   ManualLoop loop{now};
-  Api api{core, loop, {.schedule = Rig::schedule(), .token = std::string{token}}};
+  Api api{core,
+          loop,
+          {.schedule = Rig::schedule(), .token = std::string{token}, .hash_cost = HashCost::least}};
+  loop.turn_until([&] { return has_opened_its_ledger(api); });
   api.handle(request, [&](const HttpResponse& response) {
     ++answers;
     const bool is_problem = response.status >= HttpStatus::bad_request;
@@ -68,7 +86,10 @@ std::size_t try_input(Bytes input) {
     ensure(!core.transmit(now) || text(2).ends_with(token), "no token was needed");
     api.advance();
   }
-  loop.turn_until([&] { return answers > 0; });
+  loop.turn_until([&] {
+    api.advance();
+    return answers > 0;
+  });
   ensure(answers == 1, "a call was not answered exactly once");
   return 0;
 }

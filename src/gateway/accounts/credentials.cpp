@@ -1,0 +1,213 @@
+#include "gateway/accounts/credentials.hpp"
+
+#include <sodium.h>
+
+#include <array>
+
+#include "base/errors.hpp"
+#include "gateway/json/names.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+using Digest = std::array<unsigned char, crypto_generichash_BYTES>;
+
+constexpr Duration for_ever = horizon;
+constexpr std::size_t id_digits = 16;
+constexpr const char* site_name = "site token";  // which no account can have
+
+// Far longer than the session, so that no wrong clock can let the session outlast it.
+constexpr Duration logout_kept_for = 30 * 24h;
+
+std::string in_hexadecimal(const Digest& bytes) {
+  std::array<char, 2 * sizeof bytes + 1> digits{};
+  return ::sodium_bin2hex(digits.data(), digits.size(), bytes.data(), bytes.size());
+}
+
+std::string draw_secret() {
+  Digest bytes{};
+  ::randombytes_buf(bytes.data(), bytes.size());
+  return in_hexadecimal(bytes);
+}
+
+// Secrets are 256 random bits, so a fast hash is enough. And as only hashes are compared, the time
+// that takes tells nothing.
+std::string digest_of(std::string_view secret) {
+  Digest digest{};
+  ::crypto_generichash(digest.data(), digest.size(),
+                       reinterpret_cast<const unsigned char*>(secret.data()), secret.size(),
+                       nullptr, 0);
+  return in_hexadecimal(digest);
+}
+
+Right right_in(const Json& role) { return named(role.get<std::string>(), Right::none); }
+
+}  // namespace
+
+Credentials::Credentials(Loop& loop, Ledger& ledger, std::string_view site_token)
+    : loop_(loop), ledger_(ledger), site_token_hash_(digest_of(site_token)) {
+  if (site_token.empty()) throw InputError("the site token is empty; put a secret in its file");
+  // It owns the tokens that are made with it, so they end when it is replaced.
+  const std::string id = digest_of(site_token_hash_).substr(0, id_digits);
+  accounts_[id] = {.id = id, .name = site_name, .right = Right::engineer};
+  ledger.follow("account", std::bind_front(&Credentials::fold_account, this));
+  ledger.follow("credential", std::bind_front(&Credentials::fold_credential, this));
+  ledger.follow("revocation", std::bind_front(&Credentials::fold_revocation, this));
+}
+
+Caller Credentials::identify(std::string_view secret) const {
+  const std::string hash = digest_of(secret);
+  if (hash == site_token_hash_) return {site_name, Right::engineer};
+  const Credential* found = credential(hash.substr(0, id_digits));
+  if (!is_current() || found == nullptr || found->hash != hash) return {};
+  const Account& owner = owner_of(*found);
+  return {owner.name, std::min(owner.right, found->most), found->id, found->name};
+}
+
+// Two gateways may each have made an account of one name. The later hides the earlier.
+const Account* Credentials::account_named(std::string_view name) const {
+  const Account* latest = nullptr;
+  for (const auto& [id, account] : accounts_) {
+    if (name.empty() || account.name != name) continue;
+    if (latest == nullptr || account.made_as > latest->made_as) latest = &account;
+  }
+  return latest == nullptr || revoked_.contains(latest->id) ? nullptr : latest;
+}
+
+bool Credentials::is_live(const Account& account) const {
+  return account_named(account.name) == &account;
+}
+
+std::vector<const Account*> Credentials::accounts() const {
+  std::vector<const Account*> live;
+  for (const auto& [id, account] : accounts_) {
+    if (is_live(account) && account.name != site_name) live.push_back(&account);
+  }
+  std::ranges::sort(live, {}, &Account::name);
+  return live;
+}
+
+const Credential* Credentials::credential(const std::string& id) const {
+  const auto found = credentials_.find(id);
+  if (found == credentials_.end() || revoked_.contains(id)) return nullptr;
+  const Credential& credential = found->second;
+  const auto owner = accounts_.find(credential.account);
+  if (loop_.now() >= credential.deadline || owner == accounts_.end() || !is_live(owner->second)) {
+    return nullptr;
+  }
+  const bool is_outdated = credential.is_session() && id != owner->second.spared_session &&
+                           credential.password_mark != digest_of(owner->second.password_hash);
+  return is_outdated ? nullptr : &credential;
+}
+
+std::vector<const Credential*> Credentials::tokens() const {
+  std::vector<const Credential*> good;
+  for (const auto& [id, one] : credentials_) {
+    if (!one.is_session() && credential(id) != nullptr) good.push_back(&one);
+  }
+  std::ranges::sort(good, {}, &Credential::made);
+  return good;
+}
+
+void Credentials::add_account(const std::string& name, Right right,
+                              const std::string& password_hash, Ledger::Settled settled) {
+  ledger_.append("account",
+                 {{"id", draw_secret().substr(0, id_digits)},
+                  {"name", name},
+                  {"role", name_of(right)},
+                  {"password_hash", password_hash}},
+                 for_ever, std::move(settled));
+}
+
+void Credentials::change_account(const Account& account, std::optional<Right> right,
+                                 const std::string& password_hash,
+                                 const std::string& spared_session, Ledger::Settled settled) {
+  Json body{{"id", account.id}};
+  if (right) body["role"] = name_of(*right);
+  if (!password_hash.empty()) {
+    body.update({{"password_hash", password_hash}, {"spared_session", spared_session}});
+  }
+  ledger_.append("account", body, for_ever, std::move(settled));
+}
+
+void Credentials::remove_account(const Account& account, Ledger::Settled settled) {
+  ledger_.append("revocation", {{"id", account.id}}, for_ever, std::move(settled));
+}
+
+void Credentials::open_session(const Account& account, Issued issued) {
+  issue({{"account", account.id}, {"password_mark", digest_of(account.password_hash)}},
+        session_lifetime, std::move(issued));
+}
+
+void Credentials::add_token(const Account& account, const std::string& name, Right most,
+                            Duration lifetime, Issued issued) {
+  issue({{"account", account.id}, {"name", name}, {"role", name_of(most)}}, lifetime,
+        std::move(issued));
+}
+
+void Credentials::issue(Json body, Duration lifetime, Issued issued) {
+  const std::string secret = draw_secret();
+  const std::string hash = digest_of(secret);
+  body.update({{"hash", hash}, {"lifetime_s", lifetime / 1s}});
+  ledger_.append("credential", body, lifetime,
+                 [this, secret, id = hash.substr(0, id_digits), issued = std::move(issued)](
+                     Receipt receipt) { issued(secret, credentials_[id], receipt); });
+}
+
+void Credentials::revoke(const Credential& credential, Ledger::Settled settled) {
+  ledger_.append("revocation", {{"id", credential.id}, {"is_logout", credential.is_session()}},
+                 credential.is_session() ? logout_kept_for : for_ever, std::move(settled));
+}
+
+void Credentials::fold_account(const LedgerEntry& entry) {
+  ++version_;
+  const Json& body = entry.body;
+  Account& account = accounts_[body.at("id")];
+  account.id = body["id"];
+  if (body.contains("name")) {
+    account.name = body["name"];
+    account.made = entry.at;
+    account.made_as = entry.stamp;
+  }
+  if (body.contains("role") && entry.stamp > account.right_as) {
+    account.right = right_in(body["role"]);
+    account.right_as = entry.stamp;
+  }
+  if (body.contains("password_hash") && entry.stamp > account.password_as) {
+    account.password_hash = body["password_hash"];
+    account.spared_session = body.value("spared_session", "");
+    account.password_as = entry.stamp;
+  }
+}
+
+void Credentials::fold_credential(const LedgerEntry& entry) {
+  const LocalTime now = loop_.now();
+  if (now >= next_sweep_) {
+    next_sweep_ = now + 1h;
+    std::erase_if(credentials_, [&](const auto& one) { return one.second.deadline < now; });
+    std::erase_if(revoked_, [&](const auto& one) { return one.second < now; });
+  }
+  const Json& body = entry.body;
+  const std::string hash = body.at("hash");
+  const std::chrono::seconds lifetime{body.at("lifetime_s").get<std::uint32_t>()};
+  const auto age = std::clamp<UtcTime::duration>(loop_.utc() - entry.at, 0s, lifetime);
+  const Credential credential{.id = hash.substr(0, id_digits),
+                              .hash = hash,
+                              .account = body.at("account"),
+                              .name = body.value("name", ""),
+                              .most = body.contains("role") ? right_in(body["role"]) : Right::last,
+                              .password_mark = body.value("password_mark", ""),
+                              .made = entry.at,
+                              .expires = entry.at + lifetime,
+                              .deadline = now + (lifetime - age)};
+  credentials_.emplace(credential.id, credential);
+}
+
+void Credentials::fold_revocation(const LedgerEntry& entry) {
+  ++version_;
+  revoked_[entry.body.at("id")] =
+      entry.body.value("is_logout", false) ? loop_.now() + logout_kept_for : LocalTime::max();
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,95 @@
+// The accounts of a site and their sessions and tokens, folded from the ledger.
+//
+// Nothing has an id twice, and nothing undoes a revocation. So a revocation wins in whatever order
+// entries arrive, and an account made again under an old name inherits nothing. Of two changes to a
+// role or a password, the one with the higher stamp stands. No secret is kept, only its hash.
+#pragma once
+
+#include <optional>
+
+#include "gateway/accounts/caller.hpp"
+#include "gateway/ledger/ledger.hpp"
+
+namespace tidal::gateway {
+
+inline constexpr Duration session_lifetime = 12h;  // a long shift
+
+struct Account {
+  std::string id;
+  std::string name;
+  UtcTime made;
+  Right right = Right::none;
+  std::string password_hash;
+  std::string spared_session;  // the one that set that password
+  Stamp made_as, right_as, password_as;
+};
+
+// A session, or a token.
+struct Credential {
+  std::string id;  // the start of its hash
+  std::string hash;
+  std::string account;
+  std::string name;           // a token's
+  Right most = Right::last;   // likewise
+  std::string password_mark;  // a session's: it ends when the account has another password
+  UtcTime made, expires;
+  LocalTime deadline;  // `expires`, safe from steps of the wall clock
+
+  [[nodiscard]] bool is_session() const { return !password_mark.empty(); }
+};
+
+class Credentials {
+ public:
+  Credentials(Loop& loop, Ledger& ledger, std::string_view site_token);
+
+  // A stranger, if the secret is not good now.
+  [[nodiscard]] Caller identify(std::string_view secret) const;
+
+  // Until it is, only the site token is good.
+  [[nodiscard]] bool is_current() const { return ledger_.is_current(); }
+
+  // Grows with every change.
+  [[nodiscard]] std::uint64_t version() const { return version_; }
+
+  [[nodiscard]] const Account* account_named(std::string_view name) const;
+  [[nodiscard]] std::vector<const Account*> accounts() const;
+  [[nodiscard]] const Credential* credential(const std::string& id) const;  // while it is good
+  [[nodiscard]] std::vector<const Credential*> tokens() const;
+  [[nodiscard]] const Account& owner_of(const Credential& credential) const {
+    return accounts_.at(credential.account);
+  }
+
+  void add_account(const std::string& name, Right right, const std::string& password_hash,
+                   Ledger::Settled settled);
+
+  // An empty hash leaves the password as it is.
+  void change_account(const Account& account, std::optional<Right> right,
+                      const std::string& password_hash, const std::string& spared_session,
+                      Ledger::Settled settled);
+  void remove_account(const Account& account, Ledger::Settled settled);
+
+  // These two tell the secret, once the other gateways know it.
+  using Issued = std::function<void(const std::string& secret, const Credential&, Receipt)>;
+  void open_session(const Account& account, Issued issued);
+  void add_token(const Account& account, const std::string& name, Right most, Duration lifetime,
+                 Issued issued);
+  void revoke(const Credential& credential, Ledger::Settled settled);
+
+ private:
+  void issue(nlohmann::json body, Duration lifetime, Issued issued);
+  void fold_account(const LedgerEntry& entry);
+  void fold_credential(const LedgerEntry& entry);
+  void fold_revocation(const LedgerEntry& entry);
+  [[nodiscard]] bool is_live(const Account& account) const;
+
+  Loop& loop_;
+  Ledger& ledger_;
+  std::string site_token_hash_;
+  std::map<std::string, Account> accounts_;  // these by id
+  std::map<std::string, Credential> credentials_;
+  std::map<std::string, LocalTime> revoked_;  // and until when that matters
+  std::uint64_t version_ = 0;
+  LocalTime next_sweep_ = LocalTime::min();
+};
+
+}  // namespace tidal::gateway

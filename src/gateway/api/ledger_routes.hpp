@@ -1,0 +1,28 @@
+// The ledgers from outside: who shares them, the audit trail, and copies for backups.
+#pragma once
+
+#include "gateway/api/router.hpp"
+
+namespace tidal::gateway {
+
+class LedgerRoutes {
+ public:
+  LedgerRoutes(Router& router, Ledger& ledger, Ledger& audit_ledger,
+               std::span<const GatewayConfig> gateways, std::uint16_t own_index);
+
+ private:
+  void get_gateways(const Call& call);
+  void trust_disk(const Call& call);
+  void get_audit(const Call& call);
+  void get_stretch(const Call& call);
+  void take_stretch(const Call& call);
+
+  Ledger& ledger_in(const Call& call);
+
+  Ledger& ledger_;
+  Ledger& audit_ledger_;
+  std::span<const GatewayConfig> gateways_;
+  std::uint16_t own_index_;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,125 @@
+#include "gateway/ledger/archive.hpp"
+
+#include <fmt/format.h>
+
+namespace tidal::gateway {
+namespace {
+
+// Controllers may share the disk, and their syncs are the ones that operators wait for.
+constexpr Duration write_period = 20ms;
+constexpr Duration retry_period = 1s;
+constexpr Duration prune_period = 1s;
+constexpr Duration hung_after = 5s;
+constexpr std::size_t most_unwritten_bytes = std::size_t{64} << 20U;
+
+}  // namespace
+
+Archive::Archive(Loop& loop, std::filesystem::path file, std::int64_t most_bytes, Opened opened)
+    : loop_(loop),
+      path_(std::move(file)),
+      most_bytes_(most_bytes),
+      opened_(std::move(opened)),
+      started_(loop.now()),
+      started_utc_(loop.utc()),
+      next_write_(started_),
+      next_prune_(started_),
+      worker_(loop) {}
+
+void Archive::add(Stretch stretch) {
+  for (const LedgerRow& row : stretch.rows) unwritten_bytes_ += bytes_of(row);
+  unwritten_.push_back(std::move(stretch));
+  if (unwritten_bytes_ <= most_unwritten_bytes) return;
+  for (const Stretch& lost : std::exchange(unwritten_, {})) dropped_ += lost.rows.size();
+  unwritten_bytes_ = 0;
+  needs_opening_ = true;
+}
+
+void Archive::advance(bool in_a_hurry) {
+  const LocalTime now = loop_.now();
+  if (working_since_ || (now < next_write_ && (has_failed_ || !in_a_hurry))) return;
+  if (needs_opening_) {
+    open();
+  } else if (!unwritten_.empty()) {
+    write();
+  } else if (now >= next_prune_) {
+    prune();
+  }
+}
+
+bool Archive::is_failing() const {
+  return has_failed_ || (working_since_ && loop_.now() - *working_since_ > hung_after);
+}
+
+bool Archive::is_behind() const { return unwritten_bytes_ > most_unwritten_bytes / 4; }
+
+void Archive::open() {
+  working_since_ = loop_.now();
+  using Contents = std::pair<Marks, std::vector<Stretch>>;
+  const auto load = [this] {
+    try {
+      file_.emplace(path_);
+      return Contents{file_->marks(), wants_stretches_ ? file_->read_all() : Contents{}.second};
+    } catch (const DiskError& error) {
+      if (!error.is_damage()) throw;
+      set_aside();
+      file_.emplace(path_);
+      return Contents{};
+    }
+  };
+  const auto loaded = [this](const Contents& contents) {
+    working_since_.reset();
+    needs_opening_ = has_failed_ = false;
+    Marks held = synced_ = contents.first;
+    for (const Stretch& stretch : unwritten_) held.extend(stretch);
+    opened_(held, contents.second);
+  };
+  worker_.run(load, loaded, std::bind_front(&Archive::fail, this));
+}
+
+void Archive::write() {
+  working_since_ = loop_.now();
+  next_write_ = loop_.now() + write_period;
+  const auto batch = std::make_shared<std::vector<Stretch>>(std::exchange(unwritten_, {}));
+  const std::size_t bytes = std::exchange(unwritten_bytes_, 0);
+  const auto written = [this, batch] {
+    working_since_.reset();
+    has_failed_ = false;
+    for (const Stretch& stretch : *batch) synced_.extend(stretch);
+    if (loop_.now() >= next_prune_) prune();
+  };
+  const auto failed = [this, batch, bytes](const std::string& why) {
+    unwritten_.insert(unwritten_.begin(), batch->begin(), batch->end());
+    unwritten_bytes_ += bytes;
+    fail(why);
+    prune();  // which may make room
+  };
+  worker_.run([this, batch] { on_file([&](LedgerFile& file) { file.write(*batch); }); }, written,
+              failed);
+}
+
+// A wall clock that is stepped forward must not make years of entries expire.
+void Archive::prune() {
+  next_prune_ = loop_.now() + prune_period;
+  const UtcTime now = std::min(
+      loop_.utc(), started_utc_ + std::chrono::floor<UtcTime::duration>(loop_.now() - started_));
+  const auto job = [this, now](LedgerFile& file) {
+    file.prune(now.time_since_epoch().count(), most_bytes_);
+  };
+  worker_.run([this, job] { on_file(job); }, [] {}, [](const std::string&) {});
+}
+
+void Archive::fail(const std::string& why) {
+  working_since_.reset();
+  next_write_ = loop_.now() + retry_period;
+  if (!std::exchange(has_failed_, true)) fmt::print(stderr, "tidal-gateway: {}\n", why);
+}
+
+void Archive::set_aside() {
+  fmt::print(stderr, "tidal-gateway: {0} is damaged; it is kept as {0}.damaged, and begun anew\n",
+             path_.string());
+  file_.reset();
+  Database::set_aside(path_);
+  needs_opening_ = true;
+}
+
+}  // namespace tidal::gateway

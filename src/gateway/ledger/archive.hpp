@@ -1,0 +1,86 @@
+// A ledger's file as the loop sees it: something to hand entries to, that never makes it wait.
+// Whatever gathers between two syncs is one commit. A disk that fails is tried again, and a damaged
+// file is set aside and a new one begun.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "gateway/ledger/ledger_file.hpp"
+#include "gateway/storage/worker.hpp"
+
+namespace tidal::gateway {
+
+class Archive {
+ public:
+  // Hears what the file holds each time that it has been opened: at first, and after damage or
+  // after entries had to be dropped. Those still waiting to be written are in the marks.
+  using Opened = std::function<void(const Marks&, const std::vector<Stretch>&)>;
+
+  Archive(Loop& loop, std::filesystem::path file, std::int64_t most_bytes, Opened opened);
+
+  // Stretches are passed to `opened` only if this is called before the first `advance`.
+  void want_stretches() { wants_stretches_ = true; }
+
+  void add(Stretch stretch);
+
+  // Starts whatever work is due. In a hurry, it does not wait for more entries to gather.
+  void advance(bool in_a_hurry);
+
+  // Runs `job` on the file, off the loop, after writing what has been added.
+  template <typename Job, typename Done>
+  void read(Job job, Done done, const Worker::Failed& failed) {
+    advance(/*in_a_hurry=*/true);
+    worker_.run([this, job] { return on_file(job); }, std::move(done), failed);
+  }
+
+  [[nodiscard]] const Marks& synced() const { return synced_; }
+  [[nodiscard]] bool is_failing() const;
+  [[nodiscard]] bool is_behind() const;  // so it should be sent only what cannot wait
+  [[nodiscard]] std::size_t backlog() const { return worker_.backlog(); }
+
+  // How many entries were dropped unwritten since this was last asked.
+  std::size_t take_dropped() { return std::exchange(dropped_, 0); }
+
+ private:
+  void open();
+  void write();
+  void prune();
+  void fail(const std::string& why);
+
+  // On the worker's thread.
+  template <typename Job>
+  auto on_file(const Job& job) {
+    try {
+      if (!file_) throw DiskError(path_.string() + " is not open", false);
+      return job(*file_);
+    } catch (const DiskError& error) {
+      if (error.is_damage()) set_aside();
+      throw;
+    }
+  }
+  void set_aside();
+
+  Loop& loop_;
+  std::filesystem::path path_;
+  std::int64_t most_bytes_;
+  Opened opened_;
+  bool wants_stretches_ = false;
+  LocalTime started_;
+  UtcTime started_utc_;
+
+  Marks synced_;
+  std::vector<Stretch> unwritten_;
+  std::size_t unwritten_bytes_ = 0;
+  std::size_t dropped_ = 0;
+  std::optional<LocalTime> working_since_;
+  LocalTime next_write_;
+  LocalTime next_prune_;
+  bool has_failed_ = false;
+
+  std::atomic<bool> needs_opening_ = true;
+  std::optional<LedgerFile> file_;  // the worker's alone
+  Worker worker_;
+};
+
+}  // namespace tidal::gateway

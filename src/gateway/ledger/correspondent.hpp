@@ -1,0 +1,50 @@
+// Another gateway, as one ledger knows it. We offer it the entries that it lacks, one offer at a
+// time, and it replies with how far it has come. It does the same for us.
+#pragma once
+
+#include <optional>
+
+#include "base/time.hpp"
+#include "gateway/ledger/rows.hpp"
+
+namespace tidal::gateway {
+
+struct Offer {
+  std::uint16_t from = 0;
+  bool is_survey = false;  // so the reply is about every life, and not just those offered
+  std::vector<Stretch> stretches;
+};
+
+struct Progress {
+  Marks held;
+  Marks synced;
+  bool is_current = false;
+  bool is_behind = false;
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offer, from, is_survey, stretches)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, held, synced, is_current, is_behind)
+
+struct Correspondent {
+  // What it held at some moment after `asked`.
+  struct Survey {
+    LocalTime asked;
+    Marks held;
+  };
+
+  std::uint16_t gateway = 0;
+  bool is_in_touch = false;
+  bool is_being_asked = false;
+  LocalTime asked = LocalTime::min();     // when the last offer left
+  LocalTime surveyed = LocalTime::min();  // when the last survey that is over left
+  LocalTime next_survey = LocalTime::min();
+  Progress progress;
+
+  std::optional<Survey> survey;        // the last that it answered, until we hold as much
+  std::optional<LocalTime> caught_up;  // we hold all that it held then
+
+  bool is_backlog_being_read = false;
+  std::optional<Stretch> backlog;  // from the file, for the next offer
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,49 @@
+// One gateway's copy of a ledger, in SQLite. Rows and marks carry a hash of themselves, because
+// SQLite does not notice a changed byte, and that byte might undo a revocation. Every call waits
+// for the disk, and may throw DiskError.
+#pragma once
+
+#include "gateway/ledger/rows.hpp"
+#include "gateway/storage/database.hpp"
+
+namespace tidal::gateway {
+
+class LedgerFile {
+ public:
+  // Where an entry stands in order of time.
+  struct Position {
+    std::int64_t utc_ms = INT64_MAX;
+    std::int64_t tick = INT64_MAX;
+    Life life = INT64_MAX;
+
+    friend bool operator==(Position, Position) = default;
+  };
+
+  explicit LedgerFile(const std::filesystem::path& file);
+
+  Marks marks();
+
+  // Returns once they are synced. One that would leave a gap is passed over.
+  void write(const std::vector<Stretch>& stretches);
+
+  // The next stretch of a life's entries; it is empty if there are no more.
+  Stretch read(Life life, std::int64_t after);
+
+  // Checks the whole file as well.
+  std::vector<Stretch> read_all();
+
+  // Newest first, and the rows of one position in the order opposite to their writing.
+  std::vector<std::pair<Position, LedgerRow>> read_before(Position end, int count);
+
+  // Drops some of the expired entries, and of the oldest if the file holds more than `most_bytes`.
+  void prune(std::int64_t utc_ms, std::int64_t most_bytes);
+
+ private:
+  template <typename... Values>
+  std::vector<std::pair<Position, LedgerRow>> select(std::string_view where,
+                                                     const Values&... values);
+
+  Database database_;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,74 @@
+// A ledger's entries as they are stored and sent. Each life of a gateway numbers its own entries
+// from 1, and nobody takes them out of order. So one number for each life says all that a gateway
+// holds, and a gateway that has lost its disk cannot use a number twice: it is in another life.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tidal::gateway {
+
+using Life = std::int64_t;  // random, and small enough for any JSON reader
+
+struct LedgerRow {
+  std::int64_t number = 0;
+  std::int64_t tick = 0;
+  std::int64_t utc_ms = 0;
+  std::int64_t expires_utc_ms = 0;
+  std::string kind;
+  std::string body;  // JSON
+};
+
+// All of one life's entries that are numbered above `after` and up to `through`, less any that
+// have expired.
+struct Stretch {
+  Life life = 0;
+  std::int64_t after = 0;
+  std::int64_t through = 0;
+  std::vector<LedgerRow> rows;
+};
+
+// A stretch ends with the first row that takes it over this.
+inline constexpr std::size_t stretch_bytes = 48 * 1024;
+
+inline std::size_t bytes_of(const LedgerRow& row) { return sizeof row + row.body.size(); }
+
+// For each life, the number up to which somebody has its entries.
+struct Marks {
+  std::map<Life, std::int64_t> by_life;
+
+  [[nodiscard]] std::int64_t of(Life life) const {
+    const auto mark = by_life.find(life);
+    return mark == by_life.end() ? 0 : mark->second;
+  }
+
+  // False, and no change, if the stretch has nothing new or would leave a gap.
+  bool extend(const Stretch& stretch) {
+    if (stretch.after > of(stretch.life) || stretch.through <= of(stretch.life)) return false;
+    by_life[stretch.life] = stretch.through;
+    return true;
+  }
+
+  [[nodiscard]] bool cover(const Marks& other) const {
+    return std::ranges::all_of(other.by_life,
+                               [&](const auto& mark) { return of(mark.first) >= mark.second; });
+  }
+};
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerRow, number, tick, utc_ms, expires_utc_ms, kind, body)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, life, after, through, rows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Marks, by_life)
+
+template <typename Message>
+std::optional<Message> parsed(std::string_view text) try {
+  return nlohmann::json::parse(text).get<Message>();
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+}  // namespace tidal::gateway

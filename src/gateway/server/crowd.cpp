@@ -1,0 +1,84 @@
+#include "gateway/server/crowd.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/steady_timer.hpp>
+
+#include "base/errors.hpp"
+#include "base/time.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+// Not for more, or a full house would have no room for anyone to log in.
+constexpr std::size_t a_stranger_counts_for = 16;
+
+}  // namespace
+
+tcp::acceptor listen_on(asio::io_context& io, const std::string& address, std::uint16_t port) try {
+  return tcp::acceptor{io, {asio::ip::make_address(address), port}};
+} catch (const boost::system::system_error& error) {
+  throw InputError(
+      fmt::format("cannot listen on TCP {}:{}: {}; free it, or give the gateway another address",
+                  address, port, error.code().message()));
+}
+
+Crowd::Member::Member(Crowd& crowd, Socket& socket) : by_owner_(crowd.by_owner_), socket_(socket) {
+  boost::system::error_code gone;
+  address_ = socket.remote_endpoint(gone).address().to_string();
+  take_turn("");
+}
+
+void Crowd::Member::take_turn(const std::string& name) {
+  leave();
+  if (!socket_.is_open()) return;
+  owner_ = {name.empty(), name.empty() ? address_ : name};
+  auto& sockets = (*by_owner_)[owner_];
+  turn_ = sockets.empty() ? 1 : sockets.rbegin()->first + 1;
+  sockets.emplace(turn_, &socket_);
+}
+
+void Crowd::Member::leave() {
+  const auto owned = by_owner_->find(owner_);
+  if (owned == by_owner_->end()) return;
+  const auto place = owned->second.find(turn_);
+  if (place != owned->second.end() && place->second == &socket_) owned->second.erase(place);
+  if (owned->second.empty()) by_owner_->erase(owned);
+}
+
+asio::awaitable<void> Crowd::accept(tcp::acceptor& acceptor, std::size_t most,
+                                    std::function<asio::awaitable<void>(Socket)> attend) {
+  constexpr auto without_throwing = asio::as_tuple(asio::use_awaitable);
+  asio::steady_timer pause{acceptor.get_executor()};
+  for (;;) {
+    auto [error, socket] = co_await acceptor.async_accept(without_throwing);
+    make_room(error == asio::error::no_descriptors ? 1 : most);
+    if (error) {
+      pause.expires_after(1ms);
+      co_await pause.async_wait(without_throwing);
+      continue;
+    }
+    socket.set_option(tcp::no_delay{true}, error);
+    asio::co_spawn(acceptor.get_executor(), attend(std::move(socket)), asio::detached);
+  }
+}
+
+void Crowd::make_room(std::size_t most) {
+  std::size_t count = 0;
+  for (const auto& [owner, sockets] : *by_owner_) count += sockets.size();
+  if (count < most) return;
+  const auto greediest = std::ranges::max_element(*by_owner_, {}, [](const auto& owned) {
+    return owned.second.size() * (owned.first.is_stranger ? a_stranger_counts_for : 1);
+  });
+  boost::system::error_code ignored;
+  greediest->second.extract(greediest->second.begin()).mapped()->close(ignored);
+  if (greediest->second.empty()) by_owner_->erase(greediest);
+}
+
+}  // namespace tidal::gateway

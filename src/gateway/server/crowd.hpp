@@ -1,0 +1,64 @@
+// The connections of one listening socket, and which of them must go when there are too many.
+#pragma once
+
+#include <boost/asio/awaitable.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+namespace tidal::gateway {
+
+// Throws InputError if the address cannot be had.
+boost::asio::ip::tcp::acceptor listen_on(boost::asio::io_context& io, const std::string& address,
+                                         std::uint16_t port);
+
+class Crowd {
+  using Socket = boost::asio::ip::tcp::socket;
+
+  // A stranger's address, or the name of one who has shown a token.
+  struct Owner {
+    bool is_stranger = true;
+    std::string name;
+
+    friend auto operator<=>(const Owner&, const Owner&) = default;
+  };
+
+  using ByOwner = std::map<Owner, std::map<std::uint64_t, Socket*>>;  // each's by their last turn
+
+ public:
+  class Member {
+   public:
+    Member(Crowd& crowd, Socket& socket);
+    Member(const Member&) = delete;
+    Member& operator=(const Member&) = delete;
+    ~Member() { leave(); }
+
+    // It has been heard from; as `name`, unless that is empty.
+    void take_turn(const std::string& name);
+
+    [[nodiscard]] const std::string& address() const { return address_; }
+
+   private:
+    void leave();
+
+    std::shared_ptr<ByOwner>
+        by_owner_;  // which a suspended coroutine may hold past the crowd's end
+    Socket& socket_;
+    std::string address_;
+    Owner owner_;
+    std::uint64_t turn_ = 0;
+  };
+
+  // For ever. `attend` must make a Member of each socket.
+  boost::asio::awaitable<void> accept(boost::asio::ip::tcp::acceptor& acceptor, std::size_t most,
+                                      std::function<boost::asio::awaitable<void>(Socket)> attend);
+
+ private:
+  void make_room(std::size_t most);
+
+  std::shared_ptr<ByOwner> by_owner_ = std::make_shared<ByOwner>();
+};
+
+}  // namespace tidal::gateway
