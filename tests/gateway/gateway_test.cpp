@@ -205,6 +205,19 @@ TEST_F(Requests, ToRestartNameTheLatchedStopAndNoOther) {
   EXPECT_EQ(replica(0, 0).requests.at(0).change.release_stop, Cycle{990});
 }
 
+TEST_F(Requests, ToRestartAreNotToldAStopThatAnEarlierAttemptMayNotHaveNamed) {
+  for_unit(0, [](Replica& one) { one.report.sample.echo.latch = {{990}, StopCause::watchdog}; });
+  run(100ms);
+  const auto stop_told = [&](std::optional<Label> label) {
+    submit(restart, std::move(label));
+    answer({0, 0}, Outcome::on_disk);
+    answer({0, 1}, Outcome::on_disk);
+    return results().at(0).released_stop;
+  };
+  EXPECT_EQ(stop_told(std::nullopt), Cycle{990});
+  EXPECT_EQ(stop_told(retry()), Cycle{});
+}
+
 TEST_F(Requests, ToRestartLeaveARunningTurbineAlone) {
   submit(restart);
   EXPECT_THAT(results(), Ended(refused, Reason::not_stopped));

@@ -202,7 +202,11 @@ void Gateway::finish(Errands::iterator entry, TurbineResult result) {
   Job& job = jobs_.at(ticket);
   result.turbine = turbine;
   result.expiry = errand.expiry;
-  if (errand.request) result.released_stop = errand.request->change.release_stop.value_or(Cycle{});
+  // A retry may be answered for an earlier attempt, which found another stop latched.
+  result.released_stop = job.submission.change.release_stop.value_or(Cycle{});
+  if (errand.request && is_first_attempt(job.submission)) {
+    result.released_stop = errand.request->change.release_stop.value_or(Cycle{});
+  }
   job.result.turbines[errand.place] = result;
   agenda_.erase({errand.due, entry->first});
   errands_.erase(entry);
