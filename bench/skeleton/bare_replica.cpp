@@ -39,9 +39,8 @@ void BareReplica::follow(Cycle cycle) {
 }
 
 bool BareReplica::await(Cycle cycle, Slot slot, const Cycle& input) {
-  // A timer for a time that has passed is dear, and a core that is behind would fall further.
-  const TrueTime opens = start_of(cycle) + timing_.slot * static_cast<int>(slot);
-  if (os::true_now() < opens) os::sleep_until(opens);
+  // At the tick before, since slots are counted from a sample that was itself a little late.
+  os::sleep_until_tick(start_of(cycle) + timing_.slot * (static_cast<int>(slot) - 1), timing_.slot);
   for (listen(); input < cycle && sample_ <= cycle; listen()) socket_.await(os::true_now() + 1s);
   return sample_ <= cycle;
 }

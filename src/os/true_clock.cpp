@@ -13,4 +13,10 @@ void sleep_until(TrueTime time) {
   ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
 }
 
+void sleep_until_tick(TrueTime time, Duration tick) {
+  if (time <= true_now()) return;
+  const TrueTime latest = time + tick - 1ns;
+  sleep_until(latest - latest.time_since_epoch() % tick);
+}
+
 }  // namespace tidal::os

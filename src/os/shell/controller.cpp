@@ -10,10 +10,15 @@
 namespace tidal::os {
 namespace {
 
+// A task may begin up to a tick into its slot. Takeovers, which have no time to spare, wait for
+// datagrams and keep to the exact time. See journal/shared-ticks.md.
+constexpr int ticks_per_slot = 2;
+
 class Controller {
  public:
   Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance)
-      : lock_(lock_folder_if_there(brief.data_folder)),
+      : tick_(brief.node.charter.timetable.timing.slot / ticks_per_slot),
+        lock_(lock_folder_if_there(brief.data_folder)),
         shell_(brief.node, records, inheritance),
         file_(std::filesystem::path{brief.data_folder} / store_file_name,
               StoreOf<OrderBook>::file_bytes(), shell_.panel()),
@@ -32,7 +37,7 @@ class Controller {
       if (alarm.on_datagram) {
         shell_.port().await(alarm.at);
       } else {
-        sleep_until(alarm.at);
+        sleep_until_tick(alarm.at, tick_);
       }
     }
     shell_.record_totals(replica_.traffic(), true_now());
@@ -55,6 +60,7 @@ class Controller {
     if (std::exchange(flips_seen_, flips) != flips) replica_.flip_state_bit(panel.flipped_bit);
   }
 
+  Duration tick_;
   Descriptor lock_;
   Shell shell_;
   DiskFile file_;
