@@ -1,5 +1,6 @@
 #include "skeleton.hpp"
 
+#include <fcntl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -30,7 +31,8 @@ class Controller {
     const BareBrief brief{schedule.config.timing, schedule.units[node.unit], node.seat, core};
     os::Recipe recipe{std::filesystem::read_symlink("/proc/self/exe").concat("-replica")};
     os::pack(brief, recipe.brief);
-    const auto started = os::spawn(recipe);
+    const os::Descriptor program{::open(recipe.program.c_str(), O_RDONLY | O_CLOEXEC)};
+    const auto started = os::spawn(recipe, program);
     if (!started) os::fail_to("start a controller", os::raise_limits);
     process_ = *started;
     ::clock_getcpuclockid(process_, &cpu_clock_);
