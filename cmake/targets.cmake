@@ -68,6 +68,18 @@ function(tidal_programs_with_law name)
   endforeach()
 endfunction()
 
+# tidal_embed(NAME FILE...): lets tidal_NAME's sources `#include "FILE.inc"`, a string of its text.
+function(tidal_embed name)
+  foreach(file ${ARGN})
+    cmake_path(ABSOLUTE_PATH file)
+    cmake_path(GET file FILENAME file_name)
+    set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${file})
+    file(READ ${file} text)
+    file(CONFIGURE OUTPUT ${file_name}.inc CONTENT "R\"text(@text@)text\"\n" @ONLY)
+  endforeach()
+  target_include_directories(tidal_${name} SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()
+
 # tidal_folders(FOLDER...): adds these folders, in this order.
 function(tidal_folders)
   foreach(folder ${ARGN})

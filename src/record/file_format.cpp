@@ -29,4 +29,13 @@ std::map<std::string, Segments> find_segments(const fs::path& folder) {
   return found;
 }
 
+std::uint64_t bytes_on_record(const fs::path& run) {
+  std::uint64_t bytes = 0;
+  std::error_code shown_by_reader;
+  for (const auto& [writer, segments] : find_segments(records_folder(run))) {
+    for (const auto& [number, path] : segments) bytes += fs::file_size(path, shown_by_reader);
+  }
+  return bytes;
+}
+
 }  // namespace tidal

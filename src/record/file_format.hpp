@@ -52,4 +52,7 @@ using Segments = std::map<std::uint64_t, std::filesystem::path>;
 // By the writer's name. Empty if there is no such folder.
 std::map<std::string, Segments> find_segments(const std::filesystem::path& folder);
 
+// Of all the record files of a run.
+std::uint64_t bytes_on_record(const std::filesystem::path& run);
+
 }  // namespace tidal

@@ -21,7 +21,9 @@ bool read_exactly(std::istream& file, std::size_t count, std::vector<std::byte>&
 
 class Reader {
  public:
-  explicit Reader(const std::function<void(const Entry&)>& take) : take_(take) {}
+  Reader(const std::function<void(const Entry&)>& take, const Progress& progress,
+         std::uint64_t total_bytes)
+      : take_(take), progress_(progress), total_bytes_(total_bytes) {}
 
   void read_series(const std::string& writer, const Segments& segments) {
     std::uint64_t expected = segments.begin()->first;
@@ -63,6 +65,7 @@ class Reader {
       if (facts.stored_bytes == 0 || !read_exactly(file, facts.stored_bytes, stored_)) return;
       if (!unpack(facts) || !take_entries()) report("a damaged chunk was skipped");
       offset += chunk_header_bytes + facts.stored_bytes;
+      progress_(bytes_read_ += chunk_header_bytes + facts.stored_bytes, total_bytes_);
     }
   }
 
@@ -88,6 +91,9 @@ class Reader {
   }
 
   const std::function<void(const Entry&)>& take_;
+  const Progress& progress_;
+  std::uint64_t total_bytes_;
+  std::uint64_t bytes_read_ = 0;
   RecordLosses losses_;
   bool begins_late_ = false;
   std::vector<std::byte> stored_;
@@ -97,13 +103,14 @@ class Reader {
 
 }  // namespace
 
-RecordLosses read_records(const fs::path& run, const std::function<void(const Entry&)>& take) {
+RecordLosses read_records(const fs::path& run, const std::function<void(const Entry&)>& take,
+                          const Progress& progress) {
   const auto writers = find_segments(records_folder(run));
   if (writers.empty()) {
     throw InputError(fmt::format("{}: no record files; name the folder of a finished run",
                                  records_folder(run).string()));
   }
-  Reader reader{take};
+  Reader reader{take, progress, bytes_on_record(run)};
   for (const auto& [writer, segments] : writers) reader.read_series(writer, segments);
   return reader.losses();
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "record/progress.hpp"
 #include "record/records.hpp"
 
 namespace tidal {
@@ -22,6 +23,7 @@ struct RecordLosses {
 // Calls `take` with each entry in `run`/records, writer by writer, in the order written. Throws
 // InputError if there are no record files, or if they are of another format.
 RecordLosses read_records(const std::filesystem::path& run,
-                          const std::function<void(const Entry&)>& take);
+                          const std::function<void(const Entry&)>& take,
+                          const Progress& progress = {});
 
 }  // namespace tidal

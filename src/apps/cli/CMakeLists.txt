@@ -19,7 +19,7 @@ target_link_libraries(tidal PRIVATE tidal_gateway_terminal)
 target_link_libraries(tidal PRIVATE tidal_gateway_maintenance)
 
 # check, export
-target_link_libraries(tidal PRIVATE tidal_check)
+target_link_libraries(tidal PRIVATE tidal_check tidal_picture)
 
 # sim, campaign, sweep
 target_link_libraries(tidal PRIVATE tidal_sim)

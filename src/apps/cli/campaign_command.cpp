@@ -4,11 +4,13 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <random>
 #include <regex>
 #include <thread>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/progress_line.hpp"
 #include "apps/cli/trace_flags.hpp"
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/sim/campaign.hpp"
@@ -25,6 +27,7 @@ struct CampaignFlags {
   unsigned jobs = std::max(1U, std::thread::hardware_concurrency());
   std::optional<std::filesystem::path> keep;
   sim::Trace trace;
+  bool json = false;
 };
 
 struct Seeds {
@@ -69,17 +72,39 @@ bool replay(const CampaignFlags& flags, std::uint64_t seed) {
   return run.passed();
 }
 
+nlohmann::json json_of(const sim::CampaignTotals& totals) {
+  nlohmann::json out{{"seeds", totals.seeds}, {"unit_hours", in_s(totals.unit_time) / 3600}};
+  for (int number = 1; const lab::Tally& tally : totals.promises) {
+    out["promises"][fmt::format("P{}", number++)] = {{"checked", tally.checked},
+                                                     {"broken", tally.broken}};
+  }
+  for (const auto& [branch, reached] : totals.coverage) {
+    out["reached"][branch] = {{"times", reached.times}, {"seeds", reached.runs}};
+  }
+  return out;
+}
+
 bool run_many(const CampaignFlags& flags, Seeds seeds) {
   if (flags.trace.out != nullptr)
     throw InputError{"--trace follows one run: give --seeds one seed"};
-  fmt::print("Seeds {}..{}\n", seeds.first, seeds.first + seeds.count - 1);
-  const auto totals = sim::run_campaign(seeds.first, seeds.count, flags.jobs, [&](const auto& run) {
+  // With --json, these lines are only news along the way.
+  std::FILE* news = flags.json ? stderr : stdout;
+  fmt::print(news, "Seeds {}..{}\n", seeds.first, seeds.first + seeds.count - 1);
+  auto failures = nlohmann::json::array();
+  const auto on_failure = [&](const sim::Run& run) {
     const std::uint64_t seed = run.report.run.seed;
-    fmt::print("FAILED: {}  # {}\n", sim::replay_command(seed), first_complaint(run));
-    std::ignore = std::fflush(stdout);
+    clear_progress();
+    fmt::print(news, "FAILED: {}  # {}\n", sim::replay_command(seed), first_complaint(run));
+    std::ignore = std::fflush(news);
+    failures.push_back({{"seed", seed}, {"what", first_complaint(run)}});
     keep_scenario(flags, seed);
-  });
-  fmt::print("{}", summarize(totals));
+  };
+  const auto totals = sim::run_campaign(seeds.first, seeds.count, flags.jobs, on_failure,
+                                        shown_progress().stage("simulating"));
+  clear_progress();
+  nlohmann::json printed = json_of(totals);
+  printed.update({{"first_seed", seeds.first}, {"failures", failures}});
+  fmt::print("{}", flags.json ? printed.dump() + '\n' : summarize(totals));
   return totals.failed == 0;
 }
 
@@ -97,11 +122,15 @@ void add_campaign_command(CLI::App& app) {
   command->add_option("--keep", flags->keep,
                       "A folder for the scenario of each seed that fails, or of the only one");
   add_trace_flags(*command, flags->trace);
+  command->add_flag("--json", flags->json, "Print the totals and the failures as JSON")
+      ->excludes("--trace");
+  command->footer("Example: tidal campaign --seeds 1..2000 --keep failures");
   command->callback([flags] {
     const Seeds chosen = seeds_of(*flags);
     if (flags->keep) std::filesystem::create_directories(*flags->keep);
     name_seed_on_crash();
-    const bool passed = chosen.count == 1 ? replay(*flags, chosen.first) : run_many(*flags, chosen);
+    const bool passed =
+        chosen.count == 1 && !flags->json ? replay(*flags, chosen.first) : run_many(*flags, chosen);
     if (!passed) throw CLI::RuntimeError(1);
   });
 }

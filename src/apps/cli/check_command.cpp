@@ -1,18 +1,21 @@
-#include <fmt/format.h>
-
 #include "apps/cli/commands.hpp"
+#include "apps/cli/progress_line.hpp"
+#include "apps/cli/verdict.hpp"
 #include "lab/check/check.hpp"
 
 namespace tidal {
 
 void add_check_command(CLI::App& app) {
-  CLI::App* command =
-      app.add_subcommand("check", "Check a finished run against P1 to P7, and write report.json");
-  const CLI::Option* folder = command->add_option("DIR", "The run's folder")->required();
-  command->callback([folder] {
-    const lab::Report report = lab::check_folder(folder->as<std::string>());
-    fmt::print("{}", lab::summarize(report));
-    if (!report.passed()) throw CLI::RuntimeError(1);
+  struct Flags {
+    std::filesystem::path run;
+    bool json = false;
+  };
+  const auto flags = std::make_shared<Flags>();
+  CLI::App* command = app.add_subcommand("check", "Check a finished run against P1 to P7");
+  command->add_option("DIR", flags->run, "The run's folder")->required();
+  add_verdict_flags(*command, flags->json, "tidal check run");
+  command->callback([flags] {
+    give_verdict(flags->run, lab::check_folder(flags->run, shown_progress()), {}, flags->json);
   });
 }
 

@@ -14,6 +14,7 @@ void add_curtail_command(CLI::App& app) {
   command->add_option("percent,--percent", flags->percent, "Of rated power; 100 lifts the limit")
       ->check(number_within(0, 100))
       ->required();
+  command->footer("Example: tidal curtail 60");
   flags->order.add_to(*command, OrderFlags::Unnamed::means_all);
   command->callback([flags] { flags->order.order(gateway::curtailment(flags->percent)); });
 }

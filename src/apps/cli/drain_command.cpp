@@ -44,17 +44,21 @@ void add_drain_commands(CLI::App& app) {
   const auto flags = std::make_shared<GatewayFlags>();
   CLI::App* hosts =
       app.add_subcommand("hosts", "Show each host's replicas, leaders, drain and build");
+  hosts->footer("Example: tidal hosts --json");
   flags->add_to(*hosts);
   hosts->callback([flags] { gateway::Engineer{flags->access(), flags->output()}.show_hosts(); });
 
   CLI::App* drain =
       app.add_subcommand("drain", "Move leadership off a host, so that it may be stopped");
   drain->footer(
+      "Example: tidal drain 7\n\n"
       "Exits with 0 once the host may be stopped, and with 1 if that would leave a unit with one "
       "replica. The drain lasts, through restarts, until `tidal undrain`.");
   add_order(*drain, true);
-  add_wait(*app.add_subcommand("wait", "Wait until all of a host's replicas are whole"));
-  add_order(*app.add_subcommand("undrain", "Put a host back in service; its leaders return"),
+  add_wait(*app.add_subcommand("wait", "Wait until all of a host's replicas are whole")
+                ->footer("Example: tidal wait 7 --timeout 60"));
+  add_order(*app.add_subcommand("undrain", "Put a host back in service; its leaders return")
+                 ->footer("Example: tidal undrain 7"),
             false);
 }
 

@@ -1,12 +1,12 @@
 #include <fmt/core.h>
-#include <unistd.h>
 
 #include <atomic>
 #include <csignal>
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/progress_line.hpp"
+#include "apps/cli/verdict.hpp"
 #include "lab/check/check.hpp"
 #include "lab/drill/drill.hpp"
 #include "lab/drill/resize.hpp"
@@ -20,6 +20,13 @@ struct DrillFlags {
   std::string scenario;
   std::string out;
   lab::Resize resize;
+  bool json = false;
+
+  void tell(std::string_view remark) const {
+    clear_progress();
+    fmt::print(json ? stderr : stdout, "{}\n", remark);
+    (void)std::fflush(stdout);
+  }
 };
 
 std::atomic<bool> interrupted = false;  // NOLINT(*non-const-global*): set by a signal handler
@@ -28,46 +35,33 @@ void handle_interruptions(void (*handler)(int)) {
   for (const int number : {SIGINT, SIGTERM}) (void)std::signal(number, handler);
 }
 
-// On a terminal, a line that the next one replaces.
-void show_progress(std::string_view line) {
-  if (::isatty(STDERR_FILENO) != 0) fmt::print(stderr, "\r\033[K{}", line);
-}
-
-void tell(std::string_view remark) {
-  show_progress("");
-  fmt::print("{}\n", remark);
-  (void)std::fflush(stdout);
-}
-
 lab::Scenario scenario_of(const DrillFlags& flags) {
   lab::Scenario scenario = lab::load_scenario(flags.scenario);
   if (flags.resize.is_asked()) {
     scenario = resized(scenario, flags.resize);
-    tell("The scenario is resized: its load is scaled to match, and its [expect] limits are off.");
+    flags.tell(
+        "The scenario is resized: its load is scaled to match, and its [expect] limits are off.");
   }
   return scenario;
 }
 
-// Says whether every promise held and every expectation was met.
-bool drill(const lab::Scenario& scenario, const std::filesystem::path& out) {
-  tell(fmt::format("Drilling \"{}\": {} turbines on {} hosts for {} s.", scenario.name,
-                   scenario.array.turbines, scenario.array.hosts, in_s(scenario.duration)));
+void drill(const DrillFlags& flags) {
+  const lab::Scenario scenario = scenario_of(flags);
+  const Progress progress = shown_progress().stage("drilling");
+  flags.tell(fmt::format("Drilling \"{}\": {} turbines on {} hosts for {} s.", scenario.name,
+                         scenario.array.turbines, scenario.array.hosts, in_s(scenario.duration)));
   const auto carry_on = [&](Duration played) {
-    show_progress(fmt::format("{:.0f} of {:.0f} s", in_s(played), in_s(scenario.duration)));
+    progress(in_s(played), in_s(scenario.duration));
     return !interrupted;
   };
   handle_interruptions([](int) { interrupted = true; });
-  run_drill(scenario, {.out = out, .tell = tell, .carry_on = carry_on});
+  run_drill(
+      scenario,
+      {.out = flags.out, .tell = std::bind_front(&DrillFlags::tell, flags), .carry_on = carry_on});
   handle_interruptions(SIG_DFL);
 
-  show_progress("checking");
-  const lab::Report report = lab::check_folder(out);
-  show_progress("");
-  fmt::print("{}", summarize(report));
-  const auto missed =
-      missed_expectations(scenario, nlohmann::json::parse(std::ifstream{out / "report.json"}));
-  for (const std::string& miss : missed) tell(miss);
-  return report.passed() && missed.empty();
+  const lab::Report report = lab::check_folder(flags.out, progress);
+  give_verdict(flags.out, report, missed_expectations(scenario, report_json(report)), flags.json);
 }
 
 }  // namespace
@@ -76,16 +70,17 @@ void add_drill_command(CLI::App& app) {
   auto flags = std::make_shared<DrillFlags>();
   auto* command = app.add_subcommand("drill", "Run a scenario on real processes, and check it");
   command->add_option("scenario", flags->scenario, "The scenario's TOML file")->required();
-  command->add_option("--out", flags->out, "The folder for records and report.json")->required();
+  command->add_option("--out", flags->out, "The folder for records and reports")->required();
   command->add_option("--turbines", flags->resize.turbines, "Instead of the scenario's own")
       ->check(CLI::Range(std::size_t{1}, limits::turbines));
   command->add_option("--hosts", flags->resize.hosts, "Instead of the scenario's own")
       ->check(CLI::Range(std::size_t{replicas_per_unit}, limits::hosts));
   command->add_option("--duration", flags->resize.duration_s, "In seconds, likewise")
       ->check(CLI::Range(0.1, 86'400.0));
-  command->callback([flags] {
-    if (!drill(scenario_of(*flags), flags->out)) throw CLI::RuntimeError(1);
-  });
+  add_verdict_flags(
+      *command, flags->json,
+      "tidal drill scenarios/leaders-killed.toml --out /tmp/drill --turbines 24 --hosts 6");
+  command->callback([flags] { drill(*flags); });
 }
 
 }  // namespace tidal

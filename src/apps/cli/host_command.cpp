@@ -15,6 +15,7 @@ void add_host_command(CLI::App& app) {
   parts->add_option("--gateway", options->share.gateways, "These gateways");
   parts->require_option();
   command->footer(
+      "Example: tidal host --config /etc/tidal/array.toml --host 7\n\n"
       "SIGHUP makes it read its keyring again. Exits with 1 if its peers have other keys or\n"
       "another schedule, and with 2 for a fault in its own files or rights.");
   command->callback([options] {

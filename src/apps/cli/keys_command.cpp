@@ -39,6 +39,7 @@ void add_keys_command(CLI::App& app) {
   auto site = std::make_shared<std::filesystem::path>();
   auto* keys = app.add_subcommand("keys", "Write each machine's keyring, or change the keys");
   keys->require_subcommand(1);
+  keys->footer("Example: tidal keys rotate --site site");
   const auto add = [&](const char* name, const char* description, bool rotate) {
     auto* command = keys->add_subcommand(name, description);
     command->add_option("--site", *site, "The folder that `tidal init` made")->required();

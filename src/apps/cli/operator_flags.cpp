@@ -47,7 +47,8 @@ void OrderFlags::add_to(CLI::App& command, Unnamed unnamed) {
   choice->require_option(unnamed == Unnamed::means_all ? 0 : 1, 1);
   gateway_.add_to(command);
   command.footer(
-      "Exits with 0 if it was saved on two disks, 1 if refused or unknown, 2 on bad input.");
+      command.get_footer() +
+      "\n\nExits with 0 if it was saved on two disks, 1 if refused or unknown, 2 on bad input.");
 }
 
 void OrderFlags::add_terms_to(CLI::App& command) {

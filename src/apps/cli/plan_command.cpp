@@ -41,6 +41,7 @@ void add_plan_command(CLI::App& app) {
   turbines->needs(hosts);
   command->add_option("--zones", flags->zones, "in this many zones")->needs(hosts);
   command->add_flag("--json", flags->json, "Print JSON, with every unit");
+  command->footer("Example: tidal plan --turbines 400 --hosts 40 --zones 3");
   command->callback([flags] {
     const Schedule schedule = plan(array_of(*flags));
     fmt::print("{}", flags->json ? describe_in_json(schedule) : describe(schedule));

@@ -20,6 +20,7 @@ void add_reform_command(CLI::App& app) {
   command->add_option("--revision", flags->seen.revision.value, "Likewise")->required();
   flags->gateway.add_to(*command);
   command->footer(
+      "Example: tidal reform --turbine 7 --formation 120345 --revision 18\n\n"
       "`tidal status --turbine N` shows the setpoints, and the command that takes them.");
   command->callback([flags] {
     if (!flags->gateway.open().reform(flags->turbine, flags->seen)) throw CLI::RuntimeError(1);

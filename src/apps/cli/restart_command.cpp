@@ -14,6 +14,7 @@ void add_restart_command(CLI::App& app) {
   command->add_option("--stop", flags->stop.value, "Only the stop that began in this cycle")
       ->type_name("CYCLE")
       ->check(CLI::PositiveNumber.description(""));
+  command->footer("Example: tidal restart --turbine 7");
   flags->order.add_to(*command, OrderFlags::Unnamed::is_an_error);
   command->callback([flags] { flags->order.order({.release_stop = flags->stop}); });
 }

@@ -44,6 +44,7 @@ void add_set_command(CLI::App& app) {
                             rated_speed_urad_s / urad_per_rad));
   auto* run = command->add_flag("--run", flags->run, "Generate whenever the flow allows");
   command->add_flag("--stop", flags->stop, "Feather and park, until --run")->excludes(run);
+  command->footer("Example: tidal set --turbine 3,4,17 --power-kw 300");
   flags->order.add_to(*command, OrderFlags::Unnamed::is_an_error);
   flags->order.add_terms_to(*command);
   command->callback([flags] { flags->order.order(change_of(*flags)); });

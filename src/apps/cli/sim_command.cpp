@@ -1,7 +1,7 @@
-#include <fmt/core.h>
-
 #include "apps/cli/commands.hpp"
+#include "apps/cli/progress_line.hpp"
 #include "apps/cli/trace_flags.hpp"
+#include "apps/cli/verdict.hpp"
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/sim/simulation.hpp"
 
@@ -13,6 +13,7 @@ struct SimFlags {
   std::string out;
   std::optional<std::uint64_t> seed;
   lab::sim::Trace trace;
+  bool json = false;
 };
 
 }  // namespace
@@ -21,16 +22,19 @@ void add_sim_command(CLI::App& app) {
   auto flags = std::make_shared<SimFlags>();
   auto* command = app.add_subcommand("sim", "Run a scenario in virtual time, and check it");
   command->add_option("scenario", flags->scenario, "The scenario's TOML file")->required();
-  command->add_option("--out", flags->out, "The folder for records and report.json")->required();
+  command->add_option("--out", flags->out, "The folder for records and reports")->required();
   command->add_option("--seed", flags->seed, "Instead of the scenario's own")
       ->check(CLI::NonNegativeNumber.description(""));
   add_trace_flags(*command, flags->trace);
+  add_verdict_flags(*command, flags->json,
+                    "tidal sim scenarios/host-stall.toml --out /tmp/stall --seed 7");
+  command->get_option("--json")->excludes("--trace");
   command->callback([flags] {
     lab::Scenario scenario = lab::load_scenario(flags->scenario);
     scenario.seed = flags->seed.value_or(scenario.seed);
-    const lab::sim::Run run = lab::sim::simulate_into(flags->out, scenario, flags->trace);
-    fmt::print("{}", summarize(run));
-    if (!run.passed()) throw CLI::RuntimeError(1);
+    const lab::sim::Run run = lab::sim::simulate_into(flags->out, scenario, flags->trace,
+                                                      shown_progress().stage("simulating"));
+    give_verdict(flags->out, run.report, run.failures, flags->json);
   });
 }
 

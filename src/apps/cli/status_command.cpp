@@ -21,6 +21,7 @@ void add_status_command(CLI::App& app) {
       ->excludes("--turbine");
   command->add_flag("--watch", flags->watch, "Show it anew twice a second, until interrupted");
   flags->gateway.add_to(*command);
+  command->footer("Example: tidal status --turbine 7 --watch");
   command->callback([flags] {
     gateway::Terminal terminal = flags->gateway.open();
     const auto show = [&](const std::string& path, gateway::Page page) {

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "apps/cli/commands.hpp"
 #include "lab/sim/sweep.hpp"
 
@@ -12,15 +14,27 @@ void add_sweep_command(CLI::App& app) {
   command->add_option("--seed", *seed, "For clocks, delays and wake-ups")
       ->check(CLI::NonNegativeNumber.description(""))
       ->capture_default_str();
-  command->callback([seed] {
-    const auto sweep = [&](const char* name, const lab::Verb& fault) {
+  const CLI::Option* json =
+      command->add_flag("--json")->description("Print every fault's cost as JSON");
+  command->footer("Example: tidal sweep --seed 7");
+  command->callback([=] {
+    nlohmann::json costs;
+    std::string text;
+    bool passed = true;
+    const auto sweep = [&](const char* key, const char* title, const lab::Verb& fault) {
       const auto strikes = lab::sim::sweep_leader_fault(fault, *seed);
-      fmt::print("{}: {}", name, summarize(strikes));
-      return std::all_of(strikes.begin(), strikes.end(),
-                         [](const auto& strike) { return strike.kept_promises; });
+      text += fmt::format("{}: {}", title, summarize(strikes));
+      for (const lab::sim::Strike& strike : strikes) {
+        costs[key].push_back({{"phase_us", strike.phase / 1us},
+                              {"missed", strike.missed},
+                              {"passed", strike.kept_promises}});
+        passed = passed && strike.kept_promises;
+      }
     };
-    const bool kills_passed = sweep("Killed", lab::verb::Kill{});
-    if (!sweep("Paused", lab::verb::Pause{}) || !kills_passed) throw CLI::RuntimeError(1);
+    sweep("kill", "Killed", lab::verb::Kill{});
+    sweep("pause", "Paused", lab::verb::Pause{});
+    fmt::print("{}", json->as<bool>() ? costs.dump() + '\n' : text);
+    if (!passed) throw CLI::RuntimeError(1);
   });
 }
 

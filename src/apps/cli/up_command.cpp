@@ -26,6 +26,7 @@ void add_up_command(CLI::App& app) {
       ->add_option("--modbus-writes-as", options->modbus_writes_as,
                    "Allow Modbus writes, under this name in the audit trail")
       ->type_name("NAME");
+  command->footer("Example: tidal up --dir run --turbines 24 --hosts 6");
   command->callback([options] { run_array(*options); });
 }
 

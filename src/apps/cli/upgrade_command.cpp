@@ -34,6 +34,7 @@ void add_upgrade_command(CLI::App& app) {
       ->capture_default_str();
   flags->gateway.add_to(*command);
   command->footer(
+      "Example: tidal upgrade --config site/array.toml --check\n\n"
       "Run the `tidal` of the build that you want: the new one to upgrade, the old one to roll "
       "back. Exits with 1 if the build is refused, or at the first trouble.");
   command->callback([flags] {

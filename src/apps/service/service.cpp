@@ -46,6 +46,7 @@ void clear_last_run(const fs::path& folder) {
   std::error_code absent;
   fs::remove(folder / "access.json", absent);
   fs::remove(folder / "report.json", absent);
+  fs::remove(folder / "report.html", absent);
   if (!fs::exists(records_folder(folder), absent)) return;
   fs::remove_all(folder / "previous-records", absent);
   fs::rename(records_folder(folder), folder / "previous-records", absent);

@@ -7,7 +7,7 @@ namespace tidal::gateway {
 namespace {
 
 constexpr char description[] =  // NOLINT(*-avoid-c-arrays): the length comes with the text
-#include "openapi.inc"
+#include "openapi.json.inc"
     ;
 
 constexpr std::string_view accounts_name = "accounts";

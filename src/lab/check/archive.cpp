@@ -15,15 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t most_bundles = 512;  // each is an open file while they are dealt
 
-std::uint64_t bytes_on_record(const fs::path& run) {
-  std::uint64_t bytes = 0;
-  std::error_code shown_by_reader;
-  for (const auto& [writer, segments] : find_segments(records_folder(run))) {
-    for (const auto& [number, path] : segments) bytes += fs::file_size(path, shown_by_reader);
-  }
-  return bytes;
-}
-
 fs::path make_scratch_folder(const fs::path& run) {
   std::string name = run / "sorting-XXXXXX";
   if (::mkdtemp(name.data()) == nullptr) throw unwritable(run);
@@ -33,10 +24,13 @@ fs::path make_scratch_folder(const fs::path& run) {
 }  // namespace
 
 // It delegates, so that the bundles are deleted even if it throws.
-Archive::Archive(const fs::path& run, TurbineId turbines, std::uint64_t bundle_bytes) : Archive() {
+Archive::Archive(const fs::path& run, TurbineId turbines, std::uint64_t bundle_bytes,
+                 const Progress& progress)
+    : Archive() {
+  progress_ = progress.stage("reading the records");
   const std::size_t bundles = std::min(bytes_on_record(run) / bundle_bytes, most_bundles);
   if (bundles <= most_threads) {
-    loaded_ = load_evidence(run);
+    loaded_ = load_evidence(run, progress_);
     return;
   }
   turbines_per_bundle_ = (turbines + bundles - 1) / bundles;
@@ -54,11 +48,15 @@ void Archive::deal_out(const fs::path& run, TurbineId turbines) {
   for (std::size_t first = 0; first < turbines; first += turbines_per_bundle_) {
     writers.emplace_back(bundles_ / std::to_string(first), "bundle");
   }
-  loaded_.losses = read_records(run, [&](const Entry& entry) {
-    if (entry.node.is_gateway()) return loaded_.add(entry);
-    loaded_.admit(entry);
-    if (entry.node.unit < turbines) writers[entry.node.unit / turbines_per_bundle_].append(entry);
-  });
+  loaded_.losses = read_records(
+      run,
+      [&](const Entry& entry) {
+        if (entry.node.is_gateway()) return loaded_.add(entry);
+        loaded_.admit(entry);
+        if (entry.node.unit < turbines)
+          writers[entry.node.unit / turbines_per_bundle_].append(entry);
+      },
+      progress_);
   for (RecordWriter& writer : writers) {
     writer.flush();
     if (writer.lost().total() > 0) throw unwritable(bundles_);

@@ -22,7 +22,7 @@ class Archive {
   // Of the record files in a run's folder. If they are more than a few bundles, it needs as much
   // room again in that folder while it lives. Throws InputError.
   Archive(const std::filesystem::path& run, TurbineId turbines,
-          std::uint64_t bundle_bytes = usual_bundle_bytes);
+          std::uint64_t bundle_bytes = usual_bundle_bytes, const Progress& progress = {});
   Archive(const Archive&) = delete;
   Archive& operator=(const Archive&) = delete;
   ~Archive();
@@ -43,6 +43,7 @@ class Archive {
   void deal_out(const std::filesystem::path& run, TurbineId turbines);
   [[nodiscard]] Evidence load_bundle(std::size_t first_turbine) const;
 
+  Progress progress_;
   Evidence loaded_;
   const Evidence* whole_ = &loaded_;
   std::size_t turbines_per_bundle_ = 32;
@@ -69,6 +70,7 @@ void Archive::read(TurbineId turbines, const Make& make, const Take& take) const
       making.push_back(std::async(policy, make_bundle, begun));
     }
     for (auto& made : making.front().get()) take(taken++, std::move(made));
+    progress_.stage("going through the units")(taken, turbines);
   }
 }
 

@@ -115,8 +115,10 @@ Report open_report(const RunInfo& run, const Evidence& evidence) {
     report.not_judged.emplace_back("P4, needless stops and P7's timing: clock sync was off");
   }
   if (evidence.losses.complete_from) {
-    report.not_judged.emplace_back(
-        "the run's start, and the replay until each unit next formed: a cap dropped those records");
+    report.not_judged.push_back(
+        fmt::format("the run's start, and the replay until each unit next formed: a cap dropped "
+                    "the oldest {} files",
+                    evidence.losses.files_capped));
   }
   return report;
 }
@@ -160,9 +162,9 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
   return report;
 }
 
-Report check_folder(const std::filesystem::path& run) {
+Report check_folder(const std::filesystem::path& run, const Progress& progress) {
   const RunInfo info = read_run_info(run);
-  Report report = check(info, Archive{run, info.turbines()});
+  Report report = check(info, Archive{run, info.turbines(), usual_bundle_bytes, progress});
   write_report(run, report);
   return report;
 }

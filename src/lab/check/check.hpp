@@ -17,6 +17,6 @@ inline Report check(const RunInfo& run, const Evidence& evidence, Law law = inst
 }
 
 // Checks a finished run's folder, and writes report.json there. Throws InputError.
-Report check_folder(const std::filesystem::path& run);
+Report check_folder(const std::filesystem::path& run, const Progress& progress = {});
 
 }  // namespace tidal::lab

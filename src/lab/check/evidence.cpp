@@ -76,9 +76,10 @@ void Evidence::add(const Entry& entry) {
       entry.record);
 }
 
-Evidence load_evidence(const std::filesystem::path& run) {
+Evidence load_evidence(const std::filesystem::path& run, const Progress& progress) {
   Evidence evidence;
-  evidence.losses = read_records(run, [&](const Entry& entry) { evidence.add(entry); });
+  evidence.losses = read_records(
+      run, [&](const Entry& entry) { evidence.add(entry); }, progress);
   return evidence;
 }
 

@@ -52,6 +52,6 @@ struct Evidence {
 };
 
 // From the record files in a run's folder. Throws InputError.
-Evidence load_evidence(const std::filesystem::path& run);
+Evidence load_evidence(const std::filesystem::path& run, const Progress& progress = {});
 
 }  // namespace tidal::lab

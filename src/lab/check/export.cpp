@@ -130,14 +130,18 @@ class Exporter {
 
 }  // namespace
 
-RecordLosses export_csv(const fs::path& run) {
+RecordLosses export_csv(const fs::path& run, const Progress& progress) {
   const RunInfo info = read_run_info(run);
   Evidence samples{.units = std::vector<UnitEvidence>(info.turbines())};
-  read_records(run, [&](const Entry& entry) {
-    if (std::holds_alternative<Sampled>(entry.record)) samples.add(entry);
-  });
+  read_records(
+      run,
+      [&](const Entry& entry) {
+        if (std::holds_alternative<Sampled>(entry.record)) samples.add(entry);
+      },
+      progress.stage("reading the records"));
   Exporter exporter{run, info, samples};
-  RecordLosses losses = read_records(run, [&](const Entry& entry) { exporter.add(entry); });
+  RecordLosses losses = read_records(
+      run, [&](const Entry& entry) { exporter.add(entry); }, progress.stage("writing CSV"));
   exporter.finish();
   return losses;
 }

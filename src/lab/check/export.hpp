@@ -8,6 +8,6 @@
 namespace tidal::lab {
 
 // Writes the files that docs/records.md lists into the run's folder. Throws InputError.
-RecordLosses export_csv(const std::filesystem::path& run);
+RecordLosses export_csv(const std::filesystem::path& run, const Progress& progress = {});
 
 }  // namespace tidal::lab

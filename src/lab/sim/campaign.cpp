@@ -61,7 +61,8 @@ Run run_seed(std::uint64_t seed, const Trace& trace) {
 }
 
 CampaignTotals run_campaign(std::uint64_t first_seed, std::uint64_t count, unsigned jobs,
-                            const std::function<void(const Run&)>& on_failure) {
+                            const std::function<void(const Run&)>& on_failure,
+                            const Progress& progress) {
   CampaignTotals totals;
   std::mutex mutex;
   std::atomic<std::uint64_t> taken = 0;
@@ -72,6 +73,7 @@ CampaignTotals run_campaign(std::uint64_t first_seed, std::uint64_t count, unsig
       const std::lock_guard lock{mutex};
       add(totals, run, coverage);
       if (!run.passed()) on_failure(run);
+      progress(totals.seeds, count);
     }
   };
   std::vector<std::jthread> workers(jobs);

@@ -20,9 +20,10 @@ struct CampaignTotals {
   Coverage coverage;
 };
 
-// Calls `on_failure` from one thread at a time. The totals do not depend on `jobs`.
+// Calls back from one thread at a time. The totals do not depend on `jobs`.
 CampaignTotals run_campaign(std::uint64_t first_seed, std::uint64_t count, unsigned jobs,
-                            const std::function<void(const Run&)>& on_failure);
+                            const std::function<void(const Run&)>& on_failure,
+                            const Progress& progress = {});
 
 // The command that replays the seed that the calling thread is running, for a crash handler.
 std::string_view current_replay_command();

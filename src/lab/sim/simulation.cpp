@@ -131,12 +131,16 @@ Run simulate_overloaded(const Scenario& scenario, const Overload& overload) {
   return Simulation{scenario, {}, {}, overload}.run();
 }
 
-Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
-                  const Trace& trace) {
+Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario, const Trace& trace,
+                  const Progress& progress) {
   claim_run_folder(folder,
                    describe_run(scenario.name, RunKind::simulation, plan(array_config(scenario))));
   RecordWriter writer{folder, "sim"};
-  Run run = simulate(scenario, trace, [&](const Entry& entry) { writer.append(entry); });
+  Run run = simulate(scenario, trace, [&](const Entry& entry) {
+    writer.append(entry);
+    if (std::holds_alternative<Sampled>(entry.record))
+      progress(in_s(entry.at.time_since_epoch()), in_s(scenario.duration));
+  });
   write_run_info(folder, run.report.run);
   write_report(folder, run.report);
   const auto report = nlohmann::json::parse(std::ifstream{folder / "report.json"});

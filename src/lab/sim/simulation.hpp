@@ -27,7 +27,7 @@ Run simulate(const Scenario& scenario, const Trace& trace = {}, const Recorder& 
 // The same, leaving the records, run.json and report.json in `folder`. A figure over the limit
 // that the scenario states for it is a failure.
 Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
-                  const Trace& trace = {});
+                  const Trace& trace = {}, const Progress& progress = {});
 
 // Such an array may never start, so only the report's violations count against it.
 Run simulate_overloaded(const Scenario& scenario, const Overload& overload);

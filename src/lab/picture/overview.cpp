@@ -1,0 +1,184 @@
+#include "lab/picture/overview.hpp"
+
+#include <algorithm>
+
+#include "lab/check/unit_run.hpp"
+
+namespace tidal::lab {
+namespace {
+
+using Part = Failover::Part;
+
+// How closely a time is placed in its cycle.
+constexpr int steps_per_cycle = 50;
+
+// What the first reading learns of one unit.
+struct Unit {
+  // The starts of some cycles: one whenever counting on from the last would be a step out.
+  std::map<TrueTime, Cycle> marks;
+  std::optional<Judged> obeyed;  // the last so far, like the next
+  TrueTime obeyed_at;
+  std::vector<TrueTime> upsets;
+  std::vector<Entry> faults;
+  std::vector<Failover> failovers;
+};
+
+class Surveyor {
+ public:
+  explicit Surveyor(const RunInfo& info)
+      : cycle_(info.timing.cycle),
+        from_(info.judged_from.value_or(TrueTime{})),
+        until_(info.judged_until.value_or(from_)),
+        units_(info.turbines()) {}
+
+  void find_upsets(const Entry& entry) {
+    if (entry.node.is_gateway() || entry.node.unit >= units_.size()) return;
+    Unit& unit = units_[entry.node.unit];
+    if (const auto* sampled = std::get_if<Sampled>(&entry.record)) {
+      mark(unit, sampled->cycle, entry.at - sampled->late);
+    } else if (const auto* command = std::get_if<Judged>(&entry.record)) {
+      if (is_accepted_control(*command)) note_command(unit, *command, entry.at);
+    } else if (const auto* change = std::get_if<LatchChanged>(&entry.record)) {
+      // Its picture should show the empty cycles that led to it.
+      const TrueTime emptied =
+          std::max(unit.obeyed_at, entry.at - limits::watchdog_cycles * cycle_);
+      if (change->latch.is_set()) unit.upsets.push_back(emptied);
+    } else if (const auto* fault = std::get_if<Fault>(&entry.record)) {
+      unit.faults.push_back(entry);
+      paint(overview_.faults[fault->kind], entry.at, fault->until.value_or(until_));
+      if (fault->was_leader && fault->kind != FaultKind::machine_stall)
+        unit.upsets.push_back(entry.at);
+    }
+  }
+
+  // Upsets that follow each other closely share a picture.
+  void frame_upsets() {
+    for (TurbineId id = 0; id < units_.size(); ++id) {
+      Unit& unit = units_[id];
+      if (unit.obeyed_at + 2 * cycle_ < until_)
+        paint(overview_.uncommanded, unit.obeyed_at + cycle_, until_);
+      std::ranges::sort(unit.upsets);
+      TrueTime framed_until = from_;
+      for (const TrueTime upset : unit.upsets) {
+        if (upset < framed_until || upset > until_ || unit.marks.empty()) continue;
+        framed_until =
+            unit.failovers.emplace_back(frame(id, upset)).begins + (Failover::cycles - 2) * cycle_;
+      }
+    }
+  }
+
+  void fill_in(const Entry& entry) {
+    if (entry.node.is_gateway() || entry.node.unit >= units_.size()) return;
+    std::vector<Failover>& failovers = units_[entry.node.unit].failovers;
+    const Duration reach = 2 * Failover::cycles * cycle_;  // a paused node takes its notes late
+    auto near = std::ranges::lower_bound(failovers, entry.at - reach, {}, &Failover::begins);
+    for (; near != failovers.end() && near->begins <= entry.at + reach; ++near) {
+      std::visit([&](const auto& record) { add(*near, entry.node, record); }, entry.record);
+    }
+  }
+
+  Overview finish() && {
+    for (Unit& unit : units_)
+      std::ranges::move(unit.failovers, std::back_inserter(overview_.failovers));
+    return std::move(overview_);
+  }
+
+ private:
+  void mark(Unit& unit, Cycle cycle, TrueTime start) const {
+    if (!unit.marks.empty()) {
+      const auto [marked_start, marked_cycle] = *unit.marks.rbegin();
+      if (abs(marked_start + (cycle - marked_cycle) * cycle_ - start) < cycle_ / steps_per_cycle)
+        return;
+    }
+    unit.marks[start] = cycle;
+  }
+
+  void note_command(Unit& unit, const Judged& command, TrueTime at) {
+    if (unit.obeyed && command.cycle > unit.obeyed->cycle + 1)
+      paint(overview_.uncommanded, unit.obeyed_at + cycle_, at - cycle_);
+    if (unit.obeyed && owner_of(command.epoch) != owner_of(unit.obeyed->epoch))
+      unit.upsets.push_back(at);
+    unit.obeyed = command;
+    unit.obeyed_at = at;
+  }
+
+  void paint(Strip& strip, TrueTime from, TrueTime until) const {
+    if (until < from_ || from >= until_ || until_ <= from_) return;
+    const auto slice = [&](TrueTime time) {
+      const double place =
+          in_s(time - from_) / in_s(until_ - from_) * static_cast<double>(strip.size());
+      return static_cast<std::size_t>(
+          std::clamp(place, 0.0, static_cast<double>(strip.size() - 1)));
+    };
+    for (std::size_t each = slice(from); each <= slice(std::max(from, until)); ++each)
+      ++strip.at(each);
+  }
+
+  [[nodiscard]] Failover frame(TurbineId id, TrueTime upset) const {
+    const Unit& unit = units_[id];
+    auto mark = unit.marks.upper_bound(upset);
+    if (mark != unit.marks.begin()) --mark;
+    const std::int64_t on = (upset - mark->first) / cycle_ - Failover::cycles_before;
+    Failover failover{id, mark->second + on, mark->first + on * cycle_};
+    const auto place = [&](TrueTime time) { return in_s(time - failover.begins) / in_s(cycle_); };
+    for (const Entry& entry : unit.faults) {
+      const auto& fault = std::get<Fault>(entry.record);
+      const Failover::Hit hit{
+          entry.node.seat, fault.kind, std::max(place(entry.at), 0.0),
+          std::min<double>(place(fault.until.value_or(until_)), Failover::cycles)};
+      if (hit.from <= hit.until) failover.hits.push_back(hit);
+    }
+    return failover;
+  }
+
+  static void add_part(Failover& failover, NodeId node, Cycle cycle, Part part) {
+    if (!failover.covers(cycle) || !node.is_replica()) return;
+    Part& shown = failover.columns.at(cycle - failover.first).parts.at(node.seat);
+    shown = std::max(shown, part);
+  }
+
+  static void add(Failover& failover, NodeId node, const Stepped& step) {
+    add_part(failover, node, step.cycle, Part::proposed);
+  }
+
+  static void add(Failover& failover, NodeId node, const Decided& decision) {
+    add_part(failover, node, decision.cycle,
+             owner_of(decision.epoch) == node.seat ? Part::led : Part::followed);
+  }
+
+  static void add(Failover& failover, NodeId /*turbine*/, const Sampled& sample) {
+    if (!failover.covers(sample.cycle)) return;
+    Failover::Column& column = failover.columns.at(sample.cycle - failover.first);
+    column.sampled = true;
+    column.stopped = sample.latched_stop != Cycle{};
+  }
+
+  static void add(Failover& failover, NodeId /*turbine*/, const Judged& command) {
+    if (failover.covers(command.arrival_cycle)) failover.commands.push_back(command);
+  }
+
+  static void add(Failover& /*failover*/, NodeId /*node*/, const auto& /*in_no_picture*/) {}
+
+  Duration cycle_;
+  TrueTime from_;
+  TrueTime until_;
+  std::vector<Unit> units_;
+  Overview overview_;
+};
+
+}  // namespace
+
+// The files come writer by writer, so where to look closely is known only after a first reading.
+Overview overview_of(const std::filesystem::path& run, const RunInfo& info,
+                     const Progress& progress) {
+  Surveyor surveyor{info};
+  read_records(
+      run, [&](const Entry& entry) { surveyor.find_upsets(entry); },
+      progress.stage("finding the failovers"));
+  surveyor.frame_upsets();
+  read_records(
+      run, [&](const Entry& entry) { surveyor.fill_in(entry); }, progress.stage("drawing them"));
+  return std::move(surveyor).finish();
+}
+
+}  // namespace tidal::lab

@@ -1,0 +1,1 @@
+tidal_tests(picture tidal_picture tidal_sim)

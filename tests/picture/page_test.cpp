@@ -1,0 +1,105 @@
+#include "lab/picture/page.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "os/scratch_folder.hpp"
+#include "sim/play.hpp"
+
+namespace tidal::lab {
+namespace {
+
+using nlohmann::json;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::MatchesRegex;
+using testing::Not;
+
+constexpr const char* late_command =
+    R"({ at_s = 1, do = "pause", target = "leader:0", before_send = true, for_ms = 50 })";
+
+class ThePage : public testing::Test {
+ protected:
+  void draw(std::string_view events, const sim::Setting& setting = {}) {
+    report = sim::simulate_into(run.path(), sim::scenario_with(events, setting)).report;
+    write_page(run.path(), report);
+  }
+
+  [[nodiscard]] std::string read(const char* file) const {
+    std::string text;
+    std::getline(std::ifstream{run / file}, text, '\0');
+    return text;
+  }
+
+  [[nodiscard]] json data() const {
+    const std::string page = read("report.html");
+    const std::size_t begin = page.find('{', page.find("id=\"data\""));
+    return json::parse(page.substr(begin, page.find("</script>", begin) - begin));
+  }
+
+  // The elements that Chromium has once the page has drawn itself.
+  [[nodiscard]] std::string in_a_browser() const {
+    const auto command = fmt::format(
+        "chromium --headless --no-sandbox --user-data-dir={0}/profile --dump-dom "
+        "file://{0}/report.html > {0}/drawn 2> {0}/errors",
+        run.path().string());
+    EXPECT_EQ(std::system(command.c_str()), 0) << read("errors");
+    const std::string drawn = read("drawn");
+    return drawn.substr(0, drawn.find("id=\"data\""));
+  }
+
+  ScratchFolder run;
+  Report report;
+};
+
+TEST_F(ThePage, ShowsWhoLedEachCycleAndTheLateCommandThatWasRejected) {
+  draw(late_command);
+  const json failover = data()["failovers"].at(0);
+  EXPECT_THAT(failover["lanes"][0], MatchesRegex("l{3,5}\\.+f+"));
+  EXPECT_THAT(failover["lanes"][1], MatchesRegex("f{3,5}l+"));
+  EXPECT_THAT(failover["lanes"][3], MatchesRegex("a+ra+"));
+  EXPECT_EQ(failover["epochs"].size(), 2);
+  EXPECT_EQ(failover["others"].at(0).at(3), "wrong_cycle");
+}
+
+TEST_F(ThePage, DrawsItselfInABrowserWhateverTheRunIsCalled) {
+  draw(late_command);
+  report.run.name = "</script><b>";
+  report.violations.push_back({PromiseId::p1, 0, Cycle{7}, "made up"});
+  report.promises[0].broken = 1;
+  write_page(run.path(), report);
+  EXPECT_THAT(in_a_browser(),
+              AllOf(HasSubstr("&lt;/script&gt;&lt;b&gt;</h1>"), HasSubstr("Failed"),
+                    HasSubstr("cycle 7: made up"), HasSubstr("P2 held"),
+                    HasSubstr("Replica 1 took the lead"), HasSubstr("rejected: for cycle"),
+                    HasSubstr("No cycle was missed")));
+  EXPECT_THAT(read("report.html"),
+              AllOf(Not(HasSubstr("http:")), Not(HasSubstr("https:")), Not(HasSubstr(" src="))));
+}
+
+TEST_F(ThePage, ShowsASafeStopFirstWithTheCyclesThatTheCheckerCallsMissed) {
+  draw(
+      R"({ at_s = 0.5, do = "kill", target = "leader:0", for_ms = 100 }, { at_s = 2, do = "kill", target = "hosts-of:0:2" })");
+  const json worst = data()["failovers"].at(0);
+  EXPECT_THAT(worst["lanes"][3], MatchesRegex(fmt::format("a+r?m{{{}}}s+", report.figures.missed)));
+  EXPECT_EQ(data()["uncommanded"].front(), 0);
+  EXPECT_EQ(data()["uncommanded"].back(), 1);
+  EXPECT_EQ(data()["faults"]["kill"].back(), 2);
+}
+
+TEST_F(ThePage, HasAPictureOfEveryLeaderFaultInAFewHundredBytesEach) {
+  draw(
+      R"({ at_s = 0.2, do = "kill", target = "leader:all", for_ms = 50, every_s = 0.4007, times = 5 })",
+      {.turbines = 10, .duration_s = 2.2});
+  ASSERT_EQ(report.figures.leader_faults, 50);
+  const json failovers = data()["failovers"];
+  EXPECT_EQ(std::count_if(failovers.begin(), failovers.end(),
+                          [](const json& one) { return one.contains("faults"); }),
+            50);
+  EXPECT_LT(failovers.dump().size(), 300 * failovers.size());
+}
+
+}  // namespace
+}  // namespace tidal::lab

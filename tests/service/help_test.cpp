@@ -1,0 +1,51 @@
+// What every subcommand owes to people and to scripts.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <regex>
+
+#include "record/run_info.hpp"
+#include "service/running_tidal.hpp"
+
+namespace tidal {
+namespace {
+
+using ::testing::HasSubstr;
+
+std::string output_of(std::vector<std::string> arguments) {
+  RunningTidal command{std::move(arguments)};
+  EXPECT_EQ(command.end_with(0), 0) << command.output();
+  return command.output();
+}
+
+TEST(EverySubcommand, GivesAnExampleInItsHelp) {
+  const std::string help = output_of({"--help"});
+  const std::regex subcommand{"\n  ([a-z]+) "};
+  int seen = 0;
+  for (std::sregex_iterator found{help.begin(), help.end(), subcommand}, end; found != end;
+       ++found, ++seen) {
+    EXPECT_THAT(output_of({found->str(1), "--help"}), HasSubstr("Example")) << found->str(1);
+  }
+  EXPECT_GT(seen, 15);
+}
+
+TEST(TheLab, PrintsJsonWhenAskedTo) {
+  const ScratchFolder folder;
+  write_text(folder / "calm.toml",
+             "name = 'calm'\nduration_s = 1\narray = { turbines = 1, hosts = 3 }");
+  const auto json_of = [](std::vector<std::string> arguments) {
+    arguments.emplace_back("--json");
+    const std::string output = output_of(arguments);
+    return nlohmann::json::parse(output.substr(output.find('{')));  // after any news on stderr
+  };
+  EXPECT_EQ(json_of({"sim", folder / "calm.toml", "--out", folder / "run"})["passed"], true);
+  EXPECT_TRUE(remove(folder / "run/report.html"));
+  EXPECT_EQ(json_of({"check", folder / "run"})["passed"], true);
+  EXPECT_TRUE(exists(folder / "run/report.html"));
+  EXPECT_EQ(json_of({"export", folder / "run"})["files_capped"], 0);
+  EXPECT_EQ(json_of({"campaign", "--seeds", "1..2"})["seeds"], 2);
+  EXPECT_EQ(json_of({"sweep"})["kill"].size(), 200);
+}
+
+}  // namespace
+}  // namespace tidal
