@@ -1,0 +1,85 @@
+// Alarms, history and recordings on real processes, while gateways come and go.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "service/demo_array.hpp"
+
+namespace tidal {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+class Watching : public DemoArray {
+ protected:
+  void SetUp() override { start(folder_.path()); }
+
+  [[nodiscard]] gateway::Access only(std::size_t gateway) const {
+    return {{access_.gateways.at(gateway)}, access_.token};
+  }
+
+  // An empty object while that gateway has no answer.
+  json get_from(std::size_t gateway, const std::string& path) {
+    const gateway::Reply reply = gateway::Client{only(gateway)}.get(path);
+    return reply.status == 200 ? json::parse(reply.body) : json::object();
+  }
+
+  // The newest that these words find, once there is one.
+  json alarm_at(std::size_t gateway, const std::string& words) {
+    json alarms;
+    EXPECT_TRUE(eventually([&] {
+      alarms = get_from(gateway, "/api/v1/alarms?show=all&search=" + words)["alarms"];
+      return !alarms.empty();
+    })) << words;
+    return alarms[0];
+  }
+
+  void signal_gateway(int index, int number) {
+    ::kill(array_->children().at(fmt::format("gateway {}", index)), number);
+  }
+};
+
+TEST_F(Watching, AnAlarmAndItsAcknowledgementOutliveEitherGateway) {
+  signal_gateway(1, SIGSTOP);
+  const char* stall = R"({"fault": "stall_host", "host": 2, "for_ms": 3000})";
+  ASSERT_EQ(gateway::Client{only(0)}.post("/api/v1/demo/faults", stall).status, 202);
+  const std::string id = alarm_at(0, "host_lost-2-%20returned")["id"];
+
+  signal_gateway(1, SIGKILL);
+  EXPECT_EQ(alarm_at(1, id)["state"], "returned") << "it was down all the while";
+  EXPECT_TRUE(eventually([&] {
+    const auto reply = gateway::Client{only(1)}.post("/api/v1/alarms/" + id + "/acknowledge", "");
+    return reply.status == 200 && json::parse(reply.body)["outcome"] == "saved";
+  }));
+
+  signal_gateway(1, SIGSTOP);
+  signal_gateway(0, SIGKILL);
+  EXPECT_EQ(alarm_at(0, id + "%20cleared")["message"], "Host 2: lost");
+  signal_gateway(1, SIGCONT);
+}
+
+TEST_F(Watching, AStopIsAlarmedRecordedAndKeptThroughARestart) {
+  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "1000"});
+  const json alarm = alarm_at(0, "safe_stop-1-");
+  const std::string stop = alarm["stops"][0];
+  const auto is_recorded = [&] { return !get_from(0, "/api/v1/stops/" + stop)["cycles"].empty(); };
+  const auto has_its_end = [&] {
+    return is_recorded() && tidal({"stops", "--export", stop}).find(",stopped,") != std::string::npos;
+  };
+  ASSERT_TRUE(eventually(has_its_end));
+  EXPECT_THAT(tidal({"alarms"}), HasSubstr("Turbine 1: safe stop"));
+  EXPECT_THAT(tidal({"alarms", "shelve", alarm["id"]}), HasSubstr("shelved by"));
+  EXPECT_THAT(tidal({"alarms", "ack", alarm["id"]}), HasSubstr("acknowledged by"));
+  EXPECT_THAT(tidal({"alarms", "--search", "safe_stop-1-"}), testing::Not(HasSubstr(stop)));
+  EXPECT_THAT(tidal({"status", "--cluster"}), HasSubstr("gateway 1: in touch"));
+
+  signal_gateway(0, SIGKILL);
+  ASSERT_TRUE(eventually(is_recorded));
+  EXPECT_THAT(tidal({"stops"}), HasSubstr(stop));
+  EXPECT_THAT(tidal({"history", "--turbine", "1", "--minutes", "1"}),
+              testing::AllOf(HasSubstr(" missed\n"), HasSubstr("safe stop"), HasSubstr("no data")));
+}
+
+}  // namespace
+}  // namespace tidal
