@@ -54,7 +54,7 @@ Chapter Chronicle::take(const Survey& survey) {
   next_.calendar = survey.calendar;
   next_.readings.push_back(readings_of(survey));
   last_measured_.resize(survey.turbines.size());
-  for (TurbineId id = 0; id < survey.turbines.size(); ++id) {
+  for (TurbineId id = 0; id < static_cast<TurbineId>(survey.turbines.size()); ++id) {
     const TurbineView& turbine = survey.turbines[id];
     next_.readings.push_back(readings_of(turbine));
     if (!turbine.is_measured() || turbine.sample.echo.accepted_cycle == Cycle{}) continue;
