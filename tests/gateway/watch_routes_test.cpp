@@ -1,0 +1,157 @@
+#include <gmock/gmock.h>
+
+#include "gateway/api/api.hpp"
+#include "gateway/manual_loop.hpp"
+#include "gateway/scripted_array.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+class TheWatch : public testing::Test, protected ScriptedArray {
+ protected:
+  // With turbine 1 stopped.
+  void SetUp() override {
+    for (const TurbineId turbine : {0, 1}) {
+      for_unit(turbine, [&](Replica& one) {
+        one.report.membership.members.fill({.present = true});
+        if (turbine == 1) one.report.sample.echo.latch = {cycle(), StopCause::overspeed};
+      });
+    }
+    pass(3s);
+    ASSERT_TRUE(loop.turn_until([&] { return call("GET", "accounts").status == HttpStatus::ok; }));
+  }
+
+  void pass(Duration span) {
+    for (; span > 0ms; span -= 1ms) {
+      api.advance();
+      run(1ms);
+      loop.turn();
+    }
+  }
+
+  // Time stands still while a worker has the call.
+  HttpResponse call(const std::string& method, const std::string& path,
+                    const std::string& body = "") {
+    std::optional<HttpResponse> response;
+    api.handle({method, "/api/v1/" + path, {{"Authorization", "Bearer " + token}}, body},
+               [&](HttpResponse given) { response = std::move(given); });
+    pass(20ms);
+    EXPECT_TRUE(loop.turn_until([&] {
+      api.advance();
+      return response.has_value();
+    }));
+    return response.value();
+  }
+
+  Json get(const std::string& path) { return Json::parse(*call("GET", path).body); }
+
+  void log_in_as(const std::string& role) {
+    Json account{{"name", role}, {"password", "a long enough password"}, {"role", role}};
+    ASSERT_EQ(call("POST", "accounts", account.dump()).status, HttpStatus::created);
+    account.erase("role");
+    token = Json::parse(*call("POST", "session", account.dump()).body).at("token");
+  }
+
+  void expect_as_described(const Json& value, Json schema, const std::string& place) {
+    static const Json document = Json::parse(std::ifstream{TIDAL_SOURCE_DIR "/spec/openapi.json"});
+    if (schema.contains("$ref")) {
+      schema = document.at(Json::json_pointer{schema.value("$ref", "").substr(1)});
+    }
+    for (const std::string name : schema.value("required", Json::array())) {
+      EXPECT_TRUE(value.contains(name)) << place << " lacks " << name;
+    }
+    if (schema.contains("enum")) {
+      EXPECT_THAT(schema["enum"], testing::Contains(value)) << place;
+    }
+    if (!schema.contains("properties") && !schema.contains("items")) return;
+    for (const auto& part : value.items()) {
+      const Json inner = value.is_array() ? schema["items"] : schema["properties"][part.key()];
+      ASSERT_FALSE(inner.is_null()) << place << " has " << part.key();
+      expect_as_described(part.value(), inner, place + '.' + part.key());
+    }
+  }
+
+  void expect_as_described(const Json& value, const std::string& name) {
+    expect_as_described(value, {{"$ref", "#/components/schemas/" + name}}, name);
+  }
+
+  ManualLoop loop{now};
+  Api api{gateway, loop, {.schedule = schedule, .token = "secret", .hash_cost = HashCost::least}};
+  std::string token = "secret";
+  const std::string alarm = "alarms/safe_stop-1-1000";
+};
+
+TEST_F(TheWatch, WritesEachFrameOnceForAllWatchersAndSendsReplicasNothing) {
+  const std::uint64_t sent = gateway.traffic().sent;
+  const auto one = call("GET", "stream").events;
+  const auto other = call("GET", "stream").events;
+  int frames = 0;
+  one->wake = [&] { ++frames; };
+  pass(1s);
+  EXPECT_EQ(frames, 10);
+  EXPECT_EQ(one->unsent, other->unsent);
+  EXPECT_EQ(gateway.traffic().sent, sent);
+
+  const Json frame = Json::parse(one->unsent->substr(one->unsent->find('{')));
+  expect_as_described(frame, "Frame");
+  EXPECT_EQ(frame["alarms"]["high"], 1);
+  EXPECT_EQ(frame["stops"][0]["cause"], "overspeed");
+}
+
+TEST_F(TheWatch, AnswersAsDescribed) {
+  for_unit(1, [&](Replica& one) { one.report.newest = {{{900}, {5}}, {}, cycle() + 3}; });
+  const Cycle start = cycle() + 3;
+  pass(2s);
+  call("POST", alarm + "/acknowledge");
+  call("POST", alarm + "/shelve", R"({"for_s": 60})");
+  expect_as_described(get("alarms?show=all")["alarms"].at(0), "Alarm");
+  expect_as_described(get("cluster"), "Cluster");
+  expect_as_described(get("schedule"), "Schedule");
+  expect_as_described(get("history"), "ArrayHistory");
+  expect_as_described(get("stops")["stops"].at(0), "Stop");
+  const Json history = get("turbines/1/history");
+  expect_as_described(history, "TurbineHistory");
+  EXPECT_EQ(history["events"].at(1)["cycle"], start.value);
+}
+
+TEST_F(TheWatch, RefusesBadCallsAndChangesNothing) {
+  for (const char* path : {"alarms?show=some", "alarms?limit=0", "history?points=x", "time?cycle=-1",
+                           "history?from_utc_ms=2&to_utc_ms=1", "stops/1-1000?format=xml"}) {
+    EXPECT_EQ(call("GET", path).status, HttpStatus::bad_request) << path;
+  }
+  for (const char* path : {"turbines/2/history", "stops/1-1001", "stops/1", "stops/1-1000x"}) {
+    EXPECT_EQ(call("GET", path).status, HttpStatus::not_found) << path;
+  }
+  for (const char* body : {"", "{}", R"({"for_s": 86401})", R"({"for_s": 1, "reason": 7})"}) {
+    EXPECT_EQ(call("POST", alarm + "/shelve", body).status, HttpStatus::bad_request) << body;
+  }
+  EXPECT_EQ(call("GET", "history?from_utc_ms=0&to_utc_ms=9999999999999").status, HttpStatus::ok);
+  EXPECT_EQ(call("POST", alarm + "0/acknowledge").status, HttpStatus::not_found);
+  log_in_as("viewer");
+  EXPECT_EQ(call("POST", alarm + "/acknowledge").status, HttpStatus::forbidden);
+  EXPECT_EQ(get("alarms")["alarms"].at(0)["state"], "unacknowledged");
+}
+
+TEST_F(TheWatch, StepsOfTheWallClockEndNoSessionAndNoShelving) {
+  log_in_as("operator");
+  call("POST", alarm + "/shelve", R"({"for_s": 10})");
+  for (const auto step : {24h * 400, -24h * 800}) {
+    loop.step_wall_clock(step);
+    pass(3s);
+    EXPECT_EQ(get("alarms")["counts"]["shelved"], 1);
+    const std::int64_t expected = milliseconds_of(loop.utc());
+    EXPECT_NEAR(get("time").value("utc_ms", 0.0), static_cast<double>(expected), 20);
+    EXPECT_THAT(get("history?last_s=6")["power_w"], testing::Each(0));
+  }
+  pass(4s);
+  EXPECT_EQ(get("alarms")["counts"]["unacknowledged"], 1);
+
+  now += 25h;
+  pass(3s);
+  EXPECT_EQ(call("GET", "alarms").status, HttpStatus::unauthorized);
+}
+
+}  // namespace
+}  // namespace tidal::gateway
