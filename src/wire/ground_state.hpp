@@ -60,6 +60,7 @@ struct Version {
 struct Edition {
   Version version;
   Setpoints setpoints;
+  Cycle start;
 };
 
 // Proof that a request became a revision. Receipts are most of a full datagram, so they are small.
@@ -107,7 +108,9 @@ struct OrderBook {
     return version.revision + -static_cast<std::int64_t>(pending.size());
   }
   [[nodiscard]] const Orders& newest() const { return pending.empty() ? in_force : pending.back(); }
-  [[nodiscard]] Edition newest_edition() const { return {version, newest().setpoints}; }
+  [[nodiscard]] Edition newest_edition() const {
+    return {version, newest().setpoints, newest_start};
+  }
 };
 
 struct Member {

@@ -20,9 +20,10 @@ class ManualLoop : public Loop {
   }
   [[nodiscard]] LocalTime now() const override { return now_; }
   [[nodiscard]] UtcTime utc() const override {
-    return UtcTime{1'800'000'000s} +
-           std::chrono::floor<std::chrono::milliseconds>(now_.time_since_epoch());
+    return utc_at_zero_ + std::chrono::floor<std::chrono::milliseconds>(now_.time_since_epoch());
   }
+
+  void step_wall_clock(UtcTime::duration step) { utc_at_zero_ += step; }
 
   // Runs what has been posted so far.
   void turn() {
@@ -44,6 +45,7 @@ class ManualLoop : public Loop {
 
  private:
   const LocalTime& now_;
+  UtcTime utc_at_zero_{1'800'000'000s};
   std::mutex mutex_;
   std::vector<std::function<void()>> tasks_;
 };

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "gateway/api/api.hpp"
 #include "gateway/manual_loop.hpp"
 #include "gateway/scripted_array.hpp"
@@ -13,7 +15,7 @@ class TheWatch : public testing::Test, protected ScriptedArray {
  protected:
   // With turbine 1 stopped.
   void SetUp() override {
-    for (const TurbineId turbine : {0, 1}) {
+    for (TurbineId turbine = 0; turbine < 2; ++turbine) {
       for_unit(turbine, [&](Replica& one) {
         one.report.membership.members.fill({.present = true});
         if (turbine == 1) one.report.sample.echo.latch = {cycle(), StopCause::overspeed};
@@ -117,8 +119,9 @@ TEST_F(TheWatch, AnswersAsDescribed) {
 }
 
 TEST_F(TheWatch, RefusesBadCallsAndChangesNothing) {
-  for (const char* path : {"alarms?show=some", "alarms?limit=0", "history?points=x", "time?cycle=-1",
-                           "history?from_utc_ms=2&to_utc_ms=1", "stops/1-1000?format=xml"}) {
+  for (const char* path :
+       {"alarms?show=some", "alarms?limit=0", "history?points=x", "time?cycle=-1",
+        "history?from_utc_ms=2&to_utc_ms=1", "stops/1-1000?format=xml"}) {
     EXPECT_EQ(call("GET", path).status, HttpStatus::bad_request) << path;
   }
   for (const char* path : {"turbines/2/history", "stops/1-1001", "stops/1", "stops/1-1000x"}) {

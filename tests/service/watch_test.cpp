@@ -65,7 +65,8 @@ TEST_F(Watching, AStopIsAlarmedRecordedAndKeptThroughARestart) {
   const std::string stop = alarm["stops"][0];
   const auto is_recorded = [&] { return !get_from(0, "/api/v1/stops/" + stop)["cycles"].empty(); };
   const auto has_its_end = [&] {
-    return is_recorded() && tidal({"stops", "--export", stop}).find(",stopped,") != std::string::npos;
+    return is_recorded() &&
+           tidal({"stops", "--export", stop}).find(",stopped,") != std::string::npos;
   };
   ASSERT_TRUE(eventually(has_its_end));
   EXPECT_THAT(tidal({"alarms"}), HasSubstr("Turbine 1: safe stop"));

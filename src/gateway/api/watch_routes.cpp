@@ -62,8 +62,8 @@ Survey WatchRoutes::survey() const {
 
 Company WatchRoutes::company() const {
   Company company{index_};
-  for (std::uint16_t index = 0; index < schedule_.gateways.size(); ++index) {
-    company.is_up.push_back(ledger_.is_in_touch(index));
+  for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {
+    company.is_up.push_back(ledger_.is_in_touch(static_cast<std::uint16_t>(index)));
   }
   return company;
 }

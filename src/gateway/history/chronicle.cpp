@@ -85,9 +85,9 @@ void Chronicle::compare(TurbineId id, const TurbineView& before, const TurbineVi
   if (was.latch.is_set() && is.latch != was.latch) {
     note("restart", after.sample.cycle, nlohmann::json::object());
   }
-  const auto& [version, setpoints] = after.newest;
+  const auto& [version, setpoints, start] = after.newest;
   if (version.revision != before.newest.version.revision) {
-    note("setpoint", after.cycle,
+    note("setpoint", start,
          {{"revision", version.revision.value},
           {"power_limit_w", setpoints.power_limit_w},
           {"speed_limit_urad_s", setpoints.speed_limit_urad_s},

@@ -19,7 +19,7 @@ void put(std::string& text, fmt::format_string<Values...> format, Values&&... va
 }
 
 void put_edition(std::string& text, const Edition& edition) {
-  const auto& [version, setpoints] = edition;
+  const auto& [version, setpoints, start] = edition;
   put(text, R"(,"formation":{},"revision":{},"power_limit_w":{},"speed_limit_urad_s":{},"run":{})",
       version.formation.value, version.revision.value, setpoints.power_limit_w,
       setpoints.speed_limit_urad_s, setpoints.run);
