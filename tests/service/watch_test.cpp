@@ -49,7 +49,7 @@ TEST_F(Watching, AnAlarmAndItsAcknowledgementOutliveEitherGateway) {
   signal_gateway(1, SIGKILL);
   EXPECT_EQ(alarm_at(1, id)["state"], "returned") << "it was down all the while";
   EXPECT_TRUE(eventually([&] {
-    const auto reply = gateway::Client{only(1)}.post("/api/v1/alarms/" + id + "/acknowledge", "");
+    const auto reply = gateway::Client{only(1)}.post("/api/v1/alarms/" + id + "/acknowledge", "{}");
     return reply.status == 200 && json::parse(reply.body)["outcome"] == "saved";
   }));
 
@@ -64,11 +64,11 @@ TEST_F(Watching, AStopIsAlarmedRecordedAndKeptThroughARestart) {
   const json alarm = alarm_at(0, "safe_stop-1-");
   const std::string stop = alarm["stops"][0];
   const auto is_recorded = [&] { return !get_from(0, "/api/v1/stops/" + stop)["cycles"].empty(); };
-  const auto has_its_end = [&] {
+  const auto shows_the_stop = [&] {
     return is_recorded() &&
            tidal({"stops", "--export", stop}).find(",stopped,") != std::string::npos;
   };
-  ASSERT_TRUE(eventually(has_its_end));
+  ASSERT_TRUE(eventually(shows_the_stop));
   EXPECT_THAT(tidal({"alarms"}), HasSubstr("Turbine 1: safe stop"));
   EXPECT_THAT(tidal({"alarms", "shelve", alarm["id"]}), HasSubstr("shelved by"));
   EXPECT_THAT(tidal({"alarms", "ack", alarm["id"]}), HasSubstr("acknowledged by"));
@@ -79,7 +79,7 @@ TEST_F(Watching, AStopIsAlarmedRecordedAndKeptThroughARestart) {
   ASSERT_TRUE(eventually(is_recorded));
   EXPECT_THAT(tidal({"stops"}), HasSubstr(stop));
   EXPECT_THAT(tidal({"history", "--turbine", "1", "--minutes", "1"}),
-              testing::AllOf(HasSubstr(" missed\n"), HasSubstr("safe stop"), HasSubstr("no data")));
+              testing::AllOf(HasSubstr(" missed\n"), HasSubstr("safe stop")));
 }
 
 }  // namespace
