@@ -102,6 +102,9 @@ test-builds: everything test-sanitized
 
 test-deploy: deb
 	deploy/check build
+	scripts/promtool check config --syntax-only deploy/prometheus/prometheus.yml
+	scripts/promtool check rules --lint-fatal deploy/prometheus/alerts.yml
+	scripts/promtool test rules deploy/prometheus/alerts_test.yml
 
 test-realtime: everything console/node_modules
 	@echo "Real-time tests run alone, on arrays sized to this machine's $$(nproc) cores."

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
 #include "service/attendant.hpp"
 
@@ -32,6 +33,15 @@ class DemoArray : public ::testing::Test {
 
   nlohmann::json get(const std::string& path) {
     return nlohmann::json::parse(gateway::Client{access_}.get(path).body);
+  }
+
+  // Whether a line of the first gateway's metrics comes to begin so. Braces are only braces.
+  [[nodiscard]] bool shows(const std::string& pattern) const {
+    const std::regex line{'\n' + std::regex_replace(pattern, std::regex{"[{}]"}, "\\$&")};
+    return eventually([&] {
+      const std::string metrics = gateway::Client{access_}.get("/metrics").body;
+      return std::regex_search(metrics, line);
+    });
   }
 
   Attendant attendant_;

@@ -34,6 +34,7 @@ class RunningTidal {
   // The exit status, or -1 if a signal ended it. Signal 0 only waits.
   int end_with(int signal);
 
+  [[nodiscard]] pid_t pid() const { return pid_; }
   [[nodiscard]] std::string output() const;                     // and errors
   [[nodiscard]] std::map<std::string, pid_t> children() const;  // by title
 

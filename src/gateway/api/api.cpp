@@ -58,16 +58,16 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       hosts_(router_, gateway, loop, setup_.schedule, setup_.index),
       status_(router_, gateway.view(), setup_.schedule.units),
       watch_(router_, gateway, loop, ledger_, {setup_.index, setup_.schedule, setup_.folder}),
-      orders_(router_, gateway) {
+      orders_(router_, gateway),
+      metrics_(router_, loop,
+               {gateway,
+                setup_.schedule.config.timing,
+                orders_.outcomes(),
+                watch_,
+                {{accounts_name, &ledger_}, {audit_name, &audit_ledger_}}}) {
   add_console_route(router_, os::gateway_urls(setup_.schedule.config));
   add_fixed_route(router_, "/healthz", R"({"status":"ok"})");
   add_fixed_route(router_, "/openapi.json", description);
-  router_.add({"GET", "/metrics", Right::view, [this, &gateway](const Call& call) {
-                 HttpResponse response =
-                     json_response(metrics_text(gateway, orders_.outcomes(), call.now));
-                 response.content_type = "text/plain; version=0.0.4";
-                 call.respond(std::move(response));
-               }});
 }
 
 std::string Api::answer_gateway(std::string_view message) {

@@ -7,6 +7,7 @@
 #include "gateway/api/demo_routes.hpp"
 #include "gateway/api/host_routes.hpp"
 #include "gateway/api/ledger_routes.hpp"
+#include "gateway/api/metric_routes.hpp"
 #include "gateway/api/order_routes.hpp"
 #include "gateway/api/session_routes.hpp"
 #include "gateway/api/status_routes.hpp"
@@ -29,7 +30,7 @@ class Api {
   Api(Gateway& gateway, Loop& loop, ApiSetup setup);
 
   void handle(const HttpRequest& request, const Respond& respond) {
-    router_.handle(request, respond);
+    router_.handle(request, metrics_.counting(request, respond));
   }
 
   std::string answer_gateway(std::string_view message);
@@ -55,6 +56,7 @@ class Api {
   StatusRoutes status_;
   WatchRoutes watch_;
   OrderRoutes orders_;
+  MetricRoutes metrics_;
 };
 
 }  // namespace tidal::gateway

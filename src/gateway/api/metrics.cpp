@@ -1,40 +1,54 @@
 #include "gateway/api/metrics.hpp"
 
-#include <fmt/format.h>
+#include <algorithm>
 
+#include "gateway/api/exposition.hpp"
 #include "gateway/json/names.hpp"
 
 namespace tidal::gateway {
 namespace {
 
-// Prometheus tells a counter by the end of its name.
-std::string heading(std::string_view name, std::string_view help) {
-  return fmt::format("# HELP tidal_{0} {1}\n# TYPE tidal_{0} {2}\n", name, help,
-                     name.ends_with("_total") ? "counter" : "gauge");
-}
+// What is not current is left out, so a graph has a gap and not a flat line.
+void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
+  const auto each = [&](std::string_view name, std::string_view help, auto figure) {
+    out.metric(name, help);
+    for (std::size_t id = 0; id < turbines.size(); ++id) {
+      if (turbines[id].is_measured()) out.value("turbine", id, figure(turbines[id].sample));
+    }
+  };
+  each("turbine_missed_cycles_total", "Cycles with no command, as the actuator counts them.",
+       [](const Sample& it) { return it.echo.missed_cycles; });
+  each("turbine_safe_stop", "Whether a safe stop is latched.",
+       [](const Sample& it) { return it.echo.latch.is_set(); });
+  each("turbine_power_watts", "Electrical power.",
+       [](const Sample& it) { return it.sensors.power_w; });
 
-std::string single(std::string_view name, std::string_view help, auto value) {
-  return fmt::format("{}tidal_{} {}\n", heading(name, help), name, value);
-}
-
-using Series = std::vector<std::pair<std::string_view, std::uint64_t>>;
-
-std::string family(std::string_view name, std::string_view help, std::string_view label,
-                   const Series& series) {
-  std::string text = heading(name, help);
-  for (const auto& [kind, count] : series) {
-    text += fmt::format("tidal_{}{{{}=\"{}\"}} {}\n", name, label, kind, count);
+  out.metric("turbines", "Turbines in each condition.");
+  for (int number = 0; number <= static_cast<int>(Condition::last); ++number) {
+    const auto condition = static_cast<Condition>(number);
+    out.value("condition", name_of(condition),
+              std::ranges::count(turbines, condition, &TurbineView::condition));
   }
-  return text;
+  out.metric("units", "Turbines that are heard of, by how many whole replicas they have.");
+  for (int whole = 0; whole <= replicas_per_unit; ++whole) {
+    out.value("whole_replicas", whole, std::ranges::count_if(turbines, [&](const TurbineView& it) {
+                return it.condition != Condition::stale && it.whole_replicas == whole;
+              }));
+  }
+  out.metric("turbines_losing_records", "Turbines whose log of commands has a recent hole.")
+      .value(std::ranges::count_if(turbines, [](const TurbineView& it) {
+        return it.is_measured() && it.sample.echo.losing_records;
+      }));
 }
 
-template <typename Enum>
-Series series_by(std::span<const std::uint64_t> counts) {
-  Series series;
-  for (std::size_t value = 0; value < counts.size(); ++value) {
-    series.emplace_back(name_of(static_cast<Enum>(value)), counts[value]);
-  }
-  return series;
+void add_traffic(Exposition& out, const Traffic& traffic) {
+  out.metric("gateway_sent_datagrams_total", "Datagrams sent to replicas.").value(traffic.sent);
+  out.metric("gateway_received_datagrams_total", "Datagrams read, by what became of them.");
+  out.value("verdict", "delivered", traffic.delivered);
+  out.value("verdict", "malformed", traffic.malformed);
+  out.value("verdict", "forged", traffic.forged);
+  out.value("verdict", "other_schedule", traffic.other_schedule);
+  out.value("verdict", "stale", traffic.stale);
 }
 
 }  // namespace
@@ -42,27 +56,22 @@ Series series_by(std::span<const std::uint64_t> counts) {
 std::string metrics_text(const Gateway& gateway, const OutcomeCounts& outcomes, LocalTime now) {
   const ArrayView& array = gateway.view();
   const Summary summary = array.summary(now);
-  const Traffic& traffic = gateway.traffic();
-  std::array<std::uint64_t, static_cast<std::size_t>(Condition::last) + 1> conditions{};
-  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
-    ++conditions.at(static_cast<std::size_t>(array.turbine(turbine, now).condition));
+  std::vector<TurbineView> turbines(array.turbines());
+  for (TurbineId id = 0; id < array.turbines(); ++id) turbines[id] = array.turbine(id, now);
+
+  Exposition out;
+  add_turbines(out, turbines);
+  out.metric("cycle_seconds", "The length of a cycle.").value(in_s(summary.cycle_length));
+  out.metric("whole_replicas", "Replicas that are full members of a deciding unit.")
+      .value(summary.whole_replicas);
+  out.metric("power_watts", "Power of the turbines with current measurements.")
+      .value(summary.power_w);
+  out.metric("gateway_requests_total", "Requests answered, once for each turbine named.");
+  for (std::size_t outcome = 0; outcome < outcomes.size(); ++outcome) {
+    out.value("outcome", name_of(static_cast<RequestOutcome>(outcome)), outcomes.at(outcome));
   }
-  return family("turbines", "Turbines in each condition.", "condition",
-                series_by<Condition>(conditions)) +
-         single("whole_replicas", "Replicas that are full members of a deciding unit.",
-                summary.whole_replicas) +
-         single("power_watts", "Power of the turbines with current measurements.",
-                summary.power_w) +
-         family("gateway_requests_total", "Requests answered, once for each turbine named.",
-                "outcome", series_by<RequestOutcome>(outcomes)) +
-         single("gateway_sent_datagrams_total", "Datagrams sent to replicas.", traffic.sent) +
-         family("gateway_received_datagrams_total", "Datagrams read, by what became of them.",
-                "verdict",
-                {{"delivered", traffic.delivered},
-                 {"malformed", traffic.malformed},
-                 {"forged", traffic.forged},
-                 {"other_schedule", traffic.other_schedule},
-                 {"stale", traffic.stale}});
+  add_traffic(out, gateway.traffic());
+  return std::move(out).text();
 }
 
 }  // namespace tidal::gateway

@@ -22,12 +22,13 @@ class WatchRoutes {
   // Does nothing until a survey is due.
   void advance();
 
+  [[nodiscard]] Survey survey() const;
+  [[nodiscard]] Company company() const;
+  [[nodiscard]] const AlarmList& alarms() const { return alarms_.list(); }
+
  private:
   void hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived);
   void get_cluster(const Call& call) const;
-
-  [[nodiscard]] Survey survey() const;
-  [[nodiscard]] Company company() const;
 
   const ArrayView& array_;
   Loop& loop_;

@@ -121,7 +121,7 @@ bool Terminal::reform(TurbineId turbine, Version seen) {
 }
 
 bool Terminal::play(std::string demo_fault_json) {
-  const Reply reply = client_.post("/api/v1/demo/faults", std::move(demo_fault_json));
+  const Reply reply = client_.send("POST", "/api/v1/demo/faults", std::move(demo_fault_json));
   const bool began = HttpStatus{reply.status} == HttpStatus::accepted;
   if (!began && HttpStatus{reply.status} != HttpStatus::conflict) body_of(reply);
   const std::string text = began ? "The fault has begun, and ends by itself. `tidal status "
