@@ -18,6 +18,8 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 - [control-law](control-law.md): a law that does not trip by itself
 - [setpoint-gateway](setpoint-gateway.md): saved, refused or unknown
 - [watching](watching.md): alarms without an owner, and a stop that nobody saw
+- [modbus](modbus.md): a library that blocks, on a thread that may not
+- [records](records.md): 3.5 billion commands a day, and a full disk
 - [processes](processes.md): 1,200 real controllers
 - [cold-wakes](cold-wakes.md): where their CPU goes
 - [system-calls](system-calls.md): plain calls against batching and io_uring

@@ -35,6 +35,18 @@ class DemoArray : public ::testing::Test {
     return nlohmann::json::parse(gateway::Client{access_}.get(path).body);
   }
 
+  // Whether an entry with at least these fields comes to be in the audit trail.
+  bool has_audited(const nlohmann::json& fields) {
+    return eventually([&] {
+      const nlohmann::json entries = get("/api/v1/audit")["entries"];
+      return std::any_of(entries.begin(), entries.end(), [&](const nlohmann::json& entry) {
+        nlohmann::json with_fields = entry;
+        with_fields.update(fields);
+        return with_fields == entry;
+      });
+    });
+  }
+
   // Whether a line of the first gateway's metrics comes to begin so. Braces are only braces.
   [[nodiscard]] bool shows(const std::string& pattern) const {
     const std::regex line{'\n' + std::regex_replace(pattern, std::regex{"[{}]"}, "\\$&")};

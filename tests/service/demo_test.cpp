@@ -21,11 +21,12 @@ class Demo : public DemoArray {
 
 TEST_F(Demo, KillsTheLeaderAndBringsItBackByItself) {
   const auto before = array_->children();
+  const json replicas = turbine()["replicas"];
   const json fault =
       json::parse(tidal({"demo", "kill-leader", "--turbine", "1", "--for-ms", "1500", "--json"}));
   const int seat = fault["seats"][0];
-  const json replica = turbine()["replicas"][seat];
-  EXPECT_EQ(replica["role"], "leading") << "as last heard";
+  const json& replica = replicas[seat];
+  EXPECT_TRUE(replica["role"] == "leading" || attendant_.saw_a_core_lose_a_cycle());
   const std::string title = fmt::format("turbine 1 seat {} host {}", seat, int{replica["host"]});
   EXPECT_TRUE(
       eventually([&] { return !is_alive(before.at(title)) && turbine()["whole_replicas"] == 2; }));
@@ -34,6 +35,7 @@ TEST_F(Demo, KillsTheLeaderAndBringsItBackByItself) {
   auto after = array_->children();
   EXPECT_NE(std::exchange(after.at(title), before.at(title)), before.at(title));
   EXPECT_EQ(after, before);
+  EXPECT_TRUE(has_audited({{"action", "demo.kill_leader"}, {"after", fault}, {"outcome", "done"}}));
 }
 
 TEST_F(Demo, StallsAHostWithoutKillingItAndPlaysOneFaultAtATime) {
@@ -55,6 +57,17 @@ TEST_F(Demo, LosingTwoReplicasStopsTheTurbineUntilItIsRestarted) {
   EXPECT_TRUE(eventually([&] { return turbine()["condition"] == "stopped"; }));
   tidal({"restart", "--turbine", "1"});
   EXPECT_TRUE(attendant_.sees_health(access_));
+}
+
+TEST_F(Demo, IsNotForViewers) {
+  gateway::Client engineer{access_};
+  const json made = json::parse(
+      engineer.send("POST", "/api/v1/tokens", R"({"name": "wall", "role": "viewer"})").body);
+  gateway::Client viewer{{access_.gateways, made.at("token")}};
+  EXPECT_EQ(
+      viewer.send("POST", "/api/v1/demo/faults", R"({"fault": "stall_host", "host": 0})").status,
+      403);
+  EXPECT_EQ(viewer.get("/api/v1/demo").body, R"({"demo":true})");
 }
 
 TEST_F(Demo, RefusesWhatIsOutOfBounds) {

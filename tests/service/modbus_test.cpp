@@ -58,6 +58,7 @@ TEST_F(Modbus, WritesAreSavedAndAuditedWhereTheyAreAllowed) {
   EXPECT_EQ(read(146), 2);
   EXPECT_EQ(get(gateway::turbine_path(1))["power_limit_w"], 250'000);
   EXPECT_EQ(get(gateway::turbine_path(1))["speed_limit_urad_s"], 900'000);
+  EXPECT_TRUE(has_audited({{"who", "scada (Modbus)"}, {"from", "127.0.0.1"}}));
   EXPECT_THAT(mbpoll("-r 140", "5001"), HasSubstr("Illegal data value"));
 
   ASSERT_TRUE(writes(15, "6000"));

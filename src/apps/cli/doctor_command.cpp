@@ -26,6 +26,7 @@ void add_doctor_command(CLI::App& app) {
       ->capture_default_str();
   command->add_flag("--json", flags->json, "Print JSON");
   command->footer(
+      "Example: tidal doctor --seconds 60\n\n"
       "It is harmless beside a running array. Before one runs, start it on all machines at once.\n"
       "Exits with 0 if all is well, 1 if something should change, 2 for an unusable file.");
   command->callback([flags] {

@@ -39,7 +39,10 @@ void add_init_command(CLI::App& app) {
   command->add_option("site", flags->site, "The site's folder")->type_name("DIR")->required();
   add_sketch_flags(*command, flags->sketch);
   command->add_flag("--json", flags->json, "Print the machines' addresses as JSON");
-  command->footer("After editing DIR/array.toml, run it again with only DIR. It replaces no key.");
+  command->footer(
+      "Example: tidal init site --turbines 12 --hosts 10.0.1.{1..6} --plants 10.0.9.1 --gateways "
+      "10.0.8.{1,2}\n\n"
+      "After editing DIR/array.toml, run it again with only DIR. It replaces no key.");
   command->callback([flags] {
     const bool is_new = flags->sketch.turbines > 0;
     const auto machines =

@@ -12,6 +12,7 @@ void add_parameters_command(CLI::App& app) {
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App* show = app.add_subcommand("parameters", "Show or change the control law's parameters");
+  show->footer("Example: tidal parameters set power_ramp_kw_s=100 --all");
   flags->gateway.add_to(*show);
 
   CLI::App* set = show->add_subcommand("set", "Change some of them, as an engineer");

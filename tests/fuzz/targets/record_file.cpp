@@ -3,6 +3,7 @@
 
 #include "fuzz/target.hpp"
 #include "os/scratch_folder.hpp"
+#include "record/columns.hpp"
 #include "record/file_format.hpp"
 #include "record/record_reader.hpp"
 #include "record/record_writer.hpp"
@@ -26,6 +27,16 @@ void mend_checksums(Input& bytes) {
   Encoder{bytes}.put(ChunkHeader{facts, hash_of(facts)});
 }
 
+// Behind zstd, a fuzzer would hardly reach these two.
+void try_columns(Bytes input) {
+  Input columns;
+  Input entries;
+  from_columns(input, entries);
+  to_columns(input, columns);
+  ensure(from_columns(columns, entries) && std::ranges::equal(entries, input),
+         "columns changed the bytes");
+}
+
 }  // namespace
 
 std::vector<Input> seeds() {
@@ -40,6 +51,7 @@ std::vector<Input> seeds() {
 }
 
 std::size_t try_input(Bytes input) {
+  try_columns(input);
   Input bytes = input_of(input);
   mend_checksums(bytes);
   std::filesystem::create_directories(file.parent_path());
