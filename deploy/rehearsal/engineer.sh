@@ -1,0 +1,84 @@
+# What the engineer types on a rehearsal's machines: docs/operations.md, with checks in between.
+set -euo pipefail
+export LC_ALL=C.UTF-8 ANSIBLE_DISPLAY_OK_HOSTS=false ANSIBLE_DISPLAY_SKIPPED_HOSTS=false
+playbooks=/usr/share/tidal/ansible
+
+step() { printf '\n== %s (%d s)\n' "$1" $SECONDS; }
+play() { ansible-playbook -i site/inventory.yml "$playbooks/$1" "${@:2}" >play.log || { cat play.log; false; }; }
+everywhere() { ansible -i site/inventory.yml tidal --become --one-line -m shell -a "$1" | sort; }
+version_is() { [[ $(everywhere 'dpkg-query --show tidal' | grep -c "tidal.*$1") == 5 ]]; }
+
+step "Install"
+sudo apt-get -qq install --no-install-recommends /srv/tidal.deb ansible-core >/dev/null 2>&1
+tidal init site --turbines 8 --hosts 10.77.0.{1..4} --plants 10.77.0.5 --gateways 10.77.0.{4,5}
+play deploy.yml -e package=/srv/tidal.deb --skip-tags start
+
+step "The doctor's opinion"
+ansible-playbook -i site/inventory.yml $playbooks/doctor.yml >doctor.log || true
+grep -A 18 '\[10.77.0.1\]' doctor.log | tail -n 19
+
+if grep -q 'ordinary priority only' doctor.log; then
+  step "These machines cannot grant real-time priority: a unit must refuse, and say so once"
+  ssh 10.77.0.1 'sudo systemctl start tidal-host@0; sudo journalctl -o cat -t tidal' 2>&1 |
+    grep 'no right to real-time priority'
+  step "So they do without it, at a cycle of 50 ms"
+  everywhere 'mkdir -p /etc/systemd/system/tidal-.service.d && systemctl reset-failed &&
+    printf "[Service]\nEnvironment=OPTIONS=\n" >/etc/systemd/system/tidal-.service.d/slow.conf &&
+    systemctl daemon-reload' >/dev/null
+  sed -i -e 's/^cycle_us = [0-9]*/cycle_us = 50000/' -e 's/^slot_us = [0-9]*/slot_us = 5000/' \
+    -e 's/^clock_bound_us = [0-9]*/clock_bound_us = 2000/' site/array.toml
+  tidal init site
+fi
+
+step "Start"
+play deploy.yml -e package=/srv/tidal.deb
+for host in 0 1 2 3; do tidal wait $host --dir site; done
+tidal restart --all --dir site
+tidal status --dir site
+ssh 10.77.0.4 'for pid in $(cat /sys/fs/cgroup/{,unified/}system.slice/*tidal*/*/cgroup.procs 2>/dev/null); do
+  echo $(stat -c %U /proc/$pid) $(cat /proc/$pid/comm) $(grep -E "CapBnd|Seccomp:" /proc/$pid/status)
+done | sort | uniq -c'
+
+python3 /srv/operators.py site &
+operators=$!
+
+step "Rotate the keys"
+cp site/machines/10.77.0.1/keyring retired-keyring
+play rotate-keys.yml
+
+step "A retired keyring is refused on reload, and at a start"
+tidal drain 0 --dir site
+ssh 10.77.0.1 'sudo tee /etc/tidal/keyring >/dev/null' <retired-keyring
+if ssh 10.77.0.1 sudo systemctl reload tidal-host@0 2>/dev/null; then false; fi
+if ssh 10.77.0.1 sudo systemctl restart tidal-host@0 2>/dev/null; then false; fi
+ssh 10.77.0.1 sudo journalctl -o cat -t tidal -n 2
+play deploy.yml -e package=/srv/tidal.deb --limit 10.77.0.1
+tidal wait 0 --dir site
+tidal undrain 0 --dir site
+
+step "Upgrade"
+play upgrade.yml -e package=/srv/newer.deb
+version_is 999
+
+step "Roll back"
+play upgrade.yml -e package=/srv/tidal.deb
+version_is "$(dpkg-deb --field /srv/tidal.deb Version)"
+
+step "Lose host 1, and replace it by an empty machine with another address"
+ssh 10.77.0.2 sudo systemctl poweroff --force || true
+sed -i 's/"10.77.0.2"/"10.77.0.6"/' site/array.toml
+tidal init site
+play deploy.yml -e package=/srv/tidal.deb
+tidal wait 1 --dir site
+tidal hosts --dir site
+
+step "What the operators saw"
+kill $operators
+wait $operators
+
+step "Cycles without a command, by the plant's records"
+ssh 10.77.0.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tidal export /var/lib/tidal >&2 &&
+  sudo cat /var/lib/tidal/commands.csv' | awk -F, '
+    $7 == 1 && $6 != "control" { ++stops }
+    $7 == 1 && $6 == "control" { ++commands; if ($1 in last) missed += $2 - last[$1] - 1; last[$1] = $2 }
+    END { printf "%d commands, %d cycles missed, %d stops\n", commands, missed, stops; exit stops > 0 }'
