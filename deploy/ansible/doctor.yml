@@ -16,5 +16,5 @@
 
     - name: Show what it found
       ansible.builtin.debug:
-        msg: "{{ doctor.stdout_lines + doctor.stderr_lines }}"
+        msg: "{{ doctor.stdout_lines or doctor.stderr_lines }}"
       failed_when: doctor.rc != 0

@@ -1,12 +1,11 @@
 # What the engineer types on a rehearsal's machines: docs/operations.md, with checks in between.
 set -euo pipefail
-export LC_ALL=C.UTF-8 ANSIBLE_DISPLAY_OK_HOSTS=false ANSIBLE_DISPLAY_SKIPPED_HOSTS=false
-playbooks=/usr/share/tidal/ansible
+export LC_ALL=C.UTF-8 ANSIBLE_INVENTORY=site/inventory.yml playbooks=/usr/share/tidal/ansible
+trap 'jobs -p | xargs -r kill' EXIT
 
 step() { printf '\n== %s (%d s)\n' "$1" $SECONDS; }
-play() { ansible-playbook -i site/inventory.yml "$playbooks/$1" "${@:2}" >play.log || { cat play.log; false; }; }
-everywhere() { ansible -i site/inventory.yml tidal --become --one-line -m shell -a "$1" | sort; }
-version_is() { [[ $(everywhere 'dpkg-query --show tidal' | grep -c "tidal.*$1") == 5 ]]; }
+play() { ansible-playbook "$playbooks/$1" "${@:2}" >play.log || { cat play.log; false; }; }
+version_is() { [[ $(ansible tidal --one-line -a 'dpkg-query --show tidal' | grep -c "tidal.*$1") == 5 ]]; }
 
 step "Install"
 sudo apt-get -qq install --no-install-recommends /srv/tidal.deb ansible-core >/dev/null 2>&1
@@ -14,17 +13,18 @@ tidal init site --turbines 8 --hosts 10.77.0.{1..4} --plants 10.77.0.5 --gateway
 play deploy.yml -e package=/srv/tidal.deb --skip-tags start
 
 step "The doctor's opinion"
-ansible-playbook -i site/inventory.yml $playbooks/doctor.yml >doctor.log || true
-grep -A 18 '\[10.77.0.1\]' doctor.log | tail -n 19
+ansible-playbook $playbooks/doctor.yml >doctor.log || true
+tac doctor.log | sed -n '/\[10.77.0.4\]/q;p' | tac | sed '/^}/q'
 
 if grep -q 'ordinary priority only' doctor.log; then
   step "These machines cannot grant real-time priority: a unit must refuse, and say so once"
   ssh 10.77.0.1 'sudo systemctl start tidal-host@0; sudo journalctl -o cat -t tidal' 2>&1 |
     grep 'no right to real-time priority'
   step "So they do without it, at a cycle of 50 ms"
-  everywhere 'mkdir -p /etc/systemd/system/tidal-.service.d && systemctl reset-failed &&
-    printf "[Service]\nEnvironment=OPTIONS=\n" >/etc/systemd/system/tidal-.service.d/slow.conf &&
-    systemctl daemon-reload' >/dev/null
+  for machine in 10.77.0.{1..6}; do
+    printf '[Service]\nEnvironment=OPTIONS=\n' | ssh -q $machine \
+      sudo install -D -m 644 /dev/stdin /etc/systemd/system/tidal-.service.d/ordinary.conf \; sudo systemctl daemon-reload
+  done
   sed -i -e 's/^cycle_us = [0-9]*/cycle_us = 50000/' -e 's/^slot_us = [0-9]*/slot_us = 5000/' \
     -e 's/^clock_bound_us = [0-9]*/clock_bound_us = 2000/' site/array.toml
   tidal init site
@@ -33,8 +33,7 @@ fi
 step "Start"
 play deploy.yml -e package=/srv/tidal.deb
 for host in 0 1 2 3; do tidal wait $host --dir site; done
-tidal restart --all --dir site
-tidal status --dir site
+tidal status --dir site | sed -n 1p
 ssh 10.77.0.4 'for pid in $(cat /sys/fs/cgroup/{,unified/}system.slice/*tidal*/*/cgroup.procs 2>/dev/null); do
   echo $(stat -c %U /proc/$pid) $(cat /proc/$pid/comm) $(grep -E "CapBnd|Seccomp:" /proc/$pid/status)
 done | sort | uniq -c'

@@ -17,6 +17,7 @@
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "os/supervisor/supervisor.hpp"
+#include "os/true_clock.hpp"
 #include "os/udp_socket.hpp"
 #include "schedule/config/config.hpp"
 #include "schedule/config/toml_table.hpp"
@@ -29,6 +30,31 @@ namespace {
 
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
+
+// Sits at the roll call ports of a share.
+class Impostors {
+ public:
+  Impostors(const Schedule& schedule, const os::Share& share) {
+    for (const os::Part& part : os::parts_of(schedule, share))
+      sockets_.emplace_back(part.roll_call);
+  }
+
+  void answer_for_three_roll_calls(const auto& answer_to) {
+    os::Inbox inbox;
+    for (const TrueTime end = os::true_now() + 3s; os::true_now() < end;) {
+      os::sleep_until(os::true_now() + 5ms);
+      for (os::UdpSocket& socket : sockets_) {
+        for (const os::Arrival& arrival : socket.receive(inbox)) {
+          const auto call = decode<os::Signed<os::Call>>(arrival.bytes).value();
+          socket.send(call.body.reply_to, Encoded{answer_to(call)}.bytes());
+        }
+      }
+    }
+  }
+
+ private:
+  std::deque<os::UdpSocket> sockets_;
+};
 
 class Site : public ::testing::Test {
  protected:
@@ -141,6 +167,15 @@ TEST_F(Site, EachMistakeOnAHostGivesOneMessageAndHarmsNoRunningUnit) {
   expect_no_harm();
 }
 
+TEST_F(Site, AGatewayWithADamagedCertificateGivesOneMessageAndIsNotStartedAgain) {
+  ArrayConfig public_gateway = config_;
+  public_gateway.gateways[0].http_address = "0.0.0.0";
+  const fs::path machine = folder_of(config_.gateways[0].ports);
+  os::write_private_file(machine / "array.toml", to_toml({public_gateway}));
+  fs::resize_file(machine / "gateway.pem", 100);
+  expect_one_message(run(machine, "--gateway", 0), 2, "gateway.pem must hold a key");
+}
+
 TEST_F(Site, AMissingRightToRealTimeGivesOneMessage) {
   const rlimit none{};
   ::setrlimit(RLIMIT_RTPRIO, &none);
@@ -164,30 +199,39 @@ TEST_F(Site, AWrongHostThatStartedFirstLeavesAndTheRightOnesStay) {
   EXPECT_EQ(second.end_with(SIGTERM), 0);
 }
 
-// This forger sits at the addresses of all the peers but one, and answers every call that it sees.
 TEST_F(Site, AForgerWhoOutnumbersItsPeersDrivesNoHostAway) {
   const RunningTidal peer{host(1)};
   ASSERT_TRUE(says(peer, "Running"));
-  std::deque<os::UdpSocket> impostors;
-  for (const os::Part& part : os::parts_of(plan(config_), {{2}, {0}, {0}})) {
-    impostors.emplace_back(part.roll_call);
-  }
+  Impostors forger{plan(config_), {{2}, {0}, {0}}};
   RunningTidal victim{host(0)};
-  os::Inbox inbox;
-  int forged = 0;
-  ASSERT_TRUE(eventually([&] {
-    for (os::UdpSocket& impostor : impostors) {
-      for (const os::Arrival& arrival : impostor.receive(inbox)) {
-        const auto call = decode<os::Signed<os::Call>>(arrival.bytes).value();
-        const os::Signed<os::Answer> answer{{.nonce = call.body.nonce}, call.tag};
-        impostor.send(call.body.reply_to, Encoded{answer}.bytes());
-        forged +=
-            call.body.reply_to.ip == os::parts_of(plan(config_), {{0}})[0].roll_call.ip ? 1 : 0;
-      }
-    }
-    return forged > 150;  // two whole roll calls
-  }));
+  forger.answer_for_three_roll_calls([](const os::Signed<os::Call>& call) {
+    return os::Signed<os::Answer>{{.nonce = call.body.nonce}, call.tag};
+  });
+  EXPECT_THAT(victim.output(), HasSubstr("Carrying on"));
   EXPECT_EQ(victim.end_with(SIGTERM), 0) << victim.output();
+}
+
+TEST_F(Site, AForgerWhoDoesNotSeeTheCallsDrivesNotEvenALoneHostAway) {
+  Impostors forger{plan(config_), {{1, 2}, {0}, {0}}};
+  RunningTidal victim{host(0)};
+  forger.answer_for_three_roll_calls([](const auto&) { return os::Signed<os::Answer>{}; });
+  EXPECT_EQ(victim.end_with(SIGTERM), 0) << victim.output();
+}
+
+TEST_F(Site, AHostAmongPeersOfAnotherKindOfBuildSaysSo) {
+  const Schedule schedule = plan(config_);
+  const os::Share others{.hosts = {1, 2}};
+  const Keyring keys =
+      os::SiteKeys::read(folder_ / "site" / "site.key").keyring_for(others, schedule);
+  Impostors peers{schedule, others};
+  RunningTidal stranger{host(0)};
+  peers.answer_for_three_roll_calls([&](const os::Signed<os::Call>& call) {
+    return os::Signed<os::Answer>::with(
+        *keys.find(call.body.to, call.body.from),
+        {.nonce = call.body.nonce, .schedule = schedule.fingerprint});
+  });
+  EXPECT_EQ(stranger.end_with(0), 1);
+  EXPECT_THAT(stranger.output(), HasSubstr("build has other frames, disk records or control law"));
 }
 
 TEST_F(Site, AHostDoesNotGetTwoStepsOfARotationAheadOfARunningPeer) {

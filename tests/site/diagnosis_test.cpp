@@ -47,8 +47,10 @@ TEST_F(Doctor, EachTroubleIsNamed) {
   vitals_.real_time = false;
   vitals_.lateness.p99 = 900us;
   vitals_.slew_ppm = -500;
+  vitals_.certificate_left = std::chrono::days{30};
   vitals_.disk_sync.p99 = 87ms;
-  EXPECT_THAT(troubles(), ElementsAre("ports", "peers", "rights", "wake-up", "clock", "disk"));
+  EXPECT_THAT(troubles(),
+              ElementsAre("ports", "peers", "rights", "wake-up", "clock", "tls", "disk"));
 }
 
 TEST_F(Doctor, OneSlowPeerAmongManyFastAnswersGetsATimingToPasteIntoTheConfig) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "gateway/tls/authority.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -64,6 +65,13 @@ TEST_F(Init, AHostGetsOnlyTheConfigAndTheKeysOfItsOwnLinks) {
     EXPECT_EQ(schedule.units[link.self.unit].replicas[link.self.seat].host, 1);
   }
   EXPECT_EQ(fs::status(site_).permissions(), fs::perms::owner_all);
+}
+
+TEST_F(Init, AGatewayAlsoGetsTheTokenAndACertificateButNotTheAuthoritysKey) {
+  EXPECT_THAT(names_in(machine("10.1.0.9")),
+              UnorderedElementsAre("array.toml", "keyring", "gateway.token", "gateway.pem",
+                                   "authority.crt"));
+  EXPECT_GT(gateway::validity_left(machine("10.1.0.9") / "gateway.pem").count(), 2 * 365);
 }
 
 TEST_F(Init, RunAgainItSpreadsAnEditAndReplacesNoSecret) {

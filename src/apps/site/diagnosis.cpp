@@ -13,6 +13,7 @@ namespace tidal {
 namespace {
 
 using Steps = std::chrono::duration<std::int64_t, std::ratio<50, 1'000'000>>;  // of 50 us
+constexpr std::chrono::days time_to_renew{90};
 constexpr std::string_view see_timing = "or use the timing below";
 
 std::int64_t whole_us(Duration span) {
@@ -59,7 +60,7 @@ Finding judge_ports(const Vitals& vitals, const Schedule& schedule, const os::Sh
 
 Finding judge_peers(const std::vector<os::Hearing>& hearings) {
   const std::string seen = fmt::format(
-      "{} of {} answer with the same keys and schedule",
+      "{} of {} answer, with the same keys, schedule and kind of build",
       std::ranges::count(hearings, os::Stance::agrees, &os::Hearing::stance), hearings.size());
   const std::string dissent = os::describe_dissent(hearings);
   if (!dissent.empty()) return {"peers", seen, dissent};
@@ -131,6 +132,12 @@ Diagnosis diagnose(const Vitals& vitals, const Schedule& schedule, const os::Sha
     if (!is_punctual || !is_near) {
       diagnosis.timing = timing_for(timing, delay.p99, vitals.lateness.p99);
     }
+  }
+  if (const auto left = vitals.certificate_left) {
+    add(finding("tls", fmt::format("the certificate lasts {} more days", left->count()),
+                *left >= time_to_renew,
+                "remove gateway.pem from its folder in the site's, run `tidal init`, deploy, and "
+                "restart the gateway"));
   }
   add(finding("disk", against(vitals.disk_sync, save), vitals.disk_sync.p99 <= save,
               "put the data folder on a faster or quieter disk, or setpoints will be in force "

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "gateway/tls/authority.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/secrets.hpp"
+#include "schedule/address.hpp"
 #include "schedule/config/config.hpp"
 #include "schedule/plan.hpp"
 
@@ -31,8 +33,15 @@ Diagnosis examine(const std::filesystem::path& config, Duration span) {
   const Schedule schedule = plan(site.array);
   const os::Share share = share_opened_by(site.files.keyring, schedule);
   const Keyring keyring = os::read_keyring(site.files.keyring, share, schedule);
-  if (!share.gateways.empty()) os::read_secret(site.files.gateway_token);
-  return diagnose(take_vitals(schedule, share, keyring, site.files.data, span), schedule, share);
+  std::optional<std::chrono::days> certificate_left;
+  for (const std::uint16_t index : share.gateways) {
+    os::read_secret(site.files.gateway_token);
+    if (!needs_tls(site.array.gateways[index])) continue;
+    certificate_left = gateway::validity_left(site.files.certificate);
+  }
+  Vitals vitals = take_vitals(schedule, share, keyring, site.files.data, span);
+  vitals.certificate_left = certificate_left;
+  return diagnose(vitals, schedule, share);
 }
 
 }  // namespace tidal

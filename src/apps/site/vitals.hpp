@@ -22,7 +22,8 @@ struct Vitals {
   Spread disk_sync;
   double slew_ppm = 0;  // how hard a time daemon is steering the machine's clock
   std::vector<os::Hearing> hearings;
-  std::vector<Address> taken_ports;  // by something other than Tidal
+  std::optional<std::chrono::days> certificate_left;  // of a gateway that has one
+  std::vector<Address> taken_ports;                   // by something other than Tidal
 };
 
 // Takes `span`, and answers its peers' doctors meanwhile. Throws InputError if the machine lacks

@@ -127,4 +127,16 @@ void issue_certificate(const fs::path& site, const std::vector<std::string>& nam
   write_pem(machine / authority_file_name, nullptr, authority.certificate.get());
 }
 
+std::chrono::days validity_left(const fs::path& file) {
+  const Owned<BIO> text{BIO_new_file(file.c_str(), "r")};
+  const Owned<X509> certificate{text ? PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr)
+                                     : nullptr};
+  if (!certificate) {
+    throw InputError(file.string() + " holds no certificate; copy it from the site's folder");
+  }
+  int days = 0;
+  ASN1_TIME_diff(&days, nullptr, nullptr, X509_get0_notAfter(certificate.get()));
+  return std::chrono::days{days};
+}
+
 }  // namespace tidal::gateway

@@ -2,6 +2,7 @@
 // every gateway of the site.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -15,5 +16,8 @@ inline constexpr const char* authority_file_name = "authority.crt";
 // addresses or DNS names. Throws InputError.
 void issue_certificate(const std::filesystem::path& site, const std::vector<std::string>& names,
                        const std::filesystem::path& machine);
+
+// Until the certificate in `file` expires. Throws InputError.
+std::chrono::days validity_left(const std::filesystem::path& file);
 
 }  // namespace tidal::gateway

@@ -66,6 +66,11 @@ class Caller {
     TrueTime at;
   };
 
+  [[nodiscard]] Stance stance_of(const Answer& answer) const {
+    if (answer.build != build_) return Stance::other_build;
+    return answer.schedule == schedule_ ? Stance::agrees : Stance::other_schedule;
+  }
+
   void hear(const Arrival& arrival) {
     const auto message = decode<Signed<Answer>>(arrival.bytes);
     if (!message || message->body.kind != RollCallKind::answer) return;
@@ -81,13 +86,13 @@ class Caller {
       return;
     }
     unanswered_.erase(found);
-    hearing.stance = std::max(
-        hearing.stance, answer.schedule == schedule_ ? Stance::agrees : Stance::other_schedule);
+    hearing.stance = std::max(hearing.stance, stance_of(answer));
     const Duration waited = std::max(arrival.at - sent.at, 0ns);
     hearing.round_trips.push_back(waited - std::clamp(answer.held, 0ns, waited));
   }
 
   Hash schedule_;
+  Hash build_ = kind_of_this_build();
   UdpSocket socket_;
   Inbox inbox_;
   std::vector<LinkKeys> links_;  // one for each hearing
@@ -130,6 +135,12 @@ std::string who_takes(Stance stance, std::span<const Hearing> hearings) {
 }
 
 std::string describe_dissent(std::span<const Hearing> hearings) {
+  if (const std::string build = who_takes(Stance::other_build, hearings); !build.empty()) {
+    return fmt::format(
+        "this machine's build has other frames, disk records or control law than "
+        "that of {}; install the same package on both",
+        build);
+  }
   const std::string schedule = who_takes(Stance::other_schedule, hearings);
   const std::string keys = who_takes(Stance::other_keys, hearings);
   if (schedule.empty() && keys.empty()) return "";
@@ -141,7 +152,7 @@ std::string describe_dissent(std::span<const Hearing> hearings) {
 
 Belonging judge_belonging(std::span<const Hearing> hearings) {
   const std::size_t agreeing = machines_between(Stance::agrees, Stance::agrees, hearings);
-  const Stance weakest_dissent = agreeing == 0 ? Stance::other_keys : Stance::other_schedule;
+  const Stance weakest_dissent = agreeing == 0 ? Stance::other_keys : Stance::other_build;
   const std::size_t dissenting =
       machines_between(weakest_dissent, Stance::other_schedule, hearings);
   if (dissenting >= 2 && dissenting > agreeing) return Belonging::stranger;

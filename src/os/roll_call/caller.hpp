@@ -8,7 +8,7 @@
 namespace tidal::os {
 
 // A later one outweighs an earlier one, so what is proved outweighs what is only claimed.
-enum class Stance : std::uint8_t { silent, other_keys, other_schedule, agrees };
+enum class Stance : std::uint8_t { silent, other_keys, other_build, other_schedule, agrees };
 
 // What was heard from a part that one of the caller's nodes has a link to.
 struct Hearing {

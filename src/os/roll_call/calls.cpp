@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/hash.hpp"
+#include "os/this_build.hpp"
 #include "schedule/address.hpp"
 
 namespace tidal::os {
@@ -36,6 +38,11 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share) {
         part_at("gateway", gateway, config.gateways.at(gateway).ports, {NodeId::gateway(gateway)}));
   }
   return parts;
+}
+
+Hash kind_of_this_build() {
+  const Build build = controller_build(installed_law());
+  return hash_of(Build{.frames = build.frames, .disk = build.disk, .law = build.law});
 }
 
 bool lacks_its_port(const Part& part, const Schedule& schedule) {

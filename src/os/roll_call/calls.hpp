@@ -28,6 +28,9 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share);
 // Whether the config has given the part's roll call port to a node, which then keeps it.
 bool lacks_its_port(const Part& part, const Schedule& schedule);
 
+// The same for all builds that can serve in one array.
+Hash kind_of_this_build();
+
 // Frames begin with 'T', so neither of these can pass for one.
 enum class RollCallKind : std::uint8_t { call = 'C', answer = 'A' };
 enum class Nonce : std::uint64_t {};
@@ -38,13 +41,14 @@ struct Call {
   NodeId from;
   NodeId to;
   Address reply_to;
-  std::uint32_t padding = 0;  // so that no answer is longer than its call
+  std::array<std::uint8_t, 12> padding{};  // so that no answer is longer than its call
 };
 
 struct Answer {
   RollCallKind kind = RollCallKind::answer;
   Nonce nonce{};
   Hash schedule{};
+  Hash build{};
   Duration held{};  // from the call's arrival until this left
 };
 static_assert(max_encoded_bytes<Answer>() <= max_encoded_bytes<Call>());

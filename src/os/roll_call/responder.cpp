@@ -45,8 +45,10 @@ void Responder::answer(const Arrival& arrival, const UdpSocket& socket) const {
   const Call& call = message->body;
   const LinkKeys* keys = keyring_.find(call.to, call.from);
   if (keys != nullptr && message->is_by(*keys)) {
-    const Answer answer{
-        .nonce = call.nonce, .schedule = schedule_, .held = true_now() - arrival.at};
+    const Answer answer{.nonce = call.nonce,
+                        .schedule = schedule_,
+                        .build = build_,
+                        .held = true_now() - arrival.at};
     socket.send(call.reply_to, Encoded{Signed<Answer>::with(*keys, answer)}.bytes());
   } else if (site_ips_.contains(call.reply_to.ip)) {
     socket.send(call.reply_to, Encoded{Signed<Answer>{{.nonce = call.nonce}}}.bytes());

@@ -22,6 +22,7 @@ class Responder {
   void answer(const Arrival& arrival, const UdpSocket& socket) const;
 
   Hash schedule_;
+  Hash build_ = kind_of_this_build();
   Keyring keyring_;
   std::set<std::uint32_t> site_ips_;
   std::vector<std::jthread> threads_;
