@@ -29,8 +29,13 @@ void add_restart_command(CLI::App& app);
 void add_reform_command(CLI::App& app);
 void add_demo_command(CLI::App& app);
 
+// Saying who may, and who did.
+void add_account_commands(CLI::App& app);  // login, logout, account and token
+void add_audit_command(CLI::App& app);
+
 // Maintaining it.
-void add_drain_commands(CLI::App& app);  // hosts, drain, wait and undrain
+void add_backup_commands(CLI::App& app);  // and restore
+void add_drain_commands(CLI::App& app);   // hosts, drain, wait and undrain
 void add_upgrade_command(CLI::App& app);
 
 // Judging a run.

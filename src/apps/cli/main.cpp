@@ -35,7 +35,12 @@ void add_commands(CLI::App& app) {
   add_reform_command(app);
   add_demo_command(app);
 
+  // Saying who may, and who did.
+  add_account_commands(app);
+  add_audit_command(app);
+
   // Maintaining it.
+  add_backup_commands(app);
   add_drain_commands(app);
   add_upgrade_command(app);
 

@@ -5,12 +5,16 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "gateway/terminal/login.hpp"
+
 namespace tidal {
 
 void GatewayFlags::add_to(CLI::App& command) {
-  auto* dir = command.add_option("--dir", dir_, "The folder given to `tidal up`")
-                  ->type_name("DIR")
-                  ->capture_default_str();
+  auto* dir = command
+                  .add_option("--dir", dir_,
+                              "The folder of `tidal up` or `tidal init`; by default, run, or where "
+                              "you are logged in")
+                  ->type_name("DIR");
   auto* gateway =
       command.add_option("--gateway", gateways_, "Or a gateway; repeat it to fall over to others")
           ->type_name("URL")
@@ -19,21 +23,47 @@ void GatewayFlags::add_to(CLI::App& command) {
   command.add_option("--token-file", token_file_, "Its token; by default, $TIDAL_TOKEN")
       ->type_name("FILE")
       ->needs(gateway);
+  command.add_option("--ca", authority_, "For https: the site's authority.crt")
+      ->type_name("FILE")
+      ->envname("TIDAL_CA");
   command.add_flag("--json", json_, "Print JSON, as /openapi.json describes it");
 }
 
+gateway::Access GatewayFlags::whereabouts() const {
+  gateway::Access access{gateways_};
+  if (gateways_.empty()) {
+    const auto file = std::filesystem::path{dir_.empty() ? "run" : dir_} / "access.json";
+    const auto session = dir_.empty() && !exists(file) ? gateway::saved_session() : std::nullopt;
+    access = session ? *session : gateway::read_access(file);
+  }
+  if (!authority_.empty()) access.authority = authority_;
+  return access;
+}
+
+// A token that is named goes before a session, and a session before the site token. A session is
+// shown only to the gateways that it was opened for.
 gateway::Access GatewayFlags::access() const {
-  if (gateways_.empty()) return gateway::read_access(std::filesystem::path{dir_} / "access.json");
-  std::string token;
+  gateway::Access access = whereabouts();
+  const char* inherited = ::secure_getenv("TIDAL_TOKEN");
+  const auto is_at = [&](const gateway::Access& session) {
+    return std::ranges::all_of(access.gateways, [&](const std::string& url) {
+      return std::ranges::count(session.gateways, url) > 0;
+    });
+  };
   if (!token_file_.empty()) {
-    if (!(std::ifstream{token_file_} >> token)) {
+    if (!(std::ifstream{token_file_} >> access.token)) {
       throw InputError(fmt::format("--token-file: cannot read a token from {}", token_file_));
     }
-  } else if (const char* inherited = ::secure_getenv("TIDAL_TOKEN")) {
-    token = inherited;
+  } else if (!gateways_.empty() && inherited != nullptr) {
+    access.token = inherited;
+  } else if (const auto session = gateway::saved_session(); session && is_at(*session)) {
+    access.token = session->token;
+    if (access.authority.empty()) access.authority = session->authority;
   }
-  if (token.empty()) throw InputError("--gateway needs a token; give --token-file or TIDAL_TOKEN");
-  return {gateways_, token};
+  if (access.token.empty()) {
+    throw InputError("--gateway needs a token; `tidal login`, or give --token-file or TIDAL_TOKEN");
+  }
+  return access;
 }
 
 void OrderFlags::add_to(CLI::App& command, Unnamed unnamed) {

@@ -15,14 +15,16 @@ class GatewayFlags {
   void add_to(CLI::App& command);
   [[nodiscard]] gateway::Terminal open() const { return {access(), output()}; }
   [[nodiscard]] gateway::Access access() const;
+  [[nodiscard]] gateway::Access whereabouts() const;  // which may lack a token
   [[nodiscard]] gateway::Output output() const {
     return json_ ? gateway::Output::json : gateway::Output::text;
   }
 
  private:
-  std::string dir_ = "run";
+  std::string dir_;
   std::vector<std::string> gateways_;
   std::string token_file_;
+  std::string authority_;
   bool json_ = false;
 };
 

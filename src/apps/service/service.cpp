@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "apps/service/demo_login.hpp"
 #include "apps/service/service_launch.hpp"
 #include "apps/service/status_line.hpp"
 #include "gateway/client/client.hpp"
+#include "gateway/tls/authority.hpp"
 #include "os/disk_file.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
@@ -18,6 +20,7 @@
 #include "os/true_clock.hpp"
 #include "record/file_format.hpp"
 #include "record/run_info.hpp"
+#include "schedule/address.hpp"
 #include "schedule/config/config.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
@@ -28,6 +31,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration glance_period = 250ms;
+constexpr int login_attempts = 40;
 
 // The checker judges service up to here, so that every record of the last cycles is in.
 constexpr Duration last_records_wait = 50ms;
@@ -54,23 +58,48 @@ void clear_last_run(const fs::path& folder) {
 
 bool every_gateway_sees_service(const gateway::Access& access) {
   return std::ranges::all_of(access.gateways, [&](const std::string& url) {
-    const auto seen = gateway::Client{{{url}, access.token}}.summary();
+    const auto seen = gateway::Client{{{url}, access.token, access.authority}}.summary();
     return seen && seen->commanded + seen->stopped >= seen->turbines;
   });
 }
 
+// Gives the name of the file that says whom to trust, or none if all are on loopback.
+fs::path certify_gateways(const ArrayConfig& config, const fs::path& folder) {
+  if (std::ranges::none_of(config.gateways, needs_tls)) return {};
+  std::vector<std::string> names(config.gateways.size());
+  std::ranges::transform(config.gateways, names.begin(), http_host_of);
+  gateway::issue_certificate(folder, names, folder);
+  return fs::absolute(folder / gateway::authority_file_name);
+}
+
+// False if it is too early. A gateway's disk that fails costs the login, and no more.
+bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs::path& folder,
+              bool waits_for_login) {
+  const std::optional<DemoLogin> login = provide_login(access, folder);
+  if (!login && waits_for_login) return false;
+  nlohmann::json json{{"gateways", access.gateways},
+                      {"token", access.token},
+                      {"modbus_port", modbus_port},
+                      {"console", access.gateways.front() + '/'}};
+  if (!access.authority.empty()) json["authority"] = access.authority;
+  if (login) json["login"] = {{"name", login->name}, {"password", login->password}};
+  os::write_private_file(folder / "access.json", json.dump(2) + '\n');
+  say(fmt::format("The array is up; {} lets clients in. Ctrl-C stops it.",
+                  (folder / "access.json").string()));
+  say(login ? fmt::format("\n  Console   {}/\n  Name      {}\n  Password  {}\n",
+                          access.gateways.front(), login->name, login->password)
+            : "The gateways could not make a login for the console.");
+  return true;
+}
+
 void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Access& access,
-                            std::uint16_t modbus_port, const fs::path& access_file) {
+                            std::uint16_t modbus_port, const fs::path& folder) {
   gateway::Client client{access};
   StatusLine line;
+  int attempts = 0;
   for (bool announced = false; !os::termination_requested();) {
     if (!announced && supervisor.all_commanded_at() && every_gateway_sees_service(access)) {
-      const nlohmann::json json{
-          {"gateways", access.gateways}, {"token", access.token}, {"modbus_port", modbus_port}};
-      os::write_private_file(access_file, json.dump(2) + '\n');
-      say(fmt::format("The array is up; {} lets clients in. Ctrl-C stops it.",
-                      access_file.string()));
-      announced = true;
+      announced = announce(access, modbus_port, folder, ++attempts < login_attempts);
     }
     if (supervisor.any_refused_to_start()) throw InputError("the array cannot start without it");
     os::sleep_until(os::true_now() + glance_period);
@@ -108,14 +137,15 @@ void run_array(const UpOptions& options) {
 
   RunInfo info = describe_run("tidal up", RunKind::service, launch.schedule);
   write_run_info(folder, info);
+  const gateway::Access access{os::gateway_urls(config), launch.token,
+                               certify_gateways(config, folder)};
+  launch.certificate = folder / names.certificate;
   os::Supervisor supervisor{launch};
   const os::Saboteur saboteur{demo, launch.schedule, supervisor};
-  const gateway::Access access{os::gateway_urls(config), launch.token};
   say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", config.turbines,
                   config.turbines * replicas_per_unit, config.hosts.size(),
                   fmt::join(access.gateways, " ")));
-  watch_until_terminated(supervisor, access, config.gateways.front().modbus.port,
-                         folder / "access.json");
+  watch_until_terminated(supervisor, access, config.gateways.front().modbus.port, folder);
 
   fs::remove(folder / "access.json");
   info.judged_until = os::true_now();

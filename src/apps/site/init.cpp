@@ -55,7 +55,9 @@ void equip_gateways(const fs::path& site, const ArrayConfig& config) {
     if (fs::exists(folder / SiteFiles{}.certificate)) continue;
     gateway::issue_certificate(site, names_at(gateway.ports.address, config), folder);
   }
-  const nlohmann::json access{{"gateways", os::gateway_urls(config)}, {"token", token}};
+  const nlohmann::json access{{"gateways", os::gateway_urls(config)},
+                              {"token", token},
+                              {"authority", gateway::authority_file_name}};
   os::write_private_file(site / "access.json", access.dump(2) + '\n');
 }
 

@@ -8,15 +8,15 @@ namespace tidal::gateway {
 namespace {
 
 constexpr std::size_t longest_queue = 64;  // a whole shift logging in at once
-constexpr unsigned passes = 3;             // with 64 MiB, as in RFC 9106
-constexpr std::size_t memory_bytes = std::size_t{64} << 20U;
 
 std::string hash_of(const std::string& password, HashCost cost) {
   std::array<char, crypto_pwhash_argon2id_STRBYTES> hash{};
   const bool is_full = cost == HashCost::full;
-  if (::crypto_pwhash_argon2id_str(
-          hash.data(), password.data(), password.size(), is_full ? passes : 1,
-          is_full ? memory_bytes : crypto_pwhash_argon2id_MEMLIMIT_MIN) != 0) {
+  if (::crypto_pwhash_argon2id_str(hash.data(), password.data(), password.size(),
+                                   is_full ? crypto_pwhash_argon2id_OPSLIMIT_INTERACTIVE
+                                           : crypto_pwhash_argon2id_OPSLIMIT_MIN,
+                                   is_full ? crypto_pwhash_argon2id_MEMLIMIT_INTERACTIVE
+                                           : crypto_pwhash_argon2id_MEMLIMIT_MIN) != 0) {
     throw std::runtime_error("the gateway has no memory to hash a password");
   }
   return hash.data();

@@ -1,4 +1,4 @@
-// Passwords are hashed with Argon2id, which takes 64 MiB and tens of milliseconds on purpose. So it
+// Passwords are hashed with Argon2id, which takes 64 MiB and a tenth of a second on purpose. So it
 // is done off the loop, for one password at a time, and the queue has an end.
 #pragma once
 

@@ -18,7 +18,9 @@ Access read_access(const std::filesystem::path& file) {
   }
   try {
     const auto access = nlohmann::json::parse(stream);
-    return {access.at("gateways"), access.at("token"), access.value("authority", "")};
+    const std::string authority = access.value("authority", "");
+    return {access.at("gateways"), access.at("token"),
+            authority.empty() ? "" : file.parent_path() / authority};
   } catch (const std::exception&) {
     throw InputError(fmt::format(R"({} must be JSON like {{"gateways": [URL], "token": TOKEN}})",
                                  file.string()));

@@ -50,6 +50,16 @@ Result same_for_all(const std::vector<TurbineId>& turbines, const Label& label,
   return result;
 }
 
+// Why a gateway turned a submission away at the door, if it did.
+Reason reason_in(const Reply& reply) {
+  switch (HttpStatus{reply.status}) {
+    case HttpStatus::bad_request: return Reason::out_of_range;
+    case HttpStatus::unauthorized:
+    case HttpStatus::forbidden: return Reason::not_allowed;
+    default: return Reason::none;
+  }
+}
+
 // A restart that worked leaves no stop for a second attempt to name, so it is not hurried.
 std::int64_t head_start_of(const Submission& submission, Cycle now) {
   if (submission.change.release_stop) return patience_cycles;
@@ -137,8 +147,8 @@ class Client::Engine {
     std::optional<Result> best;
     call.settles = [&](const Reply& reply, bool alone) {
       std::optional<Result> result = result_from(reply.body);
-      if (!result && alone && HttpStatus{reply.status} == HttpStatus::bad_request) {
-        result = same_for_all(turbines, label, RequestOutcome::refused, Reason::out_of_range);
+      if (const Reason reason = reason_in(reply); !result && alone && reason != Reason::none) {
+        result = same_for_all(turbines, label, RequestOutcome::refused, reason);
       }
       if (!result) return false;
       result->change = submission.change;

@@ -33,6 +33,7 @@ constexpr auto wordings = std::to_array<Wording>({
     {"forgotten", "it is too old for its controllers to tell what became of it"},
     {"no_answer", "its controllers did not answer in time"},
     {"no_gateway", "no gateway gave an answer"},
+    {"not_allowed", "this session or token does not have the role for it"},
     {"conflict", "someone else has set that value since the revision that was seen"},
     {"start_too_far", "the start is too far ahead of the turbines' cycle"},
     {"key_unchecked", "a gateway that is out of touch may have served this idempotency key"},

@@ -57,6 +57,7 @@ enum class Reason : std::uint8_t {
   forgotten,
   no_answer,
   no_gateway,
+  not_allowed,
   conflict,
   start_too_far,
   key_unchecked,

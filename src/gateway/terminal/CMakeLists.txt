@@ -1,1 +1,1 @@
-tidal_library(gateway_terminal tidal_gateway_client)
+tidal_library(gateway_terminal tidal_gateway_client tidal_supervisor)

@@ -2,6 +2,7 @@
 // left out as not current.
 #pragma once
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -13,6 +14,10 @@ inline std::string scaled(const nlohmann::json& object, const char* field, doubl
                           int decimals) {
   if (!object.contains(field)) return "-";
   return fmt::format("{:.{}f}", object.at(field).get<double>() / per_unit, decimals);
+}
+
+inline std::string utc_text(std::int64_t utc_ms) {
+  return fmt::format("{:%F %T}", fmt::gmtime(std::time_t{utc_ms / 1000}));
 }
 
 inline std::string plain(const nlohmann::json& object, const char* field) {

@@ -24,10 +24,13 @@ constexpr int reform_rounds = 15;
 std::string body_of(Reply reply) {
   if (reply.status == 0) throw std::runtime_error("no gateway answers; " + reply.body);
   const HttpStatus status{reply.status};
-  if (status == HttpStatus::ok) return std::move(reply.body);
+  if (status == HttpStatus::ok || status == HttpStatus::created) return std::move(reply.body);
   if (status == HttpStatus::unauthorized) {
-    throw InputError("the gateway refuses the token; use the one in the array's access.json");
+    throw InputError(
+        "the gateway refuses the token; `tidal login` again, or `tidal logout` to use the one in "
+        "the array's access.json");
   }
+  if (status == HttpStatus::service_unavailable) throw std::runtime_error(detail_of(reply.body));
   throw InputError(detail_of(reply.body));
 }
 
@@ -59,6 +62,10 @@ void Terminal::get_csv(const std::string& path) {
 
 void Terminal::post(const std::string& path, std::string json, Page page) {
   fmt::print("{}", text_of(client_.post(path, std::move(json)), page));
+}
+
+void Terminal::send(std::string method, const std::string& path, std::string json, Page page) {
+  fmt::print("{}", text_of(client_.send(std::move(method), path, std::move(json)), page));
 }
 
 void Terminal::watch(const std::string& path, Page page) {

@@ -31,6 +31,7 @@ class Terminal {
   void get_csv(const std::string& path);
   [[noreturn]] void watch(const std::string& path, Page page);
   void post(const std::string& path, std::string json, Page page);  // if it is safe to repeat
+  void send(std::string method, const std::string& path, std::string json, Page page);
 
   // No turbines means all of them. These say whether it succeeded.
   bool order(std::vector<TurbineId> turbines, const Change& change, std::optional<Revision> seen);

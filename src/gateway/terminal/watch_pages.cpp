@@ -11,10 +11,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-std::string utc_text(std::int64_t utc_ms) {
-  return fmt::format("{:%F %T}", fmt::gmtime(std::time_t{utc_ms / 1000}));
-}
-
 std::string alarm_lines(const Json& alarm) {
   std::string text = fmt::format("{}  {:<8}{:<16}{}\n{:21}{}", utc_text(alarm.at("raised_utc_ms")),
                                  plain(alarm, "priority"), plain(alarm, "state"),

@@ -37,7 +37,7 @@ void require_certificate(std::uint16_t gateway, const Launch& launch) {
   const GatewayConfig& config = launch.schedule.config.gateways[gateway];
   if (!needs_tls(config) || ::access(launch.certificate.c_str(), R_OK) == 0) return;
   throw InputError(fmt::format(
-      "gateway {} is to serve on {}, which needs TLS, but {} cannot be read; `tidal certificate` "
+      "gateway {} is to serve on {}, which needs TLS, but {} cannot be read; `tidal init` "
       "makes one",
       gateway, config.http_address, launch.certificate.string()));
 }

@@ -1,0 +1,23 @@
+// The account with which `tidal up` lets its user into the console. Its password is drawn once for
+// each folder, and kept there.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "gateway/client/access.hpp"
+
+namespace tidal {
+
+struct DemoLogin {
+  std::string name;
+  std::string password;
+};
+
+// Makes the account, or resets it if it was given another password. None if the gateways cannot
+// yet.
+std::optional<DemoLogin> provide_login(const gateway::Access& access,
+                                       const std::filesystem::path& folder);
+
+}  // namespace tidal
