@@ -1,6 +1,6 @@
 // One gateway's history, in a database of its own, so that no trouble with it reaches the ledger.
-// It commits once a second and never asks for a sync: controllers may be saving setpoints on the
-// same disk, and a power cut that costs some history shows as the gap that it is.
+// It commits once a second, but syncs only as SQLite empties its log: controllers may be saving
+// setpoints on the same disk, and a power cut that costs some history shows as the gap that it is.
 //
 // Every call may wait for the disk, and throws if that fails. The next call tries again.
 #pragma once
