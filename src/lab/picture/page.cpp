@@ -51,7 +51,7 @@ std::string actuator_lane(const Failover& failover) {
 Cost cost_of(const Failover& failover) {
   const std::string lane = actuator_lane(failover);
   const auto has = [&](const char* letters) { return lane.find(letters) != std::string::npos; };
-  if (has("s")) return Cost::stopped;
+  if (has("s") && !lane.starts_with('s')) return Cost::stopped;
   if (has("m") || has(".a")) return Cost::missed;
   if (has("r")) return Cost::reserve;
   return failover.hits.empty() ? Cost::handover : Cost::nothing;
