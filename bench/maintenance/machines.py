@@ -39,9 +39,15 @@ class Site:
         self.running = {}
         machines = [word for role, each in self.addresses.items() for word in (f"--{role}s", *each)]
         self.init("--turbines", str(turbines), "--data", "data", *machines)
+        self.edit_config("\nmodbus_port", "\n# modbus_port")  # another array may have that port
 
     def init(self, *flags):
         subprocess.run([self.tidal, "init", self.folder, *flags], check=True, capture_output=True)
+
+    def edit_config(self, old, new):
+        config = self.folder / "array.toml"
+        config.write_text(config.read_text().replace(old, new))
+        self.init()
 
     def machine(self, role, index):
         return self.folder / "machines" / self.addresses[role][index]
@@ -54,12 +60,13 @@ class Site:
     def start(self, role, index, programs):
         machine = self.machine(role, index)
         command = programs / "tidal", "host", "--config", machine / "array.toml", f"--{role}", index
-        with (machine / "log").open("a") as log:
-            self.running[role, index] = subprocess.Popen(tied(role, *command), stdout=log, stderr=log)
+        self.running[role, index] = subprocess.Popen(tied(role, *command), stdout=subprocess.DEVNULL)
 
-    def stop(self, role, index, dies=False):
+    def stop(self, role, index):
+        """Its replicas hand nothing over, so to their units this is a death. SIGKILL would also
+        lose their last records, and `tidal check` would find holes in the history."""
         process = self.running.pop((role, index))
-        process.kill() if dies else process.terminate()
+        process.terminate()
         process.wait()
 
     def stop_all(self):
@@ -74,10 +81,8 @@ class Site:
     def give_new_address(self, host):
         """As docs/operations.md says. No other machine is told."""
         old, new = self.addresses["host"][host], f"{self.network}.50.{host + 1}"
-        config = self.folder / "array.toml"
-        config.write_text(config.read_text().replace(f'"{old}"', f'"{new}"'))
+        self.edit_config(f'"{old}"', f'"{new}"')
         self.addresses["host"][host] = new
-        self.init()
 
     def ask(self, *words):
         """The exit status and JSON answer of a command to the array."""

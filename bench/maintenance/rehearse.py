@@ -76,7 +76,9 @@ class Rehearsal:
                     site.start(role, index, restarts_on or programs)
                     hosts += [index] if role == "host" else []
                     process.stdin.write("\n")
-                elif (last := json.loads(line))["event"] == "upgraded":
+                    continue
+                require(line.startswith("{"), line)
+                if (last := json.loads(line))["event"] == "upgraded":
                     marks.append(self.cycle())
         marks += [self.cycle()] * 2
         self.work += zip(hosts, marks, marks[2:])
@@ -112,7 +114,7 @@ class Rehearsal:
 
     def replace_host(self, programs):
         site, began = self.site, self.cycle()
-        site.stop("host", REPLACED_HOST, dies=True)
+        site.stop("host", REPLACED_HOST)
         require(site.ask("drain", REPLACED_HOST)[0] == 0, "the dead host drained")
         await_that(lambda: not self.hosts()[REPLACED_HOST]["builds"], "the dead host unheard")
         leaders_meanwhile = self.leaders()

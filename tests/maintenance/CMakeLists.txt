@@ -1,1 +1,6 @@
 tidal_tests(maintenance tidal_gateway_maintenance tidal_record)
+
+add_test(NAME maintenance.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad
+         COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/rehearse-small ${CMAKE_BINARY_DIR})
+set_tests_properties(maintenance.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad
+                     PROPERTIES LABELS realtime RUN_SERIAL TRUE TIMEOUT 600)
