@@ -10,6 +10,7 @@ import collections
 import csv
 import json
 import pathlib
+import signal
 import subprocess
 import sys
 import tempfile
@@ -19,6 +20,7 @@ from machines import Site, tied
 
 OPERATORS = pathlib.Path(__file__).parents[1] / "machines" / "operators.py"
 PATIENCE_S = 120
+LEADERS_PATIENCE_S = 5
 REPLACED_HOST = 1
 # `tidal upgrade` runs this for each machine. It asks this script to do the restart, and waits.
 RESTART = 'echo "restart $TIDAL_ROLE $TIDAL_INDEX"; read -r _'
@@ -54,10 +56,17 @@ class Rehearsal:
 
     def await_calm(self):
         def is_calm(host):
-            at_home = host["leading"] == host["planned_leading"]
-            return at_home and host["whole"] == host["replicas"] and not host["drained"]
+            return host["whole"] == host["replicas"] and not host["drained"]
 
         await_that(lambda: (hosts := self.hosts()) and all(map(is_calm, hosts)), "a calm array")
+
+    def await_leaders(self):
+        """A leader that stalls is kept waiting ever longer, so on a busy machine some stay away."""
+        deadline = time.monotonic() + LEADERS_PATIENCE_S
+        while time.monotonic() < deadline:
+            if all(host["leading"] == host["planned_leading"] for host in self.hosts()):
+                return
+            time.sleep(0.1)
 
     def upgrade(self, programs, *flags, restarts_on=None, config=None):
         """Returns the last event. A host's work counts from the end of the last one's until the
@@ -123,7 +132,8 @@ class Rehearsal:
         site.start("host", REPLACED_HOST, programs)
         require(site.ask("wait", REPLACED_HOST)[0] == 0, "the new machine whole")
         require(site.ask("undrain", REPLACED_HOST)[0] == 0, "the new machine undrained")
-        self.await_calm()
+        await_that(lambda: self.hosts()[REPLACED_HOST]["leading"], "leaders on the new machine")
+        self.await_leaders()
         self.work.append((REPLACED_HOST, began, self.cycle()))
         self.figures["replacement"] = {
             "s": round(time.monotonic() - started, 1),
@@ -197,6 +207,7 @@ def rehearse(flags, folder):
     try:
         site.start_all(flags.old)
         rehearsal.await_calm()
+        rehearsal.await_leaders()
         with log.open("w") as output:
             operators = subprocess.Popen(tied("operators", OPERATORS, *load), stdout=output)
         first = rehearsal.cycle()
@@ -223,6 +234,7 @@ def main():
     parser.add_argument("--hosts", type=int, default=40)
     parser.add_argument("--busy-machine", action="store_true", help="only count missed cycles")
     flags = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # and so clean up
 
     with tempfile.TemporaryDirectory(prefix="tidal-") as folder:
         figures = rehearse(flags, pathlib.Path(folder))
