@@ -1,4 +1,4 @@
-tidal_tests(maintenance tidal_gateway_maintenance tidal_record)
+tidal_tests(maintenance tidal_gateway_maintenance tidal_shell)
 
 add_test(NAME maintenance.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/rehearse-small ${CMAKE_BINARY_DIR})

@@ -1,0 +1,121 @@
+// Builds that claim the same versions must be able to stand in for each other. These tests pin what
+// each version means. When one fails, either undo the change, or raise the version that it names
+// and pin the new value: the array then cannot be upgraded to that build while it runs.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "base/hash.hpp"
+#include "base/random.hpp"
+#include "control/fingerprint.hpp"
+#include "os/shell/plant_memory.hpp"
+#include "unit/step.hpp"
+#include "wire/endpoint.hpp"
+
+namespace tidal {
+namespace {
+
+// All that base/codec.hpp goes by: the order, widths and bounds of a type's parts.
+template <typename T>
+std::string shape_of() {
+  using namespace codec_detail;
+  std::string shape;
+  if constexpr (requires { T::last; }) {
+    shape = fmt::format("enum{}<={}", sizeof(T), static_cast<int>(T::last));
+  } else if constexpr (Scalar<T>) {
+    shape = fmt::format("{}{}",
+                        std::is_same_v<T, bool> ? "bool"
+                        : std::is_signed_v<T>   ? "signed"
+                                                : "number",
+                        sizeof(T));
+  } else if constexpr (Counted<T>) {
+    shape = fmt::format("<={} {}", T::capacity, shape_of<typename T::value_type>());
+  } else if constexpr (Array<T>) {
+    shape = fmt::format("{} {}", std::tuple_size_v<T>, shape_of<typename T::value_type>());
+  } else if constexpr (is_a<T, std::optional>) {
+    shape = "?" + shape_of<typename T::value_type>();
+  } else if constexpr (is_a<T, std::variant>) {
+    [&]<typename... Each>(const std::variant<Each...>*) {
+      ((shape += "|" + shape_of<Each>()), ...);
+    }(static_cast<const T*>(nullptr));
+  } else {
+    boost::pfr::for_each_field(T{},
+                               [&]<typename Field>(const Field&) { shape += shape_of<Field>(); });
+  }
+  return "(" + shape + ")";
+}
+
+template <typename... Each>
+Hash shapes_of() {
+  const std::string shapes = (shape_of<Each>() + ...);
+  return hash_bytes(std::as_bytes(std::span{shapes}));
+}
+
+std::string pinned(int version, Hash hash) {
+  return fmt::format("{}: {:016x}", version, static_cast<std::uint64_t>(hash));
+}
+
+Request drawn_request(const GroundState& state, Random& random) {
+  Request request{.id = RequestId{random.below(200)},
+                  .expiry = state.cycle + static_cast<int>(random.below(60))};
+  if (random.chance(0.7)) request.change.power_limit_w = static_cast<int>(random.below(550'000));
+  if (random.chance(0.2))
+    request.change.speed_limit_urad_s = static_cast<int>(random.below(1'300'000));
+  if (random.chance(0.2)) request.change.run = random.chance(0.5);
+  if (random.chance(0.1)) request.change.release_stop = state.cycle;
+  if (random.chance(0.2)) request.start = state.cycle + static_cast<int>(random.below(30));
+  if (random.chance(0.3)) request.seen = state.book.version.revision + -1;
+  return request;
+}
+
+Inputs drawn_inputs(const GroundState& state, Random& random) {
+  const auto any_seat = [&] { return static_cast<Seat>(random.below(replicas_per_unit)); };
+  Inputs inputs{.cycle = state.cycle + (random.chance(0.01) ? 5 : 1),
+                .proposer = random.chance(0.002) ? any_seat() : state.membership.leader};
+  for (bool& present : inputs.present) present = !random.chance(0.002);
+  if (random.chance(0.002)) inputs.admission = {any_seat(), Incarnation{random.next()}};
+  if (random.chance(0.005)) inputs.drain = DrainOrder{};
+  if (inputs.drain && !state.membership.drain.seat) inputs.drain->seat = any_seat();
+  while (!inputs.requests.full() && random.chance(0.5))
+    inputs.requests.push_back(drawn_request(state, random));
+  return inputs;
+}
+
+// With a law that does nothing, so that a new law is not taken for new frames as well.
+Hash history_of_a_busy_unit() {
+  const StateMachine machine{[](LawMemory&, const LawInput&) { return Actuation{}; }, 10ms};
+  Random random{1};
+  GroundState state{.cycle = Cycle{1}};
+  for (int step = 0; step < 20'000; ++step)
+    state = machine.step(state, hash_of(state), drawn_inputs(state, random));
+  return hash_of(state);
+}
+
+TEST(Golden, FramesChangeOnlyWithTheFrameVersion) {
+  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "FRAMES");
+}
+
+TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
+  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "STEPS");
+}
+
+TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
+  EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()), "DISK");
+}
+
+TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {
+  EXPECT_EQ(pinned(law_version, fingerprint_of(installed_law())), "LAW");
+}
+
+TEST(AFingerprint, TellsALawFromOneThatDiffersByAMillidegreeAboveRatedSpeed) {
+  ControlLaw other = installed_law();
+  other.step = [](LawMemory& memory, const LawInput& input) {
+    Actuation actuation = installed_law().step(memory, input);
+    if (input.sensors.rotor_speed_urad_s > rated_speed_urad_s && actuation.mode == Mode::generating)
+      ++actuation.pitch_mdeg;
+    return actuation;
+  };
+  EXPECT_NE(fingerprint_of(other), fingerprint_of(installed_law()));
+}
+
+}  // namespace
+}  // namespace tidal
