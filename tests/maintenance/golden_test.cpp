@@ -91,19 +91,19 @@ Hash history_of_a_busy_unit() {
 }
 
 TEST(Golden, FramesChangeOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "FRAMES");
+  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "2: 3b79b12e5f2826e3");
 }
 
 TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "STEPS");
+  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "2: 694a6d7515a0d4ed");
 }
 
 TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
-  EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()), "DISK");
+  EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()), "2: 21407f30cd93ae68");
 }
 
 TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {
-  EXPECT_EQ(pinned(law_version, fingerprint_of(installed_law())), "LAW");
+  EXPECT_EQ(pinned(law_version, fingerprint_of(installed_law())), "1: 34b72bc127b1b4b3");
 }
 
 TEST(AFingerprint, TellsALawFromOneThatDiffersByAMillidegreeAboveRatedSpeed) {
