@@ -12,6 +12,7 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 - [time](time.md): two tiers of clocks, and no master
 - [links](links.md): forged and replayed frames
 - [keys](keys.md): a keyring for each machine, changed while running
+- [maintenance](maintenance.md): drains that a unit decides, new addresses, and what a build is
 - [placement](placement.md): which replica runs where
 
 **Around it**

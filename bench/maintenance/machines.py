@@ -11,18 +11,21 @@ GATEWAYS = 2
 CORES_TO_DIVIDE = 32
 
 
-def cores_for(role):
-    """Every `tidal host` lays itself out as if it had a machine to itself. So on a large one the
-    plant is given cores apart, and gateways and operators the ones that hosts leave spare."""
+def cores_for(role, index):
+    """Every `tidal host` lays itself out as if it had a machine to itself, and so all would crowd
+    the same cores at the same phase. On a large machine each is therefore given the next four
+    in turn, the plant four apart, and gateways and operators the first six."""
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < CORES_TO_DIVIDE:
         return cores
-    return {"plant": cores[6:10], "host": cores[1:6] + cores[10:]}.get(role, cores[:6])
+    if role == "host":
+        return [cores[10 + (4 * index + each) % (len(cores) - 10)] for each in range(4)]
+    return cores[6:10] if role == "plant" else cores[:6]
 
 
-def tied(role, *command):
+def tied(role, *command, index=0):
     """The command, on its role's cores, and ending with this process."""
-    cores = ",".join(map(str, cores_for(role)))
+    cores = ",".join(map(str, cores_for(role, index)))
     return ["setpriv", "--pdeathsig", "TERM", "taskset", "-c", cores, *map(str, command)]
 
 
@@ -60,7 +63,8 @@ class Site:
     def start(self, role, index, programs):
         machine = self.machine(role, index)
         command = programs / "tidal", "host", "--config", machine / "array.toml", f"--{role}", index
-        self.running[role, index] = subprocess.Popen(tied(role, *command), stdout=subprocess.DEVNULL)
+        command = tied(role, *command, index=index)
+        self.running[role, index] = subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
     def stop(self, role, index):
         """Its replicas hand nothing over, so to their units this is a death. SIGKILL would also

@@ -99,7 +99,8 @@ TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
 }
 
 TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
-  EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()), "2: 21407f30cd93ae68");
+  EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()),
+            "2: 21407f30cd93ae68");
 }
 
 TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {

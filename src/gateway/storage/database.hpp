@@ -39,8 +39,9 @@ using Blob = std::vector<std::byte>;
 class Database {
  public:
   // Opens or makes the file, and runs those of `migrations` that it has not had yet; so never edit
-  // one, but add another. An empty path is a database in memory. A commit outlives the process at
-  // once, and the machine after `sync`.
+  // one, but add another, and only one that earlier builds can live with: a rollback keeps the
+  // file. An empty path is a database in memory. A commit outlives the process at once, and the
+  // machine after `sync`.
   Database(const std::filesystem::path& file, std::span<const std::string_view> migrations);
 
   // Like the constructor, but a damaged file is renamed to FILE.damaged and a new one begun.
