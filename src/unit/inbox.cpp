@@ -59,15 +59,7 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
         };
         if (!proposal_ || rank(proposal) > rank(*proposal_)) proposal_ = proposal;
       },
-      [&](const Vote& vote) {
-        agreement_.count(vote);
-        roster_.heard_taking_part(from, vote.cycle, vote.fit_to_lead);
-        roster_.heard_saved(from, vote.saved);
-        if (vote.whole && vote.fit_to_lead) roster_.heard_whole(from, vote.cycle);
-        newcomer_wait_.count_vote(vote.hears_newcomer);
-        highest_epoch_ = std::max(highest_epoch_, vote.epoch);
-        if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now);
-      },
+      [&](const Vote& vote) { file_vote(frame, vote, now); },
       [&](const Claim& claim) {
         if (owner_of(claim.epoch) != from) return;
         const auto rank = [](const Claim& each) { return std::pair{each.cycle, each.epoch}; };
@@ -93,6 +85,17 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       [](const auto& /*only its time stamps matter*/) {},
   };
   std::visit(file, frame.message);
+}
+
+void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
+  const Seat from = frame.from.seat;
+  agreement_.count(vote);
+  roster_.heard_taking_part(from, vote.cycle, vote.fit_to_lead);
+  roster_.heard_saved(from, vote.saved);
+  if (vote.whole && vote.fit_to_lead) roster_.heard_whole(from, vote.cycle);
+  newcomer_wait_.count_vote(vote.hears_newcomer);
+  highest_epoch_ = std::max(highest_epoch_, vote.epoch);
+  if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now);
 }
 
 void Replica::file_from_gateway(const Delivery& frame, Cycle now) {

@@ -68,6 +68,7 @@ class Replica {
   // inbox.cpp
   void file_from_turbine(const Delivery& frame, LocalTime arrived);
   void file_from_replica(const Delivery& frame, Cycle now);
+  void file_vote(const Delivery& frame, const Vote& vote, Cycle now);
   void file_from_gateway(const Delivery& frame, Cycle now);
 
   // replica.cpp
@@ -142,12 +143,12 @@ class Replica {
   Roster roster_;
   Agreement agreement_;
   BookKeeper keeper_;
-  bool losing_records_ = false;
   Report last_decided_;                 // the fields that describe a decided value
   std::optional<Version> to_be_whole_;  // what its disk must hold, once admitted
   int troubled_cycles_ = 0;             // in a row, as leader
-  NewcomerWait newcomer_wait_;
   bool stood_down_ = false;
+  bool losing_records_ = false;
+  NewcomerWait newcomer_wait_;
   Epoch highest_epoch_;  // that anyone is known to have promised or used
 
   // What has arrived and not been dealt with.

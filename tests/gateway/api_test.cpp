@@ -60,6 +60,16 @@ class TheApi : public testing::Test, protected ScriptedArray {
   int calls = 0;
 };
 
+TEST_F(TheApi, LetsOnlyEngineersDrainAndOnlyHostsThatExist) {
+  for (const Route& route : api.routes()) {
+    EXPECT_TRUE(!route.path.ends_with("drain") || route.least == Right::engineer) << route.path;
+  }
+  EXPECT_EQ(call("POST", "/api/v1/hosts/3/drain").status, HttpStatus::not_found);
+  EXPECT_EQ(call("POST", "/api/v1/hosts/0/drain", R"({"force":true})").status,
+            HttpStatus::bad_request);
+  expect_fields_described(get("/api/v1/hosts"), "Fleet");
+}
+
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
   std::set<std::string> served;
   for (const Route& route : api.routes()) {

@@ -63,7 +63,9 @@ Fleet fleet_of(const ArrayView& array, const Schedule& schedule, std::uint16_t g
                LocalTime now) {
   Fleet fleet{gateway, facts_of(os::this_build()), text_of(schedule.fingerprint),
               array.cycle_length() / 1us};
-  for (HostId host = 0; host < schedule.config.hosts.size(); ++host) fleet.hosts.push_back({host});
+  while (fleet.hosts.size() < schedule.config.hosts.size()) {
+    fleet.hosts.push_back({static_cast<HostId>(fleet.hosts.size())});
+  }
 
   std::set<Build> serving;
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
