@@ -46,7 +46,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunKind, {{RunKind::simulation, "simulation"},
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_delay, drift_ppm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUse, controller_cores, plant_cores, gateway_cores,
                                    controller_pss_kib)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, seed, kind, hosts, timing, phases, sync_off,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, seed, kind, hosts, timing, phases, sync_off, law,
                                    judged_from, judged_until, records_dropped, resources)
 
 namespace {

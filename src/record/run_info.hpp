@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "control/law.hpp"
 #include "record/records.hpp"
 #include "schedule/schedule.hpp"
 
@@ -34,6 +35,7 @@ struct RunInfo {
   Timing timing;
   std::vector<Duration> phases;  // one for each turbine
   bool sync_off = false;
+  std::string law{installed_law().name};
 
   // Service is judged in this window; safety, wherever there are records. Left open, it runs from
   // when every turbine was first commanded until the first plant's records end. Close it before

@@ -17,7 +17,7 @@ class DemoArray : public ::testing::Test {
              std::vector<std::string> flags = {"--turbines", "2", "--hosts", "3"}) {
     run_ = run;
     flags.insert(flags.begin(), {"up", "--dir", run});
-    array_.emplace(flags);
+    array_.emplace(flags, program_);
     ASSERT_TRUE(eventually([&] { return exists(run / "access.json"); })) << array_->output();
     access_ = gateway::read_access(run / "access.json");
     ASSERT_TRUE(attendant_.sees_health(access_));
@@ -26,7 +26,7 @@ class DemoArray : public ::testing::Test {
   // What an operator's command prints. It must succeed.
   std::string tidal(std::vector<std::string> arguments) {
     arguments.insert(arguments.end(), {"--dir", run_});
-    RunningTidal command{arguments};
+    RunningTidal command{arguments, program_};
     EXPECT_EQ(command.end_with(0), 0) << command.output();
     return command.output();
   }
@@ -56,6 +56,7 @@ class DemoArray : public ::testing::Test {
     });
   }
 
+  std::string program_ = "tidal";
   Attendant attendant_;
   const ScratchFolder folder_;
   std::filesystem::path run_;

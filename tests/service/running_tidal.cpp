@@ -56,8 +56,8 @@ bool is_healthy(const gateway::Access& access) {
          seen->whole_replicas == seen->turbines * replicas_per_unit;
 }
 
-RunningTidal::RunningTidal(std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), TIDAL_BINARY_DIR "/tidal");
+RunningTidal::RunningTidal(std::vector<std::string> arguments, const std::string& program) {
+  arguments.insert(arguments.begin(), TIDAL_BINARY_DIR "/" + program);
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(),
                          [](std::string& text) { return text.data(); });

@@ -24,7 +24,7 @@ bool is_healthy(const gateway::Access& access);
 
 class RunningTidal {
  public:
-  explicit RunningTidal(std::vector<std::string> arguments);
+  explicit RunningTidal(std::vector<std::string> arguments, const std::string& program = "tidal");
   RunningTidal(const RunningTidal&) = delete;
   RunningTidal& operator=(const RunningTidal&) = delete;
   ~RunningTidal();

@@ -12,6 +12,7 @@ constexpr char description[] =  // NOLINT(*-avoid-c-arrays): the length comes wi
 
 constexpr std::string_view accounts_name = "accounts";
 constexpr std::string_view audit_name = "audit";
+constexpr std::string_view keys_name = "idempotency";
 constexpr std::int64_t most_audit_bytes = std::int64_t{8} << 30U;
 
 // The ledgers share one courier, so a message begins with the name of its ledger.
@@ -46,6 +47,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
     : setup_(std::move(setup)),
       ledger_(loop, ledger_setup(setup_, accounts_name, INT64_MAX)),
       audit_ledger_(loop, ledger_setup(setup_, audit_name, most_audit_bytes)),
+      keys_ledger_(loop, ledger_setup(setup_, keys_name, INT64_MAX)),
       trail_(loop, audit_ledger_, setup_.index,
              [&] { return gateway.view().summary(loop.now()).cycle; }),
       credentials_(loop, ledger_, setup_.token),
@@ -58,13 +60,16 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       hosts_(router_, gateway, loop, setup_.schedule, setup_.index),
       status_(router_, gateway.view(), setup_.schedule.units),
       watch_(router_, gateway, loop, ledger_, {setup_.index, setup_.schedule, setup_.folder}),
-      orders_(router_, gateway),
-      metrics_(router_, loop,
-               {gateway,
-                setup_.schedule.config.timing,
-                orders_.outcomes(),
-                watch_,
-                {{accounts_name, &ledger_}, {audit_name, &audit_ledger_}}}) {
+      orders_(router_, gateway, loop, keys_ledger_,
+              {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
+               gateway.view()}),
+      metrics_(
+          router_, loop,
+          {gateway,
+           setup_.schedule.config.timing,
+           orders_.outcomes(),
+           watch_,
+           {{accounts_name, &ledger_}, {audit_name, &audit_ledger_}, {keys_name, &keys_ledger_}}}) {
   add_console_route(router_, os::gateway_urls(setup_.schedule.config));
   add_fixed_route(router_, "/healthz", R"({"status":"ok"})");
   add_fixed_route(router_, "/openapi.json", description);
@@ -75,6 +80,7 @@ std::string Api::answer_gateway(std::string_view message) {
     return audit_ledger_.answer(message.substr(audit_name.size()));
   if (message.starts_with(accounts_name))
     return ledger_.answer(message.substr(accounts_name.size()));
+  if (message.starts_with(keys_name)) return keys_ledger_.answer(message.substr(keys_name.size()));
   return {};
 }
 
@@ -82,9 +88,10 @@ void Api::advance() {
   ledger_.advance();
   audit_ledger_.advance();
   trail_.advance();
+  keys_ledger_.advance();
   router_.advance();
   watch_.advance();
-  orders_.answer_finished();
+  orders_.advance();
   hosts_.answer_finished();
 }
 

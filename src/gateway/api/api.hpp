@@ -44,6 +44,7 @@ class Api {
   ApiSetup setup_;
   Ledger ledger_;
   Ledger audit_ledger_;
+  Ledger keys_ledger_;
   AuditTrail trail_;
   Credentials credentials_;
   Passwords passwords_;

@@ -1,6 +1,7 @@
-// The routes that change what turbines do.
+// The routes that change what turbines do. Each change is audited, and then goes to the core.
 #pragma once
 
+#include "gateway/api/idempotency.hpp"
 #include "gateway/api/metrics.hpp"
 #include "gateway/api/router.hpp"
 #include "gateway/core/gateway.hpp"
@@ -9,24 +10,25 @@ namespace tidal::gateway {
 
 class OrderRoutes {
  public:
-  OrderRoutes(Router& router, Gateway& gateway);
+  // The ledger is for idempotency keys alone.
+  OrderRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& ledger, KeyBook keys);
 
   // Answers the calls whose submissions the core has finished.
-  void answer_finished();
+  void advance();
 
   [[nodiscard]] const OutcomeCounts& outcomes() const { return outcomes_; }
 
  private:
-  void post_setpoints(const Call& call);
-  void post_curtail(const Call& call);
-  void post_restart(const Call& call);
-  void get_parameters(const Call& call);
-  void post_parameters(const Call& call);
+  void post_order(const std::string& action, const Submission& submission, const Call& call);
+  void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
+                 const Respond& respond, const AuditTrail::Conclude& conclude);
+  void submit(Submission submission, Idempotency::Done done);
   void post_reform(const Call& call);
-  void submit(Submission submission, const Call& call);
 
   Gateway& gateway_;
-  std::map<Ticket, Respond> waiting_;
+  Loop& loop_;
+  Idempotency idempotency_;
+  std::map<Ticket, Idempotency::Done> waiting_;
   OutcomeCounts outcomes_{};
 };
 

@@ -54,7 +54,7 @@ Headers Origins::headers_for(const HttpRequest& request) const {
   const std::string_view origin = header_in(request.headers, "Origin");
   if (!origins_.contains(origin)) return headers;
   headers.emplace_back("Access-Control-Allow-Origin", origin);
-  headers.emplace_back("Access-Control-Expose-Headers", "Retry-After");
+  headers.emplace_back("Access-Control-Expose-Headers", "Retry-After, Idempotent-Replayed");
   if (request.method == "OPTIONS") {
     headers.insert(headers.end(), {{"Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE"},
                                    {"Access-Control-Allow-Headers",

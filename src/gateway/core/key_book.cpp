@@ -45,24 +45,25 @@ const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission
   return &add({claim}, now);
 }
 
-void KeyBook::settle(Hash key, std::size_t copies) {
-  if (const auto found = entries_.find(key); found != entries_.end()) found->second.copies = copies;
+void KeyBook::settle(Hash key, Reach reach) {
+  if (const auto found = entries_.find(key); found != entries_.end()) found->second.reach = reach;
 }
 
 void KeyBook::hear(const KeyClaim& claim, LocalTime now) {
   if (const auto found = entries_.find(claim.key); found != entries_.end()) {
     found->second.contested |= found->second.claim != claim;
   } else {
-    add({claim, claim.gateway == self_ ? 1U : 2U}, now);
+    const std::size_t holders = claim.gateway == self_ ? 1 : 2;
+    add({claim, holders == gateways_ ? Reach::everywhere : Reach::disk}, now);
   }
 }
 
 std::optional<Submission> KeyBook::labelled(Submission submission, Hash key,
                                             bool first_attempt) const {
-  const auto& [claim, copies, contested] = entries_.at(key);
+  const auto& [claim, reach, contested] = entries_.at(key);
   const bool is_a_stop = is_stop(submission.change);
-  if (copies == 0 && !is_a_stop) return std::nullopt;
-  const bool alone = copies < gateways_;
+  if (reach == Reach::memory && !is_a_stop) return std::nullopt;
+  const bool alone = reach != Reach::everywhere;
   Label label{id_for(key, claim.body), claim.expiries, first_attempt && !alone && !contested};
   // A stop is not checked, and does not wait to learn whether it is alone.
   for (const Cycle shared_until : claim.shared_until) {
@@ -75,7 +76,8 @@ std::optional<Submission> KeyBook::labelled(Submission submission, Hash key,
 
 void KeyBook::doubt_refusals(Result& result, Hash key) const {
   const auto found = entries_.find(key);
-  if (found != entries_.end() && found->second.copies >= gateways_ && !found->second.contested)
+  if (found != entries_.end() && found->second.reach == Reach::everywhere &&
+      !found->second.contested)
     return;
   for (TurbineResult& one : result.turbines) {
     if (one.outcome != RequestOutcome::refused || one.reason == Reason::conflict) continue;

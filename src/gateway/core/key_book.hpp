@@ -32,6 +32,9 @@ struct KeyClaim {
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
 
+// How far a claim has got. It is `everywhere` once it is on a disk and every gateway knows of it.
+enum class Reach : std::uint8_t { memory, disk, everywhere };
+
 class KeyBook {
  public:
   KeyBook(std::uint8_t self, std::size_t gateways, const ArrayView& array)
@@ -46,8 +49,7 @@ class KeyBook {
   // its disk may be old without its knowing.
   const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
 
-  // So many gateways have this one's claim on their disks.
-  void settle(Hash key, std::size_t copies);
+  void settle(Hash key, Reach reach);
 
   // From the ledger.
   void hear(const KeyClaim& claim, LocalTime now);
@@ -62,7 +64,7 @@ class KeyBook {
  private:
   struct Entry {
     KeyClaim claim;
-    std::size_t copies = 0;
+    Reach reach = Reach::memory;
     bool contested = false;  // another gateway claimed the key too
   };
 

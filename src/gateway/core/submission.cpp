@@ -36,7 +36,9 @@ constexpr auto wordings = std::to_array<Wording>({
     {"not_allowed", "this session or token does not have the role for it"},
     {"conflict", "someone else has set that value since the revision that was seen"},
     {"start_too_far", "the start is too far ahead of the turbines' cycle"},
-    {"key_unchecked", "a gateway that is out of touch may have served this idempotency key"},
+    {"key_unchecked",
+     "it was not applied now, but this gateway cannot tell whether another has served that "
+     "Idempotency-Key"},
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 

@@ -39,7 +39,7 @@ void KeyLedger::submit(GatewayProcess& asked, Hash key, const gateway::Submissio
     if (!asked.is_running() || asked.incarnation() != life) return;
     asked.write_down(claim);
     unshared_.push_back(claim);
-    asked.keys().settle(key, exchange() ? gateways_.size() : 1);
+    asked.keys().settle(key, exchange() ? gateway::Reach::everywhere : gateway::Reach::disk);
     send(asked, key, submission, true, done);
   };
   stage_.agenda.after(write_time, settle);

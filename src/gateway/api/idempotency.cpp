@@ -1,0 +1,133 @@
+#include "gateway/api/idempotency.hpp"
+
+#include <sodium.h>
+
+#include "gateway/json/requests.hpp"
+#include "unit/order_book.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::size_t longest_key = 255;
+constexpr Duration claim_patience = 150ms;  // a third of a request's life
+
+// Beyond this the oldest answers go. Their keys still do not apply again.
+constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
+
+// Clients choose the text, so they must not be able to make two collide.
+Hash digest(std::string_view text) {
+  std::array<std::uint64_t, crypto_generichash_BYTES_MIN / sizeof(std::uint64_t)> words{};
+  ::crypto_generichash(std::bit_cast<unsigned char*>(words.data()), sizeof words,
+                       std::bit_cast<const unsigned char*>(text.data()), text.size(), nullptr, 0);
+  return Hash{words[0]};
+}
+
+Json json_of(const KeyClaim& claim) {
+  Json body{{"key", claim.key},
+            {"body", claim.body},
+            {"gateway", claim.gateway},
+            {"start", claim.start.value}};
+  for (std::size_t place = 0; place < claim.expiries.size(); ++place) {
+    body["turbines"].push_back({claim.expiries[place].value, claim.shared_until[place].value});
+  }
+  return body;
+}
+
+KeyClaim claim_from(const Json& body) {
+  KeyClaim claim{body.at("key"), body.at("body"), body.at("gateway"), {body.at("start")}};
+  for (const Json& turbine : body.at("turbines")) {
+    claim.expiries.push_back({turbine.at(0)});
+    claim.shared_until.push_back({turbine.at(1)});
+  }
+  return claim;
+}
+
+Reach reach_of(Receipt receipt) {
+  if (receipt.copies == 0) return Reach::memory;
+  return receipt.everywhere ? Reach::everywhere : Reach::disk;
+}
+
+}  // namespace
+
+std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission) {
+  const std::string key{call.header("Idempotency-Key")};
+  if (key.empty()) return std::nullopt;
+  if (key.size() > longest_key) throw InputError("an Idempotency-Key may have 255 characters");
+  if (submission.label) throw InputError("give an Idempotency-Key or an id, not both");
+  return KeyedCall{digest(call.caller.name + '\n' + key), digest(to_json(submission))};
+}
+
+Idempotency::Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Send send)
+    : loop_(loop), ledger_(ledger), book_(std::move(book)), send_(std::move(send)) {
+  ledger.follow("claim", [this](const LedgerEntry& entry) {
+    book_.hear(claim_from(entry.body), loop_.now());
+  });
+  ledger.follow("answer", std::bind_front(&Idempotency::hear_answer, this));
+}
+
+void Idempotency::advance() {
+  const LocalTime now = loop_.now();
+  book_.advance(ledger_.caught_up_at(), now);
+  for (; !answers_by_age_.empty(); answers_by_age_.pop_front()) {
+    const auto [heard, id] = answers_by_age_.front();
+    if (answer_bytes_ <= most_answer_bytes && now - heard <= key_lifetime) break;
+    answer_bytes_ -= answers_.extract(id).mapped().body->size();
+  }
+}
+
+bool Idempotency::is_misused(const KeyedCall& call) const {
+  const KeyClaim* claim = book_.find(call.key);
+  return claim != nullptr && claim->body != call.body;
+}
+
+std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) const {
+  const auto found = answers_.find(id_for(call.key, call.body));
+  return found == answers_.end() ? std::nullopt : std::optional{found->second};
+}
+
+void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
+  if (book_.find(call.key) != nullptr) return send(call, submission, false, done);
+  const KeyClaim* claim = book_.claim(call.key, call.body, submission, loop_.now());
+
+  // A stop waits for no ledger. To stop a turbine twice is the lesser harm.
+  if (is_stop(submission.change)) {
+    if (claim == nullptr) return send_(submission, done);
+    ledger_.append("claim", json_of(*claim), key_lifetime);
+    return send(call, submission, true, done);
+  }
+  if (claim == nullptr) return done(unchecked(submission));
+  const auto go_on = [=, this](Receipt receipt) {
+    book_.settle(call.key, reach_of(receipt));
+    send(call, submission, true, done);
+  };
+  ledger_.append("claim", json_of(*claim), key_lifetime, go_on, claim_patience);
+}
+
+// What is unknown is not kept, so that a repeat asks the units again.
+void Idempotency::send(const KeyedCall& call, const Submission& submission, bool first_attempt,
+                       const Done& done) {
+  const std::optional<Submission> labelled = book_.labelled(submission, call.key, first_attempt);
+  if (!labelled) return done(unchecked(submission));
+  send_(*labelled, [this, call, done](Result result) {
+    book_.doubt_refusals(result, call.key);
+    if (result.count(RequestOutcome::unknown) == 0) {
+      const Json answer{
+          {"id", result.id}, {"status", status_of(result)}, {"text", to_json(result)}};
+      ledger_.append("answer", answer, key_lifetime);
+    }
+    done(std::move(result));
+  });
+}
+
+void Idempotency::hear_answer(const LedgerEntry& entry) {
+  HttpResponse answer = json_response(entry.body.at("text"), entry.body.at("status"));
+  answer.headers.emplace_back("Idempotent-Replayed", "true");
+  const RequestId id = entry.body.at("id");
+  if (!answers_.emplace(id, answer).second) return;
+  answers_by_age_.emplace_back(loop_.now(), id);
+  answer_bytes_ += answer.body->size();
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,52 @@
+// The Idempotency-Key header: a key's claim and then its answer go into a ledger, so that a repeat
+// through any gateway is told what the first was. core/key_book.hpp says why none applies twice.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "gateway/api/call.hpp"
+#include "gateway/core/key_book.hpp"
+
+namespace tidal::gateway {
+
+// Digests of a key with the account that it belongs to, and of what was asked under it.
+struct KeyedCall {
+  Hash key{};
+  Hash body{};
+};
+
+// None if the call has no such header. Throws InputError for a bad one.
+std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission);
+
+class Idempotency {
+ public:
+  using Done = std::function<void(Result)>;
+  using Send = std::function<void(Submission, Done)>;
+
+  Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Send send);
+
+  void advance();
+
+  [[nodiscard]] bool is_misused(const KeyedCall& call) const;  // its key had another body
+  [[nodiscard]] std::optional<HttpResponse> earlier_answer(const KeyedCall& call) const;
+
+  // For a call that is neither. `done` is called once, at once or later.
+  void submit(const KeyedCall& call, const Submission& submission, const Done& done);
+
+ private:
+  void send(const KeyedCall& call, const Submission& submission, bool first_attempt,
+            const Done& done);
+  void hear_answer(const LedgerEntry& entry);
+
+  Loop& loop_;
+  Ledger& ledger_;
+  KeyBook book_;
+  Send send_;
+  std::map<RequestId, HttpResponse> answers_;
+  std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
+  std::size_t answer_bytes_ = 0;
+};
+
+}  // namespace tidal::gateway

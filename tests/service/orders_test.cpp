@@ -1,0 +1,147 @@
+// Conflicts, start cycles, idempotency keys and parameters, through real gateways.
+#include <gmock/gmock.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <csignal>
+#include <thread>
+
+#include "service/demo_array.hpp"
+
+namespace tidal {
+namespace {
+
+using Json = nlohmann::json;
+using testing::HasSubstr;
+
+class Ordering : public DemoArray {
+ protected:
+  struct Told {
+    int status = 0;
+    bool replayed = false;
+    Json body;
+  };
+
+  void SetUp() override { start(folder_.path()); }
+
+  Told post(std::size_t gateway, const std::string& body, const std::string& key = "") {
+    const std::string host = access_.gateways.at(gateway).substr(std::strlen("http://"));
+    const std::size_t colon = host.find(':');
+    boost::asio::ip::tcp::iostream stream{host.substr(0, colon), host.substr(colon + 1)};
+    stream << fmt::format(
+        "POST /api/v1/setpoints HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer {}\r\n{}"
+        "Connection: close\r\nContent-Length: {}\r\n\r\n{}",
+        host, access_.token, key.empty() ? "" : "Idempotency-Key: " + key + "\r\n", body.size(),
+        body);
+    const std::string text{std::istreambuf_iterator<char>{stream.flush()}, {}};
+    return {std::stoi(text.substr(text.find(' '))),
+            text.find("Replayed: true") != std::string::npos,
+            Json::parse(text.substr(text.find("\r\n\r\n")))};
+  }
+
+  // A gateway takes no new key until it has heard from the other, nor is any disk always prompt.
+  Told post_until_saved(std::size_t gateway, const std::string& body, std::string& key) {
+    Told told;
+    EXPECT_TRUE(eventually([&] { return (told = post(gateway, body, key += '+')).status == 200; }))
+        << told.body;
+    return told;
+  }
+
+  void signal_gateway(int index, int number) {
+    ::kill(array_->children().at(fmt::format("gateway {}", index)), number);
+  }
+
+  // The units' own word for it, by way of a change.
+  int power_limit_through(std::size_t gateway) {
+    return post(gateway, R"({"turbines":[0],"power_limit_w":1})")
+        .body["results"][0]["previous"]["power_limit_w"];
+  }
+
+  const std::string first = R"({"turbines":[0],"power_limit_w":300000})";
+  const std::string second = R"({"turbines":[0],"power_limit_w":200000})";
+};
+
+TEST_F(Ordering, TheSecondOfTwoOperatorsGetsAConflictAndTheAuditTrailSaysFromWhat) {
+  const Json seen = post(0, R"({"turbines":[0],"run":true})").body["results"][0]["revision"];
+  const auto edit = [&](Json values) {
+    values.update({{"turbines", {0}}, {"if_revision", seen}});
+    return values.dump();
+  };
+  EXPECT_EQ(post(0, edit({{"power_limit_w", 300'000}})).status, 200);
+  const Told late = post(1, edit({{"power_limit_w", 200'000}}));
+  EXPECT_EQ(late.status, 409);
+  EXPECT_EQ(late.body["results"][0]["reason"], "conflict");
+  EXPECT_EQ(late.body["results"][0]["current"]["power_limit_w"], 300'000);
+  EXPECT_EQ(post(1, edit({{"speed_limit_urad_s", 900'000}})).status, 200);
+  EXPECT_EQ(post(0, edit({{"run", true}})).status, 200);
+  EXPECT_EQ(post(1, edit({{"run", false}})).status, 200);
+
+  EXPECT_TRUE(eventually([&] {
+    const Json entries = get("/api/v1/audit?outcome=saved")["entries"];
+    return std::ranges::any_of(entries, [](Json entry) {
+      return entry["before"] == Json{{"power_limit_w", rated_power_w}} &&
+             entry["after"] == Json{{"power_limit_w", 300'000}};
+    });
+  }));
+}
+
+TEST_F(Ordering, AChangeForAllNamesOneCycleAndSaysWhoMissedIt) {
+  const Json timely = Json::parse(tidal({"curtail", "50", "--json"}));
+  for (const Json& one : timely["results"]) {
+    EXPECT_EQ(one["start_cycle"] == timely["start_cycle"], !one.contains("late"));
+    EXPECT_GE(one["start_cycle"], timely["start_cycle"]);
+  }
+  const Told missed = post(0, R"({"turbines":"all","power_limit_w":5,"start_cycle":1})");
+  EXPECT_EQ(missed.status, 200);
+  EXPECT_EQ(missed.body["results"][1]["late"], true);
+  const Told far = post(0, R"({"turbines":"all","power_limit_w":5,"start_cycle":99999999999})");
+  EXPECT_EQ(far.body["results"][1]["reason"], "start_too_far");
+}
+
+TEST_F(Ordering, AKeyOutlivesItsReceiptAndItsGateway) {
+  std::string key;
+  const Told told = post_until_saved(0, first, key);
+  ASSERT_EQ(post(1, second).status, 200);
+  std::this_thread::sleep_for(1500ms);
+  signal_gateway(0, SIGKILL);
+
+  const Told again = post(1, first, key);
+  EXPECT_TRUE(again.replayed);
+  EXPECT_EQ(again.body, told.body);
+  EXPECT_EQ(post(1, second, key).status, 422);
+  EXPECT_EQ(power_limit_through(1), 200'000);
+}
+
+TEST_F(Ordering, AGatewayAloneTakesKeysAndTheOtherDoesNotApplyThemAgain) {
+  std::string key;
+  post_until_saved(0, second, key);
+  post_until_saved(1, second, key);
+  signal_gateway(0, SIGSTOP);
+  std::this_thread::sleep_for(1500ms);  // until nothing more is put in its socket
+  post_until_saved(1, first, key);
+  ASSERT_EQ(post(1, second).status, 200);
+  signal_gateway(1, SIGSTOP);
+  signal_gateway(0, SIGCONT);
+  std::this_thread::sleep_for(1500ms);
+
+  const Told again = post(0, first, key);
+  EXPECT_EQ(again.status, 504) << again.body;
+  EXPECT_EQ(power_limit_through(0), 200'000);
+  EXPECT_EQ(post(0, R"({"turbines":[0],"run":false})", "a stop").status, 200);
+  signal_gateway(1, SIGCONT);
+}
+
+TEST_F(Ordering, AParameterIsCheckedChangedAndKeptThroughARestartOfEverything) {
+  EXPECT_THAT(tidal({"parameters", "set", "power_ramp_kw_s=40", "--turbine", "1"}),
+              HasSubstr("saved"));
+  RunningTidal wrong{{"parameters", "set", "power_ramp_kw_s=151", "--all", "--dir", run_}};
+  EXPECT_EQ(wrong.end_with(0), 2);
+  EXPECT_THAT(wrong.output(), HasSubstr("from 10 to 150"));
+
+  ASSERT_EQ(array_->end_with(SIGTERM), 0);
+  start(folder_.path());
+  EXPECT_THAT(tidal({"parameters"}),
+              HasSubstr("power_ramp_kw_s = 40 at turbine 1; 150 at turbine 0"));
+}
+
+}  // namespace
+}  // namespace tidal
