@@ -51,8 +51,9 @@ struct ControlLaw {
 
 // The law that Tidal ships: torque below rated flow, pitch above it.
 Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input);
+ControlLaw shipped_law();
 
-// The law of this build. It is the shipped one, unless another definition of this is linked in.
+// The law of this build. It is the shipped one, unless the programs were linked with another.
 ControlLaw installed_law();
 
 }  // namespace tidal

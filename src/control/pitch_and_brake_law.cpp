@@ -231,8 +231,6 @@ Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
   };
 }
 
-[[gnu::weak]] ControlLaw installed_law() {
-  return {"pitch_and_brake", pitch_and_brake_law, parameters};
-}
+ControlLaw shipped_law() { return {"pitch_and_brake", pitch_and_brake_law, parameters}; }
 
 }  // namespace tidal

@@ -136,6 +136,18 @@ TEST_F(TheApi, SendsNothingForBadCallsOrForReaders) {
   EXPECT_EQ(gateway.traffic().sent, sent);
 }
 
+TEST_F(TheApi, SaysWhyAReplicaOfAnotherLawStaysOutAndSendsNoParametersToSuchAUnit) {
+  for_unit(1, [](Replica& one) { one.report.build.law = Hash{1}; });
+  replica(1, 2).report.build.law = Hash{2};
+  replica(1, 2).report.role = Role::joining;
+  run(warm_up);
+  const Json replicas = get("/api/v1/turbines/1")["replicas"];
+  EXPECT_FALSE(replicas[0].contains("refused"));
+  EXPECT_EQ(replicas[2]["refused"], "other_law");
+  call("POST", "/api/v1/parameters", R"({"turbines":[1],"parameters":{"cut_in_mm_s":600}})");
+  EXPECT_THAT(*response.body, HasSubstr("other_law"));
+}
+
 TEST_F(TheApi, SharesOneStatusAmongWatchersButNotForLong) {
   const auto first = call("GET", "/api/v1/status").body;
   EXPECT_EQ(call("GET", "/api/v1/status").body, first);

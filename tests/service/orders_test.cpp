@@ -32,7 +32,8 @@ class Ordering : public DemoArray {
         "Connection: close\r\nContent-Length: {}\r\n\r\n{}",
         host, access_.token, key.empty() ? "" : "Idempotency-Key: " + key + "\r\n", body.size(),
         body);
-    const std::string text{std::istreambuf_iterator<char>{stream.flush()}, {}};
+    stream.flush();
+    const std::string text{std::istreambuf_iterator<char>{stream}, {}};
     return {std::stoi(text.substr(text.find(' '))),
             text.find("Replayed: true") != std::string::npos,
             Json::parse(text.substr(text.find("\r\n\r\n")))};
@@ -75,13 +76,9 @@ TEST_F(Ordering, TheSecondOfTwoOperatorsGetsAConflictAndTheAuditTrailSaysFromWha
   EXPECT_EQ(post(0, edit({{"run", true}})).status, 200);
   EXPECT_EQ(post(1, edit({{"run", false}})).status, 200);
 
-  EXPECT_TRUE(eventually([&] {
-    const Json entries = get("/api/v1/audit?outcome=saved")["entries"];
-    return std::ranges::any_of(entries, [](Json entry) {
-      return entry["before"] == Json{{"power_limit_w", rated_power_w}} &&
-             entry["after"] == Json{{"power_limit_w", 300'000}};
-    });
-  }));
+  EXPECT_TRUE(has_audited({{"outcome", "saved"},
+                           {"before", {{"power_limit_w", rated_power_w}}},
+                           {"after", {{"power_limit_w", 300'000}}}}));
 }
 
 TEST_F(Ordering, AChangeForAllNamesOneCycleAndSaysWhoMissedIt) {

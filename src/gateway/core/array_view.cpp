@@ -121,6 +121,21 @@ bool ArrayView::is_fresh(const std::optional<Heard>& heard, LocalTime now) const
   return heard && now - heard->arrived < stale_after();
 }
 
+bool ArrayView::is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const {
+  const std::optional<Heard>& own = replica(turbine, seat);
+  if (!own || own->report.role != Role::joining) return false;
+  return std::ranges::any_of(units_[turbine].replicas, [&](const auto& heard) {
+    return is_fresh(heard, now) && heard->report.build.law != own->report.build.law;
+  });
+}
+
+bool ArrayView::runs_other_law(TurbineId turbine, Hash law, LocalTime now) const {
+  return std::ranges::any_of(units_[turbine].replicas, [&](const auto& heard) {
+    return is_fresh(heard, now) && heard->report.role != Role::joining &&
+           heard->report.build.law != Hash{} && heard->report.build.law != law;
+  });
+}
+
 std::vector<Cycle> ArrayView::cycles(LocalTime now) const {
   std::vector<Cycle> all;
   for (const Unit& unit : units_) all.push_back(cycle_of(unit, now));

@@ -82,6 +82,12 @@ class ArrayView {
   }
   [[nodiscard]] bool is_fresh(const std::optional<Heard>& heard, LocalTime now) const;
 
+  // Whether it stays out of its unit because a replica there computes by another control law.
+  [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const;
+
+  // Whether a member of the unit says that it runs another law than this.
+  [[nodiscard]] bool runs_other_law(TurbineId turbine, Hash law, LocalTime now) const;
+
   // Each turbine's cycle. The median stands in for any that is not known, and is zero if none is.
   [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
 

@@ -230,6 +230,9 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, Cycle expiry, Local
   if (expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;
   }
+  if (change.tuning != Tuning{} && view_.runs_other_law(turbine, law_, now)) {
+    return Reason::other_law;
+  }
   if (job.starts_too_far) return Reason::start_too_far;
   if (!is_stop(change) && is_crowded(turbine)) return Reason::busy;
   return change.release_stop ? objection_to_restart(*change.release_stop, view) : Reason::none;

@@ -18,6 +18,7 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "control/fingerprint.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/drainer.hpp"
 #include "gateway/core/tally.hpp"
@@ -117,6 +118,7 @@ class Gateway {
   Drainer drainer_;
   Listener listener_;
   Random ids_;
+  Hash law_ = fingerprint_of(installed_law());
   Ticket last_ticket_;
   std::map<Ticket, Job> jobs_;
   Errands errands_;

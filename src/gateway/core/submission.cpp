@@ -39,6 +39,7 @@ constexpr auto wordings = std::to_array<Wording>({
     {"key_unchecked",
      "it was not applied now, but this gateway cannot tell whether another has served that "
      "Idempotency-Key"},
+    {"other_law", "its controllers were built with another control law than this gateway"},
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 

@@ -61,7 +61,8 @@ enum class Reason : std::uint8_t {
   conflict,
   start_too_far,
   key_unchecked,
-  last = key_unchecked,
+  other_law,
+  last = other_law,
 };
 
 struct TurbineResult {

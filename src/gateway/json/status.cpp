@@ -107,6 +107,9 @@ std::string turbine_json(const ArrayView& array, TurbineId turbine, const UnitPl
     put(text, R"(,"drained":{})", view.drain.seat == seat);
     if (heard) put(text, R"(,"age_ms":{})", std::max(now - heard->arrived, 0ns) / 1ms);
     if (heard && is_fresh) put_report(text, heard->report);
+    if (is_fresh && array.is_refused_for_its_law(turbine, seat, now)) {
+      text += R"(,"refused":"other_law")";
+    }
     text += '}';
   }
   text += "]}";

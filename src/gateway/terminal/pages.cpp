@@ -85,7 +85,9 @@ std::string replica_row(const Json& replica) {
       replica.at("clock_sure") == true ? plain(replica, "clock_bound_us") : "unsure",
       plain(replica, "build"), drained, replica.at("whole") == true ? "" : "  not whole",
       replica.at("disk_failing") == true ? "  disk failing" : "",
-      replica.at("hold") == "none" ? "" : "  held: " + plain(replica, "hold"));
+      replica.contains("refused")    ? "  refused: another control law"
+      : replica.at("hold") == "none" ? ""
+                                     : "  held: " + plain(replica, "hold"));
 }
 
 std::string advice_on_hold(const Json& turbine) {
@@ -180,9 +182,9 @@ std::string turbine_page(std::string_view turbine_json) {
 
 std::string parameters_page(std::string_view law_json) {
   const Json law = Json::parse(law_json);
-  std::string text = fmt::format("control law {}\n", plain(law, "law"));
+  std::string text = fmt::format("control law {}\n", law.value("law", ""));
   for (const Json& each : law.at("parameters")) {
-    text += fmt::format("\n{} = {}\n  {}. From {} to {}, by default {}.\n", plain(each, "name"),
+    text += fmt::format("\n{} = {}\n  {}. From {} to {}, by default {}.\n", each.value("name", ""),
                         values_at(law.at("turbines"), each.at("name")), plain(each, "meaning"),
                         plain(each, "minimum"), plain(each, "maximum"), plain(each, "default"));
   }

@@ -164,6 +164,10 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
 
 Report check_folder(const std::filesystem::path& run, const Progress& progress) {
   const RunInfo info = read_run_info(run);
+  if (info.law != installed_law().name) {
+    throw InputError(run.string() + " ran under the control law " + info.law +
+                     ", which this build cannot replay; check it with the `tidal` of that law");
+  }
   Report report = check(info, Archive{run, info.turbines(), usual_bundle_bytes, progress});
   write_report(run, report);
   return report;

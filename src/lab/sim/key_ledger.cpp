@@ -6,7 +6,8 @@ namespace tidal::lab::sim {
 namespace {
 
 constexpr Duration exchange_period = 100ms;
-constexpr double chance_of_link_change = 0.05;  // in each period
+constexpr double chance_of_break = 0.03;  // these two in each period
+constexpr double chance_of_mending = 0.1;
 constexpr Duration write_time = 3ms;
 
 void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
@@ -24,7 +25,7 @@ void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission
 KeyLedger::KeyLedger(Stage& stage, std::deque<GatewayProcess>& gateways)
     : stage_(stage), gateways_(gateways), random_(random_for(stage.scenario, Purpose::ledger)) {
   stage.agenda.every(exchange_period, [this] {
-    if (random_.chance(chance_of_link_change)) linked_ = !linked_;
+    if (random_.chance(linked_ ? chance_of_break : chance_of_mending)) linked_ = !linked_;
     exchange();
   });
 }
