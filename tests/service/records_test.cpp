@@ -8,6 +8,7 @@
 
 #include "record/file_format.hpp"
 #include "record/record_reader.hpp"
+#include "record/record_writer.hpp"
 #include "service/demo_array.hpp"
 
 namespace tidal {
@@ -28,6 +29,11 @@ class Records : public DemoArray {
     return ::unshare(CLONE_NEWNS) == 0 &&
            ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
            ::mount("tmpfs", folder_.path().c_str(), "tmpfs", 0, "size=16m") == 0;
+  }
+
+  void fill_the_disk() const {
+    std::ofstream ballast{folder_ / "ballast"};
+    while (ballast) ballast << std::string(4096, 'x') << std::flush;
   }
 
   [[nodiscard]] std::string said_by(const char* subcommand, int status) const {
@@ -65,9 +71,7 @@ TEST_F(Records, OnAFullDiskAreLostOpenlyWhileEveryTurbineRunsOn) {
   if (!mounts_a_small_disk()) GTEST_SKIP() << "mounting a small disk needs root";
   start(folder_.path());
   const auto children = array_->children();
-  for (std::ofstream ballast{folder_ / "ballast"};
-       ballast << std::string(4096, 'x') << std::flush;) {
-  }
+  fill_the_disk();
   EXPECT_TRUE(shows("tidal_turbines_losing_records 2\n"));
   EXPECT_TRUE(shows("tidal_host_losing_records{host=\"1\"} 1\n"));
   EXPECT_THAT(array_->output(), HasSubstr("records are being lost"));
@@ -92,6 +96,18 @@ TEST_F(Records, OnAFullDiskAreLostOpenlyWhileEveryTurbineRunsOn) {
   ASSERT_EQ(array_->end_with(SIGTERM), 0);
   EXPECT_THAT(said_by("check", 1), ContainsRegex("the disk refused [1-9][0-9]+ records"));
   EXPECT_THAT(said_by("export", 1), ContainsRegex("the disk refused [1-9][0-9]+ records"));
+}
+
+TEST_F(Records, BeginOnceThereIsRoomIfTheDiskWasFullFromTheStart) {
+  if (!mounts_a_small_disk()) GTEST_SKIP() << "mounting a small disk needs root";
+  fill_the_disk();
+  RecordWriter writer{folder_.path(), "host"};
+  writer.append({});
+  writer.flush();
+  remove(folder_ / "ballast");
+  writer.flush();
+  EXPECT_THAT(read_records(folder_.path(), [](const Entry&) {}).damage,
+              ::testing::ElementsAre(HasSubstr("the disk refused 1 records")));
 }
 
 // To a node, a supervisor that is stopped is one whose disk hangs.

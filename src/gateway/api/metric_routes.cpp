@@ -95,12 +95,12 @@ void MetricRoutes::get_metrics(const Call& call) const {
 }
 
 void MetricRoutes::add_ledgers(Exposition& out) const {
-  const Company company = sources_.watch.company();
-  out.metric("gateways", "Gateways in the config.").value(company.is_up.size());
+  const auto gateways = static_cast<std::uint16_t>(sources_.watch.company().is_up.size());
+  out.metric("gateways", "Gateways in the config.").value(gateways);
   out.metric("ledger_copies", "Gateways that a new entry would reach, this one included.");
   for (const auto& [name, ledger] : sources_.ledgers) {
     int copies = 0;
-    for (std::uint16_t index = 0; index < company.is_up.size(); ++index)
+    for (std::uint16_t index = 0; index < gateways; ++index)
       copies += ledger->is_in_touch(index) ? 1 : 0;
     out.value("ledger", name, copies);
   }

@@ -53,7 +53,7 @@ class Surveyor {
 
   // Upsets that follow each other closely share a picture.
   void frame_upsets() {
-    for (TurbineId id = 0; id < units_.size(); ++id) {
+    for (std::size_t id = 0; id < units_.size(); ++id) {
       Unit& unit = units_[id];
       if (unit.obeyed_at + 2 * cycle_ < until_)
         paint(overview_.uncommanded, unit.obeyed_at + cycle_, until_);
@@ -62,7 +62,8 @@ class Surveyor {
       for (const TrueTime upset : unit.upsets) {
         if (upset < framed_until || upset > until_ || unit.marks.empty()) continue;
         framed_until =
-            unit.failovers.emplace_back(frame(id, upset)).begins + (Failover::cycles - 2) * cycle_;
+            unit.failovers.emplace_back(frame(static_cast<TurbineId>(id), upset)).begins +
+            (Failover::cycles - 2) * cycle_;
       }
     }
   }
