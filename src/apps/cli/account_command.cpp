@@ -89,6 +89,7 @@ void add_session_commands(CLI::App& app) {
       });
   CLI::App* logout = app.add_subcommand("logout", "End that session, at every gateway");
   const CLI::Option* json = logout->add_flag("--json")->description("Print JSON");
+  logout->footer("Example: tidal logout");
   logout->callback(
       [json] { gateway::log_out(*json ? gateway::Output::json : gateway::Output::text); });
 }

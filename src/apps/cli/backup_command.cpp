@@ -18,6 +18,7 @@ void add_backup_command(CLI::App& app) {
   command->add_option("file", flags->file, "To write; keep it as secret as a password")->required();
   flags->gateway.add_to(*command);
   command->footer(
+      "Example: tidal backup tidal.backup\n\n"
       "Needs the site token. Exits with 1 if a turbine's setpoints are not known just now.");
   command->callback([flags] {
     if (!gateway::back_up(flags->gateway.access(), flags->file, flags->gateway.output())) {
@@ -36,7 +37,9 @@ void add_restore_command(CLI::App& app) {
   parts->add_flag("--ledgers", flags->parts.ledgers,
                   "Add the accounts, tokens and audit entries that the gateways lack");
   flags->gateway.add_to(*command);
-  command->footer("Safe to repeat. Exits with 1 if a turbine's setpoints were not saved.");
+  command->footer(
+      "Example: tidal restore tidal.backup --setpoints\n\n"
+      "Safe to repeat. Exits with 1 if a turbine's setpoints were not saved.");
   command->callback([flags] {
     if (!gateway::restore(flags->gateway.access(), flags->file, flags->parts,
                           flags->gateway.output())) {
