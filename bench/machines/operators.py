@@ -104,7 +104,9 @@ def main():
     parser.add_argument("--token-file", type=pathlib.Path, required=True)
     parser.add_argument("--setpoints-per-s", type=float, default=200)
     parser.add_argument("--duration", type=float, default=60, help="seconds")
-    parser.add_argument("--onlookers", type=int, default=0, help="further operators, who only watch")
+    parser.add_argument(
+        "--onlookers", type=int, default=0, help="further operators, who only watch"
+    )
     flags = parser.parse_args()
 
     room = ControlRoom(flags.gateways, flags.token_file.read_text().strip(), flags.duration)

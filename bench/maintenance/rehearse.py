@@ -112,7 +112,9 @@ class Rehearsal:
         site, other = self.site, self.site.folder / "other.toml"
         text = (site.folder / "array.toml").read_text()
         other.write_text(text.replace("turbines = ", "turbines = 1", 1))
-        require(self.upgrade(new, config=other)["event"] == "refused" and not self.work, "a refusal")
+        require(
+            self.upgrade(new, config=other)["event"] == "refused" and not self.work, "a refusal"
+        )
         last = self.upgrade(new, "--timeout", "2", restarts_on=old)
         require(last["event"] == "stopped" and last["step"] == 1, "a stop at the first host")
         drained = [host["host"] for host in self.hosts() if host["drained"]]
@@ -120,6 +122,18 @@ class Rehearsal:
         neighbour = next(each for each in self.units() if drained[0] in each)
         status, answer = site.ask("drain", max(set(neighbour) - set(drained)))
         require(status == 1 and answer["outcome"] == "refused", "a second drain refused")
+
+    def meet_other_law(self, old, other):
+        """It is refused with nothing stopped. Started all the same, it is heard but not admitted."""
+        site, began = self.site, self.cycle()
+        require("control law" in self.upgrade(other)["detail"], "another law refused")
+        require(site.ask("drain", 0)[0] == 0, "a host drained")
+        site.stop("host", 0)
+        site.start("host", 0, other)
+        require(site.ask("wait", 0, "--timeout", 2)[0] == 1, "another law kept out")
+        await_that(lambda: (host := self.hosts()[0])["builds"] and not host["whole"], "it shown")
+        self.work.append((0, began, self.cycle()))
+        self.move_to(old, "recovery")
 
     def replace_host(self, programs):
         site, began = self.site, self.cycle()
@@ -214,6 +228,8 @@ def rehearse(flags, folder):
         rehearsal.meet_trouble(flags.old, flags.new)
         rehearsal.move_to(flags.new, "upgrade")
         rehearsal.move_to(flags.old, "rollback")
+        if flags.other_law:
+            rehearsal.meet_other_law(flags.old, flags.other_law)
         rehearsal.replace_host(flags.old)
         operators.terminate()
         operators.wait()
@@ -228,7 +244,7 @@ def rehearse(flags, folder):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    for build in ("old", "new"):
+    for build in ("old", "new", "--other-law"):
         parser.add_argument(build, type=lambda text: pathlib.Path(text).resolve(), help="programs")
     parser.add_argument("--turbines", type=int, default=400)
     parser.add_argument("--hosts", type=int, default=40)
