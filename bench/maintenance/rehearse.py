@@ -124,14 +124,14 @@ class Rehearsal:
         require(status == 1 and answer["outcome"] == "refused", "a second drain refused")
 
     def meet_other_law(self, old, other):
-        """It is refused with nothing stopped. Started all the same, it is heard but not admitted."""
+        """It is refused with nothing stopped. Started all the same, it is kept out, and gives up."""
         site, began = self.site, self.cycle()
         require("control law" in self.upgrade(other)["detail"], "another law refused")
         require(site.ask("drain", 0)[0] == 0, "a host drained")
         site.stop("host", 0)
         site.start("host", 0, other)
         require(site.ask("wait", 0, "--timeout", 2)[0] == 1, "another law kept out")
-        await_that(lambda: (host := self.hosts()[0])["builds"] and not host["whole"], "it shown")
+        await_that(lambda: site.running["host", 0].poll(), "its host ending with an error")
         self.work.append((0, began, self.cycle()))
         self.move_to(old, "recovery")
 
