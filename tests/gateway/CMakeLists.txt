@@ -1,1 +1,1 @@
-tidal_tests(gateway tidal_gateway_server tidal_gateway_terminal)
+tidal_tests(gateway tidal_gateway_server tidal_gateway_terminal tidal_gateway_tls)

@@ -1,0 +1,212 @@
+// Who gets in, and to what.
+#include <fstream>
+#include <regex>
+
+#include "gateway/described.hpp"
+#include "gateway/site.hpp"
+#include "schedule/address.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+
+class Accounts : public Site {
+ protected:
+  Accounts() { add_account(0, "ada", "operator"); }
+
+  unsigned guess(const std::string& name, const std::string& word) {
+    return call(0, "POST", "session", {{"name", name}, {"password", word}}, "").status;
+  }
+
+  Answered from_page(const std::string& method, const std::string& origin, const std::string& host) {
+    return *ask(0, {method,
+                    "/api/v1/summary",
+                    {{"Origin", origin}, {"Host", host}, {"Authorization", "Bearer secret"}}});
+  }
+};
+
+TEST_F(Accounts, EveryReadIsAsDescribed) {
+  pass(2s);
+  for (const Route& route : machines[0].api->routes()) {
+    if (route.method != "GET") continue;
+    const auto answered = ask(0, {"GET",
+                                  std::regex_replace(route.path, std::regex{R"(\{\w+\})"}, "0"),
+                                  {{"Authorization", "Bearer secret"}}});
+    EXPECT_TRUE(until([&] { return answered->status != 0; })) << route.path;
+  }
+}
+
+TEST(TheDescription, CatchesAResponseThatDepartsFromIt) {
+  EXPECT_THAT(departures("GET", "/api/v1/session", 200, R"({"role":"king","expires_utc_ms":"x","y":1})"),
+              testing::SizeIs(4));
+}
+
+TEST_F(Accounts, EachRouteRefusesEveryRoleBelowItsOwn) {
+  add_account(0, "vic", "viewer");
+  const std::map<Right, std::string> tokens{
+      {Right::none, "wrong"}, {Right::view, log_in(0, "vic")}, {Right::operate, log_in(0, "ada")}};
+  for (const Route& route : machines[0].api->routes()) {
+    const bool is_personal = std::regex_match(route.path, std::regex{"/api/v1/(session|tokens).*"});
+    EXPECT_TRUE(route.method == "GET" || is_personal || route.least >= Right::operate) << route.path;
+    for (const auto& [right, token] : tokens) {
+      if (right >= route.least) continue;
+      const HttpRequest request{std::string{route.method}, route.path, {{"Authorization", "Bearer " + token}}};
+      EXPECT_EQ(ask(1, request)->status, right == Right::none ? 401 : 403) << route.path;
+    }
+  }
+}
+
+TEST_F(Accounts, ASessionIsGoodEverywhereUntilItIsEndedAnywhere) {
+  const std::string session = log_in(0, "ada");
+  EXPECT_EQ(call(1, "GET", "session", {}, session).body["role"], "operator");
+  EXPECT_EQ(call(1, "DELETE", "session", {}, session).body["outcome"], "saved");
+  EXPECT_EQ(status_with(0, session), 401);
+}
+
+TEST_F(Accounts, SessionsAndTokensExpire) {
+  const std::string session = log_in(0, "ada");
+  const std::string token =
+      call(0, "POST", "tokens", {{"name", "script"}, {"days", 1}}, session).body["token"];
+  for (const auto& [hours, by_session, by_token] :
+       {std::tuple{11h, 200, 200}, {1h, 401, 200}, {12h, 401, 401}}) {
+    leap(hours);
+    ASSERT_TRUE(until([&] { return is_current(1); }));
+    EXPECT_EQ(status_with(1, session), by_session);
+    EXPECT_EQ(status_with(1, token), by_token);
+  }
+}
+
+TEST_F(Accounts, AStepOfTheWallClockEndsNoSessionAndLosesNoEntry) {
+  const std::string session = log_in(0, "ada");
+  machines[0].loop.step_wall_clock(20 * 365 * 24h);
+  pass(2s);
+  EXPECT_EQ(status_with(0, session), 200);
+  EXPECT_EQ(trail(0, "action=login").size(), 1);
+}
+
+TEST_F(Accounts, ATokenNeverHasMoreRightThanItsOwnerAndGoesWithIt) {
+  const std::string session = log_in(0, "ada");
+  EXPECT_EQ(call(0, "POST", "tokens", {{"name", "t"}, {"role", "engineer"}}, session).status, 403);
+  const std::string token = call(0, "POST", "tokens", {{"name", "t"}}, session).body["token"];
+  EXPECT_EQ(call(0, "POST", "tokens", {{"name", "heir"}}, token).status, 403);
+  EXPECT_EQ(call(0, "GET", "ledgers/accounts", {},
+                 call(0, "POST", "tokens", {{"name", "sites"}}).body["token"]).status, 403);
+
+  call(1, "PATCH", "accounts/ada", {{"role", "viewer"}});
+  EXPECT_EQ(call(0, "GET", "session", {}, token).body["role"], "viewer");
+  call(1, "DELETE", "accounts/ada");
+  add_account(1, "ada", "engineer");
+  EXPECT_EQ(status_with(0, token), 401);
+  EXPECT_EQ(status_with(0, session), 401);
+}
+
+TEST_F(Accounts, NobodyButAnEngineerSeesOrRevokesAnothersToken) {
+  add_account(0, "bob", "operator");
+  const Json token = call(0, "POST", "tokens", {{"name", "t"}}, log_in(0, "ada")).body;
+  const std::string path = "tokens/" + token["id"].get<std::string>();
+  const std::string bob = log_in(0, "bob");
+  EXPECT_EQ(call(0, "GET", "tokens", {}, bob).body["tokens"].size(), 0);
+  EXPECT_EQ(call(0, "DELETE", path, {}, bob).status, 404);
+  EXPECT_EQ(call(1, "GET", "tokens").body["tokens"].size(), 1);
+  EXPECT_EQ(call(1, "DELETE", path).status, 200);
+  EXPECT_EQ(status_with(0, token["token"]), 401);
+}
+
+TEST_F(Accounts, ANewPasswordEndsEveryOtherSession) {
+  const std::string here = log_in(0, "ada");
+  const std::string elsewhere = log_in(1, "ada");
+  const auto change = [&](const char* old) {
+    return call(0, "POST", "session/password", {{"password", old}, {"new_password", "the spring tide"}}, here).status;
+  };
+  EXPECT_EQ(change("a wrong guess"), 403);
+  EXPECT_EQ(change(password), 200);
+  EXPECT_EQ(status_with(1, here), 200);
+  EXPECT_EQ(status_with(1, elsewhere), 401);
+  EXPECT_EQ(guess("ada", password), 401);
+  EXPECT_EQ(guess("ada", "the spring tide"), 201);
+
+  call(1, "PATCH", "accounts/ada", {{"password", password}});
+  EXPECT_EQ(status_with(0, here), 401);
+}
+
+TEST_F(Accounts, GuessesAreThrottledWithoutLockingTheOwnerOut) {
+  for (int attempt = 0; attempt < 5; ++attempt) EXPECT_EQ(guess("ada", "wrong"), 401);
+  const Answered sixth = call(0, "POST", "session", {{"name", "ada"}, {"password", password}}, "");
+  EXPECT_EQ(sixth.status, 429);
+  EXPECT_NE(header_in(sixth.response.headers, "Retry-After"), "");
+
+  std::multiset<unsigned> statuses;
+  for (int name = 0; name < 40; ++name) statuses.insert(guess("u" + std::to_string(name), "wrong"));
+  EXPECT_GT(statuses.count(429), 0);
+
+  client_address = "192.0.2.8";
+  for (int login = 0; login < 8; ++login) EXPECT_EQ(guess("ada", password), 201);
+}
+
+TEST_F(Accounts, BadRequestsChangeNothing) {
+  for (const Json& body : std::vector<Json>{
+           {{"name", "bob"}, {"role", "viewer"}, {"password", "short"}},
+           {{"name", "bob"}, {"role", "anyone"}, {"password", password}},
+           {{"name", "site token"}, {"role", "viewer"}, {"password", password}},
+           {{"name", "bob"}, {"role", "viewer"}, {"password", password}, {"admin", true}},
+           {{"name", "bob"}, {"password", password}},
+           {{"name", 7}}}) {
+    EXPECT_EQ(call(0, "POST", "accounts", body).status, 400) << body;
+  }
+  const Json again{{"name", "ada"}, {"role", "engineer"}, {"password", password}};
+  EXPECT_EQ(call(1, "POST", "accounts", again).status, 409);
+  EXPECT_EQ(call(0, "DELETE", "accounts/site%20token").status, 404);
+  EXPECT_EQ(guess("ada", std::string(5'000, 'x')), 413);
+  const Json accounts = call(0, "GET", "accounts").body["accounts"];
+  ASSERT_EQ(accounts.size(), 1);
+  EXPECT_EQ(accounts[0]["role"], "operator");
+}
+
+TEST_F(Accounts, NoSecretReachesADisk) {
+  const std::string session = log_in(0, "ada");
+  guess("my-password-by-mistake", "ada");
+  trail(0, "");
+  std::ostringstream disk;
+  for (const auto& file : std::filesystem::directory_iterator{folder(0)}) {
+    disk << std::ifstream{file.path()}.rdbuf();
+    disk.clear();
+  }
+  EXPECT_TRUE(disk.str().find("$argon2id$") != std::string::npos);
+  for (const std::string& secret : {session, std::string{password}, std::string{"by-mistake"}}) {
+    EXPECT_EQ(disk.str().find(secret), std::string::npos) << secret;
+  }
+}
+
+TEST_F(Accounts, AStreamEndsWithItsSession) {
+  const std::string session = log_in(0, "ada");
+  const auto events = call(1, "GET", "stream", {}, session).response.events;
+  const auto others = call(1, "GET", "stream").response.events;
+  EXPECT_TRUE(until([&] { return events->unsent != nullptr; }));
+  call(0, "DELETE", "session", {}, session);
+  pass(1ms);
+  EXPECT_TRUE(events->ended);
+  EXPECT_FALSE(others->ended);
+}
+
+TEST_F(Accounts, OnlyTheGatewaysOwnPagesMayCall) {
+  const GatewayConfig& other = machines[0].array.schedule.config.gateways.at(1);
+  const std::string sibling = url_of(other);
+  const auto allowed = [](const Answered& answered) {
+    return std::string{header_in(answered.response.headers, "Access-Control-Allow-Origin")};
+  };
+  EXPECT_EQ(allowed(from_page("GET", sibling, "127.0.0.1:8080")), sibling);
+  EXPECT_EQ(allowed(from_page("OPTIONS", sibling, "127.0.0.1:8080")), sibling);
+  EXPECT_EQ(from_page("GET", "http://localhost:9", "localhost:9").status, 200) << "a tunnel";
+  for (const char* origin : {"https://evil.example", "null", "http://127.0.0.1:9"}) {
+    for (const char* method : {"GET", "OPTIONS"}) {
+      const Answered answered = from_page(method, origin, "127.0.0.1:8080");
+      EXPECT_EQ(answered.status, 403) << origin;
+      EXPECT_EQ(allowed(answered), "");
+    }
+  }
+  EXPECT_EQ(from_page("GET", "http://evil.example:8080", "evil.example:8080").status, 421);
+  EXPECT_EQ(from_page("GET", "", "127.0.0.1.evil.example").status, 421);
+}
+
+}  // namespace
+}  // namespace tidal::gateway

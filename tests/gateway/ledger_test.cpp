@@ -1,0 +1,307 @@
+// What gateways remember together, while they die, pause, part and come back with bad disks.
+#include <sys/resource.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/random.hpp"
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+class TwoGateways : public Site {
+ protected:
+  explicit TwoGateways(std::uint16_t gateways = 2) : Site(gateways) {
+    add_account(0, "ada", "operator");
+    token = call(0, "POST", "tokens", {{"name", "script"}}, log_in(0, "ada")).body;
+  }
+
+  Json revoke_at(int gateway) {
+    return call(gateway, "DELETE", "tokens/" + token["id"].get<std::string>()).body;
+  }
+
+  // Watches it catch up, if it has to.
+  void expect_never_honoured_at(int gateway) {
+    unsigned status = 0;
+    EXPECT_TRUE(until([&] { return (status = status_with(gateway, token["token"])) != 503; }));
+    EXPECT_EQ(status, 401);
+  }
+
+  void overwrite(const fs::path& file, std::string_view old, std::string_view fresh) {
+    std::ostringstream text;
+    text << std::ifstream{file}.rdbuf();
+    const std::size_t place = text.str().find(old);
+    ASSERT_NE(place, std::string::npos);
+    std::fstream{file}.seekp(static_cast<std::streamoff>(place)) << fresh;
+  }
+
+  // Gives how many requests turbine 1 has been sent, after a millisecond.
+  std::size_t order(int gateway, const Json& body) {
+    ask(gateway, {"POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}, body.dump()});
+    pass(1ms);
+    return requests_through(gateway);
+  }
+  std::size_t requests_through(int gateway) {
+    return machines[gateway].array.replica(1, 0).requests.size();
+  }
+
+  Json token;
+};
+
+TEST_F(TwoGateways, SaySavedOnlyOfWhatSurvivesTheLossOfEither) {
+  EXPECT_EQ(revoke_at(0), (Json{{"outcome", "saved"}, {"copies", 2}}));
+  kill(0);
+  kill(1);
+  fs::remove_all(folder(0));
+  start(0, /*waits=*/false);
+  start(1);
+  expect_never_honoured_at(0);
+  log_in(0, "ada");
+  EXPECT_TRUE(until([&] { return trail(0, "action=token.revoke").size() == 1; }));
+}
+
+TEST_F(TwoGateways, GoOnAloneAndSaySo) {
+  kill(1);
+  EXPECT_EQ(revoke_at(0), (Json{{"outcome", "one_copy"}, {"copies", 1}}));
+  const std::string session = log_in(0, "ada");
+  start(1, /*waits=*/false);
+  expect_never_honoured_at(1);
+  EXPECT_EQ(status_with(1, session), 200);
+}
+
+TEST_F(TwoGateways, HonourOnlyTheSiteTokenUntilCaughtUpOrTrusted) {
+  kill(1);
+  fs::copy(folder(1), folders / "old");
+  start(1);
+  ASSERT_EQ(revoke_at(0)["outcome"], "saved");
+  kill(0);
+  kill(1);
+  fs::remove_all(folder(1));
+  fs::rename(folders / "old", folder(1));
+  start(1, /*waits=*/false);
+  ASSERT_EQ(trail(1, "action=token.add").size(), 1);
+  pass(3s);
+  EXPECT_EQ(status_with(1, token["token"]), 503);
+  EXPECT_EQ(call(1, "POST", "session", {{"name", "ada"}, {"password", password}}, "").status, 503);
+  EXPECT_GT(order(1, {{"turbines", {1}}, {"run", false}}), 0);
+
+  EXPECT_EQ(call(1, "POST", "trust", {}, token["token"]).status, 503);
+  EXPECT_EQ(call(1, "POST", "trust").status, 200);
+  EXPECT_EQ(status_with(1, token["token"]), 200);
+  EXPECT_EQ(trail(1, "action=trust&outcome=done").size(), 1);
+  start(0);
+  EXPECT_TRUE(until([&] { return status_with(1, token["token"]) == 401; }));
+}
+
+TEST_F(TwoGateways, SetADamagedFileAsideAndFetchItAgain) {
+  revoke_at(0);
+  for (const auto& [old, fresh] : {std::pair{"revocation", "revocatiom"}, {"SQLite", "Junk!!"}}) {
+    ASSERT_EQ(call(1, "GET", "ledgers/accounts").status, 200);
+    kill(1);
+    overwrite(folder(1) / "accounts.db", old, fresh);
+    start(1, /*waits=*/false);
+    expect_never_honoured_at(1);
+    EXPECT_TRUE(fs::remove(folder(1) / "accounts.db.damaged"));
+    log_in(1, "ada");
+  }
+}
+
+TEST_F(TwoGateways, DoNotHonourWhatWasRevokedDuringAPause) {
+  machines[1].is_paused = true;
+  const auto revoked = ask(0, {"DELETE", "/api/v1/tokens/" + token["id"].get<std::string>(), {{"Authorization", "Bearer secret"}}});
+  pass(900ms);
+  EXPECT_EQ(revoked->status, 0);
+  ASSERT_TRUE(until([&] { return revoked->status != 0; }));
+  EXPECT_EQ(revoked->body["outcome"], "one_copy");
+  machines[1].is_paused = false;
+  expect_never_honoured_at(1);
+}
+
+TEST_F(TwoGateways, LetARemovalWinOverWhatCameAfterItElsewhere) {
+  cut(0, 1);
+  pass(1500ms);
+  call(0, "DELETE", "accounts/ada");
+  call(1, "PATCH", "accounts/ada", {{"role", "engineer"}});
+  const std::string session = log_in(1, "ada");
+  add_account(0, "bob", "engineer");
+  add_account(1, "bob", "viewer");
+  heal();
+  pass(2s);
+  for (const int gateway : {0, 1}) {
+    EXPECT_TRUE(until([&] { return status_with(gateway, session) == 401; }));
+    EXPECT_TRUE(until([&] {
+      const Json accounts = call(gateway, "GET", "accounts").body["accounts"];
+      return accounts.size() == 1 && accounts[0]["role"] == "viewer";
+    }));
+  }
+}
+
+TEST_F(TwoGateways, WorkWithFullDisksAndWriteItAllLater) {
+  rlimit usual{};
+  ::getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit full{0, usual.rlim_max};
+  (void)std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &full);
+  const auto revoked = ask(0, {"DELETE", "/api/v1/tokens/" + token["id"].get<std::string>(), {{"Authorization", "Bearer secret"}}});
+  const std::size_t stops = order(0, {{"turbines", {1}}, {"run", false}});
+  pass(3s);
+  const bool says_so = until([&] { return call(0, "GET", "gateways").body["disk"] == "failing"; });
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+
+  EXPECT_GT(stops, 0);
+  EXPECT_TRUE(says_so);
+  EXPECT_EQ(revoked->body["outcome"], "memory_only");
+  EXPECT_EQ(status_with(1, token["token"]), 401);
+  pass(1s);
+  EXPECT_TRUE(until([&] { return call(0, "GET", "gateways").body["disk"] == "ok"; }));
+  EXPECT_EQ(trail(0, "action=token.revoke").size(), 1);
+}
+
+TEST_F(TwoGateways, HoldUpNoStopAndNoOtherOrderForLongWhileADiskHangs) {
+  kill(1);
+  Database{folder(0) / "audit.db", {}}.transaction([&] {
+    EXPECT_EQ(order(0, {{"turbines", {1}}, {"power_limit_w", 1}}), 0);
+    pass(6ms);
+    const std::size_t sent = requests_through(0);
+    EXPECT_GT(sent, 0);
+    order(0, {{"turbines", {1}}, {"run", false}});
+    EXPECT_EQ(machines[0].array.replica(1, 0).requests.back().change.run, false);
+  });
+}
+
+TEST_F(TwoGateways, KeepTheTraceOfAnOrderWhoseGatewayIsLostAsItSendsIt) {
+  order(0, {{"turbines", {1}}, {"power_limit_w", 12'345}});
+  ASSERT_TRUE(until([&] { return requests_through(0) > 0; }));
+  kill(0);
+  const Json entries = trail(1, "turbine=1");
+  ASSERT_EQ(entries.size(), 1);
+  EXPECT_EQ(entries[0]["outcome"], "begun");
+  EXPECT_EQ(entries[0]["who"], "site token");
+  EXPECT_EQ(entries[0]["after"]["power_limit_w"], 12'345);
+}
+
+TEST_F(TwoGateways, NoteRefusalsButCannotBeFloodedWithThem) {
+  for (int attempt = 0; attempt < 100; ++attempt) call(0, "POST", "curtail", {}, "wrong");
+  pass(1s);
+  call(0, "POST", "curtail", {}, "wrong");
+  const Json entries = trail(0, "action=curtail&outcome=refused&who=a+stranger");
+  EXPECT_EQ(entries.size(), 21);
+  EXPECT_EQ(entries[0]["from"], client_address);
+  EXPECT_THAT(entries[0].value("detail", ""), testing::HasSubstr("80 refusals before"));
+}
+
+TEST_F(TwoGateways, PageThroughALongTrailAndCopyItToAnEmptyDisk) {
+  constexpr std::size_t changes = 1'500;
+  for (std::size_t change = 0; change < changes; ++change) {
+    ask(0, {"PATCH", "/api/v1/accounts/ada", {{"Authorization", "Bearer secret"}}, R"({"role":"viewer"})"});
+    if (change % 7 == 0) ask(0, {"POST", "/api/v1/trust", {{"Authorization", "Bearer secret"}}});
+    if (change % 10 == 0) pass(1ms);
+  }
+  kill(1);
+  fs::remove_all(folder(1));
+  pass(3s);
+  start(1);
+  EXPECT_TRUE(until([&] {
+    std::multiset<std::string> ids;
+    for (std::string before;;) {
+      const Json page = call(1, "GET", "audit?action=account.change&limit=333" + before).body;
+      for (const Json& entry : page["entries"]) {
+        if (entry["outcome"] != "begun") ids.insert(entry.value("id", ""));
+      }
+      if (!page.contains("next")) break;
+      before = "&before=" + page.value("next", "");
+    }
+    return ids.size() == changes && std::ranges::adjacent_find(ids) == ids.end();
+  }));
+}
+
+class ThreeGateways : public TwoGateways {
+ protected:
+  ThreeGateways() : TwoGateways(3) {}
+};
+
+TEST_F(ThreeGateways, TakeTheWordOfOneThatHasBeenUpAllAlong) {
+  kill(2);
+  fs::remove_all(folder(2));
+  ASSERT_EQ(revoke_at(0)["outcome"], "saved");
+  kill(0);
+  start(2, /*waits=*/false);
+  expect_never_honoured_at(2);
+}
+
+TEST_F(ThreeGateways, DoNotTakeEachOthersWordWhenBothWereAway) {
+  kill(1);
+  kill(2);
+  revoke_at(0);
+  kill(0);
+  start(1, /*waits=*/false);
+  start(2, /*waits=*/false);
+  trail(1, "");
+  pass(3s);
+  EXPECT_EQ(status_with(1, token["token"]), 503);
+  start(0);
+  expect_never_honoured_at(2);
+}
+
+// One fault at a time: a gateway dies, perhaps with its disk, while tokens are made and revoked.
+TEST_F(ThreeGateways, NeverHonourATokenWhoseRevocationWasSaved) {
+  Random random{7};
+  std::vector<std::string> revoked;
+  for (int round = 0; round < 12; ++round) {
+    const int victim = static_cast<int>(random.below(3));
+    const int survivor = (victim + 1 + static_cast<int>(random.below(2))) % 3;
+    token = call(victim, "POST", "tokens", {{"name", "t"}}).body;
+    const bool dies_first = random.below(2) == 0;
+    if (dies_first) kill(victim);
+    ASSERT_EQ(revoke_at(dies_first ? survivor : victim)["outcome"], "saved");
+    revoked.push_back(token["token"]);
+    if (!dies_first) kill(victim);
+    if (random.below(2) == 0) fs::remove_all(folder(victim));
+    start(victim, /*waits=*/false);
+    expect_never_honoured_at(victim);
+    for (const std::string& old : revoked) EXPECT_EQ(status_with(victim, old), 401);
+  }
+}
+
+TEST(ALedgersFile, DropsWhatHasExpiredAndThenTheOldestButRemembersHowFarItCame) {
+  LedgerFile file{{}};
+  Stretch stretch{.life = 7, .through = 3'000};
+  for (std::int64_t number = 1; number <= stretch.through; ++number) {
+    stretch.rows.push_back({number, number, number, number <= 10 ? 50 : 9'000, "kind", "{}"});
+  }
+  file.write({stretch});
+  file.prune(100, INT64_MAX);
+  EXPECT_EQ(file.read(7, 0).rows.front().number, 11);
+  file.prune(100, 1'000);
+  EXPECT_GT(file.read(7, 0).rows.front().number, 1'000);
+  file.prune(10'000, INT64_MAX);
+  EXPECT_TRUE(file.read(7, 0).rows.empty());
+  EXPECT_EQ(file.read(7, 0).through, 3'000);
+}
+
+TEST(ALedger, GoesOnInANewLifeAfterDroppingWhatItsDiskWouldNotTake) {
+  const ScratchFolder folder;
+  LocalTime now;
+  ManualLoop loop{now};
+  Ledger ledger{loop, {.file = folder / "absent" / "ledger.db"}};
+  for (int entry = 0; entry < 70; ++entry) ledger.append("bulk", std::string(1 << 20, 'x'), 1h);
+  EXPECT_EQ(ledger.archive().take_dropped(), 64);
+
+  fs::create_directory(folder / "absent");
+  const auto until = [&](const std::function<bool()>& condition) {
+    return loop.turn_until([&] {
+      now += 1ms;
+      ledger.advance();
+      return condition();
+    });
+  };
+  ASSERT_TRUE(until([&] { return ledger.is_current(); }));
+  const Ledger::Place place = ledger.append("kind", {}, 1h);
+  EXPECT_TRUE(until([&] { return ledger.outlives_us(place); }));
+}
+
+}  // namespace
+}  // namespace tidal::gateway

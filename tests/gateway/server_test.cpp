@@ -1,0 +1,140 @@
+// Streams, crowds, TLS and the link between gateways, on real sockets.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/use_future.hpp>
+#include <boost/asio/write.hpp>
+#include <future>
+
+#include "gateway/client/client.hpp"
+#include "gateway/server/gateway_link.hpp"
+#include "gateway/server/http_server.hpp"
+#include "gateway/tls/authority.hpp"
+#include "os/scratch_folder.hpp"
+#include "os/socket_address.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+using testing::HasSubstr;
+
+// Gives /stream to a caller with a name, and {} to anyone else.
+class Streamer {
+ public:
+  explicit Streamer(HttpLimits limits, const std::filesystem::path& certificate = {})
+      : server_(io_, "127.0.0.1", 0, std::bind_front(&Streamer::handle, this), limits, certificate),
+        port_(server_.port()),
+        thread_([this] { io_.run(); }) {}
+  ~Streamer() { io_.stop(); }
+
+  [[nodiscard]] std::uint16_t port() const { return port_; }
+
+  tcp::socket connect(std::string_view greeting) {
+    tcp::socket socket{io_};
+    socket.connect({asio::ip::address_v4::loopback(), port_});
+    asio::write(socket, asio::buffer(greeting));
+    return socket;
+  }
+
+  tcp::socket watch() {
+    tcp::socket socket = connect("GET /stream HTTP/1.1\r\n\r\n");
+    read_through(socket, "\r\n\r\n");
+    return socket;
+  }
+
+  void publish(const std::string& data) {
+    asio::post(io_, asio::use_future([&] { frames_.publish(event_frame("frame", data)); })).get();
+  }
+
+  static std::string read_through(tcp::socket& socket, std::string_view end) {
+    std::string text;
+    asio::read_until(socket, asio::dynamic_buffer(text), end);
+    return text;
+  }
+
+ private:
+  void handle(const HttpRequest& request, const Respond& respond) {
+    HttpResponse response = request.target == "/stream" ? stream_response(frames_) : json_response("{}");
+    if (response.events) response.caller = "ada";
+    respond(response);
+  }
+
+  Broadcast frames_;
+  asio::io_context io_;
+  HttpServer server_;
+  std::uint16_t port_;
+  std::jthread thread_;
+};
+
+TEST(AStream, SkipsFramesForASlowReaderAndDelaysNoOther) {
+  Streamer gateway{{.patience = 1h}};
+  tcp::socket slow = gateway.watch();
+  tcp::socket quick = gateway.watch();
+  constexpr int frames = 300;
+  const std::string bulk(100'000, 'x');
+  for (int frame = 1; frame <= frames; ++frame) {
+    gateway.publish(fmt::format("{}<{}>", bulk, frame));
+    Streamer::read_through(quick, fmt::format("<{}>\n\n", frame));
+  }
+  EXPECT_LT(Streamer::read_through(slow, fmt::format("<{}>\n\n", frames)).size(), 20 * bulk.size());
+}
+
+TEST(AStream, OutlastsAFloodOfIdlers) {
+  Streamer gateway{{.patience = 1h, .connections = 420}};
+  std::vector<tcp::socket> watchers;
+  while (watchers.size() < 400) watchers.push_back(gateway.watch());
+  std::vector<tcp::socket> idlers;
+  while (idlers.size() < 100) idlers.push_back(gateway.connect("GET / HT"));
+  watchers.push_back(gateway.watch());
+  gateway.publish("1");
+  for (tcp::socket& watcher : watchers) EXPECT_NO_THROW(Streamer::read_through(watcher, "data: 1"));
+}
+
+TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {
+  const ScratchFolder site;
+  const ScratchFolder other;
+  issue_certificate(site.path(), {"127.0.0.1"}, site.path());
+  issue_certificate(other.path(), {"127.0.0.1"}, other.path());
+  const Streamer gateway{{}, site / "gateway.pem"};
+  const auto ask = [&](const char* start, const std::filesystem::path& authority) {
+    return Client{{{fmt::format("{}:{}", start, gateway.port())}, "secret", authority}}.get("/").body;
+  };
+  EXPECT_EQ(ask("https://127.0.0.1", site / authority_file_name), "{}");
+  EXPECT_THAT(ask("https://127.0.0.1", other / authority_file_name), HasSubstr("not trusted"));
+  EXPECT_THAT(ask("https://127.0.0.1", ""), HasSubstr("not trusted"));
+  EXPECT_THAT(ask("https://localhost", site / authority_file_name), HasSubstr("mismatch"));
+  EXPECT_NE(ask("http://127.0.0.1", ""), "{}");
+  EXPECT_THROW(Streamer({}, site / authority_file_name), InputError);
+}
+
+TEST(TheLinkBetweenGateways, CarriesNothingForOneWithAnotherToken) {
+  std::vector<os::Descriptor> ports;
+  std::vector<Address> addresses;
+  while (addresses.size() < 3) {
+    addresses.push_back(bound_address(ports.emplace_back(os::reserve_tcp({INADDR_LOOPBACK, 0}))));
+  }
+  asio::io_context io;
+  std::vector<std::string> heard;
+  const auto answer = [&](std::string_view message) { return "re: " + heard.emplace_back(message); };
+  GatewayLink first{io, addresses, 0, "secret", answer};
+  GatewayLink second{io, addresses, 1, "secret", answer};
+  GatewayLink stranger{io, addresses, 2, "guess", answer};
+  const auto ask = [&](GatewayLink& link, std::uint16_t to, const char* message) {
+    std::optional<std::string> reply;
+    link.send(to, message, [&](const std::string& given) { reply = given; });
+    while (!reply) io.run_one();
+    return *reply;
+  };
+  EXPECT_EQ(ask(first, 1, "hello"), "re: hello");
+  EXPECT_EQ(ask(stranger, 1, "let me in"), "");
+  EXPECT_EQ(ask(first, 2, "hashes"), "");
+  EXPECT_THAT(heard, testing::ElementsAre("hello"));
+}
+
+}  // namespace
+}  // namespace tidal::gateway

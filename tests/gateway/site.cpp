@@ -1,0 +1,135 @@
+#include "gateway/site.hpp"
+
+#include "gateway/described.hpp"
+
+namespace tidal::gateway {
+
+Site::Site(std::uint16_t gateways) : machines(gateways) {
+  for (Machine& machine : machines) machine.array.run(ScriptedArray::warm_up);
+  for (int gateway = 0; gateway < gateways; ++gateway) start(gateway, /*waits=*/false);
+  for (int gateway = 0; gateway < gateways; ++gateway) {
+    EXPECT_TRUE(until([&] { return is_current(gateway); }));
+  }
+}
+
+void Site::start(int gateway, bool waits) {
+  Machine& machine = machines.at(gateway);
+  Schedule schedule = machine.array.schedule;
+  schedule.gateways.resize(machines.size());
+  schedule.config.gateways.resize(machines.size(), schedule.config.gateways.front());
+  const auto courier = [this, gateway, life = machine.lives](int to, std::string message,
+                                                             auto replied) {
+    letters_.push_back({gateway, life, to, machines[0].array.now + courier_patience,
+                        std::move(message), std::move(replied)});
+  };
+  create_directories(folder(gateway));
+  machine.api.emplace(machine.array.gateway, machine.loop,
+                      ApiSetup{.index = static_cast<std::uint16_t>(gateway),
+                               .schedule = schedule,
+                               .token = site_token,
+                               .folder = folder(gateway),
+                               .courier = courier,
+                               .hash_cost = HashCost::least});
+  EXPECT_TRUE(!waits || until([&] { return is_current(gateway); }));
+}
+
+void Site::kill(int gateway) {
+  Machine& machine = machines.at(gateway);
+  machine.array.gateway.set_listener({});
+  machine.api.reset();
+  ++machine.lives;
+}
+
+std::filesystem::path Site::folder(int gateway) const { return folders / std::to_string(gateway); }
+
+void Site::cut(int one, int other) { cuts_.insert({{one, other}, {other, one}}); }
+
+std::shared_ptr<Site::Answered> Site::ask(int gateway, HttpRequest request) {
+  request.from = client_address;
+  auto answered = std::make_shared<Answered>();
+  machines.at(gateway).api->handle(request, [=](const HttpResponse& response) {
+    *answered = {static_cast<unsigned>(response.status),
+                 Json::parse(*response.body, nullptr, /*allow_exceptions=*/false), response};
+    if (request.method == "OPTIONS") return;
+    EXPECT_THAT(departures(request.method, request.target, answered->status, *response.body),
+                testing::IsEmpty())
+        << request.method << ' ' << request.target;
+  });
+  return answered;
+}
+
+Site::Answered Site::call(int gateway, const std::string& method, const std::string& path,
+                          const Json& body, const std::string& token) {
+  const auto answered = ask(gateway, {method,
+                                      "/api/v1/" + path,
+                                      {{"Authorization", "Bearer " + token}},
+                                      body.is_null() ? "" : body.dump()});
+  EXPECT_TRUE(until([&] { return answered->status != 0; })) << path;
+  return *answered;
+}
+
+bool Site::until(const std::function<bool()>& condition) {
+  for (int steps = 0; !condition(); ++steps) {
+    if (steps == 5'000) return false;
+    std::this_thread::sleep_for(steps * 3us);
+    step();
+  }
+  return true;
+}
+
+void Site::pass(Duration span) {
+  for (; span > 0s; span -= 1ms) step();
+}
+
+void Site::leap(Duration span) {
+  for (Machine& machine : machines) machine.array.now += span;
+}
+
+bool Site::is_current(int gateway) {
+  return ask(gateway, {"GET", "/api/v1/gateways"})->body["ledger"] == "current";
+}
+
+void Site::add_account(int gateway, const std::string& name, const std::string& role) {
+  const Json account{{"name", name}, {"role", role}, {"password", password}};
+  EXPECT_EQ(call(gateway, "POST", "accounts", account).status, 201);
+}
+
+std::string Site::log_in(int gateway, const std::string& name) {
+  const Answered session = call(gateway, "POST", "session", {{"name", name}, {"password", password}}, "");
+  EXPECT_EQ(session.status, 201) << session.body;
+  return session.body.value("token", "");
+}
+
+unsigned Site::status_with(int gateway, const std::string& token) {
+  return call(gateway, "GET", "summary", {}, token).status;
+}
+
+Site::Json Site::trail(int gateway, const std::string& query) {
+  return call(gateway, "GET", "audit?" + query).body["entries"];
+}
+
+void Site::step() {
+  for (Machine& machine : machines) {
+    if (machine.api && !machine.is_paused) {
+      machine.loop.turn();
+      machine.api->advance();
+    }
+    machine.array.run(1ms);
+  }
+  for (Letter& letter : std::exchange(letters_, {})) deliver(std::move(letter));
+}
+
+// A dead gateway refuses at once, and one that is paused or cut off says nothing.
+void Site::deliver(Letter letter) {
+  const Machine& sender = machines[letter.from];
+  Machine& receiver = machines[letter.to];
+  if (sender.lives != letter.life) return;
+  const bool is_silent = receiver.is_paused || cuts_.contains({letter.from, letter.to});
+  if (sender.is_paused || (is_silent && sender.array.now < letter.deadline)) {
+    letters_.push_back(std::move(letter));
+  } else {
+    letter.replied(is_silent || !receiver.api ? "" : receiver.api->answer_gateway(letter.message));
+  }
+}
+
+}  // namespace tidal::gateway

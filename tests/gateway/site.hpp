@@ -1,0 +1,81 @@
+// Gateways with real files and worker threads, in virtual time, and a network that a test can cut.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <set>
+
+#include "gateway/api/api.hpp"
+#include "gateway/manual_loop.hpp"
+#include "gateway/scripted_array.hpp"
+#include "os/scratch_folder.hpp"
+
+namespace tidal::gateway {
+
+class Site : public testing::Test {
+ protected:
+  using Json = nlohmann::json;
+
+  static constexpr const char* site_token = "secret";
+  static constexpr const char* password = "correct horse battery";
+
+  struct Answered {
+    unsigned status = 0;  // until it comes
+    Json body;
+    HttpResponse response;
+  };
+
+  struct Machine {
+    ScriptedArray array;
+    ManualLoop loop{array.now};
+    std::optional<Api> api;
+    int lives = 0;
+    bool is_paused = false;
+  };
+
+  explicit Site(std::uint16_t gateways = 2);
+
+  // Each waits until it is current, unless it says otherwise.
+  void start(int gateway, bool waits = true);
+  void kill(int gateway);
+  [[nodiscard]] std::filesystem::path folder(int gateway) const;
+  void cut(int one, int other);
+  void heal() { cuts_.clear(); }
+
+  // Every answer is held against the description.
+  std::shared_ptr<Answered> ask(int gateway, HttpRequest request);
+  Answered call(int gateway, const std::string& method, const std::string& path,
+                const Json& body = {}, const std::string& token = site_token);
+
+  // Lets time pass, slowly enough for a disk. False after five virtual seconds.
+  bool until(const std::function<bool()>& condition);
+  void pass(Duration span);
+  void leap(Duration span);  // with nothing running meanwhile
+  bool is_current(int gateway);
+
+  void add_account(int gateway, const std::string& name, const std::string& role);
+  std::string log_in(int gateway, const std::string& name);
+  unsigned status_with(int gateway, const std::string& token);
+  Json trail(int gateway, const std::string& query);
+
+  std::string client_address = "192.0.2.7";
+  ScratchFolder folders;
+  std::deque<Machine> machines;
+
+ private:
+  struct Letter {
+    int from, life, to;
+    LocalTime deadline;
+    std::string message;
+    std::function<void(const std::string&)> replied;
+  };
+
+  void step();
+  void deliver(Letter letter);
+
+  std::vector<Letter> letters_;
+  std::set<std::pair<int, int>> cuts_;
+};
+
+}  // namespace tidal::gateway
