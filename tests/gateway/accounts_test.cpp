@@ -9,7 +9,6 @@
 namespace tidal::gateway {
 namespace {
 
-
 class Accounts : public Site {
  protected:
   Accounts() { add_account(0, "ada", "operator"); }
@@ -18,7 +17,8 @@ class Accounts : public Site {
     return call(0, "POST", "session", {{"name", name}, {"password", word}}, "").status;
   }
 
-  Answered from_page(const std::string& method, const std::string& origin, const std::string& host) {
+  Answered from_page(const std::string& method, const std::string& origin,
+                     const std::string& host) {
     return *ask(0, {method,
                     "/api/v1/summary",
                     {{"Origin", origin}, {"Host", host}, {"Authorization", "Bearer secret"}}});
@@ -37,8 +37,9 @@ TEST_F(Accounts, EveryReadIsAsDescribed) {
 }
 
 TEST(TheDescription, CatchesAResponseThatDepartsFromIt) {
-  EXPECT_THAT(departures("GET", "/api/v1/session", 200, R"({"role":"king","expires_utc_ms":"x","y":1})"),
-              testing::SizeIs(4));
+  EXPECT_THAT(
+      departures("GET", "/api/v1/session", 200, R"({"role":"king","expires_utc_ms":"x","y":1})"),
+      testing::SizeIs(4));
 }
 
 TEST_F(Accounts, EachRouteRefusesEveryRoleBelowItsOwn) {
@@ -47,10 +48,12 @@ TEST_F(Accounts, EachRouteRefusesEveryRoleBelowItsOwn) {
       {Right::none, "wrong"}, {Right::view, log_in(0, "vic")}, {Right::operate, log_in(0, "ada")}};
   for (const Route& route : machines[0].api->routes()) {
     const bool is_personal = std::regex_match(route.path, std::regex{"/api/v1/(session|tokens).*"});
-    EXPECT_TRUE(route.method == "GET" || is_personal || route.least >= Right::operate) << route.path;
+    EXPECT_TRUE(route.method == "GET" || is_personal || route.least >= Right::operate)
+        << route.path;
     for (const auto& [right, token] : tokens) {
       if (right >= route.least) continue;
-      const HttpRequest request{std::string{route.method}, route.path, {{"Authorization", "Bearer " + token}}};
+      const HttpRequest request{
+          std::string{route.method}, route.path, {{"Authorization", "Bearer " + token}}};
       EXPECT_EQ(ask(1, request)->status, right == Right::none ? 401 : 403) << route.path;
     }
   }
@@ -90,7 +93,9 @@ TEST_F(Accounts, ATokenNeverHasMoreRightThanItsOwnerAndGoesWithIt) {
   const std::string token = call(0, "POST", "tokens", {{"name", "t"}}, session).body["token"];
   EXPECT_EQ(call(0, "POST", "tokens", {{"name", "heir"}}, token).status, 403);
   EXPECT_EQ(call(0, "GET", "ledgers/accounts", {},
-                 call(0, "POST", "tokens", {{"name", "sites"}}).body["token"]).status, 403);
+                 call(0, "POST", "tokens", {{"name", "sites"}}).body["token"])
+                .status,
+            403);
 
   call(1, "PATCH", "accounts/ada", {{"role", "viewer"}});
   EXPECT_EQ(call(0, "GET", "session", {}, token).body["role"], "viewer");
@@ -116,7 +121,9 @@ TEST_F(Accounts, ANewPasswordEndsEveryOtherSession) {
   const std::string here = log_in(0, "ada");
   const std::string elsewhere = log_in(1, "ada");
   const auto change = [&](const char* old) {
-    return call(0, "POST", "session/password", {{"password", old}, {"new_password", "the spring tide"}}, here).status;
+    return call(0, "POST", "session/password",
+                {{"password", old}, {"new_password", "the spring tide"}}, here)
+        .status;
   };
   EXPECT_EQ(change("a wrong guess"), 403);
   EXPECT_EQ(change(password), 200);

@@ -111,7 +111,9 @@ TEST_F(TwoGateways, SetADamagedFileAsideAndFetchItAgain) {
 
 TEST_F(TwoGateways, DoNotHonourWhatWasRevokedDuringAPause) {
   machines[1].is_paused = true;
-  const auto revoked = ask(0, {"DELETE", "/api/v1/tokens/" + token["id"].get<std::string>(), {{"Authorization", "Bearer secret"}}});
+  const auto revoked = ask(0, {"DELETE",
+                               "/api/v1/tokens/" + token["id"].get<std::string>(),
+                               {{"Authorization", "Bearer secret"}}});
   pass(900ms);
   EXPECT_EQ(revoked->status, 0);
   ASSERT_TRUE(until([&] { return revoked->status != 0; }));
@@ -145,7 +147,9 @@ TEST_F(TwoGateways, WorkWithFullDisksAndWriteItAllLater) {
   const rlimit full{0, usual.rlim_max};
   (void)std::signal(SIGXFSZ, SIG_IGN);
   ::setrlimit(RLIMIT_FSIZE, &full);
-  const auto revoked = ask(0, {"DELETE", "/api/v1/tokens/" + token["id"].get<std::string>(), {{"Authorization", "Bearer secret"}}});
+  const auto revoked = ask(0, {"DELETE",
+                               "/api/v1/tokens/" + token["id"].get<std::string>(),
+                               {{"Authorization", "Bearer secret"}}});
   const std::size_t stops = order(0, {{"turbines", {1}}, {"run", false}});
   pass(3s);
   const bool says_so = until([&] { return call(0, "GET", "gateways").body["disk"] == "failing"; });
@@ -196,7 +200,10 @@ TEST_F(TwoGateways, NoteRefusalsButCannotBeFloodedWithThem) {
 TEST_F(TwoGateways, PageThroughALongTrailAndCopyItToAnEmptyDisk) {
   constexpr std::size_t changes = 1'500;
   for (std::size_t change = 0; change < changes; ++change) {
-    ask(0, {"PATCH", "/api/v1/accounts/ada", {{"Authorization", "Bearer secret"}}, R"({"role":"viewer"})"});
+    ask(0, {"PATCH",
+            "/api/v1/accounts/ada",
+            {{"Authorization", "Bearer secret"}},
+            R"({"role":"viewer"})"});
     if (change % 7 == 0) ask(0, {"POST", "/api/v1/trust", {{"Authorization", "Bearer secret"}}});
     if (change % 10 == 0) pass(1ms);
   }

@@ -25,8 +25,6 @@ class ManualLoop : public Loop {
 
   void step_wall_clock(UtcTime::duration step) { utc_at_zero_ += step; }
 
-  void step_wall_clock(UtcTime::duration span) { utc_at_zero_ += span; }
-
   // Runs what has been posted so far.
   void turn() {
     std::unique_lock lock{mutex_};
@@ -47,7 +45,6 @@ class ManualLoop : public Loop {
 
  private:
   const LocalTime& now_;
-  UtcTime utc_at_zero_{1'800'000'000s};
   UtcTime utc_at_zero_{1'800'000'000s};
   std::mutex mutex_;
   std::vector<std::function<void()>> tasks_;

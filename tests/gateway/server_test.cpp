@@ -59,7 +59,8 @@ class Streamer {
 
  private:
   void handle(const HttpRequest& request, const Respond& respond) {
-    HttpResponse response = request.target == "/stream" ? stream_response(frames_) : json_response("{}");
+    HttpResponse response =
+        request.target == "/stream" ? stream_response(frames_) : json_response("{}");
     if (response.events) response.caller = "ada";
     respond(response);
   }
@@ -102,7 +103,9 @@ TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {
   issue_certificate(other.path(), {"127.0.0.1"}, other.path());
   const Streamer gateway{{}, site / "gateway.pem"};
   const auto ask = [&](const char* start, const std::filesystem::path& authority) {
-    return Client{{{fmt::format("{}:{}", start, gateway.port())}, "secret", authority}}.get("/").body;
+    return Client{{{fmt::format("{}:{}", start, gateway.port())}, "secret", authority}}
+        .get("/")
+        .body;
   };
   EXPECT_EQ(ask("https://127.0.0.1", site / authority_file_name), "{}");
   EXPECT_THAT(ask("https://127.0.0.1", other / authority_file_name), HasSubstr("not trusted"));
@@ -120,7 +123,9 @@ TEST(TheLinkBetweenGateways, CarriesNothingForOneWithAnotherToken) {
   }
   asio::io_context io;
   std::vector<std::string> heard;
-  const auto answer = [&](std::string_view message) { return "re: " + heard.emplace_back(message); };
+  const auto answer = [&](std::string_view message) {
+    return "re: " + heard.emplace_back(message);
+  };
   GatewayLink first{io, addresses, 0, "secret", answer};
   GatewayLink second{io, addresses, 1, "secret", answer};
   GatewayLink stranger{io, addresses, 2, "guess", answer};

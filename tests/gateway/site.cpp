@@ -95,7 +95,8 @@ void Site::add_account(int gateway, const std::string& name, const std::string& 
 }
 
 std::string Site::log_in(int gateway, const std::string& name) {
-  const Answered session = call(gateway, "POST", "session", {{"name", name}, {"password", password}}, "");
+  const Answered session =
+      call(gateway, "POST", "session", {{"name", name}, {"password", password}}, "");
   EXPECT_EQ(session.status, 201) << session.body;
   return session.body.value("token", "");
 }

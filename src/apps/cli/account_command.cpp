@@ -57,8 +57,13 @@ class Verb {
   Verb& with_password() { return with_file("--password-file", flags_->password_file); }
   Verb& with_new_password() { return with_file("--new-password-file", flags_->new_password_file); }
 
-  Verb& explained(const char* footer) {
-    command_->footer(footer);
+  Verb& explained(const std::string& footer) {
+    command_->footer(footer + "\n");
+    return *this;
+  }
+
+  Verb& like(const std::string& example) {
+    command_->footer(command_->get_footer() + "Example: tidal " + example);
     return *this;
   }
 
@@ -81,13 +86,14 @@ void add_session_commands(CLI::App& app) {
   Verb{app, "login", "Give later commands in your own name, for 12 hours"}
       .named("name", "Your account's")
       .with_password()
-      .explained("Example: tidal login ada --gateway https://10.0.8.1:8080 --ca authority.crt")
+      .like("login ada --gateway https://10.0.8.1:8080 --ca authority.crt")
       .does([](const Flags& flags) {
         gateway::log_in(flags.gateway.whereabouts(), flags.name,
                         gateway::read_password(flags.password_file, "Password: "),
                         flags.gateway.output());
       });
   CLI::App* logout = app.add_subcommand("logout", "End that session, at every gateway");
+  logout->footer("Example: tidal logout");
   const CLI::Option* json = logout->add_flag("--json")->description("Print JSON");
   logout->footer("Example: tidal logout");
   logout->callback(
@@ -95,12 +101,14 @@ void add_session_commands(CLI::App& app) {
 }
 
 void add_account_verbs(CLI::App& account) {
-  Verb{account, "list", "Every account"}.does(
-      [](const Flags& flags) { flags.gateway.open().get(accounts_path, gateway::accounts_page); });
+  Verb{account, "list", "Every account"}.like("account list").does([](const Flags& flags) {
+    flags.gateway.open().get(accounts_path, gateway::accounts_page);
+  });
   Verb{account, "add", "Make an account"}
       .named("name", "Small letters, digits and ._-")
       .with_role(true)
       .with_password()
+      .like("account add ada --role engineer")
       .does([](const Flags& flags) {
         flags.send("POST", accounts_path,
                    {{"name", flags.name},
@@ -110,22 +118,26 @@ void add_account_verbs(CLI::App& account) {
   Verb{account, "change", "Give an account another role"}
       .named("name", "The account's")
       .with_role(true)
+      .like("account change ada --role viewer")
       .does([](const Flags& flags) {
         flags.send("PATCH", flags.path_in(accounts_path), {{"role", flags.role}});
       });
   Verb{account, "reset", "Give an account another password, and end its sessions"}
       .named("name", "The account's")
       .with_password()
+      .like("account reset ada")
       .does([](const Flags& flags) {
         flags.send("PATCH", flags.path_in(accounts_path),
                    {{"password", gateway::read_new_password(flags.password_file)}});
       });
   Verb{account, "remove", "Remove an account, with its sessions and tokens"}
       .named("name", "The account's")
+      .like("account remove ada")
       .does([](const Flags& flags) { flags.send("DELETE", flags.path_in(accounts_path)); });
   Verb{account, "password", "Change your own password, after `tidal login`"}
       .with_password()
       .with_new_password()
+      .like("account password")
       .does([](const Flags& flags) {
         flags.send("POST", "/api/v1/session/password",
                    {{"password", gateway::read_password(flags.password_file, "Password: ")},
@@ -136,6 +148,7 @@ void add_account_verbs(CLI::App& account) {
           "A gateway that starts while no other answers honours only the site token, because "
           "its disk may lack a revocation. If the others will be down for long, run this "
           "with the site token, and revoke again whatever was revoked while it was away.")
+      .like("account trust --gateway http://127.0.0.1:8080 --token-file gateway.token")
       .does([](const Flags& flags) {
         flags.send("POST", "/api/v1/trust", {}, [](std::string_view) {
           return std::string{
@@ -145,12 +158,15 @@ void add_account_verbs(CLI::App& account) {
 }
 
 void add_token_verbs(CLI::App& token) {
-  Verb{token, "list", "Your tokens; for an engineer, everyone's"}.does(
-      [](const Flags& flags) { flags.gateway.open().get(tokens_path, gateway::tokens_page); });
+  Verb{token, "list", "Your tokens; for an engineer, everyone's"}
+      .like("token list")
+      .does(
+          [](const Flags& flags) { flags.gateway.open().get(tokens_path, gateway::tokens_page); });
   Verb{token, "add", "Make a token, with your own role unless you name a lower"}
       .named("name", "What it is for")
       .with_role(false)
       .with_days()
+      .like("token add prometheus --role viewer > token")
       .does([](const Flags& flags) {
         Json body{{"name", flags.name}, {"days", flags.days}};
         if (!flags.role.empty()) body["role"] = flags.role;
@@ -158,6 +174,7 @@ void add_token_verbs(CLI::App& token) {
       });
   Verb{token, "revoke", "End a token, at every gateway"}
       .named("id", "As `tidal token list` shows it")
+      .like("token revoke 6462cd80e82301a7")
       .does([](const Flags& flags) { flags.send("DELETE", flags.path_in(tokens_path)); });
 }
 

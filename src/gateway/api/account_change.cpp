@@ -88,10 +88,17 @@ void AccountChange::refuse(HttpStatus status, const std::string& detail) const {
   respond_(problem_response(status, detail));
 }
 
+// Whatever is called saved has its entry in the audit trail saved as well.
 void AccountChange::finish(Receipt receipt, HttpStatus status, nlohmann::json answer) const {
-  conclude_(receipt.saved ? Conclusion{"saved"}
-                          : Conclusion{"done", fmt::format("copies on disk: {}", receipt.copies)});
-  respond_(json_response(with_receipt(std::move(answer), receipt).dump(), status));
+  const HttpResponse response =
+      json_response(with_receipt(std::move(answer), receipt).dump(), status);
+  if (receipt.saved) {
+    conclude_({.outcome = "saved",
+               .settled = [respond = respond_, response](Receipt) { respond(response); }});
+  } else {
+    conclude_({"done", fmt::format("copies on disk: {}", receipt.copies)});
+    respond_(response);
+  }
 }
 
 Ledger::Settled AccountChange::when_settled(HttpStatus status) const {

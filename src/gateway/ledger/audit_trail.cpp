@@ -45,7 +45,7 @@ void AuditTrail::perform(const Deed& deed, const Act& act) {
 }
 
 void AuditTrail::note(const Deed& deed, const Conclusion& conclusion) {
-  ledger_.append("deed", body_of(deed, conclusion), kept_for);
+  ledger_.append("deed", body_of(deed, conclusion), kept_for, conclusion.settled);
 }
 
 void AuditTrail::advance() {
@@ -65,7 +65,7 @@ void AuditTrail::act_on_first() {
   const Pending first = std::move(pending_.front());
   pending_.pop_front();
   first.act([this, place = first.place](const Conclusion& conclusion) {
-    ledger_.annex(place, "conclusion", body_of(conclusion), kept_for);
+    ledger_.annex(place, "conclusion", body_of(conclusion), kept_for, conclusion.settled);
   });
 }
 

@@ -26,8 +26,9 @@ struct Deed {
 struct Conclusion {
   std::string outcome;  // "saved", "done", "refused" or "unknown"
   std::string detail;
-  Cycle cycle;            // from which it holds; zero for the array's present one
-  nlohmann::json before;  // if that was not known until now
+  Cycle cycle;              // from which it holds; zero for the array's present one
+  nlohmann::json before;    // if that was not known until now
+  Ledger::Settled settled;  // for one who waits until the whole entry is saved
 };
 
 class AuditTrail {

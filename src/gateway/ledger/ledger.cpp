@@ -54,8 +54,10 @@ Ledger::Place Ledger::append(std::string kind, const nlohmann::json& body, Durat
   return place;
 }
 
-void Ledger::annex(Place earlier, std::string kind, const nlohmann::json& body, Duration keep) {
-  write(earlier, std::move(kind), body, keep);
+void Ledger::annex(Place earlier, std::string kind, const nlohmann::json& body, Duration keep,
+                   Settled settled) {
+  const Place place = write(earlier, std::move(kind), body, keep);
+  if (settled) waiters_.push_back({place, loop_.now() + usual_patience, std::move(settled)});
 }
 
 Ledger::Place Ledger::write(Place place, std::string kind, const nlohmann::json& body,

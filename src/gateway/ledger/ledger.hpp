@@ -59,6 +59,8 @@ class Ledger {
   using Fold = std::function<void(const LedgerEntry&)>;
   using Settled = std::function<void(Receipt)>;
 
+  static constexpr Duration usual_patience = 2 * courier_patience;
+
   // Of an entry that this gateway wrote.
   struct Place {
     Stamp stamp;
@@ -76,10 +78,11 @@ class Ledger {
   // is saved and every gateway in touch has it, or that cannot be, or `patience` is spent. The
   // entry stands either way.
   Place append(std::string kind, const nlohmann::json& body, Duration keep, Settled settled = {},
-               Duration patience = 2 * courier_patience);
+               Duration patience = usual_patience);
 
   // An entry with the stamp and time of an earlier one, so that the file has them side by side.
-  void annex(Place earlier, std::string kind, const nlohmann::json& body, Duration keep);
+  void annex(Place earlier, std::string kind, const nlohmann::json& body, Duration keep,
+             Settled settled);
 
   // Entries from another gateway or a backup. False if earlier ones are missing.
   bool take(Stretch stretch);

@@ -16,8 +16,8 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-// Not for more, or a full house would have no room for anyone to log in.
-constexpr std::size_t a_stranger_counts_for = 16;
+// Strangers go first, but not the last few, or a full house would have no room to log in.
+constexpr std::size_t places_for_strangers = 16;
 
 }  // namespace
 
@@ -71,10 +71,15 @@ asio::awaitable<void> Crowd::accept(tcp::acceptor& acceptor, std::size_t most,
 
 void Crowd::make_room(std::size_t most) {
   std::size_t count = 0;
-  for (const auto& [owner, sockets] : *by_owner_) count += sockets.size();
+  std::size_t strangers = 0;
+  for (const auto& [owner, sockets] : *by_owner_) {
+    count += sockets.size();
+    strangers += owner.is_stranger ? sockets.size() : 0;
+  }
   if (count < most) return;
-  const auto greediest = std::ranges::max_element(*by_owner_, {}, [](const auto& owned) {
-    return owned.second.size() * (owned.first.is_stranger ? a_stranger_counts_for : 1);
+  const auto greediest = std::ranges::max_element(*by_owner_, {}, [&](const auto& owned) {
+    const bool is_due = owned.first.is_stranger == (strangers > places_for_strangers);
+    return std::pair{is_due, owned.second.size()};
   });
   boost::system::error_code ignored;
   greediest->second.extract(greediest->second.begin()).mapped()->close(ignored);
