@@ -92,7 +92,7 @@ TEST_F(People, RestoreABackupIntoAnEmptySite) {
   tidal({"set", "--turbine", "1", "--power-kw", "7", "--stop"});
   const Json parameter = get("/api/v1/parameters")["parameters"][0];
   const std::string name = parameter["name"];
-  tidal({"parameters", "--turbine", "0", "--set", name + '=' + parameter["minimum"].dump()});
+  tidal({"parameters", "set", "--turbine", "0", name + '=' + parameter["minimum"].dump()});
   ASSERT_TRUE(eventually([&] {
     return ask(1, access_.token, "/api/v1/status").body.find("7000,") != std::string::npos;
   }));

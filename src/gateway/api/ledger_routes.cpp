@@ -76,8 +76,12 @@ void LedgerRoutes::get_gateways(const Call& call) {
 }
 
 void LedgerRoutes::trust_disk(const Call& call) {
-  ledger_.assume_current();
-  call.respond(json_response(R"({"ledger":"current"})"));
+  // Not before the disk has been read, or is known to be unreadable.
+  const auto trust = [this, respond = call.respond](const auto&...) {
+    ledger_.assume_current();
+    respond(json_response(R"({"ledger":"current"})"));
+  };
+  ledger_.archive().read([](LedgerFile&) {}, trust, trust);
 }
 
 void LedgerRoutes::get_audit(const Call& call) {

@@ -36,14 +36,15 @@ void Archive::add(Stretch stretch) {
 
 void Archive::advance(bool in_a_hurry) {
   const LocalTime now = loop_.now();
-  if (working_since_ || (now < next_write_ && (has_failed_ || !in_a_hurry))) return;
-  if (needs_opening_) {
-    open();
-  } else if (!unwritten_.empty()) {
+  if (working_since_) return;
+  const bool is_due = now >= next_write_ || (!has_failed_ && (in_a_hurry || !reads_.empty()));
+  if (is_due && needs_opening_) return open();
+  if (is_due && !unwritten_.empty()) {
     write();
-  } else if (now >= next_prune_) {
+  } else if (is_due && now >= next_prune_) {
     prune();
   }
+  for (const auto& start : std::exchange(reads_, {})) start();
 }
 
 bool Archive::is_failing() const {

@@ -30,14 +30,15 @@ class Archive {
   // Runs `job` on the file, off the loop, after writing what has been added.
   template <typename Job, typename Done>
   void read(Job job, Done done, const Worker::Failed& failed) {
+    reads_.emplace_back(
+        [=, this] { worker_.run([this, job] { return on_file(job); }, done, failed); });
     advance(/*in_a_hurry=*/true);
-    worker_.run([this, job] { return on_file(job); }, std::move(done), failed);
   }
 
   [[nodiscard]] const Marks& synced() const { return synced_; }
   [[nodiscard]] bool is_failing() const;
   [[nodiscard]] bool is_behind() const;  // so it should be sent only what cannot wait
-  [[nodiscard]] std::size_t backlog() const { return worker_.backlog(); }
+  [[nodiscard]] std::size_t backlog() const { return reads_.size() + worker_.backlog(); }
 
   // How many entries were dropped unwritten since this was last asked.
   std::size_t take_dropped() { return std::exchange(dropped_, 0); }
@@ -73,6 +74,7 @@ class Archive {
   std::vector<Stretch> unwritten_;
   std::size_t unwritten_bytes_ = 0;
   std::size_t dropped_ = 0;
+  std::vector<std::function<void()>> reads_;  // that wait for those to be handed to the worker
   std::optional<LocalTime> working_since_;
   LocalTime next_write_;
   LocalTime next_prune_;
