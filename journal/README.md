@@ -21,6 +21,7 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 - [watching](watching.md): alarms without an owner, and a stop that nobody saw
 - [modbus](modbus.md): a library that blocks, on a thread that may not
 - [records](records.md): 3.5 billion commands a day, and a full disk
+- [installing](installing.md): a host that finds out it is wrong, and that no forger can tell so
 - [processes](processes.md): 1,200 real controllers
 - [cold-wakes](cold-wakes.md): where their CPU goes
 - [system-calls](system-calls.md): plain calls against batching and io_uring

@@ -5,6 +5,7 @@ trap 'jobs -p | xargs -r kill' EXIT
 
 step() { printf '\n== %s (%d s)\n' "$1" $SECONDS; }
 play() { ansible-playbook "$playbooks/$1" "${@:2}" >play.log || { cat play.log; false; }; }
+limits() { tidal status --dir site --json | grep -o '"power_limit_w": *[0-9]*'; }
 version_is() { [[ $(ansible tidal --one-line -a 'dpkg-query --show tidal' | grep -c "tidal.*$1") == 5 ]]; }
 
 step "Install"
@@ -37,6 +38,9 @@ tidal status --dir site | sed -n 1p
 ssh 10.77.0.4 'for pid in $(cat /sys/fs/cgroup/{,unified/}system.slice/*tidal*/*/cgroup.procs 2>/dev/null); do
   echo $(stat -c %U /proc/$pid) $(cat /proc/$pid/comm) $(grep -E "CapBnd|Seccomp:" /proc/$pid/status)
 done | sort | uniq -c'
+
+python3 -c 'import secrets; print(secrets.token_hex())' >password
+tidal account add ada --role engineer --dir site <password
 
 python3 /srv/operators.py site &
 operators=$!
@@ -74,6 +78,8 @@ tidal hosts --dir site
 step "What the operators saw"
 kill $operators
 wait $operators
+tidal backup site.backup --dir site
+backed_up=$(limits)
 
 step "Cycles without a command, by the plant's records"
 ssh 10.77.0.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tidal export /var/lib/tidal >&2 &&
@@ -81,3 +87,15 @@ ssh 10.77.0.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tid
     $7 == 1 && $6 != "control" { ++stops }
     $7 == 1 && $6 == "control" { ++commands; if ($1 in last) missed += $2 - last[$1] - 1; last[$1] = $2 }
     END { printf "%d commands, %d cycles missed, %d stops\n", commands, missed, stops; exit stops > 0 }'
+
+step "Lose every disk, and restore the backup"
+ansible tidal --become -m shell -a 'systemctl stop "tidal-*.service" && rm -r /var/lib/tidal/*' >/dev/null
+play deploy.yml -e package=/srv/tidal.deb
+for host in 0 1 2 3; do tidal wait $host --dir site >/dev/null; done
+tidal restore site.backup --setpoints --ledgers --dir site
+sleep 1
+[[ $(limits) == "$backed_up" ]]
+tidal login ada --dir site <password
+tidal audit --limit 3
+
+step "The rehearsal has passed"
