@@ -3,7 +3,7 @@ set -euo pipefail
 export LC_ALL=C.UTF-8 ANSIBLE_INVENTORY=site/inventory.yml playbooks=/usr/share/tidal/ansible
 trap 'jobs -p | xargs -r kill' EXIT
 
-step() { printf '\n== %s (%d s)\n' "$1" $SECONDS; }
+step() { printf '\n== %s  %s\n' "$1" "$(tidal status --dir site 2>/dev/null | grep -o '^cycle [0-9]*')"; }
 play() { ansible-playbook "$playbooks/$1" "${@:2}" >play.log || { cat play.log; false; }; }
 limits() { tidal status --dir site --json | grep -o '"power_limit_w": *[0-9]*'; }
 version_is() { [[ $(ansible tidal --one-line -a 'dpkg-query --show tidal' | grep -c "tidal.*$1") == 5 ]]; }
@@ -69,10 +69,12 @@ version_is "$(dpkg-deb --field /srv/tidal.deb Version)"
 
 step "Lose host 1, and replace it by an empty machine with another address"
 ssh 10.77.0.2 sudo systemctl poweroff --force || true
+tidal drain 1 --dir site
 sed -i 's/"10.77.0.2"/"10.77.0.6"/' site/array.toml
 tidal init site
 play deploy.yml -e package=/srv/tidal.deb
 tidal wait 1 --dir site
+tidal undrain 1 --dir site
 tidal hosts --dir site
 
 step "What the operators saw"
@@ -84,14 +86,19 @@ backed_up=$(limits)
 step "Cycles without a command, by the plant's records"
 ssh 10.77.0.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tidal export /var/lib/tidal >&2 &&
   sudo cat /var/lib/tidal/commands.csv' | awk -F, '
-    $7 == 1 && $6 != "control" { ++stops }
-    $7 == 1 && $6 == "control" { ++commands; if ($1 in last) missed += $2 - last[$1] - 1; last[$1] = $2 }
+    $7 != 1 { next }
+    $6 != "control" { ++stops; next }
+    $1 in last && $2 > last[$1] + 1 {
+      printf "turbine %d missed %d after cycle %d\n", $1, $2 - last[$1] - 1, last[$1]
+      missed += $2 - last[$1] - 1
+    }
+    { ++commands; last[$1] = $2 }
     END { printf "%d commands, %d cycles missed, %d stops\n", commands, missed, stops; exit stops > 0 }'
 
 step "Lose every disk, and restore the backup"
 ansible tidal --become -m shell -a 'systemctl stop "tidal-*.service" && rm -r /var/lib/tidal/*' >/dev/null
 play deploy.yml -e package=/srv/tidal.deb
-for host in 0 1 2 3; do tidal wait $host --dir site >/dev/null; done
+for host in 0 1 2 3; do tidal wait $host --dir site; done
 tidal restore site.backup --setpoints --ledgers --dir site
 sleep 1
 [[ $(limits) == "$backed_up" ]]

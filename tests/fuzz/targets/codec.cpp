@@ -1,6 +1,7 @@
 // The decoder takes only what the encoder could have made, so equal values have equal bytes.
 #include "fuzz/insider.hpp"
 #include "fuzz/target.hpp"
+#include "os/roll_call/calls.hpp"
 #include "record/records.hpp"
 
 namespace tidal::fuzz {
@@ -32,6 +33,8 @@ std::vector<Input> seeds() {
 std::size_t try_input(Bytes input) {
   round_trip<Message>(input);
   round_trip<Entry>(input);
+  round_trip<os::Signed<os::Call>>(input);
+  round_trip<os::Signed<os::Answer>>(input);
   return 1;
 }
 
