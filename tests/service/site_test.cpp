@@ -243,6 +243,13 @@ TEST_F(Site, AHostDoesNotGetTwoStepsOfARotationAheadOfARunningPeer) {
     eager.signal(SIGHUP);
     EXPECT_TRUE(says(eager, outcome)) << eager.output();
   }
+
+  // Once it has been replaced, as a stolen one would be, it holds nobody back.
+  ArrayConfig replaced = config_;
+  replaced.hosts[1].ports.address += "0";
+  os::write_private_file(host_folder(0) / "array.toml", to_toml({replaced}));
+  eager.signal(SIGHUP);
+  EXPECT_TRUE(says(eager, "step there\nThe new keyring is in force")) << eager.output();
 }
 
 TEST_F(Site, DoctorsAnswerEachOtherBeforeTheArrayRuns) {

@@ -16,6 +16,7 @@
 #include "os/termination.hpp"
 #include "os/true_clock.hpp"
 #include "record/run_info.hpp"
+#include "schedule/plan.hpp"
 
 namespace tidal {
 namespace {
@@ -47,7 +48,9 @@ os::Launch launch_for(const ShareOptions& options, const SiteConfig& site) {
 class RunningShare {
  public:
   explicit RunningShare(const ShareOptions& options)
-      : site_(read_config(options.config)), launch_(launch_for(options, site_)) {
+      : config_file_(options.config),
+        site_(read_config(config_file_)),
+        launch_(launch_for(options, site_)) {
     stand_by_keyring();
     try {
       write_run_info(launch_.run, describe_run("tidal host", RunKind::service, launch_.schedule));
@@ -94,13 +97,7 @@ class RunningShare {
       if (!os::is_within_one_step(launch_.keyring, keyring)) {
         throw InputError(file.string() + " skips a step of a rotation, or is another site's");
       }
-      const std::string behind =
-          os::who_takes(os::Stance::other_keys,
-                        os::call_roll(launch_.schedule, launch_.share, keyring, key_trial_span));
-      if (!behind.empty()) {
-        throw InputError(fmt::format("{} would not understand {}; finish the last step there",
-                                     behind, file.string()));
-      }
+      require_peers_to_understand(keyring);
       supervisor_.rekey(keyring);
       launch_.keyring = std::move(keyring);
       stand_by_keyring();
@@ -108,6 +105,16 @@ class RunningShare {
     } catch (const InputError& error) {
       say(fmt::format("Keeping the old keyring: {}", error.what()));
     }
+  }
+
+  // Peers are sought where the config now says, so a machine that was replaced cannot object.
+  void require_peers_to_understand(const Keyring& keyring) const {
+    Schedule schedule = plan(read_config(config_file_).array);
+    if (schedule.fingerprint != launch_.schedule.fingerprint) schedule = launch_.schedule;
+    const std::string behind = os::who_takes(
+        os::Stance::other_keys, os::call_roll(schedule, launch_.share, keyring, key_trial_span));
+    if (behind.empty()) return;
+    throw InputError(behind + " would not understand the new one; finish the last step there");
   }
 
   // A signal has no answer, so deploy/reload looks at the copy to learn whether it was obeyed.
@@ -118,6 +125,7 @@ class RunningShare {
     }
   }
 
+  std::filesystem::path config_file_;
   SiteConfig site_;
   os::Launch launch_;
   os::Supervisor supervisor_{launch_};
