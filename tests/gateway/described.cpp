@@ -103,7 +103,8 @@ Faults departures(const std::string& method, const std::string& target, unsigned
   }
   Faults faults;
   for (const auto& content : response->at("content").items()) {
-    if (!content.key().ends_with("json")) continue;
+    const bool is_event = content.key() == "text/event-stream" && !body.empty();
+    if (!content.key().ends_with("json") && !is_event) continue;
     check(Json::parse(body), content.value().at("schema"), "", faults);
   }
   return faults;

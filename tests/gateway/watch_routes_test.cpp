@@ -1,8 +1,7 @@
 #include <gmock/gmock.h>
 
-#include <fstream>
-
 #include "gateway/api/api.hpp"
+#include "gateway/described.hpp"
 #include "gateway/manual_loop.hpp"
 #include "gateway/scripted_array.hpp"
 
@@ -10,6 +9,7 @@ namespace tidal::gateway {
 namespace {
 
 using Json = nlohmann::json;
+using testing::IsEmpty;
 
 class TheWatch : public testing::Test, protected ScriptedArray {
  protected:
@@ -33,7 +33,7 @@ class TheWatch : public testing::Test, protected ScriptedArray {
     }
   }
 
-  // Time stands still while a worker has the call.
+  // Time stands still while a worker has the call. Every answer is held against the description.
   HttpResponse call(const std::string& method, const std::string& path,
                     const std::string& body = "") {
     std::optional<HttpResponse> response;
@@ -44,7 +44,11 @@ class TheWatch : public testing::Test, protected ScriptedArray {
       api.advance();
       return response.has_value();
     }));
-    return response.value();
+    if (response.value().content_type.ends_with("json")) {
+      const auto status = static_cast<unsigned>(response->status);
+      EXPECT_THAT(departures(method, "/api/v1/" + path, status, *response->body), IsEmpty());
+    }
+    return *response;
   }
 
   Json get(const std::string& path) { return Json::parse(*call("GET", path).body); }
@@ -54,29 +58,6 @@ class TheWatch : public testing::Test, protected ScriptedArray {
     ASSERT_EQ(call("POST", "accounts", account.dump()).status, HttpStatus::created);
     account.erase("role");
     token = Json::parse(*call("POST", "session", account.dump()).body).at("token");
-  }
-
-  void expect_as_described(const Json& value, Json schema, const std::string& place) {
-    static const Json document = Json::parse(std::ifstream{TIDAL_SOURCE_DIR "/spec/openapi.json"});
-    if (schema.contains("$ref")) {
-      schema = document.at(Json::json_pointer{schema.value("$ref", "").substr(1)});
-    }
-    for (const std::string name : schema.value("required", Json::array())) {
-      EXPECT_TRUE(value.contains(name)) << place << " lacks " << name;
-    }
-    if (schema.contains("enum")) {
-      EXPECT_THAT(schema["enum"], testing::Contains(value)) << place;
-    }
-    if (!schema.contains("properties") && !schema.contains("items")) return;
-    for (const auto& part : value.items()) {
-      const Json inner = value.is_array() ? schema["items"] : schema["properties"][part.key()];
-      ASSERT_FALSE(inner.is_null()) << place << " has " << part.key();
-      expect_as_described(part.value(), inner, place + '.' + part.key());
-    }
-  }
-
-  void expect_as_described(const Json& value, const std::string& name) {
-    expect_as_described(value, {{"$ref", "#/components/schemas/" + name}}, name);
   }
 
   ManualLoop loop{now};
@@ -97,7 +78,7 @@ TEST_F(TheWatch, WritesEachFrameOnceForAllWatchersAndSendsReplicasNothing) {
   EXPECT_EQ(gateway.traffic().sent, sent);
 
   const Json frame = Json::parse(one->unsent->substr(one->unsent->find('{')));
-  expect_as_described(frame, "Frame");
+  EXPECT_THAT(departures("GET", "/api/v1/stream", 200, frame.dump()), IsEmpty());
   EXPECT_EQ(frame["alarms"]["high"], 1);
   EXPECT_EQ(frame["stops"][0]["cause"], "overspeed");
 }
@@ -108,13 +89,11 @@ TEST_F(TheWatch, AnswersAsDescribed) {
   pass(2s);
   call("POST", alarm + "/acknowledge");
   call("POST", alarm + "/shelve", R"({"for_s": 60})");
-  expect_as_described(get("alarms?show=all")["alarms"].at(0), "Alarm");
-  expect_as_described(get("cluster"), "Cluster");
-  expect_as_described(get("schedule"), "Schedule");
-  expect_as_described(get("history"), "ArrayHistory");
-  expect_as_described(get("stops")["stops"].at(0), "Stop");
+  for (const char* path :
+       {"alarms?show=all", "cluster", "schedule", "history", "stops", "stops/1-1000", "time"}) {
+    EXPECT_EQ(call("GET", path).status, HttpStatus::ok) << path;
+  }
   const Json history = get("turbines/1/history");
-  expect_as_described(history, "TurbineHistory");
   EXPECT_EQ(history["events"].at(1)["cycle"], start.value);
 }
 
