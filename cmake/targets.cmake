@@ -23,6 +23,7 @@ function(tidal_whole_program target top_layer)
                                              EXPORT_COMPILE_COMMANDS OFF) # or linted twice
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(${target} PRIVATE ${sodium_STATIC_LDFLAGS} ${xxhash_STATIC_LDFLAGS})
+  target_link_libraries(${target} PRIVATE $<$<CXX_COMPILER_ID:Clang>:atomic>)
   target_compile_definitions(${target} PRIVATE TIDAL_RELEASE=${release})
   target_compile_options(${target} PRIVATE -fPIE)
   target_link_options(${target} PRIVATE -static-pie LINKER:--gc-sections)
