@@ -79,10 +79,17 @@ TEST_F(Init, RunAgainItSpreadsAnEditAndReplacesNoSecret) {
   const std::string token = read_text_file(machine("10.1.0.9") / "gateway.token");
   const std::string edited = read_text_file(site_ / "array.toml") + "# edited\n";
   os::write_private_file(site_ / "array.toml", edited);
-  init_site(site_, std::nullopt);
+  EXPECT_FALSE(init_site(site_, std::nullopt).schedule_changed);
   EXPECT_EQ(read_text_file(machine("10.1.0.9") / "array.toml"), edited);
   EXPECT_EQ(read_text_file(machine("10.1.0.9") / "keyring"), keyring);
   EXPECT_EQ(read_text_file(machine("10.1.0.9") / "gateway.token"), token);
+}
+
+TEST_F(Init, AnEditThatChangesTheScheduleIsPointedOut) {
+  SiteConfig config = read_config(site_ / "array.toml");
+  ++config.array.turbines;
+  os::write_private_file(site_ / "array.toml", to_toml(config));
+  EXPECT_TRUE(init_site(site_, std::nullopt).schedule_changed);
 }
 
 TEST_F(Init, NeitherASiteNorALostKeyIsMadeAnew) {

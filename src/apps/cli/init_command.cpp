@@ -31,6 +31,22 @@ void add_sketch_flags(CLI::App& command, SiteSketch& sketch) {
       ->needs(turbines);
 }
 
+void print(const WrittenSite& written, const InitFlags& flags) {
+  if (flags.json) {
+    const nlohmann::json json{{"machines", written.machines},
+                              {"schedule_changed", written.schedule_changed}};
+    return fmt::print("{}\n", json.dump(2));
+  }
+  fmt::print(
+      "{0}/machines has a folder for each of {1} machines, to become its /etc/tidal.\n"
+      "The rest of {0} opens the whole site: keep it off them, and keep a copy.\n",
+      flags.site, written.machines.size());
+  if (written.schedule_changed) {
+    fmt::print(
+        "The schedule has CHANGED. If the array is running, stop all of it before you deploy.\n");
+  }
+}
+
 }  // namespace
 
 void add_init_command(CLI::App& app) {
@@ -38,20 +54,14 @@ void add_init_command(CLI::App& app) {
   auto* command = app.add_subcommand("init", "Write a site's config and keys, and each machine's");
   command->add_option("site", flags->site, "The site's folder")->type_name("DIR")->required();
   add_sketch_flags(*command, flags->sketch);
-  command->add_flag("--json", flags->json, "Print the machines' addresses as JSON");
+  command->add_flag("--json", flags->json, "Print JSON");
   command->footer(
       "Example: tidal init site --turbines 12 --hosts 10.0.1.{1..6} --plants 10.0.9.1 --gateways "
       "10.0.8.{1,2}\n\n"
       "After editing DIR/array.toml, run it again with only DIR. It replaces no key.");
   command->callback([flags] {
     const bool is_new = flags->sketch.turbines > 0;
-    const auto machines =
-        init_site(flags->site, is_new ? std::optional{flags->sketch} : std::nullopt);
-    if (flags->json) return fmt::print("{}\n", nlohmann::json{{"machines", machines}}.dump(2));
-    fmt::print(
-        "{0}/machines has a folder for each of {1} machines, to become its /etc/tidal.\n"
-        "The rest of {0} opens the whole site: keep it off them, and keep a copy.\n",
-        flags->site, machines.size());
+    print(init_site(flags->site, is_new ? std::optional{flags->sketch} : std::nullopt), *flags);
   });
 }
 

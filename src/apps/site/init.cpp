@@ -70,9 +70,17 @@ os::SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
   return has_machines ? os::SiteKeys::read(file) : os::SiteKeys::read_or_draw(file);
 }
 
+bool gives_another(const fs::path& config, const Schedule& schedule) {
+  try {
+    return plan(read_config(config).array).fingerprint != schedule.fingerprint;
+  } catch (const InputError&) {
+    return false;  // one that is missing or damaged gives none
+  }
+}
+
 }  // namespace
 
-std::vector<std::string> init_site(const fs::path& site, const std::optional<SiteSketch>& sketch) {
+WrittenSite init_site(const fs::path& site, const std::optional<SiteSketch>& sketch) {
   const fs::path file = site / config_name;
   if (std::error_code absent; fs::exists(file, absent) == sketch.has_value()) {
     throw InputError(file.string() +
@@ -89,13 +97,15 @@ std::vector<std::string> init_site(const fs::path& site, const std::optional<Sit
     os::write_private_file(file, text);
   }
   os::write_keyrings(site, schedule, site_keys_of(site, schedule.config));
-  std::vector<std::string> machines = os::machine_addresses(schedule.config);
-  for (const std::string& address : machines) {
-    os::write_private_file(os::machine_folder(site, address) / config_name, text);
+  WrittenSite written{os::machine_addresses(schedule.config)};
+  for (const std::string& address : written.machines) {
+    const fs::path copy = os::machine_folder(site, address) / config_name;
+    written.schedule_changed = written.schedule_changed || gives_another(copy, schedule);
+    os::write_private_file(copy, text);
   }
   equip_gateways(site, schedule.config);
   os::write_private_file(site / "inventory.yml", inventory_of(schedule));
-  return machines;
+  return written;
 }
 
 }  // namespace tidal

@@ -15,9 +15,13 @@
 
 namespace tidal {
 
+struct WrittenSite {
+  std::vector<std::string> machines;  // their addresses
+  bool schedule_changed = false;      // from the one that their folders had
+};
+
 // With a sketch, begins a new site. Without, brings an existing one's folders into line with its
-// config. No secret is ever replaced. Returns the machines' addresses, and throws InputError.
-std::vector<std::string> init_site(const std::filesystem::path& site,
-                                   const std::optional<SiteSketch>& sketch);
+// config. No secret is ever replaced. Throws InputError.
+WrittenSite init_site(const std::filesystem::path& site, const std::optional<SiteSketch>& sketch);
 
 }  // namespace tidal
