@@ -10,6 +10,12 @@ export function nameOf(event: KeyboardEvent): string {
   return event.shiftKey ? `Shift+${event.key.toUpperCase()}` : event.key.toLowerCase();
 }
 
+/** Letters mean nothing in a field for numbers, so there they are still shortcuts. */
+function isTyping({ key, target }: KeyboardEvent): boolean {
+  const fields = /^[a-z]$/i.test(key) ? "input:not([type=number]), select" : "input, select";
+  return key !== "Escape" && (target as Element).matches(fields);
+}
+
 export function useShortcut(
   name: string | undefined,
   act: () => void,
@@ -20,11 +26,7 @@ export function useShortcut(
   useLayoutEffect(() => {
     function hear(event: KeyboardEvent) {
       if (nameOf(event) !== name || event.altKey || event.repeat || event.defaultPrevented) return;
-      // Letters mean nothing in a field for numbers, so there they are still shortcuts.
-      const fields = /[a-z]/i.test(event.key)
-        ? "input:not([type=number]), select"
-        : "input, select";
-      if ((event.target as Element).matches(fields)) return;
+      if (isTyping(event)) return;
       if (!overDialogs && document.querySelector("dialog[open]")) return;
       event.preventDefault();
       latest.current();

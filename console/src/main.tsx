@@ -60,9 +60,10 @@ function Console() {
       dismissAll();
     };
   }, []);
-  useLayoutEffect(() => {
+  const focusPage = () =>
     (main.current!.querySelector<HTMLElement>("[role=grid]") ?? main.current!).focus();
-  }, [page, isReady]);
+  useLayoutEffect(focusPage, [page, isReady]);
+  useShortcut("Escape", focusPage);
   useShortcut("?", showHelp);
   useShortcut("g", askForTurbine);
 

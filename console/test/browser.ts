@@ -9,7 +9,7 @@ export const wall = { width: 3840, height: 2160 };
 export const launch = () =>
   chromium.launch({
     executablePath: process.env.CHROMIUM ?? `${execSync("command -v chromium")}`.trim(),
-    args: ["--disable-gpu", "--disable-quic", "--disable-sync"],
+    args: ["--disable-gpu", "--disable-quic", "--disable-sync", "--font-render-hinting=none"],
   });
 
 export async function open(browser: Browser, options: BrowserContextOptions = {}) {

@@ -85,6 +85,7 @@ export function AlarmsPage() {
             ["Priority", priority],
             ["Raised (UTC)", (alarm) => dateAndTime(alarm.raised_utc_ms)],
             ["Alarm", message, "wide"],
+            ["See", links],
             ["State", state],
             ["", actions, "actions"],
           ]}
@@ -103,7 +104,14 @@ const priority = (alarm: Alarm) => (
   </span>
 );
 
-function message({ message, advice, state, turbines, hosts, stops }: Alarm) {
+const message = ({ message, advice, state }: Alarm) => (
+  <>
+    <p class={state}>{message}</p>
+    <p class="muted">{advice}</p>
+  </>
+);
+
+function links({ turbines, hosts, stops }: Alarm) {
   function select(event: Event) {
     event.preventDefault();
     selection.value = new Set(turbines);
@@ -111,19 +119,15 @@ function message({ message, advice, state, turbines, hosts, stops }: Alarm) {
     else go("array");
   }
   return (
-    <>
-      <p class={state}>{message}</p>
-      <p class="muted links">
-        <span>{advice}</span>
-        {turbines.length > 0 && (
-          <a href={linkTo("array")} onClick={select}>
-            {turbinesInBrief(turbines)}
-          </a>
-        )}
-        {hosts.length === 1 && <a href={linkTo("cluster", hosts[0]!)}>Host {hosts[0]}</a>}
-        {stops.length === 1 && <a href={linkTo("stop", stops[0]!)}>Recording</a>}
-      </p>
-    </>
+    <p class="links">
+      {turbines.length > 0 && (
+        <a href={linkTo("array")} onClick={select}>
+          {turbinesInBrief(turbines)}
+        </a>
+      )}
+      {hosts.length === 1 && <a href={linkTo("cluster", hosts[0]!)}>Host {hosts[0]}</a>}
+      {stops.length === 1 && <a href={linkTo("stop", stops[0]!)}>Recording</a>}{" "}
+    </p>
   );
 }
 

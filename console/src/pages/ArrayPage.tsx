@@ -1,4 +1,5 @@
 // The whole array on one screen.
+import { useState } from "preact/hooks";
 import { frame, turbineCount } from "../api/live";
 import { each_second_ms, useResource } from "../api/resource";
 import { rated_power_w, stateOf, turbines, type Turbine } from "../api/turbines";
@@ -8,8 +9,8 @@ import { Changes } from "../orders/Changes";
 import { Operate } from "../orders/Operate";
 import { Grid, type Cell } from "../parts/Grid";
 import { Mark } from "../parts/Mark";
-import { Figure, Panel } from "../parts/Panel";
-import { Plot } from "../parts/Plot";
+import { Choice, Figure, Panel } from "../parts/Panel";
+import { Plot, timesOf } from "../parts/Plot";
 import { go, linkTo } from "../route";
 import { useAlarms } from "./AlarmsPage";
 import { selectAll, selection } from "./selection";
@@ -28,38 +29,47 @@ export function ArrayPage() {
   );
 }
 
+const spans_s = { "2 min": 120, "1 h": 3600, "1 tide": 44_700 };
+
 function Totals() {
+  const [span_s, setSpan] = useState(spans_s["2 min"]);
   const history = useResource<Schema<"ArrayHistory">>(
-    "/history?last_s=300&points=300",
+    `/history?last_s=${span_s}&points=300`,
     each_second_ms,
   );
-  const { utc_ms: x = [], power_w = [], power_limit_w = [], flow_mm_s = [] } = history.value ?? {};
-  const span = [x[0] ?? 0, x.at(-1) ?? 1] as const;
+  const { power_w = [], power_limit_w = [], flow_mm_s = [] } = history.value ?? {};
+  const { x, span } = timesOf(history.value ?? { utc_ms: [], step_ms: 1 });
   const { summary } = frame.value ?? {};
   const count = turbineCount.value;
-  const unmeasured = summary?.stale ? `, without ${summary.stale} unknown` : "";
+
   return (
     <div class="totals">
-      <Panel title="Power" source={history} tools={<span class="key">limit</span>}>
+      <Panel
+        title={summary?.stale ? `Power, without ${summary.stale} unknown` : "Power"}
+        source={history}
+        tools={<span class="key">limit</span>}
+      >
         <Figure value={megawatts(summary?.power_w)} unit="MW">
-          <small>
-            limit {megawatts(frame.value?.power_limit_w)} MW{unmeasured}
-          </small>
+          <small>limit {megawatts(frame.value?.power_limit_w)} MW</small>
         </Figure>
         <Plot
-          label="Power and its limit over five minutes, in MW"
+          label="Power and its limit, in MW"
           {...{ x, span }}
           lines={[{ values: power_w }, { values: power_limit_w, isOrder: true }]}
           atLeast={[0, count * rated_power_w]}
           per={1e6}
         />
       </Panel>
-      <Panel title="Tide" source={history} tools="5 min">
+      <Panel
+        title="Tide"
+        source={history}
+        tools={<Choice label="Span" options={spans_s} value={span_s} onChange={setSpan} />}
+      >
         <Figure value={metresPerSecond(frame.value?.flow_mm_s ?? undefined)} unit="m/s">
           <small>mean flow</small>
         </Figure>
         <Plot
-          label="Flow over five minutes, in m/s"
+          label="Mean flow, in m/s"
           {...{ x, span }}
           lines={[{ values: flow_mm_s }]}
           atLeast={[0, 3e3]}

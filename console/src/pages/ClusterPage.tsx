@@ -17,7 +17,7 @@ const schedule_period_ms = 60_000;
 
 const severities: Partial<Record<Host["state"], Severity>> = {
   degraded: "medium",
-  lost: "high",
+  lost: "medium",
   unknown: "unknown",
 };
 
@@ -101,7 +101,7 @@ function cellOf({ host, state, replicas, whole_replicas, leaders }: Host): Cell 
         : state;
   return {
     label: `Host ${host}: ${state}, ${whole_replicas} of ${count(replicas, "replica")} whole`,
-    class: severity ?? "",
+    class: `${severity ?? ""} ${state === "lost" || state === "unknown" ? "hatched" : ""}`,
     content: (
       <>
         Host {host}

@@ -5,7 +5,7 @@ const shortcuts = {
     ["1 to 7", "Go to a page"],
     ["G", "Go to a turbine by its number"],
     ["Tab", "Next control"],
-    ["Esc", "Cancel"],
+    ["Esc", "Cancel, or back to the grid"],
     ["?", "This list"],
   ],
   "In the grid": [

@@ -16,6 +16,7 @@ import { upTo } from "../parts/Grid";
 import { Mark, type Severity } from "../parts/Mark";
 import { Choice, Panel } from "../parts/Panel";
 import { attempt, confirm } from "../parts/prompts";
+import { timesOf } from "../parts/Plot";
 import { Table } from "../parts/Table";
 import { Trends } from "../parts/Trends";
 import { go, linkTo } from "../route";
@@ -97,8 +98,8 @@ function Heading({ id }: { id: number }) {
 
 function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; span_s: number }) {
   const { history, span_s } = props;
-  const { utc_ms: x, events, step_ms } = history;
-  const span = [x[0] ?? 0, (x.at(-1) ?? 0) + step_ms] as const;
+  const { events } = history;
+  const { x, span } = timesOf(history);
   const tick_ms =
     (1000 * span_s) / (span_s === spans_s["7 d"] ? 7 : span_s === spans_s["10 min"] ? 5 : 6);
   const strip = (label: string, ...kinds: Event["kind"][]) => ({

@@ -10,6 +10,11 @@ interface Props {
   action?: { label: string; run: (form: FormData) => void };
 }
 
+/** Or the key that asked the question would answer it too. */
+function ignoreHeldEnter(event: KeyboardEvent) {
+  if (event.key === "Enter" && event.repeat) event.preventDefault();
+}
+
 export function Dialog({ title, children, onClose, action }: Props) {
   const dialog = useRef<HTMLDialogElement>(null);
   const heading = useId();
@@ -26,7 +31,7 @@ export function Dialog({ title, children, onClose, action }: Props) {
 
   return (
     <dialog ref={dialog} aria-labelledby={heading} onCancel={onClose}>
-      <form onSubmit={submit}>
+      <form onSubmit={submit} onKeyDown={ignoreHeldEnter}>
         <h2 id={heading}>{title}</h2>
         {children}
         <footer>

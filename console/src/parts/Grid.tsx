@@ -33,7 +33,8 @@ export function Grid({
   ...rest
 }: Props) {
   const id = useId();
-  const [cursor, setCursor] = useState([...selected][0] ?? 0);
+  const [moved, setCursor] = useState<number>();
+  const cursor = (multiple ? moved : undefined) ?? [...selected][0] ?? 0;
   const anchor = useRef(cursor);
 
   function toggle(index: number) {

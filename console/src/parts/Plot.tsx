@@ -1,6 +1,7 @@
 // One trend. A null is a gap, and the line breaks there.
 import { useLayoutEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
+import { count } from "../format";
 
 export type Values = readonly (number | null)[];
 
@@ -22,32 +23,44 @@ export interface PlotProps {
   onCursor?: (index: number | undefined) => void;
 }
 
+/** A history's values are means over steps, so each belongs in the middle of its step. */
+export function timesOf({ utc_ms, step_ms }: { utc_ms: readonly number[]; step_ms: number }) {
+  const span = [utc_ms[0] ?? 0, (utc_ms.at(-1) ?? 0) + step_ms] as const;
+  return { x: utc_ms.map((start_ms) => start_ms + step_ms / 2), span };
+}
+
 /** The room for a scale's labels. The style sheet leaves the same beside strips and time axes. */
 const scale_rem = 3.25;
 
 const styleOf = (name: string) => getComputedStyle(document.documentElement).getPropertyValue(name);
 
-/** Hatches the steps without data, to tell them from a line that runs along the edge. */
-function drawGaps(plot: uPlot, { x, span, lines }: PlotProps) {
-  const { ctx, bbox } = plot;
-  const gaps = new Path2D();
-  let known_until = span[0];
-  const close = (until: number) => {
-    const [left, right] = [known_until, until].map((at) => plot.valToPos(at, "x", true));
-    if (right! > left!) gaps.rect(left!, bbox.top, right! - left!, bbox.height);
-  };
+/** The last steps are not a gap: they are still being recorded. */
+function gapsOf({ x, span, lines }: PlotProps): [from: number, to: number][] {
+  const gaps: [number, number][] = [];
   const step = (x[1] ?? 0) - (x[0] ?? 0);
+  let known_until = span[0];
   x.forEach((at, index) => {
     if (lines[0]!.values[index] === null) return;
-    if (at > known_until + 1.5 * step) close(at);
-    known_until = Math.max(at, span[0]);
+    if (at > known_until + 1.5 * step) gaps.push([known_until, at]);
+    known_until = at;
   });
-  if (span[1] > known_until + 3 * step) close(span[1]);
+  if (span[1] > known_until + 3 * step) gaps.push([known_until, span[1]]);
+  return gaps;
+}
 
+/** Hatched, to tell them from a line that runs along the edge. */
+function drawGaps(plot: uPlot, props: PlotProps) {
+  const { ctx, bbox } = plot;
+  const gaps = new Path2D();
+  for (const gap of gapsOf(props)) {
+    const [left, right] = gap.map((at) => plot.valToPos(at, "x", true));
+    gaps.rect(left!, bbox.top, right! - left!, bbox.height);
+  }
+  const pitch = (devicePixelRatio * parseFloat(styleOf("font-size"))) / 2;
   ctx.save();
   ctx.clip(gaps);
   ctx.beginPath();
-  for (let left = -bbox.height; left < bbox.width; left += parseFloat(styleOf("font-size")) / 2) {
+  for (let left = -bbox.height; left < bbox.width; left += pitch) {
     ctx.moveTo(bbox.left + left, bbox.top + bbox.height);
     ctx.lineTo(bbox.left + left + bbox.height, bbox.top);
   }
@@ -71,7 +84,7 @@ function optionsFor(element: HTMLElement, latest: { current: PlotProps }): uPlot
   const { lines, per } = latest.current;
   const lineOf = ({ isOrder }: Line): uPlot.Series => ({
     stroke: styleOf(isOrder ? "--order" : "--ink"),
-    width: rem / 10,
+    width: rem / 9,
     points: { show: false },
     ...(isOrder && { dash: [rem / 3, rem / 4], paths: uPlot.paths.stepped!({ align: 1 }) }),
   });
@@ -83,6 +96,7 @@ function optionsFor(element: HTMLElement, latest: { current: PlotProps }): uPlot
     width: element.clientWidth,
     height: element.clientHeight,
     padding: [rem / 2, 0, rem / 2, 0],
+    pxAlign: false,
     legend: { show: false },
     cursor: { y: false, drag: { x: false }, points: { show: false }, sync: { key: "trends" } },
     scales: { x: { time: false, range: () => [...latest.current.span] }, y: { range } },
@@ -130,7 +144,8 @@ export function Plot(props: PlotProps) {
       plot.current?.destroy();
     };
   }, []);
-  useLayoutEffect(() => plot.current?.setData(data()), [props.x, props.span[1]]);
+  useLayoutEffect(() => plot.current?.setData(data()), [props.lines[0]!.values]);
 
-  return <div ref={element} class="plot" role="img" aria-label={props.label} />;
+  const label = `${props.label}, with ${count(gapsOf(props).length, "gap")}`;
+  return <div ref={element} class="plot" role="img" aria-label={label} />;
 }

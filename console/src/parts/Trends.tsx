@@ -7,7 +7,7 @@ import { Plot, type PlotProps, type Values } from "./Plot";
 export const signals = {
   flow_mm_s: { label: "Flow", unit: "m/s", per: 1e3, digits: 2, atLeast: [0, 3e3] },
   speed_urad_s: { label: "Rotor speed", unit: "rad/s", per: 1e6, digits: 3, atLeast: [0, 1.5e6] },
-  pitch_mdeg: { label: "Pitch", unit: "°", per: 1e3, digits: 1, atLeast: [0, 30e3] },
+  pitch_mdeg: { label: "Pitch", unit: "deg", per: 1e3, digits: 1, atLeast: [0, 30e3] },
   power_w: { label: "Power", unit: "kW", per: 1e3, digits: 0, atLeast: [0, 600e3] },
 } as const;
 

@@ -1,0 +1,83 @@
+// What an operator sees and does when controllers fail.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { describe, it } from "node:test";
+import { eventually } from "./array";
+import { button, cell, panel } from "./browser";
+import { array, deskOf, leftAlone, statusOf, useControlRoom } from "./control_room";
+
+const demoIsOver = () =>
+  eventually("the last fault to end", async () => !(await array.call("/demo")).playing);
+
+describe("when controllers fail", () => {
+  useControlRoom();
+
+  it("shows a lost leader, and who took over", async () => {
+    const page = await deskOf("olga", "turbine/0");
+    const leader = page.getByRole("row", { name: "Leading" }).getByRole("cell").first();
+    const first = await leader.textContent();
+    await button(page, "Kill the leader").click();
+    await page.getByRole("row", { name: new RegExp(`^${first} .* Not heard`) }).waitFor();
+    const second = await leader.textContent();
+    assert.notEqual(second, first);
+    await page
+      .getByRole("list", { name: "Leader changes" })
+      .getByTitle(`Replica ${second} leads`)
+      .last()
+      .waitFor();
+  });
+
+  it("leads from a safe stop's alarm to its recording, and on to a restart", async () => {
+    const page = await deskOf("olga", "turbine/3");
+    leftAlone.add(3);
+    await demoIsOver();
+    await button(page, "Lose two replicas").click();
+    await page.getByTestId("state").getByText("Safe stop").waitFor();
+    const { since } = (await statusOf(3)).stop!;
+
+    await page.getByRole("link", { name: "Alarms", exact: true }).click();
+    await page.getByRole("searchbox").fill("stop");
+    const alarm = page.getByRole("row").filter({ has: page.locator(`[href="#/stop/3-${since}"]`) });
+    await button(alarm, "Acknowledge").click();
+    await alarm.getByText("Acknowledged by olga").waitFor();
+
+    await alarm.getByRole("link", { name: "Recording" }).click();
+    await page.getByRole("list", { name: "Missed" }).getByRole("listitem").first().waitFor();
+    const [download] = await Promise.all([
+      page.waitForEvent("download"),
+      button(page, "Export CSV").click(),
+    ]);
+    assert.match(readFileSync(await download.path(), "utf8"), new RegExp(`^${since - 1},`, "m"));
+
+    await page.getByRole("link", { name: "turbine 3" }).click();
+    await eventually("the unit to be whole", async () => (await statusOf(3)).whole_replicas === 3);
+    await button(page, "Restart").click();
+    await button(page, "Confirm").click();
+    await page.getByText(/^Applied/).waitFor();
+    assert.equal((await statusOf(3)).stop, undefined);
+  });
+
+  it("shows a stalled host as one alarm, which can be shelved", async () => {
+    const page = await deskOf("olga", "cluster/2");
+    await demoIsOver();
+    await button(page, "Stall this host").click();
+    await page.getByRole("gridcell", { name: "Host 2: lost" }).waitFor();
+    await page.getByRole("link", { name: "Alarms", exact: true }).click();
+    const alarm = page.getByRole("row", { name: /host 2 /i });
+    await button(alarm.first(), "Shelve").click();
+    await page.getByLabel("Reason").fill("a fan is on order");
+    await page.keyboard.press("Enter");
+    await button(page, "Shelved").click();
+    await alarm.getByText("a fan is on order").waitFor();
+  });
+
+  it("lets an engineer re-form a held unit", async () => {
+    const page = await deskOf("erin");
+    array.signal("STOP", "turbine 4 seat 2");
+    array.signal("KILL", "turbine 4 seat [01]");
+    await cell(page, 4, "Held").dblclick();
+    await button(page, "Re-form with these").click();
+    await button(page, "Confirm").click();
+    await panel(page, "Replicas").getByText("Leading").waitFor();
+  });
+});

@@ -1,0 +1,88 @@
+// The page is never more sure than it has reason to be, and outlives any one gateway.
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import { cell, panel, setPowerLimit } from "./browser";
+import { array, deskOf, statusOf, useControlRoom } from "./control_room";
+
+const liveFrom = (page: Page, gateway: number) =>
+  page.getByText(`Live from ${new URL(array.gateways[gateway]!).host}`).waitFor();
+
+const isMarkedStale = (page: Page) => page.getByText("Data is stale").isVisible();
+
+/** A page whose clock stands still, at gateways that hang. What follows is not left to timing. */
+async function frozenDesk() {
+  const page = await deskOf("olga", "", (page) => page.clock.install());
+  await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 500);
+  await page.getByText("Live from").waitFor();
+  array.signal("STOP", "tidal-gateway");
+  await sleep(300);
+  assert.ok(!(await isMarkedStale(page)));
+  return page;
+}
+
+describe("when gateways fail", () => {
+  useControlRoom();
+
+  for (const signal of ["KILL", "STOP"] as const) {
+    it(`moves to the other gateway after a SIG${signal}, and stays logged in`, async () => {
+      const page = await deskOf("olga", "turbine/0");
+      await liveFrom(page, 0);
+      array.signal(signal, "tidal-gateway 0");
+      await liveFrom(page, 1);
+      await setPowerLimit(page, 120);
+      await page.getByText(/^Applied/).waitFor();
+      assert.equal((await statusOf(0, 1)).power_limit_w, 120_000);
+    });
+  }
+
+  it("applies a change once, though its first answer was lost", async () => {
+    const page = await deskOf("olga", "turbine/1");
+    const first = new Promise<number>((resolve) =>
+      page.route(`${array.gateways[0]}/api/v1/setpoints`, async (route) => {
+        resolve((await (await route.fetch()).json()).results[0].revision);
+        await route.abort();
+      }),
+    );
+    await setPowerLimit(page, 130);
+    await page.getByText(/^Applied/).click();
+    await page.getByRole("row", { name: new RegExp(`Applied .* ${await first}$`) }).waitFor();
+  });
+
+  it("calls a change unknown if no gateway answers, even though it was applied", async () => {
+    const page = await deskOf("olga", "turbine/2");
+    await page.route("**/setpoints", (route) => route.fetch().then(() => route.abort()));
+    await setPowerLimit(page, 140);
+    await panel(page, "Setpoints").getByText("140 kW").waitFor();
+    await page.getByText("Unknown: no gateway answered. It may have been applied").waitFor();
+  });
+
+  it("marks all data stale within a second of the stream's hanging", async () => {
+    const page = await frozenDesk();
+    await page.clock.runFor(900);
+    assert.ok(await isMarkedStale(page));
+    assert.ok(await cell(page, 0, "No current data").isVisible());
+    assert.match(await panel(page, "Power").innerText(), /– MW/);
+
+    array.signal("CONT", "tidal-gateway");
+    await page.clock.resume();
+    await page.getByText("Live from").waitFor();
+  });
+
+  it("marks it stale the moment that a sleeping tab is looked at", async () => {
+    const page = await frozenDesk();
+    await page.clock.setSystemTime(Date.now() + 3_600_000); // and no timer has run
+    await page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+    assert.ok(await isMarkedStale(page));
+  });
+
+  it("draws a gap in history as a gap", async () => {
+    const page = await deskOf("olga", "turbine/5");
+    const trend = page.getByRole("img", { name: "Flow" });
+    const gaps = Number((await trend.getAttribute("aria-label"))!.match(/(\d+) gap/)![1]);
+    array.signal("STOP", "turbine 5 seat");
+    await page.getByTestId("state").getByText("Not heard").waitFor();
+    await trend.and(page.getByLabel(`with ${gaps + 1} gap`)).waitFor();
+  });
+});

@@ -1,0 +1,164 @@
+// An operator's work on a healthy array.
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+import { eventually, password } from "./array";
+import { button, cell, logIn, panel, setPowerLimit } from "./browser";
+import { array, deskOf, statusOf, turbines, useControlRoom, visit } from "./control_room";
+
+describe("at a healthy array", () => {
+  useControlRoom();
+
+  it("lets in only the right password, and stays logged in over a reload", async () => {
+    const page = await visit();
+    await logIn(page, "olga", "not the password");
+    await page
+      .getByRole("alert")
+      .getByText(/password/)
+      .waitFor();
+    await page.getByLabel("Password").fill(password);
+    await button(page, "Log in").click();
+    await cell(page, 5).waitFor();
+    await page.reload();
+    await button(page, "Log out").click();
+    await button(page, "Log in").waitFor();
+  });
+
+  it("follows a curtailment of the array from confirmation to applied, and audits it", async () => {
+    const page = await deskOf("olga");
+    await button(page, "All").click();
+    await page.getByLabel("New power limit").fill("300");
+    await button(page, "Set power limit").click();
+    await page.getByRole("dialog").getByText("500 kW").waitFor();
+    assert.equal((await statusOf(0)).power_limit_w, 500_000);
+
+    await button(page, "Confirm").click();
+    await panel(page, "Your changes")
+      .getByText(/^Applied from cycle [\d,]+$/)
+      .click();
+    await page.getByRole("dialog").waitFor();
+    const outcomes = await page.getByRole("cell", { name: "Applied" }).allTextContents();
+    assert.equal(outcomes.length, turbines);
+    assert.equal(new Set(outcomes).size, 1, "one start cycle for all");
+    assert.equal((await statusOf(5, 1)).power_limit_w, 300_000);
+
+    await button(page, "Close").click();
+    await page.getByRole("link", { name: "Audit" }).click();
+    await page.getByRole("row", { name: /olga.*Turbines 0–5 500 kW 300 kW Saved/ }).waitFor();
+  });
+
+  it("shows a conflict to the second of two operators who edit one value", async () => {
+    const [first, second] = [await deskOf("erin", "turbine/1"), await deskOf("olga", "turbine/1")];
+    await second.getByLabel("New power limit").fill("100");
+    await setPowerLimit(first, 200);
+    await panel(second, "Setpoints").getByText("200 kW").waitFor();
+    await button(second, "Set power limit").click();
+    await button(second, "Confirm").click();
+    await second.getByText(/Conflict: .* to 200 kW/).waitFor();
+    assert.equal((await statusOf(1)).power_limit_w, 200_000);
+  });
+
+  it("stops unasked, past an open question and a change that is still pending", async () => {
+    const page = await deskOf("olga", "turbine/2");
+    await page.route(
+      "**/setpoints",
+      (route) => route.request().postData()?.includes("power") || route.continue(),
+    );
+    await setPowerLimit(page, 100);
+    await page.getByText("Pending").waitFor();
+    await page.getByLabel("New speed limit").fill("1");
+    await page.keyboard.press("Enter");
+    await page.getByRole("dialog").waitFor();
+    await page.keyboard.press("Shift+S");
+    await eventually("the stop", async () => (await statusOf(2)).run === false);
+  });
+
+  it("can be worked by keyboard alone", async () => {
+    const page = await deskOf("olga");
+    const press = async (...keys: string[]) => {
+      for (const key of keys) await page.keyboard.press(key);
+    };
+    await press(
+      "ArrowRight",
+      "Shift+ArrowRight",
+      "Control+ArrowRight",
+      "Control+ArrowRight",
+      "Space",
+    );
+    await panel(page, "Selection").getByText("Turbines 1–2, 4").waitFor();
+    await press("p", "2", "5", "0", "Enter", "Enter");
+    await cell(page, 4).and(page.getByLabel("limit 250 kW")).waitFor();
+    assert.equal((await statusOf(3)).power_limit_w, 500_000);
+
+    await press("g", "3", "Enter", "Shift+S");
+    await page.getByTestId("state").getByText(/Stopp/).waitFor();
+    await press("u", "Enter");
+    await eventually("it to run", async () => (await statusOf(3)).run);
+    await press("?");
+    await page.getByRole("dialog", { name: "Keys" }).waitFor();
+    await press("Escape", "3", "ArrowRight");
+    await panel(page, "Host 1").waitFor();
+  });
+
+  it("offers a viewer nothing to operate", async () => {
+    const page = await deskOf("vic", "turbine/0");
+    const changes: string[] = [];
+    page.on("request", (request) => request.method() === "POST" && changes.push(request.url()));
+    await page.keyboard.press("Shift+S");
+    await page.getByText("A viewer cannot change setpoints").waitFor();
+    await panel(page, "Replicas").getByText("Leading").waitFor();
+    assert.equal(await page.getByRole("button", { name: /Stop|Set|Run|Restart|Kill/ }).count(), 0);
+    assert.deepEqual(changes, []);
+  });
+
+  it("has no demo buttons at a real site", async () => {
+    const page = await deskOf("erin", "turbine/0");
+    await button(page, "Kill the leader").waitFor();
+    await page.route("**/demo", (route) => route.fulfill({ json: { demo: false } }));
+    await button(page, "Kill the leader").waitFor({ state: "detached" });
+  });
+
+  it("is forbidden to reach anyone but the gateways", async () => {
+    const response = await fetch(array.gateways[0]!);
+    const policy = response.headers.get("Content-Security-Policy")!;
+    assert.match(policy, /^default-src 'none';/);
+    assert.ok(policy.includes(`connect-src 'self' ${array.gateways.join(" ")};`));
+    assert.doesNotMatch(policy, /unsafe|\*/);
+  });
+
+  it("lets an engineer tune the control law", async () => {
+    const page = await deskOf("erin", "control");
+    const [{ name, minimum }] = (await array.call("/parameters")).parameters;
+    await page.getByLabel(`New ${name}`).fill(`${minimum}`);
+    await page.keyboard.press("Enter");
+    await button(page, "Confirm").click();
+    await page.getByText(/^Applied/).waitFor();
+    assert.equal((await array.call("/parameters")).turbines[5].parameters[name], minimum);
+  });
+
+  it("lets an engineer make an account and a token, and end both", async () => {
+    const page = await deskOf("erin", "accounts");
+    await button(page, "New account").click();
+    await page.getByLabel("Name").fill("noor");
+    await page.getByLabel("Password").fill(password);
+    await button(page, "Make").click();
+    await page.getByRole("row", { name: "noor Operator" }).waitFor();
+
+    const newcomer = await visit("accounts");
+    await logIn(newcomer, "noor");
+    await button(newcomer, "New token").click();
+    await newcomer.getByLabel("Name").fill("historian");
+    await button(newcomer, "Make").click();
+    const token = await newcomer.getByRole("textbox", { name: "Token" }).inputValue();
+    const headers = { Authorization: `Bearer ${token}` };
+    const status = async () =>
+      (await fetch(`${array.gateways[0]}/api/v1/summary`, { headers })).status;
+    assert.equal(await status(), 200);
+
+    await button(page, "Revoke").click();
+    await button(page, "Confirm").click();
+    await eventually("the token to be refused", async () => (await status()) === 401);
+    await button(page.getByRole("row", { name: "noor Operator" }), "Remove").click();
+    await button(page, "Confirm").click();
+    await newcomer.getByText("Your session has ended").waitFor();
+  });
+});

@@ -1,0 +1,51 @@
+// Takes the pictures in docs/images, from a real array of 400 with real faults. Needs 32 cores.
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { eventually, password, startArray } from "./array";
+import { button, cell, launch, logIn, open, setPowerLimit } from "./browser";
+
+const folder = "../docs/images";
+
+const [array, browser] = await Promise.all([startArray(400, 40), launch()]);
+await eventually(
+  "an account",
+  async () => (await array.call("/accounts", { name: "ada", role: "engineer", password })).outcome,
+);
+const page = await open(browser);
+await page.goto(array.gateways[0]!);
+await logIn(page, "ada");
+
+async function take(name: string) {
+  await page.mouse.move(0, 0);
+  await sleep(1200);
+  await page.screenshot({ path: join(folder, `console-${name}.png`) });
+}
+
+async function play(fault: object) {
+  await eventually("a fault to begin", async () => (await array.call("/demo/faults", fault)).fault);
+}
+
+await sleep(20_000); // for the rotors to reach their speed
+await play({ fault: "kill_leader", turbine: 146, for_ms: 2000 });
+await cell(page, 120).click();
+await cell(page, 199).click({ modifiers: ["Shift"] });
+await setPowerLimit(page, 250);
+await sleep(20_000);
+await play({ fault: "lose_two_replicas", turbine: 287, for_ms: 1000 });
+await sleep(10_000);
+await play({ fault: "stall_host", host: 7, for_ms: 20_000 });
+await cell(page, 146).click();
+await sleep(2000);
+await take("array");
+
+await page.keyboard.press("Enter");
+await take("turbine");
+await page.goto(`${array.gateways[0]}/#/cluster/7`);
+await take("cluster");
+await page.getByRole("link", { name: "Alarms", exact: true }).click();
+await button(page, "Shelve").first().waitFor();
+await take("alarms");
+await page.getByRole("link", { name: "Turbine 287 2" }).click();
+await take("stop");
+
+await Promise.all([browser.close(), array.stop()]);
