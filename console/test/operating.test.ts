@@ -135,6 +135,18 @@ describe("at a healthy array", () => {
     assert.equal((await array.call("/parameters")).turbines[5].parameters[name], minimum);
   });
 
+  it("lets an engineer drain a host, and undrain it", async () => {
+    const page = await deskOf("erin", "cluster/1");
+    await button(page, "Drain").click();
+    await button(page, "Confirm").click();
+    await page.getByText("Host 1 is drained").waitFor();
+    await panel(page, "Host 1").getByText("Up, drained").waitFor();
+    await button(page, "Undrain").click();
+    await button(page, "Confirm").click();
+    await page.getByText("Host 1 is back in service").waitFor();
+    assert.equal((await array.call("/summary")).drained_replicas, 0);
+  });
+
   it("lets an engineer make an account and a token, and end both", async () => {
     const page = await deskOf("erin", "accounts");
     await button(page, "New account").click();

@@ -1,32 +1,27 @@
 // The machines behind the turbines: how much redundancy is left, and how well the clocks agree.
 import { live_ms, useResource, type Resource } from "../api/resource";
 import type { Schema } from "../api/types";
-import { count, number, unknown, words } from "../format";
-import { Demo } from "../parts/Demo";
-import { Grid, type Cell } from "../parts/Grid";
-import { Mark, type Severity } from "../parts/Mark";
-import { Facts, Figure, Panel } from "../parts/Panel";
+import { number } from "../format";
+import { Grid } from "../parts/Grid";
+import { Mark } from "../parts/Mark";
+import { Figure, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
 import { go } from "../route";
+import { cellOf, HostPanel, type Host } from "./Host";
 import { Timetable } from "./Timetable";
 
 type Cluster = Schema<"Cluster">;
-type Host = Cluster["hosts"][number];
 
 const schedule_period_ms = 60_000;
-
-const severities: Partial<Record<Host["state"], Severity>> = {
-  degraded: "medium",
-  lost: "medium",
-  unknown: "unknown",
-};
-
-const microseconds = (value: number | null) => (value === null ? unknown : `${number(value)} µs`);
 
 export function ClusterPage({ host }: { host: number }) {
   const cluster = useResource<Cluster>("/cluster", live_ms);
   const schedule = useResource<Schema<"Schedule">>("/schedule", schedule_period_ms).value;
-  const hosts = cluster.value?.hosts ?? [];
+  const fleet = useResource<Schema<"Fleet">>("/hosts", live_ms).value;
+  const hosts = (cluster.value?.hosts ?? []).map((one): Host => ({
+    ...fleet?.hosts[one.host],
+    ...one,
+  }));
   return (
     <div class="page cluster">
       <Totals cluster={cluster} schedule={schedule} />
@@ -42,7 +37,7 @@ export function ClusterPage({ host }: { host: number }) {
       </Panel>
       {schedule && <Timetable schedule={schedule} host={host} />}
       <aside>
-        {hosts[host] && <HostPanel host={hosts[host]} cluster={cluster} />}
+        {hosts[host] && <HostPanel host={hosts[host]} source={cluster} />}
         <Gateways cluster={cluster} schedule={schedule} />
       </aside>
     </div>
@@ -88,56 +83,6 @@ function Totals({ cluster, schedule }: Sources) {
         </Figure>
       </Panel>
     </div>
-  );
-}
-
-function cellOf({ host, state, replicas, whole_replicas, leaders }: Host): Cell {
-  const severity = severities[state];
-  const detail =
-    state === "up"
-      ? `leads ${leaders} of ${replicas}`
-      : state === "degraded"
-        ? `${whole_replicas} of ${replicas} whole`
-        : state;
-  return {
-    label: `Host ${host}: ${state}, ${whole_replicas} of ${count(replicas, "replica")} whole`,
-    class: `${severity ?? ""} ${state === "lost" || state === "unknown" ? "hatched" : ""}`,
-    content: (
-      <>
-        Host {host}
-        {severity && <Mark severity={severity} />}
-        <small>{detail}</small>
-      </>
-    ),
-  };
-}
-
-function HostPanel({ host, cluster }: Sources & { host: Host }) {
-  const severity = severities[host.state];
-  return (
-    <Panel title={`Host ${host.host}`} source={cluster}>
-      <div class="operate">
-        <Facts
-          of={{
-            State: (
-              <span class="marked">
-                {severity && <Mark severity={severity} />}
-                {words(host.state)}
-              </span>
-            ),
-            Address: host.address,
-            ...(host.zone && { Zone: host.zone }),
-            "Whole replicas": `${host.whole_replicas} of ${host.replicas}`,
-            Leaders: host.leaders,
-            "Unsure clocks": host.unsure_clocks,
-            "Widest clock bound": microseconds(host.clock_bound_us),
-            "Clock offset": microseconds(host.clock_offset_us),
-            "Failing disks": host.failing_disks,
-          }}
-        />
-        <Demo faults={{ "Stall this host": { fault: "stall_host", host: host.host } }} />
-      </div>
-    </Panel>
   );
 }
 

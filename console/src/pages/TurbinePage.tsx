@@ -144,6 +144,7 @@ function Replicas({ unit }: { unit: Resource<Unit> }) {
       <span class="marked">
         {trouble && <Mark severity="medium" />}
         {trouble ?? "Whole"}
+        {replica.drained && ", drained"}
       </span>
     );
   }

@@ -1,0 +1,110 @@
+// One host: as a cell of the Cluster page, and in detail.
+import { callOnce } from "../api/gateways";
+import type { Resource } from "../api/resource";
+import { may } from "../api/session";
+import type { Schema } from "../api/types";
+import { count, number, unknown, words } from "../format";
+import { Demo } from "../parts/Demo";
+import type { Cell } from "../parts/Grid";
+import { Mark, type Severity } from "../parts/Mark";
+import { Facts, Panel } from "../parts/Panel";
+import { attempt, confirm } from "../parts/prompts";
+
+export type Host = Schema<"Cluster">["hosts"][number] &
+  Partial<Pick<Schema<"Fleet">["hosts"][number], "drained" | "builds">>;
+
+const drain_patience_ms = 6000;
+
+const severities: Partial<Record<Host["state"], Severity>> = {
+  degraded: "medium",
+  lost: "medium",
+  unknown: "unknown",
+};
+
+const microseconds = (value: number | null) => (value === null ? unknown : `${number(value)} µs`);
+
+function drainOf({ drained, replicas }: Host): string | undefined {
+  if (!drained) return undefined;
+  return drained === replicas ? "drained" : "partly drained";
+}
+
+function briefly(host: Host): string {
+  if (host.state === "up") return drainOf(host) ?? `leads ${host.leaders} of ${host.replicas}`;
+  if (host.state === "degraded") return `${host.whole_replicas} of ${host.replicas} whole`;
+  return host.drained ? `${host.state}, drained` : host.state;
+}
+
+export function cellOf(host: Host): Cell {
+  const { state, replicas, whole_replicas } = host;
+  const severity = severities[state] ?? (host.drained ? "low" : undefined);
+  return {
+    label: `Host ${host.host}: ${state}, ${whole_replicas} of ${count(replicas, "replica")} whole`,
+    class: `${severity ?? ""} ${state === "lost" || state === "unknown" ? "hatched" : ""}`,
+    content: (
+      <>
+        Host {host.host}
+        {severity && <Mark severity={severity} />}
+        <small>{briefly(host)}</small>
+      </>
+    ),
+  };
+}
+
+function Maintenance({ host: { host, drained, replicas } }: { host: Host }) {
+  const offer = (verb: "drain" | "undrain", Effect: string, done: string) => () =>
+    confirm(`${words(verb)} host ${host}?`, { Effect }, () => {
+      const signal = AbortSignal.timeout(drain_patience_ms);
+      void attempt(done, callOnce(`/hosts/${host}/${verb}`, { method: "POST", signal }));
+    });
+  const drain = offer(
+    "drain",
+    "Other hosts take over its leaders, and no cycle is missed.",
+    `Host ${host} is drained, and may be stopped`,
+  );
+  const undrain = offer(
+    "undrain",
+    "Its replicas may lead again.",
+    `Host ${host} is back in service`,
+  );
+  return (
+    <div class="buttons">
+      <button disabled={drained === replicas} onClick={drain}>
+        Drain
+      </button>
+      <button disabled={!drained} onClick={undrain}>
+        Undrain
+      </button>
+    </div>
+  );
+}
+
+export function HostPanel({ host, source }: { host: Host; source: Resource<unknown> }) {
+  const severity = severities[host.state];
+  return (
+    <Panel title={`Host ${host.host}`} source={source}>
+      <div class="operate">
+        <Facts
+          of={{
+            State: (
+              <span class="marked">
+                {severity && <Mark severity={severity} />}
+                {[words(host.state), drainOf(host)].filter(Boolean).join(", ")}
+              </span>
+            ),
+            Address: host.address,
+            ...(host.zone && { Zone: host.zone }),
+            Build: host.builds?.join(", ") || unknown,
+            "Whole replicas": `${host.whole_replicas} of ${host.replicas}`,
+            Leaders: host.leaders,
+            "Unsure clocks": host.unsure_clocks,
+            "Widest clock bound": microseconds(host.clock_bound_us),
+            "Clock offset": microseconds(host.clock_offset_us),
+            "Failing disks": host.failing_disks,
+          }}
+        />
+        {may("engineer") && <Maintenance host={host} />}
+        <Demo faults={{ "Stall this host": { fault: "stall_host", host: host.host } }} />
+      </div>
+    </Panel>
+  );
+}
