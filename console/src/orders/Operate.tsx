@@ -1,11 +1,11 @@
 // Setpoints for the chosen turbines. Everything is confirmed first, except a stop.
 import { may } from "../api/session";
 import { rated_power_w, stopCauses, type Turbine } from "../api/turbines";
-import { ranges, turbinesInBrief } from "../format";
+
 import { useShortcut } from "../keys";
 import { confirm } from "../parts/prompts";
-import { place, stop } from "./orders";
-import { confirmOrder, unlessChanged, ValueForm, type Quantity } from "./ValueForm";
+import { restart, stop } from "./orders";
+import { confirmOrder, unlessChanged, ValueForm, whom, type Quantity } from "./ValueForm";
 
 const limits = {
   power_limit_w: {
@@ -27,17 +27,10 @@ const limits = {
 } satisfies Record<string, Quantity>;
 
 function confirmRestart(latched: readonly Turbine[]) {
-  const causes = new Set(latched.map((one) => stopCauses[one.stop!.cause]));
-  // Each restart names its stop, so that it cannot release a later one that nobody has seen.
-  const stops = new Set(latched.map((one) => one.stop!.since));
-  const idsOf = (some: readonly Turbine[]) => some.map((one) => one.id);
-  const facts = { "Stopped for": [...causes].join("; "), Restart: ranges(idsOf(latched)) };
-  confirm(`Restart ${turbinesInBrief(idsOf(latched)).toLowerCase()}?`, facts, () => {
-    for (const since of stops) {
-      const turbines = idsOf(latched.filter((one) => one.stop!.since === since));
-      place({ title: "Restart", path: "/restart", turbines, fields: { stop: since } });
-    }
-  });
+  const stops = latched.map((one) => one.stop!);
+  const causes = new Set(stops.map((one) => stopCauses[one.cause]));
+  const facts = { ...whom(latched.map((one) => one.id)), Cause: [...causes].join("; ") };
+  confirm("Restart?", facts, () => restart(stops));
 }
 
 export function Operate({ chosen }: { chosen: readonly Turbine[] }) {

@@ -30,14 +30,13 @@ function spread(seen: readonly Seen[], { digits, per }: Quantity): string {
   return [...new Set([least, most])].map((value) => number(value, digits, per)).join("–");
 }
 
+/** The first line of every confirmation. */
+export const whom = (ids: readonly number[]) => ({
+  [ids.length > 1 ? `${ids.length} turbines` : "Turbine"]: ranges(ids),
+});
+
 export function confirmOrder(order: Order, facts: Record<string, string>) {
-  const rows = {
-    [order.turbines.length > 1 ? `${order.turbines.length} turbines` : "Turbine"]: ranges(
-      order.turbines,
-    ),
-    ...facts,
-  };
-  confirm(`${order.title}?`, rows, () => place(order));
+  confirm(`${order.title}?`, { ...whom(order.turbines), ...facts }, () => place(order));
 }
 
 /** A change that meets a conflict wherever its value has been set since the operator saw it. */

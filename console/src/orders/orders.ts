@@ -1,6 +1,6 @@
 // The changes made from this page, each followed from pending to applied.
 import { effect, signal } from "@preact/signals";
-import { frame, utc_ms } from "../api/live";
+import { frame, utc_ms, type Frame } from "../api/live";
 import { edits } from "../api/resource";
 import { identity } from "../api/session";
 import { turbines, type Turbine } from "../api/turbines";
@@ -8,14 +8,14 @@ import { send, type Outcome } from "./send";
 
 export interface Order {
   title: string;
-  path: "/setpoints" | "/restart" | "/parameters";
+  path: "/setpoints" | "/parameters";
   turbines: readonly number[];
   fields: object;
 }
 
 export type Progress = Outcome & { applied?: boolean };
 
-export interface Change extends Order {
+export interface Change extends Pick<Order, "title" | "turbines"> {
   key: number;
   utc_ms: number;
   outcomes?: readonly Progress[]; // none while it is pending
@@ -28,9 +28,9 @@ const stop_attempts = 3;
 export const changes = signal<readonly Change[]>([]);
 let made = 0;
 
-function follow(order: Order, outcomes: Promise<Outcome[]>) {
+function follow(title: string, turbines: readonly number[], outcomes: Promise<Outcome[]>) {
   const key = ++made;
-  changes.value = [{ ...order, key, utc_ms: utc_ms.value }, ...changes.value].slice(
+  changes.value = [{ title, turbines, key, utc_ms: utc_ms.value }, ...changes.value].slice(
     0,
     changes_kept,
   );
@@ -40,19 +40,17 @@ function follow(order: Order, outcomes: Promise<Outcome[]>) {
   });
 }
 
-export function place(order: Order) {
-  const together = order.turbines.length > 1 && order.path !== "/restart";
-  follow(order, send(order.path, order.turbines, order.fields, together));
+export function place({ title, path, turbines, fields }: Order) {
+  follow(title, turbines, send(path, turbines, fields, turbines.length > 1));
 }
 
 /** Asks nobody and waits for nothing. Stopping twice does no harm, so it insists where it failed. */
 export function stop(ids: readonly number[]) {
-  const order: Order = { title: "Stop", path: "/setpoints", turbines: ids, fields: { run: false } };
   async function insist() {
     const outcomes = new Map<number, Outcome>();
     let left = ids;
     for (let attempt = 0; attempt < stop_attempts && left.length > 0; attempt++) {
-      for (const one of await send(order.path, left, order.fields, false)) {
+      for (const one of await send("/setpoints", left, { run: false })) {
         const mayHaveStopped = outcomes.get(one.turbine)?.outcome === "unknown";
         if (one.outcome === "saved" || !mayHaveStopped) outcomes.set(one.turbine, one);
       }
@@ -60,7 +58,21 @@ export function stop(ids: readonly number[]) {
     }
     return [...outcomes.values()];
   }
-  follow(order, insist());
+  follow("Stop", ids, insist());
+}
+
+/** Each request names its stop, so that it cannot release a later one that nobody has seen. */
+export function restart(stops: Frame["stops"]) {
+  const idsOf = (some: Frame["stops"]) => some.map((one) => one.turbine);
+  async function releaseEach() {
+    const outcomes: Outcome[] = [];
+    for (const since of new Set(stops.map((one) => one.since))) {
+      const ids = idsOf(stops.filter((one) => one.since === since));
+      outcomes.push(...(await send("/restart", ids, { stop: since })));
+    }
+    return outcomes;
+  }
+  follow("Restart", idsOf(stops), releaseEach());
 }
 
 /** The actuator took a command, from its start cycle on, of a unit that holds the revision. */

@@ -49,7 +49,7 @@ export async function send(
   path: string,
   turbines: readonly number[],
   fields: object,
-  together: boolean,
+  together = false,
 ): Promise<Outcome[]> {
   const cycle = cycleNow();
   const body = {

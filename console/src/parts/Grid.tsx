@@ -1,6 +1,6 @@
 // Numbered cells, chosen by pointer or keys as in a file manager. It is one stop for the Tab key.
 import type { ComponentChildren } from "preact";
-import { useId, useRef, useState } from "preact/hooks";
+import { useEffect, useId, useRef, useState } from "preact/hooks";
 import { nameOf } from "../keys";
 
 export interface Cell {
@@ -36,6 +36,10 @@ export function Grid({
   const [moved, setCursor] = useState<number>();
   const cursor = (multiple ? moved : undefined) ?? [...selected][0] ?? 0;
   const anchor = useRef(cursor);
+  useEffect(
+    () => document.getElementById(`${id}-${cursor}`)?.scrollIntoView({ block: "nearest" }),
+    [cursor],
+  );
 
   function toggle(index: number) {
     const next = new Set(multiple ? selected : []);
