@@ -21,6 +21,8 @@ import { Field } from "./parts/Field";
 import { ask, dismissAll, Prompts } from "./parts/prompts";
 import { go, route } from "./route";
 
+const session_period_ms = 10_000;
+
 function turbinePage(named: string | undefined) {
   const id = Number(named ?? [...selection.value][0] ?? 0);
   const exists = Number.isInteger(id) && id >= 0 && id < turbineCount.value;
@@ -55,8 +57,10 @@ function Console() {
   useEffect(() => {
     const session = new AbortController();
     void watchUntil(session.signal);
+    const recheck = setInterval(checkSession, session_period_ms);
     return () => {
       session.abort();
+      clearInterval(recheck);
       dismissAll();
     };
   }, []);

@@ -3,7 +3,8 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
-import { cell, panel, setPowerLimit } from "./browser";
+import { eventually } from "./array";
+import { button, cell, panel, setPowerLimit } from "./browser";
 import { array, deskOf, statusOf, useControlRoom } from "./control_room";
 
 const liveFrom = (page: Page, gateway: number) =>
@@ -29,7 +30,7 @@ describe("when gateways fail", () => {
     it(`moves to the other gateway after a SIG${signal}, and stays logged in`, async () => {
       const page = await deskOf("olga", "turbine/0");
       await liveFrom(page, 0);
-      array.signal(signal, "tidal-gateway 0");
+      array.signal(signal, "gateway 0");
       await liveFrom(page, 1);
       await setPowerLimit(page, 120);
       await page.getByText(/^Applied/).waitFor();
@@ -79,10 +80,13 @@ describe("when gateways fail", () => {
 
   it("draws a gap in history as a gap", async () => {
     const page = await deskOf("olga", "turbine/5");
+    await button(page, "10 min").click(); // so that no earlier gap leaves the picture
     const trend = page.getByRole("img", { name: "Flow" });
-    const gaps = Number((await trend.getAttribute("aria-label"))!.match(/(\d+) gap/)![1]);
+    const gaps = async () =>
+      Number((await trend.getAttribute("aria-label"))!.match(/(\d+) gap/)![1]);
+    const before = await gaps();
     array.signal("STOP", "turbine 5 seat");
     await page.getByTestId("state").getByText("Not heard").waitFor();
-    await trend.and(page.getByLabel(`with ${gaps + 1} gap`)).waitFor();
+    await eventually("another gap", async () => (await gaps()) > before);
   });
 });

@@ -95,7 +95,9 @@ describe("at a healthy array", () => {
     await eventually("it to run", async () => (await statusOf(3)).run);
     await press("?");
     await page.getByRole("dialog", { name: "Keys" }).waitFor();
-    await press("Escape", "3", "ArrowRight");
+    await press("Escape", "3");
+    await panel(page, "Host 0").waitFor();
+    await press("ArrowRight");
     await panel(page, "Host 1").waitFor();
   });
 

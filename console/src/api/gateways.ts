@@ -3,7 +3,7 @@
 import { signal } from "@preact/signals";
 import type { Got } from "./types";
 
-const patience_ms = 3000;
+const usual_patience_ms = 3000;
 
 export const gateways = signal<readonly string[]>([location.origin]);
 
@@ -38,6 +38,8 @@ export async function learnGateways() {
 export interface Call {
   method?: "GET" | "POST" | "PATCH" | "DELETE";
   body?: object;
+  patience_ms?: number;
+  /** For a call that has no end of its own. */
   signal?: AbortSignal;
 }
 
@@ -50,7 +52,7 @@ export function callAt(gateway: string, path: string, call: Call = {}): Promise<
       ...(token.value && { Authorization: `Bearer ${token.value}` }),
       ...(call.body && { "Content-Type": "application/json" }),
     },
-    signal: call.signal ?? AbortSignal.timeout(patience_ms),
+    signal: call.signal ?? AbortSignal.timeout(call.patience_ms ?? usual_patience_ms),
   });
 }
 

@@ -6,6 +6,9 @@ import type { Schema } from "./types";
 export type Role = Schema<"AccountRole">;
 export const roles: readonly Role[] = ["viewer", "operator", "engineer"];
 
+/** Passwords are slow to hash, on purpose, and wait their turn. */
+export const hashing_patience_ms = 15_000;
+
 export const identity = signal<Schema<"Identity"> | undefined>(undefined);
 
 /** Why the login page is showing, if not by choice. */
@@ -16,7 +19,11 @@ export const may = (least: Role) =>
   roles.indexOf(identity.value?.role ?? "viewer") >= roles.indexOf(least);
 
 export async function logIn(name: string, password: string) {
-  const response = await callAny("/session", { method: "POST", body: { name, password } });
+  const response = await callAny("/session", {
+    method: "POST",
+    body: { name, password },
+    patience_ms: hashing_patience_ms,
+  });
   const session: Schema<"Identity"> & { token: string } = await response.json();
   batch(() => {
     token.value = session.token;
@@ -24,12 +31,15 @@ export async function logIn(name: string, password: string) {
   });
 }
 
-/** Sessions end and roles change, so this is asked again whenever the stream breaks. */
+/** Sessions end and roles change, so this is asked again now and then, and when the stream breaks. */
 export async function checkSession() {
+  const asked = token.value;
   try {
-    identity.value = await get("/session");
+    const answer = await get<Schema<"Identity">>("/session");
+    if (token.value === asked) identity.value = answer;
   } catch (error) {
-    if (error instanceof Problem && error.status === 401) forget("Your session has ended.");
+    const hasEnded = error instanceof Problem && error.status === 401;
+    if (hasEnded && asked && token.value === asked) forget("Your session has ended.");
   }
 }
 

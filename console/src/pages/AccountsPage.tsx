@@ -1,7 +1,7 @@
 // One's own password and tokens; for an engineer, everyone's accounts and tokens.
 import { callOnce, type Call } from "../api/gateways";
 import { now_and_then_ms, useResource } from "../api/resource";
-import { identity, may, roles } from "../api/session";
+import { hashing_patience_ms, identity, may, roles } from "../api/session";
 import type { Got, Schema } from "../api/types";
 import { dateAndTime, words } from "../format";
 import { Field } from "../parts/Field";
@@ -43,7 +43,10 @@ const roleField = (chosen: string) => (
 
 /** Sends a form's fields as they are. */
 const submitting = (done: string, method: Call["method"], path: string) => (form: FormData) =>
-  attempt(done, callOnce(path, { method, body: Object.fromEntries(form) }));
+  attempt(
+    done,
+    callOnce(path, { method, body: Object.fromEntries(form), patience_ms: hashing_patience_ms }),
+  );
 
 export function AccountsPage() {
   return (

@@ -81,7 +81,7 @@ export function AuditPage() {
                 <span title={`From ${entry.from}, at gateway ${entry.gateway}`}>{entry.who}</span>
               ),
             ],
-            ["Action", (entry) => words(entry.action)],
+            ["Action", (entry) => words(entry.action.replace(".", ": "))],
             ["Of", subject],
             ["From", (entry) => <p class="wrapped">{describe(entry.before)}</p>],
             ["To", (entry) => <p class="wrapped">{describe(entry.after)}</p>],

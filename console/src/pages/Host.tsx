@@ -53,8 +53,10 @@ export function cellOf(host: Host): Cell {
 function Maintenance({ host: { host, drained, replicas } }: { host: Host }) {
   const offer = (verb: "drain" | "undrain", Effect: string, done: string) => () =>
     confirm(`${words(verb)} host ${host}?`, { Effect }, () => {
-      const signal = AbortSignal.timeout(drain_patience_ms);
-      void attempt(done, callOnce(`/hosts/${host}/${verb}`, { method: "POST", signal }));
+      void attempt(
+        done,
+        callOnce(`/hosts/${host}/${verb}`, { method: "POST", patience_ms: drain_patience_ms }),
+      );
     });
   const drain = offer(
     "drain",
