@@ -66,7 +66,8 @@ export async function send(
   const settled = new Promise<"settled">((resolve) => (settle = () => resolve("settled")));
 
   for (const gateway of gateways.value) {
-    const attempt = ask(gateway, path, body).then((heard) => {
+    const mayRefuseAlone = attempts.length === 0 && { first_attempt: true };
+    const attempt = ask(gateway, path, { ...body, ...mayRefuseAlone }).then((heard) => {
       known = heard.map((one, place) => (known ? weightier(known[place]!, one) : one));
       const isAlone = attempts.length === 1;
       const isSure = (one: Outcome) =>

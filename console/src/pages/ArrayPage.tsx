@@ -87,6 +87,13 @@ function Totals() {
   );
 }
 
+/** So few that each has room for words. */
+const few_turbines = 60;
+
+/** Rows of whole tens make a turbine easy to find by its number. */
+const columnsFor = (count: number) =>
+  count <= few_turbines / 2 ? 5 : 10 * Math.ceil(Math.sqrt(count) / 10);
+
 function cellOf(turbine: Turbine): Cell {
   const { id, power_w, power_limit_w, run } = turbine;
   const { label, severity } = stateOf(turbine);
@@ -94,11 +101,18 @@ function cellOf(turbine: Turbine): Cell {
   const isLimited = power_limit_w !== undefined && power_limit_w < rated_power_w;
   return {
     label: `Turbine ${id}: ${label}${isLimited ? `, limit ${kilowatts(power_limit_w)} kW` : ""}`,
-    class: `${severity ?? ""} ${power_w === undefined ? "hatched" : ""} ${run === false ? "off" : ""}`,
+    class: `${severity ?? ""} ${power_w === undefined ? "hatched" : ""} `,
     content: (
       <>
         {id}
         {severity ? <Mark severity={severity} /> : run === false && <small>off</small>}
+        {turbineCount.value <= few_turbines && (
+          <p>
+            {label}
+            <br />
+            {kilowatts(power_w)} kW
+          </p>
+        )}
         {power_w !== undefined && (
           <span class="bar">
             <i style={{ width: share(power_w) }} />
@@ -136,9 +150,9 @@ function TurbineGrid() {
     <Panel title="Turbines" class="overview" tools={legend}>
       <Grid
         label="Turbines"
-        class="turbines"
+        class={count <= few_turbines ? "roomy" : ""}
         cells={turbines.value.map(cellOf)}
-        columns={10 * Math.max(1, Math.ceil(Math.sqrt(count) / 10))}
+        columns={columnsFor(count)}
         selected={selection.value}
         onSelect={(selected) => (selection.value = selected)}
         onOpen={(id) => go("turbine", id)}

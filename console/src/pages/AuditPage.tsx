@@ -3,7 +3,7 @@ import { useState } from "preact/hooks";
 import { query } from "../api/gateways";
 import { now_and_then_ms, useResource } from "../api/resource";
 import type { Got, Schema } from "../api/types";
-import { dateAndTime, number, ranges, turbinesInBrief, words } from "../format";
+import { count, dateAndTime, number, ranges, turbinesInBrief, words } from "../format";
 import { describeValues } from "../orders/wording";
 import { Search } from "../parts/Field";
 import { Mark } from "../parts/Mark";
@@ -12,11 +12,17 @@ import { Table } from "../parts/Table";
 
 type Entry = Schema<"AuditEntry">;
 
+const values_shown = 4;
+
 /** An entry's values may be of any shape. Setpoints get their units, and the rest is spelled out. */
 function describe(value: unknown): string {
   if (value === null || typeof value !== "object") return `${value ?? ""}`;
-  if (Array.isArray(value)) return [...new Set(value.map(describe))].join("; ");
-  const spelled = () => Object.entries(value).map(([name, inner]) => `${name} ${describe(inner)}`);
+  if (Array.isArray(value)) {
+    const kinds = [...new Set(value.map(describe))].filter(Boolean);
+    const rest = kinds.splice(values_shown);
+    return kinds.join(" / ") + (rest.length > 0 ? ` and ${count(rest.length, "other")}` : "");
+  }
+  const spelled = () => Object.entries(value).map(([name, inner]) => `${name}: ${describe(inner)}`);
   return describeValues(value) || spelled().join(", ");
 }
 
@@ -85,7 +91,7 @@ export function AuditPage() {
             ["Of", subject],
             ["From", (entry) => <p class="wrapped">{describe(entry.before)}</p>],
             ["To", (entry) => <p class="wrapped">{describe(entry.after)}</p>],
-            ["Outcome", outcome, "wide"],
+            ["Outcome", outcome],
           ]}
         />
       </Panel>

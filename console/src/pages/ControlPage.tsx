@@ -39,7 +39,7 @@ export function ControlPage() {
   return (
     <div class="page control">
       <Panel
-        title={`Control law${source.value ? `: ${source.value.law}` : ""}`}
+        title={`Control law${source.value ? `: ${source.value.law.replaceAll("_", " ")}` : ""}`}
         source={source}
         tools={<Choice label="Turbines" options={scopes} value={isForAll} onChange={setForAll} />}
       >
