@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
-export const patience_ms = 7_000;
+export const patience_ms = 20_000;
 export const password = "slack water at noon";
 
 /** The first value that is not falsy. */

@@ -1,10 +1,9 @@
 // The Chromium on PATH, or the one that CHROMIUM names.
 import { execSync } from "node:child_process";
-import { chromium, type Browser, type BrowserContextOptions, type Page } from "playwright-core";
+import { chromium, type Browser, type Page } from "playwright-core";
 import { password, patience_ms } from "./array";
 
-export const laptop = { width: 1366, height: 768 };
-export const wall = { width: 3840, height: 2160 };
+const laptop = { width: 1366, height: 768 };
 
 export const launch = () =>
   chromium.launch({
@@ -12,8 +11,8 @@ export const launch = () =>
     args: ["--disable-gpu", "--disable-quic", "--disable-sync", "--font-render-hinting=none"],
   });
 
-export async function open(browser: Browser, options: BrowserContextOptions = {}) {
-  const page = await browser.newPage({ viewport: laptop, ...options });
+export async function open(browser: Browser) {
+  const page = await browser.newPage({ viewport: laptop });
   page.setDefaultTimeout(patience_ms);
   return page;
 }

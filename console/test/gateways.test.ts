@@ -59,6 +59,14 @@ describe("when gateways fail", () => {
     await page.getByText("Unknown: no gateway answered. It may have been applied").waitFor();
   });
 
+  it("gets a stop through a link so slow that other changes expire on it", async () => {
+    const page = await deskOf("olga", "turbine/3");
+    await page.route("**/setpoints", (route) => sleep(600).then(() => route.continue()));
+    await button(page, "Stop").click();
+    await page.getByText(/^Applied/).waitFor();
+    assert.equal((await statusOf(3)).run, false);
+  });
+
   it("marks all data stale within a second of the stream's hanging", async () => {
     const page = await frozenDesk();
     await page.clock.runFor(900);

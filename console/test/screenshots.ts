@@ -2,7 +2,7 @@
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually, password, startArray } from "./array";
-import { button, cell, launch, logIn, open, setPowerLimit } from "./browser";
+import { button, cell, launch, logIn, open, panel, setPowerLimit } from "./browser";
 
 const folder = "../docs/images";
 
@@ -25,17 +25,17 @@ async function play(fault: object) {
   await eventually("a fault to begin", async () => (await array.call("/demo/faults", fault)).fault);
 }
 
-await sleep(20_000); // for the rotors to reach their speed
+await sleep(16_000); // for the rotors to reach their speed
 await play({ fault: "kill_leader", turbine: 146, for_ms: 2000 });
 await cell(page, 120).click();
 await cell(page, 199).click({ modifiers: ["Shift"] });
 await setPowerLimit(page, 250);
-await sleep(20_000);
+await sleep(12_000);
 await play({ fault: "lose_two_replicas", turbine: 287, for_ms: 1000 });
-await sleep(10_000);
+await sleep(8000);
 await play({ fault: "stall_host", host: 7, for_ms: 20_000 });
 await cell(page, 146).click();
-await sleep(2000);
+await sleep(3000);
 await take("array");
 
 await page.keyboard.press("Enter");
@@ -45,7 +45,7 @@ await take("cluster");
 await page.getByRole("link", { name: "Alarms", exact: true }).click();
 await button(page, "Shelve").first().waitFor();
 await take("alarms");
-await page.getByRole("link", { name: "Turbine 287 2" }).click();
+await panel(page, "Recordings of safe stops").getByText("Turbine 287").first().click();
 await take("stop");
 
 await Promise.all([browser.close(), array.stop()]);

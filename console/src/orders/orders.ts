@@ -4,7 +4,7 @@ import { frame, utc_ms, type Frame } from "../api/live";
 import { edits } from "../api/resource";
 import { identity } from "../api/session";
 import { turbines, type Turbine } from "../api/turbines";
-import { send, type Outcome } from "./send";
+import { label, send, type Outcome } from "./send";
 
 export interface Order {
   title: string;
@@ -41,7 +41,7 @@ function follow(title: string, turbines: readonly number[], outcomes: Promise<Ou
 }
 
 export function place({ title, path, turbines, fields }: Order) {
-  follow(title, turbines, send(path, turbines, fields, turbines.length > 1));
+  follow(title, turbines, send(path, turbines, { ...fields, ...label(turbines.length > 1) }));
 }
 
 /** Asks nobody and waits for nothing. Stopping twice does no harm, so it insists where it failed. */
@@ -50,7 +50,9 @@ export function stop(ids: readonly number[]) {
     const outcomes = new Map<number, Outcome>();
     let left = ids;
     for (let attempt = 0; attempt < stop_attempts && left.length > 0; attempt++) {
-      for (const one of await send("/setpoints", left, { run: false })) {
+      // On a slow link a label expires on its way, and a late stop is better than none.
+      const fields = { run: false, ...(attempt === 0 && label()) };
+      for (const one of await send("/setpoints", left, fields)) {
         const mayHaveStopped = outcomes.get(one.turbine)?.outcome === "unknown";
         if (one.outcome === "saved" || !mayHaveStopped) outcomes.set(one.turbine, one);
       }
@@ -68,7 +70,7 @@ export function restart(stops: Frame["stops"]) {
     const outcomes: Outcome[] = [];
     for (const since of new Set(stops.map((one) => one.since))) {
       const ids = idsOf(stops.filter((one) => one.since === since));
-      outcomes.push(...(await send("/restart", ids, { stop: since })));
+      outcomes.push(...(await send("/restart", ids, { stop: since, ...label() })));
     }
     return outcomes;
   }

@@ -1,5 +1,5 @@
-// One change on its way to the array. It carries an id and an expiry, so it may be given to several
-// gateways and still applies once; and a gateway that hung with it cannot apply it on waking.
+// One change on its way to the array. With an id and an expiry, it may be given to several
+// gateways and still apply once; and a gateway that hung with it cannot apply it on waking.
 import { callAt, gateways, sleep } from "../api/gateways";
 import { cycleNow } from "../api/live";
 import type { Schema } from "../api/types";
@@ -28,8 +28,7 @@ function weight({ outcome, reason }: Outcome): number {
 }
 
 /** What two gateways' accounts of one turbine come to. */
-export const weightier = (one: Outcome, other: Outcome) =>
-  weight(other) > weight(one) ? other : one;
+const weightier = (one: Outcome, other: Outcome) => (weight(other) > weight(one) ? other : one);
 
 async function ask(gateway: string, path: string, body: { turbines: readonly number[] }) {
   const forAll = (outcome: Omit<Outcome, "turbine">): Outcome[] =>
@@ -44,29 +43,30 @@ async function ask(gateway: string, path: string, body: { turbines: readonly num
   }
 }
 
-/** The outcome at each of `turbines`, in their order. `together` names one start cycle for all. */
-export async function send(
-  path: string,
-  turbines: readonly number[],
-  fields: object,
-  together = false,
-): Promise<Outcome[]> {
+/** The fields that make a change apply once, and soon or never; and from one cycle, if `together`. */
+export function label(together = false) {
   const cycle = cycleNow();
-  const body = {
-    ...fields,
-    turbines,
+  return {
     id: randomId(),
     expires_cycle: cycle + lifetime_cycles,
     ...(together && { start_cycle: cycle + start_lead_cycles }),
   };
+}
 
+/** The outcome at each of `turbines`, in their order. */
+export async function send(
+  path: string,
+  turbines: readonly number[],
+  fields: object,
+): Promise<Outcome[]> {
+  const body = { ...fields, turbines };
   let known: Outcome[] | undefined;
   const attempts: Promise<void>[] = [];
   let settle = () => {};
   const settled = new Promise<"settled">((resolve) => (settle = () => resolve("settled")));
 
   for (const gateway of gateways.value) {
-    const mayRefuseAlone = attempts.length === 0 && { first_attempt: true };
+    const mayRefuseAlone = attempts.length === 0 && "id" in body && { first_attempt: true };
     const attempt = ask(gateway, path, { ...body, ...mayRefuseAlone }).then((heard) => {
       known = heard.map((one, place) => (known ? weightier(known[place]!, one) : one));
       const isAlone = attempts.length === 1;

@@ -29,10 +29,10 @@ export function ArrayPage() {
   );
 }
 
-const spans_s = { "2 min": 120, "1 h": 3600, "1 tide": 44_700 };
+const spans_s = { "1 min": 60, "1 h": 3600, "1 tide": 44_700 };
 
 function Totals() {
-  const [span_s, setSpan] = useState(spans_s["2 min"]);
+  const [span_s, setSpan] = useState(spans_s["1 min"]);
   const history = useResource<Schema<"ArrayHistory">>(
     `/history?last_s=${span_s}&points=300`,
     each_second_ms,

@@ -1,4 +1,5 @@
 // What every page shows at its top: alarms, whether the data is live, and who is logged in.
+import { effect } from "@preact/signals";
 import { gateways } from "../api/gateways";
 import { age_ms, frame, isStale, newest, utc_ms } from "../api/live";
 import { identity, logOut } from "../api/session";
@@ -7,6 +8,12 @@ import { useShortcut } from "../keys";
 import { Mark } from "../parts/Mark";
 import { go, linkTo } from "../route";
 import { showHelp } from "./Help";
+
+// For a tab in the background.
+effect(() => {
+  const waiting = identity.value && frame.value?.alarms.unacknowledged;
+  document.title = waiting ? `(${waiting}) Tidal` : "Tidal";
+});
 
 export const Brand = () => (
   <span class="brand">

@@ -56,20 +56,21 @@ function Totals({ cluster, schedule }: Sources) {
     array_skew_us,
     clock_bound_us,
   } = cluster.value ?? {};
-  const [none = 0, one = 0, two = 0, three] = units_by_whole_replicas;
+  const [none = 0, one, two, three] = units_by_whole_replicas;
+  const fewer = one === undefined ? undefined : none + one;
   return (
     <div class="totals">
       <Panel title="Redundancy" source={cluster}>
         <Figure value={number(three)} unit="units whole">
           <small class="marked">
-            {none + one + two > 0 && <Mark severity={none + one > 0 ? "high" : "medium"} />}
-            {two} with two replicas, {none + one} with fewer
+            {!!(fewer || two) && <Mark severity={fewer ? "high" : "medium"} />}
+            {number(two)} with two replicas, {number(fewer)} with fewer
           </small>
         </Figure>
       </Panel>
       <Panel title="If two hosts fail">
         <Figure value={number(schedule?.worst_pair)} unit="turbines stop">
-          <small>at most; one host stops none</small>
+          <small>at most; one alone stops none</small>
         </Figure>
       </Panel>
       <Panel title="Skew in a unit" source={cluster}>

@@ -23,6 +23,8 @@ const severities: Partial<Record<Host["state"], Severity>> = {
 
 const microseconds = (value: number | null) => (value === null ? unknown : `${number(value)} µs`);
 
+const isHeard = ({ state }: Host) => state === "up" || state === "degraded";
+
 function drainOf({ drained, replicas }: Host): string | undefined {
   if (!drained) return undefined;
   return drained === replicas ? "drained" : "partly drained";
@@ -39,7 +41,7 @@ export function cellOf(host: Host): Cell {
   const severity = severities[state] ?? (host.drained ? "low" : undefined);
   return {
     label: `Host ${host.host}: ${state}, ${whole_replicas} of ${count(replicas, "replica")} whole`,
-    class: `${severity ?? ""} ${state === "lost" || state === "unknown" ? "hatched" : ""}`,
+    class: `${severity ?? ""} ${isHeard(host) ? "" : "hatched"}`,
     content: (
       <>
         Host {host.host}
@@ -98,10 +100,10 @@ export function HostPanel({ host, source }: { host: Host; source: Resource<unkno
             Build: host.builds?.join(", ") || unknown,
             "Whole replicas": `${host.whole_replicas} of ${host.replicas}`,
             Leaders: host.leaders,
-            "Unsure clocks": host.unsure_clocks,
+            "Unsure clocks": isHeard(host) ? host.unsure_clocks : unknown,
             "Widest clock bound": microseconds(host.clock_bound_us),
             "Clock offset": microseconds(host.clock_offset_us),
-            "Failing disks": host.failing_disks,
+            "Failing disks": isHeard(host) ? host.failing_disks : unknown,
           }}
         />
         {may("engineer") && <Maintenance host={host} />}
