@@ -19,6 +19,7 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 - [control-law](control-law.md): a law that does not trip by itself
 - [setpoint-gateway](setpoint-gateway.md): saved, refused or unknown
 - [watching](watching.md): alarms without an owner, and a stop that nobody saw
+- [console](console.md): a page that is never more sure than it has reason to be
 - [modbus](modbus.md): a library that blocks, on a thread that may not
 - [records](records.md): 3.5 billion commands a day, and a full disk
 - [installing](installing.md): a host that finds out it is wrong, and that no forger can tell so

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { describe, it } from "node:test";
 import { eventually } from "./array";
-import { button, cell, panel } from "./browser";
+import { button, cell, panel, setPowerLimit } from "./browser";
 import { array, deskOf, leftAlone, statusOf, useControlRoom } from "./control_room";
 
 const demoIsOver = () =>
@@ -51,13 +51,18 @@ describe("when controllers fail", () => {
 
     await page.getByRole("link", { name: "turbine 3" }).click();
     await eventually("the unit to be whole", async () => (await statusOf(3)).whole_replicas === 3);
+    await setPowerLimit(page, 200);
+    await page.getByText(/^Saved for cycle/).waitFor(); // and not applied, while the turbine is stopped
     await button(page, "Restart").click();
     await button(page, "Confirm").click();
-    await page.getByText(/^Applied/).waitFor();
+    await page
+      .getByText(/^Applied/)
+      .nth(1)
+      .waitFor();
     assert.equal((await statusOf(3)).stop, undefined);
   });
 
-  it("shows a stalled host as one alarm, which can be shelved", async () => {
+  it("shows a stalled host, and lets its alarm be shelved", async () => {
     const page = await deskOf("olga", "cluster/2");
     await demoIsOver();
     await button(page, "Stall this host").click();
