@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { eventually } from "./array";
 import { button, cell, panel, setPowerLimit } from "./browser";
 import { array, deskOf, leftAlone, statusOf, useControlRoom } from "./control_room";
@@ -52,7 +53,10 @@ describe("when controllers fail", () => {
     await page.getByRole("link", { name: "turbine 3" }).click();
     await eventually("the unit to be whole", async () => (await statusOf(3)).whole_replicas === 3);
     await setPowerLimit(page, 200);
-    await page.getByText(/^Saved for cycle/).waitFor(); // and not applied, while the turbine is stopped
+    const saved = page.getByText(/^Saved for cycle/);
+    await saved.waitFor();
+    await sleep(1000); // well past that cycle, a stopped turbine has still not applied it
+    assert.ok(await saved.isVisible());
     await button(page, "Restart").click();
     await button(page, "Confirm").click();
     await page

@@ -132,6 +132,7 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
 
 function troubleOf(replica: Schema<"Replica">): string | undefined {
   if (replica.stale) return "Not heard";
+  if (replica.refused) return "Has another law";
   if (replica.disk_failing) return "Disk failing";
   if (!replica.clock_sure) return "Clock unsure";
   return replica.whole ? undefined : "Catching up";
