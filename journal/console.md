@@ -21,6 +21,11 @@ Our first version never said `first_attempt`, to keep retries simple. One unit w
 kept an array-wide change pending until both gateways had given up on it, and came out as unknown,
 where the gateway could have refused it at once.
 
+We also named a start 30 cycles ahead and asked the next gateway after 150 ms, believing that the answer
+comes when the change is saved. It does, but a unit decides a timed change only just before its start:
+answers took 270 ms, and every array-wide change went to both gateways. A browser test found it, as two
+lines in the audit trail. The start is now 18 cycles ahead, and the first gateway has until after it.
+
 **One file.** Script, style and font are inside the page, 208 kB in all. It needs nothing more from the
 gateway that served it, and its policy allows one script, by its hash.
 

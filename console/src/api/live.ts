@@ -27,6 +27,7 @@ export const isStale = computed(() => age_ms.value > stale_after_ms);
 /** Nothing, once it is stale: a page cannot show an old value by mistake. */
 export const frame = computed(() => (isStale.value ? undefined : newest.value?.frame));
 
+export const cycle_ms = computed(() => (newest.value?.frame.summary.cycle_us ?? 0) / 1000);
 export const turbineCount = computed(() => newest.value?.frame.summary.turbines ?? 0);
 
 /** The gateway's time, which labels all history; it runs on while the stream is down. */
@@ -37,8 +38,8 @@ export const utc_ms = computed(() =>
 /** The array's cycle, likewise. It errs low, by the stream's delay. */
 export function cycleNow(): number {
   if (!newest.value) return 0;
-  const { cycle, cycle_us } = newest.value.frame.summary;
-  return cycle + Math.floor((between(newest.value.written, instant()) * 1000) / cycle_us);
+  const { frame, written } = newest.value;
+  return frame.summary.cycle + Math.floor(between(written, instant()) / cycle_ms.value);
 }
 
 async function* eventsOf(body: ReadableStream<BufferSource>): AsyncGenerator<string> {

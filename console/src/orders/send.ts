@@ -1,7 +1,7 @@
 // One change on its way to the array. With an id and an expiry, it may be given to several
 // gateways and still apply once; and a gateway that hung with it cannot apply it on waking.
 import { callAt, gateways, sleep } from "../api/gateways";
-import { cycleNow } from "../api/live";
+import { cycle_ms, cycleNow } from "../api/live";
 import type { Schema } from "../api/types";
 
 export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
@@ -10,8 +10,11 @@ export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
 };
 
 const lifetime_cycles = 42;
-const start_lead_cycles = 30;
-const head_start_ms = 150;
+const start_lead_cycles = 18;
+
+// Until the next gateway is asked too. A change with a start cycle is answered only just before it.
+const head_start_cycles = 15;
+const timed_head_start_cycles = start_lead_cycles + 8;
 
 /** The replicas' own verdicts. Other refusals are one gateway's word, and another may differ. */
 const finalReasons: readonly Outcome["reason"][] = ["conflict", "expired", "out_of_range"];
@@ -60,6 +63,9 @@ export async function send(
   fields: object,
 ): Promise<Outcome[]> {
   const body = { ...fields, turbines };
+  const head_start_ms =
+    cycle_ms.value * ("start_cycle" in body ? timed_head_start_cycles : head_start_cycles);
+
   let known: Outcome[] | undefined;
   const attempts: Promise<void>[] = [];
   let settle = () => {};

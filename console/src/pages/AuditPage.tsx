@@ -10,7 +10,18 @@ import { Mark } from "../parts/Mark";
 import { Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
 
-type Entry = Schema<"AuditEntry">;
+type Entry = Schema<"AuditEntry"> & { times: number };
+
+/** A request that went to two gateways is in the trail twice, and must not look like two changes. */
+function withRepeatsFolded(entries: readonly Schema<"AuditEntry">[]): Entry[] {
+  const folded = new Map<string, Entry>();
+  for (const entry of entries) {
+    const { id, who, cycle, detail, after } = entry;
+    const key = detail?.startsWith("request ") ? JSON.stringify([who, cycle, detail, after]) : id;
+    folded.set(key, { ...entry, times: (folded.get(key)?.times ?? 0) + 1 });
+  }
+  return [...folded.values()];
+}
 
 const values_shown = 4;
 
@@ -29,12 +40,13 @@ function describe(value: unknown): string {
 const subject = ({ turbines, subject }: Entry) =>
   turbines?.length ? <span title={ranges(turbines)}>{turbinesInBrief(turbines)}</span> : subject;
 
-const outcome = ({ outcome, detail }: Entry) => (
+const outcome = ({ outcome, detail, times }: Entry) => (
   <>
     <p class="marked">
       {outcome === "refused" && <Mark severity="medium" hollow />}
       {(outcome === "unknown" || outcome === "begun") && <Mark severity="unknown" hollow />}
       {outcome === "begun" ? "Begun; no outcome on record" : words(outcome)}
+      {times > 1 && `; sent ${times} times`}
     </p>
     <p class="muted wrapped">{detail}</p>
   </>
@@ -75,7 +87,7 @@ export function AuditPage() {
       <Panel title="Audit trail" source={source} tools={tools}>
         <Table
           label="Audit trail"
-          rows={source.value?.entries}
+          rows={source.value && withRepeatsFolded(source.value.entries)}
           keyOf={(entry) => entry.id}
           empty={next ? "Nothing on this page; there may be older entries" : "Nothing"}
           columns={[
