@@ -14,6 +14,7 @@ import json
 import pathlib
 import random
 import signal
+import ssl
 import threading
 import time
 
@@ -25,13 +26,17 @@ PATIENCE_S = 15
 
 
 class ControlRoom:
-    def __init__(self, gateways, token, duration_s):
+    def __init__(self, gateways, token, authority, duration_s):
+        self.tls = ssl.create_default_context(cafile=authority)
         self.duration_s = duration_s
         self.gateways = gateways
         self.headers = {"Authorization": f"Bearer {token}"}
         self.began = time.monotonic()
         self.printing = threading.Lock()
         self.pool = concurrent.futures.ThreadPoolExecutor(max_workers=1000)
+
+    def connect(self, gateway):
+        return http.client.HTTPSConnection(gateway, timeout=PATIENCE_S, context=self.tls)
 
     def now_s(self):
         return time.monotonic() - self.began
@@ -42,7 +47,7 @@ class ControlRoom:
 
     def call(self, path, body=None):
         """The answer of a gateway drawn at random, or {} if it gave none."""
-        connection = http.client.HTTPConnection(random.choice(self.gateways), timeout=PATIENCE_S)
+        connection = self.connect(random.choice(self.gateways))
         method, text = ("POST", json.dumps(body).encode()) if body else ("GET", None)
         try:
             connection.request(method, f"/api/v1/{path}", text, self.headers)
@@ -58,7 +63,7 @@ class ControlRoom:
 
     def look_on(self, gateway):
         """Fetches the whole array ten times a second, as an operator's screen would."""
-        connection = http.client.HTTPConnection(gateway, timeout=PATIENCE_S)
+        connection = self.connect(gateway)
         while self.now_s() < self.duration_s:
             try:
                 connection.request("GET", "/api/v1/status", None, self.headers)
@@ -102,6 +107,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gateways", nargs="+", required=True, metavar="IP:PORT")
     parser.add_argument("--token-file", type=pathlib.Path, required=True)
+    parser.add_argument("--ca", required=True, help="the site's authority.crt")
     parser.add_argument("--setpoints-per-s", type=float, default=200)
     parser.add_argument("--duration", type=float, default=60, help="seconds")
     parser.add_argument(
@@ -109,7 +115,7 @@ def main():
     )
     flags = parser.parse_args()
 
-    room = ControlRoom(flags.gateways, flags.token_file.read_text().strip(), flags.duration)
+    room = ControlRoom(flags.gateways, flags.token_file.read_text().strip(), flags.ca, flags.duration)
     signal.signal(signal.SIGTERM, lambda *_: setattr(room, "duration_s", 0))
     if not (turbines := room.call("summary").get("turbines")):
         parser.error("a gateway did not answer, or refused the token")

@@ -52,15 +52,23 @@ def endpoint(url):
     return host, int(port)
 
 
+# What a stranger gets where docs/security.md lets one in. GOOD is an order, and so no login.
+OPEN = {
+    **{("GET", path): 200 for path in ("/", "/healthz", "/openapi.json", "/api/v1/gateways")},
+    ("POST", "/api/v1/session"): 400,
+}
+
+
 def without_the_token(url, token):
     paths = json.loads(call(url, None, "/openapi.json")[1])["paths"]
     for path, methods in paths.items():
-        expected = 200 if path in ("/", "/healthz", "/openapi.json") else 401
-        body = GOOD if "post" in methods else None
-        for guess in (None, "", token[:-1], token + "0", token[::-1]):
-            status, _ = call(url, guess, path.replace("{turbine}", "0"), body)
-            if status != expected:
-                yield f"{path} answers {status} to a wrong token"
+        for method in sorted(set(map(str.upper, methods)) - {"PARAMETERS"}):
+            expected = OPEN.get((method, path), 401)
+            body = None if method == "GET" else GOOD
+            for guess in (None, "", token[:-1], token + "0", token[::-1]):
+                status, _ = call(url, guess, path.replace("{turbine}", "0"), body, method)
+                if status != expected:
+                    yield f"{method} {path} answers {status} to a wrong token"
     for path in (f"/api/v1/status?token={token}", "/healthz/../api/v1/status", "//api/v1/status"):
         if call(url, None, path)[0] < 400:
             yield f"{path} lets a stranger in"

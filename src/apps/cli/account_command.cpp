@@ -93,7 +93,6 @@ void add_session_commands(CLI::App& app) {
                         flags.gateway.output());
       });
   CLI::App* logout = app.add_subcommand("logout", "End that session, at every gateway");
-  logout->footer("Example: tidal logout");
   const CLI::Option* json = logout->add_flag("--json")->description("Print JSON");
   logout->footer("Example: tidal logout");
   logout->callback(

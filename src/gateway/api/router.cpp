@@ -84,6 +84,7 @@ void Router::dispatch(Call& call, Exchange& exchange) {
   for (const Route& route : routes_) {
     auto parameters = match(route.path, path);
     if (!parameters) continue;
+    exchange.least = allowed.empty() ? route.least : std::min(exchange.least, route.least);
     allowed.emplace_back(route.method);
     if (route.method != request.method) continue;
     exchange.least = route.least;
@@ -101,6 +102,7 @@ void Router::dispatch(Call& call, Exchange& exchange) {
   }
   origins_.admit(request);
   if (allowed.empty()) throw HttpError(HttpStatus::not_found, "/openapi.json lists the paths");
+  if (request.method != "OPTIONS") authorize(exchange);
   call.respond(response_to_other_method(request.method, boost::join(allowed, ", ")));
 }
 

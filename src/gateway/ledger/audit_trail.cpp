@@ -10,14 +10,23 @@ using Json = nlohmann::json;
 constexpr Duration kept_for = 5 * 365 * 24h;
 constexpr Duration longest_wait = 5ms;
 
-constexpr int rows_per_read = 200;
 constexpr std::size_t bytes_per_search = std::size_t{4} << 20U;
 
 void put_unless_empty(Json& body, const char* field, Json value) {
-  if (!value.empty() && value != "") body[field] = std::move(value);
+  const bool is_empty = value.is_string() ? value.get_ref<std::string&>().empty() : value.empty();
+  if (!is_empty) body[field] = std::move(value);
+}
+
+// A deed, overwritten with its conclusion if it has one.
+Json entry_of(const LedgerFile::Bundle& bundle) {
+  Json entry{{"id", fmt::format("{:x}-{}", bundle.position.life, bundle.rows.front().number)},
+             {"utc_ms", bundle.position.utc_ms}};
+  for (const LedgerRow& row : bundle.rows) entry.update(Json::parse(row.body));
+  return entry;
 }
 
 bool fits(const Json& entry, const AuditQuery& query) {
+  if (!entry.contains("action")) return false;  // a conclusion that has outlasted its deed
   for (const auto& [field, value] : query.exactly) {
     if (entry.value(field, "") != value) return false;
   }
@@ -94,28 +103,16 @@ Json AuditTrail::body_of(const Deed& deed, const Conclusion& conclusion) const {
 AuditPage search_trail(LedgerFile& file, const AuditQuery& query) {
   AuditPage page{.next = query.before};
   for (std::size_t bytes = 0;;) {
-    const auto rows = file.read_before(*page.next, rows_per_read);
-    for (std::size_t place = 0; place < rows.size(); ++place) {
-      const auto& [position, row] = rows[place];
-      if (row.utc_ms < query.from_utc_ms) return {std::move(page.entries)};
+    const std::vector<LedgerFile::Bundle> bundles = file.read_before(*page.next);
+    if (bundles.empty()) return {std::move(page.entries)};
+    for (const LedgerFile::Bundle& bundle : bundles) {
+      if (bundle.position.utc_ms < query.from_utc_ms) return {std::move(page.entries)};
       if (page.entries.size() == query.limit || bytes > bytes_per_search) return page;
-      bytes += bytes_of(row);
-      const bool may_have_its_deed_next = row.kind != "deed" && place + 1 == rows_per_read;
-      if (!may_have_its_deed_next &&
-          (row.kind == "deed" || place + 1 == rows.size() || rows[place + 1].first != position)) {
-        page.next = position;
-      }
-      if (row.kind != "deed") continue;
-
-      Json entry = Json::parse(row.body);
-      if (place > 0 && rows[place - 1].first == position) {
-        entry.update(Json::parse(rows[place - 1].second.body));
-      }
-      entry["id"] = fmt::format("{:x}-{}", position.life, row.number);
-      entry["utc_ms"] = row.utc_ms;
+      page.next = bundle.position;
+      for (const LedgerRow& row : bundle.rows) bytes += bytes_of(row);
+      Json entry = entry_of(bundle);
       if (fits(entry, query)) page.entries.push_back(std::move(entry));
     }
-    if (rows.size() < rows_per_read) return {std::move(page.entries)};
   }
 }
 

@@ -73,6 +73,7 @@ Ledger::Place Ledger::write(Place place, std::string kind, const nlohmann::json&
 }
 
 bool Ledger::take(Stretch stretch) {
+  if (!is_plausible(stretch)) return false;
   const std::int64_t had = held_.of(stretch.life);
   if (!held_.extend(stretch)) return stretch.through <= had;
   std::erase_if(stretch.rows, [&](const LedgerRow& row) { return row.number <= had; });

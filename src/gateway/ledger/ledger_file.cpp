@@ -106,12 +106,18 @@ std::vector<Stretch> LedgerFile::read_all() {
   return stretches;
 }
 
-std::vector<std::pair<LedgerFile::Position, LedgerRow>> LedgerFile::read_before(Position end,
-                                                                                int count) {
-  return select(
+std::vector<LedgerFile::Bundle> LedgerFile::read_before(Position end) {
+  auto rows = select(
       "(utc_ms, tick, life) < (?, ?, ?) "
       "ORDER BY utc_ms DESC, tick DESC, life DESC, number DESC LIMIT ?",
-      end.utc_ms, end.tick, end.life, count);
+      end.utc_ms, end.tick, end.life, rows_per_read);
+  std::vector<Bundle> bundles;
+  for (auto& [position, row] : rows) {
+    if (bundles.empty() || bundles.back().position != position) bundles.push_back({position});
+    bundles.back().rows.insert(bundles.back().rows.begin(), std::move(row));
+  }
+  if (rows.size() == rows_per_read && bundles.size() > 1) bundles.pop_back();  // it may be cut
+  return bundles;
 }
 
 void LedgerFile::prune(int64_t utc_ms, int64_t most_bytes) {

@@ -19,6 +19,12 @@ class LedgerFile {
     friend bool operator==(Position, Position) = default;
   };
 
+  // An entry, and any that were annexed to it.
+  struct Bundle {
+    Position position;
+    std::vector<LedgerRow> rows;
+  };
+
   explicit LedgerFile(const std::filesystem::path& file);
 
   Marks marks();
@@ -32,8 +38,8 @@ class LedgerFile {
   // Checks the whole file as well.
   std::vector<Stretch> read_all();
 
-  // Newest first, and the rows of one position in the order opposite to their writing.
-  std::vector<std::pair<Position, LedgerRow>> read_before(Position end, int count);
+  // Some of those that come before `end`, newest first; none only if there are no more.
+  std::vector<Bundle> read_before(Position end);
 
   // Drops some of the expired entries, and of the oldest if the file holds more than `most_bytes`.
   void prune(std::int64_t utc_ms, std::int64_t most_bytes);

@@ -33,6 +33,18 @@ struct Stretch {
   std::vector<LedgerRow> rows;
 };
 
+// Whether all its numbers are such that adding to them is safe.
+inline bool is_plausible(const Stretch& stretch) {
+  const auto is_within = [](std::int64_t value, unsigned bits) {
+    return value >= 0 && value < std::int64_t{1} << bits;
+  };
+  return is_within(stretch.after, 52) && is_within(stretch.through, 52) &&
+         std::ranges::all_of(stretch.rows, [&](const LedgerRow& row) {
+           return row.number > stretch.after && row.number <= stretch.through &&
+                  is_within(row.tick, 62) && is_within(row.utc_ms, 43);
+         });
+}
+
 // A stretch ends with the first row that takes it over this.
 inline constexpr std::size_t stretch_bytes = 48 * 1024;
 

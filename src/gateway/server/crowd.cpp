@@ -38,7 +38,7 @@ Crowd::Member::Member(Crowd& crowd, Socket& socket) : by_owner_(crowd.by_owner_)
 void Crowd::Member::take_turn(const std::string& name) {
   leave();
   if (!socket_.is_open()) return;
-  owner_ = {name.empty(), name.empty() ? address_ : name};
+  owner_ = {name.empty() ? address_ : "", name};
   auto& sockets = (*by_owner_)[owner_];
   turn_ = sockets.empty() ? 1 : sockets.rbegin()->first + 1;
   sockets.emplace(turn_, &socket_);
@@ -74,11 +74,11 @@ void Crowd::make_room(std::size_t most) {
   std::size_t strangers = 0;
   for (const auto& [owner, sockets] : *by_owner_) {
     count += sockets.size();
-    strangers += owner.is_stranger ? sockets.size() : 0;
+    strangers += owner.is_stranger() ? sockets.size() : 0;
   }
   if (count < most) return;
   const auto greediest = std::ranges::max_element(*by_owner_, {}, [&](const auto& owned) {
-    const bool is_due = owned.first.is_stranger == (strangers > places_for_strangers);
+    const bool is_due = owned.first.is_stranger() == (strangers > places_for_strangers);
     return std::pair{is_due, owned.second.size()};
   });
   boost::system::error_code ignored;

@@ -19,9 +19,10 @@ class Crowd {
 
   // A stranger's address, or the name of one who has shown a token.
   struct Owner {
-    bool is_stranger = true;
+    std::string address;
     std::string name;
 
+    [[nodiscard]] bool is_stranger() const { return name.empty(); }
     friend auto operator<=>(const Owner&, const Owner&) = default;
   };
 

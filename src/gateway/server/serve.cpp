@@ -1,5 +1,7 @@
 #include "gateway/server/serve.hpp"
 
+#include <sys/stat.h>
+
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 
@@ -140,6 +142,7 @@ class Shell : public Loop {
 }  // namespace
 
 void serve(const os::Inheritance& inheritance) {
+  ::umask(S_IRWXG | S_IRWXO);  // its files hold the hashes of passwords
   const auto brief = inheritance.brief<os::GatewayBrief>();
   Shell{brief, inheritance}.run();
 }
