@@ -1,0 +1,60 @@
+"""One replica's link: it delivers each fresh frame once, and never a replayed one."""
+
+from collections import namedtuple
+
+from frames import GREETING
+
+WINDOW = 64
+REMEMBERED_SENDS = 16
+ADDRESS_HOLD_NS = 500_000_000
+
+Heard = namedtuple("Heard", "incarnation sequence address arrived_ns")
+
+
+class Link:
+    def __init__(self, own_incarnation, address):
+        self.own_incarnation = own_incarnation
+        self.sent = 0
+        self.left_ns = {}  # by sequence
+        self.newest = Heard(0, 0, address, 0)
+        self.switched_at = 0
+        self.delivered = 0  # bit n stands for the sequence n behind the newest
+        self.to_greet = None
+
+    def count_send(self, now_ns):
+        self.sent += 1
+        self.left_ns[self.sent] = now_ns
+        self.left_ns.pop(self.sent - REMEMBERED_SENDS, None)
+        return self.sent
+
+    def heard_within(self, span_ns, now_ns):
+        return self.newest.incarnation != 0 and now_ns - self.newest.arrived_ns < span_ns
+
+    def admit(self, frame, arrived_ns):
+        """Returns whether to deliver the frame."""
+        header = frame.header
+        heard = Heard(header.incarnation, header.sequence, (header.ip, header.port), arrived_ns)
+        if heard.address != self.newest.address and self.heard_within(ADDRESS_HOLD_NS, arrived_ns):
+            return False
+        for_this_life = header.echoed_incarnation == self.own_incarnation
+        if for_this_life and heard.incarnation == self.newest.incarnation:
+            return self._admit_once(heard)
+        if for_this_life and header.echoed_sequence > self.switched_at:
+            self.newest, self.switched_at, self.delivered = heard, self.sent, 2**WINDOW - 1
+            if frame.kind == GREETING:
+                self.to_greet = heard
+            return True
+        if frame.kind != GREETING:
+            self.to_greet = heard
+        return False
+
+    def _admit_once(self, heard):
+        behind = self.newest.sequence - heard.sequence
+        if behind < 0:
+            self.delivered = (self.delivered << min(-behind, WINDOW) | 1) % 2**WINDOW
+            self.newest = heard
+            return True
+        if behind >= WINDOW or self.delivered >> behind & 1:
+            return False
+        self.delivered |= 1 << behind
+        return True

@@ -1,0 +1,75 @@
+"""The turbine's UDP socket: it seals and stamps what leaves, and checks what arrives."""
+
+import secrets
+import select
+import socket
+import struct
+import time
+
+import frames
+from link import Link
+
+SO_TIMESTAMPNS = 35  # Linux's number, which Python does not name
+TIMESPEC = struct.Struct("ll")
+
+
+class Port:
+    def __init__(self, charter, clock):
+        self.clock = clock
+        self.unit = charter["turbine"]
+        self.schedule = int(charter["schedule"], 16)
+        self.address = frames.parse_address(charter["address"])
+        self.incarnation = 1 + secrets.randbelow(2**64 - 1)
+        self.links = [Link(self.incarnation, frames.parse_address(replica["address"]))
+                      for replica in charter["replicas"]]
+        self.keys = [[bytes.fromhex(replica[name]) for name in ("key", "spare_key")
+                      if name in replica] for replica in charter["replicas"]]
+        self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+        self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        self.socket.bind(frames.socket_address(self.address))
+
+    def receive_until(self, deadline_ns):
+        """Yields each frame to deliver that arrives by the deadline, and when it arrived."""
+        arrived_ns = 0
+        while arrived_ns < deadline_ns and self._readable_by(deadline_ns):
+            datagram, arrived_ns = self._receive()
+            frame = frames.unseal(datagram, self.schedule, self.unit, self.keys)
+            link = frame and self.links[frame.header.from_seat]
+            if link and link.admit(frame, arrived_ns):
+                left_ns = link.left_ns.get(frame.header.echoed_sequence)
+                if left_ns:
+                    self.clock.read(frame.header, left_ns, arrived_ns)
+                yield frame, arrived_ns
+
+    def send_to_all(self, kind, fields=b""):
+        """Is called once a cycle, which also keeps greetings as rare as they must be."""
+        for seat, link in enumerate(self.links):
+            if link.to_greet:
+                self._send(seat, link.to_greet, frames.GREETING, b"")
+                link.to_greet = None
+            self._send(seat, link.newest, kind, fields)
+
+    def _readable_by(self, deadline_ns):
+        wait_s = max(deadline_ns - time.monotonic_ns(), 0) / 1e9
+        return select.select([self.socket], [], [], wait_s)[0]
+
+    def _receive(self):
+        datagram, [(_, _, stamp)], _, _ = self.socket.recvmsg(512, socket.CMSG_SPACE(TIMESPEC.size))
+        # The kernel stamps by the wall clock, so only the stamp's age carries over.
+        seconds, nanoseconds = TIMESPEC.unpack(stamp)
+        age_ns = time.time_ns() - (seconds * 10**9 + nanoseconds)
+        return datagram, time.monotonic_ns() - max(age_ns, 0)
+
+    def _send(self, seat, echoed, kind, fields):
+        destination = frames.socket_address(echoed.address)
+        now_ns = time.monotonic_ns()
+        header = frames.Header(
+            frames.FORMAT, self.schedule, self.unit, frames.TURBINE_SEAT, self.unit, seat,
+            *self.address, self.incarnation, self.links[seat].count_send(now_ns),
+            echoed.incarnation, echoed.sequence,
+            now_ns - echoed.arrived_ns if echoed.incarnation else 0,
+            self.clock.at(now_ns), self.clock.state)
+        try:
+            self.socket.sendto(frames.seal(header, kind, fields, self.keys[seat][0]), destination)
+        except OSError:
+            pass  # With no route to one replica, the other two must still be served.

@@ -1,0 +1,119 @@
+#!/usr/bin/env python3
+"""A turbine that a Tidal unit controls. It prints what it does, as one JSON object to a line."""
+
+import argparse
+import json
+import time
+from pathlib import Path
+
+import frames
+from clock import Clock
+from fence import UNLATCHED, Fence, Latch
+from memory import Memory, Saved
+from port import Port
+from rotor import Rotor
+
+SECOND_NS = 1_000_000_000
+
+
+def log(event, **details):
+    print(json.dumps({"event": event, **details}), flush=True)
+
+
+class Turbine:
+    def __init__(self, charter, memory):
+        self.cycle_ns, self.phase_ns = charter["cycle_ns"], charter["phase_ns"]
+        self.slot_ns = charter["slot_ns"]
+        self.memory = memory
+        saved = memory.on_disk
+        self.last_opened = saved.cycle
+        self.restarting = saved.cycle > 0
+        self.sampled_on_time = False
+        self.clock = Clock(charter, self.start_of(saved.ceiling + 1) - time.monotonic_ns())
+        self.port = Port(charter, self.clock)
+        self.fence = Fence(log, Latch(*saved.latch), saved.secured)
+        self.rotor = Rotor()
+
+    def start_of(self, cycle):
+        return self.phase_ns + cycle * self.cycle_ns
+
+    def cycle_at(self, oscillator_ns):
+        return (self.clock.at(oscillator_ns) - self.phase_ns) // self.cycle_ns
+
+    def run(self):
+        while True:
+            cycle = self.cycle_at(time.monotonic_ns())
+            if self.may_open(cycle):
+                self.open(cycle)
+            else:
+                self.port.send_to_all(frames.TIME_ONLY)
+            # Steering in mid-cycle cannot carry the clock back over the start of this one.
+            self.listen_until(self.start_of(cycle) + self.cycle_ns // 2)
+            self.clock.steer(time.monotonic_ns(), self.start_of(self.last_opened))
+            self.listen_until(self.start_of(cycle + 1))
+            self.close()
+
+    def listen_until(self, array_ns):
+        # Stepping back from the ceiling puts the cycle's end as much as an hour away.
+        deadline_ns = min(array_ns - self.clock.correction_ns, time.monotonic_ns() + self.cycle_ns)
+        for frame, arrived_ns in self.port.receive_until(deadline_ns):
+            if self.cycle_at(arrived_ns) == self.fence.cycle:
+                self.offer(frame)
+
+    def offer(self, frame):
+        if frame.kind == frames.COMMAND:
+            self.fence.offer_command(frames.parse_command(frame.fields), frame.header.from_seat)
+        elif frame.kind == frames.RESERVE:
+            command = frames.parse_command(frame.fields)
+            if frames.untag(frame.fields, self.port.keys[command.epoch % 3]):
+                self.fence.offer_reserve(command)
+        elif frame.kind == frames.SAFE_STOP:
+            self.fence.offer_safe_stop(frames.SAFE_STOP_FIELDS.unpack(frame.fields)[0])
+
+    def may_open(self, cycle):
+        if self.clock.state == frames.COLD or cycle <= self.last_opened:
+            return False
+        return not self.restarting or (cycle - self.last_opened) * self.cycle_ns > 1.5 * SECOND_NS
+
+    def open(self, cycle):
+        unsaved_ns = (cycle - self.memory.on_disk.cycle) * self.cycle_ns
+        if cycle > self.last_opened + 4 and unsaved_ns > 1.25 * SECOND_NS:
+            self.save(cycle).result()
+        if self.restarting:
+            self.fence.epoch, self.restarting = 10 * cycle, False
+        self.last_opened = cycle
+        self.fence.open(cycle)
+        now_ns = time.monotonic_ns()
+        hears = [link.heard_within(2 * self.cycle_ns, now_ns) for link in self.port.links]
+        sample = frames.pack_sample(cycle, self.rotor.measure(), self.fence, hears)
+        self.port.send_to_all(frames.SAMPLE, sample)
+        late_ns = self.clock.at(time.monotonic_ns()) - self.start_of(cycle)
+        self.sampled_on_time = late_ns <= 2 * self.slot_ns
+        log("opened", cycle=cycle, late_us=late_ns // 1000, sure=self.clock.state == frames.SURE)
+
+    def close(self):
+        self.fence.close(self.sampled_on_time)
+        if self.fence.command and self.fence.latch == UNLATCHED:
+            self.rotor.obey(self.fence.command, self.cycle_ns / SECOND_NS)
+        else:
+            self.rotor.stop(self.cycle_ns / SECOND_NS)
+        asked = self.memory.asked
+        due = (self.last_opened - asked.cycle) * self.cycle_ns >= SECOND_NS
+        if due or self.fence.latch != tuple(asked.latch):
+            self.save(self.last_opened)
+
+    def save(self, cycle):
+        ceiling = cycle + 3600 * SECOND_NS // self.cycle_ns
+        return self.memory.save(Saved(cycle, ceiling, self.fence.latch, self.fence.secured))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("charter", type=Path, help="the output of `tidal keys turbine`")
+    parser.add_argument("memory", type=Path, help="the file to keep across restarts")
+    arguments = parser.parse_args()
+    Turbine(json.loads(arguments.charter.read_text()), Memory(arguments.memory)).run()
+
+
+if __name__ == "__main__":
+    main()
