@@ -33,5 +33,6 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 - [simulator](simulator.md), [model-check](model-check.md), [fuzzing](fuzzing.md), [drills](drills.md)
 - [overload](overload.md): safety when every process is late
 - [audit](audit.md): the promises, checked from outside
+- [turbine-interface](turbine-interface.md): a turbine written from the document alone
 - [separate-machines](separate-machines.md): a real network, and real power cuts
 - [benchmark](benchmark.md): the machine's floor, and etcd
