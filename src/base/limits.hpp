@@ -32,6 +32,7 @@ inline constexpr std::int64_t crowded_receipt_cycles = request_lifetime_cycles +
 static_assert(receipt_kept_cycles + start_lead_cycles <= UINT8_MAX);  // see Receipt
 inline constexpr std::size_t receipts = 68;
 inline constexpr std::size_t receipts_kept_for_stops = 2;  // a busy turbine can still be stopped
+inline constexpr std::size_t disk_turns = 24;  // over which a shared disk saves a change for all
 inline constexpr std::size_t waiting_requests = 64;
 
 inline constexpr std::int64_t report_period_cycles = 10;   // each replica to each gateway

@@ -46,6 +46,7 @@ class BookKeeper {
   }
 
   [[nodiscard]] Version saved() const { return saved_; }
+  [[nodiscard]] bool is_behind() const { return saved_ != book_.version; }
   [[nodiscard]] bool is_failing() const { return failed_.has_value(); }
   [[nodiscard]] bool has_saved(Revision revision) const { return covers(saved_, revision); }
   [[nodiscard]] bool failed_to_save(Revision revision) const {

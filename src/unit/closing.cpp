@@ -15,7 +15,7 @@ void Replica::close(LocalTime now) {
   }
   if (!round_.spoke_to[turbine_seat]) tell(turbine_seat, TimeOnly{});
 
-  if (is_decided() && agreement_.is_member()) desk_.answer(keeper_, outbox_);
+  answer_requests();
 
   // Units and seats take turns, so that neither a gateway nor a cycle gets everything at once.
   const std::uint64_t beat = cycle().value + self_.unit + std::uint64_t{3} * self_.seat;
@@ -29,6 +29,21 @@ void Replica::close(LocalTime now) {
              index < distant_peers_.size()) {
     outbox_.post(distant_peers_[index], TimeOnly{});
   }
+}
+
+void Replica::answer_requests() {
+  if (is_decided() && agreement_.is_member()) desk_.answer(keeper_, outbox_);
+}
+
+// A change for the whole array is decided everywhere in the same cycle. Replicas that share a disk
+// save it in turns, a cycle apart, or every other setpoint would queue behind all of them.
+bool Replica::awaits_disk_turn() const {
+  const std::optional<Cycle> start = desk_.earliest_named_start();
+  return start && last_decided_.whole && cycle() + limits::start_lead_cycles < *start + disk_turn_;
+}
+
+bool Replica::awaits_disk() const {
+  return !desk_.is_empty() && keeper_.is_behind() && !keeper_.is_failing() && !awaits_disk_turn();
 }
 
 Report Replica::report(LocalTime now) const {

@@ -8,6 +8,8 @@
 namespace tidal {
 namespace {
 
+constexpr int slots_between_looks_at_disk = 2;
+
 // Array time cannot be earlier than anything on the disk, should the turbine have forgotten it.
 ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
   const Cycle formation = start.disk ? start.disk->version.formation : Cycle{};
@@ -29,6 +31,7 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
       build_(start.build),
       timetable_(charter.timetable),
       vocabulary_(start.law.vocabulary()),
+      disk_turn_(start.disk_turn),
       clock_(charter, start.now, first_guess(timetable_, start), ArrayTime{}, start.sync),
       round_(timetable_, Cycle{}),
       roster_(self_.seat),
@@ -73,6 +76,8 @@ Wake Replica::advance(LocalTime now) {
     const bool done = is_decided() && (!is_own_value || reached(Slot::command));
     if (done && is_own_value) send_command();
     if (done || reached(Slot::close) || clock_state_ == ClockState::cold) close(now);
+  } else {
+    answer_requests();
   }
   return next_wake(time);
 }
@@ -291,9 +296,14 @@ void Replica::ask_for_safe_stop() {
 }
 
 // While all is well a follower wakes once a cycle and the leader twice, and only by the timer.
+// Only an answer that waits for the disk is worth more wakes.
 Wake Replica::next_wake(ArrayTime time) const {
   const Slot first = agreement_.is_leading() || is_due_to_lead() ? Slot::proposal : Slot::vote;
-  if (round_.closed) return {clock_.when(timetable_.start_of(cycle() + 1, first))};
+  if (round_.closed) {
+    const ArrayTime look = time + timetable_.timing.slot * slots_between_looks_at_disk;
+    const bool looks = awaits_disk() && look <= round_.start_of(Slot::close);
+    return {clock_.when(looks ? look : timetable_.start_of(cycle() + 1, first))};
+  }
 
   const bool awaits_answer = round_.claimed_in && !round_.proposed;
   const ArrayTime quiet_until = round_.start_of(round_.proposed ? Slot::command : first);

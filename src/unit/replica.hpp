@@ -27,6 +27,7 @@ struct ReplicaStart {
   LocalTime now;
   ControlLaw law = installed_law();
   Sync sync = Sync::on;
+  std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
   Build build;
 };
 
@@ -48,7 +49,7 @@ class Replica {
 
   // After each advance the shell asks for a book to save, copies it, and saves it off the cycle's
   // thread. There is no other until it has called save_finished, which can wait for the next wake.
-  const OrderBook* next_save() { return keeper_.next_save(); }
+  const OrderBook* next_save() { return awaits_disk_turn() ? nullptr : keeper_.next_save(); }
   void save_finished(bool synced);
 
   // Only passed on, to the gateways.
@@ -105,6 +106,9 @@ class Replica {
 
   // closing.cpp
   void close(LocalTime now);
+  void answer_requests();
+  [[nodiscard]] bool awaits_disk_turn() const;
+  [[nodiscard]] bool awaits_disk() const;
   [[nodiscard]] Report report(LocalTime now) const;
 
   [[nodiscard]] Cycle cycle() const { return round_.cycle(); }
@@ -133,6 +137,7 @@ class Replica {
   Build build_;
   Timetable timetable_;
   Hash vocabulary_;  // of its law
+  std::uint8_t disk_turn_;
   Recipients other_replicas_;
   Recipients distant_peers_;
   Recipients gateways_;

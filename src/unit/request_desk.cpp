@@ -77,6 +77,15 @@ std::optional<Request> RequestDesk::overlooked(const OrderBook& book, Cycle cycl
   return std::nullopt;
 }
 
+std::optional<Cycle> RequestDesk::earliest_named_start() const {
+  std::optional<Cycle> earliest;
+  for (const Waiting& each : waiting_) {
+    if (urgency_of(each.request) != Urgency::timed) return std::nullopt;
+    earliest = std::min(earliest.value_or(each.request.start), each.request.start);
+  }
+  return earliest;
+}
+
 void RequestDesk::answer(const BookKeeper& keeper, Outbox& outbox) {
   int answered = 0;
   waiting_.erase_if([&](const Waiting& each) {

@@ -24,6 +24,10 @@ class RequestDesk {
   // One that the leader has had time to propose and has not: perhaps it cannot hear that gateway.
   [[nodiscard]] std::optional<Request> overlooked(const OrderBook& book, Cycle cycle) const;
 
+  // The earliest cycle that is named, if all that wait name theirs.
+  [[nodiscard]] std::optional<Cycle> earliest_named_start() const;
+  [[nodiscard]] bool is_empty() const { return waiting_.empty(); }
+
   // Answers what the keeper's book settles. Call only while that book is current.
   void answer(const BookKeeper& keeper, Outbox& outbox);
 

@@ -187,7 +187,11 @@ void Gateway::ask(Errands::iterator entry, LocalTime now) {
       outbox_.push_back({NodeId::replica(entry->first.first, seat), *errand.request});
     }
   }
-  postpone(entry, now + cycles(resend_cycles));
+  // Once its cycle has come, a change for many waits only for disks that take turns.
+  const Cycle start = errand.request->start;
+  const bool has_started =
+      start != Cycle{} && view_.turbine(entry->first.first, now).cycle >= start;
+  postpone(entry, now + cycles(has_started ? limits::report_period_cycles : resend_cycles));
 }
 
 void Gateway::postpone(Errands::iterator entry, LocalTime until) {

@@ -1,6 +1,14 @@
 #include "lab/sim/replica_process.hpp"
 
 namespace tidal::lab::sim {
+namespace {
+
+// As scattered as on the most crowded disk.
+std::uint8_t disk_turn_of(NodeId replica) {
+  return static_cast<std::uint8_t>((5 * replica.unit + 8 * replica.seat) % limits::disk_turns);
+}
+
+}  // namespace
 
 ReplicaProcess::ReplicaProcess(Stage& stage, NodeId id)
     : Process(stage, id),
@@ -23,7 +31,8 @@ void ReplicaProcess::boot(DiskFate disk) {
   replica_.emplace(charter_, ReplicaStart{.incarnation = incarnation(),
                                           .disk = store_->found(),
                                           .now = local_now(),
-                                          .sync = stage().scenario.clocks.sync});
+                                          .sync = stage().scenario.clocks.sync,
+                                          .disk_turn = disk_turn_of(id())});
 }
 
 void ReplicaProcess::halt() {

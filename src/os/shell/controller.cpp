@@ -26,6 +26,7 @@ class Controller {
                                       .disk = store_.found(),
                                       .now = shell_.now(),
                                       .sync = brief.node.sync,
+                                      .disk_turn = brief.disk_turn,
                                       .build = controller_build(installed_law())}),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_version());

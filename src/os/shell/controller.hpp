@@ -12,6 +12,7 @@ struct ControllerBrief {
   NodeBrief node;
   Window records;
   std::string data_folder;
+  std::uint8_t disk_turn = 0;
 };
 
 // Returns after SIGTERM. Throws InputError, and only while starting.

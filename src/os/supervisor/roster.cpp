@@ -66,6 +66,19 @@ void add_controller_posts(HostId host, const Launch& launch, std::vector<Post>& 
   }
 }
 
+// Seat by seat, so that every unit has its two disks before any has its third. A real host's
+// replicas all have the first turn.
+void deal_disk_turns(std::vector<Post>& posts) {
+  constexpr std::size_t saves_per_turn = 50;
+  std::size_t dealt = 0;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    for (Post& post : posts) {
+      if (post.nodes.front().seat != seat) continue;
+      post.disk_turn = static_cast<std::uint8_t>(dealt++ / saves_per_turn % limits::disk_turns);
+    }
+  }
+}
+
 }  // namespace
 
 Roster roster_of(const Launch& launch) {
@@ -79,6 +92,7 @@ Roster roster_of(const Launch& launch) {
   for (const auto plant : launch.share.plants) roster.posts.push_back(plant_post(plant, launch));
   for (const HostId host : launch.share.hosts) add_controller_posts(host, launch, roster.posts);
   std::erase_if(roster.posts, [](const Post& post) { return post.nodes.empty(); });
+  deal_disk_turns(roster.posts);
   for (const auto gateway : launch.share.gateways) {
     require_certificate(gateway, launch);
     roster.posts.push_back({.nodes = {NodeId::gateway(gateway)},
@@ -122,7 +136,7 @@ std::vector<std::byte> brief_for(const Post& post, const Launch& launch, const C
   };
   std::vector<std::byte> bytes;
   if (const NodeId node = post.nodes.front(); node.is_replica()) {
-    pack(ControllerBrief{node_brief(node), post.records, post.data_folder}, bytes);
+    pack(ControllerBrief{node_brief(node), post.records, post.data_folder, post.disk_turn}, bytes);
   } else if (node.is_gateway()) {
     pack(GatewayBrief{node.unit, launch.schedule, peers_of(node, launch.schedule, launch.keyring),
                       launch.token, post.records, post.data_folder,

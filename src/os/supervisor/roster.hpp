@@ -13,6 +13,7 @@ struct Post {
   std::filesystem::path program;
   std::filesystem::path data_folder;
   Window records;
+  std::uint8_t disk_turn = 0;
 };
 
 struct Roster {

@@ -1,0 +1,48 @@
+// The way of operators' requests, in virtual time.
+#include "sim/play.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+std::int64_t count_requests(const Run& run, auto matches) {
+  return count(run, &UnitEvidence::requests, matches);
+}
+
+TEST(Dispatch, StartsInOneCycleEverywhereThroughFailoversAndDelaysNoOtherSetpoint) {
+  Scenario scenario = scenario_with(
+      R"({at_s = 0.55, do = "kill", target = "leader:all", for_ms = 200, every_s = 0.505, times = 5})",
+      {.turbines = 12, .hosts = 6, .setpoints_per_s = 100});
+  scenario.operators.dispatch_hz = 2;
+  const auto run = play(scenario);
+  const auto is_dispatch = [](const Requested& one) { return one.named_start != Cycle{}; };
+  EXPECT_GE(count_requests(run, is_dispatch), 5 * 12);
+  EXPECT_EQ(count_requests(run,
+                           [&](const Requested& one) {
+                             return is_dispatch(one) && one.outcome == RequestOutcome::saved &&
+                                    one.start != one.named_start;
+                           }),
+            0);
+  EXPECT_LT(run.report.figures.curtail_effect_ms_max, 250);
+  EXPECT_LT(run.report.figures.setpoint_effect_ms_p99, 60);
+  EXPECT_LT(run.report.figures.setpoint_ack_ms_p99, 40);
+}
+
+TEST(Setpoints, AreAnsweredInTheCycleThatDecidesThemIfTheDisksAreQuick) {
+  const auto run = play("");
+  const auto within = [&](Duration span) {
+    return count_requests(run,
+                          [&](const Noted<Requested>& one) { return one.at - one.sent < span; });
+  };
+  EXPECT_GT(within(10ms), within(1s) / 5);
+}
+
+TEST(Setpoints, ForTheHottestTurbineAreNotRefusedAtASlowCycle) {
+  Scenario scenario = scenario_with("", {.duration_s = 60, .setpoints_per_s = 40});
+  scenario.timing.cycle = 20ms;
+  scenario.timing.slot = 2ms;
+  scenario.timing.clock_bound = 500us;
+  EXPECT_EQ(play(scenario).report.figures.setpoints_refused, 0);
+}
+
+}  // namespace
+}  // namespace tidal::lab::sim
