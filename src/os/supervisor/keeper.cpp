@@ -58,10 +58,11 @@ std::string await_exit(pid_t pid) {
 
 }  // namespace
 
-Keeper::Keeper(Recipe recipe, std::vector<Core> cores, bool restart_dead)
+Keeper::Keeper(Recipe recipe, std::vector<Core> cores, bool restart_dead, StartPace& pace)
     : recipe_(std::move(recipe)),
       program_(::open(recipe_.program.c_str(), O_PATH | O_CLOEXEC)),
       restart_dead_(restart_dead),
+      pace_(pace),
       thread_([this, on = std::move(cores)] {
         pin_to(on);
         keep();
@@ -136,6 +137,10 @@ void Keeper::keep() {
   Duration pause = shortest_pause;
   for (bool is_first_life = true;; is_first_life = false) {
     changed_.wait(lock, [this] { return starting_ || retired_; });
+    if (!is_first_life) {
+      const TrueTime now = true_now();
+      changed_.wait_for(lock, pace_.take_turn(now) - now, [this] { return retired_; });
+    }
     if (retired_) return;
     const TrueTime born = true_now();
     const std::string end = live(lock);

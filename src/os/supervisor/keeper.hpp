@@ -12,13 +12,14 @@
 #include "base/time.hpp"
 #include "os/realtime.hpp"
 #include "os/supervisor/spawn.hpp"
+#include "os/supervisor/start_pace.hpp"
 
 namespace tidal::os {
 
 class Keeper {
  public:
   // Starts the process, on `cores` until it pins itself.
-  Keeper(Recipe recipe, std::vector<Core> cores, bool restart_dead);
+  Keeper(Recipe recipe, std::vector<Core> cores, bool restart_dead, StartPace& pace);
   ~Keeper();  // kills it
 
   void signal(int number);
@@ -42,6 +43,7 @@ class Keeper {
   const Recipe recipe_;
   const Descriptor program_;  // held open, as an upgrade may put another build at its path
   const bool restart_dead_;
+  StartPace& pace_;
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;

@@ -61,6 +61,7 @@ struct Supervisor::Parts {
   const std::vector<Core> ordinary_cores;
   Recorder recorder;
   std::map<NodeId, std::size_t> post_of;
+  StartPace pace;
   std::deque<KeyBoard> key_boards;  // one for each post
   std::deque<Keeper> keepers;       // likewise
 };
@@ -76,7 +77,8 @@ Supervisor::Supervisor(const Launch& launch) : parts_(std::make_unique<Parts>(la
       recipe.demo = launch.demo->descriptor();
     }
     for (const NodeId node : post.nodes) parts_->post_of[node] = parts_->keepers.size();
-    parts_->keepers.emplace_back(std::move(recipe), parts_->ordinary_cores, launch.restart_dead);
+    parts_->keepers.emplace_back(std::move(recipe), parts_->ordinary_cores, launch.restart_dead,
+                                 parts_->pace);
   }
 }
 
