@@ -12,7 +12,14 @@ namespace tidal::bench {
 
 namespace asio = boost::asio;
 
-Audience::Audience(const gateway::Access& access, std::size_t readers) {
+// Connecting must not hold up the drill, or its figures would be of another stretch of time.
+Audience::Audience(const gateway::Access& access, std::size_t readers)
+    : watching_(std::async(std::launch::async, [this, access, readers] {
+        connect(access, readers);
+        io_.run();
+      })) {}
+
+void Audience::connect(const gateway::Access& access, std::size_t readers) {
   const std::string& url = access.gateways.front();
   const std::string host = url.substr(url.find("//") + 2);
   const std::size_t colon = host.find(':');
@@ -28,12 +35,11 @@ Audience::Audience(const gateway::Access& access, std::size_t readers) {
     asio::write(reader.socket, asio::buffer(request));
     read_frame(index);
   }
-  thread_ = std::jthread{[this] { io_.run(); }};
 }
 
 Showing Audience::leave() {
   io_.stop();
-  thread_.join();
+  watching_.get();
   showing_.ended = os::true_now();
   return std::move(showing_);
 }

@@ -4,8 +4,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
+#include <future>
 #include <map>
-#include <thread>
 
 #include "base/time.hpp"
 #include "gateway/client/access.hpp"
@@ -37,12 +37,13 @@ class Audience {
     std::string unread;
   };
 
+  void connect(const gateway::Access& access, std::size_t readers);
   void read_frame(std::size_t index);
 
   boost::asio::io_context io_{1};
   std::deque<Reader> readers_;
   Showing showing_;
-  std::jthread thread_;
+  std::future<void> watching_;
 };
 
 }  // namespace tidal::bench
