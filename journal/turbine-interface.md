@@ -9,8 +9,8 @@ Found by experiment:
 
 - **Torque** is at the generator's shaft. The first toy rotor took it for the rotor's, and made 10 kW at full load.
 - **"The replicas will in the end come over"** to a cold turbine whose saved cycle is ahead of them. With the saved
-  cycle moved 1,000 s ahead by hand, they had not after 80 s, and the turbine stayed cold and parked. With all three
-  restarted before it, it was commanded within 0.6 s.
+  cycle moved 1,000 s ahead by hand, they had not after 80 s, and the turbine stayed cold and parked. The page was
+  wrong to say "stay cold": replicas yield only to a turbine that has left that state, as the simulated one does.
 
 Guessed, and not contradicted by any run, which is weaker than being confirmed:
 

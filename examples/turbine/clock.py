@@ -47,9 +47,11 @@ class Clock:
 
     def _join(self, warm, lowest_step_ns):
         step_ns = max((reading.offset_ns for reading in warm), default=None)
-        if step_ns is not None and step_ns >= lowest_step_ns:
+        if step_ns is None:
+            return
+        if step_ns >= lowest_step_ns:
             self._correct(step_ns)
-            self.state = UNSURE
+        self.state = UNSURE
 
     def _converge(self, warm):
         middle = sorted([0] + [reading.offset_ns for reading in warm])[1:-1]

@@ -154,6 +154,15 @@ def an_operators_restart_lifts_the_stop(site):
     site.wait_for_status(condition="commanded")
 
 
+def its_replicas_come_over_to_a_saved_cycle_far_ahead(site):
+    site.kill("turbine")
+    far = site.cycle() + 100_000
+    file = site.folder / "memory.json"
+    file.write_text(json.dumps(json.loads(file.read_text()) | {"cycle": far, "ceiling": far + 200}))
+    site.start_turbine()
+    site.wait_for_commands(far, count=10)
+
+
 def no_cycle_was_opened_or_commanded_twice(site):
     for event in ("opened", "accepted"):
         cycles = [entry["cycle"] for entry in site.logged(event)]
@@ -173,6 +182,7 @@ def main():
                          it_restarts_and_runs_on_reserves_alone, losing_two_replicas_latches_a_stop,
                          the_stop_outlives_a_restart_of_everything,
                          an_operators_restart_lifts_the_stop,
+                         its_replicas_come_over_to_a_saved_cycle_far_ahead,
                          no_cycle_was_opened_or_commanded_twice):
                 print(step.__name__.replace("_", " "), flush=True)
                 step(site)
