@@ -18,6 +18,8 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 **Around it**
 - [control-law](control-law.md): a law that does not trip by itself
 - [setpoint-gateway](setpoint-gateway.md): saved, refused or unknown
+- [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram
+- [acknowledgement](acknowledgement.md): three reasons why an operator waited
 - [watching](watching.md): alarms without an owner, and a stop that nobody saw
 - [console](console.md): a page that is never more sure than it has reason to be
 - [modbus](modbus.md): a library that blocks, on a thread that may not

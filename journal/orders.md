@@ -1,0 +1,34 @@
+# More terms for a request, in the same datagram
+
+Operators needed conflicts, one start cycle, idempotency keys and the law's parameters. The largest proposal had
+44 bytes to spare, and drains wanted 27 of them. The options below were weighed on paper; only the winners were built.
+
+**Room.** A receipt was an id and a start cycle, 16 bytes. All starts lie within 83 cycles of the newest, so one
+byte of each is enough. That paid for everything here, and for 68 receipts in place of 56.
+
+**A conflict is by revision, not by value.** "Set it if it is still 300 kW" can be false now and true again a moment
+later. A refusal must be for ever, so each would need a receipt, saved on two disks. "Set it unless it has been set
+since revision 7" only ever turns false. The book keeps the revision that last set each value, and a repeat meets
+the same verdict with no receipt. The refusal waits until the *other* change is on two disks, or a power cut could undo it.
+
+**What a value was before** is not replicated: four bytes in each receipt would have cost a third of them. Each
+replica remembers the editions that it saw, and the gateway takes the word of any that answers.
+
+**A timed change waits outside the book.** Revisions start in order. Had an array-wide change been decided at once
+for a later cycle, every setpoint after it would have queued, a stop included. So it waits at the desk, and is decided
+three cycles before its start like any other. The price: it is in force before it is acknowledged, and a unit that
+misses that very cycle starts late, and says so. One campaign of 2,000 seeds had 104,087 start as named and 1,776 late.
+
+**Keys.** The gateways' ledger has no majority. If a key had to reach every gateway, one dead gateway would stop all keyed
+requests. If it did not, two that are cut off from each other could each apply it. The unit is the one party that both
+reach, so it keeps 17 bytes on who last worked alone (`gateway/core/key_book.hpp`). The simulator's operators repeat keys
+up to 2.5 s later while the link between gateways breaks. With three gateways and one dead, the two that are left both
+count as alone, and shut each other out of a turbine; that is safe, and was left so.
+
+**What failed.**
+- The checker's new rule, that nothing starts before the cycle named, failed 56 of 600 seeds at once. The record was
+  wrong, not the unit: a second gateway that had not heard of a key named a later cycle for a repeat that it then did not
+  apply. The simulator no longer records a named cycle for repeats of a key.
+- A custom law first replaced the shipped one as a strong symbol over a weak one. That worked in three programs. In the
+  controller, which is optimized as a whole, the shipped law stayed, silently. The test on a running unit caught it,
+  through the gateway's check of the fingerprint. The shipped definition is now left out of the link.
