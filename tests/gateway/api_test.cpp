@@ -148,6 +148,22 @@ TEST_F(TheApi, SaysWhyAReplicaOfAnotherLawStaysOutAndSendsNoParametersToSuchAUni
   EXPECT_THAT(*response.body, HasSubstr("other_law"));
 }
 
+TEST_F(TheApi, TakesParametersOnlyFromAnEngineerAndOnlyWithinTheirRanges) {
+  const std::uint64_t sent = gateway.traffic().sent;
+  api.handle({.method = "POST",
+              .target = "/api/v1/parameters",
+              .body = R"({"turbines":[1],"parameters":{"cut_in_mm_s":600}})",
+              .caller = Caller{"olga", Right::operate}},
+             [this](HttpResponse given) { response = std::move(given); });
+  EXPECT_EQ(response.status, HttpStatus::forbidden);
+  for (const char* wrong : {"{}", "7", R"({"cut_in_mm_s":499})", R"({"cut_in_mm_s":66136})",
+                            R"({"cut_in_mm_s":600.5})", R"({"cut_in_mm_s":600,"cut_in":600})"}) {
+    const std::string body = fmt::format(R"({{"turbines":[1],"parameters":{}}})", wrong);
+    EXPECT_EQ(call("POST", "/api/v1/parameters", body).status, HttpStatus::bad_request) << wrong;
+  }
+  EXPECT_EQ(gateway.traffic().sent, sent);
+}
+
 TEST_F(TheApi, SharesOneStatusAmongWatchersButNotForLong) {
   const auto first = call("GET", "/api/v1/status").body;
   EXPECT_EQ(call("GET", "/api/v1/status").body, first);

@@ -127,6 +127,7 @@ std::string values_at(const Json& turbines, const std::string& parameter) {
     by_value[each.at("parameters").at(parameter)].push_back(each.at("turbine"));
   }
   std::vector<std::string> parts;
+  parts.reserve(by_value.size());
   for (const auto& [value, where] : by_value) {
     parts.push_back(where.size() == turbines.size() ? fmt::to_string(value)
                     : where.size() > most_named

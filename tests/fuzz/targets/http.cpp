@@ -20,6 +20,7 @@ constexpr std::array bodies{
     R"({"turbines":[0,2],"power_limit_w":250000,"speed_limit_urad_s":900000,"run":true})",
     R"({"turbines":"all","percent":62.5})",
     R"({"turbines":[0],"stop":9,"id":"00000000000000a1","expires_cycle":550,"first_attempt":true})",
+    R"({"turbines":[0,1],"parameters":{"cut_in_mm_s":600},"if_revision":[1,0],"start_cycle":520})",
     R"({"formation":300,"revision":1})",
     R"({"name":"ada","role":"operator","password":"correct horse battery"})",
     R"({"name":"ada","password":"correct horse battery"})",
