@@ -38,7 +38,19 @@ with two parts could be both and drive a good host away. The unit test for that 
 `deploy/rehearsal/run` boots seven debootstrapped machines with systemd-nspawn, and an ordinary user on one follows
 docs/operations.md over SSH: 8 turbines, 4 hosts, 2 gateways with TLS, and an operator for each turbine.
 
-RUNS
+It installs, examines, starts, rotates the keys, has a retired keyring refused, upgrades, rolls back, replaces a host
+at a new address, and restores a backup onto empty disks. The two packages differ only in their version. The first run
+failed at the replacement, where the script had forgotten to excuse the spare machine from real-time priority. All the others:
+
+| Setpoints saved | Refused or lost | Commands | Cycles missed | Stops |
+|---|---|---|---|---|
+| 4,080 | 0 | 28,901 | 2 | 0 |
+| 4,068 | 0 | 28,353 | 41 | 0 |
+| 3,779 | 0 | 25,285 | 8 | 0 |
+
+The misses are not explained. The machine was also compiling and drilling, and no witness ran. Most hit several
+turbines in one cycle, as a stall would. But in the second run 35 came about 3 s apart, always a multiple of ten cycles, from
+before the load began; in the third, 7 came as the key rotation ended. So this shows the procedures, not their timing.
 
 **Not shown.** Our machine cannot raise the limit on real-time priority for a process, so `LimitRTPRIO` and
 `LimitMEMLOCK` were checked only by `systemd-analyze verify`. The units refused to start, as they should; the
