@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Judges a run on separate machines from its exported records and its operators' log.
+"""Judges P3 on separate machines, from a run's exported records and its operators' log.
 
-The machines' clocks are unrelated, so everything goes by cycle number. Prints one JSON object, and
-exits 1 if P1, P2 or P3 broke or had nothing to check. Gaps are given raw: whether P4 excuses them
-depends on the faults, which no machine has on record.
+`tidal check` judges the rest, but cannot know what the operators were told. Prints one JSON object,
+and exits 1 if P3 broke or had nothing to check. Gaps are given raw: whether P4 excuses them depends
+on the faults, which no machine has on record.
 """
 
 import argparse
@@ -68,33 +68,25 @@ class Acknowledged:
         return starts[begun - 1][1] if begun else 0
 
 
-def check_commands(table, acknowledged, p1, p3):
+def check_commands(table, acknowledged, p3):
     """Returns each turbine's commanded cycles, and the cycles of all stops."""
     commanded, stops = collections.defaultdict(list), []
-    last_cycle, fence = collections.defaultdict(int), collections.defaultdict(int)
-    columns = "turbine", "cycle", "arrival_cycle", "epoch", "kind", "accepted", "revision"
-    for turbine, cycle, arrival, epoch, kind, accepted, revision in rows_of(table, *columns):
+    columns = "turbine", "cycle", "kind", "accepted", "revision"
+    for turbine, cycle, kind, accepted, revision in rows_of(table, *columns):
         if not accepted:
             continue
-        p1.expect(last_cycle[turbine] < cycle == arrival, "out of its cycle", turbine, cycle)
-        last_cycle[turbine] = cycle
         if kind != "control":
             stops.append(cycle)
             continue
-        p1.expect(epoch >= fence[turbine], "from a deposed leader", turbine, cycle)
-        fence[turbine] = max(fence[turbine], epoch)
         due = acknowledged.revision_due(turbine, cycle)
         p3.expect(revision >= due, "commanded without a saved revision", turbine, cycle, due)
         commanded[turbine].append(cycle)
     return commanded, stops
 
 
-def check_hashes(table, acknowledged, end, p2, p3):
-    first_noted, deciding_at_end = {}, set()
-    for turbine, cycle, state, revision in rows_of(table, "turbine", "cycle", "hash", "revision"):
-        if (turbine, cycle) in first_noted:
-            p2.expect(first_noted[turbine, cycle] == state, "states differ", turbine, cycle)
-        first_noted.setdefault((turbine, cycle), state)
+def check_decisions(table, acknowledged, end, p3):
+    deciding_at_end = set()
+    for turbine, cycle, revision in rows_of(table, "turbine", "cycle", "revision"):
         due = acknowledged.revision_due(turbine, cycle)
         p3.expect(revision >= due, "decided without a saved revision", turbine, cycle, due)
         if cycle >= end:
@@ -153,16 +145,14 @@ def main():
 
     log = list(map(json.loads, (run / "operators.jsonl").read_text().splitlines()))
     summaries = [row["summary"] for row in log if row.get("summary", {}).get("cycle")]
-    p1, p2, p3 = promises = Promise(), Promise(), Promise()
+    p3 = Promise()
     acknowledged = Acknowledged(log, p3)
-    commanded, stops = check_commands(run / "commands.csv", acknowledged, p1, p3)
-    check_hashes(run / "hashes.csv", acknowledged, summaries[-1]["cycle"], p2, p3)
+    commanded, stops = check_commands(run / "commands.csv", acknowledged, p3)
+    check_decisions(run / "hashes.csv", acknowledged, summaries[-1]["cycle"], p3)
     check_views(log, acknowledged, p3)
 
-    verdicts = {f"P{number}": each.figures() for number, each in enumerate(promises, 1)}
-    print(json.dumps(verdicts | service(summaries, commanded, stops) | setpoints(log)))
-    passed = acknowledged.by_revision and all(p.checked and not p.breaches for p in promises)
-    sys.exit(0 if passed else 1)
+    print(json.dumps({"P3": p3.figures()} | service(summaries, commanded, stops) | setpoints(log)))
+    sys.exit(0 if acknowledged.by_revision and not p3.breaches else 1)
 
 
 if __name__ == "__main__":

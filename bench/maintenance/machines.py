@@ -4,7 +4,6 @@ a folder of its own, as `tidal init` makes them."""
 import json
 import os
 import random
-import shutil
 import subprocess
 
 GATEWAYS = 2
@@ -100,4 +99,6 @@ class Site:
         for machine in (self.folder / "machines").iterdir():
             for file in machine.glob("data/records/*"):
                 file.rename(run / "records" / f"{machine.name.replace('.', '-')}-{file.name}")
-        shutil.copy(self.machine("plant", 0) / "data" / "run.json", run)
+        # These machines do share a clock, so the checker may compare their times.
+        info = (self.machine("plant", 0) / "data" / "run.json").read_text()
+        (run / "run.json").write_text(info.replace('"kind":"site"', '"kind":"service"'))

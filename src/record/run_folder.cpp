@@ -12,8 +12,7 @@ constexpr std::array files_of_a_run = {"records",       "data",         "report.
                                        "setpoints.csv", "events.csv",   "faults.csv"};
 
 void clear_earlier_run(const std::filesystem::path& run) {
-  const bool is_an_experiments =
-      exists(run / "run.json") && read_run_info(run).kind != RunKind::service;
+  const bool is_an_experiments = exists(run / "run.json") && read_run_info(run).is_experiment();
   for (const char* name : files_of_a_run) {
     if (is_an_experiments) {
       remove_all(run / name);

@@ -42,7 +42,8 @@ namespace tidal {
 // An unknown kind reads as the first, which is judged most strictly.
 NLOHMANN_JSON_SERIALIZE_ENUM(RunKind, {{RunKind::simulation, "simulation"},
                                        {RunKind::drill, "drill"},
-                                       {RunKind::service, "service"}})
+                                       {RunKind::service, "service"},
+                                       {RunKind::site, "site"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_delay, drift_ppm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUse, controller_cores, plant_cores, gateway_cores,
                                    controller_pss_kib)

@@ -18,6 +18,7 @@ enum class RunKind : std::uint8_t {
   simulation,  // judged exactly
   drill,       // real processes, with records of its clients, its faults and the machine's stalls
   service,     // real processes, with none of those
+  site,        // a service on several machines, whose true times have nothing in common
 };
 
 struct ResourceUse {
@@ -46,6 +47,10 @@ struct RunInfo {
   std::uint64_t records_dropped = 0;  // before they reached a writer
   std::optional<ResourceUse> resources;
 
+  [[nodiscard]] bool is_experiment() const {
+    return kind == RunKind::simulation || kind == RunKind::drill;
+  }
+  [[nodiscard]] bool has_one_clock() const { return kind != RunKind::site; }
   [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(phases.size()); }
 };
 

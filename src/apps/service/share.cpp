@@ -53,7 +53,7 @@ class RunningShare {
         launch_(launch_for(options, site_)) {
     stand_by_keyring();
     try {
-      write_run_info(launch_.run, describe_run("tidal host", RunKind::service, launch_.schedule));
+      write_run_info(launch_.run, describe_run("tidal host", RunKind::site, launch_.schedule));
     } catch (const InputError& error) {
       say(error.what());  // only `tidal export` needs it, and a full disk must stop no turbine
     }

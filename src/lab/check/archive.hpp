@@ -11,7 +11,7 @@
 
 namespace tidal::lab {
 
-// Of record files. In memory a bundle takes about five times as much.
+// Of record files. In memory a bundle takes about ten times as much.
 inline constexpr std::uint64_t usual_bundle_bytes = std::uint64_t{32} << 20U;
 
 class Archive {

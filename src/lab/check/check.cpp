@@ -6,6 +6,7 @@
 #include "lab/check/measures.hpp"
 #include "lab/check/promises.hpp"
 #include "lab/check/replay.hpp"
+#include "lab/check/site.hpp"
 #include "lab/check/window.hpp"
 
 namespace tidal::lab {
@@ -32,7 +33,7 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   const bool was_asked = std::ranges::any_of(evidence.enrolments, [&](const auto& enrolled) {
     return enrolled.at + recovery_allowance < run.info.judged_until;  // so its client had an answer
   });
-  if (was_asked && evidence.requests.empty() && run.info.kind != RunKind::service) {
+  if (was_asked && evidence.requests.empty() && run.info.is_experiment()) {
     findings.lack("its setpoints changed, but no client's record says so");
   }
 }
@@ -63,9 +64,11 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
 
   verdict.measures.add_service(run, service);
   verdict.measures.add_returns(run, outages);
-  verdict.measures.add_skew(run);
   verdict.measures.add_requests(run);
-  verdict.measures.add_traffic(run.info, run.evidence);
+  if (run.info.has_one_clock()) {
+    verdict.measures.add_skew(run);
+    verdict.measures.add_traffic(run.info, run.evidence);
+  }
 
   verdict.ending = judge_ending(run, served, service, wholeness);
   return verdict;
@@ -82,7 +85,9 @@ Survey survey(const RunInfo& info, const Archive& archive, TurbineId turbines) {
   std::vector<Rejoin> rejoins;
   const auto look = [&](TurbineId /*turbine*/, const UnitEvidence& evidence) {
     const Timeline timeline{evidence.samples, info.timing.cycle};
-    const UnitRun run{info, evidence, timeline, own_window(info, timeline)};
+    const UnitRun run{
+        info, evidence, timeline,
+        info.has_one_clock() ? own_window(info, timeline) : site_window(evidence, info.timing)};
     return std::pair{run.window, find_rejoins(run, Wholeness{evidence})};
   };
   archive.read(turbines, look, [&](TurbineId /*turbine*/, const auto& seen) {
@@ -108,11 +113,18 @@ Report open_report(const RunInfo& run, const Evidence& evidence) {
     report.missing_evidence.push_back(fmt::format("the run had {} turbines, and the records {}",
                                                   run.turbines(), evidence.units.size()));
   }
-  if (run.kind == RunKind::service) {
+  if (!run.is_experiment()) {
     report.not_judged.emplace_back("P3 against what clients were told: they kept no records");
     report.not_judged.emplace_back("P4, needless stops and P7's timing: no faults are on record");
   } else if (run.sync_off) {
     report.not_judged.emplace_back("P4, needless stops and P7's timing: clock sync was off");
+  }
+  if (!run.has_one_clock()) {
+    report.not_judged.emplace_back(
+        "skew, and the parts of P5 and P7 that compare two nodes' times: machines share no clock");
+    report.not_judged.emplace_back(
+        "the history while a node was down, and the replay from any record that a power cut took "
+        "until its unit next formed");
   }
   if (evidence.losses.complete_from) {
     report.not_judged.push_back(
@@ -141,8 +153,9 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
   const auto judge = [&](TurbineId id, const UnitEvidence& unit) {
     const Timeline timeline{unit.samples, info.timing.cycle};
     const bool begins_late = evidence.losses.complete_from.has_value();
-    return check_unit(id, {info, unit, timeline, array.windows.by_unit[id], begins_late},
-                      array.rejoins, law);
+    UnitRun unit_run{info, unit, timeline, array.windows.by_unit[id], begins_late};
+    if (!info.has_one_clock()) unit_run.holes = find_holes(unit, info.timing, begins_late);
+    return check_unit(id, unit_run, array.rejoins, law);
   };
   Measures measures;
   archive.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
@@ -150,7 +163,9 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
     measures.merge(verdict.measures);
     add_ending(report, id, verdict.ending);
   });
-  for (const UnitEvidence& gateway : evidence.gateways) measures.add_traffic(info, gateway);
+  for (const UnitEvidence& gateway : evidence.gateways) {
+    if (info.has_one_clock()) measures.add_traffic(info, gateway);
+  }
   if (info.kind == RunKind::service) {  // elsewhere each is timed from the end of its fault
     for (const auto& [started, whole] : array.rejoins) {
       measures.add_rejoin(whole.value_or(*info.judged_until) - started);

@@ -41,7 +41,7 @@ Places place_requests(std::span<const Book> books, Findings& findings) {
 }
 
 void check_in_force(const UnitRun& run, const Book& book, Findings& findings) {
-  if (run.info.kind != RunKind::service) {  // which may start from an earlier run's disks
+  if (run.info.is_experiment()) {  // which may start from an earlier run's disks
     findings.expect(book.origin_known, p3, book.first_cycle(),
                     "formed from revision {}, which was never decided", book.base.value);
   }

@@ -41,6 +41,7 @@ void check_speech(const UnitRun& run, Findings& findings) {
     findings.expect(sure.held_at(decision) || only_heard_a_vote, p5, decision.cycle,
                     "replica {} voted while unsure", decision.seat);
   }
+  if (!run.info.has_one_clock()) return;
   for (const auto& command : run.evidence.commands) {
     if (command.kind != CommandKind::control || command.replica >= replicas_per_unit) continue;
     findings.expect(sure.held_sometime(command.replica, run.timeline.start_of(command.cycle),
@@ -86,7 +87,7 @@ void check_clocks(const UnitRun& run, const CycleSet& blind, Findings& findings)
 
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
   check_speech(run, findings);
-  check_clocks(run, blind_cycles(outages), findings);
+  if (run.info.has_one_clock()) check_clocks(run, blind_cycles(outages), findings);
 }
 
 }  // namespace tidal::lab

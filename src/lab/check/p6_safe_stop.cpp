@@ -81,7 +81,7 @@ void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages
   for (std::size_t index = 1; index < samples.size(); ++index) {
     const Sampled& last = samples[index - 1];
     const Sampled& next = samples[index];
-    const bool may_be_new_plant = run.info.kind == RunKind::service
+    const bool may_be_new_plant = !run.info.is_experiment()
                                       ? next.cycle - last.cycle > 1
                                       : intersects(plant_dead, through(last.cycle, next.cycle));
     if (may_be_new_plant || (last.latched_stop == Cycle{} && next.latched_stop != Cycle{})) {

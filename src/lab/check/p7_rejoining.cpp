@@ -162,7 +162,7 @@ std::vector<Rejoin> find_rejoins(const UnitRun& run, const Wholeness& wholeness)
 void check_rejoining(const UnitRun& run, const History& history, const Wholeness& wholeness,
                      Findings& findings) {
   check_admission(run, history, findings);
-  check_sponsors(run, findings);
+  if (run.info.has_one_clock()) check_sponsors(run, findings);
   check_wholeness(run, wholeness, findings);
   if (can_judge_gaps(run.info)) check_recovery(run, history, wholeness, findings);
 }

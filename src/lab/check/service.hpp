@@ -42,8 +42,6 @@ Service measure_service(const UnitRun& run, const CycleSet& served,
                         const std::vector<Outage>& outages);
 
 // P4 takes it that clocks are being kept together, and needs to know the faults.
-inline bool can_judge_gaps(const RunInfo& run) {
-  return run.kind != RunKind::service && !run.sync_off;
-}
+inline bool can_judge_gaps(const RunInfo& run) { return run.is_experiment() && !run.sync_off; }
 
 }  // namespace tidal::lab

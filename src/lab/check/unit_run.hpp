@@ -9,12 +9,16 @@ namespace tidal::lab {
 // How long a replica may take to be whole again, once it is left alone.
 inline constexpr Duration recovery_allowance = 2s;
 
+// A writer goes round its nodes ten times a second, and may be killed halfway.
+inline constexpr Duration ragged_end = 200ms;
+
 struct UnitRun {
   const RunInfo& info;  // with its window closed
   const UnitEvidence& evidence;
   const Timeline& timeline;
   CycleRun window;
   bool begins_late = false;  // a cap dropped the oldest records
+  CycleSet holes;            // in a site's records
 
   [[nodiscard]] bool in_window(Cycle cycle) const {
     return boost::icl::contains(window, number_of(cycle));
@@ -26,7 +30,8 @@ struct UnitRun {
   // Whether every node's notes on this cycle should be at hand. A service may have been killed
   // when it had written some nodes' last notes and not others'.
   [[nodiscard]] bool is_on_record(Cycle cycle) const {
-    if (info.kind == RunKind::service && cycle > last_of(window)) return false;
+    if (!info.is_experiment() && cycle > last_of(window)) return false;
+    if (holds(holes, cycle)) return false;
     return !begins_late || cycle >= first_of(window);
   }
 

@@ -8,9 +8,6 @@ namespace {
 // Writers hold records back for less than this, so each has all of its own from then on.
 constexpr Duration writers_in_step_after = 1s;
 
-// A writer goes round its nodes ten times a second, and may be killed halfway.
-constexpr Duration ragged_end = 200ms;
-
 // Units on one array time differ by their phases, and so by no more than this.
 constexpr std::int64_t cycles_apart_in_step = 2;
 

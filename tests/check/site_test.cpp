@@ -1,0 +1,71 @@
+// Records from machines that share no clock, and that may lose their newest to a power cut.
+#include "check/story.hpp"
+
+namespace tidal::lab {
+namespace {
+
+class Site : public Story {
+ protected:
+  // Each seat's machine was booted at another time.
+  std::string broken_apart(RunKind kind = RunKind::site) {
+    Evidence evidence;
+    for (Entry entry : entries) {
+      entry.at += 350ms * (turbine_seat - entry.node.seat);
+      evidence.add(entry);
+    }
+    info.kind = kind;
+    verdict = check(info, evidence, summing_law);
+    std::string names;
+    for (const Violation& violation : verdict.violations) {
+      const std::string name = "P" + std::to_string(static_cast<int>(violation.promise) + 1);
+      if (names.find(name) == std::string::npos) names += name;
+    }
+    return names;
+  }
+
+  void lose_last_notes_of_leader() {
+    std::erase_if(entries, [&](const Entry& entry) {
+      return entry.node.seat == 0 && entry.at > now() - 100ms;
+    });
+  }
+
+  Report verdict;
+};
+
+TEST_F(Site, IsNotBlamedForItsMachinesDifferentTimes) {
+  serve(100);
+  EXPECT_EQ(broken_apart(), "");
+  EXPECT_TRUE(verdict.passed());
+  EXPECT_GT(verdict.figures.turbine_cycles, 80);
+  EXPECT_EQ(verdict.figures.missed, 0);
+  EXPECT_EQ(broken_apart(RunKind::service), "P5P7");
+}
+
+TEST_F(Site, StillHasItsCommandsReplayed) {
+  serve(100);
+  ++note<Judged>(150, turbine_seat).actuation.pitch_mdeg;
+  EXPECT_EQ(broken_apart(), "P1");
+}
+
+TEST_F(Site, MayLackANodesNotesOnlyBeforeItStartsAgain) {
+  serve(50);
+  lose_last_notes_of_leader();
+  const std::size_t cut = entries.size();
+  start(0);
+  admit(0);
+  const std::size_t started = entries.size();
+  serve(50);
+  EXPECT_EQ(broken_apart(), "");
+  EXPECT_EQ(verdict.figures.missed, 0);
+
+  note<Decided>(155, 1).hash = Hash{1};
+  EXPECT_EQ(broken_apart(), "P2");
+  note<Decided>(155, 1).hash = note<Decided>(155, 2).hash;
+
+  entries.erase(entries.begin() + static_cast<std::ptrdiff_t>(cut),
+                entries.begin() + static_cast<std::ptrdiff_t>(started));
+  EXPECT_THAT(broken_apart(), testing::HasSubstr("P2"));
+}
+
+}  // namespace
+}  // namespace tidal::lab
