@@ -30,7 +30,7 @@ def parse_flags():
     fresh = time.strftime("bench-results/%Y%m%d-%H%M%S")
     add("--parts", nargs="+", choices=TOPICS, default=usual, help="what to run")
     add("--rounds", type=int, default=3, help="0 only builds the baseline and reports")
-    add("--turbines", type=int, default=fits, help="scale also runs a tenth and three times this")
+    add("--turbines", type=int, default=fits, help="scale also runs 0.1 and 1.5 times this")
     add("--duration", type=int, default=20, help="seconds, for each run without faults")
     add("--soak", type=int, default=3600, help="seconds, for the soak")
     add("--etcd-faults", type=int, default=20, help="kills, and as many pauses, in each etcd run")

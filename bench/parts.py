@@ -7,7 +7,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Callable
@@ -16,6 +16,8 @@ from bench import usage
 
 ROOT = Path(__file__).resolve().parent.parent
 MEMORY_SAMPLES = 20
+ENDURANCE_S = 600
+LARGE = 1.5  # twice the full array is more than 32 cores carry
 LONGEST_ETCD_CALM_S = 30  # it keeps every value that it is given, in memory
 
 
@@ -65,6 +67,10 @@ def drill(scenario, setting):
 def calm(setting, scale=1):
     flags = [*size_flags(round(setting.turbines * scale)), "--duration", setting.duration_s]
     return judged(setting, "drill", "scenarios/calm.toml", *flags)
+
+
+def endurance(setting):
+    return calm(replace(setting, duration_s=ENDURANCE_S))
 
 
 def watch_memory(drill_process, duration_s):
@@ -158,16 +164,17 @@ PARTS = [
     *(Part(f"{n} watchers", "watchers", "tidal", partial(watched, watchers=n)) for n in (0, 40, 400)),
     Part("small", "scale", "skeleton", partial(skeleton, scale=0.1)),
     Part("small", "scale", "tidal", partial(calm, scale=0.1)),
-    Part("large", "scale", "skeleton", partial(skeleton, scale=3)),
-    Part("large", "scale", "tidal", partial(calm, scale=3)),
+    Part("large", "scale", "skeleton", partial(skeleton, scale=LARGE)),
+    Part("large", "scale", "tidal", partial(calm, scale=LARGE)),
     Part("sweep", "leaders", "tidal", sweep),
     Part("growth", "growth", "tidal", growth),
     etcd_part("1", "--loops 1"),
     etcd_part("100 keys", "--loops 100 --layout keyed"),
     etcd_part("400", "--loops 400"),
     etcd_part("1200", "--loops 1200"),
+    Part("endurance", "endurance", "tidal", endurance),
     Part("soak", "soak", "tidal", soak),
 ]
 ETCD_PARTS = [part.name for part in PARTS if part.subject == "etcd"]
 TOPICS = list(dict.fromkeys(part.topic for part in PARTS))
-SLOW_TOPICS = ["growth", "soak"]
+SLOW_TOPICS = ["growth", "endurance", "soak"]

@@ -56,6 +56,8 @@ ROWS = [
     Row("… in the simulator", 0, "sweep", "missed_per_leader_fault"),
     Row("Calm {duration_s} s: missed/million", 10, "calm", "missed_per_million"),
     Row("… worst gap", 2, "calm", "worst_gap"),
+    Row("Calm 10 min: missed/million", 10, "endurance", "missed_per_million"),
+    Row("… worst gap in them", 2, "endurance", "worst_gap"),
     Row("Rejoin p99, ms", 300, "hosts", "rejoin_ms_p99"),
     Row("Unit skew p99.9, µs", 50, "calm", "skew_unit_us_p999"),
     Row("Array skew p99.9, µs", 500, "calm", "skew_array_us_p999"),
