@@ -56,7 +56,7 @@ TEST(OrderBook, KeepsRoomForAStopWhenFull) {
 
 class Desk : public testing::Test {
  protected:
-  Desk() { desk.receive(request, NodeId::gateway(0), Cycle{1000}); }
+  Desk() { desk.receive(request, NodeId::gateway(0), book, Cycle{1000}); }
 
   std::optional<Outcome> outcome_at(std::uint64_t cycle) {
     keeper.keep(book, Cycle{cycle});
@@ -120,6 +120,12 @@ TEST_F(Desk, CannotRefuseOnceAReceiptMightHaveBeenDropped) {
   enrol(book, limit(2, 1000, 970), Cycle{970});  // the first cycle in which it could be taken
   turn_to(book, Cycle{1054});
   EXPECT_EQ(outcome_at(1054), Outcome::forgotten);
+}
+
+TEST_F(Desk, StillRefusesIfTheDroppedReceiptsAreTooOldToBeItsOwn) {
+  enrol(book, limit(2, 1000, 969), Cycle{969});
+  turn_to(book, Cycle{1054});
+  EXPECT_EQ(outcome_at(1054), Outcome::expired);
 }
 
 TEST_F(Desk, CannotRefuseWhatAnEarlierFormationMightHaveApplied) {

@@ -25,7 +25,7 @@ class Terms : public testing::Test {
 
   // One cycle, with these requests newly at the desk.
   void step(std::initializer_list<Request> arrivals = {}) {
-    for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), cycle);
+    for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), book, cycle);
     cycle = cycle + 1;
     const auto due = desk.due(book, cycle);
     turn_to(book, cycle);
@@ -115,7 +115,7 @@ TEST_F(Terms, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
 
 TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
   for (int round = 0; round < 200; ++round) {
-    for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, cycle);
+    for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, book, cycle);
     Request urgent = if_unchanged(stop, 0);
     urgent.start = cycle + 20;
     const bool runs = book.newest().setpoints.run;
@@ -126,6 +126,26 @@ TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
     if (round > 60) save();
     answer_to(urgent);
   }
+}
+
+TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPassed) {
+  Request timed = request({.run = true});
+  timed.start = cycle + 20;
+  const Request queued = request({.run = true});
+  step({timed});
+  step({queued, request(stop)});
+  while (cycle <= queued.expiry) step({timed, queued});  // as their gateway repeats them
+  EXPECT_FALSE(book.newest().setpoints.run);
+  EXPECT_EQ(answer_to(timed).value().outcome, Outcome::expired);
+}
+
+TEST_F(Terms, ARepeatOfAStopDoesNotCancelALaterOrderToRun) {
+  const Request earlier = request(stop);
+  step({earlier});
+  save();
+  ASSERT_TRUE(answer_to(earlier));
+  step({request({.run = true}), earlier});
+  EXPECT_TRUE(book.newest().setpoints.run);
 }
 
 // As the hottest turbine is asked, when a cycle is 25 ms.
