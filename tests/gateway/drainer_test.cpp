@@ -80,5 +80,13 @@ TEST_F(ADrain, IsUnknownIfAUnitNeitherObeysItNorItsUndoing) {
   EXPECT_EQ(result_after(4s).value().outcome, DrainOutcome::unknown);
 }
 
+TEST_F(ADrain, IsNotCalledOverByAGatewayThatHasLostSightOfAUnit) {
+  for_unit(1, [](Replica& each) { each.reports = false; });
+  decide(1, own(1), other(1));  // through another gateway
+  run(1s);
+  gateway.drainer().begin(schedule.replicas_on(0), false, now);
+  EXPECT_EQ(result_after(2s).value().outcome, DrainOutcome::unknown);
+}
+
 }  // namespace
 }  // namespace tidal::gateway

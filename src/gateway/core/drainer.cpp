@@ -109,7 +109,7 @@ bool Drainer::pursue_undrain(Job& job, const ArrayView& array, LocalTime now) {
     // An order that is still on its way is voided by any that is decided before it.
     const bool in_force = view.drain.seat == replica.seat || ordered_against == view.drain.since;
     if (in_force) letters_.push_back({replica.unit, {std::nullopt, view.drain.since}});
-    if (in_force || view.drain.since == Cycle{}) waiting.push_back({replica.unit, Kind::no_answer});
+    if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, Kind::no_answer});
   }
   if (waiting.empty()) return true;
   if (now - job.since < array.cycle_length() * undrain_patience_cycles) return false;
