@@ -63,6 +63,25 @@ TEST_F(TwoGateways, SaySavedOnlyOfWhatSurvivesTheLossOfEither) {
   EXPECT_TRUE(until([&] { return trail(0, "action=token.revoke").size() == 1; }));
 }
 
+TEST_F(TwoGateways, KeepWhatOneWroteWhileItsWallClockWasYearsBehind) {
+  const std::string session = log_in(0, "ada");
+  machines[0].loop.step_wall_clock(-10 * 365 * 24h);
+  EXPECT_EQ(call(0, "DELETE", "session", {}, session).body["outcome"], "saved");
+  pass(2s);
+  EXPECT_EQ(trail(1, "action=logout").size(), 1);
+  kill(1);
+  start(1);
+  EXPECT_EQ(status_with(1, session), 401);
+}
+
+TEST_F(TwoGateways, KeepTheTrailThroughAStartWithTheWallClockYearsAhead) {
+  kill(1);
+  machines[1].loop.step_wall_clock(10 * 365 * 24h);
+  start(1);
+  pass(2s);
+  EXPECT_EQ(trail(1, "action=account.add").size(), 1);
+}
+
 TEST_F(TwoGateways, GoOnAloneAndSaySo) {
   kill(1);
   EXPECT_EQ(revoke_at(0), (Json{{"outcome", "one_copy"}, {"copies", 1}}));

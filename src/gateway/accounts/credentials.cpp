@@ -13,11 +13,11 @@ namespace {
 using Json = nlohmann::json;
 using Digest = std::array<unsigned char, crypto_generichash_BYTES>;
 
-constexpr Duration for_ever = horizon;
 constexpr std::size_t id_digits = 16;
 constexpr const char* site_name = "site token";  // which no account can have
 
-// Far longer than the session, so that no wrong clock can let the session outlast it.
+// Beyond its session's end, as dated by the clock that opened it. So whichever clock is wrong, no
+// disk drops the logout and keeps the session.
 constexpr Duration logout_kept_for = 30 * 24h;
 
 std::string in_hexadecimal(const Digest& bytes) {
@@ -156,8 +156,10 @@ void Credentials::issue(Json body, Duration lifetime, Issued issued) {
 }
 
 void Credentials::revoke(const Credential& credential, Ledger::Settled settled) {
+  const Duration left = std::clamp(credential.expires - loop_.utc(), UtcTime::duration{},
+                                   std::chrono::floor<UtcTime::duration>(for_ever));
   ledger_.append("revocation", {{"id", credential.id}, {"is_logout", credential.is_session()}},
-                 credential.is_session() ? logout_kept_for : for_ever, std::move(settled));
+                 credential.is_session() ? left + logout_kept_for : for_ever, std::move(settled));
 }
 
 void Credentials::fold_account(const LedgerEntry& entry) {

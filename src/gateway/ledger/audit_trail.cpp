@@ -7,7 +7,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Duration kept_for = 5 * 365 * 24h;
 constexpr Duration longest_wait = 5ms;
 
 constexpr std::size_t bytes_per_search = std::size_t{4} << 20U;
@@ -46,7 +45,7 @@ AuditTrail::AuditTrail(Loop& loop, Ledger& ledger, std::uint16_t gateway,
 }
 
 void AuditTrail::perform(const Deed& deed, const Act& act) {
-  const Ledger::Place place = ledger_.append("deed", body_of(deed, {"begun"}), kept_for);
+  const Ledger::Place place = ledger_.append("deed", body_of(deed, {"begun"}), for_ever);
   pending_.push_back({place, loop_.now() + longest_wait, act});
   if (!deed.is_stop) return;
   ledger_.advance();  // so that word of it leaves ahead of it
@@ -54,7 +53,7 @@ void AuditTrail::perform(const Deed& deed, const Act& act) {
 }
 
 void AuditTrail::note(const Deed& deed, const Conclusion& conclusion) {
-  ledger_.append("deed", body_of(deed, conclusion), kept_for, conclusion.settled);
+  ledger_.append("deed", body_of(deed, conclusion), for_ever, conclusion.settled);
 }
 
 void AuditTrail::advance() {
@@ -74,7 +73,7 @@ void AuditTrail::act_on_first() {
   const Pending first = std::move(pending_.front());
   pending_.pop_front();
   first.act([this, place = first.place](const Conclusion& conclusion) {
-    ledger_.annex(place, "conclusion", body_of(conclusion), kept_for, conclusion.settled);
+    ledger_.annex(place, "conclusion", body_of(conclusion), for_ever, conclusion.settled);
   });
 }
 

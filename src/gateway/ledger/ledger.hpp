@@ -46,6 +46,10 @@ using Courier = std::function<void(std::uint16_t gateway, std::string message,
                                    std::function<void(const std::string&)> replied)>;
 inline constexpr Duration courier_patience = 1s;
 
+// Entries expire by wall clocks, which can be years wrong. Keep for this long what must not be
+// lost.
+inline constexpr Duration for_ever = horizon;
+
 struct LedgerSetup {
   std::filesystem::path file;  // if empty, it is kept in memory
   std::int64_t most_bytes = INT64_MAX;
