@@ -7,6 +7,7 @@
 #include <fstream>
 #include <sstream>
 
+#include "gateway/json/status.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -128,6 +129,35 @@ TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
   for (int step = 1; step <= 2; ++step) keys_.rotate();
   write_keyring();
   EXPECT_THAT(reload(machines[1]), HasSubstr("Keeping the old keyring"));
+}
+
+TEST_F(Host, ABackupOfUnitsThatAreHeldDoesNotReplaceAWholeOne) {
+  Attendant attendant;
+  const RunningTidal plant{share("--plant", "0")};
+  const RunningTidal door{share("--gateway", "0")};
+  std::deque<RunningTidal> hosts;
+  for (const char* index : {"0", "1", "2"}) hosts.emplace_back(share("--host", index));
+  ASSERT_TRUE(attendant.sees_health(access_)) << hosts[0].output();
+  const std::filesystem::path backup = folder_ / "backup";
+  const auto back_up = [&] {
+    return RunningTidal{{"backup", backup, "--gateway", access_.gateways[0], "--token-file",
+                         folder_ / SiteFiles{}.gateway_token}}
+        .end_with(0);
+  };
+  ASSERT_EQ(back_up(), 0);
+  const auto written = last_write_time(backup);
+
+  hosts.clear();
+  for (const char* index : {"0", "1"}) hosts.emplace_back(share("--host", index));
+  gateway::Client client{access_};
+  ASSERT_TRUE(eventually([&] {
+    return gateway::held_version_from(client.get("/api/v1/turbines/0").body) &&
+           gateway::held_version_from(client.get("/api/v1/turbines/1").body) &&
+           client.get("/api/v1/status").body.find("hold") != std::string::npos;
+  }));
+  EXPECT_EQ(back_up(), 1);
+  EXPECT_EQ(last_write_time(backup), written);
+  EXPECT_TRUE(exists(folder_ / "backup.partial"));
 }
 
 TEST_F(Host, ItsRecordsCanBeExported) {

@@ -68,7 +68,9 @@ Json values_in_force(Client& client) {
   for (std::size_t turbine = 0; turbine < status.size(); ++turbine) {
     const Json& shown = status[turbine];
     Json& values = all[turbine];
-    if (shown.value("formation", 0UL) == 0 || !tunings.at(turbine).contains("parameters")) continue;
+    // A unit that is held shows what is on some disk, which may be older than what was saved.
+    const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold");
+    if (!is_known || !tunings.at(turbine).contains("parameters")) continue;
     values["parameters"]["parameters"] = tunings[turbine]["parameters"];
     for (const char* field : {"power_limit_w", "speed_limit_urad_s", "run"}) {
       values["setpoints"][field] = shown.at(field);
@@ -117,17 +119,22 @@ void wait_until_on_disk(Client& client, const std::string& ledger, const Marks& 
 
 }  // namespace
 
-bool back_up(const Access& access, const std::filesystem::path& file, Output output) {
+bool back_up(const Access& access, std::filesystem::path file, Output output) {
   Client client{access};
   Tallies tallies;
-  write_backup(file, [&](const TakeLine& put) {
-    const Json values = values_in_force(client);
-    put({{"turbines", values}});
-    for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(values.size()); ++turbine) {
-      if (values[turbine].is_null()) tallies.left_out.insert(turbine);
-    }
-    tallies.turbines = values.size() - tallies.left_out.size();
+  const Json values = values_in_force(client);
+  for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(values.size()); ++turbine) {
+    if (values[turbine].is_null()) tallies.left_out.insert(turbine);
+  }
+  tallies.turbines = values.size() - tallies.left_out.size();
 
+  // The earlier backup may be the last copy of the very setpoints that are left out.
+  if (!tallies.left_out.empty() && exists(file)) {
+    fmt::print(stderr, "Keeping {0}, and writing {0}.partial instead.\n", file.string());
+    file += ".partial";
+  }
+  write_backup(file, [&](const TakeLine& put) {
+    put({{"turbines", values}});
     for (const char* ledger : {"accounts", "audit"}) {
       const Marks marks = patiently(client, "GET", ledger_path(ledger));
       for (const auto& [life, last] : marks.by_life) {

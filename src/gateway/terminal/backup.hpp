@@ -18,7 +18,7 @@ struct RestoreParts {
 };
 
 // These print what came of it, and throw as a Terminal does. False if a part was left out.
-bool back_up(const Access& access, const std::filesystem::path& file, Output output);
+bool back_up(const Access& access, std::filesystem::path file, Output output);
 bool restore(const Access& access, const std::filesystem::path& file, RestoreParts parts,
              Output output);
 
