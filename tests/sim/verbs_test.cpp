@@ -131,7 +131,11 @@ TEST(Verbs, OperatorsTurnToAnotherGatewayWhenTheirsDies) {
     return request.outcome != RequestOutcome::saved &&
            request.sent < *run.report.run.judged_until - 100ms;
   };
-  const auto retried = [](const Noted<Requested>& request) { return request.retried; };
+  // A client with a key also repeats itself unprovoked, so the kill must have come in between.
+  const TrueTime killed = run.evidence.gateways.at(0).faults.at(0).at;
+  const auto retried = [&](const Noted<Requested>& request) {
+    return request.retried && request.sent < killed && killed < request.at;
+  };
   EXPECT_EQ(count(run, &UnitEvidence::requests, failed), 0);
   EXPECT_GE(count(run, &UnitEvidence::requests, retried), 1);
 }
