@@ -120,19 +120,27 @@ void Measures::add_requests(const UnitRun& run) {
   }
 }
 
-// What a process sent between two of its totals is taken to be spread evenly between them.
+// What a process sent between two of its totals is taken to be spread evenly between them. But not
+// where the window opens: cold clocks talk far more, so that stretch takes the rate of the next.
 void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
-  std::map<std::pair<Seat, Incarnation>, Noted<TrafficTotals>> previous;
+  std::map<std::pair<Seat, Incarnation>, Notes<TrafficTotals>> processes;
   for (const auto& totals : evidence.traffic) {
-    const Noted<TrafficTotals> nothing_yet{{}, totals.at - traffic_totals_period};
-    auto& before = previous.try_emplace({totals.seat, totals.process}, nothing_yet).first->second;
-    const Duration inside =
-        std::min(totals.at, *run.judged_until) - std::max(before.at, *run.judged_from);
-    const double share = ratio(std::max(inside, 0ns).count(), (totals.at - before.at).count());
-    datagrams_ += share * static_cast<double>(totals.traffic.sent - before.traffic.sent);
-    time_datagrams_ +=
-        share * static_cast<double>(totals.traffic.sent_for_time - before.traffic.sent_for_time);
-    before = totals;
+    Notes<TrafficTotals>& own = processes[{totals.seat, totals.process}];
+    if (own.empty()) own.push_back({{}, totals.at - traffic_totals_period});
+    own.push_back(totals);
+  }
+  for (const auto& [process, own] : processes) {
+    for (std::size_t end = 1; end < own.size(); ++end) {
+      const Duration inside =
+          std::min(own[end].at, *run.judged_until) - std::max(own[end - 1].at, *run.judged_from);
+      const bool takes_next = own[end - 1].at < *run.judged_from && end + 1 < own.size();
+      const auto& from = own[takes_next ? end : end - 1];
+      const auto& to = own[takes_next ? end + 1 : end];
+      const double share = ratio(std::max(inside, 0ns).count(), (to.at - from.at).count());
+      datagrams_ += share * static_cast<double>(to.traffic.sent - from.traffic.sent);
+      time_datagrams_ +=
+          share * static_cast<double>(to.traffic.sent_for_time - from.traffic.sent_for_time);
+    }
   }
 }
 
