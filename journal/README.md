@@ -21,6 +21,7 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 - [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram
 - [acknowledgement](acknowledgement.md): three reasons why an operator waited
 - [watching](watching.md): alarms without an owner, and a stop that nobody saw
+- [ledger](ledger.md): accounts and an audit trail on two gateways, with no majority
 - [console](console.md): a page that is never more sure than it has reason to be
 - [modbus](modbus.md): a library that blocks, on a thread that may not
 - [records](records.md): 3.5 billion commands a day, and a full disk

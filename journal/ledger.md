@@ -1,0 +1,43 @@
+# Accounts and an audit trail on two gateways
+
+**The problem.** Accounts, revocations and the trail must be seen through every gateway and survive the loss of
+one. A site usually has two gateways, so there is no majority, and either must work alone. And the trail stands in
+front of every setpoint, on a disk that in a drill 1,200 controllers also sync to.
+
+**No vote.** Each life of a gateway numbers its own entries, and gateways hand each other what they lack. The state is
+a fold that does not depend on order, in which nothing undoes a revocation. We did not build the alternatives: consensus
+needs a third gateway, and a primary makes one of them special. The price is that a running gateway that is cut off
+honours a token until it hears of the revocation. The answer to that revocation says `one_copy`.
+
+A gateway that starts cannot tell an old disk from a good one, so with no other to ask it honours only the site
+token. That makes a lone gateway after a power cut a nuisance, which takes one audited command. The other choice was a
+revoked token that works again without anyone knowing.
+
+**Two ledgers.** The trail is a ledger of its own, so that a gateway with an empty disk can let people in after copying
+a few accounts, and not after copying years of setpoints.
+
+**What an order waits for.** For another gateway to hold its entry in memory, or for our disk, or 5 ms. The disks get
+whatever has gathered, at most every 20 ms. We measured that against the same build with the trail's two writes
+taken out of an order's way: `tidal drill scenarios/NAME.toml --duration 8`, 400 turbines, alternately, on the
+development VM, which stalled in several runs and has one disk for everything.
+
+| | Acknowledgement p99, ms: with | without | Cores of both gateways: with | without |
+|---|---|---|---|---|
+| calm, 200 setpoints/s | 54, 25 | 30, 26 | 0.69, 0.64 | 0.48, 0.45 |
+| dispatch, also the whole array at 2 Hz | 177, 248 | 142, 163 | 0.82, 0.87 | 0.57, 0.53 |
+
+The first calm pair and the second dispatch run with the trail each missed about 1% of cycles. The calm pair that was
+left alone shows no cost in time. Under dispatch that disk is the limit either way, and the trail may well add to it; two pairs
+cannot say by how much. It does cost about a millisecond of CPU for each setpoint, which is more than we had guessed.
+
+**What the tests found.**
+- A revocation was called saved while its audit entry was still only in the other gateway's memory. A test that killed both
+  and wiped one lost the entry. The answer now waits for both ledgers.
+- A search did not see entries that were waiting behind a write in progress.
+- `tidal account trust` could come before the disk had been read, and then trusted nothing.
+- To choose whom to drop when connections run out, we first counted a stranger's as sixteen. A flood of idlers then
+  cost 5 of 400 watchers their streams. Strangers now go first, down to the last sixteen.
+
+**A hostile crowd**, once, for 6 s at one gateway of two turbines: 3,000 connections that never finished a request, 2,546
+password guesses (35 were hashed) and 400 streams that nobody read. No stream was dropped, and an operator's 269
+setpoints were all saved, in 20 ms at the median and 49 ms at worst.
