@@ -29,25 +29,34 @@ constexpr std::array bodies{
     R"("expires_utc_ms":2,"kind":"credential","body":"{\"hash\":\"ab\",\"lifetime_s\":9}"}]})",
 };
 
-bool has_opened_its_ledger(Api& api) {
-  api.advance();
-  bool has = false;
-  api.handle({"GET", "/api/v1/gateways"}, [&](const HttpResponse& response) {
-    has = response.body->find("current") != std::string::npos;
-  });
-  return has;
-}
+struct Subject {
+  Gateway core = Insider::running().gateway();
+  LocalTime now = Insider::running().now();
+  ManualLoop loop{now};
+  Api api{core,
+          loop,
+          {.schedule = Rig::schedule(), .token = std::string{token}, .hash_cost = HashCost::least}};
+
+  Subject() {
+    core.take_finished();
+    bool has_opened_its_ledger = false;
+    loop.turn_until([&] {
+      api.advance();
+      api.handle({"GET", "/api/v1/gateways"}, [&](const HttpResponse& response) {
+        has_opened_its_ledger = response.body->find("current") != std::string::npos;
+      });
+      return has_opened_its_ledger;
+    });
+  }
+};
 
 }  // namespace
 
 // The pieces are the method, the target, the authorization and the body.
 std::vector<Input> seeds() {
   std::vector<Input> inputs;
-  Gateway core = Insider::running().gateway();
-  const LocalTime now;
-  ManualLoop loop{now};
-  const Api api{core, loop, {.schedule = Rig::schedule(), .token = std::string{token}}};
-  for (const Route& route : api.routes()) {
+  const Subject subject;
+  for (const Route& route : subject.api.routes()) {
     const char* any = route.path.ends_with("{ledger}") ? "accounts" : "0";
     const std::string target = std::regex_replace(route.path, std::regex{R"(\{\w+\})"}, any);
     const std::string bearer = fmt::format("Bearer {}", token);
@@ -67,31 +76,30 @@ std::size_t try_input(Bytes input) {
   const auto text = [&](std::size_t piece) { return std::string{text_of(pieces[piece])}; };
   const HttpRequest request{text(0), text(1), {{"Authorization", text(2)}}, text(3)};
 
-  Gateway core = Insider::running().gateway();
-  core.take_finished();
+  // Its databases and threads take long to make, so it serves until a call may have changed it.
+  static std::optional<Subject> kept;
+  Subject& subject = kept ? *kept : kept.emplace();
   int answers = 0;
-  LocalTime now = Insider::running().now();
-  ManualLoop loop{now};
-  Api api{core,
-          loop,
-          {.schedule = Rig::schedule(), .token = std::string{token}, .hash_cost = HashCost::least}};
-  loop.turn_until([&] { return has_opened_its_ledger(api); });
-  api.handle(request, [&](const HttpResponse& response) {
+  bool is_problem = false;
+  subject.api.handle(request, [&](const HttpResponse& response) {
     ++answers;
-    const bool is_problem = response.status >= HttpStatus::bad_request;
+    is_problem = response.status >= HttpStatus::bad_request;
     ensure(!is_problem || nlohmann::json::accept(*response.body), "a problem is no JSON");
   });
+  const bool changed_nothing = answers == 1 && (is_problem || request.method == "GET");
 
-  for (const LocalTime end = now + 3s; now < end; now += 500ms) {
-    core.advance(now);
-    ensure(!core.transmit(now) || text(2).ends_with(token), "no token was needed");
-    api.advance();
+  for (int step = 0; step < 6; ++step, subject.now += changed_nothing ? 0ms : 500ms) {
+    subject.api.advance();
+    subject.core.advance(subject.now);
+    const bool may_send = !changed_nothing && text(2).ends_with(token);
+    ensure(!subject.core.transmit(subject.now) || may_send, "a frame was sent without the right");
   }
-  loop.turn_until([&] {
-    api.advance();
+  subject.loop.turn_until([&] {
+    subject.api.advance();
     return answers > 0;
   });
   ensure(answers == 1, "a call was not answered exactly once");
+  if (!changed_nothing) kept.reset();
   return 0;
 }
 
