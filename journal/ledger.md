@@ -33,6 +33,7 @@ cannot say by how much. It does cost about a millisecond of CPU for each setpoin
 **What the tests found.**
 - A revocation was called saved while its audit entry was still only in the other gateway's memory. A test that killed both
   and wiped one lost the entry. The answer now waits for both ledgers.
+- With its log on the full disk too, a gateway died of saying that the disk was full: `fmt::print` throws.
 - A search did not see entries that were waiting behind a write in progress.
 - `tidal account trust` could come before the disk had been read, and then trusted nothing.
 - To choose whom to drop when connections run out, we first counted a stranger's as sixteen. A flood of idlers then

@@ -21,7 +21,9 @@ function(fuzzer name runs)
   target_link_libraries(fuzz_${name} PRIVATE fuzz_driver ${ARGN})
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz_${name})
-  add_test(NAME fuzz.${name} COMMAND fuzz_${name} -runs=${runs} -seed=1 -timeout=60 -verbosity=0)
+  # Leaks are looked for at the end, and not after each input that leaves something allocated.
+  add_test(NAME fuzz.${name}
+           COMMAND fuzz_${name} -runs=${runs} -seed=1 -timeout=60 -verbosity=0 -detect_leaks=0)
 endfunction()
 
 fuzzer(codec 100000 tidal_insider tidal_record)

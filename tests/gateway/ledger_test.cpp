@@ -165,6 +165,7 @@ TEST_F(TwoGateways, WorkWithFullDisksAndWriteItAllLater) {
   ::getrlimit(RLIMIT_FSIZE, &usual);
   const rlimit full{0, usual.rlim_max};
   (void)std::signal(SIGXFSZ, SIG_IGN);
+  testing::internal::CaptureStderr();  // into a file, so that the log is on the full disk too
   ::setrlimit(RLIMIT_FSIZE, &full);
   const auto revoked = ask(0, {"DELETE",
                                "/api/v1/tokens/" + token["id"].get<std::string>(),
@@ -173,6 +174,7 @@ TEST_F(TwoGateways, WorkWithFullDisksAndWriteItAllLater) {
   pass(3s);
   const bool says_so = until([&] { return call(0, "GET", "gateways").body["disk"] == "failing"; });
   ::setrlimit(RLIMIT_FSIZE, &usual);
+  testing::internal::GetCapturedStderr();
 
   EXPECT_GT(stops, 0);
   EXPECT_TRUE(says_so);

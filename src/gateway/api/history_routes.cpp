@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "gateway/history/recordings.hpp"
+#include "gateway/storage/complain.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -56,8 +57,7 @@ void HistoryRoutes::record(Chapter chapter) {
                          chapter)]() mutable { return history_.record(std::move(chapter)); },
               [this](bool has_written) { is_failing_ = is_failing_ && !has_written; },
               [this](const std::string& why) {
-                if (!std::exchange(is_failing_, true))
-                  fmt::print(stderr, "history is failing: {}\n", why);
+                if (!std::exchange(is_failing_, true)) complain("history is failing: " + why);
               });
 }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "gateway/storage/complain.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -112,12 +114,12 @@ void Archive::prune() {
 void Archive::fail(const std::string& why) {
   working_since_.reset();
   next_write_ = loop_.now() + retry_period;
-  if (!std::exchange(has_failed_, true)) fmt::print(stderr, "tidal-gateway: {}\n", why);
+  if (!std::exchange(has_failed_, true)) complain(why);
 }
 
 void Archive::set_aside() {
-  fmt::print(stderr, "tidal-gateway: {0} is damaged; it is kept as {0}.damaged, and begun anew\n",
-             path_.string());
+  complain(
+      fmt::format("{0} is damaged; it is kept as {0}.damaged, and begun anew", path_.string()));
   file_.reset();
   Database::set_aside(path_);
   needs_opening_ = true;
