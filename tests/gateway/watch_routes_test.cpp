@@ -70,6 +70,7 @@ TEST_F(TheWatch, WritesEachFrameOnceForAllWatchersAndSendsReplicasNothing) {
   const std::uint64_t sent = gateway.traffic().sent;
   const auto one = call("GET", "stream").events;
   const auto other = call("GET", "stream").events;
+  pass(1ms);  // a call ends in a millisecond whose frame may have been written already
   int frames = 0;
   one->wake = [&] { ++frames; };
   pass(1s);
