@@ -10,19 +10,19 @@ version_is() { [[ $(ansible tidal --one-line -a 'dpkg-query --show tidal' | grep
 
 step "Install"
 sudo apt-get -qq install --no-install-recommends /srv/tidal.deb ansible-core >/dev/null 2>&1
-tidal init site --turbines 8 --hosts 10.77.0.{1..4} --plants 10.77.0.5 --gateways 10.77.0.{4,5}
+tidal init site --turbines 8 --hosts 192.0.2.{1..4} --plants 192.0.2.5 --gateways 192.0.2.{4,5}
 play deploy.yml -e package=/srv/tidal.deb --skip-tags start
 
 step "The doctor's opinion"
 ansible-playbook $playbooks/doctor.yml >doctor.log || true
-tac doctor.log | sed -n '/\[10.77.0.4\]/q;p' | tac | sed '/^}/q'
+tac doctor.log | sed -n '/\[192.0.2.4\]/q;p' | tac | sed '/^}/q'
 
 if grep -q 'ordinary priority only' doctor.log; then
   step "These machines cannot grant real-time priority: a unit must refuse, and say so once"
-  ssh 10.77.0.1 'sudo systemctl start tidal-host@0; sudo journalctl -o cat -t tidal' 2>&1 |
+  ssh 192.0.2.1 'sudo systemctl start tidal-host@0; sudo journalctl -o cat -t tidal' 2>&1 |
     grep 'no right to real-time priority'
   step "So they do without it, at a cycle of 50 ms"
-  for machine in 10.77.0.{1..6}; do
+  for machine in 192.0.2.{1..6}; do
     printf '[Service]\nEnvironment=OPTIONS=\n' | ssh -q $machine \
       sudo install -D -m 644 /dev/stdin /etc/systemd/system/tidal-.service.d/ordinary.conf \; sudo systemctl daemon-reload
   done
@@ -35,7 +35,7 @@ step "Start"
 play deploy.yml -e package=/srv/tidal.deb
 for host in 0 1 2 3; do tidal wait $host --dir site; done
 tidal status --dir site | sed -n 1p
-ssh 10.77.0.4 'for pid in $(cat /sys/fs/cgroup/{,unified/}system.slice/*tidal*/*/cgroup.procs 2>/dev/null); do
+ssh 192.0.2.4 'for pid in $(cat /sys/fs/cgroup/{,unified/}system.slice/*tidal*/*/cgroup.procs 2>/dev/null); do
   echo $(stat -c %U /proc/$pid) $(cat /proc/$pid/comm) $(grep -E "CapBnd|Seccomp:" /proc/$pid/status)
 done | sort | uniq -c'
 
@@ -46,16 +46,16 @@ python3 /srv/operators.py site &
 operators=$!
 
 step "Rotate the keys"
-cp site/machines/10.77.0.1/keyring retired-keyring
+cp site/machines/192.0.2.1/keyring retired-keyring
 play rotate-keys.yml
 
 step "A retired keyring is refused on reload, and at a start"
 tidal drain 0 --dir site
-ssh 10.77.0.1 'sudo tee /etc/tidal/keyring >/dev/null' <retired-keyring
-if ssh 10.77.0.1 sudo systemctl reload tidal-host@0 2>/dev/null; then false; fi
-if ssh 10.77.0.1 sudo systemctl restart tidal-host@0 2>/dev/null; then false; fi
-ssh 10.77.0.1 sudo journalctl -o cat -t tidal -n 2
-play deploy.yml -e package=/srv/tidal.deb --limit 10.77.0.1
+ssh 192.0.2.1 'sudo tee /etc/tidal/keyring >/dev/null' <retired-keyring
+if ssh 192.0.2.1 sudo systemctl reload tidal-host@0 2>/dev/null; then false; fi
+if ssh 192.0.2.1 sudo systemctl restart tidal-host@0 2>/dev/null; then false; fi
+ssh 192.0.2.1 sudo journalctl -o cat -t tidal -n 2
+play deploy.yml -e package=/srv/tidal.deb --limit 192.0.2.1
 tidal wait 0 --dir site
 tidal undrain 0 --dir site
 
@@ -68,9 +68,9 @@ play upgrade.yml -e package=/srv/tidal.deb
 version_is "$(dpkg-deb --field /srv/tidal.deb Version)"
 
 step "Lose host 1, and replace it by an empty machine with another address"
-ssh 10.77.0.2 sudo systemctl poweroff --force || true
+ssh 192.0.2.2 sudo systemctl poweroff --force || true
 tidal drain 1 --dir site
-sed -i 's/"10.77.0.2"/"10.77.0.6"/' site/array.toml
+sed -i 's/"192.0.2.2"/"192.0.2.6"/' site/array.toml
 tidal init site
 play deploy.yml -e package=/srv/tidal.deb
 tidal wait 1 --dir site
@@ -84,7 +84,7 @@ tidal backup site.backup --dir site
 backed_up=$(limits)
 
 step "Cycles without a command, by the plant's records"
-ssh 10.77.0.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tidal export /var/lib/tidal >&2 &&
+ssh 192.0.2.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tidal export /var/lib/tidal >&2 &&
   sudo cat /var/lib/tidal/commands.csv' | awk -F, '
     $7 != 1 { next }
     $6 != "control" { ++stops; next }
