@@ -47,6 +47,7 @@ failed at the replacement, where the script had forgotten to excuse the spare ma
 | 4,080 | 0 | 28,901 | 2 | 0 |
 | 4,068 | 0 | 28,353 | 41 | 0 |
 | 3,779 | 0 | 25,285 | 8 | 0 |
+| 4,195 | 0 | 26,975 | 7 | 0 |
 
 The misses are not explained. The machine was also compiling and drilling, and no witness ran. Most hit several
 turbines in one cycle, as a stall would. But in the second run 35 came about 3 s apart, always a multiple of ten cycles, from
