@@ -27,7 +27,7 @@ PATIENCE_S = 15
 
 class ControlRoom:
     def __init__(self, gateways, token, authority, duration_s):
-        self.tls = ssl.create_default_context(cafile=authority)
+        self.tls = ssl.create_default_context(cafile=authority) if authority else None
         self.duration_s = duration_s
         self.gateways = gateways
         self.headers = {"Authorization": f"Bearer {token}"}
@@ -36,6 +36,8 @@ class ControlRoom:
         self.pool = concurrent.futures.ThreadPoolExecutor(max_workers=1000)
 
     def connect(self, gateway):
+        if not self.tls:
+            return http.client.HTTPConnection(gateway, timeout=PATIENCE_S)
         return http.client.HTTPSConnection(gateway, timeout=PATIENCE_S, context=self.tls)
 
     def now_s(self):
@@ -107,7 +109,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gateways", nargs="+", required=True, metavar="IP:PORT")
     parser.add_argument("--token-file", type=pathlib.Path, required=True)
-    parser.add_argument("--ca", required=True, help="the site's authority.crt")
+    parser.add_argument("--ca", help="the site's authority.crt; gateways on loopback need none")
     parser.add_argument("--setpoints-per-s", type=float, default=200)
     parser.add_argument("--duration", type=float, default=60, help="seconds")
     parser.add_argument(

@@ -116,7 +116,9 @@ void prepare(const Post& post, const Schedule& schedule) {
   if (const NodeId node = post.nodes.front(); node.is_gateway()) {
     const GatewayConfig& gateway = schedule.config.gateways[node.unit];
     reserve_tcp({parse_ip(gateway.http_address).value_or(0), gateway.http_port});
-    reserve_tcp({parse_ip(gateway.modbus.address).value_or(0), gateway.modbus.port});
+    if (gateway.modbus.port != 0) {
+      reserve_tcp({parse_ip(gateway.modbus.address).value_or(0), gateway.modbus.port});
+    }
     std::error_code broken;  // a gateway without a disk must still carry a stop
     std::filesystem::create_directories(post.data_folder, broken);
     return;
