@@ -28,6 +28,7 @@ Figures here are of the code as it was then; [docs/performance.md](../docs/perfo
 - [installing](installing.md): a host that finds out it is wrong, and that no forger can tell so
 - [processes](processes.md): 1,200 real controllers
 - [cold-wakes](cold-wakes.md): where their CPU goes
+- [shared-ticks](shared-ticks.md): fewer timer interrupts, and how many turbines a machine carries
 - [system-calls](system-calls.md): plain calls against batching and io_uring
 
 **The evidence**

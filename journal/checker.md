@@ -28,8 +28,14 @@ checker's own wrong guesses:
 Seven seeds had a replica sure of a clock that was over 500 µs from its unit's. In those traced, it ran at
 50,000 ppm, stepped, was sure at once, and drifted off again. That is the clock's doing, and the rule stayed.
 
-**Cost.** A simulated minute of 400 turbines takes 252 MB of records. Checking it takes 5.0 s and 1.2 GB on
-an idle machine, so memory limits one check to runs of some tens of minutes at that size.
+**Cost.** The first checker held a whole run in memory, which for an hour of 400 turbines would have been 66 GiB.
+A unit needs only the window and the rejoins from the others, so the records are now dealt out by turbine into bundles
+on disk, and read twice. We reckoned that reading all the records again for each group of turbines would take over an
+hour, and did not build that.
+
+**Two exemptions gone.** A replica now takes only votes under its own epoch as a decision, so P5 no longer excuses
+a successor's. And a restarted plant could be excused by two faults that began up to 6 s later, when it was long
+overdue. Neither change failed any of 2,000 seeds.
 
 **Cross-check.** For one simulated and one real run of 12 turbines, a short script over the CSV files gave
 the same missed per million, missed per leader fault and acknowledgement wait as report.json.

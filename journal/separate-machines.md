@@ -83,7 +83,21 @@ another design.
 - A unit remembers 56 requests for up to 80 cycles, so a slower cycle takes fewer a second. At 50 ms
   the busiest turbine was sent 32 a second, and refused 343 of 634 as expired. The same limit
   would explain the waits and refusals at 15 and 20 ms above, where it is sent about 40 a second.
-- `tidal check` is for one machine. On merged records of a calm run it passed P1 to P3, replay
-  included, but took the 376 ms between the machines' boots for clock skew, and broke P5 and P7.
-  Aligning them by array time would have the clocks vouch for themselves, so a small judge goes by
-  cycle alone.
+- `tidal check` at first took the 376 ms between the machines' boots for clock skew, and broke P5 and P7.
+  Aligning records by array time would have the clocks vouch for themselves, so it now goes by cycle alone.
+
+## Ten milliseconds, tried again
+
+40 turbines on 4 hosts, one plant, one gateway, 40 setpoints a second; the code of `1eb2dae` and half an hour more.
+
+| Faults | Missed per million | Worst gap | Stops | Setpoints saved; refused | Answered, p99 |
+|---|---|---|---|---|---|
+| bare skeleton, none, 15 s | 1,183 | 2 | | | |
+| 5 of one host, 65 s | 5,593 | 125 | 16 | 2,564; 0 | 46 ms |
+| then a blackout, 24 s | | | 40 | 774; 17 | 42 ms |
+
+`tidal check` passed the merged records of both, with the replay, and no saved setpoint was lost. **P4 again did not
+hold.** All 16 stops fell in one half second while a host was dead, in which surviving replicas decided nothing for up
+to 120 ms. No witness ran, so we cannot say what held them up. Most other misses also came to many turbines in the same
+cycle, which is a stall's mark and not that of a path that is too long. The reserve is already a path of three hops,
+and it served 266 cycles. So we built no further design.
