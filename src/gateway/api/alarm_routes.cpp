@@ -43,7 +43,7 @@ void AlarmRoutes::write(std::span<const Mark> marks, const Ledger::Settled& sett
     for (; !marks.empty() && body.size() < marks_per_entry; marks = marks.subspan(1)) {
       body.push_back(to_json(marks.front()));
     }
-    ledger_.append(ledger_kind, std::move(body), marks_kept, marks.empty() ? settled : nullptr);
+    ledger_.append(ledger_kind, body, marks_kept, marks.empty() ? settled : nullptr);
   }
   book_.refresh();
 }
