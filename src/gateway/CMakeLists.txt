@@ -1,1 +1,3 @@
-tidal_folders(core json storage tls ledger accounts console watch alarms history api modbus server client terminal maintenance)
+# Each folder uses only those before it.
+tidal_folders(core json storage tls ledger accounts http orders console watch alarms history metrics
+              api modbus server client terminal maintenance)

@@ -2,8 +2,8 @@
 
 #include "base/hash.hpp"
 #include "base/overloaded.hpp"
-#include "gateway/api/metrics.hpp"
 #include "gateway/json/status.hpp"
+#include "gateway/metrics/metrics.hpp"
 
 namespace tidal::fuzz {
 namespace {

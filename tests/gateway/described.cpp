@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "gateway/api/target.hpp"
+#include "gateway/http/target.hpp"
 
 namespace tidal::gateway {
 namespace {

@@ -1,4 +1,4 @@
-tidal_library(gateway_api tidal_supervisor tidal_gateway_json tidal_gateway_accounts
+tidal_library(gateway_api tidal_supervisor tidal_gateway_orders tidal_gateway_metrics
               tidal_gateway_console tidal_gateway_alarms tidal_gateway_history tidal_config)
 
 # The gateway serves its own description, so that the two cannot be of different versions.

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "gateway/accounts/passwords.hpp"
-#include "gateway/api/call.hpp"
+#include "gateway/http/call.hpp"
 #include "gateway/json/fields.hpp"
 
 namespace tidal::gateway {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "gateway/api/account_change.hpp"
-#include "gateway/api/router.hpp"
+#include "gateway/http/router.hpp"
 
 namespace tidal::gateway {
 

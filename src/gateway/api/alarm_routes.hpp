@@ -3,7 +3,7 @@
 #pragma once
 
 #include "gateway/alarms/alarm_list.hpp"
-#include "gateway/api/router.hpp"
+#include "gateway/http/router.hpp"
 
 namespace tidal::gateway {
 

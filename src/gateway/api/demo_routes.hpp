@@ -1,8 +1,8 @@
 // The routes that break a demo array on purpose, for people who want to watch it cope.
 #pragma once
 
-#include "gateway/api/router.hpp"
 #include "gateway/core/array_view.hpp"
+#include "gateway/http/router.hpp"
 #include "os/demo_block.hpp"
 
 namespace tidal::gateway {

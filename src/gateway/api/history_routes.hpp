@@ -2,8 +2,8 @@
 // history, and nothing else.
 #pragma once
 
-#include "gateway/api/router.hpp"
 #include "gateway/history/history.hpp"
+#include "gateway/http/router.hpp"
 #include "gateway/storage/worker.hpp"
 
 namespace tidal::gateway {

@@ -1,8 +1,8 @@
 // The routes by which engineers take hosts out of service, and see what runs on them.
 #pragma once
 
-#include "gateway/api/router.hpp"
 #include "gateway/core/gateway.hpp"
+#include "gateway/http/router.hpp"
 #include "gateway/storage/loop.hpp"
 
 namespace tidal::gateway {

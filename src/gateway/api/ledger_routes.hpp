@@ -1,7 +1,7 @@
 // The ledgers from outside: who shares them, the audit trail, and copies for backups.
 #pragma once
 
-#include "gateway/api/router.hpp"
+#include "gateway/http/router.hpp"
 
 namespace tidal::gateway {
 

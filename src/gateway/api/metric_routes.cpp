@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "gateway/api/target.hpp"
+#include "gateway/http/target.hpp"
 
 namespace tidal::gateway {
 namespace {

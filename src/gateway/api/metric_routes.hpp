@@ -2,9 +2,9 @@
 // deploy/prometheus has the alerts that rest on these names.
 #pragma once
 
-#include "gateway/api/exposition.hpp"
-#include "gateway/api/metrics.hpp"
 #include "gateway/api/watch_routes.hpp"
+#include "gateway/metrics/exposition.hpp"
+#include "gateway/metrics/metrics.hpp"
 
 namespace tidal::gateway {
 

@@ -1,10 +1,10 @@
 // The routes that change what turbines do. Each change is audited, and then goes to the core.
 #pragma once
 
-#include "gateway/api/idempotency.hpp"
-#include "gateway/api/metrics.hpp"
-#include "gateway/api/router.hpp"
 #include "gateway/core/gateway.hpp"
+#include "gateway/http/router.hpp"
+#include "gateway/metrics/metrics.hpp"
+#include "gateway/orders/idempotency.hpp"
 
 namespace tidal::gateway {
 

@@ -1,8 +1,8 @@
 // The routes that show the array as it is now. They send nothing to any controller.
 #pragma once
 
-#include "gateway/api/router.hpp"
 #include "gateway/core/array_view.hpp"
+#include "gateway/http/router.hpp"
 #include "schedule/schedule.hpp"
 
 namespace tidal::gateway {

@@ -1,1 +1,1 @@
-tidal_library(gateway_modbus tidal_gateway_api PkgConfig::modbus)
+tidal_library(gateway_modbus tidal_gateway_http PkgConfig::modbus)

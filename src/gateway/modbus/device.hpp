@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "gateway/api/http.hpp"
+#include "gateway/http/messages.hpp"
 #include "gateway/modbus/codec.hpp"
 #include "gateway/modbus/register_map.hpp"
 

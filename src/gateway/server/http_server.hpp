@@ -10,7 +10,7 @@
 #include <filesystem>
 
 #include "base/time.hpp"
-#include "gateway/api/http.hpp"
+#include "gateway/http/messages.hpp"
 #include "gateway/server/crowd.hpp"
 
 namespace tidal::gateway {

@@ -1,8 +1,8 @@
-#include "gateway/api/origins.hpp"
+#include "gateway/http/origins.hpp"
 
 #include <fmt/format.h>
 
-#include "gateway/api/call.hpp"
+#include "gateway/http/call.hpp"
 #include "schedule/address.hpp"
 
 namespace tidal::gateway {

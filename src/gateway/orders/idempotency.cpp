@@ -1,4 +1,4 @@
-#include "gateway/api/idempotency.hpp"
+#include "gateway/orders/idempotency.hpp"
 
 #include <sodium.h>
 

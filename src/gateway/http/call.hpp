@@ -6,7 +6,7 @@
 #include <stdexcept>
 
 #include "gateway/accounts/caller.hpp"
-#include "gateway/api/http.hpp"
+#include "gateway/http/messages.hpp"
 #include "gateway/ledger/audit_trail.hpp"
 
 namespace tidal::gateway {

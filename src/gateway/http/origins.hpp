@@ -5,7 +5,7 @@
 
 #include <set>
 
-#include "gateway/api/http.hpp"
+#include "gateway/http/messages.hpp"
 #include "schedule/schedule.hpp"
 
 namespace tidal::gateway {

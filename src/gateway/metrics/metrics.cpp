@@ -1,9 +1,9 @@
-#include "gateway/api/metrics.hpp"
+#include "gateway/metrics/metrics.hpp"
 
 #include <algorithm>
 
-#include "gateway/api/exposition.hpp"
 #include "gateway/json/names.hpp"
+#include "gateway/metrics/exposition.hpp"
 
 namespace tidal::gateway {
 namespace {

@@ -1,4 +1,4 @@
-#include "gateway/api/broadcast.hpp"
+#include "gateway/http/broadcast.hpp"
 
 #include <fmt/format.h>
 

@@ -1,11 +1,11 @@
-#include "gateway/api/router.hpp"
+#include "gateway/http/router.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
 
-#include "gateway/api/target.hpp"
+#include "gateway/http/target.hpp"
 
 namespace tidal::gateway {
 namespace {

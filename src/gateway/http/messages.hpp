@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "gateway/accounts/caller.hpp"
-#include "gateway/api/broadcast.hpp"
+#include "gateway/http/broadcast.hpp"
 #include "gateway/json/results.hpp"
 
 namespace tidal::gateway {

@@ -1,4 +1,4 @@
-#include "gateway/api/call.hpp"
+#include "gateway/http/call.hpp"
 
 #include <fmt/format.h>
 

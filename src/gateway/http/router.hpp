@@ -6,8 +6,8 @@
 
 #include "gateway/accounts/credentials.hpp"
 #include "gateway/accounts/throttle.hpp"
-#include "gateway/api/call.hpp"
-#include "gateway/api/origins.hpp"
+#include "gateway/http/call.hpp"
+#include "gateway/http/origins.hpp"
 
 namespace tidal::gateway {
 

@@ -6,8 +6,8 @@
 #include <functional>
 #include <map>
 
-#include "gateway/api/call.hpp"
 #include "gateway/core/key_book.hpp"
+#include "gateway/http/call.hpp"
 
 namespace tidal::gateway {
 

@@ -1,4 +1,4 @@
-#include "gateway/api/http.hpp"
+#include "gateway/http/messages.hpp"
 
 #include <boost/algorithm/string/predicate.hpp>
 

@@ -1,4 +1,4 @@
-#include "gateway/api/target.hpp"
+#include "gateway/http/target.hpp"
 
 #include <charconv>
 

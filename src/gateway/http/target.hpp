@@ -1,7 +1,7 @@
 // The path and the query of a request's target.
 #pragma once
 
-#include "gateway/api/call.hpp"
+#include "gateway/http/call.hpp"
 
 namespace tidal::gateway {
 

@@ -1,0 +1,1 @@
+tidal_library(gateway_http tidal_gateway_accounts)

@@ -1,0 +1,1 @@
+tidal_library(gateway_orders tidal_gateway_http)
