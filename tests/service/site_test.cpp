@@ -45,7 +45,7 @@ class Impostors {
       os::sleep_until(os::true_now() + 5ms);
       for (os::UdpSocket& socket : sockets_) {
         for (const os::Arrival& arrival : socket.receive(inbox)) {
-          const auto call = decode<os::Signed<os::Call>>(arrival.bytes).value();
+          const auto call = decode<os::Signed<os::RollCall>>(arrival.bytes).value();
           socket.send(call.body.reply_to, Encoded{answer_to(call)}.bytes());
         }
       }
@@ -204,8 +204,8 @@ TEST_F(Site, AForgerWhoOutnumbersItsPeersDrivesNoHostAway) {
   ASSERT_TRUE(says(peer, "Running"));
   Impostors forger{plan(config_), {{2}, {0}, {0}}};
   RunningTidal victim{host(0)};
-  forger.answer_for_three_roll_calls([](const os::Signed<os::Call>& call) {
-    return os::Signed<os::Answer>{{.nonce = call.body.nonce}, call.tag};
+  forger.answer_for_three_roll_calls([](const os::Signed<os::RollCall>& call) {
+    return os::Signed<os::RollAnswer>{{.nonce = call.body.nonce}, call.tag};
   });
   EXPECT_THAT(victim.output(), HasSubstr("Carrying on"));
   EXPECT_EQ(victim.end_with(SIGTERM), 0) << victim.output();
@@ -214,7 +214,7 @@ TEST_F(Site, AForgerWhoOutnumbersItsPeersDrivesNoHostAway) {
 TEST_F(Site, AForgerWhoDoesNotSeeTheCallsDrivesNotEvenALoneHostAway) {
   Impostors forger{plan(config_), {{1, 2}, {0}, {0}}};
   RunningTidal victim{host(0)};
-  forger.answer_for_three_roll_calls([](const auto&) { return os::Signed<os::Answer>{}; });
+  forger.answer_for_three_roll_calls([](const auto&) { return os::Signed<os::RollAnswer>{}; });
   EXPECT_EQ(victim.end_with(SIGTERM), 0) << victim.output();
 }
 
@@ -225,8 +225,8 @@ TEST_F(Site, AHostAmongPeersOfAnotherKindOfBuildSaysSo) {
       os::SiteKeys::read(folder_ / "site" / "site.key").keyring_for(others, schedule);
   Impostors peers{schedule, others};
   RunningTidal stranger{host(0)};
-  peers.answer_for_three_roll_calls([&](const os::Signed<os::Call>& call) {
-    return os::Signed<os::Answer>::with(
+  peers.answer_for_three_roll_calls([&](const os::Signed<os::RollCall>& call) {
+    return os::Signed<os::RollAnswer>::with(
         *keys.find(call.body.to, call.body.from),
         {.nonce = call.body.nonce, .schedule = schedule.fingerprint});
   });

@@ -71,9 +71,9 @@ class Alarms : public testing::Test {
         if (latches[turbine].is_set()) post.lookout.hear_of_stop(turbine, latches[turbine]);
       }
     }
-    const Company company{index, {posts[0].is_up, posts[1].is_up}};
+    const GatewayStates gateways{index, {posts[0].is_up, posts[1].is_up}};
     for (const Mark& mark :
-         post.lookout.review(survey_of(post.view, schedule, now, {}), company, false)) {
+         post.lookout.review(survey_of(post.view, schedule, now, {}), gateways, false)) {
       book.add(mark);
     }
     book.refresh();

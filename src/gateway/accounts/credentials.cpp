@@ -152,7 +152,7 @@ void Credentials::issue(Json body, Duration lifetime, Issued issued) {
   body.update({{"hash", hash}, {"lifetime_s", lifetime / 1s}});
   ledger_.append("credential", body, lifetime,
                  [this, secret, id = hash.substr(0, id_digits), issued = std::move(issued)](
-                     Receipt receipt) { issued(secret, credentials_[id], receipt); });
+                     LedgerReceipt receipt) { issued(secret, credentials_[id], receipt); });
 }
 
 void Credentials::revoke(const Credential& credential, Ledger::Settled settled) {

@@ -21,7 +21,7 @@ struct Account {
   Right right = Right::none;
   std::string password_hash;
   std::string spared_session;  // the one that set that password
-  Stamp made_as, right_as, password_as;
+  LedgerStamp made_as, right_as, password_as;
 };
 
 // A session, or a token.
@@ -69,7 +69,7 @@ class Credentials {
   void remove_account(const Account& account, Ledger::Settled settled);
 
   // These two tell the secret, once the other gateways know it.
-  using Issued = std::function<void(const std::string& secret, const Credential&, Receipt)>;
+  using Issued = std::function<void(const std::string& secret, const Credential&, LedgerReceipt)>;
   void open_session(const Account& account, Issued issued);
   void add_token(const Account& account, const std::string& name, Right most, Duration lifetime,
                  Issued issued);

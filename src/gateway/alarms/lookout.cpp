@@ -28,12 +28,12 @@ void Lookout::hear_of_stop(TurbineId turbine, const Latch& latch) {
   if (!book_.has_marks(point)) new_stops_.emplace(point, latch.cause);
 }
 
-std::vector<Mark> Lookout::review(const Survey& survey, const Company& company,
+std::vector<Mark> Lookout::review(const Survey& survey, const GatewayStates& gateways,
                                   bool is_history_failing) {
   const Calendar& now = survey.calendar;
   if (!quiet_until_) quiet_until_ = now.local + start_up;
   if (survey.summary.commanded == survey.summary.turbines) quiet_until_ = now.local;
-  form_opinions({schedule_, survey, company, is_history_failing}, now.local);
+  form_opinions({schedule_, survey, gateways, is_history_failing}, now.local);
 
   std::vector<Mark> marks;
   for (const auto& [point, cause] : std::exchange(new_stops_, {})) {
@@ -43,8 +43,8 @@ std::vector<Mark> Lookout::review(const Survey& survey, const Company& company,
                      .utc = now.utc_of(point.stop),
                      .note = std::string{name_of(cause)}});
   }
-  if (now.local >= *quiet_until_) raise_points(now, company.self, marks);
-  clear_points(survey, company, marks);
+  if (now.local >= *quiet_until_) raise_points(now, gateways.self, marks);
+  clear_points(survey, gateways, marks);
   return marks;
 }
 
@@ -75,11 +75,12 @@ void Lookout::raise_points(const Calendar& now, std::uint16_t self,
 }
 
 // A gateway that is gone or blind cannot take back its opinion, so whoever sees better does.
-void Lookout::clear_points(const Survey& survey, const Company& company,
+void Lookout::clear_points(const Survey& survey, const GatewayStates& gateways,
                            std::vector<Mark>& marks) const {
   const Calendar& now = survey.calendar;
   const auto may_speak_for = [&](std::uint16_t gateway) {
-    return gateway == company.self || gateway >= company.is_up.size() || !company.is_up[gateway] ||
+    return gateway == gateways.self || gateway >= gateways.is_up.size() ||
+           !gateways.is_up[gateway] ||
            book_.active().contains({AlarmKind::gateway_cut_off, gateway});
   };
   for (const auto& [point, occurrence] : book_.active()) {

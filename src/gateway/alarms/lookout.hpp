@@ -19,7 +19,8 @@ class Lookout {
   void hear_of_stop(TurbineId turbine, const Latch& latch);
 
   // The marks that the book lacks.
-  std::vector<Mark> review(const Survey& survey, const Company& company, bool is_history_failing);
+  std::vector<Mark> review(const Survey& survey, const GatewayStates& gateways,
+                           bool is_history_failing);
 
  private:
   struct Held {
@@ -29,7 +30,8 @@ class Lookout {
 
   void form_opinions(const AlarmRules& rules, LocalTime now);
   void raise_points(const Calendar& now, std::uint16_t self, std::vector<Mark>& marks) const;
-  void clear_points(const Survey& survey, const Company& company, std::vector<Mark>& marks) const;
+  void clear_points(const Survey& survey, const GatewayStates& gateways,
+                    std::vector<Mark>& marks) const;
   [[nodiscard]] bool has_lasted(const AlarmPoint& point, Opinion opinion, LocalTime now) const;
 
   const Schedule& schedule_;

@@ -26,11 +26,11 @@ std::vector<Zone> zones_of(const ArrayConfig& config) {
   return zones;
 }
 
-AlarmRules::AlarmRules(const Schedule& schedule, const Survey& survey, const Company& company,
-                       bool is_history_failing)
+AlarmRules::AlarmRules(const Schedule& schedule, const Survey& survey,
+                       const GatewayStates& gateways, bool is_history_failing)
     : schedule_(schedule),
       survey_(survey),
-      company_(company),
+      gateways_(gateways),
       is_history_failing_(is_history_failing),
       zones_(zones_of(schedule.config)),
       silent_plants_(schedule.config.plants.size(), Opinion::unknown),
@@ -52,7 +52,7 @@ AlarmRules::AlarmRules(const Schedule& schedule, const Survey& survey, const Com
 
 std::size_t AlarmRules::count(Subject subject) const {
   return std::array{survey_.turbines.size(), silent_plants_.size(), survey_.hosts.size(),
-                    zones_.size(), company_.is_up.size()}
+                    zones_.size(), gateways_.is_up.size()}
       .at(static_cast<std::size_t>(subject));
 }
 
@@ -125,8 +125,8 @@ Opinion AlarmRules::on_zone(const Zone& zone) const {
 }
 
 Opinion AlarmRules::on_gateway(AlarmKind kind, std::uint16_t index) const {
-  if (kind == AlarmKind::gateway_lost) return abnormal_if(!company_.is_up[index]);
-  if (index != company_.self) return Opinion::unknown;
+  if (kind == AlarmKind::gateway_lost) return abnormal_if(!gateways_.is_up[index]);
+  if (index != gateways_.self) return Opinion::unknown;
   return abnormal_if(kind == AlarmKind::gateway_cut_off ? is_cut_off_ : is_history_failing_);
 }
 

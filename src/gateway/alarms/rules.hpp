@@ -26,7 +26,7 @@ std::vector<Zone> zones_of(const ArrayConfig& config);
 
 class AlarmRules {
  public:
-  AlarmRules(const Schedule& schedule, const Survey& survey, const Company& company,
+  AlarmRules(const Schedule& schedule, const Survey& survey, const GatewayStates& gateways,
              bool is_history_failing);
 
   [[nodiscard]] std::size_t count(Subject subject) const;
@@ -43,7 +43,7 @@ class AlarmRules {
 
   const Schedule& schedule_;
   const Survey& survey_;
-  const Company& company_;
+  const GatewayStates& gateways_;
   bool is_history_failing_;
   bool is_cut_off_ = true;
   std::vector<Zone> zones_;

@@ -89,12 +89,12 @@ void AccountChange::refuse(HttpStatus status, const std::string& detail) const {
 }
 
 // Whatever is called saved has its entry in the audit trail saved as well.
-void AccountChange::finish(Receipt receipt, HttpStatus status, nlohmann::json answer) const {
+void AccountChange::finish(LedgerReceipt receipt, HttpStatus status, nlohmann::json answer) const {
   const HttpResponse response =
       json_response(with_receipt(std::move(answer), receipt).dump(), status);
   if (receipt.saved) {
     conclude_({.outcome = "saved",
-               .settled = [respond = respond_, response](Receipt) { respond(response); }});
+               .settled = [respond = respond_, response](LedgerReceipt) { respond(response); }});
   } else {
     conclude_({"done", fmt::format("copies on disk: {}", receipt.copies)});
     respond_(response);
@@ -102,7 +102,7 @@ void AccountChange::finish(Receipt receipt, HttpStatus status, nlohmann::json an
 }
 
 Ledger::Settled AccountChange::when_settled(HttpStatus status) const {
-  return [change = *this, status](Receipt receipt) { change.finish(receipt, status); };
+  return [change = *this, status](LedgerReceipt receipt) { change.finish(receipt, status); };
 }
 
 Worker::Failed AccountChange::when_failed() const {

@@ -23,15 +23,13 @@ bool is_account_name(std::string_view text);
 void require_room(const Passwords& passwords);
 void require_no_wait(Duration wait);
 
-inline std::int64_t in_ms(UtcTime time) { return time.time_since_epoch().count(); }
-
 class AccountChange {
  public:
   // Writes the deed down, and then calls `act`, which must end the change in one of its ways.
   static void begin(const Call& call, Deed deed, std::function<void(const AccountChange&)> act);
 
   void refuse(HttpStatus status, const std::string& detail) const;
-  void finish(Receipt receipt, HttpStatus status, nlohmann::json answer = {}) const;
+  void finish(LedgerReceipt receipt, HttpStatus status, nlohmann::json answer = {}) const;
 
   [[nodiscard]] Ledger::Settled when_settled(HttpStatus status = HttpStatus::ok) const;
   [[nodiscard]] Worker::Failed when_failed() const;

@@ -35,7 +35,7 @@ void AccountRoutes::get_accounts(const Call& call) const {
   for (const Account* account : credentials_.accounts()) {
     list.push_back({{"name", account->name},
                     {"role", name_of(account->right)},
-                    {"made_utc_ms", in_ms(account->made)}});
+                    {"made_utc_ms", milliseconds_of(account->made)}});
   }
   call.respond(json_response(Json{{"accounts", list}}.dump()));
 }
@@ -121,7 +121,7 @@ void AccountRoutes::add_token(const Call& call) {
   tokens_made_.take(caller.name, call.now);
 
   const auto issued = [this](const AccountChange& change, const std::string& secret,
-                             const Credential& token, Receipt receipt) {
+                             const Credential& token, LedgerReceipt receipt) {
     Json answer = json_of(token);
     answer["token"] = secret;
     change.finish(receipt, HttpStatus::created, answer);
@@ -164,8 +164,8 @@ Json AccountRoutes::json_of(const Credential& token) const {
           {"name", token.name},
           {"owner", owner.name},
           {"role", name_of(std::min(token.most, owner.right))},
-          {"made_utc_ms", in_ms(token.made)},
-          {"expires_utc_ms", in_ms(token.expires)}};
+          {"made_utc_ms", milliseconds_of(token.made)},
+          {"expires_utc_ms", milliseconds_of(token.expires)}};
 }
 
 }  // namespace tidal::gateway

@@ -119,7 +119,7 @@ void AlarmRoutes::perform(const Call& call, const Alarm& alarm, Deed deed,
   deed.before = {{"state", before["state"]}, {"shelved", before.contains("shelved")}};
   call.audit(std::move(deed), [this, alarm, marks = std::move(marks),
                                respond = call.respond](const AuditTrail::Conclude& conclude) {
-    write(marks, [this, alarm, respond, conclude](Receipt receipt) {
+    write(marks, [this, alarm, respond, conclude](LedgerReceipt receipt) {
       conclude({receipt.saved ? "saved" : "done"});
       const Json after = list_.describe(book_.find(alarm.id).value_or(alarm), calendar());
       respond(json_response(with_receipt(after, receipt).dump()));

@@ -95,7 +95,7 @@ void MetricRoutes::get_metrics(const Call& call) const {
 }
 
 void MetricRoutes::add_ledgers(Exposition& out) const {
-  const auto gateways = static_cast<std::uint16_t>(sources_.watch.company().is_up.size());
+  const auto gateways = static_cast<std::uint16_t>(sources_.watch.gateway_states().is_up.size());
   out.metric("gateways", "Gateways in the config.").value(gateways);
   out.metric("ledger_copies", "Gateways that a new entry would reach, this one included.");
   for (const auto& [name, ledger] : sources_.ledgers) {

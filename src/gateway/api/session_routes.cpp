@@ -7,7 +7,7 @@ using Json = nlohmann::json;
 
 Json identity(const std::string& name, Right right, const Credential* credential) {
   Json answer{{"name", name}, {"role", name_of(right)}};
-  if (credential != nullptr) answer["expires_utc_ms"] = in_ms(credential->expires);
+  if (credential != nullptr) answer["expires_utc_ms"] = milliseconds_of(credential->expires);
   return answer;
 }
 
@@ -29,8 +29,8 @@ void SessionRoutes::log_in(const Call& call) {
   fields.expect_no_more();
   prove(call, "login", name, password, [this](const Account& account, const AccountChange& change) {
     credentials_.open_session(
-        account,
-        [account, change](const std::string& secret, const Credential& session, Receipt receipt) {
+        account, [account, change](const std::string& secret, const Credential& session,
+                                   LedgerReceipt receipt) {
           Json answer = identity(account.name, account.right, &session);
           answer["token"] = secret;
           change.finish(receipt, HttpStatus::created, answer);

@@ -40,7 +40,7 @@ void WatchRoutes::advance() {
   Chapter chapter = chronicle_.take(seen);
   alarms_.refresh();
   for (const auto& [turbine, latch] : chapter.stops) lookout_.hear_of_stop(turbine, latch);
-  alarms_.write(lookout_.review(seen, company(), history_.is_failing()));
+  alarms_.write(lookout_.review(seen, gateway_states(), history_.is_failing()));
   history_.record(std::move(chapter));
   if (stream_.readers() == 0) return;
   const std::string counts = alarms_.list().counts(seen.calendar).dump();
@@ -53,19 +53,19 @@ void WatchRoutes::hear(NodeId replica, const Report& report, ArrayTime sent, Loc
 }
 
 void WatchRoutes::get_cluster(const Call& call) const {
-  call.respond(json_response(cluster_.json(survey(), company())));
+  call.respond(json_response(cluster_.json(survey(), gateway_states())));
 }
 
 Survey WatchRoutes::survey() const {
   return survey_of(array_, schedule_, loop_.now(), loop_.utc());
 }
 
-Company WatchRoutes::company() const {
-  Company company{index_};
+GatewayStates WatchRoutes::gateway_states() const {
+  GatewayStates gateways{index_};
   for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {
-    company.is_up.push_back(ledger_.is_in_touch(static_cast<std::uint16_t>(index)));
+    gateways.is_up.push_back(ledger_.is_in_touch(static_cast<std::uint16_t>(index)));
   }
-  return company;
+  return gateways;
 }
 
 }  // namespace tidal::gateway

@@ -23,7 +23,7 @@ class WatchRoutes {
   void advance();
 
   [[nodiscard]] Survey survey() const;
-  [[nodiscard]] Company company() const;
+  [[nodiscard]] GatewayStates gateway_states() const;
   [[nodiscard]] const AlarmList& alarms() const { return alarms_.list(); }
 
  private:

@@ -52,11 +52,11 @@ void prune(Database& database) {
   keep_newest("anchors", anchors_kept);
 }
 
-Json column_of(const Trend& trend, Reading reading) {
+Json column_of(const Trend& trend, Quantity quantity) {
   Json column = Json::array();
   for (const Readings& means : trend.means) {
     column.push_back(
-        is_gap(means) ? Json{} : Json(std::llround(means.at(static_cast<std::size_t>(reading)))));
+        is_gap(means) ? Json{} : Json(std::llround(means.at(static_cast<std::size_t>(quantity)))));
   }
   return column;
 }
@@ -128,19 +128,19 @@ Json History::history(const HistoryQuery& query, const Calendar& now) {
                                             .most_points = query.most_points});
   Json json{{"step_ms", Filed{trend.step}.count()},
             {"utc_ms", Json::array()},
-            {"flow_mm_s", column_of(trend, Reading::flow)},
-            {"power_w", column_of(trend, Reading::power)},
-            {"power_limit_w", column_of(trend, Reading::power_limit)}};
+            {"flow_mm_s", column_of(trend, Quantity::flow)},
+            {"power_w", column_of(trend, Quantity::power)},
+            {"power_limit_w", column_of(trend, Quantity::power_limit)}};
   for (std::int64_t point = 0; point < std::ssize(trend.means); ++point) {
     json["utc_ms"].push_back(timeline.utc_ms(trend.first + trend.step * point, now));
   }
   if (!query.turbine) {
-    json["commanded"] = column_of(trend, Reading::commanded);
+    json["commanded"] = column_of(trend, Quantity::commanded);
     return json;
   }
   json["turbine"] = *query.turbine;
-  json["speed_urad_s"] = column_of(trend, Reading::speed);
-  json["pitch_mdeg"] = column_of(trend, Reading::pitch);
+  json["speed_urad_s"] = column_of(trend, Quantity::speed);
+  json["pitch_mdeg"] = column_of(trend, Quantity::pitch);
   json["events"] = events(*query.turbine, from, to, now);
   return json;
 }

@@ -15,9 +15,9 @@
 
 namespace tidal::gateway {
 
-enum class Reading : std::uint8_t { flow, speed, pitch, power, power_limit, commanded };
+enum class Quantity : std::uint8_t { flow, speed, pitch, power, power_limit, commanded };
 
-using Readings = std::array<float, 6>;  // by Reading
+using Readings = std::array<float, 6>;  // by Quantity
 inline constexpr Readings no_readings{NAN};
 inline bool is_gap(const Readings& readings) { return std::isnan(readings[0]); }
 

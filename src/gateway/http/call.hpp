@@ -24,13 +24,13 @@ class HttpError : public std::runtime_error {
   std::chrono::seconds retry_after_;
 };
 
-using Parameters = std::map<std::string, std::string, std::less<>>;
+using UrlParameters = std::map<std::string, std::string, std::less<>>;
 
 struct Call {
   const HttpRequest& request;
   Caller caller;
-  Parameters path;   // by the names in the route's pattern
-  Parameters query;  // percent-decoded, like those
+  UrlParameters path;   // by the names in the route's pattern
+  UrlParameters query;  // percent-decoded, like those
   LocalTime now;
   Respond respond;
 

@@ -33,8 +33,8 @@ std::string decoded(std::string_view text) {
 
 std::string_view path_of(std::string_view target) { return take_until('?', target); }
 
-Parameters query_of(std::string_view target) {
-  Parameters query;
+UrlParameters query_of(std::string_view target) {
+  UrlParameters query;
   for (take_until('?', target); !target.empty();) {
     std::string_view pair = take_until('&', target);
     const std::string_view name = take_until('=', pair);
@@ -43,9 +43,9 @@ Parameters query_of(std::string_view target) {
   return query;
 }
 
-std::optional<Parameters> match(std::string_view pattern, std::string_view path) {
+std::optional<UrlParameters> match(std::string_view pattern, std::string_view path) {
   if (pattern.ends_with('/') != path.ends_with('/')) return std::nullopt;
-  Parameters parameters;
+  UrlParameters parameters;
   while (!pattern.empty() && !path.empty()) {
     const std::string_view wanted = take_until('/', pattern);
     const std::string_view given = take_until('/', path);

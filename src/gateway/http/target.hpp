@@ -8,9 +8,9 @@ namespace tidal::gateway {
 std::string_view path_of(std::string_view target);
 
 // Throws InputError if it is wrongly encoded.
-Parameters query_of(std::string_view target);
+UrlParameters query_of(std::string_view target);
 
 // The segments of `path` that stand for the {names} of `pattern`, if it fits. Throws likewise.
-std::optional<Parameters> match(std::string_view pattern, std::string_view path);
+std::optional<UrlParameters> match(std::string_view pattern, std::string_view path);
 
 }  // namespace tidal::gateway

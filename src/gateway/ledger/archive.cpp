@@ -57,7 +57,7 @@ bool Archive::is_behind() const { return unwritten_bytes_ > most_unwritten_bytes
 
 void Archive::open() {
   working_since_ = loop_.now();
-  using Contents = std::pair<Marks, std::vector<Stretch>>;
+  using Contents = std::pair<Watermarks, std::vector<Stretch>>;
   const auto load = [this] {
     try {
       file_.emplace(path_);
@@ -72,7 +72,7 @@ void Archive::open() {
   const auto loaded = [this](const Contents& contents) {
     working_since_.reset();
     needs_opening_ = has_failed_ = false;
-    Marks held = synced_ = contents.first;
+    Watermarks held = synced_ = contents.first;
     for (const Stretch& stretch : unwritten_) held.extend(stretch);
     opened_(held, contents.second);
   };

@@ -15,7 +15,7 @@ class Archive {
  public:
   // Hears what the file holds each time that it has been opened: at first, and after damage or
   // after entries had to be dropped. Those still waiting to be written are in the marks.
-  using Opened = std::function<void(const Marks&, const std::vector<Stretch>&)>;
+  using Opened = std::function<void(const Watermarks&, const std::vector<Stretch>&)>;
 
   Archive(Loop& loop, std::filesystem::path file, std::int64_t most_bytes, Opened opened);
 
@@ -35,7 +35,7 @@ class Archive {
     advance(/*in_a_hurry=*/true);
   }
 
-  [[nodiscard]] const Marks& synced() const { return synced_; }
+  [[nodiscard]] const Watermarks& synced() const { return synced_; }
   [[nodiscard]] bool is_failing() const;
   [[nodiscard]] bool is_behind() const;  // so it should be sent only what cannot wait
   [[nodiscard]] std::size_t backlog() const { return reads_.size() + worker_.backlog(); }
@@ -70,7 +70,7 @@ class Archive {
   LocalTime started_;
   UtcTime started_utc_;
 
-  Marks synced_;
+  Watermarks synced_;
   std::vector<Stretch> unwritten_;
   std::size_t unwritten_bytes_ = 0;
   std::size_t dropped_ = 0;

@@ -9,27 +9,27 @@
 
 namespace tidal::gateway {
 
-struct Offer {
+struct LedgerOffer {
   std::uint16_t from = 0;
   bool is_survey = false;  // so the reply is about every life, and not just those offered
   std::vector<Stretch> stretches;
 };
 
-struct Progress {
-  Marks held;
-  Marks synced;
+struct LedgerProgress {
+  Watermarks held;
+  Watermarks synced;
   bool is_current = false;
   bool is_behind = false;
 };
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Offer, from, is_survey, stretches)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, held, synced, is_current, is_behind)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerOffer, from, is_survey, stretches)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerProgress, held, synced, is_current, is_behind)
 
 struct Correspondent {
   // What it held at some moment after `asked`.
-  struct Survey {
+  struct Inventory {
     LocalTime asked;
-    Marks held;
+    Watermarks held;
   };
 
   std::uint16_t gateway = 0;
@@ -38,9 +38,9 @@ struct Correspondent {
   LocalTime asked = LocalTime::min();     // when the last offer left
   LocalTime surveyed = LocalTime::min();  // when the last survey that is over left
   LocalTime next_survey = LocalTime::min();
-  Progress progress;
+  LedgerProgress progress;
 
-  std::optional<Survey> survey;        // the last that it answered, until we hold as much
+  std::optional<Inventory> survey;     // the last that it answered, until we hold as much
   std::optional<LocalTime> caught_up;  // we hold all that it held then
 
   bool is_backlog_being_read = false;

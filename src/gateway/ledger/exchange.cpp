@@ -20,7 +20,7 @@ void Ledger::make_offer(Correspondent& other) {
   const LocalTime now = loop_.now();
   const bool is_survey = now >= other.next_survey || other.backlog;
   if (!is_survey && !other.is_in_touch) return;
-  Offer offer{setup_.gateway, is_survey, {news_for(other)}};
+  LedgerOffer offer{setup_.gateway, is_survey, {news_for(other)}};
   const bool polls = !waiters_.empty() && now - poll_period >= other.asked;
   if (!is_survey && !polls && offer.stretches.front().rows.empty()) return;
 
@@ -48,13 +48,13 @@ Stretch Ledger::news_for(const Correspondent& other) const {
 }
 
 std::string Ledger::answer(std::string_view message) {
-  std::optional<Offer> offer = parsed<Offer>(message);
+  std::optional<LedgerOffer> offer = parsed<LedgerOffer>(message);
   if (!offer || !is_ready()) return {};
   const auto sender = std::ranges::find(others_, offer->from, &Correspondent::gateway);
   if (sender == others_.end()) return {};
   if (!std::exchange(sender->is_in_touch, true)) sender->next_survey = loop_.now();
 
-  Progress progress{.is_current = is_current(), .is_behind = archive_.is_behind()};
+  LedgerProgress progress{.is_current = is_current(), .is_behind = archive_.is_behind()};
   for (Stretch& stretch : offer->stretches) {
     const Life life = stretch.life;
     take(std::move(stretch));
@@ -69,7 +69,7 @@ std::string Ledger::answer(std::string_view message) {
 }
 
 void Ledger::hear(Correspondent& other, bool was_survey, const std::string& reply) {
-  std::optional<Progress> progress = parsed<Progress>(reply);
+  std::optional<LedgerProgress> progress = parsed<LedgerProgress>(reply);
   other.is_being_asked = false;
   other.is_in_touch = progress.has_value();
   if (was_survey) other.surveyed = other.asked;

@@ -18,7 +18,7 @@ Life draw_life() {
 
 }  // namespace
 
-nlohmann::json with_receipt(nlohmann::json answer, Receipt receipt) {
+nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt) {
   const char* shortfall = receipt.copies > 0 ? "one_copy" : "memory_only";
   answer["outcome"] = receipt.saved ? "saved" : shortfall;
   answer["copies"] = receipt.copies;
@@ -94,7 +94,7 @@ void Ledger::fold(Life life, const LedgerRow& row) try {
 } catch (const nlohmann::json::exception&) {
 }
 
-void Ledger::on_opened(const Marks& held, const std::vector<Stretch>& stretches) {
+void Ledger::on_opened(const Watermarks& held, const std::vector<Stretch>& stretches) {
   if (held.of(life_) < last_number_) {  // nothing can follow the gap, so go on as another
     life_ = draw_life();
     last_number_ = 0;
@@ -122,10 +122,10 @@ void Ledger::advance() {
 
 void Ledger::settle() {
   for (Waiter& waiter : std::exchange(waiters_, {})) {
-    const auto reached = [&](const Marks& marks) {
+    const auto reached = [&](const Watermarks& marks) {
       return marks.of(waiter.place.stamp.life) >= waiter.place.number;
     };
-    Receipt receipt{.copies = reached(archive_.synced()) ? 1 : 0, .everywhere = true};
+    LedgerReceipt receipt{.copies = reached(archive_.synced()) ? 1 : 0, .everywhere = true};
     bool more_may_sync = receipt.copies == 0 && !archive_.is_failing();
     bool is_on_its_way = false;
     for (const Correspondent& other : others_) {
@@ -144,7 +144,7 @@ void Ledger::settle() {
 }
 
 bool Ledger::outlives_us(Place place) const {
-  const auto reached = [&](const Marks& marks) {
+  const auto reached = [&](const Watermarks& marks) {
     return marks.of(place.stamp.life) >= place.number;
   };
   return reached(archive_.synced()) || std::ranges::any_of(others_, [&](const auto& other) {

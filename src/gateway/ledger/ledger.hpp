@@ -16,29 +16,29 @@ namespace tidal::gateway {
 
 // Orders all entries alike at every gateway, each after all that its writer had seen. Where two
 // entries disagree, let the one with the higher stamp stand.
-struct Stamp {
+struct LedgerStamp {
   std::int64_t tick = 0;
   Life life = 0;  // of the gateway that wrote it
 
-  friend constexpr auto operator<=>(Stamp, Stamp) = default;
+  friend constexpr auto operator<=>(LedgerStamp, LedgerStamp) = default;
 };
 
 struct LedgerEntry {
-  Stamp stamp;
+  LedgerStamp stamp;
   UtcTime at;
   std::string kind;
   nlohmann::json body;
 };
 
 // How safe an entry is.
-struct Receipt {
+struct LedgerReceipt {
   int copies = 0;           // gateways with it on their disks
   bool saved = false;       // two have, or the only one of the site
   bool everywhere = false;  // every gateway has folded it
 };
 
 // Adds "outcome" ("saved", "one_copy" or "memory_only") and "copies" to an answer.
-nlohmann::json with_receipt(nlohmann::json answer, Receipt receipt);
+nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt);
 
 // Takes a message to another gateway's Ledger::answer. Later, and within `courier_patience`, it
 // brings the reply, or an empty one.
@@ -61,13 +61,13 @@ struct LedgerSetup {
 class Ledger {
  public:
   using Fold = std::function<void(const LedgerEntry&)>;
-  using Settled = std::function<void(Receipt)>;
+  using Settled = std::function<void(LedgerReceipt)>;
 
   static constexpr Duration usual_patience = 2 * courier_patience;
 
   // Of an entry that this gateway wrote.
   struct Place {
-    Stamp stamp;
+    LedgerStamp stamp;
     UtcTime at;
     std::int64_t number = 0;
   };
@@ -120,7 +120,7 @@ class Ledger {
 
   Place write(Place place, std::string kind, const nlohmann::json& body, Duration keep);
   void fold(Life life, const LedgerRow& row);
-  void on_opened(const Marks& held, const std::vector<Stretch>& stretches);
+  void on_opened(const Watermarks& held, const std::vector<Stretch>& stretches);
   void settle();
 
   // In exchange.cpp.
@@ -139,7 +139,7 @@ class Ledger {
   Life life_;
   std::int64_t last_number_ = 0;
   std::int64_t last_tick_ = 0;
-  Marks held_;
+  Watermarks held_;
   std::deque<LedgerRow> recent_;  // this life's last entries, to offer without reading the disk
   std::vector<Waiter> waiters_;
   std::vector<Correspondent> others_;

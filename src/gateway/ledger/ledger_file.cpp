@@ -38,8 +38,8 @@ void require_sound(bool is_sound) {
 
 LedgerFile::LedgerFile(const std::filesystem::path& file) : database_(file, migrations) {}
 
-Marks LedgerFile::marks() {
-  Marks marks;
+Watermarks LedgerFile::marks() {
+  Watermarks marks;
   for (const auto& [life, through, seal] :
        database_.query<Life, int64_t, Hash>("SELECT life, through, seal FROM marks")) {
     require_sound(seal == seal_of(life, through));
@@ -50,7 +50,7 @@ Marks LedgerFile::marks() {
 
 void LedgerFile::write(const std::vector<Stretch>& stretches) {
   database_.transaction([&] {
-    Marks reached = marks();
+    Watermarks reached = marks();
     for (const Stretch& stretch : stretches) {
       if (!reached.extend(stretch)) continue;
       const Life life = stretch.life;

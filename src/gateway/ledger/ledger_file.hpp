@@ -27,7 +27,7 @@ class LedgerFile {
 
   explicit LedgerFile(const std::filesystem::path& file);
 
-  Marks marks();
+  Watermarks marks();
 
   // Returns once they are synced. One that would leave a gap is passed over.
   void write(const std::vector<Stretch>& stretches);

@@ -51,7 +51,7 @@ inline constexpr std::size_t stretch_bytes = 48 * 1024;
 inline std::size_t bytes_of(const LedgerRow& row) { return sizeof row + row.body.size(); }
 
 // For each life, the number up to which somebody has its entries.
-struct Marks {
+struct Watermarks {
   std::map<Life, std::int64_t> by_life;
 
   [[nodiscard]] std::int64_t of(Life life) const {
@@ -66,7 +66,7 @@ struct Marks {
     return true;
   }
 
-  [[nodiscard]] bool cover(const Marks& other) const {
+  [[nodiscard]] bool cover(const Watermarks& other) const {
     return std::ranges::all_of(other.by_life,
                                [&](const auto& mark) { return of(mark.first) >= mark.second; });
   }
@@ -74,7 +74,7 @@ struct Marks {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerRow, number, tick, utc_ms, expires_utc_ms, kind, body)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, life, after, through, rows)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Marks, by_life)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Watermarks, by_life)
 
 template <typename Message>
 std::optional<Message> parsed(std::string_view text) try {

@@ -44,7 +44,7 @@ KeyClaim claim_from(const Json& body) {
   return claim;
 }
 
-Reach reach_of(Receipt receipt) {
+Reach reach_of(LedgerReceipt receipt) {
   if (receipt.copies == 0) return Reach::memory;
   return receipt.everywhere ? Reach::everywhere : Reach::disk;
 }
@@ -98,7 +98,7 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
     return send(call, submission, true, done);
   }
   if (claim == nullptr) return done(unchecked(submission));
-  const auto go_on = [=, this](Receipt receipt) {
+  const auto go_on = [=, this](LedgerReceipt receipt) {
     book_.settle(call.key, reach_of(receipt));
     send(call, submission, true, done);
   };

@@ -96,7 +96,7 @@ bool Database::is_null_at(sqlite3_stmt* row, int column) {
   return sqlite3_column_type(row, column) == SQLITE_NULL;
 }
 
-std::int64_t Database::run(std::string_view sql, std::initializer_list<Parameter> parameters,
+std::int64_t Database::run(std::string_view sql, std::initializer_list<Binding> bindings,
                            const std::function<void(sqlite3_stmt*)>& on_row) {
   const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_reset)> in_use{compiled(sql),
                                                                        sqlite3_reset};
@@ -117,7 +117,7 @@ std::int64_t Database::run(std::string_view sql, std::initializer_list<Parameter
       [&](std::span<const std::byte> bytes) {
         return sqlite3_bind_blob64(statement, place, start_of(bytes), bytes.size(), SQLITE_STATIC);
       }};
-  for (const Parameter& value : parameters) {
+  for (const Binding& value : bindings) {
     ++place;
     check(std::visit(bind, value));
   }

@@ -56,14 +56,14 @@ class Database {
   // One statement, which is compiled once and kept. Returns how many rows it changed.
   template <typename... Values>
   std::int64_t execute(std::string_view sql, const Values&... values) {
-    return run(sql, {parameter(values)...}, [](sqlite3_stmt*) {});
+    return run(sql, {binding(values)...}, [](sqlite3_stmt*) {});
   }
 
   // Like: for (auto [id, name] : database.query<int, std::string>("SELECT ... > ?", 7))
   template <typename... Columns, typename... Values>
   std::vector<std::tuple<Columns...>> query(std::string_view sql, const Values&... values) {
     std::vector<std::tuple<Columns...>> rows;
-    run(sql, {parameter(values)...}, [&](sqlite3_stmt* row) {
+    run(sql, {binding(values)...}, [&](sqlite3_stmt* row) {
       int column = 0;
       std::apply([&](auto&... cells) { (read(row, column++, cells), ...); }, rows.emplace_back());
     });
@@ -77,8 +77,8 @@ class Database {
   void sync();
 
  private:
-  using Parameter = std::variant<std::nullptr_t, std::int64_t, double, std::string_view,
-                                 std::span<const std::byte>>;
+  using Binding = std::variant<std::nullptr_t, std::int64_t, double, std::string_view,
+                               std::span<const std::byte>>;
 
   struct Closer {
     void operator()(sqlite3* connection) const;
@@ -86,11 +86,11 @@ class Database {
   };
 
   template <typename T>
-  static Parameter parameter(const T& value) {
+  static Binding binding(const T& value) {
     if constexpr (std::is_integral_v<T> || std::is_enum_v<T>) {
       return static_cast<std::int64_t>(value);
     } else if constexpr (requires { value.has_value(); }) {
-      return value ? parameter(*value) : nullptr;
+      return value ? binding(*value) : nullptr;
     } else if constexpr (std::is_convertible_v<T, std::string_view>) {
       return std::string_view{value};
     } else {
@@ -112,7 +112,7 @@ class Database {
   static std::int64_t integer_at(sqlite3_stmt* row, int column);
   static bool is_null_at(sqlite3_stmt* row, int column);
 
-  std::int64_t run(std::string_view sql, std::initializer_list<Parameter> parameters,
+  std::int64_t run(std::string_view sql, std::initializer_list<Binding> bindings,
                    const std::function<void(sqlite3_stmt*)>& on_row);
   sqlite3_stmt* compiled(std::string_view sql);
   void run_script(const std::string& sql);

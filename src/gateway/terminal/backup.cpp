@@ -110,8 +110,9 @@ void restore_values(Client& client, const Json& wanted, Tallies& tallies) {
   tallies.turbines = wanted.size() - tallies.left_out.size();
 }
 
-void wait_until_on_disk(Client& client, const std::string& ledger, const Marks& marks) {
-  for (int retries = 0; !patiently(client, "GET", ledger_path(ledger)).get<Marks>().cover(marks);) {
+void wait_until_on_disk(Client& client, const std::string& ledger, const Watermarks& marks) {
+  for (int retries = 0;
+       !patiently(client, "GET", ledger_path(ledger)).get<Watermarks>().cover(marks);) {
     if (++retries > most_retries) throw std::runtime_error("the gateway's disk has not taken them");
     std::this_thread::sleep_for(retry_period);
   }
@@ -136,7 +137,7 @@ bool back_up(const Access& access, std::filesystem::path file, Output output) {
   write_backup(file, [&](const TakeLine& put) {
     put({{"turbines", values}});
     for (const char* ledger : {"accounts", "audit"}) {
-      const Marks marks = patiently(client, "GET", ledger_path(ledger));
+      const Watermarks marks = patiently(client, "GET", ledger_path(ledger));
       for (const auto& [life, last] : marks.by_life) {
         for (std::int64_t after = 0; after < last;) {
           const Stretch stretch = patiently(
@@ -156,7 +157,7 @@ bool restore(const Access& access, const std::filesystem::path& file, RestorePar
              Output output) {
   Client client{access};
   Tallies tallies;
-  std::map<std::string, Marks> restored;
+  std::map<std::string, Watermarks> restored;
   read_backup(file, [&](const Json& line) {
     if (parts.setpoints && line.contains("turbines")) {
       restore_values(client, line["turbines"], tallies);

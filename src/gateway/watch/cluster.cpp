@@ -9,26 +9,26 @@ namespace tidal::gateway {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using Offsets = std::vector<Duration>;
+using ClockOffsets = std::vector<Duration>;
 
 Json in_whole_us(std::optional<Duration> span) { return span ? Json(*span / 1us) : Json{}; }
 
-std::optional<Duration> median(Offsets offsets) {
+std::optional<Duration> median(ClockOffsets offsets) {
   if (offsets.empty()) return std::nullopt;
   std::ranges::sort(offsets);
   return offsets[offsets.size() / 2];
 }
 
 // A median passes over a report that was slow to come.
-Offsets medians(const std::vector<Offsets>& groups) {
-  Offsets found;
-  for (const Offsets& group : groups) {
+ClockOffsets medians(const std::vector<ClockOffsets>& groups) {
+  ClockOffsets found;
+  for (const ClockOffsets& group : groups) {
     if (const auto middle = median(group)) found.push_back(*middle);
   }
   return found;
 }
 
-std::optional<Duration> spread(const Offsets& offsets) {
+std::optional<Duration> spread(const ClockOffsets& offsets) {
   if (offsets.empty()) return std::nullopt;
   return std::ranges::max(offsets) - std::ranges::min(offsets);
 }
@@ -57,16 +57,16 @@ void Cluster::hear_time(NodeId replica, ArrayTime sent, LocalTime arrived) {
                                            arrived};
 }
 
-std::string Cluster::json(const Survey& survey, const Company& company) const {
+std::string Cluster::json(const Survey& survey, const GatewayStates& gateways) const {
   const Timing& timing = schedule_.config.timing;
   const LocalTime oldest = survey.calendar.local - 2 * limits::report_period_cycles * timing.cycle;
-  std::vector<Offsets> by_unit(readings_.size());
-  std::vector<Offsets> by_host(survey.hosts.size());
+  std::vector<ClockOffsets> by_unit(readings_.size());
+  std::vector<ClockOffsets> by_host(survey.hosts.size());
   std::array<int, replicas_per_unit + 1> units_by_whole_replicas{};
   for (std::size_t unit = 0; unit < readings_.size(); ++unit) {
     ++units_by_whole_replicas.at(survey.turbines[unit].whole_replicas);
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const Reading& reading = readings_[unit][seat];
+      const ClockReading& reading = readings_[unit][seat];
       if (reading.arrived < oldest) continue;
       by_unit[unit].push_back(reading.offset);
       by_host[schedule_.units[unit].replicas[seat].host].push_back(reading.offset);
@@ -85,9 +85,9 @@ std::string Cluster::json(const Survey& survey, const Company& company) const {
     if (const auto own = median(by_host[index])) host["clock_offset_us"] = (*own - middle) / 1us;
     json["hosts"].push_back(host);
   }
-  for (std::size_t index = 0; index < company.is_up.size(); ++index) {
+  for (std::size_t index = 0; index < gateways.is_up.size(); ++index) {
     json["gateways"].push_back(
-        {{"gateway", index}, {"self", index == company.self}, {"up", company.is_up[index]}});
+        {{"gateway", index}, {"self", index == gateways.self}, {"up", gateways.is_up[index]}});
   }
   return json.dump();
 }

@@ -10,7 +10,7 @@
 namespace tidal::gateway {
 
 // The gateways, as one of them sees them.
-struct Company {
+struct GatewayStates {
   std::uint16_t self = 0;
   std::vector<bool> is_up;
 };
@@ -23,16 +23,16 @@ class Cluster {
   // none of them but the same for all, the stamps show the skew without a datagram of their own.
   void hear_time(NodeId replica, ArrayTime sent, LocalTime arrived);
 
-  [[nodiscard]] std::string json(const Survey& survey, const Company& company) const;
+  [[nodiscard]] std::string json(const Survey& survey, const GatewayStates& gateways) const;
 
  private:
-  struct Reading {
+  struct ClockReading {
     Duration offset{};
     LocalTime arrived = LocalTime::min();
   };
 
   const Schedule& schedule_;
-  std::vector<std::array<Reading, replicas_per_unit>> readings_;  // by turbine
+  std::vector<std::array<ClockReading, replicas_per_unit>> readings_;  // by turbine
 };
 
 }  // namespace tidal::gateway

@@ -11,17 +11,17 @@
 namespace tidal::gateway {
 namespace {
 
-using Turbine = const TurbineView&;
+using View = const TurbineView&;
 
-bool always(Turbine /*turbine*/) { return true; }
-bool is_heard(Turbine turbine) { return turbine.condition != Condition::stale; }
-bool is_measured(Turbine turbine) { return turbine.is_measured(); }
-bool is_commanded(Turbine turbine) { return turbine.condition == Condition::commanded; }
+bool always(View /*turbine*/) { return true; }
+bool is_heard(View turbine) { return turbine.condition != Condition::stale; }
+bool is_measured(View turbine) { return turbine.is_measured(); }
+bool is_commanded(View turbine) { return turbine.condition == Condition::commanded; }
 
 // Numbers and fixed names only, so they go straight to text.
 std::string column(const Survey& survey, std::string_view name, auto is_known, auto value_of) {
   std::string text = fmt::format(R"("{}":[)", name);
-  for (Turbine turbine : survey.turbines) {
+  for (View turbine : survey.turbines) {
     if (!is_known(turbine)) {
       text += "null,";
     } else if constexpr (std::is_enum_v<decltype(value_of(turbine))>) {
@@ -36,22 +36,22 @@ std::string column(const Survey& survey, std::string_view name, auto is_known, a
 
 std::vector<std::string> columns_of(const Survey& survey) {
   const auto sensor = [&](std::string_view name, auto field) {
-    return column(survey, name, is_measured, [=](Turbine it) { return it.sample.sensors.*field; });
+    return column(survey, name, is_measured, [=](View it) { return it.sample.sensors.*field; });
   };
   const auto setpoint = [&](std::string_view name, auto field) {
-    return column(survey, name, is_heard, [=](Turbine it) { return it.newest.setpoints.*field; });
+    return column(survey, name, is_heard, [=](View it) { return it.newest.setpoints.*field; });
   };
   const auto version = [&](std::string_view name, auto field) {
     return column(survey, name, is_heard,
-                  [=](Turbine it) { return (it.newest.version.*field).value; });
+                  [=](View it) { return (it.newest.version.*field).value; });
   };
   return {
-      column(survey, "condition", always, [](Turbine it) { return it.condition; }),
+      column(survey, "condition", always, [](View it) { return it.condition; }),
       column(survey, "age_ms", std::mem_fn(&TurbineView::age),
-             [](Turbine it) { return it.age.value_or(0ns) / 1ms; }),
-      column(survey, "whole_replicas", always, [](Turbine it) { return it.whole_replicas; }),
-      column(survey, "leader", is_commanded, [](Turbine it) { return leader_of(it).value_or(0); }),
-      column(survey, "mode", is_commanded, [](Turbine it) { return it.mode; }),
+             [](View it) { return it.age.value_or(0ns) / 1ms; }),
+      column(survey, "whole_replicas", always, [](View it) { return it.whole_replicas; }),
+      column(survey, "leader", is_commanded, [](View it) { return leader_of(it).value_or(0); }),
+      column(survey, "mode", is_commanded, [](View it) { return it.mode; }),
       sensor("flow_mm_s", &Sensors::flow_mm_s),
       sensor("speed_urad_s", &Sensors::rotor_speed_urad_s),
       sensor("pitch_mdeg", &Sensors::pitch_mdeg),
@@ -70,7 +70,7 @@ std::string frame_json(const Survey& survey, std::string_view alarm_counts_json)
   std::vector<std::string> stops;
   std::vector<std::size_t> held;
   for (std::size_t id = 0; id < survey.turbines.size(); ++id) {
-    Turbine turbine = survey.turbines[id];
+    View turbine = survey.turbines[id];
     if (const Latch& latch = turbine.sample.echo.latch; turbine.is_measured() && latch.is_set()) {
       stops.push_back(fmt::format(R"({{"turbine":{},"since":{},"cause":"{}"}})", id,
                                   latch.since.value, name_of(latch.cause)));

@@ -41,11 +41,11 @@ class Caller {
 
   void call_everyone() {
     for (std::size_t peer = 0; peer < links_.size(); ++peer) {
-      const Call call{.nonce = Nonce{static_cast<std::uint64_t>(draw_incarnation())},
-                      .from = links_[peer].self,
-                      .to = links_[peer].peer,
-                      .reply_to = socket_.address()};
-      const Encoded message{Signed<Call>::with(links_[peer], call)};
+      const RollCall call{.nonce = Nonce{static_cast<std::uint64_t>(draw_incarnation())},
+                          .from = links_[peer].self,
+                          .to = links_[peer].peer,
+                          .reply_to = socket_.address()};
+      const Encoded message{Signed<RollCall>::with(links_[peer], call)};
       unanswered_[call.nonce] = {peer, true_now()};
       socket_.send(hearings_[peer].peer.roll_call, message.bytes());
     }
@@ -66,15 +66,15 @@ class Caller {
     TrueTime at;
   };
 
-  [[nodiscard]] Stance stance_of(const Answer& answer) const {
+  [[nodiscard]] Stance stance_of(const RollAnswer& answer) const {
     if (answer.build != build_) return Stance::other_build;
     return answer.schedule == schedule_ ? Stance::agrees : Stance::other_schedule;
   }
 
   void hear(const Arrival& arrival) {
-    const auto message = decode<Signed<Answer>>(arrival.bytes);
+    const auto message = decode<Signed<RollAnswer>>(arrival.bytes);
     if (!message || message->body.kind != RollCallKind::answer) return;
-    const Answer& answer = message->body;
+    const RollAnswer& answer = message->body;
     const auto found = unanswered_.find(answer.nonce);
     if (found == unanswered_.end()) return;
     const Sent sent = found->second;

@@ -35,7 +35,7 @@ Hash kind_of_this_build();
 enum class RollCallKind : std::uint8_t { call = 'C', answer = 'A' };
 enum class Nonce : std::uint64_t {};
 
-struct Call {
+struct RollCall {
   RollCallKind kind = RollCallKind::call;
   Nonce nonce{};
   NodeId from;
@@ -44,14 +44,14 @@ struct Call {
   std::array<std::uint8_t, 12> padding{};  // so that no answer is longer than its call
 };
 
-struct Answer {
+struct RollAnswer {
   RollCallKind kind = RollCallKind::answer;
   Nonce nonce{};
   Hash schedule{};
   Hash build{};
   Duration held{};  // from the call's arrival until this left
 };
-static_assert(max_encoded_bytes<Answer>() <= max_encoded_bytes<Call>());
+static_assert(max_encoded_bytes<RollAnswer>() <= max_encoded_bytes<RollCall>());
 
 // An answer without a tag says "I do not have your key", and proves nothing.
 template <typename Body>

@@ -40,18 +40,18 @@ void Responder::serve(Address address, const std::stop_token& stop) const {
 }
 
 void Responder::answer(const Arrival& arrival, const UdpSocket& socket) const {
-  const auto message = decode<Signed<Call>>(arrival.bytes);
+  const auto message = decode<Signed<RollCall>>(arrival.bytes);
   if (!message || message->body.kind != RollCallKind::call) return;
-  const Call& call = message->body;
+  const RollCall& call = message->body;
   const LinkKeys* keys = keyring_.find(call.to, call.from);
   if (keys != nullptr && message->is_by(*keys)) {
-    const Answer answer{.nonce = call.nonce,
-                        .schedule = schedule_,
-                        .build = build_,
-                        .held = true_now() - arrival.at};
-    socket.send(call.reply_to, Encoded{Signed<Answer>::with(*keys, answer)}.bytes());
+    const RollAnswer answer{.nonce = call.nonce,
+                            .schedule = schedule_,
+                            .build = build_,
+                            .held = true_now() - arrival.at};
+    socket.send(call.reply_to, Encoded{Signed<RollAnswer>::with(*keys, answer)}.bytes());
   } else if (site_ips_.contains(call.reply_to.ip)) {
-    socket.send(call.reply_to, Encoded{Signed<Answer>{{.nonce = call.nonce}}}.bytes());
+    socket.send(call.reply_to, Encoded{Signed<RollAnswer>{{.nonce = call.nonce}}}.bytes());
   }
 }
 

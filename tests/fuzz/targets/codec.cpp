@@ -33,8 +33,8 @@ std::vector<Input> seeds() {
 std::size_t try_input(Bytes input) {
   round_trip<Message>(input);
   round_trip<Entry>(input);
-  round_trip<os::Signed<os::Call>>(input);
-  round_trip<os::Signed<os::Answer>>(input);
+  round_trip<os::Signed<os::RollCall>>(input);
+  round_trip<os::Signed<os::RollAnswer>>(input);
   return 1;
 }
 
