@@ -14,8 +14,9 @@ std::atomic<bool> reload_requested;
 }  // namespace
 
 void catch_termination() {
-  for (const int number : {SIGINT, SIGTERM})
+  for (const int number : {SIGINT, SIGTERM}) {
     (void)std::signal(number, [](int) { requested = true; });
+  }
 }
 
 bool termination_requested() { return requested; }

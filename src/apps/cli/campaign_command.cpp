@@ -85,8 +85,9 @@ nlohmann::json json_of(const sim::CampaignTotals& totals) {
 }
 
 bool run_many(const CampaignFlags& flags, Seeds seeds) {
-  if (flags.trace.out != nullptr)
+  if (flags.trace.out != nullptr) {
     throw InputError{"--trace follows one run: give --seeds one seed"};
+  }
   // With --json, these lines are only news along the way.
   std::FILE* news = flags.json ? stderr : stdout;
   fmt::print(news, "Seeds {}..{}\n", seeds.first, seeds.first + seeds.count - 1);

@@ -17,9 +17,10 @@ void export_run(const std::string& run, bool json) {
         {"folder", run}, {"files_capped", losses.files_capped}, {"damage", losses.damage}};
     fmt::print("{}\n", printed.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   }
-  if (losses.files_capped > 0)
+  if (losses.files_capped > 0) {
     fmt::print(stderr, "tidal: a cap dropped the oldest {} files of records\n",
                losses.files_capped);
+  }
   for (const std::string& damage : losses.damage) fmt::print(stderr, "tidal: {}\n", damage);
   if (!losses.damage.empty()) throw CLI::RuntimeError(1);
 }

@@ -42,8 +42,9 @@ void add_upgrade_command(CLI::App& app) {
     const auto candidate =
         gateway::candidate_in(os::own_folder(), plan(read_config(flags->config).array));
     if (!gateway::roll_out(candidate, flags->options, flags->gateway.access(),
-                           flags->gateway.output()))
+                           flags->gateway.output())) {
       throw CLI::RuntimeError(1);
+    }
   });
 }
 

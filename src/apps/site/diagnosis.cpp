@@ -160,8 +160,9 @@ std::string Diagnosis::in_words() const {
   text +=
       "\nThis would suit the machine. All must have the same, so take the slowest's:\n\n[timing]\n";
   const nlohmann::ordered_json keys = config_keys_of(*timing);
-  for (const auto& key : keys.items())
+  for (const auto& key : keys.items()) {
     text += fmt::format("{} = {}\n", key.key(), key.value().dump());
+  }
   return text;
 }
 

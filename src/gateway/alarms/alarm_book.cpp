@@ -66,8 +66,9 @@ std::vector<Alarm> gather_floods(std::vector<Occurrence> oldest_first) {
       bunch.id = fmt::format("{}-x{}", id_of(bunch.raised()), size);
       alarms.push_back(std::move(bunch));
     } else {
-      for (const Occurrence& one : bunch.occurrences)
+      for (const Occurrence& one : bunch.occurrences) {
         alarms.push_back({id_of(one.raised()), {one}});
+      }
     }
   }
   return alarms;

@@ -76,10 +76,12 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
 }
 
 std::string Api::answer_gateway(std::string_view message) {
-  if (message.starts_with(audit_name))
+  if (message.starts_with(audit_name)) {
     return audit_ledger_.answer(message.substr(audit_name.size()));
-  if (message.starts_with(accounts_name))
+  }
+  if (message.starts_with(accounts_name)) {
     return ledger_.answer(message.substr(accounts_name.size()));
+  }
   if (message.starts_with(keys_name)) return keys_ledger_.answer(message.substr(keys_name.size()));
   return {};
 }

@@ -55,8 +55,9 @@ DemoRoutes::DemoRoutes(Router& router, const ArrayView& array, std::size_t hosts
 
 void DemoRoutes::get_demo(const Call& call) const {
   json answer{{"demo", demo_ != nullptr}};
-  if (const auto fault = demo_ != nullptr ? demo_->playing() : std::nullopt)
+  if (const auto fault = demo_ != nullptr ? demo_->playing() : std::nullopt) {
     answer["playing"] = json_of(*fault);
+  }
   call.respond(json_response(answer.dump()));
 }
 

@@ -110,8 +110,9 @@ void LedgerRoutes::get_stretch(const Call& call) {
 void LedgerRoutes::take_stretch(const Call& call) {
   Ledger& ledger = ledger_in(call);
   std::optional<Stretch> stretch = parsed<Stretch>(call.request.body);
-  if (!stretch || !is_plausible(*stretch))
+  if (!stretch || !is_plausible(*stretch)) {
     throw InputError("the body must be what a GET of a life gave");
+  }
   if (ledger.archive().is_behind()) {
     throw HttpError(HttpStatus::too_many_requests, "the disk is busy; try again shortly", 1s);
   }

@@ -23,8 +23,9 @@ void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
   const auto each = [&](std::string_view name, std::string_view help, auto figure) {
     out.metric(name, help);
     for (std::size_t id = 0; id < hosts.size(); ++id) {
-      if (hosts[id].state != HostState::unknown)
+      if (hosts[id].state != HostState::unknown) {
         out.value("host", id, std::invoke(figure, hosts[id]));
+      }
     }
   };
   each("host_up", "Whether any of its replicas is at work.",
@@ -48,8 +49,9 @@ void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
 
 void add_alarms(Exposition& out, const nlohmann::json& counts) {
   out.metric("alarms", "Alarms that are active or unacknowledged, and not shelved.");
-  for (const char* priority : {"high", "medium", "low"})
+  for (const char* priority : {"high", "medium", "low"}) {
     out.value("priority", priority, counts.at(priority).get<int>());
+  }
   out.metric("alarms_unacknowledged", "Those that nobody has acknowledged.")
       .value(counts.at("unacknowledged").get<int>());
   out.metric("alarms_shelved", "Alarms on the shelf.").value(counts.at("shelved").get<int>());
@@ -100,22 +102,26 @@ void MetricRoutes::add_ledgers(Exposition& out) const {
   out.metric("ledger_copies", "Gateways that a new entry would reach, this one included.");
   for (const auto& [name, ledger] : sources_.ledgers) {
     int copies = 0;
-    for (std::uint16_t index = 0; index < gateways; ++index)
+    for (std::uint16_t index = 0; index < gateways; ++index) {
       copies += ledger->is_in_touch(index) ? 1 : 0;
+    }
     out.value("ledger", name, copies);
   }
   out.metric("ledger_current", "Whether this gateway knows that it has caught up with the others.");
-  for (const auto& [name, ledger] : sources_.ledgers)
+  for (const auto& [name, ledger] : sources_.ledgers) {
     out.value("ledger", name, ledger->is_current());
+  }
   out.metric("ledger_disk_failing", "Whether this gateway's disk refuses entries.");
-  for (const auto& [name, ledger] : sources_.ledgers)
+  for (const auto& [name, ledger] : sources_.ledgers) {
     out.value("ledger", name, ledger->archive().is_failing());
+  }
 }
 
 void MetricRoutes::add_calls(Exposition& out) const {
   out.metric("http_responses_total", "Answers, by their status.");
-  for (const auto& [status, count] : answers_)
+  for (const auto& [status, count] : answers_) {
     out.value("code", static_cast<unsigned>(status), count);
+  }
   out.metric("order_duration_seconds",
              "From an order's arrival, by HTTP or Modbus, to its outcome.", "histogram");
   for (std::size_t bucket = 0; bucket < latency_bounds.size(); ++bucket) {

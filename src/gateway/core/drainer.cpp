@@ -21,8 +21,9 @@ std::optional<Obstacle> obstacle_to(NodeId replica, std::optional<Cycle> ordered
                                     const TurbineView& view) {
   const auto& [drained, since] = view.drain;
   if (!is_deciding(view)) return Obstacle{replica.unit, Kind::no_answer};
-  if (drained && drained != replica.seat)
+  if (drained && drained != replica.seat) {
     return Obstacle{replica.unit, Kind::other_drained, *drained};
+  }
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     if (seat != replica.seat && !view.sound[seat]) {
       return Obstacle{replica.unit, Kind::other_not_whole, seat};

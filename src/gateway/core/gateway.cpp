@@ -164,8 +164,9 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   Request& request =
       errand.request.emplace(Request{job.result.id, errand.expiry, job.submission.change});
   // A unit whose clocks have jumped may be far behind the rest. It must not wait for their cycle.
-  if (job.result.start <= std::max(view.cycle + lifetime_cycles, request.expiry))
+  if (job.result.start <= std::max(view.cycle + lifetime_cycles, request.expiry)) {
     request.start = job.result.start;
+  }
   if (!job.submission.seen.empty()) request.seen = job.submission.seen[errand.place];
   if (const auto& label = job.submission.label; label && !label->checks.empty()) {
     request.key = label->checks[errand.place];

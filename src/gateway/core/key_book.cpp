@@ -19,8 +19,9 @@ std::size_t bytes_of(const KeyClaim& claim) {
 }  // namespace
 
 void KeyBook::advance(std::optional<LocalTime> caught_up_at, LocalTime now) {
-  if (next_shared_ && caught_up_at >= next_shared_->taken)
+  if (next_shared_ && caught_up_at >= next_shared_->taken) {
     shared_ = std::exchange(next_shared_, {});
+  }
   if (!next_shared_ && (!shared_ || now - shared_->taken >= snapshot_period)) {
     next_shared_ = snapshot(now);
   }
@@ -77,8 +78,9 @@ std::optional<Submission> KeyBook::labelled(Submission submission, Hash key,
 void KeyBook::doubt_refusals(Result& result, Hash key) const {
   const auto found = entries_.find(key);
   if (found != entries_.end() && found->second.reach == Reach::everywhere &&
-      !found->second.contested)
+      !found->second.contested) {
     return;
+  }
   for (TurbineResult& one : result.turbines) {
     if (one.outcome != RequestOutcome::refused || one.reason == Reason::conflict) continue;
     one.outcome = RequestOutcome::unknown;

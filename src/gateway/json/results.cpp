@@ -126,8 +126,9 @@ std::string describe(const Result& result) {
   }
   const auto late =
       std::ranges::count_if(result.turbines, std::bind_front(&Result::is_late, &result));
-  if (late > 0)
+  if (late > 0) {
     parts.push_back(fmt::format("{} started later than cycle {}", late, result.start.value));
+  }
   return fmt::format("{}", fmt::join(parts, "; "));
 }
 

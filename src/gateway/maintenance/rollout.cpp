@@ -112,8 +112,9 @@ class Rollout {
     set_drained(host, false);
     tell("upgraded", fmt::format("{}: {}, back in service after {:.1f} s", name, state,
                                  in_s(os::true_now() - began)));
-    if (stopped_turbines() > stopped)
+    if (stopped_turbines() > stopped) {
       throw Trouble("a turbine has stopped meanwhile; find out why");
+    }
   }
 
   void upgrade_gateway(std::uint16_t gateway, const Access& alone) {

@@ -48,8 +48,9 @@ std::variant<Query, Refusal> Codec::decode(const Frame& request) {
   const bool reads =
       function == MODBUS_FC_READ_HOLDING_REGISTERS || function == MODBUS_FC_READ_INPUT_REGISTERS;
   const bool writes_one = function == MODBUS_FC_WRITE_SINGLE_REGISTER;
-  if (!reads && !writes_one && function != MODBUS_FC_WRITE_MULTIPLE_REGISTERS)
+  if (!reads && !writes_one && function != MODBUS_FC_WRITE_MULTIPLE_REGISTERS) {
     return Refusal::illegal_function;
+  }
   if (!is_complete(request)) return Refusal::illegal_value;
 
   Query query{request[unit_at], word_at(request, address_at), word_at(request, count_at)};

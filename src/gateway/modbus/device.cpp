@@ -29,8 +29,9 @@ Cycle last_start(const Result& result) {
 void Device::handle(const Frame& request, const std::string& from, LocalTime now,
                     const Reply& reply) {
   const auto decoded = codec_.decode(request);
-  if (const auto* refusal = std::get_if<Refusal>(&decoded))
+  if (const auto* refusal = std::get_if<Refusal>(&decoded)) {
     return reply(codec_.refuse(request, *refusal));
+  }
   const auto& query = std::get<Query>(decoded);
   if (query.written.empty()) return reply(read(request, query, now));
   write(request, query, from, reply);
@@ -52,8 +53,9 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
                    const Reply& reply) {
   if (writer_.empty()) return reply(codec_.refuse(request, Refusal::illegal_function));
   const auto place = place_of(query.unit, query.address, array_.turbines());
-  if (!place || !is_writable(*place, query.count))
+  if (!place || !is_writable(*place, query.count)) {
     return reply(codec_.refuse(request, Refusal::illegal_address));
+  }
   const std::optional<Change> change = change_of(*place, query.written);
   if (!change) return reply(codec_.refuse(request, Refusal::illegal_value));
 
@@ -71,8 +73,9 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
     const WriteOutcome outcome = outcome_of(response, result);
     if (last.number == number) last = {number, outcome, last_start(result)};
     totalled_.reset();
-    if (outcome == WriteOutcome::done)
+    if (outcome == WriteOutcome::done) {
       return reply(codec_.answer(request, query.address, query.written));
+    }
     reply(codec_.refuse(request,
                         outcome == WriteOutcome::refused ? Refusal::not_done : Refusal::no_answer));
   });

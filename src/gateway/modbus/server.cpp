@@ -27,8 +27,9 @@ asio::awaitable<Frame> read_frame(tcp::socket& socket) {
   Frame frame(prefix_bytes);
   co_await async_read(socket, asio::buffer(frame), noting(error));
   frame.resize(error ? 0 : frame_bytes(std::span{frame}.first<prefix_bytes>()));
-  if (!frame.empty())
+  if (!frame.empty()) {
     co_await async_read(socket, asio::buffer(frame) + prefix_bytes, noting(error));
+  }
   if (error) frame.clear();
   co_return frame;
 }

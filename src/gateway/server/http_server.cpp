@@ -51,8 +51,9 @@ HttpResponse complaint(error_code error, const HttpLimits& limits) {
 HttpRequest request_of(http::request<http::string_body>& message, const std::string& from) {
   HttpRequest request{
       message.method_string(), message.target(), {}, std::move(message.body()), from};
-  for (const auto& field : message)
+  for (const auto& field : message) {
     request.headers.emplace_back(field.name_string(), field.value());
+  }
   return request;
 }
 

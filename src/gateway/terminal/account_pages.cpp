@@ -78,8 +78,9 @@ std::string audit_page(std::string_view json) {
   const Json answer = Json::parse(json);
   std::string page;
   for (const Json& entry : answer.at("entries")) page += entry_lines(entry);
-  if (answer.contains("next"))
+  if (answer.contains("next")) {
     page += fmt::format("For more, add --before {}\n", text(answer, "next"));
+  }
   return page.empty() ? "Nothing in the trail fits.\n" : page;
 }
 

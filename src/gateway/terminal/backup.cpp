@@ -52,8 +52,9 @@ Json patiently(Client& client, const std::string& method, const std::string& pat
                const std::string& body = {}) {
   for (int retries = 0;; ++retries, std::this_thread::sleep_for(retry_period)) {
     Reply reply = client.send(method, path, body);
-    if (HttpStatus{reply.status} == HttpStatus::too_many_requests && retries < most_retries)
+    if (HttpStatus{reply.status} == HttpStatus::too_many_requests && retries < most_retries) {
       continue;
+    }
     return Json::parse(body_of(std::move(reply)));
   }
 }

@@ -26,8 +26,9 @@ class Caller {
     const std::vector<NodeId> own = share.nodes(schedule);
     std::map<NodeId, const LinkKeys*> link_to;
     for (const NodeId node : own) {
-      for (const NodeId peer : partners_of(node, schedule))
+      for (const NodeId peer : partners_of(node, schedule)) {
         link_to[peer] = keyring.find(node, peer);
+      }
     }
     for (const NodeId node : own) link_to.erase(node);
     for (const Part& part : parts_of(schedule, Share::whole(schedule.config))) {
@@ -104,8 +105,9 @@ class Caller {
 std::size_t machines_between(Stance least, Stance most, std::span<const Hearing> hearings) {
   std::set<std::uint32_t> machines;
   for (const Hearing& hearing : hearings) {
-    if (hearing.stance >= least && hearing.stance <= most)
+    if (hearing.stance >= least && hearing.stance <= most) {
       machines.insert(hearing.peer.roll_call.ip);
+    }
   }
   return machines.size();
 }

@@ -47,8 +47,9 @@ Post plant_post(std::uint16_t plant, const Launch& launch) {
             .program = launch.programs / "tidal-plant",
             .data_folder = launch.data / fmt::format("plant-{}", plant)};
   for (TurbineId turbine = 0; turbine < launch.schedule.config.turbines; ++turbine) {
-    if (launch.schedule.units[turbine].plant == plant)
+    if (launch.schedule.units[turbine].plant == plant) {
       post.nodes.push_back(NodeId::turbine(turbine));
+    }
   }
   return post;
 }
