@@ -64,3 +64,5 @@ So the 40 ms target is missed during dispatch on this machine.
 
 One thing was ours: a gateway gave up after 75 cycles, while replicas keep a receipt for 83. It now
 waits 90. Whether that would have saved the 30 unknown outcomes is not known; none recurred.
+
+That miss was mended later: see [acknowledgement](acknowledgement.md). Keys that need no expiry are in [orders](orders.md).
