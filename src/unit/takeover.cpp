@@ -14,7 +14,8 @@ void Replica::review_leadership() {
   constexpr int patience_cycles = 3;
   if (!agreement_.is_leading() || !has_sample() || std::exchange(round_.reviewed, true)) return;
   const Echo& echo = sample_.echo;
-  const bool unheard = echo.empty_cycles > 0 || echo.used_reserve;
+  // A stopped turbine takes no commands, so its word on the last one grows old.
+  const bool unheard = echo.empty_cycles > 0 || (echo.used_reserve && !echo.latch.is_set());
   const bool unanswered = !agreement_.is_firm();
   const bool bars_newcomer = newcomer_wait_.is_overdue();
   troubled_cycles_ = unheard || unanswered || bars_newcomer ? troubled_cycles_ + 1 : 0;

@@ -54,6 +54,15 @@ TEST(Regression, TheArrayStaysTogetherWithAThirdOfItsReplicasDead) {
   EXPECT_LT(run.report.figures.skew_array_us_p999, 500);
 }
 
+TEST(Regression, TheLeadStaysPutAtATurbineThatStoppedJustAfterAReserve) {
+  const auto run = play(
+      R"({at_s = 0.5, do = "cut", target = "leader:0", from = "plant", for_ms = 25, one_way = true},
+      {at_s = 0.52, do = "pause", target = "unit:0", for_ms = 100})");
+  ASSERT_EQ(run.report.figures.safe_stops, 1);
+  ASSERT_GT(run.report.figures.reserve_commands, 0);
+  EXPECT_LT(count(run, EventKind::leading), 6);
+}
+
 TEST(Regression, AHealedOscillatorDoesNotOvershoot) { expect_to_pass({23238}); }
 
 TEST(Regression, ARestartedPlantUsesNoCycleTwice) {
