@@ -82,6 +82,27 @@ TEST_F(TwoGateways, KeepTheTrailThroughAStartWithTheWallClockYearsAhead) {
   EXPECT_EQ(trail(1, "action=account.add").size(), 1);
 }
 
+TEST_F(TwoGateways, ListTheTrailInItsTrueOrderThoughWallClocksAreSteppedBack) {
+  const auto step_back = [&] {
+    for (Machine& machine : machines) machine.loop.step_wall_clock(-1h);
+  };
+  step_back();
+  add_account(0, "bea", "viewer");
+  for (const int gateway : {0, 1}) kill(gateway);
+  step_back();
+  start(0, /*waits=*/false);
+  start(1);
+  add_account(1, "cal", "viewer");
+
+  const Json added = trail(1, "action=account.add");
+  ASSERT_EQ(added.size(), 3);
+  EXPECT_THAT(added[0].dump(), testing::HasSubstr("cal"));
+  EXPECT_THAT(added[1].dump(), testing::HasSubstr("bea"));
+  const std::string date = added[1]["utc_ms"].dump();
+  EXPECT_EQ(trail(1, "action=account.add&from_utc_ms=" + date), Json({added[1], added[2]}));
+  EXPECT_EQ(trail(1, "action=account.add&until_utc_ms=" + date), Json({added[0], added[1]}));
+}
+
 TEST_F(TwoGateways, GoOnAloneAndSaySo) {
   kill(1);
   EXPECT_EQ(revoke_at(0), (Json{{"outcome", "one_copy"}, {"copies", 1}}));

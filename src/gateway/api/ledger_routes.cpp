@@ -32,7 +32,7 @@ AuditQuery query_in(const Call& call) {
   AuditQuery query{.turbine = call.number("turbine"),
                    .text = call.text("text").value_or(""),
                    .from_utc_ms = call.number("from_utc_ms").value_or(0),
-                   .before = {.utc_ms = call.number("until_utc_ms").value_or(INT64_MAX)}};
+                   .until_utc_ms = call.number("until_utc_ms").value_or(INT64_MAX)};
   query.limit = call.number("limit", 1, 1'000).value_or(query.limit);
   for (const char* field : {"who", "action", "outcome"}) {
     if (const auto value = call.text(field)) query.exactly[field] = *value;
@@ -40,8 +40,7 @@ AuditQuery query_in(const Call& call) {
   if (const auto before = call.text("before")) {
     Position& position = query.before;
     char dot = 0;
-    if (!(std::istringstream{*before} >> position.utc_ms >> dot >> position.tick >> dot >>
-          position.life)) {
+    if (!(std::istringstream{*before} >> position.tick >> dot >> position.life)) {
       throw InputError("before must be the `next` of an earlier page");
     }
   }
@@ -89,7 +88,7 @@ void LedgerRoutes::get_audit(const Call& call) {
     AuditPage page = search_trail(file, query);
     Json answer{{"entries", std::move(page.entries)}};
     if (const auto& next = page.next) {
-      answer["next"] = fmt::format("{}.{}.{}", next->utc_ms, next->tick, next->life);
+      answer["next"] = fmt::format("{}.{}", next->tick, next->life);
     }
     return answer;
   });

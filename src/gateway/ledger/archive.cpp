@@ -57,11 +57,11 @@ bool Archive::is_behind() const { return unwritten_bytes_ > most_unwritten_bytes
 
 void Archive::open() {
   working_since_ = loop_.now();
-  using Contents = std::pair<Watermarks, std::vector<Stretch>>;
   const auto load = [this] {
     try {
       file_.emplace(path_);
-      return Contents{file_->marks(), wants_stretches_ ? file_->read_all() : Contents{}.second};
+      return Contents{file_->marks(), file_->last_tick(),
+                      wants_stretches_ ? file_->read_all() : std::vector<Stretch>{}};
     } catch (const DiskError& error) {
       if (!error.is_damage()) throw;
       set_aside();
@@ -69,12 +69,12 @@ void Archive::open() {
       return Contents{};
     }
   };
-  const auto loaded = [this](const Contents& contents) {
+  const auto loaded = [this](Contents contents) {
     working_since_.reset();
     needs_opening_ = has_failed_ = false;
-    Watermarks held = synced_ = contents.first;
-    for (const Stretch& stretch : unwritten_) held.extend(stretch);
-    opened_(held, contents.second);
+    synced_ = contents.marks;
+    for (const Stretch& stretch : unwritten_) contents.marks.extend(stretch);
+    opened_(contents);
   };
   worker_.run(load, loaded, std::bind_front(&Archive::fail, this));
 }

@@ -13,9 +13,15 @@ namespace tidal::gateway {
 
 class Archive {
  public:
+  struct Contents {
+    Watermarks marks;
+    std::int64_t last_tick = 0;
+    std::vector<Stretch> stretches;
+  };
+
   // Hears what the file holds each time that it has been opened: at first, and after damage or
   // after entries had to be dropped. Those still waiting to be written are in the marks.
-  using Opened = std::function<void(const Watermarks&, const std::vector<Stretch>&)>;
+  using Opened = std::function<void(const Contents&)>;
 
   Archive(Loop& loop, std::filesystem::path file, std::int64_t most_bytes, Opened opened);
 

@@ -19,13 +19,14 @@ void put_unless_empty(Json& body, const char* field, Json value) {
 // A deed, overwritten with its conclusion if it has one.
 Json entry_of(const LedgerFile::Bundle& bundle) {
   Json entry{{"id", fmt::format("{:x}-{}", bundle.position.life, bundle.rows.front().number)},
-             {"utc_ms", bundle.position.utc_ms}};
+             {"utc_ms", bundle.rows.front().utc_ms}};
   for (const LedgerRow& row : bundle.rows) entry.update(Json::parse(row.body));
   return entry;
 }
 
 bool fits(const Json& entry, const AuditQuery& query) {
   if (!entry.contains("action")) return false;  // a conclusion that has outlasted its deed
+  if (entry.at("utc_ms") < query.from_utc_ms) return false;
   for (const auto& [field, value] : query.exactly) {
     if (entry.value(field, "") != value) return false;
   }
@@ -102,10 +103,12 @@ Json AuditTrail::body_of(const Deed& deed, const Conclusion& conclusion) const {
 AuditPage search_trail(LedgerFile& file, const AuditQuery& query) {
   AuditPage page{.next = query.before};
   for (std::size_t bytes = 0;;) {
-    const std::vector<LedgerFile::Bundle> bundles = file.read_before(*page.next);
+    const std::vector<LedgerFile::Bundle> bundles =
+        file.read_before(*page.next, query.until_utc_ms);
     if (bundles.empty()) return {std::move(page.entries)};
     for (const LedgerFile::Bundle& bundle : bundles) {
-      if (bundle.position.utc_ms < query.from_utc_ms) return {std::move(page.entries)};
+      // A tick counts microseconds, and is never behind the date of its entry.
+      if (bundle.position.tick / 1000 < query.from_utc_ms) return {std::move(page.entries)};
       if (page.entries.size() == query.limit || bytes > bytes_per_search) return page;
       page.next = bundle.position;
       for (const LedgerRow& row : bundle.rows) bytes += bytes_of(row);

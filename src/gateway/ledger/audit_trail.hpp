@@ -74,6 +74,7 @@ struct AuditQuery {
   std::optional<std::int64_t> turbine;
   std::string text;
   std::int64_t from_utc_ms = 0;
+  std::int64_t until_utc_ms = INT64_MAX;
   LedgerFile::Position before;
   std::size_t limit = 100;
 };

@@ -94,16 +94,17 @@ void Ledger::fold(Life life, const LedgerRow& row) try {
 } catch (const nlohmann::json::exception&) {
 }
 
-void Ledger::on_opened(const Watermarks& held, const std::vector<Stretch>& stretches) {
-  if (held.of(life_) < last_number_) {  // nothing can follow the gap, so go on as another
+void Ledger::on_opened(const Archive::Contents& contents) {
+  if (contents.marks.of(life_) < last_number_) {  // nothing can follow the gap, so go on as another
     life_ = draw_life();
     last_number_ = 0;
     recent_.clear();
   }
-  held_ = held;
+  held_ = contents.marks;
+  last_tick_ = std::max(last_tick_, contents.last_tick);
   has_opened_ = true;
   was_current_ = false;
-  for (const Stretch& stretch : stretches) {
+  for (const Stretch& stretch : contents.stretches) {
     for (const LedgerRow& row : stretch.rows) fold(stretch.life, row);
   }
   doubt();

@@ -120,7 +120,7 @@ class Ledger {
 
   Place write(Place place, std::string kind, const nlohmann::json& body, Duration keep);
   void fold(Life life, const LedgerRow& row);
-  void on_opened(const Watermarks& held, const std::vector<Stretch>& stretches);
+  void on_opened(const Archive::Contents& contents);
   void settle();
 
   // In exchange.cpp.

@@ -19,7 +19,7 @@ constexpr std::array<std::string_view, 1> migrations{R"(
   CREATE TABLE entries (life INTEGER, number INTEGER, tick INTEGER, utc_ms INTEGER,
                         expires_utc_ms INTEGER, kind TEXT, body TEXT, seal INTEGER,
                         UNIQUE (life, number));
-  CREATE INDEX entries_by_time ON entries (utc_ms, tick, life, number);
+  CREATE INDEX entries_in_order ON entries (tick, life, number, utc_ms);
   CREATE INDEX entries_by_expiry ON entries (expires_utc_ms))"};
 
 Hash seal_of(Life life, int64_t through) { return hash_of(std::array{life, through}); }
@@ -46,6 +46,11 @@ Watermarks LedgerFile::marks() {
     marks.by_life[life] = through;
   }
   return marks;
+}
+
+int64_t LedgerFile::last_tick() {
+  const auto newest = select("TRUE ORDER BY tick DESC LIMIT 1");
+  return newest.empty() ? 0 : newest.front().first.tick;
 }
 
 void LedgerFile::write(const std::vector<Stretch>& stretches) {
@@ -75,7 +80,7 @@ std::vector<std::pair<LedgerFile::Position, LedgerRow>> LedgerFile::select(
            fmt::format("SELECT * FROM entries WHERE {}", where), values...)) {
     LedgerRow row{number, tick, utc_ms, expires_utc_ms, std::move(kind), std::move(body)};
     require_sound(seal == seal_of(life, row));
-    rows.emplace_back(Position{utc_ms, tick, life}, std::move(row));
+    rows.emplace_back(Position{tick, life}, std::move(row));
   }
   return rows;
 }
@@ -106,11 +111,11 @@ std::vector<Stretch> LedgerFile::read_all() {
   return stretches;
 }
 
-std::vector<LedgerFile::Bundle> LedgerFile::read_before(Position end) {
+std::vector<LedgerFile::Bundle> LedgerFile::read_before(Position end, int64_t until_utc_ms) {
   auto rows = select(
-      "(utc_ms, tick, life) < (?, ?, ?) "
-      "ORDER BY utc_ms DESC, tick DESC, life DESC, number DESC LIMIT ?",
-      end.utc_ms, end.tick, end.life, rows_per_read);
+      "(tick, life) < (?, ?) AND utc_ms <= ? "
+      "ORDER BY tick DESC, life DESC, number DESC LIMIT ?",
+      end.tick, end.life, until_utc_ms, rows_per_read);
   std::vector<Bundle> bundles;
   for (auto& [position, row] : rows) {
     if (bundles.empty() || bundles.back().position != position) bundles.push_back({position});
@@ -132,7 +137,7 @@ void LedgerFile::prune(int64_t utc_ms, int64_t most_bytes) {
                            .at(0);
   if (bytes <= most_bytes) return;
   database_.execute(
-      "DELETE FROM entries WHERE rowid IN (SELECT rowid FROM entries ORDER BY utc_ms LIMIT ?)",
+      "DELETE FROM entries WHERE rowid IN (SELECT rowid FROM entries ORDER BY tick LIMIT ?)",
       rows_per_prune);
 }
 

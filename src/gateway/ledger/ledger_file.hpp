@@ -10,9 +10,8 @@ namespace tidal::gateway {
 
 class LedgerFile {
  public:
-  // Where an entry stands in order of time.
+  // Where an entry stands in order of time. Unlike a wall clock, ticks never go back.
   struct Position {
-    std::int64_t utc_ms = INT64_MAX;
     std::int64_t tick = INT64_MAX;
     Life life = INT64_MAX;
 
@@ -28,6 +27,7 @@ class LedgerFile {
   explicit LedgerFile(const std::filesystem::path& file);
 
   Watermarks marks();
+  std::int64_t last_tick();
 
   // Returns once they are synced. One that would leave a gap is passed over.
   void write(const std::vector<Stretch>& stretches);
@@ -38,8 +38,9 @@ class LedgerFile {
   // Checks the whole file as well.
   std::vector<Stretch> read_all();
 
-  // Some of those that come before `end`, newest first; none only if there are no more.
-  std::vector<Bundle> read_before(Position end);
+  // Some of those that come before `end` and are dated no later than `until_utc_ms`, newest first;
+  // none only if there are no more.
+  std::vector<Bundle> read_before(Position end, std::int64_t until_utc_ms);
 
   // Drops some of the expired entries, and of the oldest if the file holds more than `most_bytes`.
   void prune(std::int64_t utc_ms, std::int64_t most_bytes);
