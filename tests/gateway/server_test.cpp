@@ -23,7 +23,7 @@ namespace asio = boost::asio;
 using asio::ip::tcp;
 using testing::HasSubstr;
 
-// Gives /stream to a caller with a name, and {} to anyone else.
+// Gives /stream to a caller with a name, /at/PORT only if that is its own, and {} for all else.
 class Streamer {
  public:
   explicit Streamer(HttpLimits limits, const std::filesystem::path& certificate = {})
@@ -59,6 +59,9 @@ class Streamer {
 
  private:
   void handle(const HttpRequest& request, const Respond& respond) {
+    if (request.target.starts_with("/at/") && request.target != fmt::format("/at/{}", port_)) {
+      return respond(problem_response(HttpStatus::not_found, "not here"));
+    }
     HttpResponse response =
         request.target == "/stream" ? stream_response(frames_) : json_response("{}");
     if (response.events) response.caller = "ada";
@@ -71,6 +74,17 @@ class Streamer {
   std::uint16_t port_;
   std::jthread thread_;
 };
+
+TEST(AClient, AsksTheNextGatewayForWhatOneLacks) {
+  const Streamer first{{}};
+  const Streamer second{{}};
+  const auto url_of = [](const Streamer& one) {
+    return fmt::format("http://127.0.0.1:{}", one.port());
+  };
+  Client client{{{url_of(first), url_of(second)}, "token"}};
+  EXPECT_EQ(client.get(fmt::format("/at/{}", second.port())).status, 200);
+  EXPECT_EQ(client.get("/at/neither").status, 404);
+}
 
 TEST(AStream, SkipsFramesForASlowReaderAndDelaysNoOther) {
   Streamer gateway{{.patience = 1h}};

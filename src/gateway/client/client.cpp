@@ -110,8 +110,10 @@ class Client::Engine {
     Reply last;
     Inquiry call{std::move(path), body, body, span(head_start), span(patience)};
     if (!method.empty()) call.method = std::move(method);
-    call.settles = [&](Reply reply, bool /*alone*/) {
+    call.settles = [&, is_read = call.method == "GET"](Reply reply, bool /*alone*/) {
       if (reply.status != 0 || last.status == 0) last = std::move(reply);
+      // Each gateway keeps its own recordings, so what one lacks another may have.
+      if (is_read && HttpStatus{last.status} == HttpStatus::not_found) return false;
       return last.status != 0 && HttpStatus{last.status} != HttpStatus::service_unavailable;
     };
     co_await doors_.make(std::move(call));
