@@ -29,6 +29,16 @@ TEST(EverySubcommand, GivesAnExampleInItsHelp) {
   EXPECT_GT(seen, 15);
 }
 
+TEST(AMisspeltWord, IsNamedAlongWithTheHelpThatFits) {
+  for (const auto& [words, said] : std::map<std::vector<std::string>, std::string>{
+           {{"stauts"}, "tidal: \"stauts\" is unknown; see `tidal --help`"},
+           {{"token", "ad"}, "tidal: \"ad\" is unknown; see `tidal token --help`"}}) {
+    RunningTidal tidal{words};
+    EXPECT_EQ(tidal.end_with(0), 2);
+    EXPECT_THAT(tidal.output(), HasSubstr(said));
+  }
+}
+
 TEST(TheLab, PrintsJsonWhenAskedTo) {
   const ScratchFolder folder;
   write_text(folder / "calm.toml",

@@ -239,7 +239,7 @@ TEST_F(Site, AHostDoesNotGetTwoStepsOfARotationAheadOfARunningPeer) {
   const RunningTidal forgotten{host(1)};
   ASSERT_TRUE(says(eager, "Running") && says(forgotten, "Running"));
   for (const char* outcome : {"keyring is in force", "Keeping the old keyring: host 1"}) {
-    ASSERT_EQ(RunningTidal({"keys", "rotate", "--site", folder_ / "site"}).end_with(0), 0);
+    ASSERT_EQ(RunningTidal({"keys", "rotate", "--dir", folder_ / "site"}).end_with(0), 0);
     eager.signal(SIGHUP);
     EXPECT_TRUE(says(eager, outcome)) << eager.output();
   }

@@ -3,7 +3,7 @@
   when: not rotated | default(false)
   block:
     - name: Write the next keyrings # noqa: run-once[task]
-      ansible.builtin.command: tidal keys rotate --site {{ inventory_dir | quote }}
+      ansible.builtin.command: tidal keys rotate --dir {{ inventory_dir | quote }}
       register: written
       delegate_to: localhost
       run_once: true

@@ -50,15 +50,16 @@ void add_alarms_command(CLI::App& app) {
                               gateway::alarms_page);
   });
 
-  add_action(*alarms, *flags, "ack", "Acknowledge one, at every gateway")->callback([flags] {
-    act(*flags, "acknowledge", nlohmann::json::object());
-  });
+  CLI::App* ack = add_action(*alarms, *flags, "ack", "Acknowledge one, at every gateway");
+  ack->footer("Example: tidal alarms ack host_lost-7-51230");
+  ack->callback([flags] { act(*flags, "acknowledge", nlohmann::json::object()); });
 
   CLI::App* shelve = add_action(*alarms, *flags, "shelve", "Set one aside, with its recurrences");
   shelve->add_option("--minutes", flags->minutes, "For how long; 0 takes it off the shelf")
       ->check(number_within(0, 24 * 60))
       ->capture_default_str();
   shelve->add_option("--reason", flags->reason, "For the next shift to read");
+  shelve->footer("Example: tidal alarms shelve host_lost-7-51230 --minutes 120 --reason 'new fan'");
   shelve->callback([flags] {
     act(*flags, "shelve",
         {{"for_s", std::llround(flags->minutes * 60)}, {"reason", flags->reason}});

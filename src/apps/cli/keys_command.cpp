@@ -39,11 +39,11 @@ void add_keys_command(CLI::App& app) {
   auto site = std::make_shared<std::filesystem::path>();
   auto* keys = app.add_subcommand("keys", "Write each machine's keyring, or change the keys");
   keys->require_subcommand(1);
-  keys->footer("Example: tidal keys rotate --site site");
+  keys->footer("Example: tidal keys rotate --dir site");
   const auto add = [&](const char* name, const char* description, bool rotate) {
     auto* command = keys->add_subcommand(name, description);
-    command->add_option("--site", *site, "The folder that `tidal init` made")->required();
-    command->footer(fmt::format("Example: tidal keys {} --site site", name));
+    command->add_option("--dir,--site", *site, "The folder that `tidal init` made")->required();
+    command->footer(fmt::format("Example: tidal keys {} --dir site", name));
     command->callback([site, rotate] { write(*site, rotate); });
   };
   add("write", "Write the keyrings, as for a machine with a new address", false);
@@ -51,9 +51,9 @@ void add_keys_command(CLI::App& app) {
 
   auto turbine = std::make_shared<TurbineId>();
   auto* charter = keys->add_subcommand("turbine", "Print the keys and timing of a real turbine");
-  charter->add_option("--site", *site, "The folder that `tidal init` made")->required();
+  charter->add_option("--dir,--site", *site, "The folder that `tidal init` made")->required();
   charter->add_option("--turbine", *turbine, "Its number, counting from 0")->required();
-  charter->footer("Example: tidal keys turbine --site site --turbine 7 > charter.json");
+  charter->footer("Example: tidal keys turbine --dir site --turbine 7 > charter.json");
   charter->callback([site, turbine] {
     const Schedule schedule = plan(read_config(*site / "array.toml").array);
     const auto site_keys = os::SiteKeys::read(*site / os::site_key_file_name);

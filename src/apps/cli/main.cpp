@@ -57,9 +57,22 @@ void add_commands(CLI::App& app) {
   add_drill_command(app);
 }
 
+// Left to itself, the parser answers a misspelt subcommand by saying that one is required.
+std::string usage_error(const CLI::App* app, const CLI::Error& error) {
+  std::string command = app->get_name();
+  while (!app->get_subcommands().empty()) {
+    app = app->get_subcommands().front();
+    command += ' ' + app->get_name();
+  }
+  const std::vector<std::string> unknown = app->remaining();
+  return "tidal: " + (unknown.empty() ? error.what() : '"' + unknown.front() + "\" is unknown") +
+         "; see `" + command + " --help`\n";
+}
+
 int run(int argc, char** argv) {
   CLI::App app{"Time-triggered, replicated control of a tidal turbine array.", "tidal"};
   app.set_version_flag("--version", TIDAL_VERSION);
+  app.failure_message(usage_error);
   add_commands(app);
   try {
     app.parse(argc, argv);

@@ -10,7 +10,8 @@ void add_up_command(CLI::App& app) {
   auto* command = app.add_subcommand("up", "Run a whole array on this machine, until Ctrl-C");
   command
       ->add_option("--dir", options->folder, "For keys, saved setpoints, records and access.json")
-      ->required();
+      ->type_name("DIR")
+      ->default_val("run");
   auto* config = command->add_option("--config", options->config, "The array's TOML file");
   command->add_option("--turbines", options->turbines, "Or: this many; by default, what fits here")
       ->check(CLI::Range(std::size_t{1}, limits::turbines))

@@ -43,7 +43,7 @@ void require_current(const Credentials& credentials) {
   if (credentials.is_current()) return;
   throw HttpError(
       HttpStatus::service_unavailable,
-      "this gateway has not caught up with the others, and honours only the site token; "
+      "this gateway has not caught up with the others, so it cannot use or change accounts; "
       "try another, or if none is left see `tidal account trust --help`",
       1s);
 }

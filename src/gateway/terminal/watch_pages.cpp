@@ -53,8 +53,12 @@ constexpr std::array history_columns{
     Column{"pitch_mdeg", "pitch", 1e3, 1},       Column{"power_w", "kW", 1e3, 0},
     Column{"power_limit_w", "limit kW", 1e3, 0}, Column{"commanded", "commanded", 1, 0}};
 
+bool is_gap(const Json& history, std::size_t point) {
+  return history.at("power_w").at(point).is_null();
+}
+
 std::string history_cells(const Json& history, std::size_t point) {
-  if (history.at("power_w").at(point).is_null()) return fmt::format("{:>11}", "no data");
+  if (is_gap(history, point)) return "   no data from here";
   std::string text;
   for (const auto& [field, heading, per_unit, decimals] : history_columns) {
     if (!history.contains(field)) continue;
@@ -73,7 +77,7 @@ std::string alarms_page(std::string_view json) {
       fmt::format("current: {} high, {} medium, {} low   {} unacknowledged   {} shelved\n",
                   plain(counts, "high"), plain(counts, "medium"), plain(counts, "low"),
                   plain(counts, "unacknowledged"), plain(counts, "shelved"));
-  if (!list.at("alarms").empty()) text += "\nraised, UTC\n";
+  text += list.at("alarms").empty() ? "None to show.\n" : "\nraised, UTC\n";
   for (const Json& alarm : list.at("alarms")) text += alarm_lines(alarm);
   return list.at("more") == true ? text + "There are more; narrow them with --search.\n" : text;
 }
@@ -89,6 +93,7 @@ std::string history_page(std::string_view json) {
   const Json history = Json::parse(json);
   std::multimap<std::int64_t, std::string> lines;
   for (std::size_t point = 0; point < history.at("utc_ms").size(); ++point) {
+    if (point > 0 && is_gap(history, point) && is_gap(history, point - 1)) continue;
     lines.emplace(history.at("utc_ms").at(point), history_cells(history, point));
   }
   for (const Json& event : history.value("events", Json::array())) {
