@@ -1,11 +1,10 @@
 // What gateways remember together, while they die, pause, part and come back with bad disks.
-#include <sys/resource.h>
 
-#include <csignal>
 #include <fstream>
 
 #include "base/random.hpp"
 #include "gateway/site.hpp"
+#include "os/full_disk.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -182,19 +181,15 @@ TEST_F(TwoGateways, LetARemovalWinOverWhatCameAfterItElsewhere) {
 }
 
 TEST_F(TwoGateways, WorkWithFullDisksAndWriteItAllLater) {
-  rlimit usual{};
-  ::getrlimit(RLIMIT_FSIZE, &usual);
-  const rlimit full{0, usual.rlim_max};
-  (void)std::signal(SIGXFSZ, SIG_IGN);
   testing::internal::CaptureStderr();  // into a file, so that the log is on the full disk too
-  ::setrlimit(RLIMIT_FSIZE, &full);
+  std::optional<FullDisk> full_disk{std::in_place};
   const auto revoked = ask(0, {"DELETE",
                                "/api/v1/tokens/" + token["id"].get<std::string>(),
                                {{"Authorization", "Bearer secret"}}});
   const std::size_t stops = order(0, {{"turbines", {1}}, {"run", false}});
   pass(3s);
   const bool says_so = until([&] { return call(0, "GET", "gateways").body["disk"] == "failing"; });
-  ::setrlimit(RLIMIT_FSIZE, &usual);
+  full_disk.reset();
   testing::internal::GetCapturedStderr();
 
   EXPECT_GT(stops, 0);

@@ -1,9 +1,8 @@
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 
-#include <csignal>
 #include <fstream>
 
+#include "os/full_disk.hpp"
 #include "os/scratch_folder.hpp"
 #include "record/file_format.hpp"
 #include "record/record_reader.hpp"
@@ -124,14 +123,10 @@ TEST_F(RecordFiles, DropTheOldestToStayUnderACapAndSaySo) {
 
 TEST_F(RecordFiles, OutliveAFullDiskAndReportWhatItRefused) {
   RecordWriter writer{run(), "host"};
-  rlimit usual{};
-  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &usual), 0);
-  const rlimit tiny{10, usual.rlim_max};
-  ASSERT_NE(std::signal(SIGXFSZ, SIG_IGN), SIG_ERR);
-  ::setrlimit(RLIMIT_FSIZE, &tiny);
+  std::optional<FullDisk> full_disk{std::in_place, 10};
   writer.append(entry(1));
   writer.flush();
-  ::setrlimit(RLIMIT_FSIZE, &usual);
+  full_disk.reset();
   writer.append(entry(2));
   writer.flush();
 
@@ -144,17 +139,13 @@ TEST_F(RecordFiles, SayWhatWasLostEvenIfTheDiskNeverTakesAnotherChunk) {
   RecordWriter writer{run(), "host"};
   writer.append(entry(1));
   writer.flush();
-  rlimit usual{};
-  ASSERT_EQ(::getrlimit(RLIMIT_FSIZE, &usual), 0);
-  const rlimit full{fs::file_size(file(0)), usual.rlim_max};
-  ASSERT_NE(std::signal(SIGXFSZ, SIG_IGN), SIG_ERR);
-  ::setrlimit(RLIMIT_FSIZE, &full);
+  std::optional<FullDisk> full_disk{std::in_place, fs::file_size(file(0))};
   writer.note_overrun(7);
   for (std::uint64_t number = 2; number <= 4; ++number) {
     writer.append(entry(number));
     writer.flush();
   }
-  ::setrlimit(RLIMIT_FSIZE, &usual);
+  full_disk.reset();
 
   EXPECT_THAT(read(), ElementsAre(1));
   EXPECT_THAT(losses.damage,

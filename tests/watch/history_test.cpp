@@ -1,11 +1,10 @@
 #include "gateway/history/history.hpp"
 
 #include <gmock/gmock.h>
-#include <sys/resource.h>
 
-#include <csignal>
 #include <fstream>
 
+#include "os/full_disk.hpp"
 #include "os/scratch_folder.hpp"
 
 namespace tidal::gateway {
@@ -114,14 +113,9 @@ TEST_F(TheHistory, DatesCyclesFromBeforeABlackout) {
 
 TEST_F(TheHistory, GoesOnOnceAFullDiskHasRoom) {
   record(3s, 100);
-  rlimit usual{};
-  ::getrlimit(RLIMIT_FSIZE, &usual);
-  const rlimit full{0, usual.rlim_max};
-  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
-  ::setrlimit(RLIMIT_FSIZE, &full);
+  std::optional<FullDisk> full_disk{std::in_place};
   EXPECT_THROW(record(1s, 100), DiskError);
-  ::setrlimit(RLIMIT_FSIZE, &usual);
-  (void)std::signal(SIGXFSZ, handler);
+  full_disk.reset();
   record(2s, 200);
   EXPECT_THAT(last(5s)["power_w"], ElementsAre(100, 100, nullptr, 100, 200));
 }
