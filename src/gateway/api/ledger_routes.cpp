@@ -4,6 +4,7 @@
 
 #include <sstream>
 
+#include "gateway/json/parsed.hpp"
 #include "schedule/address.hpp"
 
 namespace tidal::gateway {

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gateway/json/parsed.hpp"
 #include "os/this_build.hpp"
 #include "unit/membership.hpp"
 
@@ -17,13 +18,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycl
 namespace {
 
 using Json = nlohmann::json;
-
-template <typename T>
-std::optional<T> parsed(std::string_view json) try {
-  return Json::parse(json).get<T>();
-} catch (const Json::exception&) {
-  return std::nullopt;
-}
 
 BuildFacts facts_of(const Build& build) { return Json::parse(os::to_json(build)); }
 
@@ -112,7 +106,7 @@ DrainAnswer answer_for(const DrainResult& result, HostId host, bool draining,
                               refused ? "must not be stopped" : "may be drained in part",
                               explain(first, host_in(first)));
 
-  Json json = Json::parse(problem_json(answer.status, answer.detail));
+  Json json = problem(answer.status, answer.detail);
   json.update({{"host", host}, {"outcome", answer.outcome}});
   for (const Obstacle& obstacle : result.obstacles) {
     Json& entry = json["obstacles"].emplace_back(

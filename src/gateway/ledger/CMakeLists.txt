@@ -1,1 +1,1 @@
-tidal_library(gateway_ledger tidal_gateway_storage nlohmann_json::nlohmann_json PkgConfig::sodium)
+tidal_library(gateway_ledger tidal_gateway_storage tidal_gateway_json)

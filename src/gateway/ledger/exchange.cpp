@@ -1,5 +1,6 @@
 // The half of a Ledger that deals with the other gateways: bringing them what they lack, and
 // learning whether we lack anything ourselves.
+#include "gateway/json/parsed.hpp"
 #include "gateway/ledger/ledger.hpp"
 
 namespace tidal::gateway {

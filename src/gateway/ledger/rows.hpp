@@ -76,11 +76,4 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerRow, number, tick, utc_ms, expires_utc_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stretch, life, after, through, rows)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Watermarks, by_life)
 
-template <typename Message>
-std::optional<Message> parsed(std::string_view text) try {
-  return nlohmann::json::parse(text).get<Message>();
-} catch (const nlohmann::json::exception&) {
-  return std::nullopt;
-}
-
 }  // namespace tidal::gateway
