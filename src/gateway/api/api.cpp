@@ -28,17 +28,10 @@ LedgerSetup ledger_setup(const ApiSetup& api, std::string_view name, std::int64_
   return setup;
 }
 
-void add_fixed_route(Router& router, std::string path, std::string json) {
-  router.add(
-      {"GET", std::move(path), Right::none,
-       [response = json_response(std::move(json))](const Call& call) { call.respond(response); }});
-}
-
-void add_console_route(Router& router, std::span<const std::string> gateway_urls) {
-  const HttpResponse page{.content_type = "text/html; charset=utf-8",
-                          .body = std::make_shared<const std::string>(console_page()),
-                          .headers = {{"Content-Security-Policy", console_policy(gateway_urls)}}};
-  router.add({"GET", "/", Right::none, [page](const Call& call) { call.respond(page); }});
+HttpResponse console_response(const ArrayConfig& config) {
+  HttpResponse page = text_response("text/html; charset=utf-8", console_page());
+  page.headers = {{"Content-Security-Policy", console_policy(os::gateway_urls(config))}};
+  return page;
 }
 
 }  // namespace
@@ -70,9 +63,9 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
            orders_.outcomes(),
            watch_,
            {{accounts_name, &ledger_}, {audit_name, &audit_ledger_}, {keys_name, &keys_ledger_}}}) {
-  add_console_route(router_, os::gateway_urls(setup_.schedule.config));
-  add_fixed_route(router_, "/healthz", R"({"status":"ok"})");
-  add_fixed_route(router_, "/openapi.json", description);
+  router_.add_fixed("/", Right::none, console_response(setup_.schedule.config));
+  router_.add_fixed("/healthz", Right::none, json_response(R"({"status":"ok"})"));
+  router_.add_fixed("/openapi.json", Right::none, json_response(description));
 }
 
 std::string Api::answer_gateway(std::string_view message) {

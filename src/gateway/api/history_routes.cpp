@@ -93,9 +93,7 @@ void HistoryRoutes::get_stop(const Call& call) {
     const History::Json stop = history_.stop(id.first, id.second, now);
     if (stop.is_null()) return no_such_stop();
     if (format == "json") return json_response(stop.dump());
-    HttpResponse response = json_response(recording_csv(stop["cycles"]));
-    response.content_type = "text/csv";
-    return response;
+    return text_response("text/csv", recording_csv(stop["cycles"]));
   });
 }
 

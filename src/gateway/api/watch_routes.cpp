@@ -25,10 +25,7 @@ WatchRoutes::WatchRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& l
   router.add({"GET", "/api/v1/stream", Right::view,
               [this](const Call& call) { call.respond(stream_response(stream_)); }});
   router.add("GET", "/api/v1/cluster", Right::view, &WatchRoutes::get_cluster, this);
-  router.add({"GET", "/api/v1/schedule", Right::view,
-              [response = json_response(describe_in_json(schedule_))](const Call& call) {
-                call.respond(response);
-              }});
+  router.add_fixed("/api/v1/schedule", Right::view, json_response(describe_in_json(schedule_)));
 }
 
 void WatchRoutes::advance() {

@@ -11,20 +11,24 @@ std::string_view header_in(const Headers& headers, std::string_view name) {
   return {};
 }
 
+HttpResponse text_response(std::string_view content_type, std::string body, HttpStatus status) {
+  return {status, content_type, std::make_shared<const std::string>(std::move(body))};
+}
+
 HttpResponse json_response(std::string body, HttpStatus status) {
-  return {status,
-          status < HttpStatus::bad_request ? "application/json" : "application/problem+json",
-          std::make_shared<const std::string>(std::move(body))};
+  const bool is_problem = status >= HttpStatus::bad_request;
+  return text_response(is_problem ? "application/problem+json" : "application/json",
+                       std::move(body), status);
 }
 
 HttpResponse problem_response(HttpStatus status, std::string_view detail) {
   return json_response(problem_json(status, detail), status);
 }
 
-HttpResponse stream_response(Broadcast& broadcast, EventFrame first) {
-  return {.content_type = "text/event-stream",
-          .body = first ? std::move(first) : std::make_shared<const std::string>(),
-          .events = broadcast.subscribe()};
+HttpResponse stream_response(Broadcast& broadcast) {
+  HttpResponse response = text_response("text/event-stream", "");
+  response.events = broadcast.subscribe();
+  return response;
 }
 
 }  // namespace tidal::gateway

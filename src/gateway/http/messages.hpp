@@ -40,11 +40,12 @@ struct HttpResponse {
 // Called exactly once, at once or later.
 using Respond = std::function<void(HttpResponse)>;
 
+HttpResponse text_response(std::string_view content_type, std::string body,
+                           HttpStatus status = HttpStatus::ok);
 HttpResponse json_response(std::string body, HttpStatus status = HttpStatus::ok);
 HttpResponse problem_response(HttpStatus status, std::string_view detail);
 
-// Server-sent events: `first`, which may be empty, and then whatever is published. It ends when the
-// caller's session or token does.
-HttpResponse stream_response(Broadcast& broadcast, EventFrame first = {});
+// Server-sent events: whatever is published, until the caller's session or token ends.
+HttpResponse stream_response(Broadcast& broadcast);
 
 }  // namespace tidal::gateway

@@ -34,6 +34,11 @@ class Router {
     add({method, std::move(path), least, std::bind_front(serve, group)});
   }
 
+  // A GET whose answer never changes.
+  void add_fixed(std::string path, Right least, const HttpResponse& response) {
+    add({"GET", std::move(path), least, [response](const Call& call) { call.respond(response); }});
+  }
+
   [[nodiscard]] std::span<const Route> routes() const { return routes_; }
 
   void handle(const HttpRequest& request, const Respond& respond);

@@ -74,10 +74,6 @@ void Database::sync() {
   if (!synced) throw DiskError(fmt::format("{}: {}", file_.string(), why), false);
 }
 
-void Database::read(sqlite3_stmt* row, int column, double& cell) {
-  cell = sqlite3_column_double(row, column);
-}
-
 void Database::read(sqlite3_stmt* row, int column, std::string& cell) {
   const auto* text = static_cast<const char*>(sqlite3_column_blob(row, column));
   cell.assign(text, text + sqlite3_column_bytes(row, column));
@@ -96,8 +92,8 @@ bool Database::is_null_at(sqlite3_stmt* row, int column) {
   return sqlite3_column_type(row, column) == SQLITE_NULL;
 }
 
-std::int64_t Database::run(std::string_view sql, std::initializer_list<Binding> bindings,
-                           const std::function<void(sqlite3_stmt*)>& on_row) {
+void Database::run(std::string_view sql, std::initializer_list<Binding> bindings,
+                   const std::function<void(sqlite3_stmt*)>& on_row) {
   const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_reset)> in_use{compiled(sql),
                                                                        sqlite3_reset};
   sqlite3_stmt* statement = in_use.get();
@@ -109,7 +105,6 @@ std::int64_t Database::run(std::string_view sql, std::initializer_list<Binding> 
   const auto bind = Overloaded{
       [&](std::nullptr_t) { return sqlite3_bind_null(statement, place); },
       [&](std::int64_t value) { return sqlite3_bind_int64(statement, place, value); },
-      [&](double value) { return sqlite3_bind_double(statement, place, value); },
       [&](std::string_view text) {
         return sqlite3_bind_text64(statement, place, start_of(text), text.size(), SQLITE_STATIC,
                                    SQLITE_UTF8);
@@ -124,7 +119,6 @@ std::int64_t Database::run(std::string_view sql, std::initializer_list<Binding> 
   int code = SQLITE_ROW;
   while ((code = sqlite3_step(statement)) == SQLITE_ROW) on_row(statement);
   if (code != SQLITE_DONE) check(code);
-  return sqlite3_changes64(connection_.get());
 }
 
 sqlite3_stmt* Database::compiled(std::string_view sql) {

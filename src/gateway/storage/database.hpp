@@ -34,7 +34,7 @@ class DiskError : public std::runtime_error {
 
 using Blob = std::vector<std::byte>;
 
-// Values and columns are integers, doubles, strings and Blobs, or optionals of those for NULL. All
+// Values and columns are integers, strings and Blobs, or optionals of those for NULL. All
 // that fails throws DiskError.
 class Database {
  public:
@@ -53,10 +53,10 @@ class Database {
   // Reads the whole file.
   bool is_sound();
 
-  // One statement, which is compiled once and kept. Returns how many rows it changed.
+  // One statement, which is compiled once and kept.
   template <typename... Values>
-  std::int64_t execute(std::string_view sql, const Values&... values) {
-    return run(sql, {binding(values)...}, [](sqlite3_stmt*) {});
+  void execute(std::string_view sql, const Values&... values) {
+    run(sql, {binding(values)...}, [](sqlite3_stmt*) {});
   }
 
   // Like: for (auto [id, name] : database.query<int, std::string>("SELECT ... > ?", 7))
@@ -77,8 +77,8 @@ class Database {
   void sync();
 
  private:
-  using Binding = std::variant<std::nullptr_t, std::int64_t, double, std::string_view,
-                               std::span<const std::byte>>;
+  using Binding =
+      std::variant<std::nullptr_t, std::int64_t, std::string_view, std::span<const std::byte>>;
 
   struct Closer {
     void operator()(sqlite3* connection) const;
@@ -106,14 +106,13 @@ class Database {
       read(row, column, cell.emplace());
     }
   }
-  static void read(sqlite3_stmt* row, int column, double& cell);
   static void read(sqlite3_stmt* row, int column, std::string& cell);
   static void read(sqlite3_stmt* row, int column, Blob& cell);
   static std::int64_t integer_at(sqlite3_stmt* row, int column);
   static bool is_null_at(sqlite3_stmt* row, int column);
 
-  std::int64_t run(std::string_view sql, std::initializer_list<Binding> bindings,
-                   const std::function<void(sqlite3_stmt*)>& on_row);
+  void run(std::string_view sql, std::initializer_list<Binding> bindings,
+           const std::function<void(sqlite3_stmt*)>& on_row);
   sqlite3_stmt* compiled(std::string_view sql);
   void run_script(const std::string& sql);
   void check(int code) const;
