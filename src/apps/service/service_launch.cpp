@@ -4,7 +4,7 @@
 
 #include "apps/service/status_line.hpp"
 #include "base/random.hpp"
-#include "os/incarnation.hpp"
+#include "os/entropy.hpp"
 #include "os/realtime.hpp"
 #include "schedule/plan.hpp"
 
@@ -31,8 +31,7 @@ os::Launch service_launch(const SiteConfig& site, os::Share share) {
 }
 
 std::function<os::Crystal(NodeId)> made_up_crystals(const Timing& timing) {
-  return [random = Random{static_cast<std::uint64_t>(os::draw_incarnation())},
-          drift_ppm = timing.drift_ppm](NodeId) mutable {
+  return [random = Random{os::random_bits()}, drift_ppm = timing.drift_ppm](NodeId) mutable {
     return os::Crystal{.offset = Duration{random.below(largest_clock_offset.count())},
                        .drift_ppm = random.between(-drift_ppm, drift_ppm)};
   };

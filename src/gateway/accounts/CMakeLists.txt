@@ -1,1 +1,1 @@
-tidal_library(gateway_accounts tidal_gateway_ledger tidal_gateway_json)
+tidal_library(gateway_accounts tidal_gateway_ledger tidal_supervisor)

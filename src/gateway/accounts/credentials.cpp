@@ -1,17 +1,18 @@
 #include "gateway/accounts/credentials.hpp"
 
-#include <sodium.h>
+#include <fmt/format.h>
 
 #include <array>
 
 #include "base/errors.hpp"
+#include "gateway/accounts/digest.hpp"
 #include "gateway/json/names.hpp"
+#include "os/supervisor/secrets.hpp"
 
 namespace tidal::gateway {
 namespace {
 
 using Json = nlohmann::json;
-using Digest = std::array<unsigned char, crypto_generichash_BYTES>;
 
 constexpr std::size_t id_digits = 16;
 constexpr const char* site_name = "site token";  // which no account can have
@@ -20,25 +21,10 @@ constexpr const char* site_name = "site token";  // which no account can have
 // disk drops the logout and keeps the session.
 constexpr Duration logout_kept_for = 30 * 24h;
 
-std::string in_hexadecimal(const Digest& bytes) {
-  std::array<char, 2 * sizeof bytes + 1> digits{};
-  return ::sodium_bin2hex(digits.data(), digits.size(), bytes.data(), bytes.size());
-}
-
-std::string draw_secret() {
-  Digest bytes{};
-  ::randombytes_buf(bytes.data(), bytes.size());
-  return in_hexadecimal(bytes);
-}
-
 // Secrets are 256 random bits, so a fast hash is enough. And as only hashes are compared, the time
 // that takes tells nothing.
 std::string digest_of(std::string_view secret) {
-  Digest digest{};
-  ::crypto_generichash(digest.data(), digest.size(),
-                       reinterpret_cast<const unsigned char*>(secret.data()), secret.size(),
-                       nullptr, 0);
-  return in_hexadecimal(digest);
+  return fmt::format("{:02x}", fmt::join(digest<32>(secret), ""));
 }
 
 Right right_in(const Json& role) { return named(role.get<std::string>(), Right::none); }
@@ -113,7 +99,7 @@ std::vector<const Credential*> Credentials::tokens() const {
 void Credentials::add_account(const std::string& name, Right right,
                               const std::string& password_hash, Ledger::Settled settled) {
   ledger_.append("account",
-                 {{"id", draw_secret().substr(0, id_digits)},
+                 {{"id", os::random_secret().substr(0, id_digits)},
                   {"name", name},
                   {"role", name_of(right)},
                   {"password_hash", password_hash}},
@@ -147,7 +133,7 @@ void Credentials::add_token(const Account& account, const std::string& name, Rig
 }
 
 void Credentials::issue(Json body, Duration lifetime, Issued issued) {
-  const std::string secret = draw_secret();
+  const std::string secret = os::random_secret();
   const std::string hash = digest_of(secret);
   body.update({{"hash", hash}, {"lifetime_s", lifetime / 1s}});
   ledger_.append("credential", body, lifetime,

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "base/errors.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -24,7 +26,9 @@ std::string hash_of(const std::string& password, HashCost cost) {
 
 }  // namespace
 
-Passwords::Passwords(Loop& loop, HashCost cost) : cost_(cost), worker_(loop) {}
+Passwords::Passwords(Loop& loop, HashCost cost) : cost_(cost), worker_(loop) {
+  ensure(::sodium_init() >= 0, "there is no source of random numbers");
+}
 
 bool Passwords::is_busy() const { return worker_.backlog() >= longest_queue; }
 

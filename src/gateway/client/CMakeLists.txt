@@ -1,1 +1,1 @@
-tidal_library(gateway_client tidal_gateway_json OpenSSL::SSL PkgConfig::sodium Threads::Threads)
+tidal_library(gateway_client tidal_gateway_json OpenSSL::SSL Threads::Threads)

@@ -1,7 +1,5 @@
 #include "gateway/client/client.hpp"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
@@ -13,6 +11,7 @@
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
 #include "gateway/json/status.hpp"
+#include "os/entropy.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -33,12 +32,6 @@ constexpr Duration send_patience = 15s;  // for a queue of passwords, and two di
 constexpr Duration cycles_refreshed_after = 500ms;
 constexpr Duration cycles_trusted_for = 2s;
 constexpr int cycles_attempts = 5;  // a report period apart, for gateways that have just started
-
-RequestId random_id() {
-  std::uint64_t bits = 0;
-  ::randombytes_buf(&bits, sizeof bits);
-  return RequestId{bits | 1U};
-}
 
 Result same_for_all(const std::vector<TurbineId>& turbines, const Label& label,
                     RequestOutcome outcome, Reason reason) {
@@ -93,9 +86,7 @@ auto passing_to(std::function<void(T)> done) {
 class Client::Engine {
  public:
   Engine(const Access& access, std::size_t preferred)
-      : doors_(thread_.get_executor(), access, preferred) {
-    ensure(::sodium_init() >= 0, "there is no source of random numbers");
-  }
+      : doors_(thread_.get_executor(), access, preferred) {}
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
   ~Engine() { thread_.join(); }
@@ -131,7 +122,7 @@ class Client::Engine {
   awaitable<Result> submit(Submission submission) {
     const std::vector<Cycle> cycles = co_await current_cycles();
     const std::vector<TurbineId>& turbines = submission.turbines;
-    Label& label = submission.label.emplace(Label{random_id()});
+    Label& label = submission.label.emplace(Label{RequestId{os::random_bits()}});
     if (turbines.empty() || std::ranges::max(turbines) >= cycles.size()) {
       const Reason reason = cycles.empty() ? Reason::no_gateway : Reason::out_of_range;
       co_return same_for_all(turbines, label, RequestOutcome::refused, reason);

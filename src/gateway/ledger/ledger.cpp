@@ -1,20 +1,13 @@
 #include "gateway/ledger/ledger.hpp"
 
-#include <sodium.h>
-
-#include "base/errors.hpp"
+#include "os/entropy.hpp"
 
 namespace tidal::gateway {
 namespace {
 
 constexpr std::size_t recent_rows = 1'024;
 
-Life draw_life() {
-  ensure(::sodium_init() >= 0, "there is no source of random numbers");
-  std::uint64_t bits = 0;
-  ::randombytes_buf(&bits, sizeof bits);
-  return static_cast<Life>(bits >> 12U);
-}
+Life draw_life() { return static_cast<Life>(os::random_bits() >> 12U); }
 
 }  // namespace
 

@@ -1,7 +1,6 @@
 #include "gateway/orders/idempotency.hpp"
 
-#include <sodium.h>
-
+#include "gateway/accounts/digest.hpp"
 #include "gateway/json/requests.hpp"
 #include "unit/order_book.hpp"
 
@@ -17,11 +16,8 @@ constexpr Duration claim_patience = 150ms;  // a third of a request's life
 constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
 
 // Clients choose the text, so they must not be able to make two collide.
-Hash digest(std::string_view text) {
-  std::array<std::uint64_t, crypto_generichash_BYTES_MIN / sizeof(std::uint64_t)> words{};
-  ::crypto_generichash(std::bit_cast<unsigned char*>(words.data()), sizeof words,
-                       std::bit_cast<const unsigned char*>(text.data()), text.size(), nullptr, 0);
-  return Hash{words[0]};
+Hash hash_of_text(std::string_view text) {
+  return std::bit_cast<std::array<Hash, 2>>(digest<16>(text))[0];
 }
 
 Json json_of(const KeyClaim& claim) {
@@ -56,7 +52,7 @@ std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submi
   if (key.empty()) return std::nullopt;
   if (key.size() > longest_key) throw InputError("an Idempotency-Key may have 255 characters");
   if (submission.label) throw InputError("give an Idempotency-Key or an id, not both");
-  return KeyedCall{digest(call.caller.name + '\n' + key), digest(to_json(submission))};
+  return KeyedCall{hash_of_text(call.caller.name + '\n' + key), hash_of_text(to_json(submission))};
 }
 
 Idempotency::Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Send send)

@@ -1,7 +1,5 @@
 #include "gateway/server/gateway_link.hpp"
 
-#include <sodium.h>
-
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
 #include <boost/asio/read_until.hpp>
@@ -10,6 +8,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <list>
 
+#include "gateway/accounts/digest.hpp"
 #include "gateway/server/crowd.hpp"
 #include "schedule/address.hpp"
 
@@ -58,11 +57,7 @@ asio::ssl::context context_for(Key& key) {
 }
 
 Key key_from(std::string_view site_token) {
-  const std::string text = "the link between gateways " + std::string{site_token};
-  Key key{};
-  ::crypto_generichash(key.data(), key.size(), reinterpret_cast<const unsigned char*>(text.data()),
-                       text.size(), nullptr, 0);
-  return key;
+  return digest<sizeof(Key)>("the link between gateways " + std::string{site_token});
 }
 
 // A message is one line, and nothing follows it until it has been answered.

@@ -9,7 +9,7 @@
 #include "gateway/modbus/server.hpp"
 #include "gateway/server/gateway_link.hpp"
 #include "gateway/server/http_server.hpp"
-#include "os/incarnation.hpp"
+#include "os/entropy.hpp"
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
 #include "os/true_clock.hpp"

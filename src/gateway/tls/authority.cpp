@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "base/errors.hpp"
-#include "os/incarnation.hpp"
+#include "os/entropy.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "schedule/address.hpp"
 
@@ -44,8 +44,7 @@ KeyAndCertificate certify(const std::string& title, int days, Extensions extensi
   if (issuer == nullptr) issuer = &made;
   X509* certificate = made.certificate.get();
   X509_set_version(certificate, X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate),
-                          static_cast<std::uint64_t>(os::draw_incarnation()));
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), os::random_bits());
   X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);  // for clocks that lag
   X509_time_adj_ex(X509_getm_notAfter(certificate), days - 1, 0, nullptr);
   X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,

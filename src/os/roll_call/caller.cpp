@@ -6,7 +6,7 @@
 #include <map>
 #include <set>
 
-#include "os/incarnation.hpp"
+#include "os/entropy.hpp"
 #include "os/termination.hpp"
 #include "os/true_clock.hpp"
 #include "os/udp_socket.hpp"
@@ -42,7 +42,7 @@ class Caller {
 
   void call_everyone() {
     for (std::size_t peer = 0; peer < links_.size(); ++peer) {
-      const RollCall call{.nonce = Nonce{static_cast<std::uint64_t>(draw_incarnation())},
+      const RollCall call{.nonce = Nonce{random_bits()},
                           .from = links_[peer].self,
                           .to = links_[peer].peer,
                           .reply_to = socket_.address()};

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "os/incarnation.hpp"
+#include "os/entropy.hpp"
 
 namespace tidal::os {
 namespace {

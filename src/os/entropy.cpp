@@ -1,4 +1,4 @@
-#include "os/incarnation.hpp"
+#include "os/entropy.hpp"
 
 #include <sys/random.h>
 
@@ -6,9 +6,9 @@
 
 namespace tidal::os {
 
-Incarnation draw_incarnation() {
-  Incarnation drawn{};
-  while (drawn == Incarnation{}) {
+std::uint64_t random_bits() {
+  std::uint64_t drawn = 0;
+  while (drawn == 0) {
     ensure(::getentropy(&drawn, sizeof drawn) == 0, "the kernel gave no randomness");
   }
   return drawn;
