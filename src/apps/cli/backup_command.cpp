@@ -21,9 +21,7 @@ void add_backup_command(CLI::App& app) {
       "Example: tidal backup tidal.backup\n\n"
       "Needs the site token. Exits with 1 if a turbine's setpoints are not known just now.");
   command->callback([flags] {
-    if (!gateway::back_up(flags->gateway.access(), flags->file, flags->gateway.output())) {
-      throw CLI::RuntimeError(1);
-    }
+    fail_unless(gateway::back_up(flags->gateway.access(), flags->file, flags->gateway.output()));
   });
 }
 
@@ -41,10 +39,8 @@ void add_restore_command(CLI::App& app) {
       "Example: tidal restore tidal.backup --setpoints\n\n"
       "Safe to repeat. Exits with 1 if a turbine's setpoints were not saved.");
   command->callback([flags] {
-    if (!gateway::restore(flags->gateway.access(), flags->file, flags->parts,
-                          flags->gateway.output())) {
-      throw CLI::RuntimeError(1);
-    }
+    fail_unless(gateway::restore(flags->gateway.access(), flags->file, flags->parts,
+                                 flags->gateway.output()));
   });
 }
 

@@ -132,7 +132,7 @@ void add_campaign_command(CLI::App& app) {
     name_seed_on_crash();
     const bool passed =
         chosen.count == 1 && !flags->json ? replay(*flags, chosen.first) : run_many(*flags, chosen);
-    if (!passed) throw CLI::RuntimeError(1);
+    fail_unless(passed);
   });
 }
 

@@ -1,11 +1,16 @@
 // The subcommands of `tidal`. Each only parses its flags and calls a library.
 //
-// Exit status: 0 for success, 1 for a failure (throw CLI::RuntimeError(1)), 2 for bad input.
+// Exit status: 0 for success, 1 for a failure (see `fail_unless`), 2 for bad input.
 #pragma once
 
 #include <CLI/CLI.hpp>
 
 namespace tidal {
+
+// Ends the program with status 1. What went wrong has been printed already.
+inline void fail_unless(bool succeeded) {
+  if (!succeeded) throw CLI::RuntimeError(1);
+}
 
 // Planning an array.
 void add_plan_command(CLI::App& app);

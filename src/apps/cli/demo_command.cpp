@@ -19,9 +19,7 @@ void add_fault(CLI::App& demo, const std::string& name, const std::string& targe
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App* command = demo.add_subcommand(name, description);
-  command->add_option("--" + target, flags->target, "Which one, counting from 0")
-      ->type_name("N")
-      ->check(CLI::Number.description(""))
+  add_index_option(*command, "--" + target, flags->target, "Which one, counting from 0")
       ->required();
   command->add_option("--for-ms", flags->for_ms, "Until it is undone")
       ->check(CLI::Range(DemoFault::shortest_ms, DemoFault::longest_ms))
@@ -32,7 +30,7 @@ void add_fault(CLI::App& demo, const std::string& name, const std::string& targe
     const nlohmann::json fault{{"fault", boost::replace_all_copy(name, "-", "_")},
                                {target, flags->target},
                                {"for_ms", flags->for_ms}};
-    if (!flags->gateway.open().play(fault.dump())) throw CLI::RuntimeError(1);
+    fail_unless(flags->gateway.open().play(fault.dump()));
   });
 }
 

@@ -33,7 +33,7 @@ void add_doctor_command(CLI::App& app) {
     (void)std::fputs(fmt::format("Measuring for {} s.\n", flags->seconds).c_str(), stderr);
     const Diagnosis diagnosis = examine(flags->config, flags->seconds * 1s);
     fmt::print("{}", flags->json ? diagnosis.in_json() : diagnosis.in_words());
-    if (!diagnosis.is_healthy()) throw CLI::RuntimeError(1);
+    fail_unless(diagnosis.is_healthy());
   });
 }
 

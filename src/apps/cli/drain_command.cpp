@@ -21,9 +21,8 @@ struct HostFlags {
 void add_order(CLI::App& command, bool drained) {
   const auto flags = std::make_shared<HostFlags>();
   flags->add_to(command);
-  command.callback([flags, drained] {
-    if (!flags->engineer().set_drained(flags->host, drained)) throw CLI::RuntimeError(1);
-  });
+  command.callback(
+      [flags, drained] { fail_unless(flags->engineer().set_drained(flags->host, drained)); });
 }
 
 void add_wait(CLI::App& command) {
@@ -34,7 +33,7 @@ void add_wait(CLI::App& command) {
       ->type_name("SECONDS")
       ->capture_default_str();
   command.callback([flags, timeout_s] {
-    if (!flags->engineer().await_whole(flags->host, *timeout_s * 1s)) throw CLI::RuntimeError(1);
+    fail_unless(flags->engineer().await_whole(flags->host, *timeout_s * 1s));
   });
 }
 

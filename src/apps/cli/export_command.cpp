@@ -22,7 +22,7 @@ void export_run(const std::string& run, bool json) {
                losses.files_capped);
   }
   for (const std::string& damage : losses.damage) fmt::print(stderr, "tidal: {}\n", damage);
-  if (!losses.damage.empty()) throw CLI::RuntimeError(1);
+  fail_unless(losses.damage.empty());
 }
 
 }  // namespace

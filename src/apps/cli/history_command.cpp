@@ -15,11 +15,8 @@ void add_history_command(CLI::App& app) {
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App* command = app.add_subcommand("history", "Show the array's past, or one turbine's");
-  command
-      ->add_option("--turbine", flags->turbine,
-                   "This one, with its leader changes, missed cycles, setpoints and stops")
-      ->type_name("N")
-      ->check(CLI::Number.description(""));
+  add_index_option(*command, "--turbine", flags->turbine,
+                   "This one, with its leader changes, missed cycles, setpoints and stops");
   command->add_option("--minutes", flags->minutes, "How far back")
       ->check(number_within(0.1, 60 * 24 * 31))
       ->capture_default_str();

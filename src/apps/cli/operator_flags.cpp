@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "apps/cli/commands.hpp"
 #include "gateway/terminal/login.hpp"
 
 namespace tidal {
@@ -68,10 +69,8 @@ gateway::Access GatewayFlags::access() const {
 
 void OrderFlags::add_to(CLI::App& command, Unnamed unnamed) {
   auto* choice = command.add_option_group("Turbines");
-  choice->add_option("--turbine", turbines_, "One turbine, or several like 3,4,17")
-      ->type_name("N")
+  add_index_option(*choice, "--turbine", turbines_, "One turbine, or several like 3,4,17")
       ->delimiter(',')
-      ->check(CLI::Number.description(""))
       ->allow_extra_args(false);
   choice->add_flag("--all")->description("Every turbine")->disable_flag_override();
   choice->require_option(unnamed == Unnamed::means_all ? 0 : 1, 1);
@@ -91,7 +90,7 @@ void OrderFlags::add_terms_to(CLI::App& command) {
 
 void OrderFlags::order(const Change& change) const {
   const auto seen = seen_ ? std::optional{Revision{*seen_}} : std::nullopt;
-  if (!gateway_.open().order(turbines_, change, seen)) throw CLI::RuntimeError(1);
+  fail_unless(gateway_.open().order(turbines_, change, seen));
 }
 
 CLI::Validator number_within(double low, double high) {

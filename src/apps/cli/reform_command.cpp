@@ -12,19 +12,15 @@ void add_reform_command(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
   CLI::App* command = app.add_subcommand(
       "reform", "Let a held unit go on from setpoints that may not be the newest");
-  command->add_option("--turbine", flags->turbine, "Whose unit")
-      ->type_name("N")
-      ->check(CLI::Number.description(""))
-      ->required();
+  add_index_option(*command, "--turbine", flags->turbine, "Whose unit")->required();
   command->add_option("--formation", flags->seen.formation.value, "As its hold shows")->required();
   command->add_option("--revision", flags->seen.revision.value, "Likewise")->required();
   flags->gateway.add_to(*command);
   command->footer(
       "Example: tidal reform --turbine 7 --formation 120345 --revision 18\n\n"
       "`tidal status --turbine N` shows the setpoints, and the command that takes them.");
-  command->callback([flags] {
-    if (!flags->gateway.open().reform(flags->turbine, flags->seen)) throw CLI::RuntimeError(1);
-  });
+  command->callback(
+      [flags] { fail_unless(flags->gateway.open().reform(flags->turbine, flags->seen)); });
 }
 
 }  // namespace tidal

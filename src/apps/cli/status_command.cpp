@@ -14,9 +14,7 @@ void add_status_command(CLI::App& app) {
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App* command = app.add_subcommand("status", "Show a running array, or one turbine of it");
-  command->add_option("--turbine", flags->turbine, "Show this one, with its three replicas")
-      ->type_name("N")
-      ->check(CLI::Number.description(""));
+  add_index_option(*command, "--turbine", flags->turbine, "Show this one, with its three replicas");
   command->add_flag("--cluster", flags->cluster, "Show hosts, gateways, redundancy and skew")
       ->excludes("--turbine");
   command->add_flag("--watch", flags->watch, "Show it anew twice a second, until interrupted");

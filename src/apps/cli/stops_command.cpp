@@ -13,9 +13,8 @@ void add_stops_command(CLI::App& app) {
   const auto flags = std::make_shared<Flags>();
   CLI::App* command =
       app.add_subcommand("stops", "List safe stops, or export the cycles around one");
-  auto* turbine = command->add_option("--turbine", flags->turbine, "List only this turbine's")
-                      ->type_name("N")
-                      ->check(CLI::Number.description(""));
+  auto* turbine =
+      add_index_option(*command, "--turbine", flags->turbine, "List only this turbine's");
   command->add_option("--export", flags->id, "Print this stop's cycles as CSV")
       ->type_name("ID")
       ->excludes(turbine);

@@ -34,7 +34,7 @@ void add_sweep_command(CLI::App& app) {
     sweep("kill", "Killed", lab::verb::Kill{});
     sweep("pause", "Paused", lab::verb::Pause{});
     fmt::print("{}", json->as<bool>() ? costs.dump() + '\n' : text);
-    if (!passed) throw CLI::RuntimeError(1);
+    fail_unless(passed);
   });
 }
 

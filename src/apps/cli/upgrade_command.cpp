@@ -41,10 +41,8 @@ void add_upgrade_command(CLI::App& app) {
     flags->options.patience = flags->timeout_s * 1s;
     const auto candidate =
         gateway::candidate_in(os::own_folder(), plan(read_config(flags->config).array));
-    if (!gateway::roll_out(candidate, flags->options, flags->gateway.access(),
-                           flags->gateway.output())) {
-      throw CLI::RuntimeError(1);
-    }
+    fail_unless(gateway::roll_out(candidate, flags->options, flags->gateway.access(),
+                                  flags->gateway.output()));
   });
 }
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "apps/cli/commands.hpp"
 #include "apps/cli/progress_line.hpp"
 #include "lab/picture/page.hpp"
 
@@ -29,7 +30,7 @@ void give_verdict(const std::filesystem::path& run, const lab::Report& report,
     for (const std::string& failure : failures) fmt::print("FAILED: {}\n", failure);
     fmt::print("Pictures: {}\n", (run / "report.html").string());
   }
-  if (!report.passed() || !failures.empty()) throw CLI::RuntimeError(1);
+  fail_unless(report.passed() && failures.empty());
 }
 
 }  // namespace tidal
