@@ -1,25 +1,13 @@
-// What the routes of sessions, accounts and tokens share: their fields, and the two ways in which a
-// change that has been written in the audit trail comes to its end.
+// A change to an account, a session or a token, from its entry in the audit trail to its answer. On
+// the way it may wait for a password's hash and for two disks, and it ends as refused or as done.
 #pragma once
 
 #include "gateway/accounts/passwords.hpp"
 #include "gateway/http/call.hpp"
-#include "gateway/json/fields.hpp"
 
 namespace tidal::gateway {
 
-// Strangers may send such a body, so it must be short.
-Fields account_fields(const Call& call);
-
-// These throw InputError if the field is unfit, or is missing and not optional.
-std::string take_name(Fields& fields);
-std::string take_password(Fields& fields);  // to be checked, so of any length
-std::optional<std::string> take_new_password(Fields& fields, const char* field);
-std::optional<Right> take_role(Fields& fields);
-
-bool is_account_name(std::string_view text);
-
-// Throws a 429.
+// Each throws a 429: if too many passwords are waiting to be hashed, or if `wait` is not zero.
 void require_room(const Passwords& passwords);
 void require_no_wait(Duration wait);
 

@@ -1,5 +1,7 @@
 #include "gateway/api/account_routes.hpp"
 
+#include "gateway/api/account_fields.hpp"
+
 namespace tidal::gateway {
 namespace {
 
