@@ -1,1 +1,1 @@
-tidal_library(gateway_alarms tidal_gateway_watch)
+tidal_library(gateway_alarms tidal_gateway_watch tidal_gateway_ledger)

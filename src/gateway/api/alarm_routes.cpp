@@ -7,9 +7,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr const char* ledger_kind = "alarm";
-constexpr Duration marks_kept = 90 * 24h;
-constexpr std::size_t marks_per_entry = 50;
 constexpr std::size_t longest_text = 200;
 
 AlarmQuery::Show parse_show(const std::string& word) {
@@ -21,14 +18,8 @@ AlarmQuery::Show parse_show(const std::string& word) {
 
 }  // namespace
 
-AlarmRoutes::AlarmRoutes(Router& router, Loop& loop, Ledger& ledger, const ArrayView& array,
-                         const ArrayConfig& config)
-    : loop_(loop), ledger_(ledger), array_(array), list_(book_, config) {
-  ledger.follow(ledger_kind, [this](const LedgerEntry& entry) {
-    for (const Json& json : entry.body) {
-      if (const auto mark = mark_from(json)) book_.add(*mark);
-    }
-  });
+AlarmRoutes::AlarmRoutes(Router& router, Loop& loop, const ArrayView& array, SharedAlarms& alarms)
+    : loop_(loop), array_(array), alarms_(alarms) {
   router.add("GET", "/api/v1/alarms", Right::view, &AlarmRoutes::get_alarms, this);
   router.add("POST", "/api/v1/alarms/{alarm}/acknowledge", Right::operate,
              &AlarmRoutes::post_acknowledge, this);
@@ -36,25 +27,13 @@ AlarmRoutes::AlarmRoutes(Router& router, Loop& loop, Ledger& ledger, const Array
              this);
 }
 
-// Entries are saved in order, so the last one answers for all.
-void AlarmRoutes::write(std::span<const Mark> marks, const Ledger::Settled& settled) {
-  while (!marks.empty()) {
-    Json body = Json::array();
-    for (; !marks.empty() && body.size() < marks_per_entry; marks = marks.subspan(1)) {
-      body.push_back(to_json(marks.front()));
-    }
-    ledger_.append(ledger_kind, body, marks_kept, marks.empty() ? settled : nullptr);
-  }
-  book_.refresh();
-}
-
 void AlarmRoutes::get_alarms(const Call& call) {
   const AlarmQuery query{parse_show(call.text("show").value_or("current")),
                          call.text("search").value_or(""),
                          static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(200))};
   if (query.search.size() > longest_text) throw InputError("search for 200 bytes at most");
-  book_.refresh();
-  call.respond(json_response(list_.list(query, calendar()).dump()));
+  alarms_.refresh();
+  call.respond(json_response(alarms_.list().list(query, calendar()).dump()));
 }
 
 void AlarmRoutes::post_acknowledge(const Call& call) {
@@ -92,7 +71,7 @@ void AlarmRoutes::post_shelve(const Call& call) {
   for (const Occurrence& one : alarm.occurrences) {
     marks.push_back(
         {.point = one.raised().point,
-         .cycle = book_.next_shelving_cycle(one.raised().point, now.cycle),
+         .cycle = alarms_.book().next_shelving_cycle(one.raised().point, now.cycle),
          .verb = Mark::Verb::shelve,
          .utc = now.utc,
          .until = *seconds == 0 ? Cycle{} : now.cycle + 1s * *seconds / now.cycle_length,
@@ -105,23 +84,24 @@ void AlarmRoutes::post_shelve(const Call& call) {
 }
 
 Alarm AlarmRoutes::alarm_named_in(const Call& call) {
-  book_.refresh();
-  if (auto alarm = book_.find(call.path.at("alarm"))) return std::move(*alarm);
+  alarms_.refresh();
+  if (auto alarm = alarms_.book().find(call.path.at("alarm"))) return std::move(*alarm);
   throw HttpError(HttpStatus::not_found,
                   "there is no such alarm, or more have joined it; list the alarms again");
 }
 
 void AlarmRoutes::perform(const Call& call, const Alarm& alarm, Deed deed,
                           std::vector<Mark> marks) {
-  const Json before = list_.describe(alarm, calendar());
+  const Json before = alarms_.list().describe(alarm, calendar());
   deed.subject = "alarm " + alarm.id;
   deed.turbines = before["turbines"].get<std::vector<TurbineId>>();
   deed.before = {{"state", before["state"]}, {"shelved", before.contains("shelved")}};
   call.audit(std::move(deed), [this, alarm, marks = std::move(marks),
                                respond = call.respond](const AuditTrail::Conclude& conclude) {
-    write(marks, [this, alarm, respond, conclude](LedgerReceipt receipt) {
+    alarms_.write(marks, [this, alarm, respond, conclude](LedgerReceipt receipt) {
       conclude({receipt.saved ? "saved" : "done"});
-      const Json after = list_.describe(book_.find(alarm.id).value_or(alarm), calendar());
+      const Json after =
+          alarms_.list().describe(alarms_.book().find(alarm.id).value_or(alarm), calendar());
       respond(json_response(with_receipt(after, receipt).dump()));
     });
   });

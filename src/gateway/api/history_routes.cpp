@@ -5,14 +5,9 @@
 #include <charconv>
 
 #include "gateway/history/recordings.hpp"
-#include "gateway/storage/complain.hpp"
 
 namespace tidal::gateway {
 namespace {
-
-// Readers can fill only part of the queue, so they cannot make a gap.
-constexpr std::size_t most_jobs_to_read = 100;
-constexpr std::size_t most_jobs = 200;
 
 constexpr std::int64_t longest_span_s = 10LL * 366 * 86'400;
 constexpr std::int64_t latest_utc_ms = 10'000'000'000'000;
@@ -35,30 +30,14 @@ HttpResponse no_such_stop() {
 }  // namespace
 
 HistoryRoutes::HistoryRoutes(Router& router, Loop& loop, const ArrayView& array,
-                             const std::filesystem::path& folder)
-    : loop_(loop),
-      array_(array),
-      history_(folder.empty() ? folder : folder / "history.db"),
-      worker_(loop) {
+                             Historian& historian)
+    : loop_(loop), array_(array), historian_(historian) {
   router.add("GET", "/api/v1/history", Right::view, &HistoryRoutes::get_history, this);
   router.add("GET", "/api/v1/turbines/{turbine}/history", Right::view, &HistoryRoutes::get_history,
              this);
   router.add("GET", "/api/v1/stops", Right::view, &HistoryRoutes::get_stops, this);
   router.add("GET", "/api/v1/stops/{stop}", Right::view, &HistoryRoutes::get_stop, this);
   router.add("GET", "/api/v1/time", Right::view, &HistoryRoutes::get_time, this);
-}
-
-void HistoryRoutes::record(Chapter chapter) {
-  if (worker_.backlog() >= most_jobs) {
-    is_failing_ = true;
-    return;
-  }
-  worker_.run([this, chapter = std::move(
-                         chapter)]() mutable { return history_.record(std::move(chapter)); },
-              [this](bool has_written) { is_failing_ = is_failing_ && !has_written; },
-              [this](const std::string& why) {
-                if (!std::exchange(is_failing_, true)) complain("history is failing: " + why);
-              });
 }
 
 void HistoryRoutes::get_history(const Call& call) {
@@ -74,13 +53,15 @@ void HistoryRoutes::get_history(const Call& call) {
   if (call.path.contains("turbine")) {
     query.turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
   }
-  answer(call, [this, query, now] { return json_response(history_.history(query, now).dump()); });
+  answer(call, [query, now](History& history) {
+    return json_response(history.history(query, now).dump());
+  });
 }
 
 void HistoryRoutes::get_stops(const Call& call) {
   const std::optional<TurbineId> turbine{call.number("turbine", 0, array_.turbines() - 1)};
-  answer(call, [this, turbine, now = calendar()] {
-    return json_response(history_.stops(turbine, now).dump());
+  answer(call, [turbine, now = calendar()](History& history) {
+    return json_response(history.stops(turbine, now).dump());
   });
 }
 
@@ -89,8 +70,8 @@ void HistoryRoutes::get_stop(const Call& call) {
   if (format != "json" && format != "csv") throw InputError("format must be json or csv");
   const auto id = parse_stop(call.path.at("stop"));
   if (!id) return call.respond(no_such_stop());
-  answer(call, [this, id = *id, format, now = calendar()] {
-    const History::Json stop = history_.stop(id.first, id.second, now);
+  answer(call, [id = *id, format, now = calendar()](History& history) {
+    const History::Json stop = history.stop(id.first, id.second, now);
     if (stop.is_null()) return no_such_stop();
     if (format == "json") return json_response(stop.dump());
     return text_response("text/csv", recording_csv(stop["cycles"]));
@@ -105,14 +86,16 @@ void HistoryRoutes::get_time(const Call& call) {
   const std::int64_t present = now.cycle - Cycle{};
   const Cycle cycle =
       Cycle{} + call.number("cycle", 0, horizon / now.cycle_length).value_or(present);
-  answer(call, [this, cycle, now] { return json_response(history_.time_of(cycle, now).dump()); });
+  answer(call, [cycle, now](History& history) {
+    return json_response(history.time_of(cycle, now).dump());
+  });
 }
 
-void HistoryRoutes::answer(const Call& call, std::function<HttpResponse()> read) {
-  if (worker_.backlog() >= most_jobs_to_read) {
+void HistoryRoutes::answer(const Call& call, std::function<HttpResponse(History&)> read) {
+  if (!historian_.has_room_to_read()) {
     throw HttpError(HttpStatus::service_unavailable, "history is busy; try another gateway");
   }
-  worker_.run(std::move(read), call.respond, [respond = call.respond](const std::string& why) {
+  historian_.read(std::move(read), call.respond, [respond = call.respond](const std::string& why) {
     respond(problem_response(HttpStatus::service_unavailable,
                              fmt::format("cannot read history ({}); try another gateway", why)));
   });

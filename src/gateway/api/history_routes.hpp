@@ -1,20 +1,14 @@
-// Keeps history and answers from it, on a thread of its own: a slow, full or broken disk costs
-// history, and nothing else.
+// The routes that look back: at trends and events, at safe stops, and at when a cycle was.
 #pragma once
 
-#include "gateway/history/history.hpp"
+#include "gateway/history/historian.hpp"
 #include "gateway/http/router.hpp"
-#include "gateway/storage/worker.hpp"
 
 namespace tidal::gateway {
 
 class HistoryRoutes {
  public:
-  HistoryRoutes(Router& router, Loop& loop, const ArrayView& array,
-                const std::filesystem::path& folder);
-
-  void record(Chapter chapter);
-  [[nodiscard]] bool is_failing() const { return is_failing_; }
+  HistoryRoutes(Router& router, Loop& loop, const ArrayView& array, Historian& historian);
 
  private:
   void get_history(const Call& call);
@@ -23,13 +17,11 @@ class HistoryRoutes {
   void get_time(const Call& call);
 
   [[nodiscard]] Calendar calendar() const { return array_.calendar(loop_.now(), loop_.utc()); }
-  void answer(const Call& call, std::function<HttpResponse()> read);
+  void answer(const Call& call, std::function<HttpResponse(History&)> read);
 
   Loop& loop_;
   const ArrayView& array_;
-  bool is_failing_ = false;
-  History history_;
-  Worker worker_;
+  Historian& historian_;
 };
 
 }  // namespace tidal::gateway

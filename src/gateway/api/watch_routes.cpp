@@ -18,9 +18,11 @@ WatchRoutes::WatchRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& l
       index_(place.index),
       schedule_(place.schedule),
       cluster_(schedule_),
-      alarms_(router, loop, ledger, array_, schedule_.config),
+      alarms_(ledger, schedule_.config),
       lookout_(schedule_, alarms_.book()),
-      history_(router, loop, array_, place.folder) {
+      historian_(loop, place.folder),
+      alarm_routes_(router, loop, array_, alarms_),
+      history_routes_(router, loop, array_, historian_) {
   gateway.set_listener(std::bind_front(&WatchRoutes::hear, this));
   router.add({"GET", "/api/v1/stream", Right::view,
               [this](const Call& call) { call.respond(stream_response(stream_)); }});
@@ -37,8 +39,8 @@ void WatchRoutes::advance() {
   Chapter chapter = chronicle_.take(seen);
   alarms_.refresh();
   for (const auto& [turbine, latch] : chapter.stops) lookout_.hear_of_stop(turbine, latch);
-  alarms_.write(lookout_.review(seen, gateway_states(), history_.is_failing()));
-  history_.record(std::move(chapter));
+  alarms_.write(lookout_.review(seen, gateway_states(), historian_.is_failing()));
+  historian_.record(std::move(chapter));
   if (stream_.readers() == 0) return;
   const std::string counts = alarms_.list().counts(seen.calendar).dump();
   stream_.publish(event_frame("frame", frame_json(seen, counts)));

@@ -38,10 +38,13 @@ class WatchRoutes {
   LocalTime survey_due_;
   Broadcast stream_;
   Cluster cluster_;
-  AlarmRoutes alarms_;
+  SharedAlarms alarms_;
   Lookout lookout_;
   Chronicle chronicle_;
-  HistoryRoutes history_;
+  Historian historian_;
+
+  AlarmRoutes alarm_routes_;
+  HistoryRoutes history_routes_;
 };
 
 }  // namespace tidal::gateway

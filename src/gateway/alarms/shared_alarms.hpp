@@ -1,0 +1,28 @@
+// The alarm book, kept in the ledger: an alarm raised while a gateway was down is there when it
+// returns, and what an operator does through one gateway shows at all of them.
+#pragma once
+
+#include "gateway/alarms/alarm_list.hpp"
+#include "gateway/ledger/ledger.hpp"
+
+namespace tidal::gateway {
+
+class SharedAlarms {
+ public:
+  SharedAlarms(Ledger& ledger, const ArrayConfig& config);
+
+  // Takes in all that the ledger has brought.
+  void refresh() { book_.refresh(); }
+
+  void write(std::span<const Mark> marks, const Ledger::Settled& settled = {});
+
+  [[nodiscard]] const AlarmBook& book() const { return book_; }
+  [[nodiscard]] const AlarmList& list() const { return list_; }
+
+ private:
+  Ledger& ledger_;
+  AlarmBook book_;
+  AlarmList list_;
+};
+
+}  // namespace tidal::gateway
