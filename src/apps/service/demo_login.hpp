@@ -15,8 +15,7 @@ struct DemoLogin {
   std::string password;
 };
 
-// Makes the account, or resets it if it was given another password. None if the gateways cannot
-// yet.
+// Makes the account, or resets it if it has another password. None if no gateway is ready for that.
 std::optional<DemoLogin> provide_login(const gateway::Access& access,
                                        const std::filesystem::path& folder);
 

@@ -34,7 +34,7 @@ Right right_in(const Json& role) { return named(role.get<std::string>(), Right::
 Credentials::Credentials(Loop& loop, Ledger& ledger, std::string_view site_token)
     : loop_(loop), ledger_(ledger), site_token_hash_(digest_of(site_token)) {
   if (site_token.empty()) throw InputError("the site token is empty; put a secret in its file");
-  // It owns the tokens that are made with it, so they end when it is replaced.
+  // The site token has an account of its own, so tokens made with it end when it is replaced.
   const std::string id = digest_of(site_token_hash_).substr(0, id_digits);
   accounts_[id] = {.id = id, .name = site_name, .right = Right::engineer};
   ledger.follow("account", std::bind_front(&Credentials::fold_account, this));

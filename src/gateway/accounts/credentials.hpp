@@ -20,8 +20,8 @@ struct Account {
   UtcTime made;
   Right right = Right::none;
   std::string password_hash;
-  std::string spared_session;  // the one that set that password
-  LedgerStamp made_as, right_as, password_as;
+  std::string spared_session;                  // the one that set that password
+  LedgerStamp made_as, right_as, password_as;  // of the entries that set each
 };
 
 // A session, or a token.
@@ -45,7 +45,7 @@ class Credentials {
   // A stranger, if the secret is not good now.
   [[nodiscard]] Caller identify(std::string_view secret) const;
 
-  // Until it is, only the site token is good.
+  // Whether the ledger has caught up with the others. Until then, only the site token is good.
   [[nodiscard]] bool is_current() const { return ledger_.is_current(); }
 
   // Grows with every change.

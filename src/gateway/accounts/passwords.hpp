@@ -6,7 +6,7 @@
 
 namespace tidal::gateway {
 
-// The least is for tests that hash thousands.
+// `least` is for tests, which hash thousands of passwords.
 enum class HashCost : std::uint8_t { full, least };
 
 class Passwords {

@@ -1,4 +1,5 @@
-// Lets each key have a burst of turns, and after that one in each period.
+// Slows down whoever does something too often, such as guessing at a password. Each key may have a
+// burst of turns, and after that one in each period.
 #pragma once
 
 #include <algorithm>

@@ -157,6 +157,7 @@ const Mark* AlarmBook::shelf_of(const Alarm& alarm, const Calendar& now) const {
 
 std::uint64_t AlarmBook::version(const Calendar& now) const {
   const auto has_run_out = [&](const auto& shelf) { return !is_in_force(shelf.second, now); };
+  // A shelving runs out with no new mark, so the number that have is part of the version.
   return changes_ << 20U | static_cast<std::uint64_t>(std::ranges::count_if(shelves_, has_run_out));
 }
 

@@ -27,7 +27,7 @@ struct Occurrence {
 
 // What an operator sees: one occurrence, or a flood of one kind that came together.
 struct Alarm {
-  std::string id;  // a flood's tells its size, so nobody acknowledges more than they have seen
+  std::string id;  // has a flood's size in it, so nobody acknowledges more than they have seen
   std::vector<Occurrence> occurrences;
 
   [[nodiscard]] const Mark& raised() const { return occurrences.front().raised(); }

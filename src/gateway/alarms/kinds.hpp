@@ -42,7 +42,7 @@ struct AlarmTraits {
   std::string_view advice;
 };
 
-// So that a flapping host stays one alarm.
+// How long all must be well before an alarm clears, so that a flapping host stays one alarm.
 inline constexpr Duration alarm_off_delay = 5s;
 
 inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({

@@ -7,7 +7,7 @@ namespace {
 
 Opinion abnormal_if(bool is_wrong) { return is_wrong ? Opinion::abnormal : Opinion::normal; }
 
-// For what has an alarm of its own whenever it is part of something larger.
+// A fault that a larger one explains raises no alarm: the larger has its own.
 Opinion unless(bool is_explained, Opinion opinion) {
   return is_explained && opinion == Opinion::abnormal ? Opinion::unknown : opinion;
 }

@@ -116,7 +116,7 @@ void AccountRoutes::add_token(const Call& call) {
   const Right right = take_role(fields).value_or(caller.right);
   const int days = fields.integer("days", 1, most_token_days).value_or(usual_token_days);
   fields.expect_no_more();
-  // Or whoever stole one could outlast its revocation.
+  // If a token could make another, a thief could keep access after the stolen one was revoked.
   if (!caller.token_name.empty()) throw HttpError(HttpStatus::forbidden, "a token cannot make one");
   if (right > caller.right) throw HttpError(HttpStatus::forbidden, "that role is above your own");
   require_no_wait(tokens_made_.wait(caller.name, call.now));

@@ -12,6 +12,7 @@ namespace {
 constexpr std::int64_t longest_span_s = 10LL * 366 * 86'400;
 constexpr std::int64_t latest_utc_ms = 10'000'000'000'000;
 
+// An id like 7-51234 is a turbine, and the cycle in which it stopped.
 std::optional<std::pair<TurbineId, Cycle>> parse_stop(std::string_view id) {
   const char* end = id.data() + id.size();
   std::pair<TurbineId, Cycle> stop;

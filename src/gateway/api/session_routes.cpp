@@ -88,7 +88,7 @@ void SessionRoutes::prove(const Call& call, const char* action, const std::strin
 
   const Account* known = credentials_.account_named(name);
   const std::string hash = known != nullptr ? known->password_hash : "";
-  // In a session, 401 would mean that it is over.
+  // One who is logged in gets 403 for a wrong password, as 401 would say that the session is over.
   const HttpStatus refusal = call.request.target.starts_with("/api/v1/session/")
                                  ? HttpStatus::forbidden
                                  : HttpStatus::unauthorized;

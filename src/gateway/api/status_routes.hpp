@@ -19,6 +19,7 @@ class StatusRoutes {
 
   const ArrayView& array_;
   std::span<const UnitPlan> units_;
+  // The last answer to /status, which all readers share until it is old or a setpoint changes.
   HttpResponse status_;
   LocalTime status_written_;
   std::uint64_t status_editions_ = 0;  // heard by then

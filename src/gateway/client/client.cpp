@@ -111,7 +111,7 @@ class Client::Engine {
     co_return last;
   }
 
-  // It is not hedged, so a call that is finds out first which gateway is awake.
+  // This must not go to two gateways at once, so a harmless call first finds one that is awake.
   awaitable<Reply> send(std::string method, std::string path, std::string body) {
     co_await call("/healthz", {});
     const std::int64_t patience = send_patience / cycles_.length;

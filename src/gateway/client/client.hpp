@@ -52,7 +52,7 @@ class Client {
   Reply set_drained(HostId host, bool drained);
   Reply get(std::string path);
   Reply post(std::string path, std::string json);  // only for what is safe to repeat
-  Reply send(std::string method, std::string path, std::string json = {});  // for what is not
+  Reply send(std::string method, std::string path, std::string json = {});  // asks one at a time
   std::optional<Summary> summary();  // none if no gateway gave one
   std::vector<Latch> latches();      // by turbine; empty if no gateway gave them
 

@@ -48,8 +48,7 @@ struct DrainLetter {
 
 class Drainer {
  public:
-  // Drains one host's replicas, or else undrains them. It finishes within some three hundred
-  // cycles.
+  // Drains one host's replicas, or else undrains them, within some three hundred cycles.
   DrainTicket begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now);
 
   // What to send now.

@@ -1,4 +1,5 @@
-// Safe stops, and the cycles around them.
+// The flight recorder. After a safe stop a turbine sends what it measured and was commanded in the
+// cycles around it, one Moment at a time. Here those are stored, and put together again.
 #pragma once
 
 #include <nlohmann/json.hpp>

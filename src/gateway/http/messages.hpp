@@ -1,4 +1,5 @@
-// HTTP as the routes see it, with no socket behind it.
+// Requests and responses with no socket behind them, so that HTTP clients, Modbus writes and tests
+// all reach the routes in the same way.
 #pragma once
 
 #include <functional>

@@ -79,7 +79,7 @@ class Router {
   LocalTime readers_checked_;
   std::uint64_t version_checked_ = 0;
 
-  // Or anyone could fill the trail, and push out what matters.
+  // Refusals are noted at a bounded rate, or anyone could fill the trail and push out what matters.
   Throttle refusals_by_caller_{20, 1s};
   Throttle refusals_of_strangers_{200, 1s};
   std::size_t refusals_unnoted_ = 0;

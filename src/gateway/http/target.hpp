@@ -1,4 +1,4 @@
-// The path and the query of a request's target.
+// Takes apart the target of a request, such as /api/v1/turbines/7/history?last_s=60.
 #pragma once
 
 #include "gateway/http/call.hpp"

@@ -20,7 +20,7 @@ struct BuildFacts {
   std::string law;
 };
 
-// All but the first and the last count replicas.
+// The numbers count the host's replicas.
 struct HostFacts {
   HostId host = 0;
   int replicas = 0;

@@ -1,4 +1,5 @@
-// A build that is meant to run on an array, and whether it can. wire/build.hpp has the rule.
+// A build that is meant to replace the one that runs. During an upgrade the two serve side by side,
+// so it is judged before anything is stopped. wire/build.hpp has the rule.
 #pragma once
 
 #include <filesystem>

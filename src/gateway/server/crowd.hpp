@@ -1,4 +1,7 @@
 // The connections of one listening socket, and which of them must go when there are too many.
+//
+// Anyone can open connections, so the loser is whoever holds the most, and of those the one that
+// has been quiet longest. A flood from one address then pushes out only itself.
 #pragma once
 
 #include <boost/asio/awaitable.hpp>
@@ -26,7 +29,7 @@ class Crowd {
     friend auto operator<=>(const Owner&, const Owner&) = default;
   };
 
-  using ByOwner = std::map<Owner, std::map<std::uint64_t, Socket*>>;  // each's by their last turn
+  using ByOwner = std::map<Owner, std::map<std::uint64_t, Socket*>>;  // sockets by last turn
 
  public:
   class Member {
@@ -44,15 +47,15 @@ class Crowd {
    private:
     void leave();
 
-    std::shared_ptr<ByOwner>
-        by_owner_;  // which a suspended coroutine may hold past the crowd's end
+    // Shared, because a suspended coroutine may hold a member past the end of its crowd.
+    std::shared_ptr<ByOwner> by_owner_;
     Socket& socket_;
     std::string address_;
     Owner owner_;
     std::uint64_t turn_ = 0;
   };
 
-  // For ever. `attend` must make a Member of each socket.
+  // Accepts for ever, keeping `most` at a time. `attend` must make a Member of each socket.
   boost::asio::awaitable<void> accept(boost::asio::ip::tcp::acceptor& acceptor, std::size_t most,
                                       std::function<boost::asio::awaitable<void>(Socket)> attend);
 

@@ -1,6 +1,5 @@
-// Messages between gateways, and their replies. The link is TLS 1.3 under a key that is derived
-// from the site token, so it needs no certificates, and on loopback it is the same as anywhere
-// else.
+// Messages between gateways, and their replies. The link is TLS 1.3 under a key derived from the
+// site token, so it needs no certificates, and is the same on loopback as anywhere else.
 #pragma once
 
 #include <boost/asio/io_context.hpp>

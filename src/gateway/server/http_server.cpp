@@ -75,7 +75,7 @@ http::response<http::span_body<const char>> message_of(const HttpResponse& respo
 
 template <typename Stream>
 asio::awaitable<void> relay(Subscription& events, Stream& stream, Duration patience) {
-  // Or the kernel would hold seconds of old frames for a slow reader, who should skip them.
+  // Without this the kernel would hold seconds of old frames for a slow reader to wade through.
   using UnsentBytes = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>;
   error_code error;
   get_lowest_layer(stream).socket().set_option(UnsentBytes{16 * 1024}, error);

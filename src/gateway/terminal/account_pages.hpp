@@ -1,4 +1,5 @@
-// Sessions, accounts, tokens and the audit trail, as text.
+// The gateway's answers about sessions, accounts, tokens and the audit trail, as text for a
+// terminal.
 #pragma once
 
 #include <string>

@@ -7,7 +7,7 @@
 
 namespace tidal::os {
 
-// A later one outweighs an earlier one, so what is proved outweighs what is only claimed.
+// In rising order of weight, so that a signed answer outweighs one that anybody could have sent.
 enum class Stance : std::uint8_t { silent, other_keys, other_build, other_schedule, agrees };
 
 // What was heard from a part that one of the caller's nodes has a link to.
