@@ -22,13 +22,11 @@ class OrderRoutes {
   void post_order(const std::string& action, const Submission& submission, const Call& call);
   void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
                  const Respond& respond, const AuditTrail::Conclude& conclude);
-  void submit(Submission submission, Idempotency::Done done);
   void post_reform(const Call& call);
 
   Gateway& gateway_;
-  Loop& loop_;
+  Dispatcher dispatcher_;
   Idempotency idempotency_;
-  std::map<Ticket, Idempotency::Done> waiting_;
   OutcomeCounts outcomes_{};
 };
 

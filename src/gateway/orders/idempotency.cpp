@@ -55,8 +55,8 @@ std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submi
   return KeyedCall{hash_of_text(call.caller.name + '\n' + key), hash_of_text(to_json(submission))};
 }
 
-Idempotency::Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Send send)
-    : loop_(loop), ledger_(ledger), book_(std::move(book)), send_(std::move(send)) {
+Idempotency::Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Dispatcher& dispatcher)
+    : loop_(loop), ledger_(ledger), book_(std::move(book)), dispatcher_(dispatcher) {
   ledger.follow("claim", [this](const LedgerEntry& entry) {
     book_.hear(claim_from(entry.body), loop_.now());
   });
@@ -89,7 +89,7 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
 
   // A stop waits for no ledger. To stop a turbine twice is the lesser harm.
   if (is_stop(submission.change)) {
-    if (claim == nullptr) return send_(submission, done);
+    if (claim == nullptr) return dispatcher_.submit(submission, done);
     ledger_.append("claim", json_of(*claim), key_lifetime);
     return send(call, submission, true, done);
   }
@@ -106,7 +106,7 @@ void Idempotency::send(const KeyedCall& call, const Submission& submission, bool
                        const Done& done) {
   const std::optional<Submission> labelled = book_.labelled(submission, call.key, first_attempt);
   if (!labelled) return done(unchecked(submission));
-  send_(*labelled, [this, call, done](Result result) {
+  dispatcher_.submit(*labelled, [this, call, done](Result result) {
     book_.doubt_refusals(result, call.key);
     if (result.count(RequestOutcome::unknown) == 0) {
       const Json answer{

@@ -3,11 +3,11 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <map>
 
 #include "gateway/core/key_book.hpp"
 #include "gateway/http/call.hpp"
+#include "gateway/orders/dispatcher.hpp"
 
 namespace tidal::gateway {
 
@@ -22,10 +22,9 @@ std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submi
 
 class Idempotency {
  public:
-  using Done = std::function<void(Result)>;
-  using Send = std::function<void(Submission, Done)>;
+  using Done = Dispatcher::Done;
 
-  Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Send send);
+  Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Dispatcher& dispatcher);
 
   void advance();
 
@@ -43,7 +42,7 @@ class Idempotency {
   Loop& loop_;
   Ledger& ledger_;
   KeyBook book_;
-  Send send_;
+  Dispatcher& dispatcher_;
   std::map<RequestId, HttpResponse> answers_;
   std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
   std::size_t answer_bytes_ = 0;

@@ -1,0 +1,56 @@
+#include "gateway/orders/deeds.hpp"
+
+#include "gateway/json/requests.hpp"
+#include "gateway/json/results.hpp"
+#include "gateway/json/values.hpp"
+#include "unit/order_book.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+// One value if all are alike, or else the list, which is in the order of the deed's turbines.
+Json shortened(const Json& list) {
+  const bool alike = std::ranges::all_of(list, [&](const Json& each) { return each == list[0]; });
+  return alike ? list[0] : list;
+}
+
+}  // namespace
+
+Deed deed_of(const std::string& action, const Submission& submission, const ArrayView& array,
+             LocalTime now) {
+  Json before;
+  for (const TurbineId turbine : submission.turbines) {
+    const TurbineView view = array.turbine(turbine, now);
+    const bool is_known = view.condition != Condition::stale;
+    before.push_back(is_known ? values_json(view.newest.setpoints, submission.change) : Json{});
+  }
+  return {.action = action,
+          .turbines = submission.turbines,
+          .before = shortened(before),
+          .after = values_json(submission.change),
+          .is_stop = is_stop(submission.change)};
+}
+
+Conclusion conclusion_of(const Result& result) {
+  Conclusion conclusion{.outcome = result.count(RequestOutcome::unknown) > 0 ? "unknown"
+                                   : result.succeeded()                      ? "saved"
+                                                                             : "refused",
+                        .detail = "request " + to_text(result.id) + ": " + describe(result)};
+  std::vector<TurbineId> saved;
+  Json before;
+  for (const TurbineResult& one : result.turbines) {
+    before.push_back(one.before ? values_json(*one.before, result.change) : Json{});
+    if (one.outcome != RequestOutcome::saved) continue;
+    saved.push_back(one.turbine);
+    if (conclusion.cycle == Cycle{} || one.start < conclusion.cycle) conclusion.cycle = one.start;
+  }
+  if (!saved.empty() && saved.size() < result.turbines.size()) {
+    conclusion.detail += "; saved at " + Json(saved).dump();
+  }
+  conclusion.before = shortened(before);
+  return conclusion;
+}
+
+}  // namespace tidal::gateway
