@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "gateway/json/parsed.hpp"
+#include "gateway/ledger/audit_search.hpp"
 #include "schedule/address.hpp"
 
 namespace tidal::gateway {
