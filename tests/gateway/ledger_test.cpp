@@ -121,8 +121,8 @@ TEST_F(TwoGateways, HonourOnlyTheSiteTokenUntilCaughtUpOrTrusted) {
   fs::remove_all(folder(1));
   fs::rename(folders / "old", folder(1));
   start(1, /*waits=*/false);
-  ASSERT_EQ(trail(1, "action=token.add").size(), 1);
   pass(3s);
+  EXPECT_EQ(call(1, "GET", "audit").status, 503);
   EXPECT_EQ(status_with(1, token["token"]), 503);
   EXPECT_EQ(call(1, "POST", "session", {{"name", "ada"}, {"password", password}}, "").status, 503);
   EXPECT_GT(order(1, {{"turbines", {1}}, {"run", false}}), 0);
@@ -130,9 +130,16 @@ TEST_F(TwoGateways, HonourOnlyTheSiteTokenUntilCaughtUpOrTrusted) {
   EXPECT_EQ(call(1, "POST", "trust", {}, token["token"]).status, 503);
   EXPECT_EQ(call(1, "POST", "trust").status, 200);
   EXPECT_EQ(status_with(1, token["token"]), 200);
+  ASSERT_TRUE(until([&] { return is_current(1); }));
+  EXPECT_EQ(trail(1, "action=token.add").size(), 1);
   EXPECT_EQ(trail(1, "action=trust&outcome=done").size(), 1);
   start(0);
   EXPECT_TRUE(until([&] { return status_with(1, token["token"]) == 401; }));
+}
+
+TEST_F(TwoGateways, TrustADiskOnNoEngineersWord) {
+  add_account(0, "eve", "engineer");
+  EXPECT_EQ(call(0, "POST", "trust", {}, log_in(0, "eve")).status, 403);
 }
 
 TEST_F(TwoGateways, SetADamagedFileAsideAndFetchItAgain) {
@@ -189,11 +196,13 @@ TEST_F(TwoGateways, WorkWithFullDisksAndWriteItAllLater) {
   const std::size_t stops = order(0, {{"turbines", {1}}, {"run", false}});
   pass(3s);
   const bool says_so = until([&] { return call(0, "GET", "gateways").body["disk"] == "failing"; });
+  const unsigned trail_status = call(0, "GET", "audit").status;
   full_disk.reset();
   testing::internal::GetCapturedStderr();
 
   EXPECT_GT(stops, 0);
   EXPECT_TRUE(says_so);
+  EXPECT_EQ(trail_status, 503);
   EXPECT_EQ(revoked->body["outcome"], "memory_only");
   EXPECT_EQ(status_with(1, token["token"]), 401);
   pass(1s);
@@ -283,7 +292,7 @@ TEST_F(ThreeGateways, DoNotTakeEachOthersWordWhenBothWereAway) {
   kill(0);
   start(1, /*waits=*/false);
   start(2, /*waits=*/false);
-  trail(1, "");
+  ASSERT_TRUE(until([&] { return call(1, "GET", "gateways").body["gateways"][2]["in_touch"]; }));
   pass(3s);
   EXPECT_EQ(status_with(1, token["token"]), 503);
   start(0);

@@ -142,7 +142,7 @@ void add_account_verbs(CLI::App& account) {
                    {{"password", gateway::read_password(flags.password_file, "Password: ")},
                     {"new_password", gateway::read_new_password(flags.new_password_file)}});
       });
-  Verb{account, "trust", "Have a gateway that cannot catch up honour the accounts on its own disk"}
+  Verb{account, "trust", "Have a gateway that cannot catch up go by its own disk"}
       .explained(
           "A gateway that starts while no other answers honours only the site token, because "
           "its disk may lack a revocation. If the others will be down for long, run this "

@@ -17,14 +17,30 @@ using Position = LedgerFile::Position;
 // The thread that reads a ledger's file is the one that writes it.
 constexpr std::size_t longest_queue = 8;
 
-// `job` makes the JSON to answer with.
+HttpError catching_up() {
+  return {HttpStatus::service_unavailable,
+          "this gateway's copy may lack entries until it has caught up and checked its disk; try "
+          "another, or if none is left see `tidal account trust --help`",
+          1s};
+}
+
+void require_site_token(const Call& call) {
+  if (call.caller.credential.empty()) return;
+  throw HttpError(HttpStatus::forbidden, "this needs the site token");
+}
+
+// `job` makes the JSON to answer with. The file may be begun anew while it waits for its turn.
 template <typename Job>
 void answer_from_file(Ledger& ledger, const Call& call, Job job) {
+  if (!ledger.is_whole()) throw catching_up();
   if (ledger.archive().backlog() >= longest_queue) {
     throw HttpError(HttpStatus::too_many_requests, "the disk is busy; try again shortly", 1s);
   }
   ledger.archive().read(
-      [job](LedgerFile& file) { return json_response(job(file).dump()); }, call.respond,
+      [job](LedgerFile& file) { return json_response(job(file).dump()); },
+      [&ledger, respond = call.respond](const HttpResponse& response) {
+        respond(ledger.is_whole() ? response : catching_up().response());
+      },
       [respond = call.respond](const std::string& why) {
         respond(problem_response(HttpStatus::service_unavailable, why + "; try another gateway"));
       });
@@ -51,9 +67,9 @@ AuditQuery query_in(const Call& call) {
 
 }  // namespace
 
-LedgerRoutes::LedgerRoutes(Router& router, Ledger& ledger, Ledger& audit_ledger,
-                           std::span<const GatewayConfig> gateways, std::uint16_t own_index)
-    : ledger_(ledger), audit_ledger_(audit_ledger), gateways_(gateways), own_index_(own_index) {
+LedgerRoutes::LedgerRoutes(Router& router, Ledgers ledgers, std::span<const GatewayConfig> gateways,
+                           std::uint16_t own_index)
+    : ledgers_(ledgers), gateways_(gateways), own_index_(own_index) {
   router.add("GET", "/api/v1/gateways", Right::none, &LedgerRoutes::get_gateways, this);
   router.add("POST", "/api/v1/trust", Right::engineer, &LedgerRoutes::trust_disk, this);
   router.add("GET", "/api/v1/audit", Right::view, &LedgerRoutes::get_audit, this);
@@ -63,30 +79,43 @@ LedgerRoutes::LedgerRoutes(Router& router, Ledger& ledger, Ledger& audit_ledger,
 }
 
 void LedgerRoutes::get_gateways(const Call& call) {
+  const auto all = ledgers_.all();
   Json list;
   for (std::uint16_t index = 0; index < static_cast<std::uint16_t>(gateways_.size()); ++index) {
     list.push_back({{"url", url_of(gateways_[index])},
                     {"this", index == own_index_},
-                    {"in_touch", ledger_.is_in_touch(index)}});
+                    {"in_touch", std::ranges::all_of(all, [&](const Ledger* ledger) {
+                       return ledger->is_in_touch(index);
+                     })}});
   }
-  const bool is_failing = ledger_.archive().is_failing() || audit_ledger_.archive().is_failing();
+  const bool is_failing =
+      std::ranges::any_of(all, [](Ledger* ledger) { return ledger->archive().is_failing(); });
+  const bool is_whole = std::ranges::all_of(all, &Ledger::is_whole);
   call.respond(json_response(Json{{"gateways", list},
-                                  {"ledger", ledger_.is_current() ? "current" : "catching_up"},
+                                  {"ledger", is_whole ? "current" : "catching_up"},
                                   {"disk", is_failing ? "failing" : "ok"}}
                                  .dump()));
 }
 
 void LedgerRoutes::trust_disk(const Call& call) {
-  // Not before the disk has been read, or is known to be unreadable.
-  const auto trust = [this, respond = call.respond](const auto&...) {
-    ledger_.assume_current();
-    respond(json_response(R"({"ledger":"current"})"));
-  };
-  ledger_.archive().read([](LedgerFile&) {}, trust, trust);
+  require_site_token(call);
+  const auto untrusted = std::make_shared<std::size_t>(ledgers_.all().size());
+  for (Ledger* ledger : ledgers_.all()) {
+    // Not before its file has been read, or is known to be unreadable.
+    const auto trust = [=, respond = call.respond](const auto&...) {
+      ledger->assume_current();
+      if (--*untrusted == 0) respond(json_response(R"({"ledger":"current"})"));
+    };
+    ledger->archive().read([](LedgerFile&) {}, trust, trust);
+  }
 }
 
 void LedgerRoutes::get_audit(const Call& call) {
-  answer_from_file(audit_ledger_, call, [query = query_in(call)](LedgerFile& file) {
+  if (ledgers_.audit.archive().is_failing()) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway's disk is failing, and lacks the newest entries; try another");
+  }
+  answer_from_file(ledgers_.audit, call, [query = query_in(call)](LedgerFile& file) {
     AuditPage page = search_trail(file, query);
     Json answer{{"entries", std::move(page.entries)}};
     if (const auto& next = page.next) {
@@ -97,12 +126,8 @@ void LedgerRoutes::get_audit(const Call& call) {
 }
 
 void LedgerRoutes::get_stretch(const Call& call) {
-  Ledger& ledger = ledger_in(call);
-  if (!ledger.is_current()) {
-    throw HttpError(HttpStatus::service_unavailable, "this gateway is catching up; try later", 1s);
-  }
   answer_from_file(
-      ledger, call,
+      ledger_in(call), call,
       [life = call.number("life"), after = call.number("after").value_or(0)](LedgerFile& file) {
         return life ? Json(file.read(*life, after)) : Json(file.marks());
       });
@@ -125,12 +150,10 @@ void LedgerRoutes::take_stretch(const Call& call) {
 
 // Reading one shows every password's hash, and writing one can forge anything.
 Ledger& LedgerRoutes::ledger_in(const Call& call) {
-  if (!call.caller.credential.empty()) {
-    throw HttpError(HttpStatus::forbidden, "only the site token may copy a ledger");
-  }
+  require_site_token(call);
   const std::string& name = call.path.at("ledger");
-  if (name == "accounts") return ledger_;
-  if (name == "audit") return audit_ledger_;
+  if (name == "accounts") return ledgers_.accounts;
+  if (name == "audit") return ledgers_.audit;
   throw HttpError(HttpStatus::not_found, "the ledgers are accounts and audit");
 }
 

@@ -1,14 +1,24 @@
 // The ledgers from outside: who shares them, the audit trail, and copies for backups.
 #pragma once
 
+#include <array>
+
 #include "gateway/http/router.hpp"
 
 namespace tidal::gateway {
 
 class LedgerRoutes {
  public:
-  LedgerRoutes(Router& router, Ledger& ledger, Ledger& audit_ledger,
-               std::span<const GatewayConfig> gateways, std::uint16_t own_index);
+  struct Ledgers {
+    Ledger& accounts;
+    Ledger& audit;
+    Ledger& keys;
+
+    [[nodiscard]] std::array<Ledger*, 3> all() const { return {&accounts, &audit, &keys}; }
+  };
+
+  LedgerRoutes(Router& router, Ledgers ledgers, std::span<const GatewayConfig> gateways,
+               std::uint16_t own_index);
 
  private:
   void get_gateways(const Call& call);
@@ -19,8 +29,7 @@ class LedgerRoutes {
 
   Ledger& ledger_in(const Call& call);
 
-  Ledger& ledger_;
-  Ledger& audit_ledger_;
+  Ledgers ledgers_;
   std::span<const GatewayConfig> gateways_;
   std::uint16_t own_index_;
 };

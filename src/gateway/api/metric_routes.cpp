@@ -34,7 +34,7 @@ void MetricRoutes::add_ledgers(Exposition& out) const {
   }
   out.metric("ledger_current", "Whether this gateway knows that it has caught up with the others.");
   for (const auto& [name, ledger] : sources_.ledgers) {
-    out.value("ledger", name, ledger->is_current());
+    out.value("ledger", name, ledger->is_whole());
   }
   out.metric("ledger_disk_failing", "Whether this gateway's disk refuses entries.");
   for (const auto& [name, ledger] : sources_.ledgers) {

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration write_period = 20ms;
 constexpr Duration retry_period = 1s;
 constexpr Duration prune_period = 1s;
+constexpr Duration check_period = 24h;
+constexpr Duration recheck_period = 10s;
 constexpr Duration hung_after = 5s;
 constexpr std::size_t most_unwritten_bytes = std::size_t{64} << 20U;
 
@@ -25,7 +27,8 @@ Archive::Archive(Loop& loop, std::filesystem::path file, std::int64_t most_bytes
       started_utc_(loop.utc()),
       next_write_(started_),
       next_prune_(started_),
-      worker_(loop) {}
+      worker_(loop),
+      checker_(loop) {}
 
 void Archive::add(Stretch stretch) {
   for (const LedgerRow& row : stretch.rows) unwritten_bytes_ += bytes_of(row);
@@ -41,12 +44,17 @@ void Archive::advance(bool in_a_hurry) {
   if (working_since_) return;
   const bool is_due = now >= next_write_ || (!has_failed_ && (in_a_hurry || !reads_.empty()));
   if (is_due && needs_opening_) return open();
+  if (now >= next_check_) check();
   if (is_due && !unwritten_.empty()) {
     write();
   } else if (is_due && now >= next_prune_) {
     prune();
   }
   for (const auto& start : std::exchange(reads_, {})) start();
+}
+
+bool Archive::holds(const Watermarks& marks) const {
+  return health_ == Health::sound && !needs_opening_ && synced_.cover(marks);
 }
 
 bool Archive::is_failing() const {
@@ -57,11 +65,17 @@ bool Archive::is_behind() const { return unwritten_bytes_ > most_unwritten_bytes
 
 void Archive::open() {
   working_since_ = loop_.now();
-  const auto load = [this] {
+  ++openings_;
+  next_check_ = LocalTime::max();
+  const auto load = [this, found = std::exchange(health_, Health::unknown)] {
+    if (found == Health::damaged) set_aside();
     try {
       file_.emplace(path_);
-      return Contents{file_->marks(), file_->last_tick(),
-                      wants_stretches_ ? file_->read_all() : std::vector<Stretch>{}};
+      Contents contents{file_->marks(), file_->last_tick()};
+      if (wants_stretches_) {
+        file_->read_all([&](Stretch stretch) { contents.stretches.push_back(std::move(stretch)); });
+      }
+      return contents;
     } catch (const DiskError& error) {
       if (!error.is_damage()) throw;
       set_aside();
@@ -72,6 +86,7 @@ void Archive::open() {
   const auto loaded = [this](Contents contents) {
     working_since_.reset();
     needs_opening_ = has_failed_ = false;
+    next_check_ = loop_.now();
     synced_ = contents.marks;
     for (const Stretch& stretch : unwritten_) contents.marks.extend(stretch);
     opened_(contents);
@@ -109,6 +124,37 @@ void Archive::prune() {
     file.prune(now.time_since_epoch().count(), most_bytes_);
   };
   worker_.run([this, job] { on_file(job); }, [] {}, [](const std::string&) {});
+}
+
+void Archive::check() {
+  next_check_ = loop_.now() + check_period;
+  const auto judge = [this, opening = openings_](Health health) {
+    if (opening != openings_) return;
+    health_ = health;
+    if (health == Health::damaged) needs_opening_ = true;
+    if (health == Health::unknown) next_check_ = loop_.now() + recheck_period;
+  };
+  const auto failed = [judge](const std::string& why) {
+    complain(why);
+    judge(Health::unknown);
+  };
+  using Connection = std::shared_ptr<LedgerFile>;
+  const auto scan = [](Connection& connection) {
+    try {
+      std::exchange(connection, {})->read_all([](const Stretch&) {});
+      return Health::sound;
+    } catch (const DiskError& error) {
+      if (!error.is_damage()) throw;
+      return Health::damaged;
+    }
+  };
+  // The worker connects, so that this cannot fall into the midst of setting the file aside.
+  const auto connect = [this](LedgerFile&) { return std::make_shared<LedgerFile>(path_); };
+  worker_.run([this, connect] { return on_file(connect); },
+              [=, this](Connection connection) {
+                checker_.run(std::bind_front(scan, std::move(connection)), judge, failed);
+              },
+              failed);
 }
 
 void Archive::fail(const std::string& why) {

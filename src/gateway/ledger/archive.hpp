@@ -1,6 +1,7 @@
 // A ledger's file as the loop sees it: something to hand entries to, that never makes it wait.
 // Whatever gathers between two syncs is one commit. A disk that fails is tried again, and a damaged
-// file is set aside and a new one begun.
+// file is set aside and a new one begun. Damage is looked for, at each opening and once a day: in a
+// copy that nobody reads, it would otherwise show on the day that the other copy is lost.
 #pragma once
 
 #include <atomic>
@@ -42,6 +43,8 @@ class Archive {
   }
 
   [[nodiscard]] const Watermarks& synced() const { return synced_; }
+  // They are synced, to a file that has been read through and found sound.
+  [[nodiscard]] bool holds(const Watermarks& marks) const;
   [[nodiscard]] bool is_failing() const;
   [[nodiscard]] bool is_behind() const;  // so it should be sent only what cannot wait
   [[nodiscard]] std::size_t backlog() const { return reads_.size() + worker_.backlog(); }
@@ -53,6 +56,7 @@ class Archive {
   void open();
   void write();
   void prune();
+  void check();
   void fail(const std::string& why);
 
   // On the worker's thread.
@@ -86,9 +90,15 @@ class Archive {
   LocalTime next_prune_;
   bool has_failed_ = false;
 
+  enum class Health : std::uint8_t { unknown, sound, damaged };
+  Health health_ = Health::unknown;
+  int openings_ = 0;  // so that the verdict on an earlier file is ignored
+  LocalTime next_check_ = LocalTime::max();
+
   std::atomic<bool> needs_opening_ = true;
   std::optional<LedgerFile> file_;  // the worker's alone
   Worker worker_;
+  Worker checker_;  // has a connection of its own, as a long file takes minutes
 };
 
 }  // namespace tidal::gateway

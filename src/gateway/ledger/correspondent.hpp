@@ -42,6 +42,7 @@ struct Correspondent {
 
   std::optional<Inventory> survey;     // the last that it answered, until we hold as much
   std::optional<LocalTime> caught_up;  // we hold all that it held then
+  bool was_away = true;                // and we have not caught up with it since
 
   bool is_backlog_being_read = false;
   std::optional<Stretch> backlog;  // from the file, for the next offer

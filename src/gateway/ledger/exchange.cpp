@@ -74,6 +74,7 @@ void Ledger::hear(Correspondent& other, bool was_survey, const std::string& repl
   other.is_being_asked = false;
   other.is_in_touch = progress.has_value();
   if (was_survey) other.surveyed = other.asked;
+  other.was_away |= !progress;
   if (!progress) return;
   if (!was_survey) {
     progress->held.by_life.merge(other.progress.held.by_life);
@@ -113,6 +114,12 @@ std::optional<LocalTime> Ledger::caught_up_at() const {
 
 bool Ledger::is_current() const { return is_current_ && !was_paused(); }
 
+bool Ledger::is_whole() const {
+  const auto may_have_more = [](const auto& other) { return other.is_in_touch && other.was_away; };
+  return is_current() && std::ranges::none_of(others_, may_have_more) &&
+         archive_.holds(held_on_catching_up_);
+}
+
 bool Ledger::was_paused() const {
   return !others_.empty() && loop_.now() - advanced_ > noticeable_pause;
 }
@@ -120,6 +127,7 @@ bool Ledger::was_paused() const {
 void Ledger::doubt() {
   is_current_ = false;
   doubted_ = loop_.now();
+  for (Correspondent& other : others_) other.was_away = true;
   survey_now();
 }
 
@@ -132,6 +140,9 @@ void Ledger::judge_currency() {
   for (Correspondent& other : others_) {
     if (other.survey && held_.cover(other.survey->held)) {
       other.caught_up = std::exchange(other.survey, {})->asked;
+      if (other.caught_up >= doubted_ && std::exchange(other.was_away, false)) {
+        held_on_catching_up_ = held_;
+      }
     }
     const bool answered = other.caught_up >= doubted_;
     lacks_nothing_known &= other.surveyed >= doubted_ && !other.survey;

@@ -62,6 +62,7 @@ Ledger::Place Ledger::write(Place place, std::string kind, const nlohmann::json&
                      body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)});
   if (recent_.size() > recent_rows) recent_.pop_front();
   take({life_, place.number - 1, place.number, {recent_.back()}});
+  place.stamp.life = life_;  // an annex may be of a later life than its entry
   return place;
 }
 
@@ -89,11 +90,14 @@ void Ledger::fold(Life life, const LedgerRow& row) try {
 
 void Ledger::on_opened(const Archive::Contents& contents) {
   if (contents.marks.of(life_) < last_number_) {  // nothing can follow the gap, so go on as another
+    strays_.push_back(
+        {life_, recent_.front().number - 1, last_number_, {recent_.begin(), recent_.end()}});
     life_ = draw_life();
     last_number_ = 0;
     recent_.clear();
   }
   held_ = contents.marks;
+  held_on_catching_up_ = {};
   last_tick_ = std::max(last_tick_, contents.last_tick);
   has_opened_ = true;
   was_current_ = false;
@@ -106,6 +110,9 @@ void Ledger::on_opened(const Archive::Contents& contents) {
 void Ledger::advance() {
   if (was_paused()) doubt();
   advanced_ = loop_.now();
+  std::erase_if(strays_, [&](const Stretch& stray) {
+    return stray.after <= held_.of(stray.life) && take(stray);
+  });
   archive_.advance(std::ranges::none_of(others_, &Correspondent::is_in_touch));
   if (is_ready()) {
     for (Correspondent& other : others_) make_offer(other);

@@ -4,7 +4,8 @@
 // folds entries into a state must get the same state from any order, and from repeats.
 //
 // A gateway cannot tell an old disk from a good one. Until it has caught up with the others it is
-// not `current`, and what it lacks might be a revocation.
+// not `current`, and what it lacks might be a revocation. Until that is on a sound disk too, it is
+// not `whole`, and is no second copy.
 #pragma once
 
 #include <deque>
@@ -100,6 +101,9 @@ class Ledger {
   [[nodiscard]] bool is_current() const;
   void assume_current() { is_current_ = was_current_ = true; }  // on an engineer's word
 
+  // It is current, and its file has all that the others had when it last met them again.
+  [[nodiscard]] bool is_whole() const;
+
   // We hold all that any other gateway had written by then. `survey_now` brings it up to date.
   [[nodiscard]] std::optional<LocalTime> caught_up_at() const;
   void survey_now();
@@ -141,12 +145,14 @@ class Ledger {
   std::int64_t last_tick_ = 0;
   Watermarks held_;
   std::deque<LedgerRow> recent_;  // this life's last entries, to offer without reading the disk
+  std::vector<Stretch> strays_;   // those of earlier lives, until what precedes them is back
   std::vector<Waiter> waiters_;
   std::vector<Correspondent> others_;
 
   bool has_opened_ = false;
   bool is_current_ = false;
   bool was_current_ = false;  // and has lost nothing since
+  Watermarks held_on_catching_up_;
   LocalTime doubted_;
   LocalTime advanced_;
   Archive archive_;

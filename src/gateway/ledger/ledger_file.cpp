@@ -100,15 +100,15 @@ Stretch LedgerFile::read(Life life, int64_t after) {
   return stretch;
 }
 
-std::vector<Stretch> LedgerFile::read_all() {
+void LedgerFile::read_all(const std::function<void(Stretch)>& take) {
   require_sound(database_.is_sound());
-  std::vector<Stretch> stretches;
   for (const auto& [life, through] : marks().by_life) {
-    for (int64_t after = 0; after < through; after = stretches.back().through) {
-      stretches.push_back(read(life, after));
+    for (int64_t after = 0; after < through;) {
+      Stretch stretch = read(life, after);
+      after = stretch.through;
+      take(std::move(stretch));
     }
   }
-  return stretches;
 }
 
 std::vector<LedgerFile::Bundle> LedgerFile::read_before(Position end, int64_t until_utc_ms) {

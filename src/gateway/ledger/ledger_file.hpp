@@ -36,7 +36,7 @@ class LedgerFile {
   Stretch read(Life life, std::int64_t after);
 
   // Checks the whole file as well.
-  std::vector<Stretch> read_all();
+  void read_all(const std::function<void(Stretch)>& take);
 
   // Some of those that come before `end` and are dated no later than `until_utc_ms`, newest first;
   // none only if there are no more.

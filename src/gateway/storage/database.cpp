@@ -20,6 +20,7 @@ Database::Database(const std::filesystem::path& file, std::span<const std::strin
   check(opened);
   sqlite3_busy_timeout(connection, 5'000);
   run_script("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL");
+  run_script("PRAGMA journal_size_limit = 16000000");  // the log grows while a long read lasts
 
   const auto [version] = query<std::size_t>("PRAGMA user_version").at(0);
   for (std::size_t step = version; step < migrations.size(); ++step) {
