@@ -70,7 +70,7 @@ function Totals({ cluster, schedule }: Sources) {
       </Panel>
       <Panel title="If two hosts fail">
         <Figure value={number(schedule?.worst_pair)} unit="turbines stop">
-          <small>at most; one alone stops none</small>
+          <small>{two ? "at most; now one may stop some" : "at most; one alone stops none"}</small>
         </Figure>
       </Panel>
       <Panel title="Skew in a unit" source={cluster}>
