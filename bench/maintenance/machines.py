@@ -41,7 +41,6 @@ class Site:
         self.running = {}
         machines = [word for role, each in self.addresses.items() for word in (f"--{role}s", *each)]
         self.init("--turbines", str(turbines), "--data", "data", *machines)
-        self.edit_config("\nmodbus_port", "\n# modbus_port")  # another array may have that port
 
     def init(self, *flags):
         subprocess.run([self.tidal, "init", self.folder, *flags], check=True, capture_output=True)

@@ -33,7 +33,7 @@ class Site:
         self.tidal("init", "site", "--turbines", 1, "--hosts", *HOSTS, "--plants", PLANT,
                    "--gateways", GATEWAY, "--data", folder / "data")
         config = folder / "site/array.toml"
-        text = re.sub(r"(?m)^modbus_port.*", "", config.read_text())
+        text = config.read_text()
         text = re.sub(r"(?<=_us = )\d+", lambda us: str(int(us[0]) * cycle_ms // 10), text)
         config.write_text(text)
         self.tidal("init", "site")

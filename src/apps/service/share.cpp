@@ -69,7 +69,8 @@ class RunningShare {
       }
       if (supervisor_.any_refused_to_start()) return false;
       if (!std::exchange(announced, true)) {
-        say(fmt::format("Running {} processes.", supervisor_.processes().size()));
+        const std::size_t count = supervisor_.processes().size();
+        say(fmt::format("Running {} process{}.", count, count == 1 ? "" : "es"));
         os::notify_service_manager("READY=1");
       }
       if (os::take_reload_request()) reload_keyring();
