@@ -47,6 +47,17 @@ TEST_F(Site, StillHasItsCommandsReplayed) {
   EXPECT_EQ(broken_apart(), "P1");
 }
 
+TEST_F(Site, HasItsCommandsReplayedWhileAReplicaIsDown) {
+  serve(20);
+  const TrueTime died = now();
+  serve(80);
+  std::erase_if(entries,
+                [&](const Entry& entry) { return entry.node.seat == 2 && entry.at > died; });
+  EXPECT_EQ(broken_apart(), "");
+  ++note<Judged>(150, turbine_seat).actuation.pitch_mdeg;
+  EXPECT_EQ(broken_apart(), "P1");
+}
+
 TEST_F(Site, MayLackANodesNotesOnlyBeforeItStartsAgain) {
   serve(50);
   lose_last_notes_of_leader();

@@ -58,10 +58,11 @@ CycleSet replay(const UnitRun& run, std::span<const Book> books, Law law, Findin
   CycleGatherer served;
   for (const Judged& command : run.evidence.commands) {
     if (!is_accepted_control(command)) continue;
-    if (holds(run.holes, command.cycle)) served.add(command.cycle);
-    if (!run.is_on_record(command.cycle)) continue;
     const auto found = std::ranges::lower_bound(expected, command.cycle, {}, &Expected::cycle);
     const bool decided = found != expected.end() && found->cycle == command.cycle;
+    const bool in_hole = holds(run.holes, command.cycle);
+    if (in_hole && !decided) served.add(command.cycle);
+    if (in_hole ? !decided : !run.is_on_record(command.cycle)) continue;
     if (findings.expect(decided, PromiseId::p1, command.cycle,
                         "accepted a command from replica {} that was never decided",
                         command.replica) &&

@@ -10,7 +10,7 @@
 namespace tidal::lab {
 
 // The cycles in which the actuator accepted a correct command. Any other that it accepted breaks
-// P1. One that fell in a hole in the records is taken to be correct.
+// P1. One whose decision fell in a hole in the records is taken to be correct.
 CycleSet replay(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings);
 
 }  // namespace tidal::lab
