@@ -25,7 +25,6 @@ quarter, and the cost did not move. On the 32-core machine the profile, which is
   ticks save little, two runs of three passed without them and none with them. We chose for 400.
 - The floor fell further than we did, so our ratio to it went from 1.7 to 2.0, and now misses its target.
 - 40 turbines have nobody to share a tick with, so each now costs a quarter more than one of 400.
-- The simulator does not round its wakes. Only its tests of overload make them as late.
 
 **Why 1,200 do not start.** They do not fit. A turbine's controllers take 0.02 of a core, so 1,200 need 24, and
 their plant 4.5. They have 22 and 4, of which the kernel lets real-time threads use 95%. Trouble begins at about

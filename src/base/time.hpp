@@ -36,4 +36,9 @@ constexpr double in_us(Duration span) { return static_cast<double>(span.count())
 constexpr double in_ms(Duration span) { return static_cast<double>(span.count()) / 1e6; }
 constexpr double in_s(Duration span) { return static_cast<double>(span.count()) / 1e9; }
 
+constexpr TrueTime rounded_up(TrueTime time, Duration tick) {
+  const TrueTime latest = time + tick - 1ns;
+  return latest - latest.time_since_epoch() % tick;
+}
+
 }  // namespace tidal

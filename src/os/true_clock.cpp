@@ -15,8 +15,7 @@ void sleep_until(TrueTime time) {
 
 void sleep_until_tick(TrueTime time, Duration tick) {
   if (time <= true_now()) return;
-  const TrueTime latest = time + tick - 1ns;
-  sleep_until(latest - latest.time_since_epoch() % tick);
+  sleep_until(rounded_up(time, tick));
 }
 
 }  // namespace tidal::os

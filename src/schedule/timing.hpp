@@ -15,6 +15,11 @@ struct Timing {
   Duration network_delay = 150us;  // the longest one-way trip between healthy nodes
   double drift_ppm = 200;          // the most that a healthy oscillator is off
 
+  // A replica's sleeps end on ticks of its machine's clock, so a task may begin up to a tick into
+  // its slot. Takeovers, which have no time to spare, wait for datagrams and keep to the exact
+  // time. See journal/shared-ticks.md.
+  [[nodiscard]] constexpr Duration tick() const { return slot / 2; }
+
   friend bool operator==(const Timing&, const Timing&) = default;
 };
 

@@ -57,15 +57,20 @@ TEST(Drain, LeavesAReplicaThatStillVotes) {
   EXPECT_EQ(run.report.figures.missed_per_million, 0);
 }
 
-// The only other replica hears no samples, so it can vote but not lead. The cut ends before its
-// clock can grow unsure, which would leave the unit no majority, drained or not.
+// The only other replica hears no samples, so it can vote but not lead. After about ten cycles its
+// clock would grow unsure, which leaves the unit no majority, drained or not. So the cut is
+// shorter.
 TEST(Drain, LeavesAReplicaThatLeadsWhenNobodyElseCan) {
-  const auto run = play(R"({at_s = 1, do = "drain", target = "host:0"},
+  Scenario scenario = scenario_with(R"({at_s = 1, do = "drain", target = "host:0"},
       {at_s = 2, do = "kill", target = "host:1"},
-      {at_s = 3, do = "cut", target = "plant", from = "host:2", one_way = true, for_ms = 100})",
-                        {.duration_s = 5});
-  EXPECT_EQ(count(run, EventKind::drained), 1);
-  EXPECT_EQ(run.report.figures.missed_per_million, 0);
+      {at_s = 3, do = "cut", target = "plant", from = "host:2", one_way = true, for_ms = 60})",
+                                    {.duration_s = 5});
+  for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    const auto run = play(scenario);
+    ASSERT_EQ(count(run, EventKind::unsure), 0);
+    EXPECT_EQ(count(run, EventKind::drained), 1);
+    EXPECT_EQ(run.report.figures.missed_per_million, 0);
+  }
 }
 
 TEST(Drain, IsRefusedWhileAnotherReplicaIsDown) {

@@ -24,7 +24,9 @@ std::vector<TurbineId> turbines_on_both(const Scenario& scenario, HostId one, Ho
 
 TEST(MainJob, WithoutFaultsNoCycleIsMissedAndEverySetpointIsSaved) {
   const Figures figures = play("", small_array).report.figures;
-  EXPECT_NEAR(static_cast<double>(figures.turbine_cycles), 40 * 400, 80);
+  // Of 400 cycles, only those count that lie whole within the run at every phase.
+  EXPECT_GE(figures.turbine_cycles, 40 * 397);
+  EXPECT_LE(figures.turbine_cycles, 40 * 398);
   EXPECT_EQ(figures.missed, 0);
   EXPECT_LE(figures.skew_unit_us_p999, 100);
   EXPECT_GT(figures.setpoints_saved, 300);

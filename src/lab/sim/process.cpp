@@ -151,7 +151,9 @@ void Process::sleep() {
   write_notes();
   roused_ = interrupted_ || (wake_on_datagram_ && !socket_.empty());
   const bool at_once = roused_ || alarm_ <= stage_.now();
-  plan(Step::wake, at_once ? stage_.now() + 1us : alarm_ + draw_lateness());
+  const bool on_tick = id_.is_replica() && !wake_on_datagram_;
+  const TrueTime due = on_tick ? rounded_up(alarm_, stage_.schedule.config.timing.tick()) : alarm_;
+  plan(Step::wake, at_once ? stage_.now() + 1us : due + draw_lateness());
 }
 
 // A real-time thread wakes about 50 us late, and one time in a thousand over 200 us. Against a hog

@@ -10,14 +10,10 @@
 namespace tidal::os {
 namespace {
 
-// A task may begin up to a tick into its slot. Takeovers, which have no time to spare, wait for
-// datagrams and keep to the exact time. See journal/shared-ticks.md.
-constexpr int ticks_per_slot = 2;
-
 class Controller {
  public:
   Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance)
-      : tick_(brief.node.charter.timetable.timing.slot / ticks_per_slot),
+      : tick_(brief.node.charter.timetable.timing.tick()),
         lock_(lock_folder_if_there(brief.data_folder)),
         shell_(brief.node, records, inheritance),
         file_(std::filesystem::path{brief.data_folder} / store_file_name,
