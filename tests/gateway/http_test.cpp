@@ -12,6 +12,7 @@
 #include "gateway/json/requests.hpp"
 #include "gateway/json/status.hpp"
 #include "gateway/server/http_server.hpp"
+#include "gateway/test_address.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -27,16 +28,16 @@ class FakeGateway {
 
   explicit FakeGateway(Manner manner = Manner::saves, HttpLimits limits = {})
       : manner_(manner),
-        server_(io_, "127.0.0.1", 0, std::bind_front(&FakeGateway::handle, this), limits),
+        server_(io_, test_address, 0, std::bind_front(&FakeGateway::handle, this), limits),
         port_(server_.port()),
         thread_([this] { io_.run(); }) {}
   ~FakeGateway() { io_.stop(); }
 
-  [[nodiscard]] std::string url() const { return fmt::format("http://127.0.0.1:{}", port_); }
+  [[nodiscard]] std::string url() const { return fmt::format("http://{}:{}", test_address, port_); }
 
   tcp::socket connect(std::string_view greeting) {
     tcp::socket socket{io_};
-    socket.connect({asio::ip::address_v4::loopback(), port_});
+    socket.connect({test_ip, port_});
     asio::write(socket, asio::buffer(greeting));
     return socket;
   }

@@ -8,6 +8,7 @@
 #include "gateway/json/requests.hpp"
 #include "gateway/modbus/server.hpp"
 #include "gateway/scripted_array.hpp"
+#include "gateway/test_address.hpp"
 
 namespace tidal::gateway::modbus {
 namespace {
@@ -167,7 +168,7 @@ class ModbusServer : public testing::Test {
 
   asio::ip::tcp::socket connect() {
     asio::ip::tcp::socket socket{clients};
-    socket.connect({asio::ip::address_v4::loopback(), server.port()});
+    socket.connect({test_ip, server.port()});
     return socket;
   }
 
@@ -186,7 +187,8 @@ class ModbusServer : public testing::Test {
   const Frame request = frame_of(read_input, {0, 1});
   asio::io_context clients;
   asio::io_context io;
-  Server server{io, "127.0.0.1", 0, [](const Frame& frame, auto&&, auto&& reply) { reply(frame); }};
+  Server server{io, test_address, 0,
+                [](const Frame& frame, auto&&, auto&& reply) { reply(frame); }};
   std::jthread thread{[this] { io.run(); }};
 };
 

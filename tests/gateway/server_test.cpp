@@ -12,6 +12,7 @@
 #include "gateway/client/client.hpp"
 #include "gateway/server/gateway_link.hpp"
 #include "gateway/server/http_server.hpp"
+#include "gateway/test_address.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/socket_address.hpp"
@@ -26,8 +27,9 @@ using testing::HasSubstr;
 // Gives /stream to a caller with a name, /at/PORT only if that is its own, and {} for all else.
 class Streamer {
  public:
-  explicit Streamer(HttpLimits limits, const std::filesystem::path& certificate = {})
-      : server_(io_, "127.0.0.1", 0, std::bind_front(&Streamer::handle, this), limits, certificate),
+  explicit Streamer(HttpLimits limits, const std::filesystem::path& certificate = {},
+                    const char* address = test_address)
+      : server_(io_, address, 0, std::bind_front(&Streamer::handle, this), limits, certificate),
         port_(server_.port()),
         thread_([this] { io_.run(); }) {}
   ~Streamer() { io_.stop(); }
@@ -36,7 +38,7 @@ class Streamer {
 
   tcp::socket connect(std::string_view greeting) {
     tcp::socket socket{io_};
-    socket.connect({asio::ip::address_v4::loopback(), port_});
+    socket.connect({test_ip, port_});
     asio::write(socket, asio::buffer(greeting));
     return socket;
   }
@@ -79,7 +81,7 @@ TEST(AClient, AsksTheNextGatewayForWhatOneLacks) {
   const Streamer first{{}};
   const Streamer second{{}};
   const auto url_of = [](const Streamer& one) {
-    return fmt::format("http://127.0.0.1:{}", one.port());
+    return fmt::format("http://{}:{}", test_address, one.port());
   };
   Client client{{{url_of(first), url_of(second)}, "token"}};
   EXPECT_EQ(client.get(fmt::format("/at/{}", second.port())).status, 200);
@@ -115,7 +117,7 @@ TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {
   const ScratchFolder other;
   issue_certificate(site.path(), {"127.0.0.1"}, site.path());
   issue_certificate(other.path(), {"127.0.0.1"}, other.path());
-  const Streamer gateway{{}, site / "gateway.pem"};
+  const Streamer gateway{{}, site / "gateway.pem", "127.0.0.1"};  // which is also localhost
   const auto ask = [&](const char* start, const std::filesystem::path& authority) {
     return Client{{{fmt::format("{}:{}", start, gateway.port())}, "secret", authority}}
         .get("/")
@@ -133,7 +135,7 @@ TEST(TheLinkBetweenGateways, CarriesNothingForOneWithAnotherToken) {
   std::vector<os::Descriptor> ports;
   std::vector<Address> addresses;
   while (addresses.size() < 3) {
-    addresses.push_back(bound_address(ports.emplace_back(os::reserve_tcp({INADDR_LOOPBACK, 0}))));
+    addresses.push_back(bound_address(ports.emplace_back(os::reserve_tcp({test_ip.to_uint(), 0}))));
   }
   asio::io_context io;
   std::vector<std::string> heard;
