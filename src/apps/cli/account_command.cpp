@@ -99,6 +99,21 @@ void add_session_commands(CLI::App& app) {
       [json] { gateway::log_out(*json ? gateway::Output::json : gateway::Output::text); });
 }
 
+void add_trust_verb(CLI::App& account) {
+  Verb{account, "trust", "Have a gateway that cannot catch up go by its own disk"}
+      .explained(
+          "A gateway that starts while no other answers honours only the site token, because "
+          "its disk may lack a revocation. If the others will be down for long, run this "
+          "with the site token, and revoke again whatever was revoked while it was away.")
+      .like("account trust --gateway http://127.0.0.1:8080 --token-file gateway.token")
+      .does([](const Flags& flags) {
+        flags.send("POST", "/api/v1/trust", {}, [](std::string_view) {
+          return std::string{
+              "It honours them. Look over `tidal account list` and `tidal token list`.\n"};
+        });
+      });
+}
+
 void add_account_verbs(CLI::App& account) {
   Verb{account, "list", "Every account"}.like("account list").does([](const Flags& flags) {
     flags.gateway.open().get(accounts_path, gateway::accounts_page);
@@ -142,18 +157,7 @@ void add_account_verbs(CLI::App& account) {
                    {{"password", gateway::read_password(flags.password_file, "Password: ")},
                     {"new_password", gateway::read_new_password(flags.new_password_file)}});
       });
-  Verb{account, "trust", "Have a gateway that cannot catch up go by its own disk"}
-      .explained(
-          "A gateway that starts while no other answers honours only the site token, because "
-          "its disk may lack a revocation. If the others will be down for long, run this "
-          "with the site token, and revoke again whatever was revoked while it was away.")
-      .like("account trust --gateway http://127.0.0.1:8080 --token-file gateway.token")
-      .does([](const Flags& flags) {
-        flags.send("POST", "/api/v1/trust", {}, [](std::string_view) {
-          return std::string{
-              "It honours them. Look over `tidal account list` and `tidal token list`.\n"};
-        });
-      });
+  add_trust_verb(account);
 }
 
 void add_token_verbs(CLI::App& token) {

@@ -38,50 +38,46 @@ HttpResponse console_response(const ArrayConfig& config) {
 
 Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
     : setup_(std::move(setup)),
-      ledger_(loop, ledger_setup(setup_, accounts_name, INT64_MAX)),
+      accounts_ledger_(loop, ledger_setup(setup_, accounts_name, INT64_MAX)),
       audit_ledger_(loop, ledger_setup(setup_, audit_name, most_audit_bytes)),
       keys_ledger_(loop, ledger_setup(setup_, keys_name, INT64_MAX)),
+      ledgers_by_name_{{accounts_name, &accounts_ledger_},
+                       {audit_name, &audit_ledger_},
+                       {keys_name, &keys_ledger_}},
       trail_(loop, audit_ledger_, setup_.index,
              [&] { return gateway.view().summary(loop.now()).cycle; }),
-      credentials_(loop, ledger_, setup_.token),
+      credentials_(loop, accounts_ledger_, setup_.token),
       passwords_(loop, setup_.hash_cost),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       sessions_(router_, credentials_, passwords_),
       accounts_(router_, credentials_, passwords_),
-      ledgers_(router_, {ledger_, audit_ledger_, keys_ledger_}, setup_.schedule.config.gateways,
-               setup_.index),
+      ledgers_(router_, {accounts_ledger_, audit_ledger_, keys_ledger_},
+               setup_.schedule.config.gateways, setup_.index),
       demo_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
       hosts_(router_, gateway, loop, setup_.schedule, setup_.index),
       status_(router_, gateway.view(), setup_.schedule.units),
-      watch_(router_, gateway, loop, ledger_, {setup_.index, setup_.schedule, setup_.folder}),
+      watch_(router_, gateway, loop, accounts_ledger_,
+             {setup_.index, setup_.schedule, setup_.folder}),
       orders_(router_, gateway, loop, keys_ledger_,
               {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
                gateway.view()}),
       metrics_(
           router_, loop,
-          {gateway,
-           setup_.schedule.config.timing,
-           orders_.outcomes(),
-           watch_,
-           {{accounts_name, &ledger_}, {audit_name, &audit_ledger_}, {keys_name, &keys_ledger_}}}) {
+          {gateway, setup_.schedule.config.timing, orders_.outcomes(), watch_, ledgers_by_name_}) {
   router_.add_fixed("/", Right::none, console_response(setup_.schedule.config));
   router_.add_fixed("/healthz", Right::none, json_response(R"({"status":"ok"})"));
   router_.add_fixed("/openapi.json", Right::none, json_response(description));
 }
 
 std::string Api::answer_gateway(std::string_view message) {
-  if (message.starts_with(audit_name)) {
-    return audit_ledger_.answer(message.substr(audit_name.size()));
+  for (const auto& [name, ledger] : ledgers_by_name_) {
+    if (message.starts_with(name)) return ledger->answer(message.substr(name.size()));
   }
-  if (message.starts_with(accounts_name)) {
-    return ledger_.answer(message.substr(accounts_name.size()));
-  }
-  if (message.starts_with(keys_name)) return keys_ledger_.answer(message.substr(keys_name.size()));
   return {};
 }
 
 void Api::advance() {
-  ledger_.advance();
+  accounts_ledger_.advance();
   audit_ledger_.advance();
   trail_.advance();
   keys_ledger_.advance();

@@ -42,9 +42,10 @@ class Api {
 
  private:
   ApiSetup setup_;
-  Ledger ledger_;
+  Ledger accounts_ledger_;  // which holds the alarms too
   Ledger audit_ledger_;
   Ledger keys_ledger_;
+  std::map<std::string_view, Ledger*> ledgers_by_name_;
   AuditTrail trail_;
   Credentials credentials_;
   Passwords passwords_;

@@ -1,6 +1,5 @@
-// Which gateway to ask. Every call is safe to repeat, so a client need not wait to learn whether a
-// slow gateway is dead: it asks the next as well, and takes the first answer that settles the
-// matter.
+// Which gateway to ask. Most calls are safe to repeat, so a client need not wait to learn whether a
+// slow gateway is dead: it asks the next as well, and takes the first answer that is good enough.
 #pragma once
 
 #include <deque>

@@ -47,8 +47,7 @@ using Courier = std::function<void(std::uint16_t gateway, std::string message,
                                    std::function<void(const std::string&)> replied)>;
 inline constexpr Duration courier_patience = 1s;
 
-// Entries expire by wall clocks, which can be years wrong. Keep for this long what must not be
-// lost.
+// Entries expire by wall clocks, which can be years wrong. What must not be lost is kept this long.
 inline constexpr Duration for_ever = horizon;
 
 struct LedgerSetup {

@@ -1,8 +1,8 @@
 // The array as a Modbus device, with no socket behind it.
 //
 // A write becomes the HTTP call that an operator would make, so it passes the same checks and
-// enters the same audit trail. It is answered only once its outcome is known, and normally only if
-// saved.
+// enters the same audit trail. It is answered once its outcome is known, and with a Modbus
+// exception unless it was saved.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
-// The core hands out tickets and later results, and calls nobody. This remembers who waits for
-// each.
+// The core calls nobody back: it gives each submission a ticket, and later that ticket's result.
+// This remembers who waits for which.
 #pragma once
 
 #include <functional>

@@ -21,8 +21,7 @@ class Worker {
 
   explicit Worker(Loop& loop);
 
-  // Runs `job` on the thread. Then, on the loop, `done` gets what it returned, or `failed` what it
-  // threw.
+  // Runs `job` on the thread. Back on the loop, `done` gets its result or `failed` its exception.
   template <typename Job, typename Done>
   void run(Job job, Done done, Failed failed) {
     enqueue({[job = std::move(job), done = std::move(done)]() mutable -> Sequel {

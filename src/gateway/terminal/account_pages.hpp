@@ -1,5 +1,4 @@
-// The gateway's answers about sessions, accounts, tokens and the audit trail, as text for a
-// terminal.
+// Sessions, accounts, tokens and the audit trail, as text for a terminal.
 #pragma once
 
 #include <string>
