@@ -17,11 +17,12 @@ class ALongTrail : public Site {
   }
 
   void add_entries_at(int gateway) {
+    std::shared_ptr<Answered> last;
     for (std::size_t entry = 0; entry < batch; ++entry) {
-      ask(gateway, {"POST", "/api/v1/trust", {{"Authorization", "Bearer secret"}}});
+      last = ask(gateway, {"POST", "/api/v1/trust", {{"Authorization", "Bearer secret"}}});
       if (entry % 10 == 0) pass(1ms);
     }
-    EXPECT_TRUE(until([&] { return entries_at(gateway) >= batch; }));
+    EXPECT_TRUE(until([&] { return last->status == 200; }));
   }
 
   // Nothing if it does not answer for the trail.
@@ -59,7 +60,8 @@ class ALongTrail : public Site {
 
   // And only SQLite's own check shows this.
   void drop_a_row_from_an_index() {
-    const std::string index = "CREATE INDEX entries_in_order ON entries (tick, life, number)";
+    const std::string index =
+        "CREATE INDEX entries_in_order ON entries (tick, life, number, utc_ms)";
     Database database{file, {}};
     database.execute("DROP INDEX entries_in_order");
     database.execute(index + " WHERE number != 100");
@@ -89,6 +91,7 @@ TEST_F(ALongTrail, IsNotShownInPartByAGatewayThatIsBackInTouch) {
   cut(0, 1);
   pass(1500ms);
   add_entries_at(0);
+  ASSERT_EQ(entries_first_shown_at(0), 2 * batch);
   heal();
   ASSERT_TRUE(until([&] {
     return ask(1, {"GET", "/api/v1/gateways"})->body["gateways"][0]["in_touch"] == true;
