@@ -30,6 +30,20 @@ The first calm pair and the second dispatch run with the trail each missed about
 left alone shows no cost in time. Under dispatch that disk is the limit either way, and the trail may well add to it; two pairs
 cannot say by how much. It does cost about a millisecond of CPU for each setpoint, which is more than we had guessed.
 
+Those runs came before the [acknowledgement](acknowledgement.md) was mended. Since then the same drill gives 22 to 27 ms
+with the trail. A change of the whole array turned out to be two rows of 22 KB together, with no sync of their own. The
+waste was elsewhere: to learn the present cycle, each entry summed up all 400 turbines. Without that the gateways took 0.71
+cores in one run, against 0.76 and 0.75 before and after it. Each still writes 2.3 MB/s for less than 0.1 MB/s of
+entries, since every commit rewrites pages of the table and of three indexes. Fewer commits would mean more to lose.
+
+**Current meant too little.** An audit from outside emptied one gateway, waited until it said `current`, emptied the
+other, and lost 877 saved orders from the trail: the word spoke only of accounts, and only of memory. It also flipped
+bits in `audit.db`. One in a row went unseen until the other copy was gone, and one in an index hid entries for good.
+So logging in still waits only for the accounts, but `current` and the trail now wait until every ledger has caught up onto
+a file that has been read through. That has a thread and a connection of its own, so writes go on. It took 1.9 s for a million
+rows (273 MB, cached), so a full trail should keep its gateway from showing it for a minute or more after a start.
+A damaged file is still given up whole. Nothing is salvaged from it, so two files that rot on one day need a backup.
+
 **What the tests found.**
 - A revocation was called saved while its audit entry was still only in the other gateway's memory. A test that killed both
   and wiped one lost the entry. The answer now waits for both ledgers.

@@ -45,7 +45,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
                        {audit_name, &audit_ledger_},
                        {keys_name, &keys_ledger_}},
       trail_(loop, audit_ledger_, setup_.index,
-             [&] { return gateway.view().summary(loop.now()).cycle; }),
+             [&] { return gateway.view().calendar(loop.now(), loop.utc()).cycle; }),
       credentials_(loop, accounts_ledger_, setup_.token),
       passwords_(loop, setup_.hash_cost),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
