@@ -56,3 +56,10 @@ A damaged file is still given up whole. Nothing is salvaged from it, so two file
 **A hostile crowd**, once, for 6 s at one gateway of two turbines: 3,000 connections that never finished a request, 2,546
 password guesses (35 were hashed) and 400 streams that nobody read. No stream was dropped, and an operator's 269
 setpoints were all saved, in 20 ms at the median and 49 ms at worst.
+
+## Real power cuts
+
+A process that is killed leaves its writes with the kernel, so only a power cut tests a sync. On a VM whose disk drops
+what was not synced, `bench/machines/power_cut.py` made and revoked tokens and set limits as fast as one client can, through five
+cuts of a whole six-turbine site. After each, both gateways honoured exactly the tokens that they should (862 by the
+end), and had the last saved revision.

@@ -24,3 +24,18 @@ fixed. Making a new plant wait out the second that it may not have saved would l
 
 A wrong guess: that a burst of queued frames could overflow the outbox or the notes. Frames are only
 filed as they come, so one advance posts at most 20 letters of 24, however many are waiting.
+
+## On real cores
+
+An hour's soak of 250 turbines on 8 cores, whose VM then slowed to half its speed, broke P1, P4 and P7. The P1
+was [a gateway's wrong answer](shared-ticks.md), and is mended. That run's records were not kept, so its P7
+could have been a replica voting too early, which no overload may cause. So we made the same thing happen: 228
+turbines under the soak's faults for three minutes, while every other 7 s a real-time thread on each core took 20 to 40%
+of it, in pieces too short for the witness to see. 80% of cycles were missed, and there were 2,301 stops.
+
+P1, P2, P3, P5 and P6 held. P4 broke, as it must without CPU. So did P7, 2,990 times, and we listed them all:
+2,986 were cycles missed while a replica was rejoining, and 4 were replicas slow to become whole. None was of
+safety. Without the intruder, the same array passed (two minutes, 37 missed per million).
+
+The soak also showed a leader standing down every three cycles at a stopped turbine, on an echo that could no longer
+change. That cost nothing but noise, and is mended.
