@@ -25,6 +25,20 @@ reach, so it keeps 17 bytes on who last worked alone (`gateway/core/key_book.hpp
 up to 2.5 s later while the link between gateways breaks. With three gateways and one dead, the two that are left both
 count as alone, and shut each other out of a turbine; that is safe, and was left so.
 
+**Two gateways, one key, one moment.** The outside audit found two wrong answers that the simulator, whose ledger
+exchanges everything in one step, could not. One key with two bodies was saved twice, 12 times in a calm run: "every
+gateway has my claim" had been taken to mean "nobody else has one". And one gateway refused for `no_majority` what
+the other, holding the same claim, got saved 6 ms later.
+- An id from the key alone would let the unit decide. It was not built: the two bodies may name different turbines, and
+  at one turbine the loser would be told `saved` on the winner's receipt.
+- Letting the lower gateway win was not built either: the other may have lost patience and sent its request already.
+- So a gateway reads the others' claims after they have read its own, which costs one more round trip, and sends
+  nothing if it finds a rival with another body. No keyed attempt counts as the first. That alone would have made
+  every keyed restart of all `unknown`, so the claim itself says which turbines are passed over.
+
+Gateways that are cut off from each other still cannot notice two bodies for different turbines. Only refusing all keys
+while one gateway is down would close that, or an arbiter that every keyed change depends on.
+
 **What failed.**
 - The checker's new rule, that nothing starts before the cycle named, failed 56 of 600 seeds at once. The record was
   wrong, not the unit: a second gateway that had not heard of a key named a later cycle for a repeat that it then did not

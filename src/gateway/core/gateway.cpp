@@ -80,13 +80,6 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
     ensure(is_new && key.first < view_.turbines(), "a submission names a turbine wrongly");
     agenda_.emplace(due, key);
   }
-  if (submission.turbines.size() > 1 || submission.start != Cycle{}) {
-    const std::vector<Cycle> cycles = view_.cycles(now);
-    const Cycle common = common_cycle(submission, cycles);
-    job.result.start = start_for(submission, cycles);
-    // A client's guess of the cycle may be a little ahead of this gateway's.
-    job.starts_too_far = job.result.start > common + (furthest_start_cycles + 2);
-  }
   job.submission = std::move(submission);
   jobs_.emplace(last_ticket_, std::move(job));
   return last_ticket_;
@@ -144,10 +137,27 @@ void Gateway::count(NodeId replica, const Answer& answer) {
   }
 }
 
+void Gateway::settle_start(Job& job, LocalTime now) const {
+  const Submission& submission = job.submission;
+  job.is_timed = true;
+  if (submission.turbines.size() == 1 && submission.start == Cycle{}) return;
+  const std::vector<Cycle> cycles = view_.cycles(now);
+  job.result.start = start_for(submission, cycles);
+  // A client's guess of the cycle may be a little ahead of this gateway's.
+  job.starts_too_far =
+      job.result.start > common_cycle(submission, cycles) + (furthest_start_cycles + 2);
+}
+
 void Gateway::begin(Errands::iterator entry, LocalTime now) {
   const auto [turbine, ticket] = entry->first;
   Errand& errand = entry->second;
-  const Job& job = jobs_.at(ticket);
+  Job& job = jobs_.at(ticket);
+  if (job.submission.label && errand.expiry == passed_over) {
+    return finish(entry, {.outcome = RequestOutcome::refused, .reason = Reason::not_stopped});
+  }
+  const TurbineView view = view_.turbine(turbine, now);
+  // A gateway that has just started can name no cycle until it has heard of one.
+  if (!job.is_timed && view.cycle != Cycle{}) settle_start(job, now);
   const Reason reason = objection(turbine, job, errand.expiry, now);
   if (reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles)) {
     return postpone(entry, now + cycles(1));
@@ -159,7 +169,6 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
                           .reason = reason});
   }
 
-  const TurbineView view = view_.turbine(turbine, now);
   if (!job.submission.label) errand.expiry = view.cycle + lifetime_cycles;
   Request& request =
       errand.request.emplace(Request{job.result.id, errand.expiry, job.submission.change});

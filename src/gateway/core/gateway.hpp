@@ -81,6 +81,7 @@ class Gateway {
     Result result;
     LocalTime submitted;
     std::size_t open_errands = 0;
+    bool is_timed = false;  // its start has been settled
     bool starts_too_far = false;
   };
 
@@ -104,6 +105,7 @@ class Gateway {
 
   void tell_unit(TurbineId turbine, const auto& message);
   void count(NodeId replica, const Answer& answer);
+  void settle_start(Job& job, LocalTime now) const;
   void begin(Errands::iterator entry, LocalTime now);
   void ask(Errands::iterator entry, LocalTime now);
   void postpone(Errands::iterator entry, LocalTime until);

@@ -16,6 +16,10 @@ std::size_t bytes_of(const KeyClaim& claim) {
   return overhead_bytes + 2 * sizeof(Cycle) * claim.expiries.size();
 }
 
+bool has_no_stop_latched(const TurbineView& view) {
+  return view.is_measured() && !view.sample.echo.latch.is_set();
+}
+
 }  // namespace
 
 void KeyBook::advance(std::optional<LocalTime> caught_up_at, LocalTime now) {
@@ -30,61 +34,82 @@ void KeyBook::advance(std::optional<LocalTime> caught_up_at, LocalTime now) {
   }
 }
 
-const KeyClaim* KeyBook::find(Hash key) const {
-  const auto found = entries_.find(key);
-  return found == entries_.end() ? nullptr : &found->second.claim;
+bool KeyBook::is_misused(Hash key, Hash body) const {
+  const Entry* entry = find(key);
+  return entry != nullptr && entry->claim.body != body && !entry->is_disputed;
 }
 
 const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission, LocalTime now) {
+  if (const Entry* entry = find(key)) return &entry->claim;
   const std::vector<Cycle> cycles = array_.cycles(now);
   if (!shared_ || cycles.front() == Cycle{} || bytes_ > most_bytes) return nullptr;
   KeyClaim claim{key, body, self_, start_for(submission, cycles),
                  expiries_for(submission.turbines, cycles)};
-  for (const TurbineId turbine : submission.turbines) {
+  for (std::size_t place = 0; place < submission.turbines.size(); ++place) {
+    const TurbineId turbine = submission.turbines[place];
     claim.shared_until.push_back(shared_->decided[turbine]);
+    if (submission.change.release_stop && has_no_stop_latched(array_.turbine(turbine, now))) {
+      claim.expiries[place] = passed_over;
+    }
   }
   return &add({claim}, now);
 }
 
-void KeyBook::settle(Hash key, Reach reach) {
-  if (const auto found = entries_.find(key); found != entries_.end()) found->second.reach = reach;
+void KeyBook::mark_shared(Hash key) {
+  if (const auto found = entries_.find(key); found != entries_.end()) {
+    found->second.is_shared = true;
+  }
+}
+
+bool KeyBook::is_shared(Hash key) const {
+  const Entry* entry = find(key);
+  return entry != nullptr && entry->is_shared;
 }
 
 void KeyBook::hear(const KeyClaim& claim, LocalTime now) {
   if (const auto found = entries_.find(claim.key); found != entries_.end()) {
-    found->second.contested |= found->second.claim != claim;
+    Entry& entry = found->second;
+    entry.has_rival |= entry.claim != claim;
+    entry.is_disputed |= entry.claim.body != claim.body;
   } else {
     const std::size_t holders = claim.gateway == self_ ? 1 : 2;
-    add({claim, holders == gateways_ ? Reach::everywhere : Reach::disk}, now);
+    add({.claim = claim, .is_shared = holders == gateways_}, now);
   }
 }
 
-std::optional<Submission> KeyBook::labelled(Submission submission, Hash key,
-                                            bool first_attempt) const {
-  const auto& [claim, reach, contested] = entries_.at(key);
-  const bool is_a_stop = is_stop(submission.change);
-  if (reach == Reach::memory && !is_a_stop) return std::nullopt;
-  const bool alone = reach != Reach::everywhere;
-  Label label{id_for(key, claim.body), claim.expiries, first_attempt && !alone && !contested};
+std::optional<Submission> KeyBook::labelled(Submission submission, Hash key) const {
+  const Entry* entry = find(key);
+  if (entry == nullptr || entry->is_disputed) return std::nullopt;
+  const KeyClaim& claim = entry->claim;
+  Label label{id_for(key, claim.body), claim.expiries};
   // A stop is not checked, and does not wait to learn whether it is alone.
-  for (const Cycle shared_until : claim.shared_until) {
-    if (!is_a_stop) label.checks.push_back({claim.gateway, alone, shared_until});
+  if (!is_stop(submission.change)) {
+    for (const Cycle shared_until : claim.shared_until) {
+      label.checks.push_back({claim.gateway, !entry->is_shared, shared_until});
+    }
   }
   submission.label = std::move(label);
   submission.start = claim.start;
   return submission;
 }
 
-void KeyBook::doubt_refusals(Result& result, Hash key) const {
-  const auto found = entries_.find(key);
-  if (found != entries_.end() && found->second.reach == Reach::everywhere &&
-      !found->second.contested) {
-    return;
-  }
+void KeyBook::allow_for_rivals(Result& result, Hash key) const {
+  const Entry* entry = find(key);
+  if (entry != nullptr && entry->is_shared && !entry->has_rival) return;
   for (TurbineResult& one : result.turbines) {
-    if (one.outcome != RequestOutcome::refused || one.reason == Reason::conflict) continue;
-    one.outcome = RequestOutcome::unknown;
+    if (one.outcome == RequestOutcome::refused && one.reason != Reason::conflict) {
+      one.outcome = RequestOutcome::unknown;
+    }
+    // An earlier start than was named here was named by a rival, unless that unit is far behind.
+    if (one.outcome == RequestOutcome::saved && result.start <= one.expiry) {
+      result.start = std::min(result.start, one.start);
+    }
   }
+}
+
+const KeyBook::Entry* KeyBook::find(Hash key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? nullptr : &found->second;
 }
 
 const KeyClaim& KeyBook::add(const Entry& entry, LocalTime now) {

@@ -2,7 +2,12 @@
 //
 // The first gateway to meet a key *claims* it: it fixes the request's label, and writes that to the
 // ledger before it sends anything. Whoever meets the key again sends the same label, so the units
-// know it for a repeat, or find it expired.
+// know it for a repeat, or find it expired. As a repeat may be under way elsewhere at any moment,
+// no attempt is a first attempt: only the claim and the units can refuse.
+//
+// Two gateways may claim a key at once. Each reads the others' claims after they have read its own,
+// so at least one sees its rival before it sends. Rivals for the same request may both go on, since
+// a unit knows them by one id. A gateway that sees a rival for another request sends nothing.
 //
 // A gateway that cannot reach the others goes on *alone*, or the loss of one would stop them all.
 // It cannot tell whether they are dead or doing the same, but the unit can. The unit notes when it
@@ -32,9 +37,6 @@ struct KeyClaim {
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
 
-// How far a claim has got. It is `everywhere` once it is on a disk and every gateway knows of it.
-enum class Reach : std::uint8_t { memory, disk, everywhere };
-
 class KeyBook {
  public:
   KeyBook(std::uint8_t self, std::size_t gateways, const ArrayView& array)
@@ -43,29 +45,33 @@ class KeyBook {
   // Call often. This gateway has heard every claim that any other made before `caught_up_at`.
   void advance(std::optional<LocalTime> caught_up_at, LocalTime now);
 
-  [[nodiscard]] const KeyClaim* find(Hash key) const;
+  // Whether the key stands for another request, and as far as is known for that one only.
+  [[nodiscard]] bool is_misused(Hash key, Hash body) const;
 
-  // For a new key. Null if the book is full, or this gateway has not caught up since it started:
-  // its disk may be old without its knowing.
+  // The key's claim, which is made if there is none. Null if the book is full, or this gateway has
+  // not caught up since it started: its disk may be old without its knowing.
   const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
 
-  void settle(Hash key, Reach reach);
+  // Shared means that every gateway has heard the claim, and this one has heard any rival.
+  void mark_shared(Hash key);
+  [[nodiscard]] bool is_shared(Hash key) const;
 
   // From the ledger.
   void hear(const KeyClaim& claim, LocalTime now);
 
-  // The submission under its key's label. None while no disk holds the claim, unless it is a stop.
-  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key,
-                                                   bool first_attempt) const;
+  // The submission under its key's label, to be sent once a disk holds the claim. None if the key
+  // has no claim, or claims for different requests.
+  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key) const;
 
-  // Takes back the refusals that the same key under another gateway's label could still belie.
-  void doubt_refusals(Result& result, Hash key) const;
+  // Takes back what the same key under another gateway's label could belie.
+  void allow_for_rivals(Result& result, Hash key) const;
 
  private:
   struct Entry {
     KeyClaim claim;
-    Reach reach = Reach::memory;
-    bool contested = false;  // another gateway claimed the key too
+    bool is_shared = false;
+    bool has_rival = false;    // another gateway claimed the key too
+    bool is_disputed = false;  // and for another request
   };
 
   // Each unit had decided its cycle by then.
@@ -74,6 +80,7 @@ class KeyBook {
     std::vector<Cycle> decided;
   };
 
+  [[nodiscard]] const Entry* find(Hash key) const;
   const KeyClaim& add(const Entry& entry, LocalTime now);
   [[nodiscard]] Snapshot snapshot(LocalTime now) const;
 

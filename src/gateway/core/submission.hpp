@@ -23,6 +23,10 @@ inline constexpr std::int64_t furthest_start_cycles = lifetime_cycles - 10;
 // As Change::release_stop: whichever stop the gateway sees latched at each turbine.
 inline constexpr Cycle the_latched_stop{};
 
+// As an expiry in a label: the restart found this turbine running, and no gateway may send it
+// there.
+inline constexpr Cycle passed_over{};
+
 // What makes a retry, through any gateway, apply at most once. A unit remembers an id only until
 // shortly after its expiry, so the same id under a later expiry could apply twice: they come
 // together or not at all.

@@ -10,7 +10,7 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t longest_key = 255;
-constexpr Duration claim_patience = 150ms;  // a third of a request's life
+constexpr Duration claim_patience = 150ms;  // to tell and again to listen: of 450 in its life
 
 // Beyond this the oldest answers go. Their keys still do not apply again.
 constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
@@ -40,11 +40,6 @@ KeyClaim claim_from(const Json& body) {
   return claim;
 }
 
-Reach reach_of(LedgerReceipt receipt) {
-  if (receipt.copies == 0) return Reach::memory;
-  return receipt.everywhere ? Reach::everywhere : Reach::disk;
-}
-
 }  // namespace
 
 std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submission) {
@@ -66,6 +61,13 @@ Idempotency::Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Dispatcher& d
 void Idempotency::advance() {
   const LocalTime now = loop_.now();
   book_.advance(ledger_.caught_up_at(), now);
+  for (; !listeners_.empty(); listeners_.pop_front()) {
+    const Listener& first = listeners_.front();
+    const bool has_heard_all = ledger_.caught_up_at() >= first.since;
+    if (!has_heard_all && now - first.since < claim_patience) break;
+    if (has_heard_all) book_.mark_shared(first.key);
+    first.go_on();
+  }
   for (; !answers_by_age_.empty(); answers_by_age_.pop_front()) {
     const auto [heard, id] = answers_by_age_.front();
     if (answer_bytes_ <= most_answer_bytes && now - heard <= key_lifetime) break;
@@ -74,8 +76,7 @@ void Idempotency::advance() {
 }
 
 bool Idempotency::is_misused(const KeyedCall& call) const {
-  const KeyClaim* claim = book_.find(call.key);
-  return claim != nullptr && claim->body != call.body;
+  return book_.is_misused(call.key, call.body);
 }
 
 std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) const {
@@ -83,34 +84,36 @@ std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) c
   return found == answers_.end() ? std::nullopt : std::optional{found->second};
 }
 
+// A repeat writes the claim again, for it too must not be sent before a disk holds that.
 void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
-  if (book_.find(call.key) != nullptr) return send(call, submission, false, done);
   const KeyClaim* claim = book_.claim(call.key, call.body, submission, loop_.now());
+  const auto go_on = [=, this] { send(call, submission, done); };
+  if (claim == nullptr) return go_on();
 
   // A stop waits for no ledger. To stop a turbine twice is the lesser harm.
   if (is_stop(submission.change)) {
-    if (claim == nullptr) return dispatcher_.submit(submission, done);
     ledger_.append("claim", json_of(*claim), key_lifetime);
-    return send(call, submission, true, done);
+    return go_on();
   }
-  if (claim == nullptr) return done(unchecked(submission));
-  const auto go_on = [=, this](LedgerReceipt receipt) {
-    book_.settle(call.key, reach_of(receipt));
-    send(call, submission, true, done);
+  const auto listen = [=, this](LedgerReceipt receipt) {
+    if (receipt.copies == 0) return done(unchecked(submission));
+    if (!receipt.everywhere || book_.is_shared(call.key)) return go_on();
+    listeners_.push_back({call.key, loop_.now(), go_on});
+    ledger_.survey_now();
   };
-  ledger_.append("claim", json_of(*claim), key_lifetime, go_on, claim_patience);
+  ledger_.append("claim", json_of(*claim), key_lifetime, listen, claim_patience);
 }
 
 // What is unknown is not kept, so that a repeat asks the units again.
-void Idempotency::send(const KeyedCall& call, const Submission& submission, bool first_attempt,
-                       const Done& done) {
-  const std::optional<Submission> labelled = book_.labelled(submission, call.key, first_attempt);
-  if (!labelled) return done(unchecked(submission));
-  dispatcher_.submit(*labelled, [this, call, done](Result result) {
-    book_.doubt_refusals(result, call.key);
+void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {
+  const std::optional<Submission> labelled = book_.labelled(submission, call.key);
+  if (!labelled && !is_stop(submission.change)) return done(unchecked(submission));
+  dispatcher_.submit(labelled.value_or(submission), [this, call, done](Result result) {
+    book_.allow_for_rivals(result, call.key);
     if (result.count(RequestOutcome::unknown) == 0) {
-      const Json answer{
-          {"id", result.id}, {"status", status_of(result)}, {"text", to_json(result)}};
+      const Json answer{{"id", id_for(call.key, call.body)},
+                        {"status", status_of(result)},
+                        {"text", to_json(result)}};
       ledger_.append("answer", answer, key_lifetime);
     }
     done(std::move(result));

@@ -35,14 +35,21 @@ class Idempotency {
   void submit(const KeyedCall& call, const Submission& submission, const Done& done);
 
  private:
-  void send(const KeyedCall& call, const Submission& submission, bool first_attempt,
-            const Done& done);
+  // Its claim has reached every gateway, and it waits to hear whether they have made any.
+  struct Listener {
+    Hash key{};
+    LocalTime since;
+    std::function<void()> go_on;
+  };
+
+  void send(const KeyedCall& call, const Submission& submission, const Done& done);
   void hear_answer(const LedgerEntry& entry);
 
   Loop& loop_;
   Ledger& ledger_;
   KeyBook book_;
   Dispatcher& dispatcher_;
+  std::deque<Listener> listeners_;
   std::map<RequestId, HttpResponse> answers_;
   std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
   std::size_t answer_bytes_ = 0;

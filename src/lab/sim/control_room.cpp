@@ -95,7 +95,7 @@ void ControlRoom::look_around() {
 // A client with a key may repeat its request at any time, as if the answer had been lost.
 void ControlRoom::conclude(const Call& call, const gateway::Result& result) {
   record(call, result);
-  if (!call.request.keyed || call.attempts > 2 || result.count(RequestOutcome::refused) > 0) return;
+  if (!call.request.keyed || call.attempts > 2) return;
   stage_.agenda.after(draw_between(stage_.random, 1ms, longest_until_repeat), [this, call] {
     Call& repeat = calls_[call.id] = call;
     repeat.request.due = repeat.sent = stage_.now();

@@ -11,11 +11,11 @@ constexpr double chance_of_mending = 0.1;
 constexpr Duration write_time = 3ms;
 
 void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
-          bool first_attempt, const GatewayProcess::Done& done) {
-  const auto labelled = asked.keys().labelled(submission, key, first_attempt);
+          const GatewayProcess::Done& done) {
+  const auto labelled = asked.keys().labelled(submission, key);
   if (!labelled) return done(gateway::unchecked(submission));
   asked.submit(*labelled, [&asked, key, done](gateway::Result result) {
-    asked.keys().doubt_refusals(result, key);
+    asked.keys().allow_for_rivals(result, key);
     done(result);
   });
 }
@@ -32,7 +32,6 @@ KeyLedger::KeyLedger(Stage& stage, std::deque<GatewayProcess>& gateways)
 
 void KeyLedger::submit(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
                        const GatewayProcess::Done& done) {
-  if (asked.keys().find(key) != nullptr) return send(asked, key, submission, false, done);
   const gateway::KeyClaim* made = asked.keys().claim(key, {}, submission, asked.local_now());
   if (made == nullptr) return done(gateway::unchecked(submission));
 
@@ -40,8 +39,8 @@ void KeyLedger::submit(GatewayProcess& asked, Hash key, const gateway::Submissio
     if (!asked.is_running() || asked.incarnation() != life) return;
     asked.write_down(claim);
     unshared_.push_back(claim);
-    asked.keys().settle(key, exchange() ? gateway::Reach::everywhere : gateway::Reach::disk);
-    send(asked, key, submission, true, done);
+    if (exchange()) asked.keys().mark_shared(key);
+    send(asked, key, submission, done);
   };
   stage_.agenda.after(write_time, settle);
 }

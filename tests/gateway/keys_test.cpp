@@ -1,0 +1,145 @@
+// One Idempotency-Key at two gateways, at the worst moments.
+#include <thread>
+
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+class Keys : public Site {
+ protected:
+  using Pending = std::shared_ptr<Answered>;
+
+  Keys() { pass(600ms); }  // for each to catch up with the other's keys
+
+  Pending post(int gateway, const Json& body, const std::string& action = "setpoints") {
+    return ask(gateway, {"POST",
+                         "/api/v1/" + action,
+                         {{"Authorization", "Bearer secret"}, {"Idempotency-Key", "once"}},
+                         body.dump()});
+  }
+
+  Answered await(const Pending& pending) {
+    EXPECT_TRUE(until([&] { return pending->status != 0; }));
+    return *pending;
+  }
+
+  // The other's claims come from its disk, in real time.
+  bool eventually_answers(int gateway, const Json& body, unsigned status) {
+    for (int tries = 0; tries < 100; ++tries) {
+      if (await(post(gateway, body)).status == status) return true;
+      std::this_thread::sleep_for(10ms);
+      pass(100ms);
+    }
+    return false;
+  }
+
+  const std::vector<Request>& sent(int gateway, TurbineId turbine) {
+    return machines[gateway].array.replica(turbine, 0).requests;
+  }
+
+  // A claim waits a virtual 150 ms for a real disk, so time must pass slowly meanwhile.
+  bool comes_to_send(int gateway, TurbineId turbine) {
+    for (int steps = 0; steps < 300 && sent(gateway, turbine).empty(); ++steps) {
+      std::this_thread::sleep_for(steps * 1ms);
+      pass(1ms);
+    }
+    return !sent(gateway, turbine).empty();
+  }
+
+  void answer(int gateway, TurbineId turbine, Outcome outcome, Cycle start = {}) {
+    ASSERT_TRUE(comes_to_send(gateway, turbine));
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      machines[gateway].array.answer({turbine, seat}, outcome, Revision{5}, start);
+    }
+  }
+
+  const Json first{{"turbines", {0}}, {"power_limit_w", 300'000}};
+  const Json second{{"turbines", {1}}, {"power_limit_w", 200'000}};
+};
+
+TEST_F(Keys, TwoBodiesAtOnceAreNotBothSent) {
+  const Pending one = post(0, first);
+  const Pending other = post(1, second);
+  await(one);
+  await(other);
+  EXPECT_TRUE(sent(0, 0).empty() || sent(1, 1).empty());
+}
+
+TEST_F(Keys, TwoBodiesThatWereSentWhileCutOffAreNotDeniedAfterwards) {
+  cut(0, 1);
+  pass(1500ms);
+  const Pending unanswered = post(0, first);
+  const Pending saved = post(1, second);
+  ASSERT_TRUE(comes_to_send(0, 0));
+  answer(1, 1, Outcome::on_disk, Cycle{1200});
+  ASSERT_EQ(await(saved).status, 200);
+  ASSERT_EQ(await(unanswered).status, 504);
+  heal();
+  ASSERT_TRUE(eventually_answers(0, second, 200));
+  EXPECT_TRUE(eventually_answers(1, first, 504));
+  EXPECT_THAT(sent(1, 0), testing::IsEmpty());
+}
+
+TEST_F(Keys, NoGatewayRefusesOnItsOwnWordWhatAnotherMayGetSaved) {
+  machines[0].array.for_unit(0, [](auto& replica) { replica.decides = false; });
+  pass(1s);
+  const Json both{{"turbines", {0, 1}}, {"power_limit_w", 5}};
+  const Pending doubter = post(0, both);
+  ASSERT_TRUE(comes_to_send(0, 1));
+  const Pending repeat = post(1, both);
+  answer(1, 0, Outcome::on_disk, Cycle{1300});
+  EXPECT_EQ(await(repeat).body["results"][0]["outcome"], "saved");
+  EXPECT_EQ(await(doubter).body["results"][0]["outcome"], "unknown");
+}
+
+TEST_F(Keys, AUnitsRefusalStandsWhereNoOtherGatewayClaimedTheKey) {
+  const Pending only = post(0, first);
+  answer(0, 0, Outcome::expired);
+  EXPECT_EQ(await(only).status, 409);
+}
+
+TEST_F(Keys, ATurbineThatARestartPassedOverIsPassedOverByEveryRepeat) {
+  const Json both{{"turbines", {0, 1}}};
+  const auto stop = [&](TurbineId turbine) {
+    for (Machine& machine : machines) {
+      machine.array.for_unit(turbine, [](auto& replica) {
+        replica.report.sample.echo.latch = {Cycle{1010}, StopCause::watchdog};
+      });
+    }
+    pass(100ms);
+  };
+  stop(0);
+  const Pending unanswered = post(0, both, "restart");
+  ASSERT_TRUE(comes_to_send(0, 0));
+  stop(1);
+  const Pending repeat = post(1, both, "restart");
+  answer(1, 0, Outcome::on_disk, Cycle{1200});
+  EXPECT_EQ(await(repeat).status, 200);
+  EXPECT_EQ(await(unanswered).body["results"][1]["outcome"], "refused");
+  EXPECT_THAT(sent(1, 1), testing::IsEmpty());
+}
+
+TEST_F(Keys, ARepeatOutOfTouchNamesNoCycleLaterThanTheChangeBegan) {
+  cut(0, 1);
+  pass(1500ms);
+  const Cycle began = machines[1].array.cycle();
+  const Pending repeat = post(1, {{"turbines", "all"}, {"power_limit_w", 5}});
+  answer(1, 0, Outcome::on_disk, began);
+  answer(1, 1, Outcome::on_disk, began + 1);
+  Json told = await(repeat).body;
+  EXPECT_EQ(told["start_cycle"], began.value);
+  EXPECT_EQ(told["results"][1].value("late", false), true);
+}
+
+TEST(AGatewayJustStarted, NamesTheStartCycleOnceItHearsTheArray) {
+  ScriptedArray array;
+  array.gateway.submit({.turbines = {0, 1}, .change = curtailment(50)}, array.now);
+  array.run(ScriptedArray::warm_up);
+  const Cycle start = array.replica(0, 0).requests.at(0).start;
+  EXPECT_NE(start, Cycle{});
+  EXPECT_EQ(array.replica(1, 0).requests.at(0).start, start);
+}
+
+}  // namespace
+}  // namespace tidal::gateway
