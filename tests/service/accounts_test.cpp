@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -83,6 +84,22 @@ TEST_F(People, AreShutOutEverywhereThoughAGatewayLosesItsDisk) {
              std::string::npos;
     }));
   }
+}
+
+TEST_F(People, GetABackupFromAGatewayOnceItHasCaughtUp) {
+  start(folder_ / "run");
+  const auto gateways = array_->children();
+  ::kill(gateways.at("gateway 1"), SIGSTOP);
+  ::kill(gateways.at("gateway 0"), SIGKILL);
+  EXPECT_TRUE(eventually([&] {
+    return ask(0, access_.token, "/api/v1/audit").status == 503 &&
+           ask(0, access_.token, "/api/v1/summary").body.find(R"("stale":0)") != std::string::npos;
+  }));
+  RunningTidal backup{{"backup", folder_ / "backup", "--gateway", access_.gateways[0],
+                       "--token-file", run_ / "gateway.token"}};
+  std::this_thread::sleep_for(500ms);
+  ::kill(gateways.at("gateway 1"), SIGCONT);
+  EXPECT_EQ(backup.end_with(0), 0) << backup.output();
 }
 
 TEST_F(People, RestoreABackupIntoAnEmptySite) {

@@ -144,9 +144,8 @@ TEST_F(Host, ABackupOfUnitsThatAreHeldDoesNotReplaceAWholeOne) {
                          folder_ / SiteFiles{}.gateway_token}}
         .end_with(0);
   };
-  ASSERT_TRUE(eventually([&] { return back_up() == 0; }));  // once the gateway has its ledgers open
+  ASSERT_EQ(back_up(), 0);
   const auto written = last_write_time(backup);
-  remove(folder_ / "backup.partial");
 
   hosts.clear();
   for (const char* index : {"0", "1"}) hosts.emplace_back(share("--host", index));

@@ -48,13 +48,15 @@ struct Tallies {
   }
 };
 
+// Waits for a gateway whose disk is busy, or that is catching up.
 Json patiently(Client& client, const std::string& method, const std::string& path,
                const std::string& body = {}) {
   for (int retries = 0;; ++retries, std::this_thread::sleep_for(retry_period)) {
     Reply reply = client.send(method, path, body);
-    if (HttpStatus{reply.status} == HttpStatus::too_many_requests && retries < most_retries) {
-      continue;
-    }
+    const HttpStatus status{reply.status};
+    const bool may_pass =
+        status == HttpStatus::too_many_requests || status == HttpStatus::service_unavailable;
+    if (may_pass && retries < most_retries) continue;
     return Json::parse(body_of(std::move(reply)));
   }
 }
