@@ -44,6 +44,10 @@ a file that has been read through. That has a thread and a connection of its own
 rows (273 MB, cached), so a full trail should keep its gateway from showing it for a minute or more after a start.
 A damaged file is still given up whole. Nothing is salvaged from it, so two files that rot on one day need a backup.
 
+**A wall clock that is wrong from the start** made a gateway delete its tokens, and it never asked for them again. Keeping
+tokens for ever would let a clock that is far behind revive every expired one. So nothing is deleted from the accounts in
+a gateway's first week, nor a key in its first hour.
+
 **What the tests found.**
 - A revocation was called saved while its audit entry was still only in the other gateway's memory. A test that killed both
   and wiped one lost the entry. The answer now waits for both ledgers.

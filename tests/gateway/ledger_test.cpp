@@ -102,6 +102,29 @@ TEST_F(TwoGateways, ListTheTrailInItsTrueOrderThoughWallClocksAreSteppedBack) {
   EXPECT_EQ(trail(1, "action=account.add&until_utc_ms=" + date), Json({added[0], added[1]}));
 }
 
+TEST_F(TwoGateways, KeepTokensThroughStartsWithTheWallClockYearsAhead) {
+  for (const auto step : {10 * 365 * 24h, -10 * 365 * 24h}) {
+    kill(1);
+    machines[1].loop.step_wall_clock(step);
+    start(1);
+    pass(2s);
+  }
+  EXPECT_EQ(status_with(1, token["token"]), 200);
+}
+
+TEST_F(TwoGateways, DropAnExpiredSessionAfterRunningForAWeek) {
+  leap(8 * 24h);
+  pass(2s);
+  LedgerFile file{folder(0) / "accounts.db"};
+  EXPECT_TRUE(until([&] {
+    int credentials = 0;
+    file.read_all([&](const Stretch& stretch) {
+      for (const LedgerRow& row : stretch.rows) credentials += row.kind == "credential" ? 1 : 0;
+    });
+    return credentials == 1;  // the token
+  }));
+}
+
 TEST_F(TwoGateways, GoOnAloneAndSaySo) {
   kill(1);
   EXPECT_EQ(revoke_at(0), (Json{{"outcome", "one_copy"}, {"copies", 1}}));

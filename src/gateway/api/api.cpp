@@ -13,11 +13,15 @@ constexpr char description[] =  // NOLINT(*-avoid-c-arrays): the length comes wi
 constexpr std::string_view accounts_name = "accounts";
 constexpr std::string_view audit_name = "audit";
 constexpr std::string_view keys_name = "idempotency";
-constexpr std::int64_t most_audit_bytes = std::int64_t{8} << 30U;
+
+// A gateway whose wall clock is far ahead refuses every token, and somebody will see to it by then.
+constexpr Retention accounts_retention{.grace = 7 * 24h};
+constexpr Retention audit_retention{.most_bytes = std::int64_t{8} << 30U};
+constexpr Retention keys_retention{.grace = key_lifetime};
 
 // The ledgers share one courier, so a message begins with the name of its ledger.
-LedgerSetup ledger_setup(const ApiSetup& api, std::string_view name, std::int64_t most_bytes) {
-  LedgerSetup setup{.most_bytes = most_bytes};
+LedgerSetup ledger_setup(const ApiSetup& api, std::string_view name, Retention retention) {
+  LedgerSetup setup{.retention = retention};
   if (!api.folder.empty()) setup.file = (api.folder / name) += ".db";
   if (!api.courier) return setup;
   setup.gateway = api.index;
@@ -38,9 +42,9 @@ HttpResponse console_response(const ArrayConfig& config) {
 
 Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
     : setup_(std::move(setup)),
-      accounts_ledger_(loop, ledger_setup(setup_, accounts_name, INT64_MAX)),
-      audit_ledger_(loop, ledger_setup(setup_, audit_name, most_audit_bytes)),
-      keys_ledger_(loop, ledger_setup(setup_, keys_name, INT64_MAX)),
+      accounts_ledger_(loop, ledger_setup(setup_, accounts_name, accounts_retention)),
+      audit_ledger_(loop, ledger_setup(setup_, audit_name, audit_retention)),
+      keys_ledger_(loop, ledger_setup(setup_, keys_name, keys_retention)),
       ledgers_by_name_{{accounts_name, &accounts_ledger_},
                        {audit_name, &audit_ledger_},
                        {keys_name, &keys_ledger_}},

@@ -18,10 +18,10 @@ constexpr std::size_t most_unwritten_bytes = std::size_t{64} << 20U;
 
 }  // namespace
 
-Archive::Archive(Loop& loop, std::filesystem::path file, std::int64_t most_bytes, Opened opened)
+Archive::Archive(Loop& loop, std::filesystem::path file, Retention retention, Opened opened)
     : loop_(loop),
       path_(std::move(file)),
-      most_bytes_(most_bytes),
+      retention_(retention),
       opened_(std::move(opened)),
       started_(loop.now()),
       started_utc_(loop.utc()),
@@ -118,10 +118,11 @@ void Archive::write() {
 // A wall clock that is stepped forward must not make years of entries expire.
 void Archive::prune() {
   next_prune_ = loop_.now() + prune_period;
-  const UtcTime now = std::min(
-      loop_.utc(), started_utc_ + std::chrono::floor<UtcTime::duration>(loop_.now() - started_));
+  const auto uptime = std::chrono::floor<UtcTime::duration>(loop_.now() - started_);
+  const UtcTime now =
+      uptime < retention_.grace ? UtcTime{} : std::min(loop_.utc(), started_utc_ + uptime);
   const auto job = [this, now](LedgerFile& file) {
-    file.prune(now.time_since_epoch().count(), most_bytes_);
+    file.prune(now.time_since_epoch().count(), retention_.most_bytes);
   };
   worker_.run([this, job] { on_file(job); }, [] {}, [](const std::string&) {});
 }

@@ -12,6 +12,12 @@
 
 namespace tidal::gateway {
 
+struct Retention {
+  std::int64_t most_bytes = INT64_MAX;
+  Duration
+      grace{};  // nothing expires for this long after a start, when the wall clock may be wrong
+};
+
 class Archive {
  public:
   struct Contents {
@@ -24,7 +30,7 @@ class Archive {
   // after entries had to be dropped. Those still waiting to be written are in the marks.
   using Opened = std::function<void(const Contents&)>;
 
-  Archive(Loop& loop, std::filesystem::path file, std::int64_t most_bytes, Opened opened);
+  Archive(Loop& loop, std::filesystem::path file, Retention retention, Opened opened);
 
   // Stretches are passed to `opened` only if this is called before the first `advance`.
   void want_stretches() { wants_stretches_ = true; }
@@ -74,7 +80,7 @@ class Archive {
 
   Loop& loop_;
   std::filesystem::path path_;
-  std::int64_t most_bytes_;
+  Retention retention_;
   Opened opened_;
   bool wants_stretches_ = false;
   LocalTime started_;

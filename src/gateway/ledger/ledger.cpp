@@ -24,7 +24,7 @@ Ledger::Ledger(Loop& loop, LedgerSetup setup)
       life_(draw_life()),
       doubted_(loop.now()),
       advanced_(loop.now()),
-      archive_(loop, setup_.file, setup_.most_bytes, std::bind_front(&Ledger::on_opened, this)) {
+      archive_(loop, setup_.file, setup_.retention, std::bind_front(&Ledger::on_opened, this)) {
   for (std::uint16_t gateway = 0; gateway < setup_.gateways; ++gateway) {
     if (gateway != setup_.gateway) others_.push_back({gateway});
   }

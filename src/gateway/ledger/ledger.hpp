@@ -52,7 +52,7 @@ inline constexpr Duration for_ever = horizon;
 
 struct LedgerSetup {
   std::filesystem::path file;  // if empty, it is kept in memory
-  std::int64_t most_bytes = INT64_MAX;
+  Retention retention;
   std::uint16_t gateway = 0;
   std::uint16_t gateways = 1;
   Courier courier;
