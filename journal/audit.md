@@ -22,3 +22,37 @@ restarted later each time, up to 5 s, so a kill now ends when its victim starts.
 saw no breach of P1 to P7. But `tidal check` reported 33 of P2 and 2 of P7 in that run, all in the last
 cycle on record before everything was killed, where the replicas' hashes agreed. At 12 turbines it had
 not. And status could go back to an older revision for a moment, when a unit had lost two replicas.
+
+## The control room
+
+**Problem.** Accounts, keys, conflicts, alarms and the trail live in the gateways, whose disks and link
+the audit had never harmed. They joined the same run, so that an edit under a key is held against the
+same revisions as any other, and a frame of the stream is judged like status.
+
+**What it found**, at 10 turbines and in the first runs:
+
+- One key with two bodies, sent to both gateways within 20 ms, was saved twice: 12 to 49 times a run.
+- A keyed order was refused on one gateway's own word, and saved through the other.
+- A keyed repeat named another start cycle than the one at which its turbines had started, and a gateway
+  that had just started named none.
+- A gateway said that it was current while its audit trail was still being copied. Emptying the two
+  disks in turn, each time after that word, lost the entries of 877 to 1,620 saved orders.
+- Damage to the trail was noticed only when a row was read, and a flipped bit in an index dropped an
+  entry from the list without a word.
+- An engineer could call `trust`, which is the site token's.
+
+All were mended, but for one limit that [api.md](../docs/api.md) now states and the check allows: gateways
+that are parted can each save a body under one key, at different turbines.
+No revocation that was `saved` was honoured afterwards, no conflict was missed, and nobody got in.
+
+**Wrong guesses.** A revocation that is `one_copy` during a cut was expected to hold once both gateways
+said `in_touch`; it came up to 0.4 s later. Nothing promises that, so it now binds from when each has
+again had a change `saved`. An acknowledged alarm seemed lost, but had become part of a group with
+another id.
+
+**The harness failed first.** Clients that bound their own address used up the machine's ports in a
+minute, and `tidal up` could not start. With every client in one Python, a run at 400 turbines was still
+in its first round of faults after 150 s; with a process for each crew an episode takes about 2 s.
+There, one answer that took 330 ms was the only one in its half second and put the audit's calendar 14
+cycles out, which looked like 221 false readings. Leaving out answers slower than 50 ms left three,
+where it was two cycles out. Now only answers that took under a cycle set the calendar.

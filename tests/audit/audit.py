@@ -7,6 +7,7 @@ Exits 0 if every promise held, and 1 on a finding.
 import argparse
 import gc
 import json
+import multiprocessing
 import os
 import re
 import shutil
@@ -15,18 +16,24 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from pathlib import Path
 
+import bookkeeping
 import evidence
 import verdict
+from clerks import Clerks, closing_books
 from clients import Clients
+from editors import Editors
 from farm import Farm
-from faults import Saboteur
+from feeds import Feeds
+from gateway_faults import GatewaySaboteur
+from insider import overreach
 from intruder import intrude
 from witness import Witness
 
 SHOWN_PER_CHECK = 5
+TURBINES_PER_JUDGE = 14
 
 
 def parse_arguments():
@@ -46,26 +53,48 @@ def parse_arguments():
     return arguments
 
 
+def play(episodes):
+    for episode in episodes:
+        episode()
+        time.sleep(0.2)
+
+
+def dismiss(crews, clients):
+    """Adds the crews' requests and readings to the clients', and returns what else they noted."""
+    for crew in crews:
+        crew.end()
+    clients.stop_writing()
+    books = {}
+    for report in (crew.report() for crew in crews):
+        clients.requests += report.pop("requests")
+        clients.readings += report.pop("readings")
+        books |= report
+    return books
+
+
 def torment(farm, clients, arguments):
     """Returns the part of the record that is not the clients'."""
     cores = list(farm.cores().items())
-    saboteur = Saboteur(farm, clients, arguments.seed)
+    saboteur = GatewaySaboteur(farm, clients, arguments.seed)
+    intrusions = list(overreach(farm))  # before the clerks queue for the password hash
     deadline = time.monotonic() + arguments.duration
+    crews = [kind(farm, arguments.seed) for kind in (Clerks, Editors, Feeds)]
     clients.start(setpoints_per_s=min(200, 10 * farm.turbines))
-    intrusions = list(intrude(farm, arguments.seed))
+    intrusions += intrude(farm, arguments.seed)
     time.sleep(1)
     while not saboteur.faults or time.monotonic() < deadline:
-        for episode in saboteur.episodes():
-            episode()
-            time.sleep(0.2)
+        play(saboteur.episodes())
+    saboteur.back_up()
     saboteur.cut_power()
-    time.sleep(1)
-    clients.stop_writing()
+    play(saboteur.gateway_episodes())
+    saboteur.restore()
+    books = dismiss(crews, clients)
     time.sleep(0.5)
+    books |= closing_books(clients, books["passes"])
     saboteur.roll_back_a_whole_unit()
     findings = [("intruder", text) for text in intrusions]
     findings += [("recovery", text) for text in saboteur.findings]
-    return {
+    return books | {
         "findings": findings,
         "skipped": saboteur.skipped,
         "faults": saboteur.faults,
@@ -99,22 +128,56 @@ def unbidden_deaths(record, folder):
         yield "crash", f"{record['kills']} processes were killed, but {len(deaths)} died"
 
 
+def side_by_side(jobs):
+    """Runs each in a child, which inherits the record instead of being sent it."""
+    pipes = []
+    for job, *arguments in jobs:
+        near_end, far_end = multiprocessing.Pipe()
+        multiprocessing.Process(target=lambda: far_end.send(job(*arguments))).start()
+        far_end.close()
+        pipes.append(near_end)
+    return [pipe.recv() for pipe in pipes]
+
+
+def succeeds(*command):
+    return subprocess.run(command, capture_output=True).returncode == 0
+
+
+def judge_turbines(record, lives, numbers):
+    turbines = evidence.gather(record, lives, numbers)
+    findings = list(verdict.breaches(turbines))
+    for turbine in (turbine for turbine in turbines if turbine.number == record["hottest"]):
+        findings += verdict.unnoticed_forgeries(turbine)
+    return findings, verdict.figures(turbines)
+
+
+def judge_books(record):
+    findings = [*bookkeeping.breaches(record), *bookkeeping.unnoticed_forgeries(record)]
+    return findings, bookkeeping.figures(record)
+
+
+def ask_tidal(tidal, life):
+    return [] if succeeds(tidal, "check", life) else [("tidal check", f"fails {life}")], Counter()
+
+
 def judge(tidal, folder):
     """Prints the verdict, and returns whether it is clean."""
-    gc.disable()  # millions of rows, none of them garbage
     record = json.loads((folder / "audit.json").read_text())
     lives = sorted(folder.glob("life-*"))
-    findings = [*record["findings"], *unbidden_deaths(record, folder)]
-    for life in lives:
-        subprocess.run([tidal, "export", life], check=True, stdout=subprocess.DEVNULL)
-        if subprocess.run([tidal, "check", life], stdout=subprocess.DEVNULL).returncode != 0:
-            findings.append(("tidal check", f"fails {life}"))
-    turbines = evidence.gather(record, lives)
-    findings += verdict.breaches(turbines)
-    findings += verdict.unnoticed_forgeries(turbines[record["hottest"]])
+    if not all(side_by_side((succeeds, tidal, "export", life) for life in lives)):
+        raise RuntimeError("the records cannot be exported")
+    others = [number for number in range(record["turbines"]) if number != record["hottest"]]
+    judges = min(len(os.sched_getaffinity(0)), 1 + len(others) // TURBINES_PER_JUDGE)
+    shares = [[record["hottest"]], *(others[first::judges] for first in range(judges))]
+    jobs = [(judge_turbines, record, lives, share) for share in shares]
+    jobs += [(judge_books, record), *((ask_tidal, tidal, life) for life in lives)]
+    findings, figures = [*record["findings"], *unbidden_deaths(record, folder)], Counter()
+    for found, counted in side_by_side(jobs):
+        findings += found
+        figures += counted
 
-    print(f"{len(turbines)} turbines, {len(record['faults'])} episodes of faults")
-    for name, count in sorted(verdict.figures(turbines).items()):
+    print(f"{record['turbines']} turbines, {len(record['faults'])} episodes of faults")
+    for name, count in sorted(figures.items()):
         print(f"{count:>10} {name}")
     for text in record["skipped"]:
         print("SKIPPED", text)
@@ -124,12 +187,15 @@ def judge(tidal, folder):
     for check, texts in by_check.items():
         print(f"FINDING {check} ({len(texts)})", *texts[:SHOWN_PER_CHECK], sep="\n    ")
     if not findings:
-        print(f"No findings. All {len(verdict.CHECKS)} doctored records were noticed.")
+        forgeries = len(verdict.CHECKS) + len(bookkeeping.CHECKS)
+        print(f"No findings. All {forgeries} doctored records were noticed.")
     return not findings
 
 
 def main():
     arguments = parse_arguments()
+    sys.setswitchinterval(0.0005)  # or the faults wait behind hundreds of clients
+    gc.disable()  # millions of rows, none of them garbage
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that a cut is always undone
     folder = arguments.out or Path(tempfile.mkdtemp(prefix="tidal-audit-"))
     if arguments.only != "judge":

@@ -3,6 +3,8 @@
 import http.client
 import json
 import random
+import socket
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,16 +13,25 @@ RATED_W = 500_000
 LIFETIME_CYCLES = 40
 WATCH_PERIOD_S = 0.1
 CURTAIL_PERIOD_S = 1.3
+PATIENCE_S = 15  # longer than any pause, so that no order is carried out after its client has left
 NOT_SENT, NO_ANSWER = -1, 0
 
 
-def call(url, token, path, body=None, method=None):
+def leave_no_port_waiting(link):
+    """Hundreds of connections a second would use up the machine's ports within a minute."""
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+
+
+def call(url, token, path, body=None, method=None, headers=(), source=None, wait_s=3):
     """Returns (HTTP status, text). The body may be bytes, or anything that JSON can hold."""
-    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=3)
-    headers = {} if token is None else {"Authorization": f"Bearer {token}"}
+    address = url.removeprefix("http://")
+    connection = http.client.HTTPConnection(address, None, wait_s, source and (source, 0))
+    headers = dict(headers) | ({} if token is None else {"Authorization": f"Bearer {token}"})
     if body is not None and not isinstance(body, bytes):
         body = json.dumps(body).encode()
     try:
+        connection.connect()
+        leave_no_port_waiting(connection.sock)
         connection.request(method or ("GET" if body is None else "POST"), path, body, headers)
         response = connection.getresponse()
         return response.status, response.read().decode(errors="replace")
@@ -65,16 +76,19 @@ class Clients:
         for thread in self._watchers:
             thread.join()
 
-    def _call(self, gateway, path, body=None):
+    def ask(self, gateway, path, body=None, method=None, token=None, **options):
         access = self.farm.access
         sent = time.monotonic()
-        status, text = call(access["gateways"][gateway], access["token"], "/api/v1" + path, body)
+        url, token = access["gateways"][gateway], token or access["token"]
+        status, text = call(
+            url, token, "/api/v1" + path, body, method, wait_s=PATIENCE_S, **options
+        )
         times = {"sent": sent, "got": time.monotonic()}
         return {"gateway": gateway, "path": path, "status": status, "text": text} | times
 
     def read(self, path, gateway=0):
         """The answer, or None. It goes on record like any watcher's."""
-        reading = self._call(gateway, path)
+        reading = self.ask(gateway, path)
         if reading["status"] != 200:
             return None
         self.readings.append(reading)
@@ -84,11 +98,11 @@ class Clients:
         while self._watching:
             if answer := self.read("/cycles", gateway):
                 self._cycles = (time.monotonic(), answer["cycles"])
-            self.readings.append(self._call(gateway, "/status"))
-            self.read(f"/turbines/{self._pick()}", gateway)
+            self.readings.append(self.ask(gateway, "/status"))
+            self.read(f"/turbines/{self.pick()}", gateway)
             time.sleep(WATCH_PERIOD_S)
 
-    def _pick(self):
+    def pick(self):
         return self._random.choices(self.by_heat, self._weights)[0]
 
     def _operate(self, setpoints_per_s):
@@ -103,7 +117,7 @@ class Clients:
                 self._submit("/curtail", sorted(self.by_heat), {"percent": percent}, change)
             else:
                 change = self._draw_change()
-                self._submit("/setpoints", [self._pick()], change, change)
+                self._submit("/setpoints", [self.pick()], change, change)
 
     def _draw_change(self):
         """Values hardly ever repeat, so one that is seen names the request that set it."""
@@ -128,15 +142,17 @@ class Clients:
         request = {"path": path, "body": body, "change": change, "attempts": []}
         self.requests.append(request)
         gateway = self._random.randrange(2)
-        self._jobs.append(self._pool.submit(self._attempt, request, gateway, 0))
+        self._jobs.append(self._pool.submit(self.attempt, request, gateway, 0))
         if retry_s is not None:
-            self._jobs.append(self._pool.submit(self._attempt, request, 1 - gateway, retry_s))
+            self._jobs.append(self._pool.submit(self.attempt, request, 1 - gateway, retry_s))
 
-    def _attempt(self, request, gateway, delay_s):
+    def attempt(self, request, gateway, delay_s):
         time.sleep(delay_s)
-        request["attempts"].append(self._call(gateway, request["path"], request["body"]))
+        headers = {"Idempotency-Key": request["key"]} if request.get("key") else {}
+        answer = self.ask(gateway, request["path"], request["body"], headers=headers)
+        request["attempts"].append(answer)
 
     def restart(self, turbines):
         request = {"path": "/restart", "body": {"turbines": turbines}, "change": {}, "attempts": []}
         self.requests.append(request)
-        self._attempt(request, 0, 0)
+        self.attempt(request, 0, 0)

@@ -8,15 +8,18 @@ from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
 
 from clients import NOT_SENT
+from feeds import row_of_block, rows_of_frame
 
 CYCLE_S = 0.01
 BUCKET_S = 0.5
+STATUS_PATHS = ("/status", "/turbines", "/parameters", "stream", "modbus")
 
 Command = namedtuple("Command", "cycle arrival epoch replica kind accepted pitch revision")
 Hash = namedtuple("Hash", "cycle replica hash revision")
 Event = namedtuple("Event", "cycle replica name")
 Answer = namedtuple("Answer", "outcome revision start got")
-Request = namedtuple("Request", "name change sent expiry answers")
+Request = namedtuple("Request", "name change sent expiry answers seen")
+Claim = namedtuple("Claim", "source revision values sent got")
 Reading = namedtuple("Reading", "sent got row life")
 Fault = namedtuple("Fault", "name seats kills begin held released end healed")
 Stall = namedtuple("Stall", "node begin end")
@@ -30,31 +33,32 @@ class Turbine:
     events: list = field(default_factory=list)
     requests: list = field(default_factory=list)
     readings: list = field(default_factory=list)
+    claims: list = field(default_factory=list)
     faults: list = field(default_factory=list)
     plant_faults: list = field(default_factory=list)
     stalls: list = field(default_factory=list)
     lives: list = field(default_factory=list)  # the first and last cycle on record, for each `up`
 
 
-def csv_rows(path):
+def csv_rows(path, turbines):
+    """Those of these turbines. The others are not even parsed."""
+    wanted = set(map(str, turbines))
     with open(path, newline="") as file:
-        rows = csv.reader(file)
-        next(rows)
-        yield from rows
+        yield from csv.reader(line for line in file if line[: line.find(",")] in wanted)
 
 
 def add_exports(turbines, folder):
     """Adds the CSV files of one run."""
-    firsts = [len(turbine.commands) for turbine in turbines]
-    for row in csv_rows(folder / "commands.csv"):
+    firsts = [len(turbine.commands) for turbine in turbines.values()]
+    for row in csv_rows(folder / "commands.csv", turbines):
         numbers, kind, accepted = map(int, row[1:5]), sys.intern(row[5]), row[6] == "1"
         command = Command(*numbers, kind, accepted, float(row[8]), int(row[10]))
         turbines[int(row[0])].commands.append(command)
-    for number, cycle, replica, digest, revision in csv_rows(folder / "hashes.csv"):
+    for number, cycle, replica, digest, revision in csv_rows(folder / "hashes.csv", turbines):
         turbines[int(number)].hashes.append(Hash(int(cycle), int(replica), digest, int(revision)))
-    for number, cycle, replica, name in csv_rows(folder / "events.csv"):
+    for number, cycle, replica, name in csv_rows(folder / "events.csv", turbines):
         turbines[int(number)].events.append(Event(int(cycle), int(replica), name))
-    for turbine, first in zip(turbines, firsts):
+    for turbine, first in zip(turbines.values(), firsts):
         if first < len(turbine.commands):
             turbine.lives.append((turbine.commands[first].arrival, turbine.commands[-1].arrival))
 
@@ -63,13 +67,14 @@ class Calendar:
     """Turns the audit's time into a turbine's cycle.
 
     Any delay makes a gateway's cycle look too low, so the highest offset seen nearby is the best.
+    An answer that took over a cycle is left out, as it may be the only one in its half second.
     """
 
     def __init__(self, readings):
         self._offsets = {}
         for reading in readings:
             cycles = json.loads(reading["text"])["cycles"] if reading["path"] == "/cycles" else []
-            if any(cycles):
+            if any(cycles) and reading["got"] - reading["sent"] < CYCLE_S:
                 offsets = [cycle - reading["got"] / CYCLE_S for cycle in cycles]
                 middle = (reading["got"] // BUCKET_S + 0.5) * BUCKET_S
                 self._offsets[middle] = list(map(max, offsets, self._offsets.get(middle, offsets)))
@@ -84,6 +89,21 @@ class Calendar:
         return time / CYCLE_S + self._offsets[nearest][turbine] + 0.5
 
 
+def flat(values):
+    """With parameters beside the setpoints."""
+    others = {name: value for name, value in values.items() if name != "parameters"}
+    return others | values.get("parameters", {})
+
+
+def add_claims(turbine, result, sent, got):
+    if "previous" in result:
+        before = result["revision"] - 1
+        turbine.claims.append(Claim("previous", before, flat(result["previous"]), sent, got))
+    for source, values in (("current", result.get("current")), ("parameters", result)):
+        if values and "revision" in values and "outcome" not in values:
+            turbine.claims.append(Claim(source, values["revision"], flat(values), sent, got))
+
+
 def add_request(turbines, calendar, request):
     body = request["body"]
     attempts = [attempt for attempt in request["attempts"] if attempt["status"] != NOT_SENT]
@@ -95,14 +115,22 @@ def add_request(turbines, calendar, request):
         results = json.loads(attempt["text"] or "{}").get("results")
         outcome = "refused" if 400 <= attempt["status"] < 500 else "unknown"
         for result in results or [{"turbine": n, "outcome": outcome} for n in body["turbines"]]:
+            if result["turbine"] not in turbines:
+                continue
             told = result["outcome"], result.get("revision"), result.get("start_cycle")
             got = calendar.cycle(result["turbine"], attempt["got"])
             answers[result["turbine"]].append(Answer(*told, got))
-    name = body.get("id", "restart")
+            asked = calendar.cycle(result["turbine"], attempt["sent"])
+            add_claims(turbines[result["turbine"]], result, asked, got)
+    name = body.get("id") or request.get("key") or request["path"].lstrip("/")
     for place, number in enumerate(body["turbines"]):
+        if number not in turbines:
+            continue
         cycle = calendar.cycle(number, sent)
-        expiry = body["expires_cycle"][place] if "id" in body else answers[number][0].got + 50
-        entry = Request(name, request["change"], cycle, expiry, answers[number])
+        last = max(answer.got for answer in answers[number])
+        expiry = body["expires_cycle"][place] if "id" in body else last + 50
+        seen = body.get("if_revision")
+        entry = Request(name, request["change"], cycle, expiry, answers[number], seen)
         turbines[number].requests.append(entry)
 
 
@@ -115,11 +143,28 @@ def life_of_gateway(reading, faults):
     return (*node, begun) if begun == sum(kill["end"] < reading["sent"] for kill in kills) else None
 
 
-def add_reading(turbines, calendar, reading, life):
+def rows_of(reading):
     answer = json.loads(reading["text"])
-    for row in answer["turbines"] if reading["path"] == "/status" else [answer]:
-        times = (calendar.cycle(row["turbine"], reading[key]) for key in ("sent", "got"))
-        turbines[row["turbine"]].readings.append(Reading(*times, row, life))
+    match reading["path"]:
+        case "/status" | "/parameters":
+            return answer["turbines"]
+        case "stream":
+            return list(rows_of_frame(answer))
+        case "modbus":
+            return [row_of_block(**answer)]
+    return [answer]
+
+
+def add_reading(turbines, calendar, reading, life):
+    """Frames are put in order among themselves. Modbus tells no formation, so it has no order."""
+    life = {"stream": life and (*life, "stream"), "modbus": None}.get(reading["path"], life)
+    for row in (row for row in rows_of(reading) if row["turbine"] in turbines):
+        turbine = turbines[row["turbine"]]
+        times = (calendar.cycle(turbine.number, reading[key]) for key in ("sent", "got"))
+        if reading["path"] == "/parameters":
+            add_claims(turbine, row, *times)
+        else:
+            turbine.readings.append(Reading(*times, row, life))
 
 
 def add_faults(turbine, calendar, record):
@@ -140,17 +185,22 @@ def add_faults(turbine, calendar, record):
                 turbine.stalls.append(Stall(who, first, first + (end - begin) / CYCLE_S))
 
 
-def gather(record, lives):
-    turbines = [Turbine(number) for number in range(record["turbines"])]
-    readings = [reading for reading in record["readings"] if reading["status"] == 200]
+def answered_readings(record):
+    answered = (reading for reading in record["readings"] if reading["status"] == 200)
+    return sorted(answered, key=lambda reading: reading["got"])
+
+
+def gather(record, lives, numbers):
+    turbines = {number: Turbine(number) for number in numbers}
+    readings = answered_readings(record)
     calendar = Calendar(readings)
     for folder in lives:
         add_exports(turbines, folder)
     for request in record["requests"]:
         add_request(turbines, calendar, request)
     for reading in readings:
-        if reading["path"].startswith(("/status", "/turbines")):
+        if reading["path"].startswith(STATUS_PATHS):
             add_reading(turbines, calendar, reading, life_of_gateway(reading, record["faults"]))
-    for turbine in turbines:
+    for turbine in turbines.values():
         add_faults(turbine, calendar, record)
-    return turbines
+    return list(turbines.values())

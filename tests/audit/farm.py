@@ -48,7 +48,7 @@ class Farm:
         self.access = None
         self._pids = {}
 
-    def start(self):
+    def start(self, *options):
         """Returns once access.json is this life's."""
         access = self.run / "access.json"
         old = access.read_text() if access.exists() else None
@@ -56,7 +56,7 @@ class Farm:
         self.lives += 1
         with open(self.folder / "up.log", "a") as log:
             self.process = subprocess.Popen(
-                [self.tidal, "up", *self.size, "--dir", self.run], stdout=log, stderr=log
+                [self.tidal, "up", *self.size, "--dir", self.run, *options], stdout=log, stderr=log
             )
 
         def written():
@@ -129,11 +129,15 @@ class Farm:
         ]
 
     def data_folder(self, node):
+        if node[0] == "gateway":
+            return self.run / "data" / f"gateway-{node[1]}"
         return self.run / "data" / f"turbine-{node[1]}-seat-{node[2]}"
 
     def udp_address(self, node):
-        descriptors = Path(f"/proc/{self.pids([node])[0]}/fd").iterdir()
-        sockets = {os.readlink(descriptor) for descriptor in descriptors}
+        sockets = set()
+        for descriptor in Path(f"/proc/{self.pids([node])[0]}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):  # a gateway's come and go
+                sockets.add(os.readlink(descriptor))
         for fields in map(str.split, Path("/proc/net/udp").read_text().splitlines()[1:]):
             if f"socket:[{fields[9]}]" in sockets:
                 address, port = fields[1].split(":")

@@ -82,6 +82,7 @@ class Saboteur:
         if not wait_until(lambda: self._healed(fault), RECOVERY_LIMIT_S):
             self.findings.append(f"not all whole and commanded {RECOVERY_LIMIT_S} s after: {name}")
         fault["healed"] = time.monotonic()
+        print(f"{fault['healed'] - fault['begin']:8.1f} s {name}", flush=True)
 
     def _healed(self, fault):
         """Restarts what has stopped. Believes only reports that were made after the fault."""
@@ -90,16 +91,23 @@ class Saboteur:
         status = self.clients.read("/status")
         if not status or not self.clients.read("/summary", 1):
             return False
+        if not all(map(self._in_touch, (0, 1))):
+            return False
         rows = status["turbines"]
         if stopped := [row["turbine"] for row in rows if row["condition"] == "stopped"]:
             self.clients.restart(stopped)
         if any(row["condition"] != "commanded" or row["whole_replicas"] < 3 for row in rows):
             return False
-        return all(
+        return fault["name"] == "power cut" or all(  # which no report outlives
             self._whole_since(node, asked - fault["end"])
             for node in fault["nodes"]
             if node[0] == "turbine"
         )
+
+    def _in_touch(self, gateway):
+        answer = self.clients.read("/gateways", gateway) or {}
+        current = answer.get("ledger") == "current"
+        return current and all(other["in_touch"] for other in answer["gateways"])
 
     def _whole_since(self, node, elapsed_s):
         answer = self.clients.read(f"/turbines/{node[1]}")
@@ -143,11 +151,11 @@ class Saboteur:
         send_signal(pids, signal.SIGSTOP)
         wait_until(lambda: all(stat_fields(pid)[0] == "T" for pid in pids), 1)
 
-    def _cut(self, name, nodes, directions):
+    def _cut(self, name, nodes, directions, protocol="udp", length_s=LONG_S):
         """Each host of an array has a loopback address of its own; nothing else is filtered."""
         address = self.farm.udp_address(nodes[0])[0]
         table = f"ip tidal_audit_{os.getpid()}"
-        rules = "".join(f"ip {way} {address} ip protocol udp drop\n" for way in directions)
+        rules = "".join(f"ip {way} {address} ip protocol {protocol} drop\n" for way in directions)
         chain = f"chain cut {{\ntype filter hook input priority 0\n{rules}}}"
         if not nft(f"add table {table}\ndelete table {table}\n"):
             self.skipped.append(f"{name}: no right to use nftables")
@@ -156,7 +164,7 @@ class Saboteur:
             try:
                 if not nft(f"table {table} {{\n{chain}\n}}\n"):
                     raise RuntimeError("nftables refused the cut")
-                self._hold(fault, LONG_S)
+                self._hold(fault, length_s)
             finally:
                 nft(f"delete table {table}\n")
 
@@ -177,8 +185,8 @@ class Saboteur:
         """Cuts the file short, fills it with noise, or flips bits where it holds something."""
         for node in nodes:
             for file in self.farm.data_folder(node).iterdir():
-                content = bytearray(file.read_bytes())
-                used = [place for place, byte in enumerate(content) if byte]
+                content = bytearray(file.read_bytes() or b"\0")
+                used = [place for place, byte in enumerate(content[: 2**18]) if byte]
                 for place in self._random.sample(used, min(len(used), self._random.randint(1, 3))):
                     content[place] ^= 1 << self._random.randrange(8)
                 short = content[: self._random.randrange(len(content))]
@@ -217,7 +225,7 @@ class Saboteur:
             self.farm.cut_power()
             self._empty(self._hosts(1))
             time.sleep(1)
-            self.farm.start()
+            self.farm.start("--modbus-writes-as", "scada")
 
     def roll_back_a_whole_unit(self):
         """No disk has the saved setpoints any more. The unit must say so, and not run."""

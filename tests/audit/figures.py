@@ -17,10 +17,10 @@ def table(folder, name):
 
 def turbines_of(folder, report):
     turbines = [Turbine(number) for number in range(report["turbines"])]
-    add_exports(turbines, folder)
+    add_exports(dict(enumerate(turbines)), folder)
     for row in table(folder, "setpoints.csv"):
         told = Answer(row["outcome"], int(row["revision"] or 0), int(row["start_cycle"] or 0), 0)
-        request = Request(row["request"], {}, 0, math.inf, [told])
+        request = Request(row["request"], {}, 0, math.inf, [told], None)
         turbines[int(row["turbine"])].requests.append(request)
     return turbines
 

@@ -7,6 +7,7 @@ from itertools import pairwise
 from promises import SLACK, accepted
 
 DEFAULTS = {"power_limit_w": 500_000, "speed_limit_urad_s": 1_204_000, "run": True}
+PARAMETERS = {"integral_gain_per_s": 250}
 LEAD_CYCLES = 3  # a revision is shown from its decision, this long before it is in force
 CACHE_CYCLES = 5  # the status of the whole array may be 50 ms old
 STALE_CYCLES = 40
@@ -98,12 +99,12 @@ def possible_values(turbine):
     """For each revision, the values that each setpoint can have: one, unless an answer was lost."""
     saved = {one.revision: one.request for one in saved_requests(turbine)}
     candidates = candidates_by_revision(turbine)
-    values = [{name: {value} for name, value in DEFAULTS.items()}]
+    values = [{name: {value} for name, value in (DEFAULTS | PARAMETERS).items()}]
     for revision in range(1, max([0, *saved, *candidates]) + 1):
         makers = [saved[revision]] if revision in saved else candidates.get(revision, [])
-        after = {name: set() for name in DEFAULTS}
+        after = {name: set() for name in values[0]}
         for change in [maker.change for maker in makers] or [{}]:
-            for name in DEFAULTS:
+            for name in after:
                 after[name] |= {change[name]} if name in change else values[-1][name]
         values.append(after)
     return values
@@ -166,7 +167,7 @@ def status_never_goes_back(turbine):
         answered = sorted(own, key=lambda reading: reading.got)
         shown, place = (0, 0), 0
         for reading in sorted(own, key=lambda reading: reading.sent):
-            while answered[place].got < reading.sent:
+            while place < len(answered) and answered[place].got < reading.sent:
                 shown, place = max(shown, version_of(answered[place])), place + 1
             if version_of(reading) < shown:
                 yield f"shows {version_of(reading)} near cycle {reading.got:.0f}, after {shown}"

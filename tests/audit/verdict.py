@@ -1,11 +1,13 @@
 """Runs every check, then shows on doctored copies of the same evidence that each can fail."""
 
 import copy
+import pickle
 from collections import Counter
 
+import edits
 import ledger
 import promises
-from evidence import Answer, Event, Fault
+from evidence import Answer, Claim, Event, Fault
 
 
 def twice(turbine, row):
@@ -54,12 +56,21 @@ def refused_yet_applied(turbine, _):
 
 
 def shown(turbine, row, **fields):
-    next(one for one in turbine.readings if one.sent > row.cycle).row.update(fields)
+    later = (one for one in turbine.readings if one.sent > row.cycle and "run" in one.row)
+    next(later).row.update(fields)
 
 
 def newer_for_a_moment(turbine, _):
     for reading in turbine.readings[::2]:
         reading.row["formation"] = 10**12
+
+
+def all_saw_the_first(turbine, _):
+    turbine.requests = [request._replace(seen=0) for request in turbine.requests]
+
+
+def false_claim(turbine, row):
+    turbine.claims = [Claim("doctored", row.revision, {"integral_gain_per_s": 1}, 0, 0)]
 
 
 # Each promise's checks, and for each check the forgeries that it must notice.
@@ -81,6 +92,9 @@ CHECKS = [
     ("status", ledger.status_is_true, lambda turbine, row: drop(turbine, row, 50)),
     ("status", ledger.status_is_true, lambda turbine, row: shown(turbine, row, revision=10**6)),
     ("status", ledger.status_never_goes_back, newer_for_a_moment),
+    ("conflict", edits.no_silent_overwrite, all_saw_the_first),
+    ("values", edits.claims_are_true, false_claim),
+    ("status", edits.old_data_is_marked, lambda *place: shown(*place, power_w=1, age_ms=500)),
 ]
 
 
@@ -92,16 +106,19 @@ def breaches(turbines):
 
 
 def unnoticed_forgeries(turbine):
-    """Each forgery is made in a stretch where the turbine was commanded without a break."""
+    """Each is made in a stretch where the turbine was watched, and commanded without a break."""
     rows = promises.accepted(turbine, "control")
+    rows = [row for row in rows if row.cycle > turbine.readings[0].got]
     calm = next(rows[n + 50] for n in range(len(rows)) if rows[n + 80].cycle == rows[n].cycle + 80)
+    answers = pickle.dumps((turbine.requests, turbine.readings))
+    known = {check: set(check(turbine)) for _, check, _ in CHECKS}
     for place, (promise, check, forge) in enumerate(CHECKS):
         forged = copy.copy(turbine)
         for name in ("commands", "hashes", "events", "faults"):
             setattr(forged, name, list(getattr(turbine, name)))
-        forged.requests, forged.readings = copy.deepcopy((turbine.requests, turbine.readings))
+        forged.requests, forged.readings = pickle.loads(answers)
         forge(forged, calm)
-        if set(check(forged)) <= set(check(turbine)):
+        if all(breach in known[check] for breach in check(forged)):
             yield "audit", f"{promise} {check.__name__} does not notice forgery {place}"
 
 
