@@ -40,6 +40,9 @@ Gateways that are cut off from each other still cannot notice two bodies for dif
 while one gateway is down would close that, or an arbiter that every keyed change depends on.
 
 **What failed.**
+- "A conflict is for ever" was false. Once the simulator repeated refused keys too, seed 1269 lost a unit's disks just
+  after a conflict, and the unit formed again and applied the repeat. Two campaigns of 2,000 fresh seeds had passed. A
+  formation now takes no conditional request that an earlier one could have refused.
 - The checker's new rule, that nothing starts before the cycle named, failed 56 of 600 seeds at once. The record was
   wrong, not the unit: a second gateway that had not heard of a key named a later cycle for a repeat that it then did not
   apply. The simulator no longer records a named cycle for repeats of a key.

@@ -21,6 +21,12 @@ bool has_room(const OrderBook& book, const Change& change) {
   return !book.pending.full() && book.receipts.size() + kept_back < limits::receipts;
 }
 
+// An earlier formation may have refused it for a conflict with a revision that is now lost.
+bool may_have_conflicted(const OrderBook& book, const Request& request) {
+  return request.seen && !is_stop(request.change) &&
+         is_within_reach(request, book.version.formation);
+}
+
 void drop_oldest_receipt(OrderBook& book) {
   book.dropped_start = book.start_of(book.receipts.front());
   book.receipts.pop_front();
@@ -66,11 +72,16 @@ bool may_repeat_a_key(const OrderBook& book, const Request& request) {
          book.lone_work.latest_but_for(request.key->gateway) > request.key->shared_until;
 }
 
+bool is_within_reach(const Request& request, Cycle cycle) {
+  return request.expiry <= cycle + limits::request_lifetime_cycles;
+}
+
 bool is_due(const OrderBook& book, const Request& request, Cycle cycle) {
   const bool is_early = cycle + limits::start_lead_cycles < request.start;
-  return cycle <= request.expiry && request.expiry <= cycle + limits::request_lifetime_cycles &&
+  return cycle <= request.expiry && is_within_reach(request, cycle) &&
          !enrolment_of(book, request.id) && (!is_early || is_stop(request.change)) &&
-         !conflict_of(book, request) && !may_repeat_a_key(book, request);
+         !conflict_of(book, request) && !may_have_conflicted(book, request) &&
+         !may_repeat_a_key(book, request);
 }
 
 // Its receipt could have been dropped since, or lost with an earlier formation.

@@ -20,10 +20,14 @@ bool is_stop(const Change& change);
 
 // The newest revision to set a value that the request would overwrite unseen, if there is one.
 // Revisions only grow, so a conflict is for ever, and needs no receipt to refuse a repeat alike.
+// Lost disks can take revisions back, so a formation takes no such request that is older than it.
 std::optional<Revision> conflict_of(const OrderBook& book, const Request& request);
 
 // Whether another gateway may have served its idempotency key unbeknown to its own. Also for ever.
 bool may_repeat_a_key(const OrderBook& book, const Request& request);
+
+// Whether its expiry is near enough, or past. Until then a request is neither taken nor refused.
+bool is_within_reach(const Request& request, Cycle cycle);
 
 // Whether the request is new to this book, its time has come, and nothing stands against it.
 bool is_due(const OrderBook& book, const Request& request, Cycle cycle);

@@ -12,6 +12,7 @@ constexpr int answers_per_cycle = 8;
 std::optional<Outcome> refusal_of(const Request& request, const BookKeeper& keeper) {
   const OrderBook& book = keeper.book();
   if (may_repeat_a_key(book, request)) return Outcome::unchecked;
+  if (!is_within_reach(request, keeper.cycle())) return std::nullopt;
   const bool certain = would_remember(book, request);
   // Were the other revision lost in a power cut, the conflict would go with it.
   const std::optional<Revision> other = conflict_of(book, request);

@@ -84,6 +84,24 @@ TEST_F(Terms, AConflictStandsThoughTheValueGoesBack) {
   EXPECT_EQ(start_of(stale), Cycle{});
 }
 
+TEST_F(Terms, AConflictStandsThoughTheUnitFormsAgainWithoutTheOtherChange) {
+  const Request stale = if_unchanged(power, 0);
+  step({request({.power_limit_w = 5}), stale});
+  save();
+  ASSERT_EQ(answer_to(stale).value().outcome, Outcome::conflict);
+  book = {.version = {.formation = cycle}};
+  step({stale});
+  EXPECT_EQ(start_of(stale), Cycle{});
+}
+
+TEST_F(Terms, NoConflictIsDeclaredBeforeARequestCouldBeTaken) {
+  Request early = if_unchanged(power, 0);
+  early.expiry = cycle + 2 * limits::request_lifetime_cycles;
+  step({request({.power_limit_w = 5}), early});
+  save();
+  EXPECT_FALSE(answer_to(early));
+}
+
 TEST_F(Terms, ARetryIsNoConflictWithItselfAndStillLearnsWhatWasBefore) {
   const Request edit = if_unchanged({.power_limit_w = 7}, 1);
   step({request(power), edit});
