@@ -64,3 +64,15 @@ A fourth campaign, `tidal campaign --seeds 3324721166811136..3324721166919135`, 
 failed 2 of 108,000 seeds, both on P4. In the first, a clock had jumped to before cycle zero and its
 replica slept until time caught up. In the second, 3324721166823265, a turbine
 [stepped away from its one good replica](time.md#a-step-too-many).
+
+## Two more, both the judge's
+
+Later campaigns failed one seed in 40,000 and one in 50,000, each on P4. In both, two replicas really were out of
+action, and the checker counted one.
+
+- 3204513426048064: a replica stayed halted for 2.6 s, handed on from one waiting pause to the next.
+- 3497134637720090: a replica restarted while the plant was paused for 3 s. No cycle, no admission, and its 2 s of
+  grace ran out. The leader then failed in the very first cycle. We looked for a fix in the system, but a unit that
+  admits a member with no decided cycle to build on is what the model check forbids.
+
+Each rule was changed only for its own case, and someone else checked the change.
