@@ -53,6 +53,14 @@ TEST_F(TheView, ShowsNoMeasurementsWhenFreshReportsCarryOldSamples) {
   EXPECT_THAT(detail(), Not(HasSubstr("321000")));
 }
 
+TEST_F(TheView, ShowsNoMeasurementForEvenAMillisecondTooLong) {
+  for_unit(0, [](Replica& one) { one.hears_samples = false; });
+  for (int count = 0; count < 600; ++count) {
+    run(1ms);
+    ASSERT_TRUE(!view(0).is_measured() || view(0).age <= 400ms) << count;
+  }
+}
+
 TEST_F(TheView, TellsClientsOfStopsAndHolds) {
   const Latch latch{Cycle{1010}, StopCause::no_majority};
   const Version version{Cycle{900}, Revision{8}};

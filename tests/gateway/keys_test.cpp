@@ -132,6 +132,16 @@ TEST_F(Keys, ARepeatOutOfTouchNamesNoCycleLaterThanTheChangeBegan) {
   EXPECT_EQ(told["results"][1].value("late", false), true);
 }
 
+TEST_F(Keys, TheTrailDoesNotGuessAPreviousValueThatTheUnitNoLongerKnows) {
+  const Pending order = post(0, first);
+  answer(0, 0, Outcome::on_disk, Cycle{1200});
+  ASSERT_FALSE(await(order).body["results"][0].contains("previous"));
+  Json entry;
+  ASSERT_TRUE(
+      until([&] { return (entry = trail(0, "action=setpoints")[0])["outcome"] == "saved"; }));
+  EXPECT_EQ(entry["before"], Json::array({nullptr}));
+}
+
 TEST(AGatewayJustStarted, NamesTheStartCycleOnceItHearsTheArray) {
   ScriptedArray array;
   array.gateway.submit({.turbines = {0, 1}, .change = curtailment(50)}, array.now);

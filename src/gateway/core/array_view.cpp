@@ -95,6 +95,9 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   const bool deciding = is_heard_deciding(unit, now);
   if (deciding) view.hold = Hold::none;  // a newcomer that is cut off may believe otherwise
   if (is_heard(unit, now)) view.condition = condition_of(view.sample, view.cycle, deciding);
+  // Cycles are whole and only estimated here, so the gateway's own clock has the last word.
+  if (view.is_measured() && now - unit.sample_taken > stale_after())
+    view.condition = Condition::silent;
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
   return view;
 }

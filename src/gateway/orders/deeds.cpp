@@ -50,6 +50,8 @@ Conclusion conclusion_of(const Result& result) {
     conclusion.detail += "; saved at " + Json(saved).dump();
   }
   conclusion.before = shortened(before);
+  // A list of nulls takes the place of the deed's guess, where a bare null would leave it standing.
+  if (!saved.empty() && conclusion.before.is_null()) conclusion.before = before;
   return conclusion;
 }
 
