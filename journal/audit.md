@@ -52,7 +52,8 @@ another id.
 
 **The harness failed first.** Clients that bound their own address used up the machine's ports in a
 minute, and `tidal up` could not start. With every client in one Python, a run at 400 turbines was still
-in its first round of faults after 150 s; with a process for each crew an episode takes about 2 s.
+in its first round of faults after 150 s; with three of the four crews moved out, the saboteur
+still starved in one run of two. It now has a process to itself.
 There, one answer that took 330 ms was the only one in its half second and put the audit's calendar 14
 cycles out, which looked like 221 false readings. Leaving out answers slower than 50 ms left three,
 where it was two cycles out. Now only answers that took under a cycle set the calendar.

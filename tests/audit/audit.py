@@ -24,6 +24,7 @@ import evidence
 import verdict
 from clerks import Clerks, closing_books
 from clients import Clients
+from crew import Operators
 from editors import Editors
 from farm import Farm
 from feeds import Feeds
@@ -63,7 +64,6 @@ def dismiss(crews, clients):
     """Adds the crews' requests and readings to the clients', and returns what else they noted."""
     for crew in crews:
         crew.end()
-    clients.stop_writing()
     books = {}
     for report in (crew.report() for crew in crews):
         clients.requests += report.pop("requests")
@@ -78,8 +78,7 @@ def torment(farm, clients, arguments):
     saboteur = GatewaySaboteur(farm, clients, arguments.seed)
     intrusions = list(overreach(farm))  # before the clerks queue for the password hash
     deadline = time.monotonic() + arguments.duration
-    crews = [kind(farm, arguments.seed) for kind in (Clerks, Editors, Feeds)]
-    clients.start(setpoints_per_s=min(200, 10 * farm.turbines))
+    crews = [kind(farm, arguments.seed) for kind in (Operators, Clerks, Editors, Feeds)]
     intrusions += intrude(farm, arguments.seed)
     time.sleep(1)
     while not saboteur.faults or time.monotonic() < deadline:
@@ -89,6 +88,7 @@ def torment(farm, clients, arguments):
     play(saboteur.gateway_episodes())
     saboteur.restore()
     books = dismiss(crews, clients)
+    clients.start_watching()
     time.sleep(0.5)
     books |= closing_books(clients, books["passes"])
     saboteur.roll_back_a_whole_unit()
@@ -194,7 +194,6 @@ def judge(tidal, folder):
 
 def main():
     arguments = parse_arguments()
-    sys.setswitchinterval(0.0005)  # or the faults wait behind hundreds of clients
     gc.disable()  # millions of rows, none of them garbage
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that a cut is always undone
     folder = arguments.out or Path(tempfile.mkdtemp(prefix="tidal-audit-"))

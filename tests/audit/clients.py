@@ -57,11 +57,14 @@ class Clients:
         self._writing, self._watching = True, True
         self._writers, self._watchers = [], []
 
-    def start(self, setpoints_per_s):
+    def start_watching(self):
         self._watchers = [threading.Thread(target=self._watch, args=[n]) for n in (0, 1)]
-        self._writers = [threading.Thread(target=self._operate, args=[setpoints_per_s])]
-        for thread in self._watchers + self._writers:
+        for thread in self._watchers:
             thread.start()
+
+    def start_writing(self, setpoints_per_s):
+        self._writers = [threading.Thread(target=self._operate, args=[setpoints_per_s])]
+        self._writers[0].start()
 
     def stop_writing(self):
         self._writing = False

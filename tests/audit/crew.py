@@ -32,6 +32,7 @@ class Crew:
         self.ended.set()
         for job in self._jobs:
             job.result()
+        self.clients.stop()
         pipe.send(self.record)
 
     def soon(self, *errand):
@@ -51,3 +52,9 @@ class Crew:
 
     def report(self):
         return self._pipe.recv()
+
+
+class Operators(Crew):
+    def work(self, _):
+        self.clients.start_watching()
+        self.clients.start_writing(setpoints_per_s=min(200, 10 * self.clients.farm.turbines))
