@@ -41,9 +41,13 @@ same revisions as any other, and a frame of the stream is judged like status.
   entry from the list without a word.
 - An engineer could call `trust`, which is the site token's.
 
-All were mended, but for one limit that [api.md](../docs/api.md) now states and the check allows: gateways
-that are parted can each save a body under one key, at different turbines.
-No revocation that was `saved` was honoured afterwards, no conflict was missed, and nobody got in.
+All were mended, but for one limit that [api.md](../docs/api.md) now states and the check allows:
+gateways that are parted can each save a body under one key, at different turbines. No revocation that
+was `saved` was honoured afterwards, no conflict was missed, and nobody got in.
+
+Later runs found two more, each once. A gateway that was catching up showed the site token a cleared
+alarm as active. And at 400 turbines (79 s, 1,854 replica faults, 19 gateway faults, 2.4 million
+commands), a gateway that had just started showed an empty replica's blank setpoints as the turbine's.
 
 **Wrong guesses.** A revocation that is `one_copy` during a cut was expected to hold once both gateways
 said `in_touch`; it came up to 0.4 s later. Nothing promises that, so it now binds from when each has
@@ -52,8 +56,8 @@ another id.
 
 **The harness failed first.** Clients that bound their own address used up the machine's ports in a
 minute, and `tidal up` could not start. With every client in one Python, a run at 400 turbines was still
-in its first round of faults after 150 s; with three of the four crews moved out, the saboteur
-still starved in one run of two. It now has a process to itself.
-There, one answer that took 330 ms was the only one in its half second and put the audit's calendar 14
-cycles out, which looked like 221 false readings. Leaving out answers slower than 50 ms left three,
-where it was two cycles out. Now only answers that took under a cycle set the calendar.
+in its first round of faults after 150 s; with three of the four crews moved out, the saboteur still
+starved in one run of two. It now has a process to itself. There, one answer that took 330 ms was the
+only one in its half second and put the audit's calendar 14 cycles out, which looked like 221 false
+readings. Leaving out answers slower than 50 ms left three, where it was two cycles out. Now only
+answers that took under a cycle set the calendar.
