@@ -72,7 +72,7 @@ action, and the checker counted one.
 
 - 3204513426048064: a replica stayed halted for 2.6 s, handed on from one waiting pause to the next.
 - 3497134637720090: a replica restarted while the plant was paused for 3 s. No cycle, no admission, and its 2 s of
-  grace ran out. The leader then failed in the very first cycle. We looked for a fix in the system, but a unit that
-  admits a member with no decided cycle to build on is what the model check forbids.
+  grace ran out. The leader then failed in the very first cycle. Admission needs a sampled cycle, and admitting
+  without one would be a change to the protocol that the model does not cover.
 
 Each rule was changed only for its own case, and someone else checked the change.
