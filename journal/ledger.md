@@ -42,6 +42,8 @@ bits in `audit.db`. One in a row went unseen until the other copy was gone, and 
 So logging in still waits only for the accounts, but `current` and the trail now wait until every ledger has caught up onto
 a file that has been read through. That has a thread and a connection of its own, so writes go on. It took 1.9 s for a million
 rows (273 MB, cached), so a full trail should keep its gateway from showing it for a minute or more after a start.
+Alarms wait for the accounts, whose ledger they share: half replayed, it had shown an alarm as active that was long over.
+We first refused them on a lone gateway too, which an older test rightly would not have.
 A damaged file is still given up whole. Nothing is salvaged from it, so two files that rot on one day need a backup.
 
 **A wall clock that is wrong from the start** made a gateway delete its tokens, and it never asked for them again. Keeping

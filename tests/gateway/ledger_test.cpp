@@ -160,6 +160,17 @@ TEST_F(TwoGateways, HonourOnlyTheSiteTokenUntilCaughtUpOrTrusted) {
   EXPECT_TRUE(until([&] { return status_with(1, token["token"]) == 401; }));
 }
 
+TEST_F(TwoGateways, AnswerForNoAlarmUntilCaughtUpOrAlone) {
+  kill(1);
+  fs::remove_all(folder(1));
+  machines[0].is_paused = true;
+  start(1, /*waits=*/false);
+  EXPECT_EQ(call(1, "GET", "alarms").status, 503);
+  EXPECT_EQ(call(1, "POST", "alarms/host_lost-1-1000/acknowledge").status, 503);
+  EXPECT_EQ(call(1, "POST", "alarms/host_lost-1-1000/shelve", {{"for_s", 1}}).status, 503);
+  EXPECT_TRUE(until([&] { return call(1, "GET", "alarms").status == 200; }));
+}
+
 TEST_F(TwoGateways, TrustADiskOnNoEngineersWord) {
   add_account(0, "eve", "engineer");
   EXPECT_EQ(call(0, "POST", "trust", {}, log_in(0, "eve")).status, 403);

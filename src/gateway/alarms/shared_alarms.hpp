@@ -16,6 +16,9 @@ class SharedAlarms {
 
   void write(std::span<const Mark> marks, const Ledger::Settled& settled = {});
 
+  // Meanwhile the book may have the raising of an alarm, and not yet its end.
+  [[nodiscard]] bool is_catching_up() const { return ledger_.is_catching_up(); }
+
   [[nodiscard]] const AlarmBook& book() const { return book_; }
   [[nodiscard]] const AlarmList& list() const { return list_; }
 

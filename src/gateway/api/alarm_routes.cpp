@@ -32,7 +32,7 @@ void AlarmRoutes::get_alarms(const Call& call) {
                          call.text("search").value_or(""),
                          static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(200))};
   if (query.search.size() > longest_text) throw InputError("search for 200 bytes at most");
-  alarms_.refresh();
+  refresh_or_refuse();
   call.respond(json_response(alarms_.list().list(query, calendar()).dump()));
 }
 
@@ -83,8 +83,17 @@ void AlarmRoutes::post_shelve(const Call& call) {
           std::move(marks));
 }
 
-Alarm AlarmRoutes::alarm_named_in(const Call& call) {
+// With nobody to catch up from, its own alarms are better than none.
+void AlarmRoutes::refresh_or_refuse() {
+  if (alarms_.is_catching_up()) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway is catching up on the alarms; try another, or again shortly", 1s);
+  }
   alarms_.refresh();
+}
+
+Alarm AlarmRoutes::alarm_named_in(const Call& call) {
+  refresh_or_refuse();
   if (auto alarm = alarms_.book().find(call.path.at("alarm"))) return std::move(*alarm);
   throw HttpError(HttpStatus::not_found,
                   "there is no such alarm, or more have joined it; list the alarms again");

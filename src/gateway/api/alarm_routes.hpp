@@ -16,6 +16,7 @@ class AlarmRoutes {
   void post_shelve(const Call& call);
 
   [[nodiscard]] Calendar calendar() const { return array_.calendar(loop_.now(), loop_.utc()); }
+  void refresh_or_refuse();
   Alarm alarm_named_in(const Call& call);
   void perform(const Call& call, const Alarm& alarm, Deed deed, std::vector<Mark> marks);
 

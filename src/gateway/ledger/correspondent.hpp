@@ -46,6 +46,8 @@ struct Correspondent {
 
   bool is_backlog_being_read = false;
   std::optional<Stretch> backlog;  // from the file, for the next offer
+
+  [[nodiscard]] bool may_bring_more() const { return is_in_touch && was_away; }
 };
 
 }  // namespace tidal::gateway

@@ -114,9 +114,15 @@ std::optional<LocalTime> Ledger::caught_up_at() const {
 
 bool Ledger::is_current() const { return is_current_ && !was_paused(); }
 
+bool Ledger::is_catching_up() const {
+  const auto is_awaited = [&](const Correspondent& other) {
+    return other.surveyed < doubted_ || other.survey || other.may_bring_more();
+  };
+  return !is_current() && (!is_ready() || was_paused() || std::ranges::any_of(others_, is_awaited));
+}
+
 bool Ledger::is_whole() const {
-  const auto may_have_more = [](const auto& other) { return other.is_in_touch && other.was_away; };
-  return is_current() && std::ranges::none_of(others_, may_have_more) &&
+  return is_current() && std::ranges::none_of(others_, &Correspondent::may_bring_more) &&
          archive_.holds(held_on_catching_up_);
 }
 

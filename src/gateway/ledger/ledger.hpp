@@ -100,6 +100,9 @@ class Ledger {
   [[nodiscard]] bool is_current() const;
   void assume_current() { is_current_ = was_current_ = true; }  // on an engineer's word
 
+  // It is not current, and has yet to ask the others or to take what they have.
+  [[nodiscard]] bool is_catching_up() const;
+
   // It is current, and its file has all that the others had when it last met them again.
   [[nodiscard]] bool is_whole() const;
 
