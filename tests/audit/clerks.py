@@ -40,7 +40,9 @@ class Clerks(Crew):
         self.repeat(0.5, self._acknowledge)
 
     def _call(self, path, body=None, method=None, token=None):
-        return self.clients.ask(self._random.randrange(2), path, body, method, token)
+        return self.clients.ask(
+            self._random.randrange(2), path, body, method, token, wait_s=PATIENCE_S
+        )
 
     def _deed(self, entry, path, body=None, method=None, token=None):
         """A call that the audit trail must have, as this action and subject."""
@@ -56,7 +58,9 @@ class Clerks(Crew):
         return one
 
     def _try(self, one, gateway):
-        one["tries"].append(self.clients.ask(gateway, "/session", token=one["token"]))
+        one["tries"].append(
+            self.clients.ask(gateway, "/session", token=one["token"], wait_s=PATIENCE_S)
+        )
 
     def _try_everywhere(self, one):
         for gateway in (0, 1):

@@ -13,6 +13,7 @@ RATED_W = 500_000
 LIFETIME_CYCLES = 40
 WATCH_PERIOD_S = 0.1
 CURTAIL_PERIOD_S = 1.3
+WAIT_S = 3
 PATIENCE_S = 15  # longer than any pause, so that no order is carried out after its client has left
 NOT_SENT, NO_ANSWER = -1, 0
 
@@ -22,7 +23,7 @@ def leave_no_port_waiting(link):
     link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
-def call(url, token, path, body=None, method=None, headers=(), source=None, wait_s=3):
+def call(url, token, path, body=None, method=None, headers=(), source=None, wait_s=WAIT_S):
     """Returns (HTTP status, text). The body may be bytes, or anything that JSON can hold."""
     address = url.removeprefix("http://")
     connection = http.client.HTTPConnection(address, None, wait_s, source and (source, 0))
@@ -83,9 +84,7 @@ class Clients:
         access = self.farm.access
         sent = time.monotonic()
         url, token = access["gateways"][gateway], token or access["token"]
-        status, text = call(
-            url, token, "/api/v1" + path, body, method, wait_s=PATIENCE_S, **options
-        )
+        status, text = call(url, token, "/api/v1" + path, body, method, **options)
         times = {"sent": sent, "got": time.monotonic()}
         return {"gateway": gateway, "path": path, "status": status, "text": text} | times
 
@@ -152,7 +151,8 @@ class Clients:
     def attempt(self, request, gateway, delay_s):
         time.sleep(delay_s)
         headers = {"Idempotency-Key": request["key"]} if request.get("key") else {}
-        answer = self.ask(gateway, request["path"], request["body"], headers=headers)
+        wait_s = request.get("wait_s", WAIT_S)
+        answer = self.ask(gateway, request["path"], request["body"], headers=headers, wait_s=wait_s)
         request["attempts"].append(answer)
 
     def restart(self, turbines):

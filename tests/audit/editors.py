@@ -4,7 +4,7 @@ import json
 import random
 import time
 
-from clients import NO_ANSWER, RATED_W
+from clients import NO_ANSWER, PATIENCE_S, RATED_W
 from crew import Crew
 from feeds import POWER_LIMIT, modbus_write
 
@@ -29,7 +29,7 @@ class Editors(Crew):
         """Once for each delay, through the gateways in turn."""
         path = "/parameters" if PARAMETER in change else "/setpoints"
         body = {"parameters": change} if PARAMETER in change else change
-        request = {"path": path, "change": change, "key": key, "attempts": []}
+        request = {"path": path, "change": change, "key": key, "wait_s": PATIENCE_S, "attempts": []}
         request["body"] = body | fields | {"turbines": turbines}
         self.clients.requests.append(request)
         gateway = self._random.randrange(2) if gateway is None else gateway

@@ -127,7 +127,8 @@ def add_request(turbines, calendar, request):
         if number not in turbines:
             continue
         cycle = calendar.cycle(number, sent)
-        last = max(answer.got for answer in answers[number])
+        gots = [answer.got for answer in answers[number]]
+        last = max(gots) if request.get("key") else gots[0]  # any repeat of a key may be the one
         expiry = body["expires_cycle"][place] if "id" in body else last + 50
         seen = body.get("if_revision")
         entry = Request(name, request["change"], cycle, expiry, answers[number], seen)

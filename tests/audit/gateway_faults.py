@@ -8,6 +8,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from clients import PATIENCE_S
 from farm import send_signal, wait_until
 from faults import RECOVERY_LIMIT_S, Saboteur
 
@@ -115,7 +116,8 @@ class GatewaySaboteur(Saboteur):
         return next(other for other in hosts if other != host)
 
     def _drain(self, host, gateway=0, verb="drain"):
-        return self.clients.ask(gateway, f"/hosts/{host}/{verb}", b"")["status"] == 200
+        answer = self.clients.ask(gateway, f"/hosts/{host}/{verb}", b"", wait_s=PATIENCE_S)
+        return answer["status"] == 200
 
     def _undrain(self, host):
         if not wait_until(lambda: self._drain(host, verb="undrain"), RECOVERY_LIMIT_S):
