@@ -34,6 +34,22 @@ TEST_F(TheView, FollowsTheMajorityWhenOneReplicaIsCutOff) {
   EXPECT_EQ(gateway.view().summary(now).power_w, 321'000);
 }
 
+TEST_F(TheView, ShowsNothingOnTheWordOfANewcomerThatItHappensToHearFirst) {
+  ArrayView fresh{1, 10ms};
+  const Report blank{
+      .cycle = {900}, .role = Role::joining, .sure = true, .sample = {.cycle = {900}}};
+  fresh.hear(NodeId::replica(0, 0), blank, now);
+  EXPECT_EQ(fresh.turbine(0, now + 90ms).condition, Condition::stale);
+
+  Report member = blank;
+  member.role = Role::following;
+  member.decided = member.cycle;
+  member.newest.version = {Cycle{5}, Revision{38}};
+  fresh.hear(NodeId::replica(0, 1), member, now + 90ms);
+  EXPECT_NE(fresh.turbine(0, now + 90ms).condition, Condition::stale);
+  EXPECT_EQ(fresh.turbine(0, now + 90ms).newest.version.revision, Revision{38});
+}
+
 TEST_F(TheView, ShowsNoMeasurementsOnceReportsStop) {
   EXPECT_THAT(detail(), HasSubstr("321000"));
   for_unit(0, [](Replica& one) { one.reports = false; });

@@ -34,9 +34,11 @@ void ArrayView::hear(NodeId replica, const Report& report, LocalTime arrived) {
   Unit& unit = units_[replica.unit];
   if (is_deciding(report)) {
     unit.undecided_since.reset();
+    unit.only_undecided = false;
     unit.mode = report.actuation.mode;
   } else if (!unit.undecided_since || !is_heard(unit, arrived)) {
     unit.undecided_since = arrived;
+    unit.only_undecided = !is_heard(unit, arrived);
   }
   unit.replicas[replica.seat] = Heard{report, arrived};
   if (is_deciding(report) || (report.sure && !is_heard_deciding(unit, arrived))) {
@@ -94,7 +96,10 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   }
   const bool deciding = is_heard_deciding(unit, now);
   if (deciding) view.hold = Hold::none;  // a newcomer that is cut off may believe otherwise
-  if (is_heard(unit, now)) view.condition = condition_of(view.sample, view.cycle, deciding);
+  // The first to be heard may be a newcomer with an old or empty disk. Give the others time.
+  const bool is_early = unit.only_undecided && !surely_lacks_majority(turbine, now);
+  if (is_heard(unit, now) && !is_early)
+    view.condition = condition_of(view.sample, view.cycle, deciding);
   // Cycles are whole and only estimated here, so the gateway's own clock has the last word.
   if (view.is_measured() && now - unit.sample_taken > stale_after())
     view.condition = Condition::silent;

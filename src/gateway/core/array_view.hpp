@@ -101,6 +101,7 @@ class ArrayView {
   struct Unit {
     std::array<std::optional<Heard>, replicas_per_unit> replicas;
     std::optional<LocalTime> undecided_since;  // all reports from then on, unbroken, said so
+    bool only_undecided = false;               // and nothing was heard just before them
     Cycle cycle;                               // as last told by a replica that should know
     LocalTime cycle_told;
     Mode mode{};
