@@ -65,10 +65,14 @@ class Site:
         self.running[role, index] = subprocess.Popen(command, stdout=subprocess.DEVNULL)
 
     def stop(self, role, index):
-        """Its replicas hand nothing over, so to their units this is a death. SIGKILL would also
-        lose their last records, and `tidal check` would find holes in the history."""
         process = self.running.pop((role, index))
         process.terminate()
+        process.wait()
+
+    def kill(self, role, index):
+        """The kernel sends its children SIGKILL too, so all lose their last records."""
+        process = self.running.pop((role, index))
+        process.kill()
         process.wait()
 
     def stop_all(self):
@@ -98,6 +102,4 @@ class Site:
         for machine in (self.folder / "machines").iterdir():
             for file in machine.glob("data/records/*"):
                 file.rename(run / "records" / f"{machine.name.replace('.', '-')}-{file.name}")
-        # These machines do share a clock, so the checker may compare their times.
-        info = (self.machine("plant", 0) / "data" / "run.json").read_text()
-        (run / "run.json").write_text(info.replace('"kind":"site"', '"kind":"service"'))
+        (self.machine("plant", 0) / "data" / "run.json").rename(run / "run.json")

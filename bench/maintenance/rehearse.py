@@ -20,8 +20,9 @@ from machines import Site, tied
 
 OPERATORS = pathlib.Path(__file__).parents[1] / "machines" / "operators.py"
 PATIENCE_S = 120
-LEADERS_PATIENCE_S = 5
+BUSY_LEADERS_PATIENCE_S = 5
 REPLACED_HOST = 1
+CYCLES_LOST_BY_A_KILL = 100  # of records, at most
 # `tidal upgrade` runs this for each machine. It asks this script to do the restart, and waits.
 RESTART = 'echo "restart $TIDAL_ROLE $TIDAL_INDEX"; read -r _'
 
@@ -39,10 +40,12 @@ def await_that(condition, what):
 
 
 class Rehearsal:
-    def __init__(self, site):
+    def __init__(self, site, busy_machine):
         self.site = site
+        self.busy_machine = busy_machine
         self.figures = {}
         self.work = []  # (host, from cycle, to cycle)
+        self.records_whole_until = None
 
     def hosts(self):
         return (self.site.ask("hosts")[1] or {}).get("hosts", [])
@@ -62,11 +65,14 @@ class Rehearsal:
 
     def await_leaders(self):
         """A leader that stalls is kept waiting ever longer, so on a busy machine some stay away."""
-        deadline = time.monotonic() + LEADERS_PATIENCE_S
-        while time.monotonic() < deadline:
-            if all(host["leading"] == host["planned_leading"] for host in self.hosts()):
-                return
-            time.sleep(0.1)
+        excused_from = time.monotonic() + BUSY_LEADERS_PATIENCE_S
+
+        def is_settled():
+            at_home = [host["leading"] == host["planned_leading"] for host in self.hosts()]
+            is_excused = self.busy_machine and time.monotonic() > excused_from
+            return at_home and (all(at_home) or is_excused)
+
+        await_that(is_settled, "all leaders home")
 
     def upgrade(self, programs, *flags, restarts_on=None, config=None):
         """Returns the last event. A host's work counts from the end of the last one's until the
@@ -103,6 +109,7 @@ class Rehearsal:
         builds = {build for host in self.hosts() for build in host["builds"]}
         require(len(builds) == 1, f"one build, not {builds}")
         self.await_calm()
+        self.await_leaders()
         seconds = round(time.monotonic() - began)
         self.figures[name] = {"build": builds.pop(), "s": seconds, "leaders": self.leaders()}
 
@@ -137,7 +144,8 @@ class Rehearsal:
 
     def replace_host(self, programs):
         site, began = self.site, self.cycle()
-        site.stop("host", REPLACED_HOST)
+        site.kill("host", REPLACED_HOST)
+        self.records_whole_until = began - CYCLES_LOST_BY_A_KILL
         require(site.ask("drain", REPLACED_HOST)[0] == 0, "the dead host drained")
         await_that(lambda: not self.hosts()[REPLACED_HOST]["builds"], "the dead host unheard")
         leaders_meanwhile = self.leaders()
@@ -147,6 +155,7 @@ class Rehearsal:
         require(site.ask("wait", REPLACED_HOST)[0] == 0, "the new machine whole")
         require(site.ask("undrain", REPLACED_HOST)[0] == 0, "the new machine undrained")
         await_that(lambda: self.hosts()[REPLACED_HOST]["leading"], "leaders on the new machine")
+        self.await_calm()
         self.await_leaders()
         self.work.append((REPLACED_HOST, began, self.cycle()))
         self.figures["replacement"] = {
@@ -177,11 +186,25 @@ class Rehearsal:
             lost += view["revision"] == last and view["power_limit_w"] != limit_w
         self.figures["setpoints"] = {**outcomes, "lost": lost}
 
+    def check(self, run):
+        subprocess.run([self.site.tidal, "check", run], stdout=sys.stderr)
+        return json.loads((run / "report.json").read_text())
+
+    def judge_as_one_machine(self, run):
+        """A site is excused its clocks and its restarts. These machines share a clock and lose no
+        record until the kill, so they must pass as `tidal up` would: P5 always, the rest until then."""
+        info = json.loads((run / "run.json").read_text())
+        (run / "run.json").write_text(json.dumps(info | {"kind": "service"}))
+        (run / "report.json").unlink()
+        print(f"As one machine, P5 and all before {self.records_whole_until}:", file=sys.stderr)
+        for violation in self.check(run)["violations"]:  # the earliest of each promise
+            if violation["promise"] == "P5" or violation["cycle"] < self.records_whole_until:
+                self.figures["promises_broken"] += 1
+
     def judge_cycles(self, run, first, end):
         self.site.gather_records(run)
-        subprocess.run([self.site.tidal, "check", run], stdout=sys.stderr)
-        report = json.loads((run / "report.json").read_text())
-        missed = missed_cycles(self.site.tidal, run, first, end) if report["worst_gap"] else []
+        report = self.check(run)
+        missed = missed_cycles(self.site.tidal, run, first, end)
         units = self.units()
         in_work = [
             (turbine, cycle)
@@ -213,7 +236,7 @@ def missed_cycles(tidal, run, first, end):
 
 def rehearse(flags, folder):
     site = Site(folder / "site", flags.old, flags.turbines, flags.hosts)
-    rehearsal, log = Rehearsal(site), folder / "operators.jsonl"
+    rehearsal, log = Rehearsal(site, flags.busy_machine), folder / "operators.jsonl"
     access = json.loads((site.folder / "access.json").read_text())
     load = ["--gateways", *(url.split("//")[1] for url in access["gateways"])]
     load += ["--token-file", site.folder / "gateway.token", "--duration", 3600]
@@ -239,6 +262,7 @@ def rehearse(flags, folder):
     finally:
         site.stop_all()
     rehearsal.judge_cycles(folder / "run", first, end)
+    rehearsal.judge_as_one_machine(folder / "run")
     return rehearsal.figures
 
 
@@ -248,7 +272,7 @@ def main():
         parser.add_argument(build, type=lambda text: pathlib.Path(text).resolve(), help="programs")
     parser.add_argument("--turbines", type=int, default=400)
     parser.add_argument("--hosts", type=int, default=40)
-    parser.add_argument("--busy-machine", action="store_true", help="only count missed cycles")
+    parser.add_argument("--busy-machine", action="store_true", help="excuse misses and leaders away")
     flags = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # and so clean up
 

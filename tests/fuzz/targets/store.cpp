@@ -40,12 +40,25 @@ std::size_t used_bytes(Bytes slot) {
   return std::min(max_encoded_bytes<Heading>() + value_in<Heading>(slot).value_bytes, slot.size());
 }
 
+Hash checksum_of(Bytes slot) {
+  return hash_bytes(slot.first(used_bytes(slot)).subspan(sizeof(Hash)));
+}
+
 // A checksum of zero stands for the right one, which no fuzzer could guess. No store lives
 // to make 2^63 writes, so a slot that claims to have is left unsound.
 void mend_checksum(std::span<std::byte> slot) {
   const auto heading = value_in<Heading>(slot);
   if (heading.checksum != Hash{} || heading.sequence > INT64_MAX) return;
-  Encoder{slot}.put(hash_bytes(slot.first(used_bytes(slot)).subspan(sizeof(Hash))));
+  Encoder{slot}.put(checksum_of(slot));
+}
+
+// Sound, and either labelled with another version or in an encoding that is not this build's.
+template <typename T>
+bool is_foreign(Bytes slot) {
+  const auto heading = value_in<Heading>(slot);
+  const Bytes rest = slot.subspan(max_encoded_bytes<Heading>());
+  if (heading.value_bytes > rest.size() || heading.checksum != checksum_of(slot)) return false;
+  return heading.format != os::disk_version || !decode<T>(rest.first(heading.value_bytes));
 }
 
 template <typename T>
@@ -63,10 +76,15 @@ Input seed_of(const T& value) {
 
 template <typename T>
 std::optional<T> load_and_save(MemoryFile file, const T& next) {
+  const Input before = file.bytes;
   os::StoreOf<T> store{file};
   const std::optional<T> found = store.found();
   if (store.foreign_version()) {
-    ensure(!store.write(next), "another build's value was overwritten");
+    const std::size_t bytes = os::StoreOf<T>::file_bytes() / 2;
+    ensure(is_foreign<T>(Bytes{before}.first(bytes)) ||
+               is_foreign<T>(Bytes{before}.subspan(bytes, bytes)),
+           "a store refused a disk that no other build wrote");
+    ensure(!store.write(next) && file.bytes == before, "another build's value was overwritten");
     return std::nullopt;
   }
   ensure(store.write(next) && store.sync(), "memory takes every write");
