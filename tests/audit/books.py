@@ -6,7 +6,6 @@ from collections import defaultdict
 
 from clerks import body_of
 from evidence import STATUS_PATHS, Calendar, answered_readings, flat, rows_of
-from faults import RECOVERY_LIMIT_S
 
 LAST_ENTRIES_S = 0.5  # "about 20 ms", on a machine that may stall
 STALE_S = 0.5  # 40 cycles, and the age of a cached answer
@@ -33,11 +32,11 @@ def only_copy_died(record, answer):
 
 
 def met_again(record, cut):
-    """When each gateway had again got a change onto both disks."""
+    """When each gateway had again got a change onto both disks, or been in touch for a second."""
     later = [deed for deed in record["deeds"] if deed["sent"] > cut["released"]]
     saved = [deed for deed in later if body_of(deed).get("copies") == 2]
     times = ([deed["got"] for deed in saved if deed["gateway"] == gateway] for gateway in (0, 1))
-    return max(min(own, default=cut["healed"] + RECOVERY_LIMIT_S) for own in times)
+    return max(min([*own, cut["healed"] + 1]) for own in times)
 
 
 def binds(record, answer, attempt):
@@ -75,9 +74,8 @@ def in_a_group(name, alarms):
     """Alarms of one kind that come within two seconds are shown as one, under another id."""
     kind, _, cycle = name.split("-")[:3]
     groups = (one for one in alarms.values() if "-x" in one["id"] and one["kind"] == kind)
-    return name not in alarms and any(
-        abs(one["raised_cycle"] - int(cycle)) <= 200 for one in groups
-    )
+    # Another gateway may have raised the group's first up to four reports later than this one did.
+    return name not in alarms and any(-40 <= int(cycle) - one["raised_cycle"] <= 200 for one in groups)
 
 
 def alarms_are_shared(record):

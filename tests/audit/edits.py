@@ -32,7 +32,7 @@ def claims_are_true(turbine):
 def old_data_is_marked(turbine):
     for sent, got, row, _ in turbine.readings:
         when = f"near cycle {got:.0f}"
-        if "power_w" in row and (row["age_ms"] // 10 > STALE_CYCLES or not row.get("good", True)):
+        if "power_w" in row and (row["age_ms"] > STALE_CYCLES * 10 or not row.get("good", True)):
             yield f"shows measurements that are {row['age_ms']} ms old {when}: {row}"
         if "sampled" in row and row["sampled"] < sent - row["age_ms"] / 10 - REPORT_CYCLES - SLACK:
             yield f"Modbus gives cycle {row['sampled']} an age of {row['age_ms']} ms {when}"

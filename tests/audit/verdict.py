@@ -94,7 +94,7 @@ CHECKS = [
     ("status", ledger.status_never_goes_back, newer_for_a_moment),
     ("conflict", edits.no_silent_overwrite, all_saw_the_first),
     ("values", edits.claims_are_true, false_claim),
-    ("status", edits.old_data_is_marked, lambda *place: shown(*place, power_w=1, age_ms=500)),
+    ("status", edits.old_data_is_marked, lambda *place: shown(*place, power_w=1, age_ms=401)),
 ]
 
 
