@@ -49,3 +49,8 @@ while one gateway is down would close that, or an arbiter that every keyed chang
 - A custom law first replaced the shipped one as a strong symbol over a weak one. That worked in three programs. In the
   controller, which is optimized as a whole, the shipped law stayed, silently. The test on a running unit caught it,
   through the gateway's check of the fingerprint. The shipped definition is now left out of the link.
+
+**One more, in 108,000 seeds** (2338808915340345). A gateway working alone got a keyed order saved. All three disks were
+then damaged, and the unit formed from older ones, without the order or its note of lone work. The other gateway's
+repeat met a conflict, and was "refused" though it had once been in force. Now a unit refuses no keyed order for certain
+unless its gateway has heard from all the others since the unit formed.

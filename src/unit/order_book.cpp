@@ -84,8 +84,10 @@ bool is_due(const OrderBook& book, const Request& request, Cycle cycle) {
          !may_repeat_a_key(book, request);
 }
 
-// Its receipt could have been dropped since, or lost with an earlier formation.
+// Its receipt could have been dropped since, or lost with an earlier formation. So could the note
+// that another gateway, working alone, had already used its key.
 bool would_remember(const OrderBook& book, const Request& request) {
+  if (request.key && request.key->shared_until < book.version.formation) return false;
   const Cycle lost =
       std::max(book.dropped_start, book.version.formation + limits::start_lead_cycles);
   return request.expiry - lost > limits::request_lifetime_cycles - limits::start_lead_cycles;

@@ -117,6 +117,10 @@ TEST(Regression, AReplicaRestartedWhileItsTurbineIsSilentIsStillLostWhenThatEnds
   EXPECT_EQ(run.report.figures.safe_stops, 1);
 }
 
+TEST(Regression, AUnitThatLostItsDisksRefusesNoKeyThatItMayHaveTaken) {
+  expect_to_pass({2338808915340345});
+}
+
 TEST(Regression, TheCheckerRaisesNoFalseAlarm) {
   expect_to_pass({5014, 5045});  // a pause that waits for a command may never begin
   expect_to_pass({5122, 5336});  // two disks destroyed at once

@@ -94,6 +94,19 @@ TEST_F(Terms, AConflictStandsThoughTheUnitFormsAgainWithoutTheOtherChange) {
   EXPECT_EQ(start_of(stale), Cycle{});
 }
 
+TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
+  book = {.version = {.formation = cycle}};
+  cycle = cycle + 2 * limits::request_lifetime_cycles;
+  Request informed = if_unchanged(power, 0);
+  Request uninformed = if_unchanged(power, 0);
+  informed.key = KeyCheck{.shared_until = book.version.formation};
+  uninformed.key = KeyCheck{.shared_until = book.version.formation + -1};
+  step({request({.power_limit_w = 5}), informed});
+  save();
+  EXPECT_EQ(answer_to(informed).value().outcome, Outcome::conflict);
+  EXPECT_FALSE(answer_to(uninformed));
+}
+
 TEST_F(Terms, NoConflictIsDeclaredBeforeARequestCouldBeTaken) {
   Request early = if_unchanged(power, 0);
   early.expiry = cycle + 2 * limits::request_lifetime_cycles;
