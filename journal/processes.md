@@ -62,3 +62,10 @@ a unit with default setpoints.
 In one run of `tidal up`, every core crawled for over 80 ms. Some samples still left on time and got
 no answer, so 138 turbines stopped safely, as they should. Priority inside a VM does not help against
 its host. The cause was not found.
+
+## A newcomer gives way
+
+One drill of 400 restarts broke P7: four units missed one cycle, and the witness saw no stall. All four had a replica
+on the same core. Either that core ran slowly, or a new process held it while faulting its pages in, at the same priority as its
+neighbours. We could not tell which. The second we can rule out, so a controller now runs one priority lower until its clock is sure.
+Nine more runs of the old code and nine of the new all passed, so the cure is not shown.

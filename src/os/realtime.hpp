@@ -10,6 +10,7 @@ namespace tidal::os {
 using Core = int;
 
 // SCHED_FIFO priorities. A drill's own threads go above both.
+inline constexpr int newcomer_priority = 49;
 inline constexpr int controller_priority = 50;
 inline constexpr int plant_priority = 60;
 

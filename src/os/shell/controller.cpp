@@ -28,9 +28,15 @@ class Controller {
     require_readable(brief.data_folder, store_.foreign_version());
   }
 
-  void run() {
-    while (!termination_requested()) {
+  // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
+  void run(Core core) {
+    become_cycle_thread(core, newcomer_priority);
+    for (bool is_new = true; !termination_requested();) {
       const Alarm alarm = wake();
+      if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
+        raise_to_real_time(controller_priority);
+        is_new = false;
+      }
       if (alarm.on_datagram) {
         shell_.port().await(alarm.at);
       } else {
@@ -76,8 +82,7 @@ void run_controller(const Inheritance& inheritance) {
   const SharedMemory records{Descriptor{inherited::records}, brief.records};
   records.populate();
   Controller controller{brief, RecordRing::all_in(records.bytes()).front(), inheritance};
-  become_cycle_thread(brief.node.core, controller_priority);
-  controller.run();
+  controller.run(brief.node.core);
 }
 
 }  // namespace tidal::os
