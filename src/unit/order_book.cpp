@@ -21,10 +21,17 @@ bool has_room(const OrderBook& book, const Change& change) {
   return !book.pending.full() && book.receipts.size() + kept_back < limits::receipts;
 }
 
+// Another gateway, working alone, may have used its key in an earlier formation, whose note of that
+// could be lost.
+bool key_may_predate_formation(const OrderBook& book, const Request& request) {
+  return request.key && request.key->shared_until < book.version.formation;
+}
+
 // An earlier formation may have refused it for a conflict with a revision that is now lost.
 bool may_have_conflicted(const OrderBook& book, const Request& request) {
   return request.seen && !is_stop(request.change) &&
-         is_within_reach(request, book.version.formation);
+         (is_within_reach(request, book.version.formation) ||
+          key_may_predate_formation(book, request));
 }
 
 void drop_oldest_receipt(OrderBook& book) {
@@ -84,10 +91,9 @@ bool is_due(const OrderBook& book, const Request& request, Cycle cycle) {
          !may_repeat_a_key(book, request);
 }
 
-// Its receipt could have been dropped since, or lost with an earlier formation. So could the note
-// that another gateway, working alone, had already used its key.
+// Its receipt could have been dropped since, or lost with an earlier formation.
 bool would_remember(const OrderBook& book, const Request& request) {
-  if (request.key && request.key->shared_until < book.version.formation) return false;
+  if (key_may_predate_formation(book, request)) return false;
   const Cycle lost =
       std::max(book.dropped_start, book.version.formation + limits::start_lead_cycles);
   return request.expiry - lost > limits::request_lifetime_cycles - limits::start_lead_cycles;

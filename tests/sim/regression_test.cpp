@@ -118,7 +118,7 @@ TEST(Regression, AReplicaRestartedWhileItsTurbineIsSilentIsStillLostWhenThatEnds
 }
 
 TEST(Regression, AUnitThatLostItsDisksRefusesNoKeyThatItMayHaveTaken) {
-  expect_to_pass({2338808915340345});
+  expect_to_pass({2338808915340345, 2256835998672154});
 }
 
 TEST(Regression, TheCheckerRaisesNoFalseAlarm) {
@@ -129,6 +129,7 @@ TEST(Regression, TheCheckerRaisesNoFalseAlarm) {
   expect_to_pass({5182, 5896});  // cycles skipped by a turbine's clock
   expect_to_pass({6924, 12247, 21928, 21986});           // a command misdated by a turbine's clock
   expect_to_pass({3421759335345079, 3421759335360665});  // and so dated before its own cycle
+  expect_to_pass({2256835998691943});  // a sponsor whose only part was to propose a value again
   expect_to_pass({3421759335362637});  // a vote heard a cycle late, on taking over
 }
 

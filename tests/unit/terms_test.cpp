@@ -107,6 +107,17 @@ TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
   EXPECT_FALSE(answer_to(uninformed));
 }
 
+TEST_F(Terms, NorIsSuchAKeyTakenIfItCouldHaveMetAConflictThen) {
+  book = {.version = {.formation = cycle}};
+  cycle = cycle + 2 * limits::request_lifetime_cycles;
+  Request conditional = if_unchanged(power, 0);
+  Request plain = request(speed);
+  conditional.key = plain.key = KeyCheck{.shared_until = book.version.formation + -1};
+  step({conditional, plain});
+  EXPECT_EQ(start_of(conditional), Cycle{});
+  EXPECT_NE(start_of(plain), Cycle{});
+}
+
 TEST_F(Terms, NoConflictIsDeclaredBeforeARequestCouldBeTaken) {
   Request early = if_unchanged(power, 0);
   early.expiry = cycle + 2 * limits::request_lifetime_cycles;

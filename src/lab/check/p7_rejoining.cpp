@@ -57,6 +57,18 @@ bool took_part(const Notes<T>& notes, Seat seat, TrueTime since, Cycle before) {
   });
 }
 
+// One that takes over and proposes the last leader's value again makes no step, and may never hear
+// the vote. Its part shows in the voter's decision, under its epoch.
+bool proposed_again(const UnitEvidence& evidence, Seat seat, TrueTime since, Cycle before) {
+  return std::ranges::any_of(evidence.events, [&](const Noted<Event>& event) {
+    const auto is_its_value = [&](const Noted<Decided>& decision) {
+      return decision.cycle == event.cycle && owner_of(decision.epoch) == seat;
+    };
+    return event.kind == EventKind::leading && event.seat == seat && event.at >= since &&
+           event.cycle < before && std::ranges::any_of(evidence.decisions, is_its_value);
+  });
+}
+
 // That a replica believes itself admitted is not enough. Since its birth, either both of the others
 // have had a hand in some earlier cycle, or the unit has formed anew.
 void check_sponsors(const UnitRun& run, Findings& findings) {
@@ -69,7 +81,8 @@ void check_sponsors(const UnitRun& run, Findings& findings) {
     const auto sponsored = [&](int places_on) {
       const auto other = static_cast<Seat>((event.seat + places_on) % replicas_per_unit);
       return took_part(evidence.steps, other, birth, event.cycle) ||
-             took_part(evidence.decisions, other, birth, event.cycle);
+             took_part(evidence.decisions, other, birth, event.cycle) ||
+             proposed_again(evidence, other, birth, event.cycle);
     };
     const bool founded = std::ranges::any_of(evidence.foundings, [&](const auto& founding) {
       return founding.at >= birth && founding.at <= event.at;
