@@ -54,3 +54,6 @@ while one gateway is down would close that, or an arbiter that every keyed chang
 then damaged, and the unit formed from older ones, without the order or its note of lone work. The other gateway's
 repeat met a conflict, and was "refused" though it had once been in force. Now a unit refuses no keyed order for certain
 unless its gateway has heard from all the others since the unit formed.
+The next campaign found its mirror (2256835998672154): refused for a conflict, then applied by a repeat once the disks
+were lost. So such a unit does not take a keyed, conditional order either. The simulator had only that hour begun to repeat
+refused keys, and keys are the youngest and most intricate part of a setpoint's way.

@@ -76,3 +76,6 @@ action, and the checker counted one.
   without one would be a change to the protocol that the model does not cover.
 
 Each rule was changed only for its own case, and someone else checked the change.
+
+A third, 2256835998691943, was P7's: the checker did not see that a replica had a hand in an admission, because all it did was
+propose the last leader's value again.
