@@ -62,7 +62,8 @@ bool took_part(const Notes<T>& notes, Seat seat, TrueTime since, Cycle before) {
 bool proposed_again(const UnitEvidence& evidence, Seat seat, TrueTime since, Cycle before) {
   return std::ranges::any_of(evidence.events, [&](const Noted<Event>& event) {
     const auto is_its_value = [&](const Noted<Decided>& decision) {
-      return decision.cycle == event.cycle && owner_of(decision.epoch) == seat;
+      return decision.cycle == event.cycle && decision.at >= event.at &&
+             owner_of(decision.epoch) == seat;
     };
     return event.kind == EventKind::leading && event.seat == seat && event.at >= since &&
            event.cycle < before && std::ranges::any_of(evidence.decisions, is_its_value);
