@@ -36,3 +36,66 @@ The first client used gRPC's futures, and took 1.0 ms to get a write out (on a b
 makes blocking calls from a pool, and begins one 0.2 to 0.3 ms into the cycle. A call that commits
 nothing takes 0.3 to 0.9 ms there and back, etcd's share included; a commit takes 1.6 ms or more. A
 perfect client could thus save about a tenth of a cycle, and perhaps a tenth of a miss per fault.
+
+## Earlier figures
+
+All are of 400 turbines under operator load on a quiet 32-core EPYC VM, as the median (worst) of three runs.
+
+### The drills on `07c2020`, beside the [baseline](baseline.md)
+
+**All 18 runs kept every promise and expectation, and none needed a machine stall as an excuse.**
+The baseline passed 12 of its 15. Its calm runs were cut to 20 s with `--duration`.
+
+| Scenario | | Baseline | `07c2020` |
+|---|---|---|---|
+| `calm`, 60 s | missed per million | 0 (8.7) | 0 (0) |
+| | skew in a unit, p99.9, µs | 35 (36) | 36 (36) |
+| | skew in the array, p99.9, µs | 674 (675) | 352 (355) |
+| | setpoint saved; in effect, p99, ms | 23 (23); 43 (43) | 23 (23); 43 (43) |
+| | controller cores | 9.9 (10.5) | 9.4 (9.8) |
+| | PSS of a controller, KiB | 262 (262) | 225 (225) |
+| `leaders-killed`: all 400 at once | missed per leader fault | 0.205 (0.21) | 0 (0) |
+| | worst gap; stops | 1 (476); 0 (45) | 0 (0); 0 (0) |
+| | setpoint saved, p99, ms | 67 (68) | 51 (72) |
+| `host-stall`: 50 ms, 20 times | missed per million | 1,021 (2,782) | 0 (1.0) |
+| | worst gap; stops | 3 (3); 9 (45) | 0 (1); 0 (0) |
+| | setpoint saved, p99, ms | 27 (28) | 23 (52) |
+| `host-restart` | cycles missed in the array | 2 (5) | 0 (0) |
+| | whole again, p99, ms | 59 (60) | 60 (62) |
+| `two-hosts-killed` | stops; cycles to stop | 2 (2); 3 (3) | 2 (2); 3 (3) |
+| `pause-before-send` | late commands rejected, of 10 | not run | 10 in each run |
+| | cycles missed | not run | 0 (0) |
+
+In every run of `two-hosts-killed`, the turbines that stopped were 12 and 146, the two that `tidal plan`
+puts on both hosts, and all 400 ran at the end.
+
+The five drills ran three more times on `84f6714`, after the last changes to the clock and the turbine.
+All 15 passed. `calm` missed 1.7, 0 and 0 per million, with 27 µs of skew in a unit. Killed leaders, the
+host stall and the host restart missed no cycle; with all leaders killed, skew in a unit was 41 µs.
+
+An earlier comparison on such a machine, of the baseline with `3195cde`, agrees: 5.0, 7.1 and 0 missed
+per million when calm, and 0.207, 0.210 and 0.188 per killed leader, against 0 in all six runs.
+
+### `make bench` on `13085ec`
+
+No leader fault cost a cycle. One run of the ten host failures missed 17 cycles per million, with a gap of 2, and one saved
+setpoints in 28 ms (p99). Calm skew was 41 (41) µs in a unit and 353 (355) in the array. With all leaders killed it was 68 (68)
+and 849 (881); with two hosts killed, 46 (46) and 595 (597). The last turbine was curtailed in 67 (70) ms. The witness saw 144 (181)
+stalls in that drill, and at most 5 in any other. They cost no cycle, but were probably of our own making.
+
+### Watchers seemed to add datagrams
+
+On `4b80b17`, runs of 20 s counted 12.83, 12.87 and 12.87 datagrams per turbine-cycle with no watcher, 12.91, 12.90 and 12.92 with 40, and
+12.91, 12.92 and 12.87 with 400, which missed the limit of 0.01 more. The count had the end of the cold start in it. Without that, nine runs
+lie between 12.82 and 12.83. Ages in the earlier runs were 147 (149) ms with 40 watchers and 199 (201) with 400.
+
+### On a noisier machine
+
+A second 32-core VM (Intel) stalls some core for 2 ms or more about 40 times a second, and about once a
+minute stalls all of them for 30 to 120 ms. Seventeen of the scenarios ran there once each, at 400
+turbines, on `311a055`. Thirteen passed. Three kept every promise but missed their own `[expect]`, each after
+a stall of over 60 ms; in `zone-lost`, where units had no replica to spare, that stopped 49 turbines. One,
+`flipped-bits`, broke P4 with four gaps of three cycles: a plant core ran slowly without stalling. Plant
+threads have stood in for each other since. Runs with no such stall missed 5 to 730 cycles per million,
+where no stop was due. Nine ran again on `6ff2aff`, those four among them. All kept every promise;
+`wrong-clocks` again missed its expected gap, to a stall of 65 ms.
