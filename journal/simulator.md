@@ -79,3 +79,18 @@ Each rule was changed only for its own case, and someone else checked the change
 
 A third, 2256835998691943, was P7's: the checker did not see that a replica had a hand in an admission, because all it did was
 propose the last leader's value again.
+
+## The latest campaign
+
+`tidal campaign --seeds 439318855741499..439318855849498`, on `8d75983`, in four equal parts: 108,000 fresh seeds and 1,026
+unit-hours, with **no promise broken**. The two before it, each followed by fixes, broke one in 1 seed and in 2
+([orders](orders.md), and above).
+
+One seed, 439318855822223, still fails the demand for recovery, which gives the closing curtailment 550 ms. Faults had left its
+units' clocks 0.73 s apart, and one that is behind waits for the array's start cycle, for up to 45 cycles. Played for longer, the
+curtailment is saved at all four turbines after 554 ms. That wait is longer than a curtailment should take, and is not mended.
+
+Seeds that reached the rarest branches: an overspeed trip 1, standing down for a newcomer 117, a bad-sensor trip 3,200, a
+takeover in the third turn 5,122, founding on an override 5,558, a hold for lost setpoints 6,031, a frame withheld while
+unsure 6,706, standing down on the echo 6,855, a late start 9,738, a value proposed again 11,341. The campaign prints the rest. None reached
+`deposed`, `latched`, `wrong_owner`, `evicted`, `refused_mismatch` or `voided_promise`; only unit tests do.
