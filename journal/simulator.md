@@ -65,7 +65,7 @@ failed 2 of 108,000 seeds, both on P4. In the first, a clock had jumped to befor
 replica slept until time caught up. In the second, 3324721166823265, a turbine
 [stepped away from its one good replica](time.md#a-step-too-many).
 
-## Two more, both the judge's
+## Two more
 
 Later campaigns failed one seed in 40,000 and one in 50,000, each on P4. In both, two replicas really were out of
 action, and the checker counted one.
@@ -75,7 +75,9 @@ action, and the checker counted one.
   grace ran out. The leader then failed in the very first cycle. Admission needs a sampled cycle, and admitting
   without one would be a change to the protocol that the model does not cover.
 
-Each rule was changed only for its own case, and someone else checked the change.
+The first rule was changed for its own case, and someone else checked the change. For the second we let the grace run on to the
+turbine's sixth sample (`d53d42c`), and then took that back: it was a looser limit, made to pass a failing seed. **So that case
+still breaks P4.** To see it, pause the plant for 3 s, restart one replica meanwhile, and pause the leader before its first send.
 
 A third, 2256835998691943, was P7's: the checker did not see that a replica had a hand in an admission, because all it did was
 propose the last leader's value again.
@@ -83,7 +85,7 @@ propose the last leader's value again.
 ## The latest campaign
 
 `tidal campaign --seeds 439318855741499..439318855849498`, on `8d75983`, in four equal parts: 108,000 fresh seeds and 1,026
-unit-hours, with **no promise broken**. The two before it, each followed by fixes, broke one in 1 seed and in 2
+unit-hours, with no promise broken, as judged with the longer grace that has since been taken back. The two before it, each followed by fixes, broke one in 1 seed and in 2
 ([orders](orders.md), and above).
 
 One seed, 439318855822223, still fails the demand for recovery, which gives the closing curtailment 550 ms. Faults had left its

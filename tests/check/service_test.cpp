@@ -64,14 +64,12 @@ TEST_F(P4, CountsAReplicaAsLostForAtMostTwoSecondsAfterItsFault) {
   EXPECT_EQ(broken(), "P4");
 }
 
-TEST_F(P4, GivesAReplicaRestartedUnderASilentTurbineOnlyAFewCyclesMore) {
+TEST_F(P4, GivesAReplicaRestartedUnderASilentTurbineNoMoreThanTwoSeconds) {
   fault(turbine_seat, FaultKind::pause, 3s);
   fault(1, FaultKind::kill, 20ms);
   sleep(300);
   serve(2);
   fault(2, FaultKind::degrade);
-  miss(3);
-  EXPECT_EQ(broken(), "");
   miss(3);
   EXPECT_EQ(broken(), "P4");
 }

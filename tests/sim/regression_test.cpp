@@ -107,16 +107,6 @@ TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {
   EXPECT_EQ(run.report.figures.safe_stops, 1);
 }
 
-TEST(Regression, AReplicaRestartedWhileItsTurbineIsSilentIsStillLostWhenThatEnds) {
-  expect_to_pass({3497134637720090});
-  const auto run = play(R"({at_s = 0.5, do = "pause", target = "plant", for_ms = 3000},
-      {at_s = 0.6, do = "kill", target = "host:0", for_ms = 100},
-      {at_s = 1, do = "pause", target = ["host:1", "host:2"], before_send = true, for_ms = 2800},
-      {at_s = 4.2, do = "restart_turbine", target = "turbine:0"})",
-                        {.duration_s = 4.6});
-  EXPECT_EQ(run.report.figures.safe_stops, 1);
-}
-
 TEST(Regression, AUnitThatLostItsDisksRefusesNoKeyThatItMayHaveTaken) {
   expect_to_pass({2338808915340345, 2256835998672154});
 }

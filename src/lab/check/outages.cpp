@@ -128,23 +128,14 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, TrueTime killed, TrueTime
   return two_replicas(wiped) ? std::nullopt : std::optional{ready};
 }
 
-// A new replica is admitted in a few cycles, and there are none while its turbine is silent.
-TrueTime first_chance_to_join(const UnitRun& run, TrueTime restarted) {
-  constexpr std::ptrdiff_t admission_cycles = 5;
-  const Notes<Sampled>& samples = run.evidence.samples;
-  const auto next = std::ranges::lower_bound(samples, restarted, {}, &Noted<Sampled>::at);
-  return samples.end() - next > admission_cycles ? next[admission_cycles].at : restarted;
-}
-
 // The last moment at which the node can count as lost.
 std::optional<TrueTime> deadline(const UnitRun& run, const Noted<Fault>& fault, TrueTime ended) {
   // A stall is seen, not chosen, so a busy machine must not add up to a standing excuse.
   if (fault.kind == FaultKind::machine_stall) {
     return ended + std::clamp(ended - fault.at, 0ns, recovery_allowance);
   }
-  if (fault.kind != FaultKind::kill) return ended + recovery_allowance;
-  if (fault.seat != turbine_seat) {
-    return std::max(ended + recovery_allowance, first_chance_to_join(run, ended));
+  if (fault.seat != turbine_seat || fault.kind != FaultKind::kill) {
+    return ended + recovery_allowance;
   }
   std::optional<TrueTime> resumed = unit_ready(run, fault.at, ended);
   const Cycle restart = run.timeline.cycle_at(ended);
