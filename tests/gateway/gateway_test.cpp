@@ -175,6 +175,27 @@ TEST_F(Requests, ForSeveralTurbinesExpireByEachUnitsOwnCycle) {
                                                 replica(1, 0).requests[0].expiry));
 }
 
+TEST(AChangeForSeveralTurbines, StartsAtTheSameMomentAtAUnitThatIsOutOfStep) {
+  for (std::int64_t lag = 0; lag < 2 * lifetime_cycles; ++lag) {
+    ScriptedArray array;
+    array.for_unit(1, [lag](auto& one) { one.offset_cycles = -lag; });
+    array.run(ScriptedArray::warm_up);
+    array.gateway.submit({{0, 1}, less_power}, array.now);
+    array.run(1ms);
+    const std::int64_t earlier =
+        array.replica(0, 0).requests.at(0).start - array.replica(1, 0).requests.at(0).start;
+    EXPECT_EQ(earlier, lag > in_step_cycles ? lag : 0);
+  }
+}
+
+TEST_F(Requests, ThatExpireEarlyAtOneUnitDoNotStartEarlyThere) {
+  const Label label{RequestId{42}, {cycle() + lifetime_cycles, cycle() + 20}};
+  gateway.submit({.turbines = {0, 1}, .change = less_power, .label = label, .start = cycle() + 15},
+                 now);
+  run(1ms);
+  EXPECT_EQ(replica(1, 0).requests.at(0).start, cycle() + 15);
+}
+
 TEST_F(Requests, AreSentWhenTheFirstReplicaHeardAfterASilenceIsAFailedOne) {
   replica(0, 2).decides = false;
   run(300ms);

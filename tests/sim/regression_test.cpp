@@ -26,6 +26,20 @@ TEST(Regression, ACurtailmentReachesAUnitWhoseCycleIsFarFromTheArrays) {
   EXPECT_EQ(run.report.figures.setpoints_saved, 3);
 }
 
+TEST(Regression, ACurtailmentDoesNotWaitForAUnitWhoseCycleIsBehind) {
+  expect_to_pass({439318855822223});
+  for (const int lag_ms : {50, 150, 250, 350, 450, 1500}) {
+    const auto run =
+        play(fmt::format(
+                 R"({{at_s = 0.5, do = "clock", target = ["unit:0", "turbine:0"], step_us = {}}},
+        {{at_s = 2.5, do = "curtail", target = "turbine:all", percent = 40}})",
+                 -1000 * lag_ms),
+             {.turbines = 3, .setpoints_per_s = 0});
+    EXPECT_EQ(run.report.figures.setpoints_saved, 3) << lag_ms;
+    EXPECT_LT(run.report.figures.curtail_effect_ms_max, 250) << lag_ms;
+  }
+}
+
 TEST(Regression, AWildOscillatorIsNotTrustedJustBecauseItHasStepped) {
   expect_to_pass({5023, 5075, 5517});
   play(R"({at_s = 0.5, do = "clock", target = "leader:0", drift_ppm = -50000})");

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "gateway/core/submission.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -159,14 +161,9 @@ bool ArrayView::surely_lacks_majority(TurbineId turbine, LocalTime now) const {
 Duration ArrayView::stale_after() const { return cycle_length_ * stale_cycles; }
 
 Cycle ArrayView::median_cycle(LocalTime now) const {
-  std::vector<Cycle> known;
-  for (const Unit& unit : units_) {
-    if (unit.cycle != Cycle{}) known.push_back(cycle_of(unit, now));
-  }
-  if (known.empty()) return {};
-  const auto middle = known.begin() + std::ssize(known) / 2;
-  std::ranges::nth_element(known, middle);
-  return *middle;
+  std::vector<Cycle> all;
+  for (const Unit& unit : units_) all.push_back(cycle_of(unit, now));
+  return middle_of(std::move(all));
 }
 
 bool ArrayView::is_heard(const Unit& unit, LocalTime now) const {

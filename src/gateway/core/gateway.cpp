@@ -143,9 +143,11 @@ void Gateway::settle_start(Job& job, LocalTime now) const {
   if (submission.turbines.size() == 1 && submission.start == Cycle{}) return;
   const std::vector<Cycle> cycles = view_.cycles(now);
   job.result.start = start_for(submission, cycles);
+  const Cycle common = common_cycle(submission, cycles);
   // A client's guess of the cycle may be a little ahead of this gateway's.
-  job.starts_too_far =
-      job.result.start > common_cycle(submission, cycles) + (furthest_start_cycles + 2);
+  job.starts_too_far = job.result.start > common + (furthest_start_cycles + 2);
+  job.middle_expiry =
+      submission.label ? middle_of(submission.label->expiries) : common + lifetime_cycles;
 }
 
 void Gateway::begin(Errands::iterator entry, LocalTime now) {
@@ -172,10 +174,10 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   if (!job.submission.label) errand.expiry = view.cycle + lifetime_cycles;
   Request& request =
       errand.request.emplace(Request{job.result.id, errand.expiry, job.submission.change});
-  // A unit whose clocks have jumped may be far behind the rest. It must not wait for their cycle.
-  if (job.result.start <= std::max(view.cycle + lifetime_cycles, request.expiry)) {
-    request.start = job.result.start;
-  }
+  // A client may also give an early expiry to a unit that is not behind at all.
+  const bool is_in_step = job.middle_expiry - (view.cycle + lifetime_cycles) <= in_step_cycles;
+  request.start = is_in_step ? job.result.start
+                             : own_start(job.result.start, request.expiry, job.middle_expiry);
   if (!job.submission.seen.empty()) request.seen = job.submission.seen[errand.place];
   if (const auto& label = job.submission.label; label && !label->checks.empty()) {
     request.key = label->checks[errand.place];

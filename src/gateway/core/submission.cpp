@@ -45,6 +45,14 @@ static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 
 }  // namespace
 
+std::vector<Cycle> Result::own_starts() const {
+  std::vector<Cycle> cycles;
+  for (const TurbineResult& one : turbines) cycles.push_back(one.expiry);
+  const Cycle middle_expiry = middle_of(cycles);
+  for (Cycle& each : cycles) each = own_start(start, each, middle_expiry);
+  return cycles;
+}
+
 std::size_t Result::count(RequestOutcome outcome) const {
   return std::ranges::count(turbines, outcome, &TurbineResult::outcome);
 }
@@ -72,9 +80,7 @@ std::vector<Cycle> expiries_for(std::span<const TurbineId> turbines,
 Cycle common_cycle(const Submission& submission, std::span<const Cycle> cycles) {
   std::vector<Cycle> theirs;
   for (const TurbineId turbine : submission.turbines) theirs.push_back(cycles[turbine]);
-  const auto middle = theirs.begin() + std::ssize(theirs) / 2;
-  std::ranges::nth_element(theirs, middle);
-  return *middle;
+  return middle_of(std::move(theirs));
 }
 
 Cycle start_for(const Submission& submission, std::span<const Cycle> cycles) {
@@ -84,6 +90,20 @@ Cycle start_for(const Submission& submission, std::span<const Cycle> cycles) {
   const std::int64_t lead =
       start_margin_cycles + std::ssize(submission.turbines) / turbines_reached_per_cycle;
   return now == Cycle{} ? now : now + std::min(lead, furthest_start_cycles);
+}
+
+Cycle middle_of(std::vector<Cycle> cycles) {
+  std::erase(cycles, Cycle{});
+  if (cycles.empty()) return {};
+  const auto middle = cycles.begin() + std::ssize(cycles) / 2;
+  std::ranges::nth_element(cycles, middle);
+  return *middle;
+}
+
+Cycle own_start(Cycle start, Cycle expiry, Cycle middle_expiry) {
+  const std::int64_t lag = middle_expiry - expiry;
+  if (lag <= in_step_cycles) return start;
+  return start - Cycle{} > lag ? start + -lag : Cycle{};
 }
 
 Change curtailment(double percent) {

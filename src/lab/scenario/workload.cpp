@@ -38,6 +38,7 @@ gateway::Submission Shift::submission_for(const OperatorRequest& request) const 
 std::vector<Requested> Shift::conclude(const OperatorRequest& request,
                                        const gateway::Submission& sent, TrueTime sent_at,
                                        const gateway::Result& result) {
+  const std::vector<Cycle> own_starts = result.own_starts();
   std::vector<Requested> records;
   for (const gateway::TurbineResult& each : result.turbines) {
     Requested record{.request = result.id,
@@ -48,7 +49,7 @@ std::vector<Requested> Shift::conclude(const OperatorRequest& request,
                      .start = each.start,
                      .due = request.due,
                      .sent = sent_at,
-                     .named_start = result.start <= each.expiry ? result.start : Cycle{},
+                     .named_start = own_starts[records.size()],
                      .before = each.before,
                      .conflict = each.current.has_value()};
     if (!sent.seen.empty()) record.seen = sent.seen[records.size()];
