@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/random.hpp"
+#include "gateway/described.hpp"
 #include "gateway/site.hpp"
 #include "os/full_disk.hpp"
 
@@ -169,6 +170,31 @@ TEST_F(TwoGateways, AnswerForNoAlarmUntilCaughtUpOrAlone) {
   EXPECT_EQ(call(1, "POST", "alarms/host_lost-1-1000/acknowledge").status, 503);
   EXPECT_EQ(call(1, "POST", "alarms/host_lost-1-1000/shelve", {{"for_s", 1}}).status, 503);
   EXPECT_TRUE(until([&] { return call(1, "GET", "alarms").status == 200; }));
+}
+
+TEST_F(TwoGateways, CountNoAlarmsUntilCaughtUp) {
+  kill(1);
+  fs::remove_all(folder(1));
+  machines[0].is_paused = true;
+  start(1, /*waits=*/false);
+  const auto stream = call(1, "GET", "stream").response.events;
+  const auto streamed_counts = [&] {
+    pass(100ms);
+    const std::string frame = stream->unsent->substr(stream->unsent->find('{'));
+    EXPECT_THAT(departures("GET", "/api/v1/stream", 200, frame), testing::IsEmpty());
+    return Json::parse(frame).at("alarms");
+  };
+  const auto metrics = [&] {
+    const Headers headers{{"Authorization", std::string{"Bearer "} + site_token}};
+    return *ask(1, {"GET", "/metrics", headers})->response.body;
+  };
+  EXPECT_EQ(streamed_counts(), nullptr);
+  EXPECT_EQ(metrics().find("\ntidal_alarms"), std::string::npos);
+
+  machines[0].is_paused = false;
+  ASSERT_TRUE(until([&] { return is_current(1); }));
+  EXPECT_EQ(streamed_counts()["shelved"], 0);
+  EXPECT_THAT(metrics(), testing::HasSubstr("\ntidal_alarms_shelved 0"));
 }
 
 TEST_F(TwoGateways, TrustADiskOnNoEngineersWord) {

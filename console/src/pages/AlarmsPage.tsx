@@ -23,7 +23,7 @@ const views = { Current: "current", Shelved: "shelved", History: "all" };
 const shelves_s = { "1 hour": 3600, "15 minutes": 900, "8 hours": 28_800, "24 hours": 86_400 };
 
 export function useAlarms(filter: { show?: string; search?: string }) {
-  const version = useComputed(() => newest.value?.frame.alarms.version).value;
+  const version = useComputed(() => newest.value?.frame.alarms?.version).value;
   return useResource<Got<"/api/v1/alarms">>(`/alarms${query(filter)}`, now_and_then_ms, version);
 }
 

@@ -11,7 +11,7 @@ import { showHelp } from "./Help";
 
 // For a tab in the background.
 effect(() => {
-  const waiting = identity.value && frame.value?.alarms.unacknowledged;
+  const waiting = identity.value && frame.value?.alarms?.unacknowledged;
   document.title = waiting ? `(${waiting}) Tidal` : "Tidal";
 });
 

@@ -20,6 +20,12 @@ SharedAlarms::SharedAlarms(Ledger& ledger, const ArrayConfig& config)
   });
 }
 
+Json SharedAlarms::counts(const Calendar& now) {
+  if (is_catching_up()) return nullptr;
+  refresh();
+  return list_.counts(now);
+}
+
 // Entries are saved in order, so the last one answers for all.
 void SharedAlarms::write(std::span<const Mark> marks, const Ledger::Settled& settled) {
   while (!marks.empty()) {

@@ -19,6 +19,9 @@ class SharedAlarms {
   // Meanwhile the book may have the raising of an alarm, and not yet its end.
   [[nodiscard]] bool is_catching_up() const { return ledger_.is_catching_up(); }
 
+  // Those of AlarmList, brought up to date. Null while catching up, as they may be old.
+  nlohmann::json counts(const Calendar& now);
+
   [[nodiscard]] const AlarmBook& book() const { return book_; }
   [[nodiscard]] const AlarmList& list() const { return list_; }
 

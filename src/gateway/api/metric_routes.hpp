@@ -16,7 +16,7 @@ class MetricRoutes {
     const Gateway& gateway;
     const Timing& timing;
     const OutcomeCounts& outcomes;
-    const WatchRoutes& watch;
+    WatchRoutes& watch;
     std::map<std::string_view, Ledger*> ledgers;
   };
 

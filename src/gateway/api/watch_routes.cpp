@@ -42,7 +42,7 @@ void WatchRoutes::advance() {
   alarms_.write(lookout_.review(seen, gateway_states(), historian_.is_failing()));
   historian_.record(std::move(chapter));
   if (stream_.readers() == 0) return;
-  const std::string counts = alarms_.list().counts(seen.calendar).dump();
+  const std::string counts = alarms_.counts(seen.calendar).dump();
   stream_.publish(event_frame("frame", frame_json(seen, counts)));
 }
 

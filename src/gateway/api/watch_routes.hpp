@@ -24,7 +24,7 @@ class WatchRoutes {
 
   [[nodiscard]] Survey survey() const;
   [[nodiscard]] GatewayStates gateway_states() const;
-  [[nodiscard]] const AlarmList& alarms() const { return alarms_.list(); }
+  [[nodiscard]] SharedAlarms& alarms() { return alarms_; }
 
  private:
   void hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived);

@@ -34,6 +34,7 @@ void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
 }
 
 void add_alarms(Exposition& out, const nlohmann::json& counts) {
+  if (counts.is_null()) return;
   out.metric("alarms", "Alarms that are active or unacknowledged, and not shelved.");
   for (const char* priority : {"high", "medium", "low"}) {
     out.value("priority", priority, counts.at(priority).get<int>());

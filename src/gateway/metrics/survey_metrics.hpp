@@ -12,7 +12,7 @@ namespace tidal::gateway {
 // A host of which nothing is known is left out.
 void add_hosts(Exposition& out, std::span<const HostSurvey> hosts);
 
-// `counts` are those of AlarmList.
+// `counts` are those of SharedAlarms. While they are not known, they are left out.
 void add_alarms(Exposition& out, const nlohmann::json& counts);
 
 }  // namespace tidal::gateway
