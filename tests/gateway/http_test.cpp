@@ -2,8 +2,10 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
+#include <boost/asio/use_future.hpp>
 #include <boost/asio/write.hpp>
 #include <future>
 #include <thread>
@@ -30,7 +32,10 @@ class FakeGateway {
       : manner_(manner),
         server_(io_, test_address, 0, std::bind_front(&FakeGateway::handle, this), limits),
         port_(server_.port()),
-        thread_([this] { io_.run(); }) {}
+        thread_([this] {
+          const auto even_once_closed = asio::make_work_guard(io_);
+          io_.run();
+        }) {}
   ~FakeGateway() { io_.stop(); }
 
   [[nodiscard]] std::string url() const { return fmt::format("http://{}:{}", test_address, port_); }
@@ -43,6 +48,15 @@ class FakeGateway {
   }
 
   Label first_label() { return first_label_.get_future().get(); }
+
+  // Returns whether it is idle, and so could end.
+  bool close() {
+    const auto close_server = [this] {
+      server_.close();
+      return server_.is_idle();
+    };
+    return asio::post(io_, asio::use_future(close_server)).get();
+  }
 
   // Answers the submission that it has kept waiting.
   void answer(RequestOutcome outcome, Reason reason) {
@@ -108,6 +122,18 @@ TEST(TheServer, ServesANewcomerWhileIdlersHoldEveryConnection) {
   EXPECT_THAT(read_to_end(gateway.connect("GET / HTTP/1.1\r\nConnection: close\r\n\r\n")),
               StartsWith("HTTP/1.1 200"));
   EXPECT_EQ(read_to_end(std::move(idlers.front())), "");
+}
+
+TEST(TheServer, AnswersWhatItHasTakenAfterItIsClosed) {
+  FakeGateway gateway{FakeGateway::Manner::waits};
+  Client client{{{gateway.url()}, "secret"}};
+  auto result = std::async([&] { return client.submit(stop); });
+  gateway.first_label();
+  EXPECT_FALSE(gateway.close());
+  EXPECT_THROW(gateway.connect(""), boost::system::system_error);
+  gateway.answer(RequestOutcome::saved, Reason::none);
+  EXPECT_TRUE(result.get().succeeded());
+  EXPECT_TRUE(gateway.close());
 }
 
 TEST(TheClient, RetriesElsewhereUnderTheSameIdAndExpiry) {

@@ -58,6 +58,7 @@ asio::awaitable<void> Crowd::accept(tcp::acceptor& acceptor, std::size_t most,
   asio::steady_timer pause{acceptor.get_executor()};
   for (;;) {
     auto [error, socket] = co_await acceptor.async_accept(without_throwing);
+    if (error && !acceptor.is_open()) co_return;
     make_room(error == asio::error::no_descriptors ? 1 : most);
     if (error) {
       pause.expires_after(1ms);

@@ -55,7 +55,8 @@ class Crowd {
     std::uint64_t turn_ = 0;
   };
 
-  // Accepts for ever, keeping `most` at a time. `attend` must make a Member of each socket.
+  // Accepts until the acceptor is closed, keeping `most` at a time. `attend` must make a Member of
+  // each socket.
   boost::asio::awaitable<void> accept(boost::asio::ip::tcp::acceptor& acceptor, std::size_t most,
                                       std::function<boost::asio::awaitable<void>(Socket)> attend);
 

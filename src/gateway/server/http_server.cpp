@@ -143,6 +143,7 @@ asio::awaitable<void> HttpServer::converse(Stream& stream, Crowd::Member& member
     const auto [error, read] = co_await http::async_read(stream, buffer, parser, without_throwing);
     if (error && !deserves_complaint(error)) co_return;
 
+    ++unanswered_;
     auto& message = parser.get();
     HttpResponse response;
     if (error) {
@@ -153,11 +154,13 @@ asio::awaitable<void> HttpServer::converse(Stream& stream, Crowd::Member& member
     member.take_turn(response.caller);
 
     // No route takes HEAD, and whoever sent one would mistake the complaint for the next response.
-    keep_alive =
-        !error && !response.events && message.keep_alive() && message.method() != http::verb::head;
+    keep_alive = acceptor_.is_open() && !error && !response.events && message.keep_alive() &&
+                 message.method() != http::verb::head;
     auto reply = message_of(response, keep_alive);
     get_lowest_layer(stream).expires_after(limits_.patience);
-    if (std::get<0>(co_await http::async_write(stream, reply, without_throwing))) co_return;
+    const auto [failure, written] = co_await http::async_write(stream, reply, without_throwing);
+    --unanswered_;
+    if (failure) co_return;
     if (response.events) co_await relay(*response.events, stream, limits_.patience);
   }
   co_await take_leave(stream);

@@ -33,6 +33,12 @@ class HttpServer {
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
 
+  // Takes no more connections, and ends each that it has after its next response.
+  void close() { acceptor_.close(); }
+
+  // Whether every request that it has read has had its response written.
+  [[nodiscard]] bool is_idle() const { return unanswered_ == 0; }
+
  private:
   template <typename T>
   using Task = boost::asio::awaitable<T>;
@@ -47,6 +53,7 @@ class HttpServer {
   Handler handler_;
   HttpLimits limits_;
   Crowd crowd_;
+  std::size_t unanswered_ = 0;
 };
 
 }  // namespace tidal::gateway

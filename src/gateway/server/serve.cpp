@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <cstdlib>
 
 #include "gateway/api/api.hpp"
 #include "gateway/modbus/server.hpp"
@@ -12,6 +13,7 @@
 #include "os/entropy.hpp"
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
+#include "os/termination.hpp"
 #include "os/true_clock.hpp"
 #include "record/records.hpp"
 
@@ -24,6 +26,11 @@ constexpr Duration beat = 1ms;
 constexpr int inboxes_per_beat = 32;  // so that a flood cannot starve the HTTP side
 
 constexpr Duration totals_period = 100ms;  // short, as a gateway is ended without a last word
+
+// Once told to stop. The least lets it read what has already reached its connections, and the most
+// is within what its supervisor allows.
+constexpr Duration shortest_farewell = 20ms;
+constexpr Duration longest_farewell = 2s;
 
 // A gateway keeps no synchronized clock, and needs only to measure short spans.
 LocalTime local(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
@@ -94,9 +101,21 @@ class Shell : public Loop {
       if (arrivals.size() < os::Inbox::capacity) break;
     }
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
+    if (os::termination_requested()) wind_down();
     const LocalTime wake = act();
     timer_.expires_after(std::min(wake - now(), beat));
     timer_.async_wait([this](boost::system::error_code) { on_beat(); });
+  }
+
+  // All that it has confirmed is on disk, so it need not wait for threads that a disk may hold up.
+  void wind_down() {
+    if (!closed_at_) {
+      closed_at_ = now();
+      server_.close();
+    }
+    if (now() - *closed_at_ >= (server_.is_idle() ? shortest_farewell : longest_farewell)) {
+      std::_Exit(EXIT_SUCCESS);
+    }
   }
 
   void ask_gateway(std::uint16_t gateway, std::string message,
@@ -126,6 +145,7 @@ class Shell : public Loop {
   Incarnation incarnation_ = os::draw_incarnation();
   os::SharedMemory records_;
   TrueTime totals_recorded_;
+  std::optional<LocalTime> closed_at_;
   boost::asio::io_context io_{1};
   boost::asio::steady_timer timer_{io_};
   os::Port port_;
@@ -143,6 +163,7 @@ class Shell : public Loop {
 
 void serve(const os::Inheritance& inheritance) {
   ::umask(S_IRWXG | S_IRWXO);  // its files hold the hashes of passwords
+  os::catch_termination();
   const auto brief = inheritance.brief<os::GatewayBrief>();
   Shell{brief, inheritance}.run();
 }

@@ -5,7 +5,7 @@
 
 namespace tidal::gateway {
 
-// Runs until the process is ended; a gateway has nothing to save.
+// After SIGTERM or SIGINT it answers the HTTP requests that it has taken, and ends the process.
 // Throws InputError if an address cannot be had.
 void serve(const os::Inheritance& inheritance);
 
