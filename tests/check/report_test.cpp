@@ -207,6 +207,24 @@ TEST_F(RunFolder, IsExportedWithThePublishedColumns) {
   EXPECT_THAT(lines("plant_faults.csv"), Contains("1,sensor,0,110,114"));
 }
 
+TEST_F(RunFolder, IsExportedWithEachGapAndWhetherThePlantWasLate) {
+  entries.clear();
+  idle(2);
+  serve();
+  sleep(1);
+  serve();
+  idle(3);
+  {
+    RecordWriter writer{folder.path(), "story-sequel"};
+    for (const Entry& entry : entries) writer.append(entry);
+  }
+  export_csv(folder.path());
+  EXPECT_THAT(lines("gaps.csv"),
+              ElementsAre("turbine,from_cycle,to_cycle,from_us,until_us,plant_late",
+                          "0,115,116,1150000,1170000,0", "0,118,118,1180000,1190000,1",
+                          "0,120,121,1200000,1220000,0"));
+}
+
 TEST_F(RunFolder, GetsAReportWithThePublishedKeys) {
   check_folder(folder.path());
   const auto json = nlohmann::json::parse(std::ifstream{folder.path() / "report.json"});

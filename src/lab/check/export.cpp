@@ -52,10 +52,15 @@ class Exporter {
                    "request,turbine,outcome,revision,start_cycle,sent_us,answered_us"),
         events_(run / "events.csv", "turbine,cycle,replica,event"),
         faults_(run / "faults.csv", "event,do,turbine,replica,was_leader,from_cycle,to_cycle"),
-        plant_faults_(run / "plant_faults.csv", "event,do,turbine,from_cycle,to_cycle") {
+        plant_faults_(run / "plant_faults.csv", "event,do,turbine,from_cycle,to_cycle"),
+        gaps_(run / "gaps.csv", "turbine,from_cycle,to_cycle,from_us,until_us,plant_late"),
+        commanded_(samples.units.size()) {
     for (const UnitEvidence& unit : samples.units) {
       timelines_.emplace_back(unit.samples, info.timing.cycle);
-      if (!unit.samples.empty()) end_ = std::max(end_, unit.samples.back().at);
+      CycleRun& sampled = sampled_.emplace_back();
+      if (unit.samples.empty()) continue;
+      sampled = through(unit.samples.front().cycle, unit.samples.back().cycle + -1);
+      end_ = std::max(end_, unit.samples.back().at);
     }
     end_ = std::max(end_, info.judged_until.value_or(end_));
   }
@@ -67,7 +72,9 @@ class Exporter {
   }
 
   void finish() {
-    for (Table* table : {&commands_, &hashes_, &setpoints_, &events_, &faults_, &plant_faults_}) {
+    for (TurbineId turbine = 0; turbine < commanded_.size(); ++turbine) add_gaps(turbine);
+    for (Table* table :
+         {&commands_, &hashes_, &setpoints_, &events_, &faults_, &plant_faults_, &gaps_}) {
       table->finish();
     }
   }
@@ -80,6 +87,7 @@ class Exporter {
                   command.from_reserve ? "reserve" : name_of(command.verdict),
                   command.actuation.pitch_mdeg / 1e3, digit(command.actuation.brake),
                   command.revision.value);
+    if (accepted && command.kind == CommandKind::control) commanded_[node.unit].add(command.cycle);
   }
 
   void add_row(NodeId node, TrueTime /*at*/, const Decided& decision) {
@@ -114,11 +122,23 @@ class Exporter {
 
   void add_row(NodeId /*node*/, TrueTime /*at*/, const auto& /*in_no_table*/) {}
 
+  void add_gaps(TurbineId turbine) {
+    const Timeline& timeline = timelines_[turbine];
+    for (const CycleRun& gap : timeline.lived(sampled_[turbine]) - commanded_[turbine].finish()) {
+      const Sampled* sample = timeline.sample_of(first_of(gap));
+      gaps_.add(turbine, first_of(gap).value, last_of(gap).value,
+                whole_us(timeline.start_of(first_of(gap))),
+                whole_us(timeline.start_of(last_of(gap) + 1)),
+                digit(sample == nullptr || !sample->on_time));
+    }
+  }
+
   [[nodiscard]] std::uint64_t cycle_at(NodeId node, TrueTime time) const {
     return timelines_[node.unit].cycle_at(time).value;
   }
 
   std::vector<Timeline> timelines_;
+  std::vector<CycleRun> sampled_;  // by turbine, without the cycle that the end cut short
   TrueTime end_;
   Table commands_;
   Table hashes_;
@@ -126,6 +146,8 @@ class Exporter {
   Table events_;
   Table faults_;
   Table plant_faults_;
+  Table gaps_;
+  std::vector<CycleGatherer> commanded_;  // by turbine
 };
 
 }  // namespace
