@@ -2,12 +2,14 @@
 """Loads an array through its gateways, and prints what was sent and what came back as JSON lines.
 
 Setpoints leave on time whether or not earlier ones were answered, and each has a power limit of its
-own. One operator watches the array, and restarts the turbines that have stopped. SIGTERM ends the
-load early.
+own. One whose fate is unknown is sent to the next gateway under the same idempotency key, as the
+console does. One operator watches the array, and restarts the turbines that have stopped. SIGTERM
+ends the load early.
 """
 
 import argparse
 import concurrent.futures
+import contextlib
 import http.client
 import itertools
 import json
@@ -17,12 +19,19 @@ import signal
 import ssl
 import threading
 import time
+import uuid
 
 ZIPF = 1.1
 LOOK_PERIOD_S = 0.2
 RESTART_PERIOD_S = 1
 WATCH_PERIOD_S = 0.1
 PATIENCE_S = 15
+
+
+def failure_in(answer):
+    """Why it leaves a change's outcome unknown, if it does."""
+    unknown = [each for each in answer.get("results", []) if each["outcome"] == "unknown"]
+    return unknown[0].get("reason", "unknown") if unknown else answer.get("failure")
 
 
 class ControlRoom:
@@ -47,21 +56,36 @@ class ControlRoom:
         with self.printing:
             print(json.dumps({"at_s": round(self.now_s(), 4), **row}))
 
-    def call(self, path, body=None):
-        """The answer of a gateway drawn at random, or {} if it gave none."""
-        connection = self.connect(random.choice(self.gateways))
+    def exchange(self, gateway, path, body=None, headers=()):
+        """The gateway's answer, or {"failure": why there was none}."""
         method, text = ("POST", json.dumps(body).encode()) if body else ("GET", None)
-        try:
-            connection.request(method, f"/api/v1/{path}", text, self.headers)
-            return json.load(connection.getresponse())
-        except (OSError, http.client.HTTPException):
-            return {}
-        finally:
-            connection.close()
+        with contextlib.closing(self.connect(gateway)) as connection:
+            try:
+                connection.request(method, f"/api/v1/{path}", text, self.headers | dict(headers))
+                response = connection.getresponse()
+                answer = json.load(response)
+            except (OSError, http.client.HTTPException) as error:
+                return {"failure": type(error).__name__}
+        return {"failure": "unavailable"} if response.status == 503 else answer
+
+    def read(self, path):
+        """The answer of a gateway drawn at random, or {} if it gave none."""
+        answer = self.exchange(random.choice(self.gateways), path)
+        return {} if "failure" in answer else answer
+
+    def change(self, path, body, due_s):
+        """Tries each gateway in turn, and the first once more, until one knows the outcome."""
+        key, failures = {"Idempotency-Key": str(uuid.uuid4())}, []
+        gateways = random.sample(self.gateways, len(self.gateways))
+        for gateway in gateways + gateways[:1]:
+            answer = self.exchange(gateway, path, body, key)
+            if not (failure := failure_in(answer)):
+                break
+            failures.append(failure)
+        self.note(due_s=due_s, sent=body, answer=answer, failures=failures)
 
     def send(self, path, body):
-        due_s = self.now_s()
-        self.pool.submit(lambda: self.note(due_s=due_s, sent=body, answer=self.call(path, body)))
+        self.pool.submit(self.change, path, body, self.now_s())
 
     def look_on(self, gateway):
         """Fetches the whole array ten times a second, as an operator's screen would."""
@@ -80,7 +104,7 @@ class ControlRoom:
         restarted_s = 0
         while self.now_s() < self.duration_s:
             time.sleep(LOOK_PERIOD_S)
-            if not (status := self.call("status")):
+            if not (status := self.read("status")):
                 continue
             self.note(summary=status["summary"])
             for view in status["turbines"]:
@@ -117,9 +141,11 @@ def main():
     )
     flags = parser.parse_args()
 
-    room = ControlRoom(flags.gateways, flags.token_file.read_text().strip(), flags.ca, flags.duration)
+    room = ControlRoom(
+        flags.gateways, flags.token_file.read_text().strip(), flags.ca, flags.duration
+    )
     signal.signal(signal.SIGTERM, lambda *_: setattr(room, "duration_s", 0))
-    if not (turbines := room.call("summary").get("turbines")):
+    if not (turbines := room.read("summary").get("turbines")):
         parser.error("a gateway did not answer, or refused the token")
     watcher = threading.Thread(target=room.watch)
     watcher.start()

@@ -4,6 +4,7 @@ a folder of its own, as `tidal init` makes them."""
 import json
 import os
 import random
+import re
 import subprocess
 
 GATEWAYS = 2
@@ -52,6 +53,18 @@ class Site:
 
     def machine(self, role, index):
         return self.folder / "machines" / self.addresses[role][index]
+
+    def units(self):
+        """The three hosts of each."""
+        plan = [self.tidal, "plan", "--config", self.folder / "array.toml", "--json"]
+        return [unit["hosts"] for unit in json.loads(subprocess.check_output(plan))["units"]]
+
+    def stores(self, host):
+        """What is on the host's disk now, by turbine and seat."""
+        return {
+            tuple(map(int, re.findall(r"\d+", file.parent.name))): file.read_bytes()
+            for file in self.machine("host", host).glob("data/turbine-*/store")
+        }
 
     def start_all(self, programs):
         for role, addresses in self.addresses.items():

@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """Rehearses docs/operations.md on real processes under operator load: a rolling upgrade of every
 host and gateway, its rollback, and the replacement of a dead host by an empty one with another
-address. Prints one JSON object, and exits 1 if a step failed, a promise broke, a saved setpoint was
-lost, or a turbine missed a cycle while one of its hosts was being worked on.
+address. Prints a line of JSON for each run of missed cycles, and then one of figures. Exits 1 if a
+step failed, a promise broke, a saved setpoint was lost, the replacement was not properly admitted,
+or a turbine missed a cycle while one of its hosts was being worked on.
 """
 
 import argparse
 import collections
-import csv
 import json
+import os
 import pathlib
 import signal
 import subprocess
@@ -17,12 +18,16 @@ import tempfile
 import time
 
 from machines import Site, tied
+from verdict import Replacement, Setpoints, Verdict, Work
 
-OPERATORS = pathlib.Path(__file__).parents[1] / "machines" / "operators.py"
+ROOT = pathlib.Path(__file__).resolve().parents[2]
+sys.path.append(str(ROOT / "tests" / "audit"))
+from witness import Witness
+
+OPERATORS = ROOT / "bench" / "machines" / "operators.py"
 PATIENCE_S = 120
 BUSY_LEADERS_PATIENCE_S = 5
 REPLACED_HOST = 1
-CYCLES_LOST_BY_A_KILL = 100  # of records, at most
 # `tidal upgrade` runs this for each machine. It asks this script to do the restart, and waits.
 RESTART = 'echo "restart $TIDAL_ROLE $TIDAL_INDEX"; read -r _'
 
@@ -44,8 +49,7 @@ class Rehearsal:
         self.site = site
         self.busy_machine = busy_machine
         self.figures = {}
-        self.work = []  # (host, from cycle, to cycle)
-        self.records_whole_until = None
+        self.work = []
 
     def hosts(self):
         return (self.site.ask("hosts")[1] or {}).get("hosts", [])
@@ -75,12 +79,12 @@ class Rehearsal:
         await_that(is_settled, "all leaders home")
 
     def upgrade(self, programs, *flags, restarts_on=None, config=None):
-        """Returns the last event. A host's work counts from the end of the last one's until the
-        end of the next one's, which takes in the return of its leaders."""
+        """Returns the last event. A machine's work counts from the end of the last one's until
+        the end of the next one's, which takes in the return of its leaders."""
         site = self.site
         command = tied("engineer", programs / "tidal", "upgrade", "--dir", site.folder, "--json")
         command += ["--config", config or site.folder / "array.toml", "--restart", RESTART, *flags]
-        marks, hosts = [self.cycle()], []
+        marks, machines = [self.cycle()], []
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         with subprocess.Popen(command, text=True, bufsize=1, **pipes) as process:
             for line in process.stdout:
@@ -89,14 +93,16 @@ class Rehearsal:
                     role, index = line.split()[1], int(line.split()[2])
                     site.stop(role, index)
                     site.start(role, index, restarts_on or programs)
-                    hosts += [index] if role == "host" else []
+                    machines.append(
+                        (f"restart of {role} {index}", index if role == "host" else None)
+                    )
                     process.stdin.write("\n")
                     continue
                 require(line.startswith("{"), line)
                 if (last := json.loads(line))["event"] == "upgraded":
                     marks.append(self.cycle())
         marks += [self.cycle()] * 2
-        self.work += zip(hosts, marks, marks[2:])
+        self.work += [Work(*machine, *span) for machine, *span in zip(machines, marks, marks[2:])]
         require((process.returncode == 0) == (last["event"] == "done"), "a true exit status")
         return last
 
@@ -126,7 +132,7 @@ class Rehearsal:
         require(last["event"] == "stopped" and last["step"] == 1, "a stop at the first host")
         drained = [host["host"] for host in self.hosts() if host["drained"]]
         require(len(drained) == 1, "that host left drained")
-        neighbour = next(each for each in self.units() if drained[0] in each)
+        neighbour = next(each for each in site.units() if drained[0] in each)
         status, answer = site.ask("drain", max(set(neighbour) - set(drained)))
         require(status == 1 and answer["outcome"] == "refused", "a second drain refused")
 
@@ -139,131 +145,85 @@ class Rehearsal:
         site.start("host", 0, other)
         require(site.ask("wait", 0, "--timeout", 2)[0] == 1, "another law kept out")
         await_that(lambda: site.running["host", 0].poll(), "its host ending with an error")
-        self.work.append((0, began, self.cycle()))
+        self.work.append(Work("another law on host 0", 0, began, self.cycle()))
         self.move_to(old, "recovery")
 
     def replace_host(self, programs):
         site, began = self.site, self.cycle()
         site.kill("host", REPLACED_HOST)
-        self.records_whole_until = began - CYCLES_LOST_BY_A_KILL
         require(site.ask("drain", REPLACED_HOST)[0] == 0, "the dead host drained")
         await_that(lambda: not self.hosts()[REPLACED_HOST]["builds"], "the dead host unheard")
         leaders_meanwhile = self.leaders()
         site.give_new_address(REPLACED_HOST)
+        require(not site.stores(REPLACED_HOST), "an empty machine")
         started = time.monotonic()
         site.start("host", REPLACED_HOST, programs)
         require(site.ask("wait", REPLACED_HOST)[0] == 0, "the new machine whole")
+        stores = site.stores(REPLACED_HOST)
         require(site.ask("undrain", REPLACED_HOST)[0] == 0, "the new machine undrained")
         await_that(lambda: self.hosts()[REPLACED_HOST]["leading"], "leaders on the new machine")
         self.await_calm()
         self.await_leaders()
-        self.work.append((REPLACED_HOST, began, self.cycle()))
+        self.work.append(Work("the replacement", REPLACED_HOST, began, self.cycle()))
         self.figures["replacement"] = {
             "s": round(time.monotonic() - started, 1),
             "leaders_meanwhile": leaders_meanwhile,
             "leaders": self.leaders(),
         }
+        return Replacement(REPLACED_HOST, began, stores)
 
-    def units(self):
-        plan = [self.site.tidal, "plan", "--config", self.site.folder / "array.toml", "--json"]
-        return [unit["hosts"] for unit in json.loads(subprocess.check_output(plan))["units"]]
-
-    def judge_setpoints(self, log, status):
-        """Revisions count up through the whole run, so one that is lost is given out again, or
-        leaves its turbine's last revision short or with another value."""
-        outcomes, saved = collections.Counter(), collections.defaultdict(list)
-        for row in map(json.loads, log.read_text().splitlines()):
-            if limit_w := row.get("sent", {}).get("power_limit_w"):
-                result = row["answer"].get("results", [{"outcome": "unanswered"}])[0]
-                outcomes[result["outcome"]] += 1
-                if result["outcome"] == "saved":
-                    saved[result["turbine"]].append((result["revision"], limit_w))
-        lost = 0
-        for turbine, revisions in saved.items():
-            view, (last, limit_w) = status["turbines"][turbine], max(revisions)
-            lost += len(revisions) - len(dict(revisions))
-            lost += view["revision"] < last
-            lost += view["revision"] == last and view["power_limit_w"] != limit_w
-        self.figures["setpoints"] = {**outcomes, "lost": lost}
-
-    def check(self, run):
-        subprocess.run([self.site.tidal, "check", run], stdout=sys.stderr)
-        return json.loads((run / "report.json").read_text())
-
-    def judge_as_one_machine(self, run):
-        """A site is excused its clocks and its restarts. These machines share a clock and lose no
-        record until the kill, so they must pass as `tidal up` would: P5 always, the rest until then."""
-        info = json.loads((run / "run.json").read_text())
-        (run / "run.json").write_text(json.dumps(info | {"kind": "service"}))
-        (run / "report.json").unlink()
-        print(f"As one machine, P5 and all before {self.records_whole_until}:", file=sys.stderr)
-        for violation in self.check(run)["violations"]:  # the earliest of each promise
-            if violation["promise"] == "P5" or violation["cycle"] < self.records_whole_until:
-                self.figures["promises_broken"] += 1
-
-    def judge_cycles(self, run, first, end):
-        self.site.gather_records(run)
-        report = self.check(run)
-        missed = missed_cycles(self.site.tidal, run, first, end)
-        units = self.units()
-        in_work = [
-            (turbine, cycle)
-            for turbine, cycle in missed
-            if any(host in units[turbine] and a <= cycle <= b for host, a, b in self.work)
-        ]
-        self.figures |= {
-            "turbine_cycles": len(units) * (end - first),
-            "missed": len(missed),
-            "missed_in_cycles": len({cycle for _, cycle in missed}),
-            "missed_during_own_hosts_work": len(in_work),
-            "plant_late_cycles": report["plant_late_cycles"],
-            "safe_stops": report["safe_stops"],
-            "promises_broken": sum(each["broken"] for each in report["promises"].values()),
-        }
+    def play(self, flags):
+        self.meet_trouble(flags.old, flags.new)
+        self.move_to(flags.new, "upgrade")
+        self.move_to(flags.old, "rollback")
+        if flags.other_law:
+            self.meet_other_law(flags.old, flags.other_law)
+        return self.replace_host(flags.old)
 
 
-def missed_cycles(tidal, run, first, end):
-    subprocess.run([tidal, "export", run], check=True, stdout=sys.stderr)
-    missed, last = [], collections.defaultdict(lambda: first - 1)
-    with (run / "commands.csv").open() as table:
-        for turbine, cycle, _, _, _, kind, accepted, *_ in csv.reader(table):
-            if kind == "control" and accepted == "1":
-                turbine, cycle = int(turbine), int(cycle)
-                missed += [(turbine, each) for each in range(last[turbine] + 1, min(cycle, end))]
-                last[turbine] = max(last[turbine], cycle)
-    return missed + [(turbine, each) for turbine in last for each in range(last[turbine] + 1, end)]
-
-
-def rehearse(flags, folder):
-    site = Site(folder / "site", flags.old, flags.turbines, flags.hosts)
-    rehearsal, log = Rehearsal(site, flags.busy_machine), folder / "operators.jsonl"
+def start_operators(site, turbines, log):
     access = json.loads((site.folder / "access.json").read_text())
     load = ["--gateways", *(url.split("//")[1] for url in access["gateways"])]
     load += ["--token-file", site.folder / "gateway.token", "--duration", 3600]
-    load += ["--setpoints-per-s", flags.turbines / 2, "--onlookers", flags.turbines // 10]
+    load += ["--setpoints-per-s", turbines / 2, "--onlookers", turbines // 10]
+    with log.open("w") as output:
+        return subprocess.Popen(tied("operators", OPERATORS, *load), stdout=output)
+
+
+def rehearse(flags, folder):
+    """Returns the gaps and the figures."""
+    site = Site(folder / "site", flags.old, flags.turbines, flags.hosts)
+    rehearsal, log = Rehearsal(site, flags.busy_machine), folder / "operators.jsonl"
+    witness = Witness(os.sched_getaffinity(0))
     try:
         site.start_all(flags.old)
         rehearsal.await_calm()
         rehearsal.await_leaders()
-        with log.open("w") as output:
-            operators = subprocess.Popen(tied("operators", OPERATORS, *load), stdout=output)
+        operators = start_operators(site, flags.turbines, log)
         first = rehearsal.cycle()
-        rehearsal.meet_trouble(flags.old, flags.new)
-        rehearsal.move_to(flags.new, "upgrade")
-        rehearsal.move_to(flags.old, "rollback")
-        if flags.other_law:
-            rehearsal.meet_other_law(flags.old, flags.other_law)
-        rehearsal.replace_host(flags.old)
+        replacement = rehearsal.play(flags)
         operators.terminate()
         operators.wait()
         end = rehearsal.cycle()
         time.sleep(1)  # for the last reports and records
-        rehearsal.judge_setpoints(log, site.ask("status")[1])
+        last_status = site.ask("status")[1]
     finally:
         site.stop_all()
-    rehearsal.judge_cycles(folder / "run", first, end)
-    rehearsal.judge_as_one_machine(folder / "run")
-    return rehearsal.figures
+        stalls = witness.finish()
+
+    verdict, setpoints = Verdict(site, folder / "run"), Setpoints(log)
+    gaps = list(verdict.gaps(first, end, rehearsal.work, stalls))
+    return gaps, rehearsal.figures | {
+        "admissions": verdict.admissions(replacement, setpoints),
+        "setpoints": setpoints.figures(last_status),
+        "turbine_cycles": flags.turbines * (end - first),
+        "missed": sum(gap["missed"] for gap in gaps),
+        "missed_during_own_hosts_work": sum(gap["missed"] for gap in gaps if gap["on_its_hosts"]),
+        "missed_with_no_stall_seen": sum(gap["missed"] for gap in gaps if not gap["stalls_ms"]),
+        "stalls_seen": sum(map(len, stalls.values())),
+        "safe_stops": verdict.report["safe_stops"],
+        "promises_broken": verdict.promises_broken(replacement),
+    }
 
 
 def main():
@@ -272,15 +232,18 @@ def main():
         parser.add_argument(build, type=lambda text: pathlib.Path(text).resolve(), help="programs")
     parser.add_argument("--turbines", type=int, default=400)
     parser.add_argument("--hosts", type=int, default=40)
-    parser.add_argument("--busy-machine", action="store_true", help="excuse misses and leaders away")
+    parser.add_argument(
+        "--busy-machine", action="store_true", help="excuse misses and leaders away"
+    )
     flags = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # and so clean up
 
     with tempfile.TemporaryDirectory(prefix="tidal-") as folder:
-        figures = rehearse(flags, pathlib.Path(folder))
-    print(json.dumps(figures))
+        gaps, figures = rehearse(flags, pathlib.Path(folder))
+    print(*map(json.dumps, [*gaps, figures]), sep="\n", flush=True)
     require(figures["upgrade"]["build"] != figures["rollback"]["build"], "two builds")
     require(figures["setpoints"].get("saved") and not figures["setpoints"]["lost"], "setpoints")
+    require(len(set(figures["admissions"].values())) == 1, "every new replica properly admitted")
     require(not figures["promises_broken"], "promises")
     require(flags.busy_machine or not figures["missed_during_own_hosts_work"], "no missed cycle")
 

@@ -1,0 +1,197 @@
+"""Judges a rehearsal from what it left behind: the records of every machine, the operators' log,
+the stalls that the witness saw, and the disks of the machine that replaced a dead one."""
+
+import collections
+import csv
+import json
+import struct
+import subprocess
+import sys
+import typing
+
+from machines import cores_for
+
+CYCLES_LOST_BY_A_KILL = 100  # of records, at most
+CYCLES_COMPARED = 100  # after an admission
+
+
+class Work(typing.NamedTuple):
+    what: str
+    host: int | None  # none for a gateway
+    first: int  # cycles
+    last: int
+
+
+class Replacement(typing.NamedTuple):
+    host: int
+    killed: int  # the cycle, or one just before it
+    stores: dict  # by turbine and seat, as they were when the new machine was first called whole
+
+
+def rows_of(table):
+    with table.open() as file:
+        for row in csv.DictReader(file):
+            yield {name: int(cell) if cell.isdigit() else cell for name, cell in row.items()}
+
+
+def newest_in(store):
+    """The revision and the bytes of the newer of a store's two slots; see src/os/store.hpp."""
+    header = struct.Struct("<8x2xQI8xQ")  # of which: the sequence number, the length, the revision
+    slots = store[: len(store) // 2], store[len(store) // 2 :]
+    newest = max(slots, key=header.unpack_from)
+    return header.unpack_from(newest)[2], newest
+
+
+class Setpoints:
+    """What the operators were told."""
+
+    def __init__(self, log):
+        self.outcomes = collections.Counter()
+        self.failed_attempts = collections.Counter()
+        self.saved = collections.defaultdict(list)  # by turbine: (revision, limit_w, start cycle)
+        for row in map(json.loads, log.read_text().splitlines()):
+            if not (limit_w := row.get("sent", {}).get("power_limit_w")):
+                continue
+            result = row["answer"].get("results", [{"outcome": "unanswered"}])[0]
+            self.outcomes[result["outcome"]] += 1
+            self.failed_attempts.update(row["failures"])
+            if result["outcome"] == "saved":
+                promise = result["revision"], limit_w, result["start_cycle"]
+                self.saved[result["turbine"]].append(promise)
+
+    def figures(self, last_status):
+        """Revisions count up through the whole run, so one that is lost is given out again, or
+        leaves its turbine's last revision short or with another value."""
+        lost = 0
+        for turbine, saved in self.saved.items():
+            view, (last, limit_w, _) = last_status["turbines"][turbine], max(saved)
+            lost += len(saved) - len({revision for revision, _, _ in saved})
+            lost += view["revision"] < last
+            lost += view["revision"] == last and view["power_limit_w"] != limit_w
+        return {**self.outcomes, "lost": lost, "failed_attempts": self.failed_attempts}
+
+    def are_in(self, store, turbine, cycle):
+        """Whether the store has every revision begun by `cycle`, and the right limit in its last."""
+        stored, contents = newest_in(store)
+        return all(
+            struct.pack("<i", limit_w) in contents
+            if revision == stored
+            else revision < stored or start > cycle
+            for revision, limit_w, start in self.saved[turbine]
+        )
+
+
+class Verdict:
+    def __init__(self, site, run):
+        self.tidal, self.units, self.run = site.tidal, site.units(), run
+        site.gather_records(run)
+        self.report = self.check()
+        subprocess.run([self.tidal, "export", run], check=True, stdout=sys.stderr)
+        self.events = collections.defaultdict(list)
+        for event in rows_of(run / "events.csv"):
+            self.events[event["turbine"]].append(event)
+
+    def check(self):
+        (self.run / "report.json").unlink(missing_ok=True)
+        subprocess.run([self.tidal, "check", self.run], stdout=sys.stderr)
+        return json.loads((self.run / "report.json").read_text())
+
+    def promises_broken(self, replacement):
+        """A site is excused its clocks and its restarts. These machines share a clock and lose no
+        record until the kill, so they must also pass as `tidal up` would: P5 always, and the rest
+        until then."""
+        whole_until = replacement.killed - CYCLES_LOST_BY_A_KILL
+        info = json.loads((self.run / "run.json").read_text())
+        (self.run / "run.json").write_text(json.dumps(info | {"kind": "service"}))
+        print(f"As one machine, P5 and all before {whole_until}:", file=sys.stderr)
+        return sum(each["broken"] for each in self.report["promises"].values()) + sum(
+            violation["promise"] == "P5" or violation["cycle"] < whole_until
+            for violation in self.check()["violations"]
+        )
+
+    def gaps(self, first, end, work, stalls):
+        """Each run of missed cycles, with all that might explain it."""
+        for gap in rows_of(self.run / "gaps.csv"):
+            turbine = gap["turbine"]
+            cycles = range(max(gap["from_cycle"], first), min(gap["to_cycle"] + 1, end))
+            if not cycles:
+                continue
+            hosts = self.units[turbine]
+            in_hand = [each for each in work if each.first <= cycles[-1] and cycles[0] <= each.last]
+            yield {
+                "turbine": turbine,
+                "hosts": hosts,
+                "cycle": cycles[0],
+                "missed": len(cycles),
+                "work": [each.what for each in in_hand],
+                "on_its_hosts": any(each.host in hosts for each in in_hand),
+                "plant_late": bool(gap["plant_late"]),
+                "stalls_ms": stalls_during(gap, hosts, stalls),
+            }
+
+    def admissions(self, replacement, setpoints):
+        """How many units had a replica on the dead host, and how many of them pass each test."""
+        seats = {
+            turbine: hosts.index(replacement.host)
+            for turbine, hosts in enumerate(self.units)
+            if replacement.host in hosts
+        }
+        hashes = self.hashes_since(replacement.killed, seats)
+        counts = {"units": len(seats), "admitted_by_both": 0, "setpoints_on_disk": 0}
+        for turbine, seat in seats.items():
+            if life := new_life(self.events[turbine], seat, replacement.killed):
+                store = replacement.stores[turbine, seat]
+                counts["admitted_by_both"] += is_sponsored(hashes[turbine], seat, *life)
+                counts["setpoints_on_disk"] += setpoints.are_in(store, turbine, life[1])
+        return counts
+
+    def hashes_since(self, first, turbines):
+        """By turbine, seat and cycle. The table has millions of rows, so few are parsed in full."""
+        hashes = {turbine: ({}, {}, {}) for turbine in turbines}
+        wanted = tuple(f"{turbine}," for turbine in turbines)
+        with (self.run / "hashes.csv").open() as table:
+            rows = csv.reader(line for line in table if line.startswith(wanted))
+            for turbine, cycle, seat, value, _ in rows:
+                if int(cycle) >= first:
+                    hashes[int(turbine)][int(seat)][int(cycle)] = value
+        return hashes
+
+
+def stalls_during(gap, hosts, stalls):
+    """The longest that the witness saw on the cores of the plant, and of each of these hosts."""
+    cores = {"plant": cores_for("plant", 0)} | {host: cores_for("host", host) for host in hosts}
+    longest = {}
+    for machine, own in cores.items():
+        for began_s, ended_s in (stall for core in own for stall in stalls[core]):
+            if began_s < gap["until_us"] / 1e6 and gap["from_us"] / 1e6 < ended_s:
+                longest[machine] = max(longest.get(machine, 0), round(1e3 * (ended_s - began_s), 1))
+    return longest
+
+
+def new_life(events, seat, killed):
+    """The cycles in which the newcomer started and was admitted. None if it was not, or if another
+    replica started too: then the unit may have formed anew, and not have admitted anyone."""
+    since = [event for event in events if event["cycle"] >= killed]
+    births = [event for event in since if event["event"] in ("started", "corrupt")]
+    admissions = [event for event in since if event["event"] == "admitted"]
+    if (
+        not [each["replica"] for each in births]
+        == [each["replica"] for each in admissions]
+        == [seat]
+    ):
+        return None
+    return births[0]["cycle"], admissions[0]["cycle"]
+
+
+def is_sponsored(hashes, seat, started, admitted):
+    """Both survivors decided a cycle in which the newcomer was waiting, and it decided none. From
+    its admission on it shares their hashes, which cover the membership and the setpoints."""
+    own, waiting = hashes[seat], range(started, admitted)
+    after = [cycle for cycle in range(admitted, admitted + CYCLES_COMPARED) if cycle in own]
+
+    def sponsors(survivor):
+        agreed = [survivor[cycle] == own[cycle] for cycle in after if cycle in survivor]
+        return any(cycle in survivor for cycle in waiting) and bool(agreed) and all(agreed)
+
+    survivors = hashes[:seat] + hashes[seat + 1 :]
+    return not any(cycle in own for cycle in waiting) and all(map(sponsors, survivors))
