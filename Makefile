@@ -9,7 +9,7 @@
 #   make format   lay the sources out; `make tidy` lints them. Both take FILES="a.cpp b.hpp"
 #   make screenshots   take those in docs/images again, from an array of 400
 #
-# The first six install any Debian 12 packages that they need and that are missing.
+# Each first installs any Debian 12 packages that it needs and that are missing.
 
 JOBS ?= $(shell nproc)
 export CMAKE_BUILD_PARALLEL_LEVEL = $(JOBS)
@@ -23,10 +23,10 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 # Real-time tests must have the machine to themselves, so steps never overlap.
 .NOTPARALLEL:
 .PHONY: programs run test deb test-deploy bench fuzz format tidy clean configure everything packages
-.PHONY: screenshots test-console
+.PHONY: screenshots test-console deb-packages bench-packages
 .PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime
 
-programs: packages configure
+programs: configure
 	cmake --build --preset release --target src/apps/all
 
 run: programs
@@ -35,12 +35,10 @@ run: programs
 test: test-packages test-format test-console test-layers test-units test-mutants tidy test-sanitized test-builds test-deploy test-realtime
 	@echo "All checks and tests passed."
 
-deb: programs
-	@scripts/install-packages deb
+deb: deb-packages programs
 	deploy/make-package build
 
-bench: programs
-	@scripts/install-packages bench
+bench: bench-packages programs
 	cmake --build --preset release --target tidal-skeleton tidal-watchers
 	@/usr/bin/python3 -m bench $(if $(BASELINE),--baseline $(BASELINE)) $(BENCH)
 
@@ -49,38 +47,38 @@ fuzz: test-packages
 	cmake --build --preset sanitized --target fuzzers
 	scripts/fuzz $(FUZZ_SECONDS) $(FUZZERS)
 
-screenshots: programs console/node_modules
+screenshots: test-packages programs console/node_modules
 	npm --prefix console --silent run screenshots
 
-format:
+format: test-packages
 	@clang-format -i $(FILES)
 	@[ ! -d console/node_modules ] || npm --prefix console --silent run format
 
-tidy: configure
+tidy: test-packages configure
 	@scripts/tidy $(JOBS) $(filter src/%.cpp,$(FILES))
 
 clean:
 	rm -rf build build-sanitized
 
-configure:
+configure: packages
 	cmake --preset release
 
-everything: configure
+everything: test-packages configure
 	cmake --build --preset release
 
 packages:
 	@scripts/install-packages build
 
-test-packages:
-	@scripts/install-packages test
+test-packages deb-packages bench-packages:
+	@scripts/install-packages $(@:-packages=)
 
-test-format:
+test-format: test-packages
 	@clang-format --dry-run --Werror $(FILES) || { echo "Run \`make format\`."; exit 1; }
 
 test-console: console/node_modules
 	npm --prefix console --silent run check
 
-console/node_modules: console/package-lock.json
+console/node_modules: console/package-lock.json | packages
 	npm --prefix console ci --prefer-offline --loglevel=error
 
 test-layers: everything
@@ -89,10 +87,10 @@ test-layers: everything
 test-units: everything
 	ctest --preset release
 
-test-mutants: programs
+test-mutants: test-packages programs
 	tests/mutants/plant build --jobs $(JOBS)
 
-test-sanitized:
+test-sanitized: test-packages
 	cmake --preset sanitized
 	cmake --build --preset sanitized
 	ctest --preset sanitized
