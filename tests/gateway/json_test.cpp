@@ -91,6 +91,7 @@ TEST(Results, AreProblemsUnlessSavedWhereverThereWasSomethingToDo) {
   EXPECT_EQ(status_of({.turbines = {saved, running}}), HttpStatus::ok);
   EXPECT_EQ(status_of({.turbines = {running}}), HttpStatus::ok);
   EXPECT_EQ(status_of({.turbines = {saved, expired}}), HttpStatus::conflict);
+  EXPECT_EQ(describe({.turbines = {saved, running}}), "1 saved; 1 needed no restart");
 
   const Result mixed{RequestId{0xa1}, {saved, expired, lost}};
   EXPECT_EQ(status_of(mixed), HttpStatus::gateway_timeout);

@@ -59,8 +59,7 @@ std::size_t Result::count(RequestOutcome outcome) const {
 
 bool Result::succeeded() const {
   return std::ranges::all_of(turbines, [](const TurbineResult& one) {
-    return one.outcome == RequestOutcome::saved ||
-           (one.outcome == RequestOutcome::refused && one.reason == Reason::not_stopped);
+    return one.outcome == RequestOutcome::saved || one.is_passed_over();
   });
 }
 

@@ -82,6 +82,11 @@ struct TurbineResult {
   Cycle expiry;                     // zero if the gateway was to choose it, and sent nothing
   std::optional<Setpoints> before;  // if saved, and a replica that answered saw the decision
   std::optional<Edition> current;   // on a conflict
+
+  // A restart found it running. That is refused, but it is no failure.
+  [[nodiscard]] bool is_passed_over() const {
+    return outcome == RequestOutcome::refused && reason == Reason::not_stopped;
+  }
 };
 
 struct Result {

@@ -79,13 +79,17 @@ std::optional<Result> result_from(std::string_view json) try {
 
 std::string describe(const Result& result) {
   std::map<std::pair<RequestOutcome, Reason>, std::size_t> counts;
-  for (const TurbineResult& one : result.turbines) ++counts[{one.outcome, one.reason}];
+  for (const TurbineResult& one : result.turbines) {
+    if (!one.is_passed_over()) ++counts[{one.outcome, one.reason}];
+  }
   std::vector<std::string> parts;
   for (const auto& [kind, count] : counts) {
     const auto [outcome, reason] = kind;
     parts.push_back(fmt::format("{} {}{}{}", count, name_of(outcome),
                                 reason == Reason::none ? "" : ": ", explain(reason)));
   }
+  const auto running = std::ranges::count_if(result.turbines, &TurbineResult::is_passed_over);
+  if (running > 0) parts.push_back(fmt::format("{} needed no restart", running));
   const auto late =
       std::ranges::count_if(result.turbines, std::bind_front(&Result::is_late, &result));
   if (late > 0) {

@@ -110,10 +110,12 @@ std::string line_of(const TurbineResult& one, const Result& result) {
                        one.turbine, one.current->version.revision.value,
                        values_json(one.current->setpoints, result.change).dump());
   }
+  if (one.is_passed_over()) {
+    return fmt::format("turbine {}: needs no restart: {}\n", one.turbine, explain(one.reason));
+  }
   if (one.outcome != RequestOutcome::saved) {
-    return fmt::format("turbine {}: {}: {}{}\n", one.turbine, name_of(one.outcome),
-                       explain(one.reason),
-                       one.reason == Reason::not_stopped ? ", so it needs no restart" : "");
+    return fmt::format("turbine {}: {}: {}\n", one.turbine, name_of(one.outcome),
+                       explain(one.reason));
   }
   return fmt::format("turbine {}: saved as revision {}, in force from cycle {}{}\n", one.turbine,
                      one.revision.value, one.start.value, result.is_late(one) ? " (late)" : "");
