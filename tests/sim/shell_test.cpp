@@ -1,4 +1,5 @@
 // The simulator's own parts, apart from the protocol.
+#include "base/errors.hpp"
 #include "lab/sim/disk.hpp"
 #include "lab/sim/process.hpp"
 #include "schedule/plan.hpp"
@@ -62,6 +63,11 @@ TEST_F(Shell, ADatagramWakesANodeThatAskedForThat) {
 
 TEST_F(Shell, ADatagramWakesNoOtherNode) {
   EXPECT_EQ(turns_with_one_datagram({LocalTime{1min}, false}), 1);
+}
+
+TEST_F(Shell, RefusesToTraceATurbineThatTheRunLacks) {
+  trace.unit = scenario.array.turbines;
+  EXPECT_THROW(simulate(scenario, trace), InputError);
 }
 
 TEST_F(Shell, APowerCutMayLoseTearOrKeepAnUnsyncedWriteButKeepsASyncedOne) {

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/errors.hpp"
 #include "lab/check/check.hpp"
 #include "lab/scenario/director.hpp"
 #include "lab/scenario/expectations.hpp"
@@ -124,6 +125,10 @@ class Simulation {
 }  // namespace
 
 Run simulate(const Scenario& scenario, const Trace& trace, const Recorder& witness) {
+  if (trace.unit >= scenario.array.turbines) {
+    throw InputError{fmt::format("--trace: there is no turbine {}; the last of this run is {}",
+                                 trace.unit, scenario.array.turbines - 1)};
+  }
   return Simulation{scenario, trace, witness}.run();
 }
 
