@@ -19,7 +19,8 @@ std::vector<Core> allowed_cores();
 
 bool may_run_in_real_time();
 inline constexpr std::string_view how_to_get_real_time =
-    "allow it with LimitRTPRIO=60 in a systemd unit, or with `ulimit -r 60` in a shell";
+    "allow it with LimitRTPRIO=60 in a systemd unit, or with `sudo prlimit --rtprio=60 --pid $$` "
+    "in a shell";
 
 // These apply to the calling thread, and say whether they worked. Threads that it goes on to start
 // inherit the core, but not the priority.

@@ -26,7 +26,7 @@ HttpError catching_up() {
 
 void require_site_token(const Call& call) {
   if (call.caller.credential.empty()) return;
-  throw HttpError(HttpStatus::forbidden, "this needs the site token");
+  throw HttpError(HttpStatus::forbidden, "this needs the site token, in place of any login");
 }
 
 // `job` makes the JSON to answer with. The file may be begun anew while it waits for its turn.
