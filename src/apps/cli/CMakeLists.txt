@@ -1,28 +1,14 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+
+# CLI11 takes far longer to compile than any command does, so the commands are compiled as one file,
+# and their private names must differ. The twin is never built: it shows clang-tidy each file alone.
 add_executable(tidal ${sources})
-target_compile_definitions(tidal PRIVATE TIDAL_VERSION="${PROJECT_VERSION}")
-target_link_libraries(tidal PRIVATE CLI11::CLI11)
+set_target_properties(tidal PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
+add_library(tidal_cli_for_lint OBJECT EXCLUDE_FROM_ALL ${sources})
 
-# plan
-target_link_libraries(tidal PRIVATE tidal_config)
-
-# init, doctor
-target_link_libraries(tidal PRIVATE tidal_site)
-
-# up, host
-target_link_libraries(tidal PRIVATE tidal_service)
-
-# status, set, curtail, restart, reform
-target_link_libraries(tidal PRIVATE tidal_gateway_terminal)
-
-# hosts, drain, wait, undrain, upgrade
-target_link_libraries(tidal PRIVATE tidal_gateway_maintenance)
-
-# check, export
-target_link_libraries(tidal PRIVATE tidal_check tidal_picture)
-
-# sim, campaign, sweep
-target_link_libraries(tidal PRIVATE tidal_sim)
-
-# drill
-target_link_libraries(tidal PRIVATE tidal_drill tidal_check)
+foreach(target tidal tidal_cli_for_lint)
+  target_compile_definitions(${target} PRIVATE TIDAL_VERSION="${PROJECT_VERSION}")
+  target_link_libraries(${target} PRIVATE CLI11::CLI11 tidal_check tidal_config tidal_drill
+                        tidal_gateway_maintenance tidal_gateway_terminal tidal_picture tidal_service
+                        tidal_sim tidal_site)
+endforeach()

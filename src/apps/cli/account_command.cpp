@@ -13,7 +13,7 @@ using Json = nlohmann::json;
 constexpr const char* accounts_path = "/api/v1/accounts";
 constexpr const char* tokens_path = "/api/v1/tokens";
 
-struct Flags {
+struct AccountFlags {
   GatewayFlags gateway;
   std::string name;
   std::string role;
@@ -67,7 +67,7 @@ class Verb {
     return *this;
   }
 
-  void does(void (*action)(const Flags&)) {
+  void does(void (*action)(const AccountFlags&)) {
     flags_->gateway.add_to(*command_);
     command_->callback([action, flags = flags_] { action(*flags); });
   }
@@ -79,7 +79,7 @@ class Verb {
   }
 
   CLI::App* command_;
-  std::shared_ptr<Flags> flags_ = std::make_shared<Flags>();
+  std::shared_ptr<AccountFlags> flags_ = std::make_shared<AccountFlags>();
 };
 
 void add_session_commands(CLI::App& app) {
@@ -87,7 +87,7 @@ void add_session_commands(CLI::App& app) {
       .named("name", "Your account's")
       .with_password()
       .like("login ada --gateway https://10.0.8.1:8080 --ca authority.crt")
-      .does([](const Flags& flags) {
+      .does([](const AccountFlags& flags) {
         gateway::log_in(flags.gateway.whereabouts(), flags.name,
                         gateway::read_password(flags.password_file, "Password: "),
                         flags.gateway.output());
@@ -106,7 +106,7 @@ void add_trust_verb(CLI::App& account) {
           "its disk may lack a revocation. If the others will be down for long, run this "
           "with the site token, and revoke again whatever was revoked while it was away.")
       .like("account trust --gateway http://127.0.0.1:8080 --token-file gateway.token")
-      .does([](const Flags& flags) {
+      .does([](const AccountFlags& flags) {
         flags.send("POST", "/api/v1/trust", {}, [](std::string_view) {
           return std::string{
               "It honours them. Look over `tidal account list` and `tidal token list`.\n"};
@@ -115,7 +115,7 @@ void add_trust_verb(CLI::App& account) {
 }
 
 void add_account_verbs(CLI::App& account) {
-  Verb{account, "list", "Every account"}.like("account list").does([](const Flags& flags) {
+  Verb{account, "list", "Every account"}.like("account list").does([](const AccountFlags& flags) {
     flags.gateway.open().get(accounts_path, gateway::accounts_page);
   });
   Verb{account, "add", "Make an account"}
@@ -123,7 +123,7 @@ void add_account_verbs(CLI::App& account) {
       .with_role(true)
       .with_password()
       .like("account add ada --role engineer")
-      .does([](const Flags& flags) {
+      .does([](const AccountFlags& flags) {
         flags.send("POST", accounts_path,
                    {{"name", flags.name},
                     {"role", flags.role},
@@ -133,26 +133,26 @@ void add_account_verbs(CLI::App& account) {
       .named("name", "The account's")
       .with_role(true)
       .like("account change ada --role viewer")
-      .does([](const Flags& flags) {
+      .does([](const AccountFlags& flags) {
         flags.send("PATCH", flags.path_in(accounts_path), {{"role", flags.role}});
       });
   Verb{account, "reset", "Give an account another password, and end its sessions"}
       .named("name", "The account's")
       .with_password()
       .like("account reset ada")
-      .does([](const Flags& flags) {
+      .does([](const AccountFlags& flags) {
         flags.send("PATCH", flags.path_in(accounts_path),
                    {{"password", gateway::read_new_password(flags.password_file)}});
       });
   Verb{account, "remove", "Remove an account, with its sessions and tokens"}
       .named("name", "The account's")
       .like("account remove ada")
-      .does([](const Flags& flags) { flags.send("DELETE", flags.path_in(accounts_path)); });
+      .does([](const AccountFlags& flags) { flags.send("DELETE", flags.path_in(accounts_path)); });
   Verb{account, "password", "Change your own password, after `tidal login`"}
       .with_password()
       .with_new_password()
       .like("account password")
-      .does([](const Flags& flags) {
+      .does([](const AccountFlags& flags) {
         flags.send("POST", "/api/v1/session/password",
                    {{"password", gateway::read_password(flags.password_file, "Password: ")},
                     {"new_password", gateway::read_new_password(flags.new_password_file)}});
@@ -163,14 +163,15 @@ void add_account_verbs(CLI::App& account) {
 void add_token_verbs(CLI::App& token) {
   Verb{token, "list", "Your tokens; for an engineer, everyone's"}
       .like("token list")
-      .does(
-          [](const Flags& flags) { flags.gateway.open().get(tokens_path, gateway::tokens_page); });
+      .does([](const AccountFlags& flags) {
+        flags.gateway.open().get(tokens_path, gateway::tokens_page);
+      });
   Verb{token, "add", "Make a token, with your own role unless you name a lower"}
       .named("name", "What it is for")
       .with_role(false)
       .with_days()
       .like("token add prometheus --role viewer > token")
-      .does([](const Flags& flags) {
+      .does([](const AccountFlags& flags) {
         Json body{{"name", flags.name}, {"days", flags.days}};
         if (!flags.role.empty()) body["role"] = flags.role;
         flags.send("POST", tokens_path, body, gateway::new_token_page);
@@ -178,7 +179,7 @@ void add_token_verbs(CLI::App& token) {
   Verb{token, "revoke", "End a token, at every gateway"}
       .named("id", "As `tidal token list` shows it")
       .like("token revoke 6462cd80e82301a7")
-      .does([](const Flags& flags) { flags.send("DELETE", flags.path_in(tokens_path)); });
+      .does([](const AccountFlags& flags) { flags.send("DELETE", flags.path_in(tokens_path)); });
 }
 
 }  // namespace

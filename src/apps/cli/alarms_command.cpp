@@ -9,7 +9,7 @@
 namespace tidal {
 namespace {
 
-struct Flags {
+struct AlarmsFlags {
   GatewayFlags gateway;
   std::string show = "current";
   std::string search;
@@ -18,14 +18,15 @@ struct Flags {
   std::string reason;
 };
 
-CLI::App* add_action(CLI::App& alarms, Flags& flags, const char* name, const char* description) {
+CLI::App* add_action(CLI::App& alarms, AlarmsFlags& flags, const char* name,
+                     const char* description) {
   CLI::App* command = alarms.add_subcommand(name, description);
   command->add_option("ID", flags.id, "As `tidal alarms` shows it")->required();
   flags.gateway.add_to(*command);
   return command;
 }
 
-void act(const Flags& flags, std::string_view action, const nlohmann::json& body) {
+void act(const AlarmsFlags& flags, std::string_view action, const nlohmann::json& body) {
   flags.gateway.open().post(
       fmt::format("/api/v1/alarms/{}/{}", gateway::percent_encoded(flags.id), action), body.dump(),
       gateway::alarm_page);
@@ -34,7 +35,7 @@ void act(const Flags& flags, std::string_view action, const nlohmann::json& body
 }  // namespace
 
 void add_alarms_command(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<AlarmsFlags>();
   CLI::App* alarms = app.add_subcommand("alarms", "List, search, acknowledge and shelve alarms");
   alarms->require_subcommand(0, 1);
   alarms->add_option("--show", flags->show, "Current: active or unacknowledged, and not shelved")

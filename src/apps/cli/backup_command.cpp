@@ -5,14 +5,14 @@
 namespace tidal {
 namespace {
 
-struct Flags {
+struct BackupFlags {
   GatewayFlags gateway;
   std::string file;
   gateway::RestoreParts parts;
 };
 
 void add_backup_command(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<BackupFlags>();
   CLI::App* command = app.add_subcommand(
       "backup", "Copy setpoints, parameters, accounts and the audit trail out of a running array");
   command->add_option("file", flags->file, "To write; keep it as secret as a password")->required();
@@ -26,7 +26,7 @@ void add_backup_command(CLI::App& app) {
 }
 
 void add_restore_command(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<BackupFlags>();
   CLI::App* command = app.add_subcommand("restore", "Put a backup into a running array");
   command->add_option("file", flags->file, "As `tidal backup` wrote it")->required();
   auto* parts = command->add_option_group("Parts")->require_option(1, 2);

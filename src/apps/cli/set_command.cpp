@@ -7,7 +7,7 @@ namespace tidal {
 
 namespace {
 
-struct Flags {
+struct SetFlags {
   OrderFlags order;
   std::optional<double> power_kw;
   std::optional<double> speed_rad_s;
@@ -23,7 +23,7 @@ std::optional<std::int32_t> scaled(std::optional<double> value, double factor) {
   return static_cast<std::int32_t>(std::lround(*value * factor));
 }
 
-Change change_of(const Flags& flags) {
+Change change_of(const SetFlags& flags) {
   Change change{.power_limit_w = scaled(flags.power_kw, w_per_kw),
                 .speed_limit_urad_s = scaled(flags.speed_rad_s, urad_per_rad)};
   if (flags.run || flags.stop) change.run = flags.run;
@@ -34,7 +34,7 @@ Change change_of(const Flags& flags) {
 }  // namespace
 
 void add_set_command(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<SetFlags>();
   CLI::App* command =
       app.add_subcommand("set", "Change setpoints; those not named stay as they are");
   command->add_option("--power-kw", flags->power_kw, "The most power to make")
