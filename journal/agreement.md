@@ -39,7 +39,7 @@ there is only one way to lose the lead, and the turns handle it.
 Promises are not written to disk: a sync takes milliseconds and the cycle has ten. A restarted replica
 is therefore a new incarnation with no vote, until it sees a *decided* state that names it. "Decided"
 matters: a leader may build on its own undecided value, so a newcomer can be named in a proposal that
-no third party has seen. `Proposal::base_is_firm` carries that one bit.
+no third party has seen. `Proposal::members_are_firm` carries that one bit.
 
 When two forget, the unit is founded anew from its disks. Two traps that we found on paper:
 
@@ -49,6 +49,33 @@ When two forget, the unit is founded anew from its disks. Two traps that we foun
   that two disks have held, and its echo vetoes a founding from anything older. We first thought of
   echoing the revision *in force*. That would hold a unit after an honest power cut, since a revision
   can take effect before a slow disk has it.
+
+## A newcomer that either can vouch for
+
+A campaign seed stopped a turbine whose leader failed three seconds after another replica had restarted.
+The plant had been paused meanwhile, so nothing was decided. In the first cycle after, the leader and the
+follower decided the newcomer's admission, and the leader fell silent. But a newcomer joined only on a
+proposal that built directly on a decided state, and a follower cannot propose without a promise. So
+every rejoin had one cycle in which the admission was decided and of no use.
+
+We first blamed the silence, and designed three ways to admit a replica without a sample:
+
+- **Idle cycles**, decided with no sensors. They use up cycle numbers that the turbine has not
+  opened, and founding relies on that never happening.
+- **Amendments**, which change the members and no cycle. Safe, but they need takeovers, and there are
+  only ten epochs to a sampled cycle.
+- **An endorsement from both others**, outside the register. That is a second protocol to prove.
+
+All three fail on one thing: with the turbine silent and a replica dead, the other two have too few
+clocks to be sure of, and P5 has them say nothing. So we built none, and closed the useless cycle instead.
+
+- Whoever knows a decided state that names the newcomer says so in its claims and proposals. The newcomer
+  may then promise. It has no value to offer, and needs none: the claimant holds all that it forgot.
+- It asks to join from its first frame, while its clock is still cold, and votes once that is sure.
+
+So the first command after a silence now comes with the admission. In 5,000 seeds, 227 had a takeover on a
+newcomer's promise. The model holds with the new rule. Without the vouching it breaks, though only with four epochs: at three, where
+we looked first, it passed.
 
 ## Setpoints
 

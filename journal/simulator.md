@@ -72,12 +72,11 @@ action, and the checker counted one.
 
 - 3204513426048064: a replica stayed halted for 2.6 s, handed on from one waiting pause to the next.
 - 3497134637720090: a replica restarted while the plant was paused for 3 s. No cycle, no admission, and its 2 s of
-  grace ran out. The leader then failed in the very first cycle. Admission needs a sampled cycle, and admitting
-  without one would be a change to the protocol that the model does not cover.
+  grace ran out. The leader then failed in the very first cycle.
 
 The first rule was changed for its own case, and someone else checked the change. For the second we let the grace run on to the
-turbine's sixth sample (`d53d42c`), and then took that back: it was a looser limit, made to pass a failing seed. **So that case
-still breaks P4.** To see it, pause the plant for 3 s, restart one replica meanwhile, and pause the leader before its first send.
+turbine's sixth sample (`d53d42c`), and then took that back: it was a looser limit, made to pass a failing seed. The fault was
+the protocol's, and is [mended there](agreement.md#a-newcomer-that-either-can-vouch-for).
 
 A third, 2256835998691943, was P7's: the checker did not see that a replica had a hand in an admission, because all it did was
 propose the last leader's value again.

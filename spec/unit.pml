@@ -25,6 +25,7 @@ typedef Value {
   byte lives; /* two bits a seat: the incarnation that may vote */
   short history
 }
+#define NOBODY 63 /* as lives */
 #define FORGOTTEN 7 /* the digit of a cycle before the unit was last founded */
 #define digit(value, cycle) ((value.history >> 3 * (cycle)) & 7)
 #define with_life(lives, seat, life) ((lives) & ~(3 << 2 * (seat)) | (life) << 2 * (seat))
@@ -36,17 +37,19 @@ typedef Replica {
   bool joining; /* it has restarted, and is no member yet */
   byte promised;
   byte floor; /* no earlier life promised more: epochs count cycles, and it knows the cycle */
+  byte founded; /* the lives in the state that it began from, until it learns of a later one */
   Value accepted
 }
 typedef Proposal {
   bool sent;
-  bool base_is_firm;
+  bool members_are_firm;
   byte base_lives;
   Value value
 }
 typedef Promise { /* or an Offer, of whose value only the cycle counts */
   bool sent;
-  bool joining;
+  bool joining; /* it has no value */
+  bool may_found;
   byte life;
   Value accepted
 }
@@ -58,7 +61,7 @@ bool commands[EPOCHS * CYCLES];
 Value obeyed; /* last, by the actuator; its epoch is the fence */
 
 /* Known to no replica. */
-Value decided[CYCLES + 1];
+Value decided[5];
 byte latest_cycle; /* that has been proposed */
 byte restarts;
 
@@ -82,7 +85,13 @@ hidden byte i, j;
 #ifdef WITHOUT_FIRM_ADMISSION
 #define admits(proposal) true
 #else
-#define admits(proposal) proposal.base_is_firm
+#define admits(proposal) proposal.members_are_firm
+#endif
+
+#ifdef WITHOUT_VOUCHING
+#define can_vouch true
+#else
+#define can_vouch has_firm_members
 #endif
 
 #ifdef WITHOUT_EPOCH_FLOOR
@@ -140,16 +149,16 @@ inline drop_dead_frames() {
     if
     :: proposals[i].sent && is_past(replicas[after(i / CYCLES, 1)], proposals[i].value) &&
        is_past(replicas[after(i / CYCLES, 2)], proposals[i].value) ->
-       proposals[i].sent = false; proposals[i].base_is_firm = false; proposals[i].base_lives = 0;
-       copy(proposals[i].value, blank)
+       proposals[i].sent = false; proposals[i].members_are_firm = false;
+       proposals[i].base_lives = 0; copy(proposals[i].value, blank)
     :: else
     fi
   }
   for (i : 0 .. EPOCHS * SEATS - 1) {
     if
     :: promises[i].sent && replicas[i / SEATS % SEATS].promised >= i / SEATS ->
-       promises[i].sent = false; promises[i].joining = false; promises[i].life = 0;
-       copy(promises[i].accepted, blank)
+       promises[i].sent = false; promises[i].joining = false; promises[i].may_found = false;
+       promises[i].life = 0; copy(promises[i].accepted, blank)
     :: else
     fi
   }
@@ -163,7 +172,12 @@ inline drop_dead_frames() {
 #define command(n) commands[reign * CYCLES + n - 1]
 #define promise(from) promises[reign * SEATS + from]
 #define is_founding (me.accepted.cycle == 0 || digit(me.accepted, me.accepted.cycle) == FORGOTTEN)
-#define is_firm (is_founding || same(me.accepted, decided[me.accepted.cycle]))
+
+/* Its value has the members of one that was decided, or that it founded, and descends from that. */
+#define keeps_members_of(n) (decided[n].cycle && decided[n].lives == me.accepted.lives && \
+                             decided[n].history == me.accepted.history % (1 << 3 * (n + 1)))
+#define has_firm_members (me.accepted.lives == me.founded || keeps_members_of(1) || \
+                          keeps_members_of(2) || keeps_members_of(3) || keeps_members_of(4))
 
 /* The leader has accepted it already, so this decides it. */
 inline consider(n) {
@@ -174,6 +188,7 @@ inline consider(n) {
     printf("%d accepts cycle %d in epoch %d\n", seat, n, reign);
     me.promised = reign;
     me.joining = false;
+    me.founded = NOBODY;
     copy(me.accepted, proposal(n).value);
     decide(me.accepted);
     command(n) = ACTUATOR;
@@ -184,31 +199,34 @@ inline consider(n) {
   }
 }
 
-/* A claim binds nobody, so every epoch is taken as claimed. */
+/* A claim binds nobody, so every epoch is taken as claimed, and as vouching for any newcomer. */
 inline grant() {
   d_step {
-    reign > me.promised && (!me.joining || FOUNDING && is_above_floor) ->
+    reign > me.promised ->
     printf("%d promises epoch %d\n", seat, reign);
     me.promised = reign;
     promise(seat).sent = true;
     promise(seat).joining = me.joining;
+    promise(seat).may_found = FOUNDING && (!me.joining || is_above_floor);
     promise(seat).life = me.life;
     copy(promise(seat).accepted, me.accepted);
     drop_dead_frames()
   }
 }
 
-#define later_lives(theirs) (outranks(theirs, me.accepted) -> theirs.lives : me.accepted.lives)
+#define is_later(theirs) (!theirs.joining && outranks(theirs.accepted, me.accepted))
+#define later_lives(theirs) (is_later(theirs) -> theirs.accepted.lives : me.accepted.lives)
 
 inline take_lead(from) {
   d_step {
-    reign > me.promised && promise(from).sent && !promise(from).joining && !me.joining &&
-    names(later_lives(promise(from).accepted), from, promise(from).life) &&
-    names(later_lives(promise(from).accepted), seat, me.life) ->
+    reign > me.promised && promise(from).sent && !me.joining &&
+    (!promise(from).joining || can_vouch) &&
+    names(later_lives(promise(from)), from, promise(from).life) &&
+    names(later_lives(promise(from)), seat, me.life) ->
     printf("%d leads epoch %d, on the promise of %d\n", seat, reign, from);
     me.promised = reign;
     if
-    :: outranks(promise(from).accepted, me.accepted) -> copy(me.accepted, promise(from).accepted)
+    :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted)
     :: else
     fi;
     drop_dead_frames()
@@ -217,7 +235,7 @@ inline take_lead(from) {
 
 inline found(a, b) {
   d_step {
-    FOUNDING && reign > me.promised && promise(a).sent && promise(b).sent && is_above_floor ->
+    reign > me.promised && promise(a).may_found && promise(b).may_found && is_above_floor ->
     printf("%d founds the unit anew in epoch %d\n", seat, reign);
     me.promised = reign;
     me.joining = false;
@@ -225,13 +243,14 @@ inline found(a, b) {
     raise(me.accepted.cycle, promise(a).accepted.cycle);
     raise(me.accepted.cycle, promise(b).accepted.cycle);
     me.accepted.lives = me.life << 2 * seat | promise(a).life << 2 * a | promise(b).life << 2 * b;
+    me.founded = me.accepted.lives;
     me.accepted.history = (1 << 3 * me.accepted.cycle) - 1 << 3;
     drop_dead_frames()
   }
 }
 
 /* Any life that ever asked to join, even one that has died since. */
-#define may_admit(other, n) :: is_firm && replicas[other].life >= n -> \
+#define may_admit(other, n) :: has_firm_members && replicas[other].life >= n -> \
                                me.accepted.lives = with_life(me.accepted.lives, other, n)
 
 /* Steps to cycle n, or proposes again what the last leader made of it. */
@@ -240,7 +259,7 @@ inline lead(n) {
     n <= CYCLES && !me.joining && me.promised == reign &&
     (n > me.accepted.cycle ||
      n == me.accepted.cycle && me.accepted.epoch != reign && !is_founding) ->
-    proposal(n).base_is_firm = is_firm;
+    proposal(n).members_are_firm = has_firm_members;
     proposal(n).base_lives = me.accepted.lives;
     if
     :: n > me.accepted.cycle ->
@@ -276,6 +295,7 @@ inline restart() {
     me.joining = true;
     raise(me.floor, FOUNDING * me.promised);
     me.promised = 0;
+    me.founded = NOBODY;
     copy(me.accepted, blank);
     me.accepted.cycle = latest_cycle
   }

@@ -33,8 +33,8 @@ Acceptance Agreement::consider(const Proposal& proposal) {
   if (value.hash != proposal.hash) return Acceptance::mismatched;
 
   const bool named_before = names(proposal.base.membership, seat_, incarnation_);
-  if (is_member() && proposal.base_is_firm && !named_before) return Acceptance::evicted;
-  const bool admitted = named_before && (is_member() || proposal.base_is_firm);
+  if (is_member() && proposal.members_are_firm && !named_before) return Acceptance::evicted;
+  const bool admitted = named_before && (is_member() || proposal.members_are_firm);
   if (!admitted || !names(value.state.membership, seat_, incarnation_)) {
     return Acceptance::not_named;
   }
@@ -42,7 +42,7 @@ Acceptance Agreement::consider(const Proposal& proposal) {
   bind_to(proposal.epoch);
   claim_.reset();
   accepted_ = value;
-  decided_ = true;
+  know_decided();
   return Acceptance::accepted;
 }
 
@@ -52,8 +52,13 @@ bool Agreement::promise(const Claim& claim) {
   return true;
 }
 
+Promise Agreement::last_promise() const {
+  if (!accepted_) return {.epoch = promised_};
+  return {promised_, accepted_->epoch, accepted_->state};
+}
+
 std::optional<Claim> Agreement::claim(Cycle sampled, Epoch at_least, bool founding) {
-  Claim claim{std::max(at_least, promised_ + 1), sampled, founding};
+  Claim claim{std::max(at_least, promised_ + 1), sampled, founding, admitted_};
   while (owner_of(claim.epoch) != seat_) claim.epoch = claim.epoch + 1;
   if (claim.epoch >= epoch_ceiling(sampled) || !may_take_part(claim)) return std::nullopt;
   claim_ = claim;
@@ -63,13 +68,15 @@ std::optional<Claim> Agreement::claim(Cycle sampled, Epoch at_least, bool foundi
 bool Agreement::count(Seat from, Incarnation incarnation, const Promise& promise) {
   if (!claim_ || claim_->founding || claim_->epoch != promise.epoch || !accepted_) return false;
 
-  const bool theirs_is_later = outranks_accepted(promise.accepted_epoch, promise.accepted.cycle);
-  const Membership& membership = (theirs_is_later ? promise.accepted : accepted_->state).membership;
+  const std::optional<GroundState>& theirs = promise.accepted;
+  if (!theirs && !has_firm_members()) return false;
+  const bool theirs_is_later = theirs && outranks_accepted(promise.accepted_epoch, theirs->cycle);
+  const Membership& membership = (theirs_is_later ? *theirs : accepted_->state).membership;
   if (!names(membership, from, incarnation) || !names(membership, seat_, incarnation_))
     return false;
 
   if (theirs_is_later) {
-    accepted_ = Value{promise.accepted_epoch, promise.accepted, hash_of(promise.accepted)};
+    accepted_ = Value{promise.accepted_epoch, *theirs, hash_of(*theirs)};
     decided_ = false;
   }
   take_lead();
@@ -80,11 +87,12 @@ void Agreement::found(const GroundState& founding_state) {
   take_lead();
   accepted_ = Value{promised_, founding_state, hash_of(founding_state)};
   decided_ = false;
+  admitted_ = lives_of(founding_state.membership);
 }
 
 Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
   ensure(leading_ && accepted_, "only a leader proposes");
-  Proposal proposal{promised_, is_firm(), accepted_->state, inputs};
+  Proposal proposal{promised_, has_firm_members(), accepted_->state, inputs};
   if (inputs) {
     accepted_->state = machine_.step(proposal.base, accepted_->hash, *inputs);
     accepted_->hash = hash_of(accepted_->state);
@@ -97,7 +105,11 @@ Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
 
 void Agreement::count(const Vote& vote) {
   if (!accepted_ || owner_of(vote.epoch) != seat_) return;
-  if (vote.epoch == accepted_->epoch && vote.hash == accepted_->hash) decided_ = true;
+  if (vote.epoch == accepted_->epoch && vote.hash == accepted_->hash) know_decided();
+}
+
+bool Agreement::has_firm_members() const {
+  return lives_of(accepted().state.membership) == admitted_;
 }
 
 bool Agreement::is_intact() const {
@@ -122,7 +134,13 @@ bool Agreement::outranks_accepted(Epoch epoch, Cycle cycle) const {
 
 bool Agreement::may_take_part(const Claim& claim) const {
   if (is_member()) return true;
-  return claim.founding && above_earlier_lives_ && claim.epoch >= *above_earlier_lives_;
+  if (!claim.founding) return claim.admitted[seat_] == incarnation_;
+  return above_earlier_lives_ && claim.epoch >= *above_earlier_lives_;
+}
+
+void Agreement::know_decided() {
+  decided_ = true;
+  admitted_ = lives_of(accepted().state.membership);
 }
 
 void Agreement::bind_to(Epoch epoch) {

@@ -1,6 +1,6 @@
 // The rules that keep a unit's three replicas on one history. Nothing here knows the time: it is
-// safe whenever its methods are called, and unit/round.hpp only chooses good moments. spec/ checks
-// it.
+// safe whenever its methods are called, and unit/round.hpp only chooses good moments. The model in
+// spec/ checks it.
 //
 // It is Paxos on a single register that holds the whole ground state, with values ordered by
 // (epoch, cycle). A leader accepts its own value before proposing it, so one follower's acceptance
@@ -9,14 +9,15 @@
 // its epoch; that pair meets every majority, so every later value descends from every decided one.
 //
 // Promises and values are kept in memory only. A replica that restarts has forgotten them, so it is
-// a new incarnation, and no member until it sees a decided state that names it. Only the other two
-// can have decided that state, so they hold all that it forgot; and a promise from its earlier life
-// is void, because the state that a leader would build on no longer names that life.
+// a new incarnation, and counts for nothing until a decided state names it. Only the other two can
+// have decided that state, so each holds all that it forgot; and a promise from its earlier life is
+// void, because the state that a leader would build on no longer names that life. From then on
+// either of the two can vouch for it, in a proposal or a claim, so the other may fail at once.
 //
 // When two have forgotten, nobody can admit them. The unit is then founded anew from the setpoints
 // that were saved, by a claim that all three must promise. That ends the old formation for good,
 // provided the claim outranks whatever the forgotten lives promised. It does, because no epoch is
-// claimed two cycles ahead of the turbine, and a new life takes part only in epochs beyond that.
+// claimed two cycles ahead of the turbine, and a new life helps found only in epochs beyond that.
 #pragma once
 
 #include <array>
@@ -55,6 +56,7 @@ class Agreement {
 
   // Whether it now is bound to the claim's epoch, and should answer with a Promise or an Offer.
   bool promise(const Claim& claim);
+  [[nodiscard]] Promise last_promise() const;
 
   // ---- On the way to leading ----
 
@@ -81,6 +83,7 @@ class Agreement {
   [[nodiscard]] bool is_leading() const { return leading_; }
   [[nodiscard]] bool is_decided() const { return decided_; }
   [[nodiscard]] bool is_firm() const { return decided_ || is_founding(accepted().state); }
+  [[nodiscard]] bool has_firm_members() const;
   [[nodiscard]] bool is_intact() const;
   [[nodiscard]] Epoch promised() const { return promised_; }
   [[nodiscard]] const std::optional<Claim>& open_claim() const { return claim_; }
@@ -93,6 +96,7 @@ class Agreement {
  private:
   [[nodiscard]] bool outranks_accepted(Epoch epoch, Cycle cycle) const;
   [[nodiscard]] bool may_take_part(const Claim& claim) const;
+  void know_decided();
   void bind_to(Epoch epoch);
   void take_lead();
 
@@ -104,6 +108,7 @@ class Agreement {
   Epoch promised_;
   std::optional<Value> accepted_;
   bool decided_ = false;  // of the accepted value, as far as this replica knows
+  Lives admitted_{};      // by the last value that it knew decided, or by its own founding
   std::optional<Claim> claim_;
   bool leading_ = false;  // under `promised_`
 };

@@ -7,9 +7,8 @@ void Replica::close(LocalTime now) {
   round_.closed = true;
 
   // Whoever has been neither spoken to nor skipped hears from it now, and so can read its clock.
-  const Standing standing{.promised = agreement_.promised(),
-                          .joining = !agreement_.is_member() && clock_state_ == ClockState::sure,
-                          .law = build_.law};
+  const Standing standing{
+      .promised = agreement_.promised(), .joining = !agreement_.is_member(), .law = build_.law};
   for (const NodeId other : other_replicas_) {
     if (!round_.spoke_to[other.seat] || !is_decided()) tell(other.seat, standing);
   }

@@ -66,7 +66,8 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
         if (!claim_ || rank(claim) > rank(*claim_)) claim_ = claim;
       },
       [&](const Promise& promise) {
-        if (is_replica(promise.accepted.membership.leader)) count_promise(frame, promise);
+        if (promise.accepted && !is_replica(promise.accepted->membership.leader)) return;
+        count_promise(frame, promise);
       },
       [&](const Offer& offer) {
         // Even one that comes too late to count shows that the engineer did not see everything.
@@ -79,7 +80,8 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       [&](const Standing& standing) {
         highest_epoch_ = std::max(highest_epoch_, standing.promised);
         if (standing.joining && standing.law == build_.law) {
-          roster_.heard_joining(from, frame.incarnation, now);
+          roster_.heard_joining(from, frame.incarnation, frame.stamp.state == ClockState::sure,
+                                now);
         }
       },
       [](const auto& /*only its time stamps matter*/) {},

@@ -18,6 +18,11 @@ Membership next_membership(Membership membership, const Inputs& inputs);
 // other that is present.
 int place_in_line(const Membership& membership, Seat seat);
 
+inline Lives lives_of(const Membership& membership) {
+  const auto& [first, second, third] = membership.members;
+  return {first.incarnation, second.incarnation, third.incarnation};
+}
+
 inline bool names(const Membership& membership, Seat seat, Incarnation incarnation) {
   return membership.members[seat].incarnation == incarnation;
 }

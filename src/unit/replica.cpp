@@ -209,7 +209,7 @@ Inputs Replica::gather_inputs() const {
                 .present = roster_.present(base.cycle),
                 .requests = desk_.due(base.book, cycle())};
   // One change of members at a time, each decided before the next.
-  if (agreement_.is_firm()) inputs.admission = roster_.applicant(base.membership, cycle());
+  if (agreement_.has_firm_members()) inputs.admission = roster_.applicant(base.membership, cycle());
   if (drain_order_ &&
       may_obey(base.membership, *drain_order_, roster_.whole(base.cycle, is_sound()))) {
     inputs.drain = drain_order_;

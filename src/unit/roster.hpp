@@ -16,12 +16,13 @@ class Roster {
   explicit Roster(Seat self) : self_(self) {}
 
   void heard(Seat seat, Cycle now) { peers_[seat].heard = now; }
-  void heard_joining(Seat seat, Incarnation incarnation, Cycle now) {
-    peers_[seat].joining = incarnation;
-    peers_[seat].joining_at = now;
+  void heard_joining(Seat seat, Incarnation incarnation, bool sure, Cycle now) {
+    peers_[seat].applicant = incarnation;
+    peers_[seat].applied_at = now;
+    if (sure) peers_[seat].joining_at = now;
   }
   void heard_taking_part(Seat seat, Cycle cycle, bool fit_to_lead) {
-    peers_[seat].joining_at = {};
+    peers_[seat].applied_at = peers_[seat].joining_at = {};
     if (fit_to_lead) peers_[seat].fit = std::max(peers_[seat].fit, cycle);
   }
   void heard_saved(Seat seat, Version version) { peers_[seat].saved = version; }
@@ -45,16 +46,19 @@ class Roster {
     return whole;
   }
 
+  // It need not be sure of its clock yet. The sooner it is admitted, the sooner the unit can spare
+  // another replica, and it will not vote until it is sure.
   [[nodiscard]] std::optional<Admission> applicant(const Membership& membership, Cycle now) const {
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       const Peer& peer = peers_[seat];
-      if (is_recent(peer.joining_at, now) && !names(membership, seat, peer.joining)) {
-        return Admission{seat, peer.joining};
+      if (is_recent(peer.applied_at, now) && !names(membership, seat, peer.applicant)) {
+        return Admission{seat, peer.applicant};
       }
     }
     return std::nullopt;
   }
 
+  // How many could take part now, if they were members.
   [[nodiscard]] int joining(Cycle now) const {
     return count([&](const Peer& peer) { return is_recent(peer.joining_at, now); });
   }
@@ -78,8 +82,9 @@ class Roster {
     Cycle heard;
     Cycle fit;
     Cycle whole;
-    Cycle joining_at;
-    Incarnation joining{};
+    Cycle applied_at;
+    Cycle joining_at;  // applied with a sure clock
+    Incarnation applicant{};
     Version saved;
   };
 

@@ -57,8 +57,7 @@ void Replica::grant_claim(ArrayTime time) {
   if (claim.founding) {
     tell(owner_of(claim.epoch), offer(claim.epoch));
   } else {
-    const Value& value = agreement_.accepted();
-    tell(owner_of(claim.epoch), Promise{claim.epoch, value.epoch, value.state});
+    tell(owner_of(claim.epoch), agreement_.last_promise());
   }
 }
 
@@ -91,6 +90,7 @@ void Replica::count_promise(const Delivery& frame, const Promise& promise) {
     return count(Branch::voided_promise);
   }
   begin_leading();
+  if (!promise.accepted) count(Branch::promised_by_newcomer);
   if (agreement_.accepted().hash != before) count(Branch::adopted_later_value);
   count(round_.claimed_in == Slot::proposal       ? Branch::took_handover
         : round_.claimed_in == Slot::second_claim ? Branch::took_over_in_second_turn

@@ -102,7 +102,7 @@ struct SafeStop {
 
 struct Proposal {
   Epoch epoch;
-  bool base_is_firm = false;  // decided, or a founding state: a newcomer that it names is admitted
+  bool members_are_firm = false;  // those of `base` are decided, so a newcomer among them is in
   GroundState base;
   std::optional<Inputs> inputs;  // none if `base` is this cycle's value, proposed again
   Hash hash{};                   // of the state that results
@@ -127,13 +127,14 @@ struct Claim {
   Epoch epoch;
   Cycle cycle;
   bool founding = false;  // asks for offers, not promises
+  Lives admitted{};       // as the sender knows was decided; a newcomer among them may promise
 };
 
 // The sender will accept nothing below `epoch`, and this is the last value that it did accept.
 struct Promise {
   Epoch epoch;
   Epoch accepted_epoch;
-  GroundState accepted;
+  std::optional<GroundState> accepted;  // a newcomer has none
 };
 
 // A promise to a founding claim, with the newest setpoints that the sender knows were decided.
@@ -147,7 +148,7 @@ struct Offer {
 // What a replica says in a cycle in which it has nothing else to say.
 struct Standing {
   Epoch promised;
-  bool joining = false;  // it is no member, and its clock is sure
+  bool joining = false;  // it is no member
   Hash law{};            // a newcomer that would compute differently is not admitted
 };
 

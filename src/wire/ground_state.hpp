@@ -134,6 +134,8 @@ struct DrainOrder {
   Cycle seen;
 };
 
+using Lives = std::array<Incarnation, replicas_per_unit>;  // by seat
+
 struct Membership {
   std::array<Member, replicas_per_unit> members;
   Seat leader = 0;  // who should propose the next cycle

@@ -91,11 +91,11 @@ Hash history_of_a_busy_unit() {
 }
 
 TEST(Golden, FramesChangeOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "3: b5de1c992d1cd439");
+  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "4: a096dd0bb3f966f2");
 }
 
 TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "3: c8acb2dd2966a163");
+  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "4: c8acb2dd2966a163");
 }
 
 TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {

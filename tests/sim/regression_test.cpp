@@ -125,6 +125,20 @@ TEST(Regression, AUnitThatLostItsDisksRefusesNoKeyThatItMayHaveTaken) {
   expect_to_pass({2338808915340345, 2256835998672154});
 }
 
+// The leader fails in the first cycle after the silence, before the newcomer has had a vote.
+TEST(Regression, AReplicaRestartedUnderASilentTurbineServesFromItsFirstCommand) {
+  expect_to_pass({3497134637720090});
+  constexpr auto script = R"({{at_s = 0.5, do = "pause", target = "plant", for_ms = 3000}},
+      {{at_s = 0.6, do = "kill", target = "host:{}", for_ms = 100}},
+      {{at_s = 1, do = "pause", target = "host:{}", before_send = true, for_ms = 2800}})";
+  for (const int killed : {0, 1, 2}) {
+    for (const int paused : {(killed + 1) % 3, (killed + 2) % 3}) {
+      const auto run = play(fmt::format(script, killed, paused), {.duration_s = 4.6});
+      EXPECT_EQ(run.report.figures.safe_stops, 0) << killed << ' ' << paused;
+    }
+  }
+}
+
 TEST(Regression, TheCheckerRaisesNoFalseAlarm) {
   expect_to_pass({5014, 5045});  // a pause that waits for a command may never begin
   expect_to_pass({5122, 5336});  // two disks destroyed at once

@@ -51,8 +51,7 @@ class Unit : public testing::Test {
     const Claim claim =
         replicas[claimant].claim(now, replicas[granter].promised() + 1, false).value();
     EXPECT_TRUE(replicas[granter].promise(claim));
-    const Value& value = replicas[granter].accepted();
-    return {claim.epoch, value.epoch, value.state};
+    return replicas[granter].last_promise();
   }
 
   bool take_over(Seat claimant, Seat granter) {
@@ -126,6 +125,28 @@ TEST_F(Unit, ANewcomerPromisesNothingAndVotesOnlyOnceItsAdmissionIsDecided) {
   EXPECT_EQ(replicas[c].consider(on_undecided), Acceptance::not_named);
   decide(a, on_undecided, {b});
   EXPECT_EQ(replicas[c].consider(propose(a, 4)), Acceptance::accepted);
+}
+
+TEST_F(Unit, AFollowerThatDecidedAnAdmissionCanLeadOnWithTheNewcomerAlone) {
+  const Proposal last_words = propose(a, 2, restart(c));
+  ASSERT_EQ(replicas[b].consider(last_words), Acceptance::accepted);
+  ASSERT_TRUE(take_over(b, c));
+  decide(b, propose(b, 3), {c});
+  EXPECT_EQ(replicas[c].accepted().state.parent, last_words.hash);
+}
+
+TEST_F(Unit, ALeaderThatDecidedAnAdmissionCanLeadOnThoughTheNewcomerIsLate) {
+  decide(a, propose(a, 2, restart(c)), {b});
+  propose(a, 3);
+  decide(a, propose(a, 4), {c});
+}
+
+// Else `a` and the new `c` would be a majority that knows nothing of what `b` and the old one did.
+TEST_F(Unit, NobodyVouchesForANewcomerWhoseAdmissionIsUndecided) {
+  propose(a, 2, restart(c));
+  const Claim claim = replicas[a].claim(now, {}, false).value();
+  EXPECT_FALSE(replicas[c].promise(claim));
+  EXPECT_FALSE(replicas[a].count(c, lives[c], Promise{.epoch = claim.epoch}));
 }
 
 // Were it counted, `b` could lead on while `a` and the new `c` went on deciding without it.
