@@ -22,8 +22,7 @@ bool has_been_steady(const Member& member, std::int64_t cycles, Cycle now) {
   return member.present && now - member.steady_since >= cycles;
 }
 
-// To end a drain is to vouch for the host, which may be a new machine, so it starts with no
-// strikes.
+// The host may be a new machine when its drain ends, so its strikes are forgiven.
 void obey(Membership& membership, const DrainOrder& order, Cycle cycle) {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     if (membership.drain.seat == seat) membership.members[seat].strikes = 0;

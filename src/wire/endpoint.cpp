@@ -7,8 +7,7 @@ namespace {
 
 constexpr std::uint16_t format = frame_version << 8U | 'T';
 
-// Replayed frames of past lives draw greetings too. This keeps a flood of them from being passed
-// on.
+// Replayed frames of past lives draw greetings too, and a flood of them must not be passed on.
 constexpr Duration greeting_spacing = 2ms;
 
 // A seat that is heard from is not given to a second machine that claims it.
