@@ -1,3 +1,3 @@
 # Each folder uses only those before it.
-tidal_folders(core json storage tls ledger accounts http orders console watch alarms history metrics
-              api modbus server client terminal maintenance)
+tidal_folders(core json storage tls ledger accounts http orders console survey alarms history watch
+              metrics api modbus server client terminal maintenance)

@@ -3,7 +3,7 @@
 #include "base/hash.hpp"
 #include "base/overloaded.hpp"
 #include "gateway/json/status.hpp"
-#include "gateway/metrics/metrics.hpp"
+#include "gateway/metrics/survey_metrics.hpp"
 
 namespace tidal::fuzz {
 namespace {
@@ -160,7 +160,8 @@ std::size_t play(const std::vector<Move>& moves) {
 
   const gateway::ArrayView& view = insider.gateway().view();
   gateway::turbine_json(view, Rig::unit, Rig::schedule().units[Rig::unit], insider.now());
-  gateway::metrics_text(insider.gateway(), {}, insider.now());
+  gateway::Exposition metrics;
+  add_survey(metrics, survey_of(view, Rig::schedule(), insider.now(), {}));
   return insider.forged();
 }
 

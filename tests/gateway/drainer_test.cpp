@@ -1,7 +1,7 @@
 // Draining a host against units that answer as a test tells them to. tests/sim has real ones.
 #include <gtest/gtest.h>
 
-#include "gateway/json/hosts.hpp"
+#include "gateway/json/drains.hpp"
 #include "gateway/scripted_array.hpp"
 
 namespace tidal::gateway {

@@ -411,7 +411,7 @@ TEST(ALedger, GoesOnInANewLifeAfterDroppingWhatItsDiskWouldNotTake) {
       return condition();
     });
   };
-  ASSERT_TRUE(until([&] { return ledger.is_current(); }));
+  ASSERT_TRUE(until([&] { return ledger.standing().is_current(); }));
   const Ledger::Place place = ledger.append("kind", {}, 1h);
   EXPECT_TRUE(until([&] { return ledger.outlives_us(place); }));
 }

@@ -8,6 +8,7 @@
 #include <boost/asio/use_future.hpp>
 #include <boost/asio/write.hpp>
 #include <future>
+#include <thread>
 
 #include "gateway/client/client.hpp"
 #include "gateway/server/gateway_link.hpp"

@@ -3,7 +3,7 @@
 
 #include "gateway/alarms/alarm_list.hpp"
 #include "gateway/alarms/lookout.hpp"
-#include "gateway/watch/frame.hpp"
+#include "gateway/survey/frame.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
 

@@ -17,8 +17,8 @@ using Json = nlohmann::json;
 constexpr std::size_t id_digits = 16;
 constexpr const char* site_name = "site token";  // which no account can have
 
-// Beyond its session's end, as dated by the clock that opened it. So whichever clock is wrong, no
-// disk drops the logout and keeps the session.
+// A logout is kept for this long after its session would have ended. So even if a gateway's wall
+// clock is wrong, no disk drops the logout while it still holds the session.
 constexpr Duration logout_kept_for = 30 * 24h;
 
 // Secrets are 256 random bits, so a fast hash is enough. And as only hashes are compared, the time
@@ -56,7 +56,7 @@ const Account* Credentials::account_named(std::string_view name) const {
   const Account* latest = nullptr;
   for (const auto& [id, account] : accounts_) {
     if (name.empty() || account.name != name) continue;
-    if (latest == nullptr || account.made_as > latest->made_as) latest = &account;
+    if (latest == nullptr || account.made_stamp > latest->made_stamp) latest = &account;
   }
   return latest == nullptr || revoked_.contains(latest->id) ? nullptr : latest;
 }
@@ -156,16 +156,16 @@ void Credentials::fold_account(const LedgerEntry& entry) {
   if (body.contains("name")) {
     account.name = body["name"];
     account.made = entry.at;
-    account.made_as = entry.stamp;
+    account.made_stamp = entry.stamp;
   }
-  if (body.contains("role") && entry.stamp > account.right_as) {
+  if (body.contains("role") && entry.stamp > account.right_stamp) {
     account.right = right_in(body["role"]);
-    account.right_as = entry.stamp;
+    account.right_stamp = entry.stamp;
   }
-  if (body.contains("password_hash") && entry.stamp > account.password_as) {
+  if (body.contains("password_hash") && entry.stamp > account.password_stamp) {
     account.password_hash = body["password_hash"];
     account.spared_session = body.value("spared_session", "");
-    account.password_as = entry.stamp;
+    account.password_stamp = entry.stamp;
   }
 }
 

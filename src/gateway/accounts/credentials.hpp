@@ -20,8 +20,12 @@ struct Account {
   UtcTime made;
   Right right = Right::none;
   std::string password_hash;
-  std::string spared_session;                  // the one that set that password
-  LedgerStamp made_as, right_as, password_as;  // of the entries that set each
+  std::string spared_session;  // the one that set that password, and so outlives the change
+
+  // Of the entries that made the account, and that set its right and its password.
+  LedgerStamp made_stamp;
+  LedgerStamp right_stamp;
+  LedgerStamp password_stamp;
 };
 
 // A session, or a token.
@@ -32,7 +36,8 @@ struct Credential {
   std::string name;           // a token's
   Right most = Right::last;   // likewise
   std::string password_mark;  // a session's: it ends when the account has another password
-  UtcTime made, expires;
+  UtcTime made;
+  UtcTime expires;
   LocalTime deadline;  // `expires`, safe from steps of the wall clock
 
   [[nodiscard]] bool is_session() const { return !password_mark.empty(); }
@@ -46,7 +51,7 @@ class Credentials {
   [[nodiscard]] Caller identify(std::string_view secret) const;
 
   // Whether the ledger has caught up with the others. Until then, only the site token is good.
-  [[nodiscard]] bool is_current() const { return ledger_.is_current(); }
+  [[nodiscard]] bool is_current() const { return ledger_.standing().is_current(); }
 
   // Grows with every change.
   [[nodiscard]] std::uint64_t version() const { return version_; }
@@ -85,9 +90,12 @@ class Credentials {
   Loop& loop_;
   Ledger& ledger_;
   std::string site_token_hash_;
-  std::map<std::string, Account> accounts_;  // these by id
+
+  // All three by id.
+  std::map<std::string, Account> accounts_;
   std::map<std::string, Credential> credentials_;
-  std::map<std::string, LocalTime> revoked_;  // and until when that matters
+  std::map<std::string, LocalTime> revoked_;  // with how long each must be remembered
+
   std::uint64_t version_ = 0;
   LocalTime next_sweep_ = LocalTime::min();
 };

@@ -1,1 +1,1 @@
-tidal_library(gateway_alarms tidal_gateway_watch tidal_gateway_ledger)
+tidal_library(gateway_alarms tidal_gateway_survey tidal_gateway_ledger)

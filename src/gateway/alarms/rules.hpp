@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "gateway/alarms/mark.hpp"
-#include "gateway/watch/cluster.hpp"
+#include "gateway/survey/cluster.hpp"
 
 namespace tidal::gateway {
 

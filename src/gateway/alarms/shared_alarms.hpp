@@ -17,7 +17,7 @@ class SharedAlarms {
   void write(std::span<const Mark> marks, const Ledger::Settled& settled = {});
 
   // Meanwhile the book may have the raising of an alarm, and not yet its end.
-  [[nodiscard]] bool is_catching_up() const { return ledger_.is_catching_up(); }
+  [[nodiscard]] bool is_catching_up() const { return ledger_.standing().is_catching_up(); }
 
   // Those of AlarmList, brought up to date. Null while catching up, as they may be old.
   nlohmann::json counts(const Calendar& now);

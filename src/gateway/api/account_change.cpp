@@ -28,7 +28,7 @@ void AccountChange::begin(const Call& call, Deed deed,
 }
 
 void AccountChange::refuse(HttpStatus status, const std::string& detail) const {
-  conclude_({"refused", detail});
+  conclude_({DeedOutcome::refused, detail});
   respond_(problem_response(status, detail));
 }
 
@@ -37,10 +37,10 @@ void AccountChange::finish(LedgerReceipt receipt, HttpStatus status, nlohmann::j
   const HttpResponse response =
       json_response(with_receipt(std::move(answer), receipt).dump(), status);
   if (receipt.saved) {
-    conclude_({.outcome = "saved",
+    conclude_({.outcome = DeedOutcome::saved,
                .settled = [respond = respond_, response](LedgerReceipt) { respond(response); }});
   } else {
-    conclude_({"done", fmt::format("copies on disk: {}", receipt.copies)});
+    conclude_({DeedOutcome::done, fmt::format("copies on disk: {}", receipt.copies)});
     respond_(response);
   }
 }

@@ -13,12 +13,14 @@ void require_no_wait(Duration wait);
 
 class AccountChange {
  public:
-  // Writes the deed down, and then calls `act`, which must end the change in one of its ways.
+  // Writes the deed down, and then calls `act`, which must end the change by one of the methods
+  // below.
   static void begin(const Call& call, Deed deed, std::function<void(const AccountChange&)> act);
 
   void refuse(HttpStatus status, const std::string& detail) const;
   void finish(LedgerReceipt receipt, HttpStatus status, nlohmann::json answer = {}) const;
 
+  // Callbacks that finish the change once its entry is safe, and refuse it if a hash fails.
   [[nodiscard]] Ledger::Settled when_settled(HttpStatus status = HttpStatus::ok) const;
   [[nodiscard]] Worker::Failed when_failed() const;
 

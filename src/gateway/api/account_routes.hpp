@@ -19,7 +19,7 @@ class AccountRoutes {
   void add_token(const Call& call);
   void revoke_token(const Call& call);
 
-  // Adds a route that even the site token must not use on accounts that may be out of date.
+  // Adds a route that answers 503, even to the site token, while the accounts may be out of date.
   template <typename Member>
   void add(Router& router, std::string_view method, std::string path, Right least, Member serve);
 

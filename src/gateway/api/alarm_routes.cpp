@@ -18,8 +18,7 @@ AlarmQuery::Show parse_show(const std::string& word) {
 
 }  // namespace
 
-AlarmRoutes::AlarmRoutes(Router& router, Loop& loop, const ArrayView& array, SharedAlarms& alarms)
-    : loop_(loop), array_(array), alarms_(alarms) {
+AlarmRoutes::AlarmRoutes(Router& router, Watch& watch) : watch_(watch), alarms_(watch.alarms()) {
   router.add("GET", "/api/v1/alarms", Right::view, &AlarmRoutes::get_alarms, this);
   router.add("POST", "/api/v1/alarms/{alarm}/acknowledge", Right::operate,
              &AlarmRoutes::post_acknowledge, this);
@@ -33,19 +32,20 @@ void AlarmRoutes::get_alarms(const Call& call) {
                          static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(200))};
   if (query.search.size() > longest_text) throw InputError("search for 200 bytes at most");
   refresh_or_refuse();
-  call.respond(json_response(alarms_.list().list(query, calendar()).dump()));
+  call.respond(json_response(alarms_.list().list(query, watch_.calendar()).dump()));
 }
 
 void AlarmRoutes::post_acknowledge(const Call& call) {
   if (!call.request.body.empty()) Fields{call.request.body}.expect_no_more();
   const Alarm alarm = alarm_named_in(call);
+  const UtcTime now = watch_.calendar().utc;
   std::vector<Mark> marks;
   for (const Occurrence& one : alarm.occurrences) {
     // A repeat is written too: the first may not have reached a second disk.
     marks.push_back(one.acknowledged.value_or(Mark{.point = one.raised().point,
                                                    .cycle = one.raised().cycle,
                                                    .verb = Mark::Verb::acknowledge,
-                                                   .utc = loop_.utc(),
+                                                   .utc = now,
                                                    .by = call.caller.name}));
   }
   perform(call, alarm, {.action = "alarm.acknowledge", .after = {{"acknowledged", true}}},
@@ -62,7 +62,7 @@ void AlarmRoutes::post_shelve(const Call& call) {
     reject("reason", "must be text of 200 bytes at most");
   }
   const Alarm alarm = alarm_named_in(call);
-  const Calendar now = calendar();
+  const Calendar now = watch_.calendar();
   if (now.cycle == Cycle{}) {
     throw HttpError(HttpStatus::service_unavailable,
                     "this gateway has not heard the array, so it cannot time a shelving");
@@ -83,7 +83,7 @@ void AlarmRoutes::post_shelve(const Call& call) {
           std::move(marks));
 }
 
-// With nobody to catch up from, its own alarms are better than none.
+// A gateway that has asked the others in vain does answer, as its own alarms are better than none.
 void AlarmRoutes::refresh_or_refuse() {
   if (alarms_.is_catching_up()) {
     throw HttpError(HttpStatus::service_unavailable,
@@ -101,16 +101,16 @@ Alarm AlarmRoutes::alarm_named_in(const Call& call) {
 
 void AlarmRoutes::perform(const Call& call, const Alarm& alarm, Deed deed,
                           std::vector<Mark> marks) {
-  const Json before = alarms_.list().describe(alarm, calendar());
+  const Json before = alarms_.list().describe(alarm, watch_.calendar());
   deed.subject = "alarm " + alarm.id;
   deed.turbines = before["turbines"].get<std::vector<TurbineId>>();
   deed.before = {{"state", before["state"]}, {"shelved", before.contains("shelved")}};
   call.audit(std::move(deed), [this, alarm, marks = std::move(marks),
                                respond = call.respond](const AuditTrail::Conclude& conclude) {
     alarms_.write(marks, [this, alarm, respond, conclude](LedgerReceipt receipt) {
-      conclude({receipt.saved ? "saved" : "done"});
+      conclude({receipt.saved ? DeedOutcome::saved : DeedOutcome::done});
       const Json after =
-          alarms_.list().describe(alarms_.book().find(alarm.id).value_or(alarm), calendar());
+          alarms_.list().describe(alarms_.book().find(alarm.id).value_or(alarm), watch_.calendar());
       respond(json_response(with_receipt(after, receipt).dump()));
     });
   });

@@ -4,14 +4,15 @@
 #include <filesystem>
 
 #include "gateway/api/account_routes.hpp"
+#include "gateway/api/alarm_routes.hpp"
 #include "gateway/api/demo_routes.hpp"
+#include "gateway/api/history_routes.hpp"
 #include "gateway/api/host_routes.hpp"
 #include "gateway/api/ledger_routes.hpp"
 #include "gateway/api/metric_routes.hpp"
 #include "gateway/api/order_routes.hpp"
 #include "gateway/api/session_routes.hpp"
 #include "gateway/api/status_routes.hpp"
-#include "gateway/api/watch_routes.hpp"
 
 namespace tidal::gateway {
 
@@ -30,10 +31,10 @@ class Api {
   Api(Gateway& gateway, Loop& loop, ApiSetup setup);
 
   void handle(const HttpRequest& request, const Respond& respond) {
-    router_.handle(request, metrics_.counting(request, respond));
+    router_.handle(request, calls_.counting(request, respond));
   }
 
-  std::string answer_gateway(std::string_view message);
+  std::string answer_gateway(std::string_view message) { return ledgers_.answer(message); }
 
   // Call this before and after the core advances, and about every millisecond.
   void advance();
@@ -42,23 +43,24 @@ class Api {
 
  private:
   ApiSetup setup_;
-  Ledger accounts_ledger_;  // which holds the alarms too
-  Ledger audit_ledger_;
-  Ledger keys_ledger_;
-  std::map<std::string_view, Ledger*> ledgers_by_name_;
+  Ledgers ledgers_;
   AuditTrail trail_;
   Credentials credentials_;
   Passwords passwords_;
+  Watch watch_;
+  CallCounts calls_;
+
   Router router_;
-  SessionRoutes sessions_;
-  AccountRoutes accounts_;
-  LedgerRoutes ledgers_;
-  DemoRoutes demo_;
-  HostRoutes hosts_;
-  StatusRoutes status_;
-  WatchRoutes watch_;
-  OrderRoutes orders_;
-  MetricRoutes metrics_;
+  SessionRoutes session_routes_;
+  AccountRoutes account_routes_;
+  LedgerRoutes ledger_routes_;
+  DemoRoutes demo_routes_;
+  HostRoutes host_routes_;
+  StatusRoutes status_routes_;
+  AlarmRoutes alarm_routes_;
+  HistoryRoutes history_routes_;
+  OrderRoutes order_routes_;
+  MetricRoutes metric_routes_;
 };
 
 }  // namespace tidal::gateway

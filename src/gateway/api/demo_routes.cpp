@@ -70,11 +70,11 @@ void DemoRoutes::post_fault(const Call& call) const {
   if (fault.kind != Kind::stall_host) fault.leader = leader_of(fault.target, call.now);
   call.audit(deed_of(fault), [this, fault, respond = call.respond](const auto& conclude) {
     if (demo_->begin(fault)) {
-      conclude({.outcome = "done"});
+      conclude({.outcome = DeedOutcome::done});
       return respond(json_response(json_of(fault).dump(), HttpStatus::accepted));
     }
     const char* reason = "another fault is playing; try again a second after its end";
-    conclude({.outcome = "refused", .detail = reason});
+    conclude({.outcome = DeedOutcome::refused, .detail = reason});
     respond(problem_response(HttpStatus::conflict, reason));
   });
 }

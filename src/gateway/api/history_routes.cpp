@@ -30,9 +30,8 @@ HttpResponse no_such_stop() {
 
 }  // namespace
 
-HistoryRoutes::HistoryRoutes(Router& router, Loop& loop, const ArrayView& array,
-                             Historian& historian)
-    : loop_(loop), array_(array), historian_(historian) {
+HistoryRoutes::HistoryRoutes(Router& router, Watch& watch)
+    : watch_(watch), turbines_(watch.schedule().config.turbines), historian_(watch.historian()) {
   router.add("GET", "/api/v1/history", Right::view, &HistoryRoutes::get_history, this);
   router.add("GET", "/api/v1/turbines/{turbine}/history", Right::view, &HistoryRoutes::get_history,
              this);
@@ -42,7 +41,7 @@ HistoryRoutes::HistoryRoutes(Router& router, Loop& loop, const ArrayView& array,
 }
 
 void HistoryRoutes::get_history(const Call& call) {
-  const Calendar now = calendar();
+  const Calendar now = watch_.calendar();
   const auto instant = [&](std::string_view name, UtcTime otherwise) {
     return UtcTime{1ms * call.number(name, 0, latest_utc_ms).value_or(milliseconds_of(otherwise))};
   };
@@ -52,7 +51,7 @@ void HistoryRoutes::get_history(const Call& call) {
                        query.to - 1s * call.number("last_s", 1, longest_span_s).value_or(600));
   if (query.from >= query.to) throw InputError("from_utc_ms must be before to_utc_ms");
   if (call.path.contains("turbine")) {
-    query.turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
+    query.turbine = static_cast<TurbineId>(call.index("turbine", turbines_));
   }
   answer(call, [query, now](History& history) {
     return json_response(history.history(query, now).dump());
@@ -60,8 +59,8 @@ void HistoryRoutes::get_history(const Call& call) {
 }
 
 void HistoryRoutes::get_stops(const Call& call) {
-  const std::optional<TurbineId> turbine{call.number("turbine", 0, array_.turbines() - 1)};
-  answer(call, [turbine, now = calendar()](History& history) {
+  const std::optional<TurbineId> turbine{call.number("turbine", 0, turbines_ - 1)};
+  answer(call, [turbine, now = watch_.calendar()](History& history) {
     return json_response(history.stops(turbine, now).dump());
   });
 }
@@ -71,7 +70,7 @@ void HistoryRoutes::get_stop(const Call& call) {
   if (format != "json" && format != "csv") throw InputError("format must be json or csv");
   const auto id = parse_stop(call.path.at("stop"));
   if (!id) return call.respond(no_such_stop());
-  answer(call, [id = *id, format, now = calendar()](History& history) {
+  answer(call, [id = *id, format, now = watch_.calendar()](History& history) {
     const History::Json stop = history.stop(id.first, id.second, now);
     if (stop.is_null()) return no_such_stop();
     if (format == "json") return json_response(stop.dump());
@@ -80,7 +79,7 @@ void HistoryRoutes::get_stop(const Call& call) {
 }
 
 void HistoryRoutes::get_time(const Call& call) {
-  const Calendar now = calendar();
+  const Calendar now = watch_.calendar();
   if (now.cycle == Cycle{}) {
     throw HttpError(HttpStatus::service_unavailable, "this gateway has not heard the array yet");
   }

@@ -1,14 +1,14 @@
 // The routes that look back: at trends and events, at safe stops, and at when a cycle was.
 #pragma once
 
-#include "gateway/history/historian.hpp"
 #include "gateway/http/router.hpp"
+#include "gateway/watch/watch.hpp"
 
 namespace tidal::gateway {
 
 class HistoryRoutes {
  public:
-  HistoryRoutes(Router& router, Loop& loop, const ArrayView& array, Historian& historian);
+  HistoryRoutes(Router& router, Watch& watch);
 
  private:
   void get_history(const Call& call);
@@ -16,11 +16,10 @@ class HistoryRoutes {
   void get_stop(const Call& call);
   void get_time(const Call& call);
 
-  [[nodiscard]] Calendar calendar() const { return array_.calendar(loop_.now(), loop_.utc()); }
   void answer(const Call& call, std::function<HttpResponse(History&)> read);
 
-  Loop& loop_;
-  const ArrayView& array_;
+  const Watch& watch_;
+  TurbineId turbines_;
   Historian& historian_;
 };
 

@@ -3,25 +3,27 @@
 
 #include "gateway/core/gateway.hpp"
 #include "gateway/http/router.hpp"
-#include "gateway/storage/loop.hpp"
+#include "gateway/watch/watch.hpp"
 
 namespace tidal::gateway {
 
 class HostRoutes {
  public:
-  HostRoutes(Router& router, Gateway& gateway, Loop& loop, const Schedule& schedule,
+  HostRoutes(Router& router, Gateway& gateway, const Loop& loop, const Watch& watch,
              std::uint16_t index);
 
   // Answers the calls that the core has finished.
-  void answer_finished();
+  void advance();
 
  private:
   void get_hosts(const Call& call);
-  void post(bool draining, const Call& call);
+  void set_drained(bool draining, const Call& call);
+  void carry_out(HostId host, bool draining, const Respond& respond,
+                 const AuditTrail::Conclude& conclude);
 
   Gateway& gateway_;
-  Loop& loop_;
-  const Schedule& schedule_;
+  const Loop& loop_;
+  const Watch& watch_;
   std::uint16_t index_;
   std::map<DrainTicket, std::function<void(const DrainResult&)>> waiting_;
 };

@@ -14,7 +14,7 @@ namespace {
 using Json = nlohmann::json;
 using Position = LedgerFile::Position;
 
-// The thread that reads a ledger's file is the one that writes it.
+// Reads wait in the same queue as writes, which they must not hold up for long.
 constexpr std::size_t longest_queue = 8;
 
 HttpError catching_up() {
@@ -24,22 +24,25 @@ HttpError catching_up() {
           1s};
 }
 
+HttpError disk_is_busy() {
+  return {HttpStatus::too_many_requests, "the disk is busy; try again shortly", 1s};
+}
+
 void require_site_token(const Call& call) {
   if (call.caller.credential.empty()) return;
   throw HttpError(HttpStatus::forbidden, "this needs the site token, in place of any login");
 }
 
-// `job` makes the JSON to answer with. The file may be begun anew while it waits for its turn.
+// `job` reads the JSON to answer with. Wholeness is checked twice, because the file may be found
+// damaged, and be begun anew, while the job waits for its turn.
 template <typename Job>
 void answer_from_file(Ledger& ledger, const Call& call, Job job) {
-  if (!ledger.is_whole()) throw catching_up();
-  if (ledger.archive().backlog() >= longest_queue) {
-    throw HttpError(HttpStatus::too_many_requests, "the disk is busy; try again shortly", 1s);
-  }
+  if (!ledger.standing().is_whole()) throw catching_up();
+  if (ledger.archive().backlog() >= longest_queue) throw disk_is_busy();
   ledger.archive().read(
       [job](LedgerFile& file) { return json_response(job(file).dump()); },
       [&ledger, respond = call.respond](const HttpResponse& response) {
-        respond(ledger.is_whole() ? response : catching_up().response());
+        respond(ledger.standing().is_whole() ? response : catching_up().response());
       },
       [respond = call.respond](const std::string& why) {
         respond(problem_response(HttpStatus::service_unavailable, why + "; try another gateway"));
@@ -67,8 +70,8 @@ AuditQuery query_in(const Call& call) {
 
 }  // namespace
 
-LedgerRoutes::LedgerRoutes(Router& router, Ledgers ledgers, std::span<const GatewayConfig> gateways,
-                           std::uint16_t own_index)
+LedgerRoutes::LedgerRoutes(Router& router, Ledgers& ledgers,
+                           std::span<const GatewayConfig> gateways, std::uint16_t own_index)
     : ledgers_(ledgers), gateways_(gateways), own_index_(own_index) {
   router.add("GET", "/api/v1/gateways", Right::none, &LedgerRoutes::get_gateways, this);
   router.add("POST", "/api/v1/trust", Right::engineer, &LedgerRoutes::trust_disk, this);
@@ -79,43 +82,44 @@ LedgerRoutes::LedgerRoutes(Router& router, Ledgers ledgers, std::span<const Gate
 }
 
 void LedgerRoutes::get_gateways(const Call& call) {
-  const auto all = ledgers_.all();
+  const auto holds_for_all = [this](const auto& test) {
+    return std::ranges::all_of(ledgers_.all(), test,
+                               [](Ledgers::Named one) -> Ledger& { return one.ledger; });
+  };
   Json list;
   for (std::uint16_t index = 0; index < static_cast<std::uint16_t>(gateways_.size()); ++index) {
+    const bool is_in_touch = holds_for_all([&](Ledger& it) { return it.is_in_touch(index); });
     list.push_back({{"url", url_of(gateways_[index])},
                     {"this", index == own_index_},
-                    {"in_touch", std::ranges::all_of(all, [&](const Ledger* ledger) {
-                       return ledger->is_in_touch(index);
-                     })}});
+                    {"in_touch", is_in_touch}});
   }
-  const bool is_failing =
-      std::ranges::any_of(all, [](Ledger* ledger) { return ledger->archive().is_failing(); });
-  const bool is_whole = std::ranges::all_of(all, &Ledger::is_whole);
+  const bool is_whole = holds_for_all([](Ledger& it) { return it.standing().is_whole(); });
+  const bool disk_works = holds_for_all([](Ledger& it) { return !it.archive().is_failing(); });
   call.respond(json_response(Json{{"gateways", list},
                                   {"ledger", is_whole ? "current" : "catching_up"},
-                                  {"disk", is_failing ? "failing" : "ok"}}
+                                  {"disk", disk_works ? "ok" : "failing"}}
                                  .dump()));
 }
 
 void LedgerRoutes::trust_disk(const Call& call) {
   require_site_token(call);
   const auto untrusted = std::make_shared<std::size_t>(ledgers_.all().size());
-  for (Ledger* ledger : ledgers_.all()) {
-    // Not before its file has been read, or is known to be unreadable.
-    const auto trust = [=, respond = call.respond](const auto&...) {
-      ledger->assume_current();
+  for (const Ledgers::Named& one : ledgers_.all()) {
+    const auto trust = [&ledger = one.ledger, untrusted, respond = call.respond](const auto&...) {
+      ledger.standing().assume_current();
       if (--*untrusted == 0) respond(json_response(R"({"ledger":"current"})"));
     };
-    ledger->archive().read([](LedgerFile&) {}, trust, trust);
+    // An empty read waits until the file has been opened, which would otherwise undo the trust.
+    one.ledger.archive().read([](LedgerFile&) {}, trust, trust);
   }
 }
 
 void LedgerRoutes::get_audit(const Call& call) {
-  if (ledgers_.audit.archive().is_failing()) {
+  if (ledgers_.audit().archive().is_failing()) {
     throw HttpError(HttpStatus::service_unavailable,
                     "this gateway's disk is failing, and lacks the newest entries; try another");
   }
-  answer_from_file(ledgers_.audit, call, [query = query_in(call)](LedgerFile& file) {
+  answer_from_file(ledgers_.audit(), call, [query = query_in(call)](LedgerFile& file) {
     AuditPage page = search_trail(file, query);
     Json answer{{"entries", std::move(page.entries)}};
     if (const auto& next = page.next) {
@@ -139,9 +143,7 @@ void LedgerRoutes::take_stretch(const Call& call) {
   if (!stretch || !is_plausible(*stretch)) {
     throw InputError("the body must be what a GET of a life gave");
   }
-  if (ledger.archive().is_behind()) {
-    throw HttpError(HttpStatus::too_many_requests, "the disk is busy; try again shortly", 1s);
-  }
+  if (ledger.archive().is_behind()) throw disk_is_busy();
   if (!ledger.take(std::move(*stretch))) {
     throw HttpError(HttpStatus::conflict, "earlier entries of this life are missing");
   }
@@ -152,8 +154,8 @@ void LedgerRoutes::take_stretch(const Call& call) {
 Ledger& LedgerRoutes::ledger_in(const Call& call) {
   require_site_token(call);
   const std::string& name = call.path.at("ledger");
-  if (name == "accounts") return ledgers_.accounts;
-  if (name == "audit") return ledgers_.audit;
+  if (name == "accounts") return ledgers_.accounts();
+  if (name == "audit") return ledgers_.audit();
   throw HttpError(HttpStatus::not_found, "the ledgers are accounts and audit");
 }
 

@@ -1,23 +1,14 @@
 // The ledgers from outside: who shares them, the audit trail, and copies for backups.
 #pragma once
 
-#include <array>
-
 #include "gateway/http/router.hpp"
+#include "gateway/ledger/ledgers.hpp"
 
 namespace tidal::gateway {
 
 class LedgerRoutes {
  public:
-  struct Ledgers {
-    Ledger& accounts;
-    Ledger& audit;
-    Ledger& keys;
-
-    [[nodiscard]] std::array<Ledger*, 3> all() const { return {&accounts, &audit, &keys}; }
-  };
-
-  LedgerRoutes(Router& router, Ledgers ledgers, std::span<const GatewayConfig> gateways,
+  LedgerRoutes(Router& router, Ledgers& ledgers, std::span<const GatewayConfig> gateways,
                std::uint16_t own_index);
 
  private:
@@ -29,7 +20,7 @@ class LedgerRoutes {
 
   Ledger& ledger_in(const Call& call);
 
-  Ledgers ledgers_;
+  Ledgers& ledgers_;
   std::span<const GatewayConfig> gateways_;
   std::uint16_t own_index_;
 };

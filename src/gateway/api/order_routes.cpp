@@ -52,11 +52,11 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
   if (idempotency_.is_misused(*keyed)) {
     const char* why = "this Idempotency-Key was used for another request; make a new one for each";
     respond(problem_response(HttpStatus::unprocessable_content, why));
-    conclude({"refused", why});
+    conclude({DeedOutcome::refused, why});
   } else if (const std::optional<HttpResponse> answer = idempotency_.earlier_answer(*keyed)) {
     respond(*answer);
-    conclude({"done", "a repeat of request " + to_text(id_for(keyed->key, keyed->body)) +
-                          ": answered as before, and not applied again"});
+    conclude({DeedOutcome::done, "a repeat of request " + to_text(id_for(keyed->key, keyed->body)) +
+                                     ": answered as before, and not applied again"});
   } else {
     idempotency_.submit(*keyed, submission, done);
   }

@@ -3,7 +3,7 @@
 
 #include "gateway/core/gateway.hpp"
 #include "gateway/http/router.hpp"
-#include "gateway/metrics/metrics.hpp"
+#include "gateway/metrics/gateway_metrics.hpp"
 #include "gateway/orders/idempotency.hpp"
 
 namespace tidal::gateway {

@@ -13,6 +13,14 @@ Json identity(const std::string& name, Right right, const Credential* credential
   return answer;
 }
 
+void answer_with_session(const Account& account, const AccountChange& change,
+                         const std::string& secret, const Credential& session,
+                         LedgerReceipt receipt) {
+  Json answer = identity(account.name, account.right, &session);
+  answer["token"] = secret;
+  change.finish(receipt, HttpStatus::created, answer);
+}
+
 }  // namespace
 
 SessionRoutes::SessionRoutes(Router& router, Credentials& credentials, Passwords& passwords)
@@ -29,15 +37,12 @@ void SessionRoutes::log_in(const Call& call) {
   const std::string name = take_name(fields);
   const std::string password = take_password(fields);
   fields.expect_no_more();
-  prove(call, "login", name, password, [this](const Account& account, const AccountChange& change) {
-    credentials_.open_session(
-        account, [account, change](const std::string& secret, const Credential& session,
-                                   LedgerReceipt receipt) {
-          Json answer = identity(account.name, account.right, &session);
-          answer["token"] = secret;
-          change.finish(receipt, HttpStatus::created, answer);
-        });
-  });
+
+  const auto open = [this](const Account& account, const AccountChange& change) {
+    credentials_.open_session(account, std::bind_front(answer_with_session, account, change));
+  };
+  prove(call, "login", {name, password, call.request.from, call.now}, HttpStatus::unauthorized,
+        open);
 }
 
 void SessionRoutes::get_identity(const Call& call) const {
@@ -62,51 +67,38 @@ void SessionRoutes::change_password(const Call& call) {
 
   const auto set = [this, session = session_of(call).id](
                        const Account& account, const AccountChange& change, const auto& hash) {
-    // An engineer may have taken the account back meanwhile.
+    // While the password was being hashed, an engineer may have reset it or removed the account.
     if (credentials_.credential(session) == nullptr) {
       return change.refuse(HttpStatus::unauthorized, "the session has ended");
     }
     credentials_.change_account(account, {}, hash, session, change.when_settled());
   };
-  prove(call, "password.change", call.caller.name, password,
+  // A wrong password gets 403 here, as 401 would say that the session is over.
+  prove(call, "password.change", {call.caller.name, password, call.request.from, call.now},
+        HttpStatus::forbidden,
         [this, chosen, set](const Account& account, const AccountChange& change) {
           passwords_.hash(*chosen, std::bind_front(set, account, change), change.when_failed());
         });
 }
 
-void SessionRoutes::prove(const Call& call, const char* action, const std::string& name,
-                          const std::string& password, Proven proven) {
+void SessionRoutes::prove(const Call& call, const char* action, const LoginAttempt& attempt,
+                          HttpStatus refusal, Proven proven) {
   require_current(credentials_);
-  const std::string& from = call.request.from;
-  const std::string name_from = name + '@' + from;
-  require_no_wait(
-      std::max({guesses_at_name_.wait(name_from, call.now), guesses_at_any_.wait(from, call.now),
-                successes_.wait(name, call.now)}));
+  require_no_wait(logins_.wait(attempt));
   require_room(passwords_);
-  guesses_at_name_.take(name_from, call.now);  // in advance, or many could be made at once
-  guesses_at_any_.take(from, call.now);
+  logins_.count(attempt);
 
-  const Account* known = credentials_.account_named(name);
-  const std::string hash = known != nullptr ? known->password_hash : "";
-  // One who is logged in gets 403 for a wrong password, as 401 would say that the session is over.
-  const HttpStatus refusal = call.request.target.starts_with("/api/v1/session/")
-                                 ? HttpStatus::forbidden
-                                 : HttpStatus::unauthorized;
-  const auto judge = [=, this, now = call.now](const AccountChange& change, bool matches) {
-    const Account* account = credentials_.account_named(name);
-    if (!matches || account == nullptr || account->password_hash != hash) {
-      return change.refuse(refusal, "wrong name or password");
-    }
-    guesses_at_name_.give_back(name_from);
-    guesses_at_any_.give_back(from);
-    successes_.take(name, now);
+  const auto judged = [refusal, proven = std::move(proven)](const AccountChange& change,
+                                                            const Account* account) {
+    if (account == nullptr) return change.refuse(refusal, "wrong name or password");
     proven(*account, change);
   };
   // What is no account's name may be a password in the wrong box, so it is not written down.
-  AccountChange::begin(call, {.action = action, .who = known != nullptr ? name : "a stranger"},
-                       [=, this](const AccountChange& change) {
-                         passwords_.verify(password, hash, std::bind_front(judge, change),
-                                           change.when_failed());
+  const bool is_known = credentials_.account_named(attempt.name) != nullptr;
+  AccountChange::begin(call, {.action = action, .who = is_known ? attempt.name : "a stranger"},
+                       [this, attempt, judged](const AccountChange& change) {
+                         logins_.judge(attempt, std::bind_front(judged, change),
+                                       change.when_failed());
                        });
 }
 

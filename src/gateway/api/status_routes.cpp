@@ -1,6 +1,7 @@
 #include "gateway/api/status_routes.hpp"
 
 #include "gateway/json/status.hpp"
+#include "schedule/config/describe.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -9,12 +10,16 @@ constexpr Duration status_lifetime = 50ms;  // half a report period
 
 }  // namespace
 
-StatusRoutes::StatusRoutes(Router& router, const ArrayView& array, std::span<const UnitPlan> units)
-    : array_(array), units_(units) {
+StatusRoutes::StatusRoutes(Router& router, const ArrayView& array, Watch& watch)
+    : array_(array), watch_(watch) {
   router.add("GET", "/api/v1/cycles", Right::view, &StatusRoutes::get_cycles, this);
   router.add("GET", "/api/v1/summary", Right::view, &StatusRoutes::get_summary, this);
   router.add("GET", "/api/v1/status", Right::view, &StatusRoutes::get_status, this);
   router.add("GET", "/api/v1/turbines/{turbine}", Right::view, &StatusRoutes::get_turbine, this);
+  router.add("GET", "/api/v1/cluster", Right::view, &StatusRoutes::get_cluster, this);
+  router.add("GET", "/api/v1/stream", Right::view, &StatusRoutes::get_stream, this);
+  router.add_fixed("/api/v1/schedule", Right::view,
+                   json_response(describe_in_json(watch.schedule())));
 }
 
 void StatusRoutes::get_cycles(const Call& call) const {
@@ -37,8 +42,15 @@ void StatusRoutes::get_status(const Call& call) {
 }
 
 void StatusRoutes::get_turbine(const Call& call) const {
-  const auto turbine = static_cast<TurbineId>(call.index("turbine", units_.size()));
-  call.respond(json_response(turbine_json(array_, turbine, units_[turbine], call.now)));
+  const auto turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
+  const UnitPlan& plan = watch_.schedule().units[turbine];
+  call.respond(json_response(turbine_json(array_, turbine, plan, call.now)));
 }
+
+void StatusRoutes::get_cluster(const Call& call) const {
+  call.respond(json_response(watch_.cluster_json()));
+}
+
+void StatusRoutes::get_stream(const Call& call) { call.respond(stream_response(watch_.stream())); }
 
 }  // namespace tidal::gateway

@@ -3,26 +3,29 @@
 
 #include "gateway/core/array_view.hpp"
 #include "gateway/http/router.hpp"
-#include "schedule/schedule.hpp"
+#include "gateway/watch/watch.hpp"
 
 namespace tidal::gateway {
 
 class StatusRoutes {
  public:
-  StatusRoutes(Router& router, const ArrayView& array, std::span<const UnitPlan> units);
+  StatusRoutes(Router& router, const ArrayView& array, Watch& watch);
 
  private:
   void get_cycles(const Call& call) const;
   void get_summary(const Call& call) const;
   void get_status(const Call& call);
   void get_turbine(const Call& call) const;
+  void get_cluster(const Call& call) const;
+  void get_stream(const Call& call);
 
   const ArrayView& array_;
-  std::span<const UnitPlan> units_;
+  Watch& watch_;
+
   // The last answer to /status, which all readers share until it is old or a setpoint changes.
   HttpResponse status_;
   LocalTime status_written_;
-  std::uint64_t status_editions_ = 0;  // heard by then
+  std::uint64_t status_editions_ = 0;  // ArrayView::editions_heard at that time
 };
 
 }  // namespace tidal::gateway

@@ -1,1 +1,1 @@
-tidal_library(gateway_history tidal_gateway_watch tidal_gateway_storage)
+tidal_library(gateway_history tidal_gateway_survey tidal_gateway_storage)

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "gateway/history/trends.hpp"
-#include "gateway/watch/survey.hpp"
+#include "gateway/survey/survey.hpp"
 
 namespace tidal::gateway {
 

@@ -1,7 +1,6 @@
 #include "gateway/http/router.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
 
@@ -11,6 +10,7 @@ namespace tidal::gateway {
 namespace {
 
 constexpr Duration readers_check_period = 100ms;
+constexpr std::size_t longest_noted_path = 100;
 
 std::string secret_in(std::string_view authorization) {
   constexpr std::string_view scheme = "Bearer ";
@@ -28,8 +28,13 @@ std::string action_of(const Route& route) {
   return boost::join(words, ".");
 }
 
-// To a browser that asks what it may send, the headers of every response are the answer.
-HttpResponse response_to_other_method(std::string_view method, const std::string& allowed) {
+// A browser asks with OPTIONS what it may send. The headers that Origins adds are the answer.
+HttpResponse response_to_other_method(std::string_view method,
+                                      std::span<const Route* const> routes) {
+  std::string allowed;
+  for (const Route* route : routes) {
+    allowed += fmt::format("{}{}", allowed.empty() ? "" : ", ", route->method);
+  }
   HttpResponse response = method == "OPTIONS"
                               ? json_response("{}")
                               : problem_response(HttpStatus::method_not_allowed, "use " + allowed);
@@ -80,30 +85,38 @@ void Router::handle(const HttpRequest& request, const Respond& respond) {
 void Router::dispatch(Call& call, Exchange& exchange) {
   const HttpRequest& request = call.request;
   const std::string_view path = path_of(request.target);
-  std::vector<std::string> allowed;
+  std::vector<const Route*> other_methods;
   for (const Route& route : routes_) {
     auto parameters = match(route.path, path);
     if (!parameters) continue;
-    exchange.least = allowed.empty() ? route.least : std::min(exchange.least, route.least);
-    allowed.emplace_back(route.method);
-    if (route.method != request.method) continue;
-    exchange.least = route.least;
-    if (route.method != "GET") {
-      exchange.unaudited = {.action = action_of(route),
-                            .subject = fmt::format("{} {}", route.method, path.substr(0, 100)),
-                            .who = call.caller.name.empty() ? "a stranger" : call.caller.name,
-                            .from = exchange.from};
+    if (route.method == request.method) {
+      call.path = std::move(*parameters);
+      return let_in(route, call, exchange);
     }
-    origins_.admit(request);
-    authorize(exchange);
-    call.path = std::move(*parameters);
-    call.query = query_of(request.target);
-    return route.serve(call);
+    other_methods.push_back(&route);
   }
   origins_.admit(request);
-  if (allowed.empty()) throw HttpError(HttpStatus::not_found, "/openapi.json lists the paths");
+  if (other_methods.empty())
+    throw HttpError(HttpStatus::not_found, "/openapi.json lists the paths");
+  exchange.least = std::ranges::min(other_methods, {}, &Route::least)->least;
   if (request.method != "OPTIONS") authorize(exchange);
-  call.respond(response_to_other_method(request.method, boost::join(allowed, ", ")));
+  call.respond(response_to_other_method(request.method, other_methods));
+}
+
+void Router::let_in(const Route& route, Call& call, Exchange& exchange) {
+  const HttpRequest& request = call.request;
+  exchange.least = route.least;
+  if (route.method != "GET") {
+    const std::string_view path = path_of(request.target).substr(0, longest_noted_path);
+    exchange.unaudited = {.action = action_of(route),
+                          .subject = fmt::format("{} {}", route.method, path),
+                          .who = call.caller.name.empty() ? "a stranger" : call.caller.name,
+                          .from = exchange.from};
+  }
+  origins_.admit(request);
+  authorize(exchange);
+  call.query = query_of(request.target);
+  route.serve(call);
 }
 
 void Router::authorize(const Exchange& exchange) const {
@@ -131,9 +144,10 @@ void Router::answer(Exchange& exchange, HttpResponse response) {
 }
 
 void Router::note(const Deed& deed, const HttpResponse& response) {
-  if (response.status < HttpStatus::bad_request) return trail_.note(deed, {"done"});
+  if (response.status < HttpStatus::bad_request) return trail_.note(deed, {DeedOutcome::done});
   std::string detail = detail_of(*response.body);
-  if (response.status == HttpStatus::gateway_timeout) return trail_.note(deed, {"unknown", detail});
+  if (response.status == HttpStatus::gateway_timeout)
+    return trail_.note(deed, {DeedOutcome::unknown, detail});
 
   const LocalTime now = loop_.now();
   if (!refusals_by_caller_.try_take(deed.who + deed.from, now) ||
@@ -145,7 +159,7 @@ void Router::note(const Deed& deed, const HttpResponse& response) {
     detail += fmt::format(" ({} refusals before this one came too fast to be noted)",
                           std::exchange(refusals_unnoted_, 0));
   }
-  trail_.note(deed, {"refused", detail});
+  trail_.note(deed, {DeedOutcome::refused, detail});
 }
 
 void Router::advance() {

@@ -55,9 +55,10 @@ class Router {
     Caller caller;
     std::string from;
     Right least = Right::none;
-    std::optional<Deed> unaudited;
+    std::optional<Deed> unaudited;  // what to note, unless the route audits the call itself
   };
 
+  // One who has a stream open.
   struct Reader {
     std::weak_ptr<Subscription> events;
     std::string secret;
@@ -65,6 +66,7 @@ class Router {
   };
 
   void dispatch(Call& call, Exchange& exchange);
+  void let_in(const Route& route, Call& call, Exchange& exchange);
   void authorize(const Exchange& exchange) const;
   void answer(Exchange& exchange, HttpResponse response);
   void note(const Deed& deed, const HttpResponse& response);

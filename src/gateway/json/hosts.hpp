@@ -1,4 +1,4 @@
-// The array as one who maintains it sees it: by host and by build. And what came of a drain.
+// The array as one who maintains it sees it: by host and by build.
 #pragma once
 
 #include <optional>
@@ -6,9 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "gateway/core/drainer.hpp"
-#include "gateway/json/results.hpp"
 #include "schedule/schedule.hpp"
+#include "wire/build.hpp"
 
 namespace tidal::gateway {
 
@@ -43,23 +42,10 @@ struct Fleet {
 };
 
 std::string text_of(Hash fingerprint);
-
-// As the running program, gateway number `gateway`, sees it.
-Fleet fleet_of(const ArrayView& array, const Schedule& schedule, std::uint16_t gateway,
-               LocalTime now);
+BuildFacts facts_of(const Build& build);
 
 std::string to_json(const Fleet& fleet);
 std::optional<Fleet> fleet_from(std::string_view json);
 std::optional<BuildFacts> build_from(std::string_view json);
-
-struct DrainAnswer {
-  HttpStatus status = HttpStatus::ok;
-  std::string outcome;
-  std::string detail;
-  std::string json;
-};
-
-DrainAnswer answer_for(const DrainResult& result, HostId host, bool draining,
-                       const Schedule& schedule);
 
 }  // namespace tidal::gateway

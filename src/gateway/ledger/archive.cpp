@@ -7,7 +7,7 @@
 namespace tidal::gateway {
 namespace {
 
-// Controllers may share the disk, and their syncs are the ones that operators wait for.
+// Writes are gathered, because controllers may share the disk, and operators wait for their syncs.
 constexpr Duration write_period = 20ms;
 constexpr Duration retry_period = 1s;
 constexpr Duration prune_period = 1s;

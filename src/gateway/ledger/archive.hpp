@@ -14,8 +14,8 @@ namespace tidal::gateway {
 
 struct Retention {
   std::int64_t most_bytes = INT64_MAX;
-  Duration
-      grace{};  // nothing expires for this long after a start, when the wall clock may be wrong
+  // Nothing expires for this long after a start, when the wall clock may be wrong.
+  Duration grace{};
 };
 
 class Archive {
@@ -49,7 +49,7 @@ class Archive {
   }
 
   [[nodiscard]] const Watermarks& synced() const { return synced_; }
-  // They are synced, to a file that has been read through and found sound.
+  // Whether all of these are synced, to a file that has been read through and found sound.
   [[nodiscard]] bool holds(const Watermarks& marks) const;
   [[nodiscard]] bool is_failing() const;
   [[nodiscard]] bool is_behind() const;  // so it should be sent only what cannot wait
@@ -90,7 +90,8 @@ class Archive {
   std::vector<Stretch> unwritten_;
   std::size_t unwritten_bytes_ = 0;
   std::size_t dropped_ = 0;
-  std::vector<std::function<void()>> reads_;  // that wait for those to be handed to the worker
+  std::vector<std::function<void()>>
+      reads_;  // which wait until `unwritten_` has gone to the worker
   std::optional<LocalTime> working_since_;
   LocalTime next_write_;
   LocalTime next_prune_;

@@ -2,12 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "record/names.hpp"
+
 namespace tidal::gateway {
 namespace {
 
 using Json = nlohmann::json;
 
 constexpr Duration longest_wait = 5ms;
+
+std::string_view name_of(DeedOutcome outcome) {
+  return name_among(outcome, "begun", "saved", "done", "refused", "unknown");
+}
 
 void put_unless_empty(Json& body, const char* field, Json value) {
   const bool is_empty = value.is_string() ? value.get_ref<std::string&>().empty() : value.empty();
@@ -20,14 +26,14 @@ AuditTrail::AuditTrail(Loop& loop, Ledger& ledger, std::uint16_t gateway,
                        std::function<Cycle()> cycle)
     : loop_(loop), ledger_(ledger), gateway_(gateway), cycle_(std::move(cycle)) {
   // Where there may be a hole in the trail, this marks it.
-  note({.action = "gateway.start", .who = "the gateway"}, {"done"});
+  note({.action = "gateway.start", .who = "the gateway"}, {DeedOutcome::done});
 }
 
 void AuditTrail::perform(const Deed& deed, const Act& act) {
-  const Ledger::Place place = ledger_.append("deed", body_of(deed, {"begun"}), for_ever);
+  const Ledger::Place place = ledger_.append("deed", body_of(deed, {DeedOutcome::begun}), for_ever);
   pending_.push_back({place, loop_.now() + longest_wait, act});
   if (!deed.is_stop) return;
-  ledger_.advance();  // so that word of it leaves ahead of it
+  ledger_.advance();  // so that its entry leaves for the other gateways before it does
   while (!pending_.empty()) act_on_first();
 }
 
@@ -42,9 +48,10 @@ void AuditTrail::advance() {
   }
   if (const std::size_t dropped = ledger_.archive().take_dropped()) {
     note({.action = "audit.overflow", .who = "the gateway"},
-         {"done", fmt::format("its disk took none of {} entries; they are lost unless another "
-                              "gateway was in touch",
-                              dropped)});
+         {DeedOutcome::done,
+          fmt::format("its disk took none of {} entries; they are lost unless another "
+                      "gateway was in touch",
+                      dropped)});
   }
 }
 
@@ -57,7 +64,7 @@ void AuditTrail::act_on_first() {
 }
 
 Json AuditTrail::body_of(const Conclusion& conclusion) const {
-  Json body{{"outcome", conclusion.outcome}};
+  Json body{{"outcome", name_of(conclusion.outcome)}};
   const Cycle cycle = conclusion.cycle == Cycle{} ? cycle_() : conclusion.cycle;
   if (cycle != Cycle{}) body["cycle"] = cycle.value;
   put_unless_empty(body, "detail", conclusion.detail);

@@ -18,16 +18,25 @@ struct Deed {
   std::string subject;  // what else it was done to, like "host 7"
   nlohmann::json before;
   nlohmann::json after;
-  bool is_stop = false;  // and so may wait for nothing
+  bool is_stop = false;  // a stop is done at once, without waiting for the ledger
   std::string who;       // Call::audit fills in these two
   std::string from;      // a network address
 };
 
+enum class DeedOutcome : std::uint8_t {
+  begun,    // and not yet concluded
+  saved,    // done, and on two disks
+  done,     // with no promise about disks
+  refused,  // in whole or in part
+  unknown,
+  last = unknown,
+};
+
 struct Conclusion {
-  std::string outcome;  // "saved", "done", "refused" or "unknown"
+  DeedOutcome outcome = DeedOutcome::begun;
   std::string detail;
   Cycle cycle;              // from which it holds; zero for the array's present one
-  nlohmann::json before;    // if that was not known until now
+  nlohmann::json before;    // replaces that of the deed, if it was not known until now
   Ledger::Settled settled;  // for one who waits until the whole entry is saved
 };
 

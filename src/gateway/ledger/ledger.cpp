@@ -1,13 +1,13 @@
 #include "gateway/ledger/ledger.hpp"
 
-#include "os/entropy.hpp"
+#include "gateway/json/parsed.hpp"
 
 namespace tidal::gateway {
 namespace {
 
-constexpr std::size_t recent_rows = 1'024;
-
-Life draw_life() { return static_cast<Life>(os::random_bits() >> 12U); }
+bool has(const Watermarks& marks, Ledger::Place place) {
+  return marks.include(place.stamp.life, place.number);
+}
 
 }  // namespace
 
@@ -21,13 +21,15 @@ nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt) {
 Ledger::Ledger(Loop& loop, LedgerSetup setup)
     : loop_(loop),
       setup_(std::move(setup)),
-      life_(draw_life()),
-      doubted_(loop.now()),
-      advanced_(loop.now()),
-      archive_(loop, setup_.file, setup_.retention, std::bind_front(&Ledger::on_opened, this)) {
+      archive_(loop, setup_.file, setup_.retention, std::bind_front(&Ledger::on_opened, this)) {}
+
+std::vector<Correspondent> Ledger::correspondents() {
+  const Correspondent::Home home{setup_.gateway, loop_, setup_.courier, diary_, archive_};
+  std::vector<Correspondent> others;
   for (std::uint16_t gateway = 0; gateway < setup_.gateways; ++gateway) {
-    if (gateway != setup_.gateway) others_.push_back({gateway});
+    if (gateway != setup_.gateway) others.emplace_back(gateway, home);
   }
+  return others;
 }
 
 void Ledger::follow(std::string kind, Fold fold) {
@@ -42,7 +44,7 @@ Ledger::Place Ledger::append(std::string kind, const nlohmann::json& body, Durat
   const UtcTime at = loop_.utc();
   const std::int64_t tick =
       std::max(last_tick_ + 1, std::chrono::microseconds{at.time_since_epoch()}.count());
-  const Place place = write({{tick, life_}, at}, std::move(kind), body, keep);
+  const Place place = write({{tick}, at}, std::move(kind), body, keep);
   if (settled) waiters_.push_back({place, loop_.now() + patience, std::move(settled)});
   return place;
 }
@@ -55,14 +57,16 @@ void Ledger::annex(Place earlier, std::string kind, const nlohmann::json& body, 
 
 Ledger::Place Ledger::write(Place place, std::string kind, const nlohmann::json& body,
                             Duration keep) {
-  place.number = ++last_number_;
   const UtcTime expires = place.at + std::chrono::ceil<UtcTime::duration>(keep);
-  recent_.push_back({place.number, place.stamp.tick, place.at.time_since_epoch().count(),
-                     expires.time_since_epoch().count(), std::move(kind),
-                     body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)});
-  if (recent_.size() > recent_rows) recent_.pop_front();
-  take({life_, place.number - 1, place.number, {recent_.back()}});
-  place.stamp.life = life_;  // an annex may be of a later life than its entry
+  Stretch stretch =
+      diary_.add({.tick = place.stamp.tick,
+                  .utc_ms = milliseconds_of(place.at),
+                  .expires_utc_ms = milliseconds_of(expires),
+                  .kind = std::move(kind),
+                  .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)});
+  place.stamp.life = stretch.life;  // an annex may be of a later life than its entry
+  place.number = stretch.through;
+  take(std::move(stretch));
   return place;
 }
 
@@ -89,73 +93,99 @@ void Ledger::fold(Life life, const LedgerRow& row) try {
 }
 
 void Ledger::on_opened(const Archive::Contents& contents) {
-  if (contents.marks.of(life_) < last_number_) {  // nothing can follow the gap, so go on as another
-    strays_.push_back(
-        {life_, recent_.front().number - 1, last_number_, {recent_.begin(), recent_.end()}});
-    life_ = draw_life();
-    last_number_ = 0;
-    recent_.clear();
+  // If the file has lost entries of this life, no more can follow them. So another life begins.
+  if (!contents.marks.include(diary_.life(), diary_.last_number())) {
+    strays_.push_back(std::exchange(diary_, Diary{}).all_at_hand());
   }
   held_ = contents.marks;
-  held_on_catching_up_ = {};
   last_tick_ = std::max(last_tick_, contents.last_tick);
-  has_opened_ = true;
-  was_current_ = false;
+  standing_.start_over();
   for (const Stretch& stretch : contents.stretches) {
     for (const LedgerRow& row : stretch.rows) fold(stretch.life, row);
   }
-  doubt();
 }
 
 void Ledger::advance() {
-  if (was_paused()) doubt();
-  advanced_ = loop_.now();
+  standing_.notice_pause();
   std::erase_if(strays_, [&](const Stretch& stray) {
-    return stray.after <= held_.of(stray.life) && take(stray);
+    return held_.include(stray.life, stray.after) && take(stray);
   });
-  archive_.advance(std::ranges::none_of(others_, &Correspondent::is_in_touch));
-  if (is_ready()) {
-    for (Correspondent& other : others_) make_offer(other);
-    judge_currency();
+  archive_.advance(/*in_a_hurry=*/std::ranges::none_of(others_, &Correspondent::is_in_touch));
+  if (standing_.is_ready()) {
+    for (Correspondent& other : others_) other.advance(/*awaits_sync=*/!waiters_.empty());
+    standing_.judge(held_);
   }
-  if (!waiters_.empty()) settle();
+  settle();
+}
+
+std::string Ledger::answer(std::string_view message) {
+  std::optional<LedgerOffer> offer = parsed<LedgerOffer>(message);
+  if (!offer || !standing_.is_ready()) return {};
+  const auto sender = std::ranges::find(others_, offer->from, &Correspondent::gateway);
+  if (sender == others_.end()) return {};
+  sender->hear_from();
+
+  LedgerProgress progress{.is_current = standing_.is_current(), .is_behind = archive_.is_behind()};
+  for (Stretch& stretch : offer->stretches) {
+    const Life life = stretch.life;
+    take(std::move(stretch));
+    progress.held.by_life[life] = held_.of(life);
+    progress.synced.by_life[life] = archive_.synced().of(life);
+  }
+  if (offer->is_survey) {
+    progress.held = held_;
+    progress.synced = archive_.synced();
+  }
+  return nlohmann::json(progress).dump();
+}
+
+void Ledger::take_stock_now() {
+  for (Correspondent& other : others_) other.take_stock_now();
 }
 
 void Ledger::settle() {
   for (Waiter& waiter : std::exchange(waiters_, {})) {
-    const auto reached = [&](const Watermarks& marks) {
-      return marks.of(waiter.place.stamp.life) >= waiter.place.number;
-    };
-    LedgerReceipt receipt{.copies = reached(archive_.synced()) ? 1 : 0, .everywhere = true};
-    bool more_may_sync = receipt.copies == 0 && !archive_.is_failing();
-    bool is_on_its_way = false;
-    for (const Correspondent& other : others_) {
-      receipt.copies += reached(other.progress.synced) ? 1 : 0;
-      receipt.everywhere &= reached(other.progress.held);
-      more_may_sync |= other.is_in_touch && !reached(other.progress.synced);
-      is_on_its_way |= other.is_in_touch && !reached(other.progress.held);
-    }
-    receipt.saved = receipt.copies >= std::min<int>(2, setup_.gateways);
-    if (loop_.now() >= waiter.deadline || (!is_on_its_way && (receipt.saved || !more_may_sync))) {
-      waiter.settled(receipt);
-    } else {
+    const LedgerReceipt receipt = receipt_for(waiter.place);
+    if (loop_.now() < waiter.deadline && is_worth_waiting(waiter.place, receipt)) {
       waiters_.push_back(std::move(waiter));
+    } else {
+      waiter.settled(receipt);
     }
   }
 }
 
-bool Ledger::outlives_us(Place place) const {
-  const auto reached = [&](const Watermarks& marks) {
-    return marks.of(place.stamp.life) >= place.number;
+LedgerReceipt Ledger::receipt_for(Place place) const {
+  LedgerReceipt receipt{.copies = has(archive_.synced(), place) ? 1 : 0, .everywhere = true};
+  for (const Correspondent& other : others_) {
+    receipt.copies += has(other.progress().synced, place) ? 1 : 0;
+    receipt.everywhere &= has(other.progress().held, place);
+  }
+  receipt.saved = receipt.copies >= std::min<int>(2, setup_.gateways);
+  return receipt;
+}
+
+// Whether a gateway in touch has yet to get the entry, or a disk that is needed may yet sync it.
+bool Ledger::is_worth_waiting(Place place, LedgerReceipt receipt) const {
+  const auto is_lacking_from = [&](Watermarks LedgerProgress::*marks) {
+    return std::ranges::any_of(others_, [&](const Correspondent& other) {
+      return other.is_in_touch() && !has(other.progress().*marks, place);
+    });
   };
-  return reached(archive_.synced()) || std::ranges::any_of(others_, [&](const auto& other) {
-           return reached(other.progress.held);
+  const bool own_disk_may_sync = !has(archive_.synced(), place) && !archive_.is_failing();
+  return is_lacking_from(&LedgerProgress::held) ||
+         (!receipt.saved && (own_disk_may_sync || is_lacking_from(&LedgerProgress::synced)));
+}
+
+bool Ledger::outlives_us(Place place) const {
+  return has(archive_.synced(), place) ||
+         std::ranges::any_of(others_, [&](const Correspondent& other) {
+           return has(other.progress().held, place);
          });
 }
 
 bool Ledger::is_in_touch(std::uint16_t gateway) const {
   return std::ranges::none_of(others_, [&](const Correspondent& other) {
-    return other.gateway == gateway && !other.is_in_touch;
+    return other.gateway() == gateway && !other.is_in_touch();
   });
 }
 

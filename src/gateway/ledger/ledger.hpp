@@ -3,15 +3,11 @@
 // own. There is no vote, as two gateways have no majority and either must work alone. So whoever
 // folds entries into a state must get the same state from any order, and from repeats.
 //
-// A gateway cannot tell an old disk from a good one. Until it has caught up with the others it is
-// not `current`, and what it lacks might be a revocation. Until that is on a sound disk too, it is
-// not `whole`, and is no second copy.
+// An entry is numbered by the Diary, saved by the Archive, and offered to each Correspondent. The
+// Standing says whether this copy may lack any.
 #pragma once
 
-#include <deque>
-
-#include "gateway/ledger/archive.hpp"
-#include "gateway/ledger/correspondent.hpp"
+#include "gateway/ledger/standing.hpp"
 
 namespace tidal::gateway {
 
@@ -41,12 +37,6 @@ struct LedgerReceipt {
 // Adds "outcome" ("saved", "one_copy" or "memory_only") and "copies" to an answer.
 nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt);
 
-// Takes a message to another gateway's Ledger::answer. Later, and within `courier_patience`, it
-// brings the reply, or an empty one.
-using Courier = std::function<void(std::uint16_t gateway, std::string message,
-                                   std::function<void(const std::string&)> replied)>;
-inline constexpr Duration courier_patience = 1s;
-
 // Entries expire by wall clocks, which can be years wrong. What must not be lost is kept this long.
 inline constexpr Duration for_ever = horizon;
 
@@ -65,7 +55,7 @@ class Ledger {
 
   static constexpr Duration usual_patience = 2 * courier_patience;
 
-  // Of an entry that this gateway wrote.
+  // Where an entry that this gateway wrote stands in the ledger.
   struct Place {
     LedgerStamp stamp;
     UtcTime at;
@@ -97,24 +87,17 @@ class Ledger {
   // The reply to another gateway's message; empty if there can be none.
   std::string answer(std::string_view message);
 
-  [[nodiscard]] bool is_current() const;
-  void assume_current() { is_current_ = was_current_ = true; }  // on an engineer's word
+  // Asks every other gateway what it holds, and so brings Standing::caught_up_at up to date.
+  void take_stock_now();
 
-  // It is not current, and has yet to ask the others or to take what they have.
-  [[nodiscard]] bool is_catching_up() const;
-
-  // It is current, and its file has all that the others had when it last met them again.
-  [[nodiscard]] bool is_whole() const;
-
-  // We hold all that any other gateway had written by then. `survey_now` brings it up to date.
-  [[nodiscard]] std::optional<LocalTime> caught_up_at() const;
-  void survey_now();
-
+  // This gateway is always in touch with itself.
   [[nodiscard]] bool is_in_touch(std::uint16_t gateway) const;
 
   // Whether a disk or another gateway has it.
   [[nodiscard]] bool outlives_us(Place place) const;
 
+  [[nodiscard]] std::uint16_t gateways() const { return setup_.gateways; }
+  [[nodiscard]] Standing& standing() { return standing_; }
   [[nodiscard]] Archive& archive() { return archive_; }
 
  private:
@@ -124,40 +107,25 @@ class Ledger {
     Settled settled;
   };
 
+  std::vector<Correspondent> correspondents();
   Place write(Place place, std::string kind, const nlohmann::json& body, Duration keep);
   void fold(Life life, const LedgerRow& row);
   void on_opened(const Archive::Contents& contents);
   void settle();
-
-  // In exchange.cpp.
-  void make_offer(Correspondent& other);
-  void hear(Correspondent& other, bool was_survey, const std::string& reply);
-  void read_backlog(Correspondent& other);
-  [[nodiscard]] Stretch news_for(const Correspondent& other) const;
-  void doubt();
-  void judge_currency();
-  [[nodiscard]] bool was_paused() const;
-  [[nodiscard]] bool is_ready() const { return has_opened_ || archive_.is_failing(); }
+  [[nodiscard]] LedgerReceipt receipt_for(Place place) const;
+  [[nodiscard]] bool is_worth_waiting(Place place, LedgerReceipt receipt) const;
 
   Loop& loop_;
   LedgerSetup setup_;
   std::map<std::string, Fold> folds_;
-  Life life_;
-  std::int64_t last_number_ = 0;
+  Diary diary_;
   std::int64_t last_tick_ = 0;
   Watermarks held_;
-  std::deque<LedgerRow> recent_;  // this life's last entries, to offer without reading the disk
-  std::vector<Stretch> strays_;   // those of earlier lives, until what precedes them is back
+  std::vector<Stretch> strays_;  // the ends of earlier diaries, until what precedes them is back
   std::vector<Waiter> waiters_;
-  std::vector<Correspondent> others_;
-
-  bool has_opened_ = false;
-  bool is_current_ = false;
-  bool was_current_ = false;  // and has lost nothing since
-  Watermarks held_on_catching_up_;
-  LocalTime doubted_;
-  LocalTime advanced_;
   Archive archive_;
+  std::vector<Correspondent> others_ = correspondents();
+  Standing standing_{loop_, others_, archive_};
 };
 
 }  // namespace tidal::gateway

@@ -13,7 +13,10 @@
 
 namespace tidal::gateway {
 
-using Life = std::int64_t;  // random, and small enough for any JSON reader
+// Whole numbers of this many bits survive any JSON reader.
+inline constexpr unsigned exact_json_bits = 52;
+
+using Life = std::int64_t;  // drawn at random
 
 struct LedgerRow {
   std::int64_t number = 0;
@@ -33,12 +36,12 @@ struct Stretch {
   std::vector<LedgerRow> rows;
 };
 
-// Whether all its numbers are such that adding to them is safe.
+// Whether its numbers are small enough that counting on from them cannot overflow.
 inline bool is_plausible(const Stretch& stretch) {
   const auto is_within = [](std::int64_t value, unsigned bits) {
     return value >= 0 && value < std::int64_t{1} << bits;
   };
-  return is_within(stretch.after, 52) && is_within(stretch.through, 52) &&
+  return is_within(stretch.after, exact_json_bits) && is_within(stretch.through, exact_json_bits) &&
          std::ranges::all_of(stretch.rows, [&](const LedgerRow& row) {
            return row.number > stretch.after && row.number <= stretch.through &&
                   is_within(row.tick, 62) && is_within(row.utc_ms, 43);
@@ -59,6 +62,8 @@ struct Watermarks {
     return mark == by_life.end() ? 0 : mark->second;
   }
 
+  [[nodiscard]] bool include(Life life, std::int64_t number) const { return of(life) >= number; }
+
   // False, and no change, if the stretch has nothing new or would leave a gap.
   bool extend(const Stretch& stretch) {
     if (stretch.after > of(stretch.life) || stretch.through <= of(stretch.life)) return false;
@@ -68,7 +73,7 @@ struct Watermarks {
 
   [[nodiscard]] bool cover(const Watermarks& other) const {
     return std::ranges::all_of(other.by_life,
-                               [&](const auto& mark) { return of(mark.first) >= mark.second; });
+                               [&](const auto& mark) { return include(mark.first, mark.second); });
   }
 };
 

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "gateway/json/hosts.hpp"
+#include "gateway/json/problem.hpp"
 #include "gateway/terminal/terminal.hpp"
 
 namespace tidal::gateway {

@@ -1,1 +1,1 @@
-tidal_library(gateway_metrics tidal_gateway_watch tidal_gateway_http)
+tidal_library(gateway_metrics tidal_gateway_survey tidal_gateway_http)

@@ -13,7 +13,7 @@ bool is_order(const HttpRequest& request) {
   return request.method == "POST" && std::ranges::count(paths, path_of(request.target)) > 0;
 }
 
-// The others never reached a turbine, and would flatter the figures.
+// An order with any other status never reached a turbine, and timing it would flatter the figures.
 bool is_outcome(HttpStatus status) {
   return status == HttpStatus::ok || status == HttpStatus::conflict ||
          status == HttpStatus::gateway_timeout;

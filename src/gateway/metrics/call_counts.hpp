@@ -20,7 +20,7 @@ class CallCounts {
   void add_to(Exposition& out) const;
 
  private:
-  // The promised 40 ms is among them.
+  // The histogram's buckets. One ends at 40 ms, the target for saving a setpoint.
   static constexpr auto latency_bounds =
       std::to_array<Duration>({10ms, 20ms, 30ms, 40ms, 60ms, 100ms, 250ms, 500ms, 1s, 2500ms});
 

@@ -18,7 +18,7 @@ class Exposition {
     return *this;
   }
 
-  // The unary plus makes numbers of truths and bytes.
+  // The unary plus makes a bool or a byte print as a number.
   void value(auto number) { line("", +number); }
   void value(std::string_view label, const auto& labelled, auto number) {
     line(fmt::format("{{{}=\"{}\"}}", label, labelled), +number);

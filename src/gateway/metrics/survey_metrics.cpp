@@ -1,9 +1,55 @@
 #include "gateway/metrics/survey_metrics.hpp"
 
+#include <algorithm>
 #include <functional>
 #include <nlohmann/json.hpp>
 
+#include "gateway/json/names.hpp"
+
 namespace tidal::gateway {
+namespace {
+
+void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
+  const auto each = [&](std::string_view name, std::string_view help, auto figure) {
+    out.metric(name, help);
+    for (std::size_t id = 0; id < turbines.size(); ++id) {
+      if (turbines[id].is_measured()) out.value("turbine", id, figure(turbines[id].sample));
+    }
+  };
+  each("turbine_missed_cycles_total", "Cycles with no command, as the actuator counts them.",
+       [](const Sample& it) { return it.echo.missed_cycles; });
+  each("turbine_safe_stop", "Whether a safe stop is latched.",
+       [](const Sample& it) { return it.echo.latch.is_set(); });
+  each("turbine_power_watts", "Electrical power.",
+       [](const Sample& it) { return it.sensors.power_w; });
+
+  out.metric("turbines", "Turbines in each condition.");
+  for (int number = 0; number <= static_cast<int>(Condition::last); ++number) {
+    const auto condition = static_cast<Condition>(number);
+    out.value("condition", name_of(condition),
+              std::ranges::count(turbines, condition, &TurbineView::condition));
+  }
+  out.metric("units", "Turbines that are heard of, by how many whole replicas they have.");
+  for (int whole = 0; whole <= replicas_per_unit; ++whole) {
+    out.value("whole_replicas", whole, std::ranges::count_if(turbines, [&](const TurbineView& it) {
+                return it.condition != Condition::stale && it.whole_replicas == whole;
+              }));
+  }
+  out.metric("turbines_losing_records", "Turbines whose log of commands has a recent hole.")
+      .value(std::ranges::count_if(turbines, [](const TurbineView& it) {
+        return it.is_measured() && it.sample.echo.losing_records;
+      }));
+}
+
+void add_totals(Exposition& out, const Survey& survey) {
+  const Summary& summary = survey.summary;
+  out.metric("cycle_seconds", "The length of a cycle.").value(in_s(summary.cycle_length));
+  out.metric("whole_replicas", "Replicas that are full members of a deciding unit.")
+      .value(summary.whole_replicas);
+  out.metric("power_watts", "Power of the turbines with current measurements.")
+      .value(summary.power_w);
+  out.metric("power_limit_watts", "The sum of those turbines' limits.").value(survey.power_limit_w);
+}
 
 void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
   const auto each = [&](std::string_view name, std::string_view help, auto figure) {
@@ -31,6 +77,14 @@ void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
   for (std::size_t id = 0; id < hosts.size(); ++id) {
     if (const auto bound = hosts[id].clock_bound) out.value("host", id, in_s(*bound));
   }
+}
+
+}  // namespace
+
+void add_survey(Exposition& out, const Survey& survey) {
+  add_turbines(out, survey.turbines);
+  add_totals(out, survey);
+  add_hosts(out, survey.hosts);
 }
 
 void add_alarms(Exposition& out, const nlohmann::json& counts) {

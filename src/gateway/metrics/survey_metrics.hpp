@@ -1,18 +1,17 @@
-// The metrics that come from keeping watch: those of hosts, and of alarms.
+// The metrics that come from keeping watch: those of turbines, hosts and alarms. What is not
+// current is left out, so that a graph has a gap and not a flat line.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
-#include <span>
 
 #include "gateway/metrics/exposition.hpp"
-#include "gateway/watch/survey.hpp"
+#include "gateway/survey/survey.hpp"
 
 namespace tidal::gateway {
 
-// A host of which nothing is known is left out.
-void add_hosts(Exposition& out, std::span<const HostSurvey> hosts);
+void add_survey(Exposition& out, const Survey& survey);
 
-// `counts` are those of SharedAlarms. While they are not known, they are left out.
+// `counts` are those of SharedAlarms.
 void add_alarms(Exposition& out, const nlohmann::json& counts);
 
 }  // namespace tidal::gateway

@@ -16,6 +16,11 @@ Json shortened(const Json& list) {
   return alike ? list[0] : list;
 }
 
+DeedOutcome outcome_of(const Result& result) {
+  if (result.count(RequestOutcome::unknown) > 0) return DeedOutcome::unknown;
+  return result.succeeded() ? DeedOutcome::saved : DeedOutcome::refused;
+}
+
 }  // namespace
 
 Deed deed_of(const std::string& action, const Submission& submission, const ArrayView& array,
@@ -34,9 +39,7 @@ Deed deed_of(const std::string& action, const Submission& submission, const Arra
 }
 
 Conclusion conclusion_of(const Result& result) {
-  Conclusion conclusion{.outcome = result.count(RequestOutcome::unknown) > 0 ? "unknown"
-                                   : result.succeeded()                      ? "saved"
-                                                                             : "refused",
+  Conclusion conclusion{.outcome = outcome_of(result),
                         .detail = "request " + to_text(result.id) + ": " + describe(result)};
   std::vector<TurbineId> saved;
   Json before;

@@ -10,7 +10,10 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t longest_key = 255;
-constexpr Duration claim_patience = 150ms;  // to tell and again to listen: of 450 in its life
+
+// A claim waits this long to reach the other gateways, and as long again to hear of their claims.
+// That leaves a third of the request's lifetime for its unit.
+constexpr Duration claim_patience = 150ms;
 
 // Beyond this the oldest answers go. Their keys still do not apply again.
 constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
@@ -60,10 +63,10 @@ Idempotency::Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Dispatcher& d
 
 void Idempotency::advance() {
   const LocalTime now = loop_.now();
-  book_.advance(ledger_.caught_up_at(), now);
+  book_.advance(ledger_.standing().caught_up_at(), now);
   for (; !listeners_.empty(); listeners_.pop_front()) {
     const Listener& first = listeners_.front();
-    const bool has_heard_all = ledger_.caught_up_at() >= first.since;
+    const bool has_heard_all = ledger_.standing().caught_up_at() >= first.since;
     if (!has_heard_all && now - first.since < claim_patience) break;
     if (has_heard_all) book_.mark_shared(first.key);
     first.go_on();
@@ -84,7 +87,7 @@ std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) c
   return found == answers_.end() ? std::nullopt : std::optional{found->second};
 }
 
-// A repeat writes the claim again, for it too must not be sent before a disk holds that.
+// A repeat writes the claim again, because it too may be sent only once a disk holds the claim.
 void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
   const KeyClaim* claim = book_.claim(call.key, call.body, submission, loop_.now());
   const auto go_on = [=, this] { send(call, submission, done); };
@@ -99,7 +102,7 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
     if (receipt.copies == 0) return done(unchecked(submission));
     if (!receipt.everywhere || book_.is_shared(call.key)) return go_on();
     listeners_.push_back({call.key, loop_.now(), go_on});
-    ledger_.survey_now();
+    ledger_.take_stock_now();
   };
   ledger_.append("claim", json_of(*claim), key_lifetime, listen, claim_patience);
 }

@@ -31,11 +31,12 @@ class Idempotency {
   [[nodiscard]] bool is_misused(const KeyedCall& call) const;  // its key had another body
   [[nodiscard]] std::optional<HttpResponse> earlier_answer(const KeyedCall& call) const;
 
-  // For a call that is neither. `done` is called once, at once or later.
+  // For a call that is not misused and has no earlier answer. `done` is called once, at once or
+  // later.
   void submit(const KeyedCall& call, const Submission& submission, const Done& done);
 
  private:
-  // Its claim has reached every gateway, and it waits to hear whether they have made any.
+  // A call whose claim has reached every gateway, and that waits to hear of any claims of theirs.
   struct Listener {
     Hash key{};
     LocalTime since;

@@ -5,7 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <memory>
 
-#include "gateway/ledger/ledger.hpp"
+#include "gateway/ledger/courier.hpp"
 #include "schedule/schedule.hpp"
 
 namespace tidal::gateway {

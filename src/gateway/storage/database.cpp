@@ -64,8 +64,8 @@ void Database::transaction(const std::function<void()>& work) {
   }
 }
 
-// What SQLite has moved out of its log it has synced itself. It holds no lock on the log, which
-// closing another descriptor would undo.
+// Syncing the write-ahead log is enough, since SQLite syncs whatever it moves out of there. Closing
+// a descriptor drops the process's locks on that file, but SQLite holds none on the log.
 void Database::sync() {
   if (file_.empty()) return;
   const int log = ::open((file_.string() + "-wal").c_str(), O_RDONLY | O_CLOEXEC);

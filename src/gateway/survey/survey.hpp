@@ -1,4 +1,4 @@
-// The whole array at one instant, worked out once for the stream, the alarms and the history.
+// The whole array at one instant, worked out once for all who show or judge it.
 //
 // Silence proves little, since it may be this gateway that is cut off. So a replica counts as down
 // only on the evidence of its own unit, and where there is none its health is unknown.
@@ -6,6 +6,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "gateway/core/array_view.hpp"
@@ -26,13 +27,17 @@ enum class HostState : std::uint8_t { up, degraded, lost, unknown, last = unknow
 
 struct HostSurvey {
   std::vector<Health> replicas;
-  int whole_replicas = 0;
+  int whole_replicas = 0;  // by their own word
+  int sound_replicas = 0;  // whole, in a unit that decides, and with a disk that works
   int drained_replicas = 0;
-  int leaders = 0;
+  int planned_leaders = 0;    // that the schedule wants to lead
+  int appointed_leaders = 0;  // that their units have decided on
+  int leaders = 0;            // whose commands their actuators are taking
   int unsure_clocks = 0;
   int failing_disks = 0;
   bool is_losing_records = false;
   std::optional<Duration> clock_bound;  // the widest among its sure replicas
+  std::set<Build> builds;               // of the replicas that are heard
   HostState state = HostState::unknown;
 };
 
@@ -42,6 +47,7 @@ struct Survey {
   std::vector<TurbineView> turbines;
   std::vector<std::array<Health, replicas_per_unit>> health;  // by turbine
   std::vector<HostSurvey> hosts;
+  std::set<Build> sound_builds;           // of all sound replicas
   std::int64_t power_limit_w = 0;         // the sum over the turbines that are measured
   std::optional<std::int64_t> flow_mm_s;  // their mean
 };

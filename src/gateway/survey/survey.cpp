@@ -1,6 +1,8 @@
-#include "gateway/watch/survey.hpp"
+#include "gateway/survey/survey.hpp"
 
 #include <algorithm>
+
+#include "unit/membership.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -30,7 +32,15 @@ Health health_of(Seat seat, const Reports& reports) {
   return own != nullptr && !own->sure ? Health::unsure : Health::down;
 }
 
+void count_seat(HostSurvey& host, Seat seat, const TurbineView& turbine) {
+  if (turbine.sound[seat]) ++host.sound_replicas;
+  if (turbine.drain.seat == seat) ++host.drained_replicas;
+  if (home_seat == seat) ++host.planned_leaders;
+  if (leader_of(turbine) == seat) ++host.leaders;
+}
+
 void count_report(HostSurvey& host, const Report& report) {
+  host.builds.insert(report.build);
   if (report.whole) ++host.whole_replicas;
   if (report.disk_failing) ++host.failing_disks;
   host.is_losing_records = host.is_losing_records || report.losing_records;
@@ -74,9 +84,11 @@ Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now
       HostSurvey& host = survey.hosts[schedule.units[id].replicas[seat].host];
       health[seat] = health_of(seat, reports);
       host.replicas.push_back(health[seat]);
-      if (turbine.drain.seat == seat) ++host.drained_replicas;
-      if (leader_of(turbine) == seat) ++host.leaders;
-      if (reports[seat] != nullptr) count_report(host, *reports[seat]);
+      count_seat(host, seat, turbine);
+      if (reports[seat] == nullptr) continue;
+      count_report(host, *reports[seat]);
+      if (turbine.whole_replicas > 0 && turbine.leader == seat) ++host.appointed_leaders;
+      if (turbine.sound[seat]) survey.sound_builds.insert(reports[seat]->build);
     }
   }
   for (HostSurvey& host : survey.hosts) host.state = state_of(host);

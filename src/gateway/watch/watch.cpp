@@ -1,7 +1,6 @@
-#include "gateway/api/watch_routes.hpp"
+#include "gateway/watch/watch.hpp"
 
-#include "gateway/watch/frame.hpp"
-#include "schedule/config/describe.hpp"
+#include "gateway/survey/frame.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -10,8 +9,7 @@ constexpr Duration survey_period = 100ms;
 
 }  // namespace
 
-WatchRoutes::WatchRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& ledger,
-                         const Place& place)
+Watch::Watch(Gateway& gateway, Loop& loop, Ledger& ledger, const Place& place)
     : array_(gateway.view()),
       loop_(loop),
       ledger_(ledger),
@@ -20,17 +18,11 @@ WatchRoutes::WatchRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& l
       cluster_(schedule_),
       alarms_(ledger, schedule_.config),
       lookout_(schedule_, alarms_.book()),
-      historian_(loop, place.folder),
-      alarm_routes_(router, loop, array_, alarms_),
-      history_routes_(router, loop, array_, historian_) {
-  gateway.set_listener(std::bind_front(&WatchRoutes::hear, this));
-  router.add({"GET", "/api/v1/stream", Right::view,
-              [this](const Call& call) { call.respond(stream_response(stream_)); }});
-  router.add("GET", "/api/v1/cluster", Right::view, &WatchRoutes::get_cluster, this);
-  router.add_fixed("/api/v1/schedule", Right::view, json_response(describe_in_json(schedule_)));
+      historian_(loop, place.folder) {
+  gateway.set_listener(std::bind_front(&Watch::hear, this));
 }
 
-void WatchRoutes::advance() {
+void Watch::advance() {
   const LocalTime now = loop_.now();
   if (now < survey_due_) return;
   survey_due_ = now + survey_period - now.time_since_epoch() % survey_period;
@@ -46,20 +38,16 @@ void WatchRoutes::advance() {
   stream_.publish(event_frame("frame", frame_json(seen, counts)));
 }
 
-void WatchRoutes::hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived) {
+void Watch::hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived) {
   if (report.sure) cluster_.hear_time(replica, sent, arrived);
   chronicle_.hear(replica.unit, report);
 }
 
-void WatchRoutes::get_cluster(const Call& call) const {
-  call.respond(json_response(cluster_.json(survey(), gateway_states())));
-}
+std::string Watch::cluster_json() const { return cluster_.json(survey(), gateway_states()); }
 
-Survey WatchRoutes::survey() const {
-  return survey_of(array_, schedule_, loop_.now(), loop_.utc());
-}
+Survey Watch::survey() const { return survey_of(array_, schedule_, loop_.now(), loop_.utc()); }
 
-GatewayStates WatchRoutes::gateway_states() const {
+GatewayStates Watch::gateway_states() const {
   GatewayStates gateways{index_};
   for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {
     gateways.is_up.push_back(ledger_.is_in_touch(static_cast<std::uint16_t>(index)));

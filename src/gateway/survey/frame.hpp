@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "gateway/watch/survey.hpp"
+#include "gateway/survey/survey.hpp"
 
 namespace tidal::gateway {
 

@@ -1,4 +1,4 @@
-#include "gateway/watch/frame.hpp"
+#include "gateway/survey/frame.hpp"
 
 #include <fmt/ranges.h>
 

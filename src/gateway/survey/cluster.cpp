@@ -1,4 +1,4 @@
-#include "gateway/watch/cluster.hpp"
+#include "gateway/survey/cluster.hpp"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/watch/survey.hpp"
+#include "gateway/survey/survey.hpp"
 
 namespace tidal::gateway {
 

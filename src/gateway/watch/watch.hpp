@@ -3,32 +3,40 @@
 #pragma once
 
 #include "gateway/alarms/lookout.hpp"
-#include "gateway/api/alarm_routes.hpp"
-#include "gateway/api/history_routes.hpp"
+#include "gateway/alarms/shared_alarms.hpp"
 #include "gateway/core/gateway.hpp"
+#include "gateway/history/historian.hpp"
+#include "gateway/http/broadcast.hpp"
 
 namespace tidal::gateway {
 
-class WatchRoutes {
+class Watch {
  public:
   struct Place {
-    std::uint16_t index = 0;
+    std::uint16_t index = 0;  // of this gateway
     const Schedule& schedule;
-    const std::filesystem::path& folder;
+    const std::filesystem::path& folder;  // for history; if empty, that is kept in memory
   };
 
-  WatchRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& ledger, const Place& place);
+  // The ledger is for the alarms, and tells which gateways are in touch.
+  Watch(Gateway& gateway, Loop& loop, Ledger& ledger, const Place& place);
 
   // Does nothing until a survey is due.
   void advance();
 
+  // Each of these is worked out anew.
+  [[nodiscard]] Calendar calendar() const { return array_.calendar(loop_.now(), loop_.utc()); }
   [[nodiscard]] Survey survey() const;
-  [[nodiscard]] GatewayStates gateway_states() const;
+  [[nodiscard]] std::string cluster_json() const;
+
+  [[nodiscard]] const Schedule& schedule() const { return schedule_; }
   [[nodiscard]] SharedAlarms& alarms() { return alarms_; }
+  [[nodiscard]] Historian& historian() { return historian_; }
+  [[nodiscard]] Broadcast& stream() { return stream_; }
 
  private:
   void hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived);
-  void get_cluster(const Call& call) const;
+  [[nodiscard]] GatewayStates gateway_states() const;
 
   const ArrayView& array_;
   Loop& loop_;
@@ -42,9 +50,6 @@ class WatchRoutes {
   Lookout lookout_;
   Chronicle chronicle_;
   Historian historian_;
-
-  AlarmRoutes alarm_routes_;
-  HistoryRoutes history_routes_;
 };
 
 }  // namespace tidal::gateway

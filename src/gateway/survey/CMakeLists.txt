@@ -1,0 +1,1 @@
+tidal_library(gateway_survey tidal_gateway_json)

@@ -1,0 +1,26 @@
+#include "gateway/survey/fleet.hpp"
+
+#include "os/this_build.hpp"
+
+namespace tidal::gateway {
+
+Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gateway) {
+  Fleet fleet{.gateway = gateway,
+              .gateway_build = facts_of(os::this_build()),
+              .schedule = text_of(schedule.fingerprint),
+              .cycle_us = survey.calendar.cycle_length / 1us};
+  for (const Build& build : survey.sound_builds) fleet.builds.push_back(facts_of(build));
+  for (const HostSurvey& host : survey.hosts) {
+    HostFacts facts{.host = static_cast<HostId>(fleet.hosts.size()),
+                    .replicas = static_cast<int>(host.replicas.size()),
+                    .whole = host.sound_replicas,
+                    .drained = host.drained_replicas,
+                    .leading = host.appointed_leaders,
+                    .planned_leading = host.planned_leaders};
+    for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
+    fleet.hosts.push_back(std::move(facts));
+  }
+  return fleet;
+}
+
+}  // namespace tidal::gateway
