@@ -10,6 +10,9 @@
 //   optional          a bool, then the value if there is one
 //   variant           an index byte, then that alternative
 // Equal values have equal bytes, and a decoder takes only what an encoder could have made.
+//
+// This makes a small function for every type, scattered over many pages. Callers that run in each
+// cycle are marked [[gnu::flatten]], which makes one straight run of them: journal/cold-wakes.md.
 #pragma once
 
 #include <array>
@@ -95,7 +98,7 @@ class Encoder {
       if (value) put(*value);
     } else if constexpr (is_a<T, std::variant>) {
       put(static_cast<std::uint8_t>(value.index()));
-      std::visit([this](const auto& chosen) { this->put(chosen); }, value);
+      put_alternative(value);
     } else {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
     }
@@ -110,6 +113,14 @@ class Encoder {
   [[nodiscard]] Bytes bytes() const { return buffer_.first(used_); }
 
  private:
+  template <std::size_t I = 0, typename Variant>
+  void put_alternative(const Variant& value) {
+    if constexpr (I < std::variant_size_v<Variant>) {
+      if (value.index() != I) return put_alternative<I + 1>(value);
+      put(std::get<I>(value));
+    }
+  }
+
   std::span<std::byte> buffer_;
   std::size_t used_ = 0;
 };

@@ -9,7 +9,7 @@ namespace tidal {
 Hash hash_bytes(Bytes bytes);
 
 template <typename T>
-Hash hash_of(const T& value) {
+[[gnu::flatten]] Hash hash_of(const T& value) {
   return hash_bytes(Encoded<T>{value}.bytes());
 }
 

@@ -37,7 +37,7 @@ Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::spa
   greetings_.reserve(links_.size());
 }
 
-const Delivery* Endpoint::open(Bytes bytes, LocalTime arrived) {
+[[gnu::flatten]] const Delivery* Endpoint::open(Bytes bytes, LocalTime arrived) {
   const Bytes signed_bytes = bytes.first(bytes.size() - std::min(bytes.size(), sizeof(Tag)));
   Decoder decoder{signed_bytes};
   Header header;
@@ -165,7 +165,7 @@ void Endpoint::greet(Link& link, const Heard& heard) {
   greetings_.push_back({link.peer.id, heard});
 }
 
-Datagram Endpoint::seal(Link& link, const Heard& echoed, const Message& message, LocalTime now,
+[[gnu::flatten]] Datagram Endpoint::seal(Link& link, const Heard& echoed, const Message& message, LocalTime now,
                         Stamp stamp) {
   link.sent_at[++link.sent % link.sent_at.size()] = now;
   ++traffic_.sent;

@@ -39,7 +39,7 @@ Shell::Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inh
   if (panel_ != nullptr) follow_lab_clock();
 }
 
-void Shell::record(TrueTime at, const Record& record) {
+[[gnu::flatten]] void Shell::record(TrueTime at, const Record& record) {
   records_.push(Encoded<Entry>{{at, self_, record}}.bytes());
 }
 
