@@ -1,5 +1,8 @@
 #include "os/true_clock.hpp"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 namespace tidal::os {
 
 TrueTime true_now() {
@@ -8,9 +11,10 @@ TrueTime true_now() {
   return TrueTime{to_duration(now)};
 }
 
+// Not through the C library, for the reason given at UdpSocket::send.
 void sleep_until(TrueTime time) {
   const timespec until = to_timespec(time.time_since_epoch());
-  ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+  ::syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
 }
 
 void sleep_until_tick(TrueTime time, Duration tick) {
