@@ -49,5 +49,9 @@ TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
   }
 }
 
+TEST(CorePlan, AFewReplicasLeaveMostOfALargeMachineSpare) {
+  EXPECT_EQ(plan_for(64).spare.size(), 64U - 8 - 7);  // 8 for the turbines, 7 for 180 replicas
+}
+
 }  // namespace
 }  // namespace tidal::os

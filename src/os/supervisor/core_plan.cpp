@@ -11,20 +11,28 @@ constexpr std::size_t fewest_cores_to_divide = replicas_per_unit + 2;
 constexpr std::size_t cores_per_spare = 5;
 constexpr std::size_t cores_per_plant_core = 8;
 
+// Waking an idle core is dear, so replicas share one until it is busy a seventh of the time.
+constexpr std::size_t replicas_worth_a_core = 24;
+
 struct Division {
   std::span<const Core> spare;
   std::span<const Core> turbines;
   std::span<const Core> replicas;
 };
 
-Division divide(std::span<const Core> cores, bool any_turbines, bool any_replicas) {
+Division divide(std::span<const Core> cores, bool any_turbines, std::size_t replicas) {
   if (cores.size() < fewest_cores_to_divide) return {cores, cores, cores};
   // The first cores are the spare ones, as they tend to take the machine's interrupts.
-  const auto spare = cores.first(cores.size() / cores_per_spare);
-  const auto rest = cores.subspan(spare.size());
-  if (!any_turbines || !any_replicas) return {spare, rest, rest};
-  const auto turbines = rest.first(std::max<std::size_t>(cores.size() / cores_per_plant_core, 1));
-  return {spare, turbines, rest.subspan(turbines.size())};
+  const std::size_t spare = cores.size() / cores_per_spare;
+  const auto rest = cores.subspan(spare);
+  // Part of an array may share its machine with other parts, which would all crowd the same cores.
+  if (!any_turbines || replicas == 0) return {cores.first(spare), rest, rest};
+
+  const std::size_t turbines = std::max<std::size_t>(cores.size() / cores_per_plant_core, 1);
+  const std::size_t needed =
+      std::max<std::size_t>(replicas / replicas_worth_a_core, replicas_per_unit);
+  const auto used = rest.last(std::min(turbines + needed, rest.size()));
+  return {cores.first(cores.size() - used.size()), used.first(turbines), used.subspan(turbines)};
 }
 
 }  // namespace
@@ -32,8 +40,8 @@ Division divide(std::span<const Core> cores, bool any_turbines, bool any_replica
 CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
                     const std::vector<Core>& cores) {
   std::erase_if(nodes, [](NodeId node) { return node.is_gateway(); });
-  const Division division = divide(cores, std::ranges::any_of(nodes, &NodeId::is_turbine),
-                                   std::ranges::any_of(nodes, &NodeId::is_replica));
+  const auto replicas = static_cast<std::size_t>(std::ranges::count_if(nodes, &NodeId::is_replica));
+  const Division division = divide(cores, replicas < nodes.size(), replicas);
   const std::size_t seat_stride =
       std::max<std::size_t>(division.replicas.size() / replicas_per_unit, 1);
   std::ranges::sort(nodes, {}, [&](NodeId node) {
