@@ -15,6 +15,8 @@ from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
+if len(sys.argv) != 4:
+    sys.exit(__doc__)
 mode, run, log = sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3])
 access = json.loads((run / "access.json").read_text())
 
