@@ -85,6 +85,10 @@ void Replica::claim(Slot turn) {
 void Replica::count_promise(const Delivery& frame, const Promise& promise) {
   const auto claim = agreement_.open_claim();
   if (!claim || claim->epoch != promise.epoch || !agreement_.is_member()) return;
+  if (agreement_.is_left_behind(promise)) {
+    count(Branch::evicted);
+    return rejoin();
+  }
   const Hash before = agreement_.accepted().hash;
   if (!agreement_.count(frame.from.seat, frame.incarnation, promise)) {
     return count(Branch::voided_promise);
