@@ -64,6 +64,11 @@ enum class FaultKind : std::uint8_t {
 // What a killed node finds on its disk when it starts again.
 enum class DiskFate : std::uint8_t { keep, unsynced_lost, empty, stale, corrupt, last = corrupt };
 
+// Whether it may take what had been synced.
+constexpr bool destroys(DiskFate fate) {
+  return fate != DiskFate::keep && fate != DiskFate::unsynced_lost;
+}
+
 // Written by whoever injects or witnesses a fault, once for each node hit, when the fault or the
 // run ends. Entry::at is when it began. A cut is charged to its target, not to the other side.
 struct Fault {

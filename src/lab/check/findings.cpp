@@ -10,19 +10,17 @@ void Findings::add_to(Report& report) const {
     report.promises.at(promise).broken += tallies_.at(promise).broken;
   }
   std::ranges::copy(missing_evidence_, std::back_inserter(report.missing_evidence));
-  if (violations_.empty()) return;
+  for (const Violation& violation : violations_) keep_if_early(report.violations, violation);
+}
 
-  std::vector<Violation>& all = report.violations;
-  std::ranges::copy(violations_, std::back_inserter(all));
-  std::ranges::stable_sort(all, {}, &Violation::cycle);
-  std::array<std::uint64_t, promise_count> seen{};
-  std::vector<Violation> kept;
-  for (Violation& violation : all) {
-    if (++seen.at(static_cast<std::size_t>(violation.promise)) <= violations_kept_per_promise) {
-      kept.push_back(std::move(violation));
-    }
-  }
-  all = std::move(kept);
+void Findings::keep_if_early(std::vector<Violation>& kept, Violation violation) {
+  constexpr std::ptrdiff_t kept_per_promise = 5;
+  const PromiseId promise = violation.promise;
+  const auto place = std::ranges::upper_bound(kept, violation.cycle, {}, &Violation::cycle);
+  kept.insert(place, std::move(violation));
+  if (std::ranges::count(kept, promise, &Violation::promise) <= kept_per_promise) return;
+  const auto latest = std::ranges::find(kept.rbegin(), kept.rend(), promise, &Violation::promise);
+  kept.erase(std::prev(latest.base()));
 }
 
 }  // namespace tidal::lab

@@ -7,9 +7,6 @@
 
 namespace tidal::lab {
 
-// One fault breaks a promise over and over, and only the first times tell a person anything.
-inline constexpr std::uint64_t violations_kept_per_promise = 5;
-
 class Findings {
  public:
   explicit Findings(TurbineId turbine) : turbine_(turbine) {}
@@ -20,11 +17,11 @@ class Findings {
               Arguments&&... arguments) {
     Tally& tally = tallies_.at(static_cast<std::size_t>(promise));
     ++tally.checked;
-    if (!held && ++tally.broken <= violations_kept_per_promise) {
-      violations_.push_back({promise, turbine_, cycle,
-                             fmt::format(otherwise, std::forward<Arguments>(arguments)...)});
-    }
-    return held;
+    if (held) return true;
+    ++tally.broken;
+    keep_if_early(violations_, {promise, turbine_, cycle,
+                                fmt::format(otherwise, std::forward<Arguments>(arguments)...)});
+    return false;
   }
 
   // Counts checks that held, made all at once.
@@ -39,6 +36,10 @@ class Findings {
   void add_to(Report& report) const;
 
  private:
+  // One fault breaks a promise over and over, and only the earliest times tell a person anything.
+  // `kept` stays in the order of their cycles, which is not that in which the rules find them.
+  static void keep_if_early(std::vector<Violation>& kept, Violation violation);
+
   TurbineId turbine_;
   std::array<Tally, promise_count> tallies_{};
   std::vector<Violation> violations_;

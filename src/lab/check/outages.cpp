@@ -1,7 +1,9 @@
 #include "lab/check/outages.hpp"
 
 #include <algorithm>
-#include <map>
+#include <functional>
+
+#include "lab/check/onset.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -10,6 +12,9 @@ namespace {
 constexpr Duration cold_start_allowance = 4s;
 
 constexpr std::int64_t end_of_time = INT64_MAX / 2;
+
+// The records have them in the order in which they ended.
+using FaultsByStart = std::vector<std::reference_wrapper<const Noted<Fault>>>;
 
 bool disables(const Fault& fault, RunKind run) {
   switch (fault.kind) {
@@ -50,78 +55,22 @@ std::optional<TrueTime> turbine_back(const UnitRun& run, const CycleSet& served,
   return run.timeline.start_of(std::max(first_of(*next), from));
 }
 
-// A pause that waits for a command begins when its replica has one to send. Or else when a kill or
-// a plain pause halts that replica, which is then let go only when the last of them ends.
-std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault) {
-  const TrueTime until = fault.until.value_or(TrueTime::max());
-  std::optional<TrueTime> start;
-  const auto halted_at = [&](TrueTime at) { start = std::min(at, start.value_or(at)); };
-  for (const auto& note : run.evidence.decisions) {
-    const bool meanwhile = note.at + run.info.timing.cycle >= fault.at && note.at <= until;
-    if (meanwhile && note.seat == fault.seat && owner_of(note.epoch) == fault.seat) {
-      halted_at(note.at);
-      break;
-    }
-  }
-  for (const auto& other : run.evidence.faults) {
-    const bool halts =
-        other.kind == FaultKind::kill || (other.kind == FaultKind::pause && !other.deferred);
-    const bool meanwhile = other.at < until && other.until.value_or(TrueTime::max()) > fault.at;
-    if (halts && meanwhile && other.seat == fault.seat) halted_at(other.at);
-  }
-  return start;
-}
-
-// Or else when another such pause, which did begin, ends and leaves the replica in its hands.
-std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& fault) {
-  if (const auto start = own_start(run, fault)) return start;
-  std::multimap<TrueTime, const Noted<Fault>*> ending_before;
-  for (const auto& other : run.evidence.faults) {
-    const bool ends_before = other.until && *other.until < fault.until.value_or(TrueTime::max());
-    if (other.deferred && other.seat == fault.seat && ends_before) {
-      ending_before.emplace(*other.until, &other);
-    }
-  }
-  std::optional<TrueTime> held_until;
-  for (const auto& [until, other] : ending_before) {
-    if (held_until > other->at || own_start(run, *other)) held_until = until;
-    if (held_until > fault.at) return held_until;
-  }
-  return std::nullopt;
-}
-
-// None for a pause that never began.
-std::optional<Cycle> first_lost(const UnitRun& run, const Noted<Fault>& fault) {
-  const Cycle struck = run.timeline.cycle_at(fault.at);
-  if (fault.deferred) {
-    const auto start = deferred_start(run, fault);
-    if (!start) return std::nullopt;
-    return std::max(struck, run.timeline.cycle_at(*start));
-  }
-  // A turbine whose clock jumps ahead skips cycles, which then seem to have passed before the jump.
-  const Notes<Sampled>& samples = run.evidence.samples;
-  const auto next = std::ranges::upper_bound(samples, fault.at, {}, &Noted<Sampled>::at);
-  const bool may_skip = fault.seat == turbine_seat && fault.kind == FaultKind::clock;
-  return may_skip && next != samples.begin() ? std::prev(next)->cycle : struck;
-}
-
 // A new plant must wait for its unit if two replicas failed with it: until they are back and have
 // found the time, or for an engineer if two disks are gone. A fault that begins once the plant is
 // overdue adds nothing, and nor does any number of faults of one replica.
-std::optional<TrueTime> unit_ready(const UnitRun& run, TrueTime killed, TrueTime restarted) {
+std::optional<TrueTime> unit_ready(const UnitRun& run, const FaultsByStart& faults, TrueTime killed,
+                                   TrueTime restarted) {
   const auto two_replicas = [](const auto& seats) { return seats[0] + seats[1] + seats[2] >= 2; };
   std::array<bool, turbine_seat + 1> hit{};
   std::array<bool, turbine_seat + 1> wiped{};
   TrueTime calm = restarted;
   TrueTime ready = restarted;
-  Notes<Fault> faults = run.evidence.faults;
-  std::ranges::sort(faults, {}, &Noted<Fault>::at);
-  for (const auto& fault : faults) {
+  for (const Noted<Fault>& fault : faults) {
     if (fault.at > ready + recovery_allowance) break;
     const TrueTime until = fault.until.value_or(*run.info.judged_until);
     if (until + recovery_allowance < killed || !disables(fault, RunKind::simulation)) continue;
     hit.at(fault.seat) = true;
-    wiped.at(fault.seat) |= destroys_disk(fault);
+    wiped.at(fault.seat) |= destroys(fault.disk);
     calm = std::max(calm, until);
     if (two_replicas(hit)) ready = calm + cold_start_allowance;
   }
@@ -129,7 +78,8 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, TrueTime killed, TrueTime
 }
 
 // The last moment at which the node can count as lost.
-std::optional<TrueTime> deadline(const UnitRun& run, const Noted<Fault>& fault, TrueTime ended) {
+std::optional<TrueTime> deadline(const UnitRun& run, const FaultsByStart& faults,
+                                 const Noted<Fault>& fault, TrueTime ended) {
   // A stall is seen, not chosen, so a busy machine must not add up to a standing excuse.
   if (fault.kind == FaultKind::machine_stall) {
     return ended + std::clamp(ended - fault.at, 0ns, recovery_allowance);
@@ -137,7 +87,7 @@ std::optional<TrueTime> deadline(const UnitRun& run, const Noted<Fault>& fault, 
   if (fault.seat != turbine_seat || fault.kind != FaultKind::kill) {
     return ended + recovery_allowance;
   }
-  std::optional<TrueTime> resumed = unit_ready(run, fault.at, ended);
+  std::optional<TrueTime> resumed = unit_ready(run, faults, fault.at, ended);
   const Cycle restart = run.timeline.cycle_at(ended);
   for (const auto& decision : run.evidence.decisions) {
     if (decision.cycle > restart) resumed = std::min(decision.at, resumed.value_or(decision.at));
@@ -146,10 +96,6 @@ std::optional<TrueTime> deadline(const UnitRun& run, const Noted<Fault>& fault, 
 }
 
 }  // namespace
-
-bool destroys_disk(const Fault& fault) {
-  return fault.disk != DiskFate::keep && fault.disk != DiskFate::unsynced_lost;
-}
 
 Wholeness::Wholeness(const UnitEvidence& evidence) {
   std::array<CycleGatherer, replicas_per_unit> cycles;
@@ -175,6 +121,8 @@ CycleRun cycles_of(const Noted<Fault>& fault, const Timeline& timeline) {
 
 std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
                                  const CycleSet& served) {
+  FaultsByStart by_start{run.evidence.faults.begin(), run.evidence.faults.end()};
+  std::ranges::sort(by_start, {}, &Noted<Fault>::at);
   std::vector<Outage> outages;
   for (const auto& fault : run.evidence.faults) {
     const auto first = first_lost(run, fault);
@@ -185,7 +133,7 @@ std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
     if (!fault.until) continue;
     outage.back = fault.seat == turbine_seat ? turbine_back(run, served, fault.kind, *fault.until)
                                              : replica_back(run, wholeness, fault, *fault.until);
-    for (const auto end : {outage.back, deadline(run, fault, *fault.until)}) {
+    for (const auto end : {outage.back, deadline(run, by_start, fault, *fault.until)}) {
       if (end) outage.lost = outage.lost & through(*first, run.timeline.cycle_at(*end));
     }
   }

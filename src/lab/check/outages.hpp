@@ -41,8 +41,6 @@ struct Outage {
   [[nodiscard]] Seat seat() const { return fault->seat; }
 };
 
-bool destroys_disk(const Fault& fault);
-
 // Faults of disks and sensors, and garbage, make no outage: control must go on through them.
 std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
                                  const CycleSet& served);

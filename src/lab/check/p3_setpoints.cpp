@@ -75,7 +75,7 @@ bool two_disks_were_lost(const UnitEvidence& evidence, TrueTime since, const Fou
   const TrueTime formed = std::ranges::find(evidence.foundings, founding.hash, &Founded::hash)->at;
   std::array<bool, turbine_seat + 1> lost{};
   for (const auto& fault : evidence.faults) {
-    if (!destroys_disk(fault) || fault.at < since || fault.at > formed) continue;
+    if (!destroys(fault.disk) || fault.at < since || fault.at > formed) continue;
     const auto mends = [&](const Noted<Decided>& note) {
       return note.whole && note.seat == fault.seat && note.at > fault.at && note.at < formed;
     };

@@ -106,7 +106,7 @@ void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& ou
   const Notes<Sampled>& samples = run.evidence.samples;
   for (const Outage& outage : outages) {
     if (outage.seat() != turbine_seat || !outage.is(FaultKind::kill)) continue;
-    if (destroys_disk(*outage.fault) || !outage.fault->until) continue;
+    if (destroys(outage.fault->disk) || !outage.fault->until) continue;
     const auto next =
         std::ranges::upper_bound(samples, *outage.fault->until, {}, &Noted<Sampled>::at);
     if (next == samples.begin() || next == samples.end()) continue;

@@ -5,14 +5,6 @@
 namespace tidal::lab::sim {
 namespace {
 
-// No selector here has a number, so each suits an array of any size.
-Targets named(std::initializer_list<std::string_view> names) {
-  const ArraySize smallest{.turbines = 1, .hosts = replicas_per_unit};
-  Targets targets;
-  for (const std::string_view name : names) targets.push_back(parse_selector(name, smallest));
-  return targets;
-}
-
 std::vector<Targets> one_per_unit() {
   return {named({"leader:all"}), named({"leader:any"}), named({"follower:all"}),
           named({"host:any"})};
@@ -84,6 +76,13 @@ void aim_beyond_replicas(ScenarioEvent& fault, Dice& dice) {
 }
 
 }  // namespace
+
+Targets named(std::initializer_list<std::string_view> names) {
+  const ArraySize smallest{.turbines = 1, .hosts = replicas_per_unit};
+  Targets targets;
+  for (const std::string_view name : names) targets.push_back(parse_selector(name, smallest));
+  return targets;
+}
 
 FaultMix FaultMix::tolerated(Dice& dice) {
   FaultMix mix;

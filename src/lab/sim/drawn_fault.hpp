@@ -8,6 +8,9 @@ namespace tidal::lab::sim {
 
 using Targets = std::vector<Selector>;
 
+// For selectors that suit an array of any size.
+Targets named(std::initializer_list<std::string_view> names);
+
 class FaultMix {
  public:
   // Each fault fails at most one replica of any unit, and never a turbine.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/sim/drawn_ambush.hpp"
 #include "lab/sim/drawn_fault.hpp"
 
 namespace tidal::lab::sim {
@@ -64,9 +65,9 @@ void draw_overlapping_faults(Scenario& scenario, Dice& dice) {
 // Engineers drain hosts amid the faults, often two at once and for less time than it takes.
 void draw_drains(Scenario& scenario, Dice& dice) {
   for (Duration at = dice.between(0ms, 1000ms); at < fault_span; at += dice.spread(1ms, 5s)) {
-    const auto target = parse_selector(dice.one_of({"host:any", "hosts-of:any:2"}), scenario.array);
+    const Targets target = named({dice.one_of({"host:any", "hosts-of:any:2"})});
     scenario.events.push_back(
-        {.at = at, .verb = verb::Drain{}, .target = {target}, .lasts = dice.spread(20ms, 4s)});
+        {.at = at, .verb = verb::Drain{}, .target = target, .lasts = dice.spread(20ms, 4s)});
   }
 }
 
@@ -75,16 +76,14 @@ bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
   for (const ScenarioEvent& event : scenario.events) {
     const auto* kill = std::get_if<verb::Kill>(&event.verb);
-    if (kill == nullptr || kill->disk == DiskFate::keep || kill->disk == DiskFate::unsynced_lost) {
-      continue;
-    }
-    destroyed += hits_one_per_unit(event.target) ? 1 : 2;
+    if (kill != nullptr && destroys(kill->disk))
+      destroyed += hits_one_per_unit(event.target) ? 1 : 2;
   }
   return destroyed > 1;
 }
 
 void add_recovery(Scenario& scenario, bool with_engineer) {
-  const Targets every_turbine{parse_selector("turbine:all", scenario.array)};
+  const Targets every_turbine = named({"turbine:all"});
   const auto repeat = [&](const Verb& verb, Duration from) {
     scenario.events.push_back({.at = from,
                                .verb = verb,
@@ -111,6 +110,7 @@ Scenario draw_scenario(std::uint64_t seed) {
   (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, dice);
   if (dice.chance(0.4)) draw_drains(scenario, dice);
   scenario.operators.variety = dice.one_of({0.0, 0.3, 1.0});
+  if (!tolerated && dice.chance(0.1)) add_ambushes(scenario, dice, fault_span);
   add_recovery(scenario, !tolerated && needs_engineer(scenario));
   return scenario;
 }

@@ -1,0 +1,65 @@
+#include "lab/check/onset.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace tidal::lab {
+namespace {
+
+// A pause that waits for a command begins when its replica has one to send. Or else when a kill or
+// a plain pause halts that replica, which is then let go only when the last of them ends.
+std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault) {
+  const TrueTime until = fault.until.value_or(TrueTime::max());
+  std::optional<TrueTime> start;
+  const auto halted_at = [&](TrueTime at) { start = std::min(at, start.value_or(at)); };
+  for (const auto& note : run.evidence.decisions) {
+    const bool meanwhile = note.at + run.info.timing.cycle >= fault.at && note.at <= until;
+    if (meanwhile && note.seat == fault.seat && owner_of(note.epoch) == fault.seat) {
+      halted_at(note.at);
+      break;
+    }
+  }
+  for (const auto& other : run.evidence.faults) {
+    const bool halts =
+        other.kind == FaultKind::kill || (other.kind == FaultKind::pause && !other.deferred);
+    const bool meanwhile = other.at < until && other.until.value_or(TrueTime::max()) > fault.at;
+    if (halts && meanwhile && other.seat == fault.seat) halted_at(other.at);
+  }
+  return start;
+}
+
+// Or else when another such pause, which did begin, ends and leaves the replica in its hands.
+std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& fault) {
+  if (const auto start = own_start(run, fault)) return start;
+  std::multimap<TrueTime, const Noted<Fault>*> ending_before;
+  for (const auto& other : run.evidence.faults) {
+    const bool ends_before = other.until && *other.until < fault.until.value_or(TrueTime::max());
+    if (other.deferred && other.seat == fault.seat && ends_before) {
+      ending_before.emplace(*other.until, &other);
+    }
+  }
+  std::optional<TrueTime> held_until;
+  for (const auto& [until, other] : ending_before) {
+    if (held_until > other->at || own_start(run, *other)) held_until = until;
+    if (held_until > fault.at) return held_until;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Cycle> first_lost(const UnitRun& run, const Noted<Fault>& fault) {
+  const Cycle struck = run.timeline.cycle_at(fault.at);
+  if (fault.deferred) {
+    const auto start = deferred_start(run, fault);
+    if (!start) return std::nullopt;
+    return std::max(struck, run.timeline.cycle_at(*start));
+  }
+  // A turbine whose clock jumps ahead skips cycles, which then seem to have passed before the jump.
+  const Notes<Sampled>& samples = run.evidence.samples;
+  const auto next = std::ranges::upper_bound(samples, fault.at, {}, &Noted<Sampled>::at);
+  const bool may_skip = fault.seat == turbine_seat && fault.kind == FaultKind::clock;
+  return may_skip && next != samples.begin() ? std::prev(next)->cycle : struck;
+}
+
+}  // namespace tidal::lab
