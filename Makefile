@@ -87,7 +87,7 @@ test-layers: everything
 test-units: everything
 	ctest --preset release
 
-test-mutants: test-packages programs
+test-mutants: everything
 	tests/mutants/plant build --jobs $(JOBS)
 
 test-sanitized: test-packages

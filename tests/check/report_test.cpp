@@ -4,6 +4,7 @@
 
 #include "check/story.hpp"
 #include "lab/check/export.hpp"
+#include "lab/check/findings.hpp"
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/sim/simulation.hpp"
 #include "os/scratch_folder.hpp"
@@ -29,6 +30,20 @@ TEST_F(Measuring, ACalmRunChecksEveryPromiseAndMissesNothing) {
   EXPECT_EQ(verdict.figures.first_cycle.value, 101);
   EXPECT_EQ(verdict.figures.last_cycle.value, 119);
   EXPECT_EQ(verdict.figures.missed, 0);
+}
+
+TEST(Findings, KeepTheEarliestViolationsOfEachPromiseInWhateverOrderTheyAreFound) {
+  Findings findings{0};
+  for (const std::uint64_t cycle : {9, 8, 7, 6, 5, 4, 10, 3}) {
+    findings.expect(false, PromiseId::p1, Cycle{cycle}, "");
+  }
+  findings.expect(false, PromiseId::p2, Cycle{11}, "");
+  Report report;
+  findings.add_to(report);
+  std::vector<std::uint64_t> cycles;
+  for (const Violation& violation : report.violations) cycles.push_back(violation.cycle.value);
+  EXPECT_THAT(cycles, ElementsAre(3, 4, 5, 6, 7, 11));
+  EXPECT_EQ(report.tally(PromiseId::p1).broken, 8);
 }
 
 TEST_F(Measuring, ChargesALeaderFaultWithTheMissesOfTenCycles) {

@@ -31,6 +31,7 @@ class UnitClocks : public testing::Test {
     double drift_ppm;
     ArrayClock clock;
     bool alive = true;
+    ClockState says_at_most = ClockState::sure;
   };
 
   void start(Sync sync) {
@@ -66,6 +67,7 @@ class UnitClocks : public testing::Test {
                    .stamp = members[from].clock.stamp(local(from)),
                    .round_trip = there + trip()};
     frame.stamp.time += lie(from, to);
+    frame.stamp.state = std::min(frame.stamp.state, members[from].says_at_most);
     members[to].clock.observe(frame, local(to, there));
   }
 
@@ -84,6 +86,15 @@ class UnitClocks : public testing::Test {
           if (both_sure) worst = std::max(worst, abs(time(seat) - time(other)));
         }
       }
+    }
+    return worst;
+  }
+
+  Duration run_with_seat_0_gaining(double extra_ppm, Duration span) {
+    Duration worst{};
+    for (const Duration end = now + span; now < end;) {
+      members[0].offset += gain_over(10ms, extra_ppm);
+      worst = std::max(worst, run(10ms));
     }
     return worst;
   }
@@ -156,6 +167,60 @@ TEST_F(UnitClocks, OneAtTheEdgeOfTheBoundDoesNotSilenceTheOnlyOtherReplica) {
   run(10ms);
   EXPECT_FALSE(is_sure(2));
   EXPECT_TRUE(is_sure(0));
+}
+
+TEST_F(UnitClocks, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
+  start(Sync::on);
+  members[1].alive = false;
+  run(1s);
+  lie = [](Seat from, Seat to) { return from == 2 && to == turbine_seat ? -230us : 0us; };
+  for (int cycle = 0; cycle < 20; ++cycle) {
+    run(10ms);
+    EXPECT_LT(abs(time(turbine_seat) - time(0)), 60us);
+  }
+}
+
+TEST_F(UnitClocks, OneIsNotSureOnTheWordOfUnsureReplicasAlone) {
+  start(Sync::on);
+  members[turbine_seat].alive = false;
+  members[1].says_at_most = members[2].says_at_most = ClockState::unsure;
+  run(500ms);
+  EXPECT_FALSE(is_sure(0));
+}
+
+TEST_F(UnitClocks, NorOnWhatTheyReadBeforeTheyBecameSure) {
+  start(Sync::on);
+  members[turbine_seat].alive = false;
+  run(500ms);
+  members[1].says_at_most = members[2].says_at_most = ClockState::unsure;
+  for (const Seat peer : {Seat{1}, Seat{2}}) {
+    exchange(peer, 0);
+    const Delivery stepped{.from = {0, peer}, .stamp = {time(peer) + 5ms, ClockState::sure}};
+    members[0].clock.observe(stepped, local(0));
+  }
+  EXPECT_FALSE(is_sure(0));
+}
+
+// What it stands off comes out of the bound, and a slow network needs the rest.
+TEST_F(UnitClocks, OneThatIsPulledAsHardAsAnyLeanStandsCloseToItsUnit) {
+  start(Sync::on);
+  members[1].alive = false;
+  EXPECT_LT(run_with_seat_0_gaining(500, 3s), 65us);
+}
+
+TEST_F(UnitClocks, OneWithAWildOscillatorIsNotSureJustBecauseItHasStepped) {
+  start(Sync::on);
+  for (int cycle = 0; cycle < 100; ++cycle) {
+    run_with_seat_0_gaining(50'000, 10ms);
+    EXPECT_FALSE(is_sure(0)) << cycle;
+  }
+}
+
+TEST_F(UnitClocks, OneWhoseOscillatorHealsDoesNotOvershoot) {
+  start(Sync::on);
+  run_with_seat_0_gaining(3'000, 1500ms);
+  run(200ms);
+  EXPECT_LT(time(2) - time(0), 22us);
 }
 
 TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {

@@ -1,7 +1,6 @@
-// Every bug that a campaign found keeps its seeds here. journal/simulator.md tells their stories.
-//
-// A seed replays a bug only while the draws and the protocol's timing stay as they were. So a bug
-// of the system itself is also kept as a script, which aims at it whatever else changes.
+// Bugs that were found, each as a script that aims at it. tests/mutants/mended.toml lists them all,
+// with the seeds that found them and those that a smaller test holds, and puts each back to show
+// that its test fails. A seed alone replays a bug only until the draws or the timing next change.
 #include "lab/sim/campaign.hpp"
 #include "sim/play.hpp"
 
@@ -16,7 +15,6 @@ void expect_to_pass(std::initializer_list<std::uint64_t> seeds) {
 }
 
 TEST(Regression, ACurtailmentReachesAUnitWhoseCycleIsFarFromTheArrays) {
-  expect_to_pass({181, 186, 279});
   const auto run =
       play(R"({at_s = 0.5, do = "clock", target = ["unit:0", "turbine:0"], step_us = 1500000},
                            {at_s = 2.5, do = "curtail", target = "turbine:all", percent = 40})",
@@ -40,28 +38,6 @@ TEST(Regression, ACurtailmentDoesNotWaitForAUnitWhoseCycleIsBehind) {
   }
 }
 
-TEST(Regression, AWildOscillatorIsNotTrustedJustBecauseItHasStepped) {
-  expect_to_pass({5023, 5075, 5517});
-  play(R"({at_s = 0.5, do = "clock", target = "leader:0", drift_ppm = -50000})");
-}
-
-TEST(Regression, AClockAtTheEdgeOfTheBoundDoesNotSilenceAGoodOne) {
-  expect_to_pass({378, 10836, 23204});
-}
-
-TEST(Regression, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
-  expect_to_pass({3324721166823265});
-  Scenario scenario = scenario_with(R"({at_s = 0.1, do = "kill", target = "follower:0"},
-      {at_s = 0.6, do = "clock", target = "follower:0", step_us = -240})",
-                                    {.duration_s = 1, .setpoints_per_s = 0});
-  scenario.clocks.pattern = DriftPattern::uniform;
-  scenario.network = {.delay = 96us, .jitter = 79us};
-  for (scenario.seed = 0; scenario.seed < 400; ++scenario.seed) {
-    scenario.events.back().at += 25us;
-    play(scenario);
-  }
-}
-
 TEST(Regression, TheArrayStaysTogetherWithAThirdOfItsReplicasDead) {
   const auto run = play(R"({at_s = 0.5, do = "kill", target = "leader:all"})",
                         {.turbines = 40, .hosts = 10, .duration_s = 6, .setpoints_per_s = 0});
@@ -77,41 +53,27 @@ TEST(Regression, TheLeadStaysPutAtATurbineThatStoppedJustAfterAReserve) {
   EXPECT_LT(count(run, EventKind::leading), 6);
 }
 
-TEST(Regression, AHealedOscillatorDoesNotOvershoot) { expect_to_pass({23238}); }
-
-TEST(Regression, ARestartedPlantUsesNoCycleTwice) {
-  expect_to_pass({3421759335315429, 3421759335323292, 3421759335362713, 3421759335402677});
-}
-
-TEST(Regression, ATurbineDoesNotStepBackAnHourAndWait) { expect_to_pass({309625}); }
-
-TEST(Regression, ANewcomerCutOffFromTheLeaderIsAdmitted) { expect_to_pass({3421759335352008}); }
-
-TEST(Regression, ThreeGoodClocksOnASlowNetworkStaySure) {
-  expect_to_pass({3421759335362227, 3421759335367168, 3421759335405044});
-}
-
-TEST(Regression, AClockIsNotSureOnTheWordOfUnsureReplicasAlone) {
-  expect_to_pass({1696208653389420, 1696208653448570});
-}
-
-TEST(Regression, OnlyALeaderLearnsFromAVote) {
-  expect_to_pass({1696208653390805, 1696208653409886});
+// If it was the leader it still takes itself for that, and claims first in every cycle.
+TEST(Regression, AMemberThatAnOverrideLeftBehindDoesNotBlockItsUnit) {
+  for (const int away : {0, 1, 2}) {
+    const auto run =
+        play(fmt::format(R"({{at_s = 0.5, do = "pause", target = "host:{}", for_ms = 1500}},
+        {{at_s = 0.5, do = "kill", target = "host:{}", for_ms = 10}},
+        {{at_s = 1.2, do = "reform", target = "turbine:0"}},
+        {{at_s = 1.8, do = "pause", target = "host:{}", for_ms = 400}},
+        {{at_s = 2.5, do = "restart_turbine", target = "turbine:0"}})",
+                         away, (away + 1) % 3, (away + 2) % 3));
+    ASSERT_EQ(count(run, &UnitEvidence::foundings, std::mem_fn(&Founded::overridden)), 1);
+    EXPECT_TRUE(run.report.recovered()) << away;
+  }
 }
 
 TEST(Regression, AClockThatJumpsToBeforeTheFirstCycleComesBack) {
-  expect_to_pass({3324721166819180});
   const auto run = play(R"({at_s = 0.5, do = "clock", target = "leader:0", step_us = -10000000})");
   EXPECT_TRUE(run.report.recovered());
 }
 
-TEST(Regression, ASimulatedTimerIsNotMovedByAClockStepDuringItsTurn) {
-  expect_to_pass({1571, 1990, 5654, 6147, 6791});
-}
-
 TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {
-  expect_to_pass({3421759335312591, 3421759335316137, 3421759335361759, 3421759335407548});
-  expect_to_pass({3204513426048064});
   const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:1", for_ms = 100},
       {at_s = 0.55, do = "pause", target = "host:1", for_ms = 200, before_send = true},
       {at_s = 0.7, do = "pause", target = "host:1", for_ms = 2700, before_send = true},
@@ -119,10 +81,6 @@ TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {
       {at_s = 3.6, do = "restart_turbine", target = "turbine:0"})",
                         {.duration_s = 4});
   EXPECT_EQ(run.report.figures.safe_stops, 1);
-}
-
-TEST(Regression, AUnitThatLostItsDisksRefusesNoKeyThatItMayHaveTaken) {
-  expect_to_pass({2338808915340345, 2256835998672154});
 }
 
 // The leader fails in the first cycle after the silence, before the newcomer has had a vote.
@@ -137,18 +95,6 @@ TEST(Regression, AReplicaRestartedUnderASilentTurbineServesFromItsFirstCommand) 
       EXPECT_EQ(run.report.figures.safe_stops, 0) << killed << ' ' << paused;
     }
   }
-}
-
-TEST(Regression, TheCheckerRaisesNoFalseAlarm) {
-  expect_to_pass({5014, 5045});  // a pause that waits for a command may never begin
-  expect_to_pass({5122, 5336});  // two disks destroyed at once
-  expect_to_pass({796});         // three clocks that jump together, and so agree
-  expect_to_pass({5220});        // a request dropped by forming again, and then retried
-  expect_to_pass({5182, 5896});  // cycles skipped by a turbine's clock
-  expect_to_pass({6924, 12247, 21928, 21986});           // a command misdated by a turbine's clock
-  expect_to_pass({3421759335345079, 3421759335360665});  // and so dated before its own cycle
-  expect_to_pass({2256835998691943});  // a sponsor whose only part was to propose a value again
-  expect_to_pass({3421759335362637});  // a vote heard a cycle late, on taking over
 }
 
 }  // namespace

@@ -11,10 +11,11 @@ namespace {
 // Asks for the same wake every time, and counts its turns.
 class Sleeper final : public Process {
  public:
-  Sleeper(Stage& stage, Wake wake) : Process(stage, NodeId::replica(0, 0)), asked_(wake) {
+  Sleeper(Stage& stage, Wake wake) : Process(stage, NodeId::replica(0, 0)), asked(wake) {
     start(DiskFate::keep);
   }
 
+  Wake asked;
   int turns = 0;
 
  private:
@@ -23,14 +24,13 @@ class Sleeper final : public Process {
   void receive(Bytes /*bytes*/, LocalTime /*arrived*/) override {}
   Wake advance(LocalTime /*now*/) override {
     ++turns;
-    return asked_;
+    return asked;
   }
   std::optional<Datagram> transmit(LocalTime /*now*/) override { return std::nullopt; }
   void write_notes() override {}
   [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic& traffic() const override { return traffic_; }
 
-  Wake asked_;
   Traffic traffic_;
 };
 
@@ -68,6 +68,16 @@ TEST_F(Shell, ADatagramWakesNoOtherNode) {
 TEST_F(Shell, RefusesToTraceATurbineThatTheRunLacks) {
   trace.unit = scenario.array.turbines;
   EXPECT_THROW(simulate(scenario, trace), InputError);
+}
+
+// The real shell sets its timer before its sends.
+TEST_F(Shell, AClockStepDuringATurnDoesNotMoveTheTimer) {
+  Sleeper sleeper{stage, {}};
+  sleeper.asked.at = sleeper.local_now() + 10ms;
+  while (sleeper.turns == 0) pass(1us);
+  sleeper.step_clock(-1s);
+  pass(11ms);
+  EXPECT_EQ(sleeper.turns, 2);
 }
 
 TEST_F(Shell, APowerCutMayLoseTearOrKeepAnUnsyncedWriteButKeepsASyncedOne) {

@@ -76,6 +76,13 @@ TEST_F(Unit, ALeaderKnowsItsValueDecidedOnlyFromAMatchingVote) {
   EXPECT_TRUE(replicas[a].is_decided());
 }
 
+TEST_F(Unit, NobodyElseLearnsFromAVote) {
+  const Proposal proposal = propose(a, 2);
+  ASSERT_TRUE(take_over(b, a));
+  replicas[b].count(Vote{.epoch = proposal.epoch, .hash = proposal.hash});
+  EXPECT_FALSE(replicas[b].is_decided());
+}
+
 TEST_F(Unit, APromiseBarsTheLateProposal) {
   const Proposal late = propose(a, 2);
   promise(b, c);

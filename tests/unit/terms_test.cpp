@@ -104,6 +104,7 @@ TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
   step({request({.power_limit_w = 5}), informed});
   save();
   EXPECT_EQ(answer_to(informed).value().outcome, Outcome::conflict);
+  step({uninformed});
   EXPECT_FALSE(answer_to(uninformed));
 }
 

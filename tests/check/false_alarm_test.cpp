@@ -1,0 +1,92 @@
+// Records of a sound unit that the checker once held against it.
+#include "check/story.hpp"
+
+namespace tidal::lab {
+namespace {
+
+using NoFalseAlarm = Story;
+
+TEST_F(NoFalseAlarm, ForPausesThatWaitAtFollowersAndSoNeverBegin) {
+  for (const Seat follower : {Seat{1}, Seat{2}}) {
+    fault(follower, FaultKind::pause, 100ms).deferred = true;
+    voting.at(follower) = true;
+  }
+  serve(20);
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(NoFalseAlarm, ForAGapSoonAfterTwoClocksJumpedTogetherAndSoStillAgreed) {
+  fault(1, FaultKind::clock, 1ms);
+  fault(2, FaultKind::clock, 1ms);
+  serve();
+  idle(3);
+  serve(10);
+  EXPECT_EQ(broken(), "");
+}
+
+// The next sample is late by that clock, so its cycle seems to have begun before the jump.
+TEST_F(NoFalseAlarm, ForCyclesThatATurbinesClockJumpedOver) {
+  sleep(5);
+  fault(turbine_seat, FaultKind::clock, 1ms);
+  const std::size_t sample = entries.size();
+  serve(10);
+  entries[sample].at += 1ms;
+  std::get<Sampled>(entries[sample].record).late = 1ms;
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(NoFalseAlarm, ForARetryOfARequestThatFormingAgainHadDropped) {
+  const Version before = version;
+  Requested& dropped = request({});
+  dropped.outcome = RequestOutcome::unknown;
+  serve(5);
+  form(before);
+  serve(5);
+  request({}).request = dropped.request;
+  serve(5);
+  for (Entry& entry : entries) {
+    if (auto* enrolled = std::get_if<Enrolled>(&entry.record)) enrolled->request = dropped.request;
+  }
+  EXPECT_EQ(broken(), "");
+}
+
+// The cycle lasts 30 ms, and the turbine says that the command came 3 ms into it.
+TEST_F(NoFalseAlarm, ForACommandFromAReplicaThatBecameSureInADrawnOutCycle) {
+  event(0, EventKind::unsure);
+  entries.back().at -= 1ms;
+  add(0, 15ms, Event{cycle, EventKind::sure});
+  const std::size_t sample = entries.size();
+  serve(10);
+  for (std::size_t later = sample + 1; later < entries.size(); ++later) entries[later].at += 20ms;
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
+}
+
+TEST_F(NoFalseAlarm, ForACommandThatTheTurbineDatesBeforeItsOwnCycle) {
+  event(0, EventKind::unsure);
+  entries.back().at -= 1ms;
+  add(0, 1ms, Event{cycle, EventKind::sure});
+  fault(turbine_seat, FaultKind::clock, 1ms);
+  serve(10);
+  auto& command = note<Judged>(110, turbine_seat);
+  command.arrival_cycle = Cycle{109};
+  command.verdict = Verdict::wrong_cycle;
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
+}
+
+TEST_F(NoFalseAlarm, ForASponsorWhoseOnlyPartWasToProposeAValueAgain) {
+  fault(2, FaultKind::kill, 100ms);
+  serve(10);
+  start(2);
+  event(1, EventKind::leading);
+  voting[1] = false;
+  serve();
+  Epoch& epoch = note<Decided>(120, 0).epoch;
+  epoch = epoch + 1;
+  voting[1] = true;
+  admit(2);
+  serve(10);
+  EXPECT_EQ(report().tally(PromiseId::p7).broken, 0);
+}
+
+}  // namespace
+}  // namespace tidal::lab

@@ -1,0 +1,75 @@
+// A founding state has a cycle but no command. Should a replica ever found the unit in a cycle that
+// it has just seen decided, it must not send that blank as the cycle's command. A design since
+// dropped led to this (journal/last-gap.md); now it takes forged frames.
+#include <gtest/gtest.h>
+
+#include "fuzz/insider.hpp"
+
+namespace tidal::fuzz {
+namespace {
+
+class ALeaderToldThatTheOthersHaveRestarted : public testing::Test {
+ protected:
+  // Runs until `leader` sends such a message, and then for no longer than the frame takes to
+  // arrive.
+  template <typename Kind>
+  std::optional<Kind> await(Duration patience) {
+    std::optional<Kind> found;
+    for (; !found && patience > 0ns; patience -= Rig::trip) {
+      unit.run(Rig::trip, [&](const Rig::Frame& frame, const Message& message) {
+        const auto* sent = std::get_if<Kind>(&message);
+        if (sent != nullptr && frame.from.seat == leader) found = *sent;
+      });
+    }
+    return found;
+  }
+
+  void hear_from_both(const Message& message) {
+    for (const Seat from : {next_seat(1), next_seat(2)}) {
+      unit.make(Forge{.from = {Rig::unit, from}, .to = leader, .message = message});
+    }
+  }
+
+  // Their votes are lost from now on.
+  void hear_that_both_restarted() {
+    unit.make(Mute{next_seat(1)});
+    unit.make(Mute{next_seat(2)});
+    hear_from_both(Standing{.joining = true});
+  }
+
+  [[nodiscard]] Seat next_seat(int places) const {
+    return static_cast<Seat>((leader + places) % replicas_per_unit);
+  }
+
+  Insider unit = Insider::running();
+  Seat leader = 0;
+};
+
+TEST_F(ALeaderToldThatTheOthersHaveRestarted, DoesNotClaimWhileItLeads) {
+  ASSERT_TRUE(await<Proposal>(10ms));
+  hear_that_both_restarted();
+  EXPECT_FALSE(await<Claim>(8ms));
+}
+
+// With the proposal that hands the lead back home, it stops leading before it has heard a vote.
+TEST_F(ALeaderToldThatTheOthersHaveRestarted, CommandsNothingFromAFoundingState) {
+  unit.make(Mute{leader});
+  unit.run(100ms);
+  unit.make(Mute{std::exchange(leader, 1)});
+  const Insider before_handover = unit;
+  Cycle handover;
+  while (const auto proposal = await<Proposal>(15ms)) handover = cycle_of(*proposal);
+  unit = before_handover;
+  Proposal last;
+  while (cycle_of(last) != handover) last = await<Proposal>(15ms).value();
+
+  hear_that_both_restarted();
+  const Claim claim = await<Claim>(8ms).value();
+  ASSERT_TRUE(claim.founding);
+  hear_from_both(Vote{.epoch = last.epoch, .cycle = handover, .hash = last.hash});
+  hear_from_both(Offer{.epoch = claim.epoch});
+  EXPECT_FALSE(await<Command>(2ms));
+}
+
+}  // namespace
+}  // namespace tidal::fuzz
