@@ -220,6 +220,8 @@ TEST_F(RunFolder, IsExportedWithThePublishedColumns) {
               ElementsAre("event,do,turbine,replica,was_leader,from_cycle,to_cycle",
                           "0,kill,0,2,1,110,112"));
   EXPECT_THAT(lines("plant_faults.csv"), Contains("1,sensor,0,110,114"));
+  EXPECT_EQ(lines("clocks.csv").at(0), "turbine,replica,machine_us,array_us");
+  EXPECT_THAT(lines("clocks.csv"), Contains("0,3,1000000,1000000"));
 }
 
 TEST_F(RunFolder, IsExportedWithEachGapAndWhetherThePlantWasLate) {

@@ -15,7 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 
 char digit(bool yes) { return yes ? '1' : '0'; }
-std::int64_t whole_us(TrueTime time) { return time.time_since_epoch() / 1us; }
+std::int64_t whole_us(auto time) { return time.time_since_epoch() / 1us; }
 
 class Table {
  public:
@@ -54,6 +54,7 @@ class Exporter {
         faults_(run / "faults.csv", "event,do,turbine,replica,was_leader,from_cycle,to_cycle"),
         plant_faults_(run / "plant_faults.csv", "event,do,turbine,from_cycle,to_cycle"),
         gaps_(run / "gaps.csv", "turbine,from_cycle,to_cycle,from_us,until_us,plant_late"),
+        clocks_(run / "clocks.csv", "turbine,replica,machine_us,array_us"),
         commanded_(samples.units.size()) {
     for (const UnitEvidence& unit : samples.units) {
       timelines_.emplace_back(unit.samples, info.timing.cycle);
@@ -73,8 +74,8 @@ class Exporter {
 
   void finish() {
     for (TurbineId turbine = 0; turbine < commanded_.size(); ++turbine) add_gaps(turbine);
-    for (Table* table :
-         {&commands_, &hashes_, &setpoints_, &events_, &faults_, &plant_faults_, &gaps_}) {
+    for (Table* table : {&commands_, &hashes_, &setpoints_, &events_, &faults_, &plant_faults_,
+                         &gaps_, &clocks_}) {
       table->finish();
     }
   }
@@ -120,6 +121,12 @@ class Exporter {
     }
   }
 
+  // Once a second is enough to lay a machine's other logs on array time.
+  void add_row(NodeId node, TrueTime at, const ClockProbe& probe) {
+    if (probe.state != ClockState::sure || at.time_since_epoch() % 1s != 0ns) return;
+    clocks_.add(node.unit, node.seat, whole_us(at), whole_us(probe.time));
+  }
+
   void add_row(NodeId /*node*/, TrueTime /*at*/, const auto& /*in_no_table*/) {}
 
   void add_gaps(TurbineId turbine) {
@@ -147,6 +154,7 @@ class Exporter {
   Table faults_;
   Table plant_faults_;
   Table gaps_;
+  Table clocks_;
   std::vector<CycleGatherer> commanded_;  // by turbine
 };
 

@@ -1,0 +1,156 @@
+#!/usr/bin/env python3
+"""Says what the witnesses saw at each gap over two and each stop of a run on separate machines.
+
+A cycle needs the plant and two replicas. It was held up if, whichever two live ones are chosen,
+their machines, the plant's or the links between them were held up for half of it. A gap is put down
+to the first of these that fits the three cycles which made it too long:
+
+  clock                    a replica's clock turned unsure
+  core, ordinary, network  a cycle was held up, and half of that time by this kind (see witness.py)
+  nothing seen
+"""
+
+import argparse
+import bisect
+import collections
+import itertools
+import json
+import pathlib
+
+from judge import PROMISED_GAP, SHORTEST_LEAP_US, rows_of
+
+HoldUp = collections.namedtuple("HoldUp", "from_us until_us kind machines")
+Gap = collections.namedtuple("Gap", "first turbine stopped")
+CAUSES = "core", "ordinary", "network"  # each shows in those after it too
+SHORTEST_ABSENCE_US = 1_000_000
+
+
+def machines_of(unit):
+    """By seat; the turbine's is the last."""
+    return [node["address"].partition(":")[0] for node in (*unit["replicas"], unit)]
+
+
+def json_lines(path):
+    return list(map(json.loads, path.read_text().splitlines()))
+
+
+def read_gaps(run):
+    last = {}
+    columns = "turbine", "cycle", "kind", "accepted"
+    for turbine, cycle, kind, accepted in rows_of(run / "commands.csv", *columns):
+        if accepted:
+            stopped = kind != "control"
+            before, last[turbine] = last.get(turbine), None if stopped else cycle
+            if before and (stopped or cycle - before - 1 > PROMISED_GAP):
+                yield Gap(before + 1, turbine, stopped)
+
+
+def covered_us(hold_ups, from_us, until_us):
+    total_us = 0
+    for each in sorted(hold_ups):
+        end_us = min(each.until_us, until_us)
+        total_us += max(end_us - max(each.from_us, from_us), 0)
+        from_us = max(from_us, end_us)
+    return total_us
+
+
+class Evidence:
+    def __init__(self, run):
+        plan = json.loads((run / "plan.json").read_text())
+        self.units, self.cycle_us = plan["units"], plan["cycle_us"]
+        self.notes = {machine: json_lines(run / f"{machine}.jsonl") for machine in self.machines()}
+        self.hold_ups = list(self.lay_on_array_time(run))
+        self.absences = list(self.find_absences(run))
+        events = rows_of(run / "events.csv", "turbine", "cycle", "event")
+        self.turned_unsure = {(turbine, cycle) for turbine, cycle, it in events if it == "unsure"}
+
+    def machines(self):
+        return sorted({machine for unit in self.units for machine in machines_of(unit)})
+
+    def lay_on_array_time(self, run):
+        """By the clocks of the nodes on each witness's machine."""
+        clocks = collections.defaultdict(dict)
+        columns = "turbine", "replica", "machine_us", "array_us"
+        for turbine, seat, machine_us, array_us in rows_of(run / "clocks.csv", *columns):
+            clocks[machines_of(self.units[turbine])[seat]][machine_us] = array_us - machine_us
+        for machine, offsets in clocks.items():
+            times = sorted(offsets)
+            for note in (note for note in self.notes[machine] if note.get("kind") in CAUSES):
+                from_us, until_us = 1e6 * note["from_s"], 1e6 * note["until_s"]
+                offset = offsets[times[max(bisect.bisect(times, from_us) - 1, 0)]]
+                ends = {machine, note.get("peer", machine)}
+                yield HoldUp(from_us + offset, until_us + offset, note["kind"], ends)
+
+    def find_absences(self, run):
+        """A replica that decides nothing for a second is taken for dead, paused or cut off."""
+        last = {}
+        for turbine, seat, cycle in rows_of(run / "hashes.csv", "turbine", "replica", "cycle"):
+            before, last[turbine, seat] = last.get((turbine, seat), cycle), cycle
+            if SHORTEST_ABSENCE_US < (cycle - before) * self.cycle_us < SHORTEST_LEAP_US:
+                yield turbine, seat, range(before + 1, cycle)
+
+    def live_hosts(self, turbine, cycle):
+        away = {seat for unit, seat, cycles in self.absences if unit == turbine and cycle in cycles}
+        hosts = machines_of(self.units[turbine])[:-1]
+        return [host for seat, host in enumerate(hosts) if seat not in away]
+
+    def held_up_by(self, turbine, cycle):
+        """The kind of hold-up, for the pair of replicas that was held up least; or None."""
+        unit = self.units[turbine]
+        from_us = cycle * self.cycle_us + unit["phase_us"]
+        span = from_us, from_us + self.cycle_us
+        during = [it for it in self.hold_ups if it.from_us < span[1] and it.until_us > span[0]]
+        pairs = itertools.combinations(self.live_hosts(turbine, cycle), 2)
+        needs = ({*pair, machines_of(unit)[-1]} for pair in pairs)
+        in_the_way = ([it for it in during if it.machines <= needed] for needed in needs)
+        least = min(in_the_way, key=lambda hold_ups: covered_us(hold_ups, *span), default=[])
+        if (held_us := covered_us(least, *span)) < self.cycle_us / 2:
+            return None
+        for kind in CAUSES[:-1]:
+            if covered_us([it for it in least if it.kind == kind], *span) >= held_us / 2:
+                return kind
+        return CAUSES[-1]
+
+    def cause_of(self, gap):
+        cycles = range(gap.first, gap.first + PROMISED_GAP + 1)
+        if any((gap.turbine, cycle) in self.turned_unsure for cycle in cycles):
+            return "clock"
+        kinds = {self.held_up_by(gap.turbine, cycle) for cycle in cycles}
+        return next((kind for kind in CAUSES if kind in kinds), "nothing seen")
+
+
+def describe_machine(notes):
+    counts = [note for note in notes if "round_trips_us" in note]
+    trips_us = sorted(
+        int(us) for note in counts for us in collections.Counter(note["round_trips_us"]).elements()
+    )
+    longest_ms = collections.Counter()
+    for note in (note for note in notes if "kind" in note):
+        length_ms = round(1e3 * (note["until_s"] - note["from_s"]))
+        longest_ms[note["kind"]] = max(longest_ms[note["kind"]], length_ms)
+    stolen_s, span_s = (counts[-1][key] - counts[0][key] for key in ("stolen_s", "at_s"))
+    return {
+        "round_trip_us": {f"p{at}": trips_us[len(trips_us) * at // 100] for at in (50, 99)},
+        "stolen_cores": round(stolen_s / span_s, 2),
+        "longest_ms": longest_ms,
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
+    parser.add_argument("run", type=pathlib.Path, help="has the CSV files, plan.json and IP.jsonl")
+    run = parser.parse_args().run
+
+    evidence = Evidence(run)
+    for machine, notes in evidence.notes.items():
+        print(json.dumps({"machine": machine} | describe_machine(notes)))
+    causes = collections.Counter()
+    for gap in sorted(read_gaps(run)):
+        causes[cause := evidence.cause_of(gap)] += 1
+        live = evidence.live_hosts(gap.turbine, gap.first)
+        print(json.dumps(gap._asdict() | {"cause": cause, "live_hosts": live}))
+    print(json.dumps({"causes": causes}))
+
+
+if __name__ == "__main__":
+    main()
