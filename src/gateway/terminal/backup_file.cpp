@@ -1,14 +1,12 @@
 #include "gateway/terminal/backup_file.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <fstream>
 
 #include "base/errors.hpp"
 #include "base/hash.hpp"
-#include "os/descriptor.hpp"
+#include "os/supervisor/secrets.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -25,28 +23,15 @@ std::string last_line(Hash hash) {
 
 void write_backup(const std::filesystem::path& file,
                   const std::function<void(const TakeLine&)>& fill) {
-  std::string draft = file.string() + ".XXXXXX";
-  const os::Descriptor written{::mkostemp(draft.data(), O_CLOEXEC)};
-  const auto require = [&](bool worked) {
-    if (!worked) os::fail_to("write " + file.string(), "choose a writable folder with free space");
-  };
-  const auto put = [&](const std::string& line) {
-    require(::write(written.number(), line.data(), line.size()) == std::ssize(line));
-  };
-  require(written.is_open());
-  try {
-    Hash hash{};
-    fill([&](const nlohmann::json& json) {
-      const std::string line = json.dump();
-      hash = chained(hash, line);
-      put(line + '\n');
-    });
-    put(last_line(hash) + '\n');
-    require(::fsync(written.number()) == 0 && ::rename(draft.c_str(), file.c_str()) == 0);
-  } catch (...) {
-    ::unlink(draft.c_str());
-    throw;
-  }
+  os::PrivateDraft draft{file};
+  Hash hash{};
+  fill([&](const nlohmann::json& json) {
+    const std::string line = json.dump();
+    hash = chained(hash, line);
+    draft.write(line + '\n');
+  });
+  draft.write(last_line(hash) + '\n');
+  draft.commit();
 }
 
 void read_backup(const std::filesystem::path& file, const TakeLine& take) {

@@ -58,19 +58,13 @@ T read_file(const fs::path& file, const Kind& kind) {
       fmt::format("{} is damaged, or is another kind of file; {}", file.string(), kind.remedy));
 }
 
-SiteKey random_key() {
-  SiteKey key;
-  ::randombytes_buf(key.data(), key.size());
-  return key;
-}
-
 bool accepts(const LinkKeys& receiver, const LinkKeys& sender) {
   return sender.key == receiver.key || sender.key == receiver.spare_key;
 }
 
 }  // namespace
 
-SiteKeys SiteKeys::drawn() { return {random_key()}; }
+SiteKeys SiteKeys::drawn() { return {random_secret_bytes()}; }
 
 SiteKeys SiteKeys::read(const fs::path& file) { return read_file<SiteKeys>(file, site_key_file); }
 
@@ -83,7 +77,7 @@ void SiteKeys::write(const fs::path& file) const { write_file(file, site_key_fil
 
 void SiteKeys::rotate() {
   switch (rotation) {
-    case Rotation::none: *this = {key, Rotation::accepting_next, random_key()}; break;
+    case Rotation::none: *this = {key, Rotation::accepting_next, random_secret_bytes()}; break;
     case Rotation::accepting_next: *this = {spare_key, Rotation::accepting_last, key}; break;
     case Rotation::accepting_last: *this = {key}; break;
   }

@@ -4,17 +4,14 @@
 #include <sodium.h>
 #include <unistd.h>
 
-#include <array>
 #include <fstream>
 
 #include "base/errors.hpp"
-#include "os/descriptor.hpp"
 
 namespace tidal::os {
 namespace {
 
-constexpr std::size_t secret_bytes = 32;
-constexpr std::size_t secret_digits = 2 * secret_bytes;
+constexpr std::size_t secret_digits = 2 * sizeof(SecretBytes);
 constexpr std::string_view how_to_make_one =
     "it must hold 64 hexadecimal digits, the same on every machine: make them with "
     "`openssl rand -hex 32`";
@@ -26,9 +23,14 @@ bool is_secret(std::string_view text) {
 
 }  // namespace
 
-std::string random_secret() {
-  std::array<std::uint8_t, secret_bytes> bytes{};
+SecretBytes random_secret_bytes() {
+  SecretBytes bytes{};
   ::randombytes_buf(bytes.data(), bytes.size());
+  return bytes;
+}
+
+std::string random_secret() {
+  const SecretBytes bytes = random_secret_bytes();
   std::array<char, secret_digits + 1> digits{};
   return ::sodium_bin2hex(digits.data(), digits.size(), bytes.data(), bytes.size());
 }
@@ -50,14 +52,38 @@ std::string read_or_create_secret(const std::filesystem::path& file) {
   return read_secret(file);
 }
 
+PrivateDraft::PrivateDraft(std::filesystem::path file)
+    : file_(std::move(file)),
+      draft_(file_.string() + ".XXXXXX"),
+      descriptor_(::mkostemp(draft_.data(), O_CLOEXEC)) {
+  require(descriptor_.is_open());
+}
+
+PrivateDraft::~PrivateDraft() {
+  if (!draft_.empty()) ::unlink(draft_.c_str());
+}
+
+void PrivateDraft::write(std::string_view text) {
+  require(::write(descriptor_.number(), text.data(), text.size()) == std::ssize(text));
+}
+
+void PrivateDraft::commit() {
+  require(::fsync(descriptor_.number()) == 0 && ::rename(draft_.c_str(), file_.c_str()) == 0);
+  draft_.clear();
+  // Until its folder is synced, a power cut could take the new name away again.
+  const Descriptor folder{::open(absolute(file_).parent_path().c_str(), O_RDONLY | O_CLOEXEC)};
+  require(!folder.is_open() || ::fsync(folder.number()) == 0);
+}
+
+void PrivateDraft::require(bool has_worked) const {
+  if (has_worked) return;
+  fail_to("write " + file_.string(), "choose a writable folder on a disk with free space");
+}
+
 void write_private_file(const std::filesystem::path& file, std::string_view text) {
-  std::string draft = file.string() + ".XXXXXX";
-  const Descriptor written{::mkostemp(draft.data(), O_CLOEXEC)};
-  if (!written.is_open() ||
-      ::write(written.number(), text.data(), text.size()) != std::ssize(text) ||
-      ::fsync(written.number()) != 0 || ::rename(draft.c_str(), file.c_str()) != 0) {
-    fail_to("write " + file.string(), "choose a writable folder on a disk with free space");
-  }
+  PrivateDraft draft{file};
+  draft.write(text);
+  draft.commit();
 }
 
 }  // namespace tidal::os
