@@ -1,76 +1,22 @@
 #include "gateway/client/client.hpp"
 
-#include <algorithm>
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/detached.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_future.hpp>
 
-#include "gateway/client/doors.hpp"
+#include "gateway/client/cycle_estimate.hpp"
+#include "gateway/client/submit.hpp"
 #include "gateway/json/requests.hpp"
-#include "gateway/json/results.hpp"
-#include "gateway/json/status.hpp"
-#include "os/entropy.hpp"
 
 namespace tidal::gateway {
 namespace {
 
 namespace asio = boost::asio;
 using asio::awaitable;
-using Clock = std::chrono::steady_clock;
 
-// A sound gateway answers for one turbine within the head start, and takes longer for many.
-constexpr std::int64_t head_start_cycles = 3;
-constexpr std::int64_t turbines_per_further_cycle = 25;
-constexpr std::int64_t longest_head_start_cycles = lifetime_cycles / 2;
-constexpr std::int64_t patience_cycles = 250;        // as long as a gateway can take
-constexpr std::int64_t drain_patience_cycles = 400;  // likewise, to drain a host
-
-constexpr Duration send_patience = 15s;  // for a queue of passwords, and two disks
-
-constexpr Duration cycles_refreshed_after = 500ms;
-constexpr Duration cycles_trusted_for = 2s;
-constexpr int cycles_attempts = 5;  // a report period apart, for gateways that have just started
-
-Result same_for_all(const std::vector<TurbineId>& turbines, const Label& label,
-                    RequestOutcome outcome, Reason reason) {
-  Result result{label.id};
-  for (const TurbineId turbine : turbines) result.turbines.push_back({turbine, outcome, reason});
-  for (std::size_t place = 0; place < label.expiries.size(); ++place) {
-    result.turbines[place].expiry = label.expiries[place];
-  }
-  return result;
-}
-
-// Why a gateway turned a submission away at the door, if it did.
-Reason reason_in(const Reply& reply) {
-  switch (HttpStatus{reply.status}) {
-    case HttpStatus::bad_request: return Reason::out_of_range;
-    case HttpStatus::unauthorized:
-    case HttpStatus::forbidden: return Reason::not_allowed;
-    default: return Reason::none;
-  }
-}
-
-// A restart that worked leaves no stop for a second attempt to name, so it is not hurried.
-std::int64_t head_start_of(const Submission& submission, Cycle now) {
-  if (submission.change.release_stop) return patience_cycles;
-  const std::int64_t wait = std::max(submission.start, now) - now;
-  return wait +
-         std::min(head_start_cycles + std::ssize(submission.turbines) / turbines_per_further_cycle,
-                  longest_head_start_cycles);
-}
-
-// A gateway that refuses on its own word believes that no other has been asked.
-void doubt_refusals(Result& result) {
-  for (TurbineResult& one : result.turbines) {
-    if (one.outcome == RequestOutcome::refused && one.reason != Reason::expired &&
-        one.reason != Reason::conflict && one.reason != Reason::out_of_range) {
-      one.outcome = RequestOutcome::unknown;
-    }
-  }
-}
+constexpr std::int64_t drain_patience_cycles = 400;  // as long as a gateway can take over a host
+constexpr Duration send_patience = 15s;              // for a queue of passwords, and two disks
 
 // Hands a finished coroutine's value to `done`. Only a bug can make one throw.
 template <typename T>
@@ -83,6 +29,7 @@ auto passing_to(std::function<void(T)> done) {
 
 }  // namespace
 
+// The client's thread, and the calls that run on it.
 class Client::Engine {
  public:
   Engine(const Access& access, std::size_t preferred)
@@ -95,124 +42,42 @@ class Client::Engine {
     return asio::co_spawn(thread_, std::move(task), std::move(completion));
   }
 
-  awaitable<Reply> call(std::string path, std::string body,
-                        std::int64_t head_start = head_start_cycles,
-                        std::int64_t patience = patience_cycles, std::string method = {}) {
-    Reply last;
-    Inquiry call{std::move(path), body, body, span(head_start), span(patience)};
-    if (!method.empty()) call.method = std::move(method);
-    call.settles = [&, is_read = call.method == "GET"](Reply reply, bool /*alone*/) {
-      if (reply.status != 0 || last.status == 0) last = std::move(reply);
-      // Each gateway keeps its own recordings, so what one lacks another may have.
-      if (is_read && HttpStatus{last.status} == HttpStatus::not_found) return false;
-      return last.status != 0 && HttpStatus{last.status} != HttpStatus::service_unavailable;
-    };
-    co_await doors_.make(std::move(call));
-    co_return last;
+  awaitable<Reply> ask(std::string method, std::string path, std::string body) {
+    co_return co_await doors_.ask(std::move(method), std::move(path), std::move(body),
+                                  usual_pace(cycles_.cycle_length()));
   }
 
   // This must not go to two gateways at once, so a harmless call first finds one that is awake.
   awaitable<Reply> send(std::string method, std::string path, std::string body) {
-    co_await call("/healthz", {});
-    const std::int64_t patience = send_patience / cycles_.length;
-    co_return co_await call(std::move(path), std::move(body), patience, patience,
-                            std::move(method));
+    co_await ask("GET", "/healthz", {});
+    co_return co_await doors_.ask(std::move(method), std::move(path), std::move(body),
+                                  one_at_a_time(send_patience));
   }
 
   awaitable<Result> submit(Submission submission) {
-    const std::vector<Cycle> cycles = co_await current_cycles();
-    const std::vector<TurbineId>& turbines = submission.turbines;
-    Label& label = submission.label.emplace(Label{RequestId{os::random_bits()}});
-    if (turbines.empty() || std::ranges::max(turbines) >= cycles.size()) {
-      const Reason reason = cycles.empty() ? Reason::no_gateway : Reason::out_of_range;
-      co_return same_for_all(turbines, label, RequestOutcome::refused, reason);
-    }
-    label.expiries = expiries_for(turbines, cycles);
-    submission.start = start_for(submission, cycles);
-
-    Inquiry call{.path = "/api/v1/" + std::string{action_of(submission.change)},
-                 .repeat_body = to_json(submission),
-                 .head_start = span(head_start_of(submission, common_cycle(submission, cycles))),
-                 .patience = span(patience_cycles)};
-    label.first_attempt = true;
-    call.body = to_json(submission);
-
-    std::optional<Result> best;
-    call.settles = [&](const Reply& reply, bool alone) {
-      std::optional<Result> result = result_from(reply.body);
-      if (const Reason reason = reason_in(reply); !result && alone && reason != Reason::none) {
-        result = same_for_all(turbines, label, RequestOutcome::refused, reason);
-      }
-      if (!result) return false;
-      result->change = submission.change;
-      if (!alone) doubt_refusals(*result);
-      const std::size_t unknown = result->count(RequestOutcome::unknown);
-      if (!best || unknown < best->count(RequestOutcome::unknown)) best = std::move(result);
-      return unknown == 0;
-    };
-    co_await doors_.make(std::move(call));
-    co_return best ? std::move(*best)
-                   : same_for_all(turbines, label, RequestOutcome::unknown, Reason::no_gateway);
+    Cycles now = co_await cycles_.current();
+    co_return co_await submit_through(doors_, std::move(submission), std::move(now));
   }
 
   awaitable<Reply> set_drained(HostId host, bool drained) {
-    co_await current_cycles();  // for their length
+    const Cycles now = co_await cycles_.current();
     std::string path = "/api/v1/hosts/" + std::to_string(host) + (drained ? "/drain" : "/undrain");
-    co_return co_await call(std::move(path), "{}", drain_patience_cycles, drain_patience_cycles);
+    co_return co_await doors_.ask("POST", std::move(path), "{}",
+                                  one_at_a_time(now.length * drain_patience_cycles));
   }
 
   awaitable<void> reform(TurbineId turbine) {
     const std::string path = turbine_path(turbine);
-    const Reply reply = co_await call(path, {});
+    const Reply reply = co_await ask("GET", path, {});
     if (const std::optional<Version> seen = held_version_from(reply.body)) {
-      co_await call(path + "/reform", to_json(*seen));
+      co_await ask("POST", path + "/reform", to_json(*seen));
     }
   }
 
  private:
-  [[nodiscard]] Duration span(std::int64_t cycles) const { return cycles_.length * cycles; }
-
-  // Empty if no gateway can tell. A busy client renews its estimate without waiting for it.
-  awaitable<std::vector<Cycle>> current_cycles() {
-    if (!knows_cycles()) {
-      co_await learn_cycles();
-    } else if (Clock::now() - cycles_asked_ > cycles_refreshed_after) {
-      start(learn_cycles(), asio::detached);
-    }
-    std::vector<Cycle> cycles;
-    if (knows_cycles()) cycles = cycles_.by_turbine;
-    const std::int64_t elapsed = (Clock::now() - cycles_told_) / cycles_.length;
-    for (Cycle& cycle : cycles) cycle = cycle + elapsed;
-    co_return cycles;
-  }
-
-  [[nodiscard]] bool knows_cycles() const {
-    return !cycles_.by_turbine.empty() && Clock::now() - cycles_told_ < cycles_trusted_for;
-  }
-
-  awaitable<void> learn_cycles() {
-    cycles_asked_ = Clock::now();
-    asio::steady_timer pause{thread_};
-    for (int attempt = 0; attempt < cycles_attempts; ++attempt) {
-      const Reply reply = co_await call("/api/v1/cycles", {});
-      std::optional<Cycles> cycles = cycles_from(reply.body);
-      if (!cycles) co_return;
-      if (cycles->by_turbine.front() != Cycle{}) {
-        cycles_ = std::move(*cycles);
-        cycles_told_ = Clock::now();
-        co_return;
-      }
-      doors_.shun_best();
-      pause.expires_after(cycles->length * limits::report_period_cycles);
-      co_await pause.async_wait(asio::use_awaitable);
-    }
-  }
-
   asio::thread_pool thread_{1};
   Doors doors_;
-  Cycles cycles_{.length = Timing{}.cycle};
-  Clock::time_point cycles_told_;
-  Clock::time_point cycles_asked_;
+  CycleEstimate cycles_{doors_};
 };
 
 Client::Client(const Access& access, std::size_t preferred)
@@ -225,7 +90,7 @@ void Client::submit(Submission submission, std::function<void(Result)> done) {
 }
 
 void Client::get(std::string path, std::function<void(Reply)> done) {
-  engine_->start(engine_->call(std::move(path), {}), passing_to(std::move(done)));
+  engine_->start(engine_->ask("GET", std::move(path), {}), passing_to(std::move(done)));
 }
 
 void Client::set_drained(HostId host, bool drained, std::function<void(Reply)> done) {
@@ -242,10 +107,13 @@ Result Client::submit(Submission submission) {
   return engine_->start(engine_->submit(std::move(submission)), asio::use_future).get();
 }
 
-Reply Client::get(std::string path) { return post(std::move(path), {}); }
+Reply Client::get(std::string path) {
+  return engine_->start(engine_->ask("GET", std::move(path), {}), asio::use_future).get();
+}
 
 Reply Client::post(std::string path, std::string json) {
-  return engine_->start(engine_->call(std::move(path), std::move(json)), asio::use_future).get();
+  return engine_->start(engine_->ask("POST", std::move(path), std::move(json)), asio::use_future)
+      .get();
 }
 
 Reply Client::send(std::string method, std::string path, std::string json) {

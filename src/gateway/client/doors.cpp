@@ -7,6 +7,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 
+#include "gateway/json/problem.hpp"
+
 namespace tidal::gateway {
 namespace {
 
@@ -46,7 +48,7 @@ asio::awaitable<void> Doors::make(Inquiry call) {
     Door& door = best();
     attempt(door, race);
     if (race.attempts.size() == doors_.size()) break;
-    co_await race.wait_until(Clock::now() + race.call.head_start);
+    co_await race.wait_until(Clock::now() + race.call.pace.head_start);
     if (!race.settled) door.shun();
   }
   while (!race.settled && race.in_flight > 0) co_await race.wait_until(Clock::time_point::max());
@@ -57,6 +59,20 @@ asio::awaitable<void> Doors::make(Inquiry call) {
     attempt(best(), race);  // a gateway that has restarted fails once, on its old connection
   }
   while (race.in_flight > 0) co_await race.wait_until(Clock::time_point::max());
+}
+
+asio::awaitable<Reply> Doors::ask(std::string method, std::string path, std::string body,
+                                  Pace pace) {
+  Reply last;
+  Inquiry call{std::move(method), std::move(path), body, body, pace};
+  call.settles = [&, is_read = call.method == "GET"](Reply reply, bool /*alone*/) {
+    if (reply.status != 0 || last.status == 0) last = std::move(reply);
+    // Each gateway keeps its own recordings, so what one lacks another may have.
+    if (is_read && HttpStatus{last.status} == HttpStatus::not_found) return false;
+    return last.status != 0 && HttpStatus{last.status} != HttpStatus::service_unavailable;
+  };
+  co_await make(std::move(call));
+  co_return last;
 }
 
 void Doors::Door::shun() { shunned_until = Clock::now() + shunned_for; }
@@ -80,7 +96,8 @@ void Doors::attempt(Door& door, Race& race) {
   const Inquiry& call = race.call;
   const std::string& body = race.attempts.empty() ? call.body : call.repeat_body;
   ++race.in_flight;
-  asio::co_spawn(executor_, door.connections.exchange(call.method, call.path, body, call.patience),
+  asio::co_spawn(executor_,
+                 door.connections.exchange(call.method, call.path, body, call.pace.patience),
                  asio::bind_cancellation_slot(race.attempts.emplace_back().slot(), hear));
 }
 
