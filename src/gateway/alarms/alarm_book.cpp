@@ -8,6 +8,7 @@
 namespace tidal::gateway {
 namespace {
 
+// So many occurrences of one kind, within so many cycles of the first, are shown as one alarm.
 constexpr std::int64_t flood_cycles = 200;
 constexpr std::size_t least_flood = 3;
 

@@ -27,7 +27,7 @@ struct Occurrence {
 
 // What an operator sees: one occurrence, or a flood of one kind that came together.
 struct Alarm {
-  std::string id;  // has a flood's size in it, so nobody acknowledges more than they have seen
+  std::string id;  // includes a flood's size, so that nobody acknowledges more than they have seen
   std::vector<Occurrence> occurrences;
 
   [[nodiscard]] const Mark& raised() const { return occurrences.front().raised(); }
@@ -67,7 +67,7 @@ class AlarmBook {
   void forget_oldest(std::vector<Occurrence>& occurrences);
 
   std::map<AlarmPoint, std::set<Mark>> marks_;
-  std::map<AlarmPoint, Mark> shelves_;  // the latest of each point, whatever the stop
+  std::map<AlarmPoint, Mark> shelves_;  // the latest of each point; a turbine's stops share one
   bool has_changed_ = false;
   std::uint64_t changes_ = 0;
   std::vector<Alarm> alarms_;

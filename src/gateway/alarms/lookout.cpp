@@ -7,10 +7,11 @@
 namespace tidal::gateway {
 namespace {
 
-// A gateway may start with the array, which is not at fault for being cold.
+// A gateway may start together with the array, so for this long it raises only safe stops, unless
+// every turbine is commanded sooner.
 constexpr Duration start_up = 10s;
 
-// A sample this far before a stop is not late: the cycles have started again.
+// A sample from this long before a stop is no straggler: the cycles have started again from zero.
 constexpr std::int64_t longest_lag_cycles = 1'000;
 
 bool is_released(const AlarmPoint& point, const Survey& survey) {
@@ -96,7 +97,7 @@ void Lookout::clear_points(const Survey& survey, const GatewayStates& gateways,
   }
 }
 
-// What is no longer part of the array has nothing wrong with it.
+// A point whose subject the config no longer has counts as normal, so that its alarm clears.
 bool Lookout::has_lasted(const AlarmPoint& point, Opinion opinion, LocalTime now) const {
   const std::vector<Held>& opinions = opinions_.at(static_cast<std::size_t>(point.kind));
   if (point.subject >= opinions.size()) return opinion == Opinion::normal;

@@ -18,13 +18,9 @@ bool is_deciding(const Report& report) {
          report.cycle + lag_cycles >= report.decided;
 }
 
-Condition condition_of(const Sample& sample, Cycle cycle, bool deciding) {
-  if (sample.cycle == Cycle{} || sample.cycle + stale_cycles < cycle) return Condition::silent;
-  if (!deciding) return Condition::no_majority;
-  if (sample.echo.latch.is_set()) return Condition::stopped;
+bool is_obeyed(const Sample& sample) {
   const Cycle accepted = sample.echo.accepted_cycle;
-  return accepted != Cycle{} && accepted + lag_cycles >= sample.cycle ? Condition::commanded
-                                                                      : Condition::waiting;
+  return accepted != Cycle{} && accepted + lag_cycles >= sample.cycle;
 }
 
 }  // namespace
@@ -34,34 +30,45 @@ ArrayView::ArrayView(TurbineId turbines, Duration cycle_length)
 
 void ArrayView::hear(NodeId replica, const Report& report, LocalTime arrived) {
   Unit& unit = units_[replica.unit];
-  if (is_deciding(report)) {
-    unit.undecided_since.reset();
-    unit.only_undecided = false;
-    unit.mode = report.actuation.mode;
-  } else if (!unit.undecided_since || !is_heard(unit, arrived)) {
-    unit.undecided_since = arrived;
-    unit.only_undecided = !is_heard(unit, arrived);
-  }
+  note_majority(unit, report, arrived);
   unit.replicas[replica.seat] = Heard{report, arrived};
   if (is_deciding(report) || (report.sure && !is_heard_deciding(unit, arrived))) {
     unit.cycle = report.cycle;
     unit.cycle_told = arrived;
   }
+  note_sample(unit, report, arrived);
+  if (is_deciding(report)) note_decisions(unit, report, arrived);
+  hear(replica.unit, report.newest, arrived);
+}
 
-  // Cycle numbers start again if the plant loses its disk, so a higher one cannot rule for ever.
-  if (report.sample.cycle > unit.sample.cycle || arrived - unit.sample_taken >= stale_after()) {
-    unit.sample = report.sample;
-    const auto waited =
-        std::clamp<std::int64_t>(report.cycle - report.sample.cycle, 0, stale_cycles);
-    unit.sample_taken = arrived - cycle_length_ * waited;
+void ArrayView::note_majority(Unit& unit, const Report& report, LocalTime arrived) const {
+  if (is_deciding(report)) {
+    unit.undecided_since.reset();
+    unit.is_undecided_after_silence = false;
+  } else if (!unit.undecided_since || !is_heard(unit, arrived)) {
+    unit.undecided_since = arrived;
+    unit.is_undecided_after_silence = !is_heard(unit, arrived);
   }
-  if (is_deciding(report) && arrived - unit.formation_told >= stale_after() &&
+}
+
+// Cycle numbers start again if the plant loses its disk. So here and below, a higher number gives
+// way to a lower one once nobody has told of it for a while.
+void ArrayView::note_sample(Unit& unit, const Report& report, LocalTime arrived) const {
+  if (report.sample.cycle <= unit.sample.cycle && arrived - unit.sample_taken < stale_after()) {
+    return;
+  }
+  unit.sample = report.sample;
+  const auto waited = std::clamp<std::int64_t>(report.cycle - report.sample.cycle, 0, stale_cycles);
+  unit.sample_taken = arrived - cycle_length_ * waited;
+}
+
+void ArrayView::note_decisions(Unit& unit, const Report& report, LocalTime arrived) const {
+  unit.mode = report.actuation.mode;
+  if (arrived - unit.formation_told >= stale_after() &&
       report.newest.version.formation < unit.newest.version.formation) {
     unit.newest = {};
   }
-  hear(replica.unit, report.newest, arrived);
-  if (is_deciding(report) && (report.decided > unit.membership_decided ||
-                              arrived - unit.membership_told >= stale_after())) {
+  if (report.decided > unit.membership_decided || arrived - unit.membership_told >= stale_after()) {
     unit.membership = report.membership;
     unit.membership_decided = report.decided;
     unit.membership_told = arrived;
@@ -96,17 +103,28 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
     view.hold = std::max(view.hold, report.hold);
     if (report.newest.version > view.at_hand.version) view.at_hand = report.newest;
   }
-  const bool deciding = is_heard_deciding(unit, now);
-  if (deciding) view.hold = Hold::none;  // a newcomer that is cut off may believe otherwise
-  // The first to be heard may be a newcomer with an old or empty disk. Give the others time.
-  const bool is_early = unit.only_undecided && !surely_lacks_majority(turbine, now);
-  if (is_heard(unit, now) && !is_early)
-    view.condition = condition_of(view.sample, view.cycle, deciding);
-  // Cycles are whole and only estimated here, so the gateway's own clock has the last word.
-  if (view.is_measured() && now - unit.sample_taken > stale_after())
-    view.condition = Condition::silent;
+  // A newcomer that is cut off may believe in a hold that the others have overcome.
+  if (is_heard_deciding(unit, now)) view.hold = Hold::none;
+  view.condition = condition_of(turbine, now);
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
   return view;
+}
+
+Condition ArrayView::condition_of(TurbineId turbine, LocalTime now) const {
+  const Unit& unit = units_[turbine];
+  // The first to be heard may be a newcomer with an old or empty disk. Give the others time.
+  const bool is_early = unit.is_undecided_after_silence && !surely_lacks_majority(turbine, now);
+  if (!is_heard(unit, now) || is_early) return Condition::stale;
+
+  // Cycles are whole and only estimated here, so the sample's age is judged by both clocks.
+  const Sample& sample = unit.sample;
+  if (sample.cycle == Cycle{} || sample.cycle + stale_cycles < cycle_of(unit, now) ||
+      now - unit.sample_taken > stale_after()) {
+    return Condition::silent;
+  }
+  if (!is_heard_deciding(unit, now)) return Condition::no_majority;
+  if (sample.echo.latch.is_set()) return Condition::stopped;
+  return is_obeyed(sample) ? Condition::commanded : Condition::waiting;
 }
 
 Summary ArrayView::summary(LocalTime now) const {

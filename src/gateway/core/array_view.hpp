@@ -101,7 +101,7 @@ class ArrayView {
   struct Unit {
     std::array<std::optional<Heard>, replicas_per_unit> replicas;
     std::optional<LocalTime> undecided_since;  // all reports from then on, unbroken, said so
-    bool only_undecided = false;               // and nothing was heard just before them
+    bool is_undecided_after_silence = false;   // and nothing was heard just before them
     Cycle cycle;                               // as last told by a replica that should know
     LocalTime cycle_told;
     Mode mode{};
@@ -114,6 +114,11 @@ class ArrayView {
     LocalTime sample_taken;
   };
 
+  void note_majority(Unit& unit, const Report& report, LocalTime arrived) const;
+  void note_sample(Unit& unit, const Report& report, LocalTime arrived) const;
+  void note_decisions(Unit& unit, const Report& report, LocalTime arrived) const;
+
+  [[nodiscard]] Condition condition_of(TurbineId turbine, LocalTime now) const;
   [[nodiscard]] Duration stale_after() const;
   [[nodiscard]] Cycle median_cycle(LocalTime now) const;
   [[nodiscard]] bool is_heard(const Unit& unit, LocalTime now) const;

@@ -84,14 +84,7 @@ bool Drainer::pursue_drain(Job& job, const ArrayView& array, LocalTime now) {
 
   const bool overdue = now - job.since >= array.cycle_length() * drain_patience_cycles;
   if (overdue || std::ranges::any_of(obstacles, is_final)) {
-    // Units that were only waiting for the outcome are not to blame.
-    const auto blamed = std::ranges::min(obstacles, {}, &Obstacle::kind).kind;
-    std::erase_if(obstacles, [&](const Obstacle& each) { return each.kind != blamed; });
-    job.result = {job.result.ticket, DrainOutcome::refused, std::move(obstacles)};
-    job.draining = false;
-    job.since = now;
-    return std::ranges::none_of(
-        job.errands, [](const Errand& each) { return each.ordered_against.has_value(); });
+    return refuse(job, std::move(obstacles), now);
   }
 
   for (auto& [replica, ordered_against] : job.errands) {
@@ -101,6 +94,18 @@ bool Drainer::pursue_drain(Job& job, const ArrayView& array, LocalTime now) {
     letters_.push_back({replica.unit, {replica.seat, drain.since}});
   }
   return false;
+}
+
+// Turns the job round, to take back whatever it has ordered.
+bool Drainer::refuse(Job& job, std::vector<Obstacle> obstacles, LocalTime now) {
+  // Units that were only waiting for the outcome are not to blame.
+  const auto blamed = std::ranges::min(obstacles, {}, &Obstacle::kind).kind;
+  std::erase_if(obstacles, [&](const Obstacle& each) { return each.kind != blamed; });
+  job.result = {job.result.ticket, DrainOutcome::refused, std::move(obstacles)};
+  job.draining = false;
+  job.since = now;
+  return std::ranges::none_of(job.errands,
+                              [](const Errand& each) { return each.ordered_against.has_value(); });
 }
 
 bool Drainer::pursue_undrain(Job& job, const ArrayView& array, LocalTime now) {

@@ -19,6 +19,7 @@ enum class DrainOutcome : std::uint8_t {
 };
 
 struct Obstacle {
+  // The earlier in this list, the more it is to blame.
   enum class Kind : std::uint8_t {
     other_drained,    // the replica in `seat` is drained
     other_not_whole,  // the replica in `seat` is not whole, or its disk is failing
@@ -72,6 +73,7 @@ class Drainer {
 
   // These say whether the job is finished.
   bool pursue_drain(Job& job, const ArrayView& array, LocalTime now);
+  static bool refuse(Job& job, std::vector<Obstacle> obstacles, LocalTime now);
   bool pursue_undrain(Job& job, const ArrayView& array, LocalTime now);
 
   DrainTicket last_ticket_;

@@ -172,8 +172,16 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   }
 
   if (!job.submission.label) errand.expiry = view.cycle + lifetime_cycles;
-  Request& request =
-      errand.request.emplace(Request{job.result.id, errand.expiry, job.submission.change});
+  errand.request = request_for(job, errand, view);
+  // A slow disk can answer for as long as its replica has the receipt.
+  const Cycle last_answer = errand.expiry + limits::start_lead_cycles + limits::receipt_kept_cycles;
+  errand.deadline =
+      now + cycles(std::clamp(last_answer - view.cycle, least_wait_cycles, most_wait_cycles));
+  ask(entry, now);
+}
+
+Request Gateway::request_for(const Job& job, const Errand& errand, const TurbineView& view) {
+  Request request{job.result.id, errand.expiry, job.submission.change};
   // A client may also give an early expiry to a unit that is not behind at all.
   const bool is_in_step = job.middle_expiry - (view.cycle + lifetime_cycles) <= in_step_cycles;
   request.start = is_in_step ? job.result.start
@@ -183,12 +191,7 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
     request.key = label->checks[errand.place];
   }
   if (request.change.release_stop) request.change.release_stop = view.sample.echo.latch.since;
-  // A slow disk can answer for as long as its replica has the receipt.
-  const Cycle last_answer =
-      request.expiry + limits::start_lead_cycles + limits::receipt_kept_cycles;
-  errand.deadline =
-      now + cycles(std::clamp(last_answer - view.cycle, least_wait_cycles, most_wait_cycles));
-  ask(entry, now);
+  return request;
 }
 
 void Gateway::ask(Errands::iterator entry, LocalTime now) {
@@ -199,7 +202,8 @@ void Gateway::ask(Errands::iterator entry, LocalTime now) {
       outbox_.push_back({NodeId::replica(entry->first.first, seat), *errand.request});
     }
   }
-  // Once its cycle has come, a change for many waits only for disks that take turns.
+  // Once its start has come, a change for many has been decided, and waits only for disks. Those
+  // take turns, so asking often would not help.
   const Cycle start = errand.request->start;
   const bool has_started =
       start != Cycle{} && view_.turbine(entry->first.first, now).cycle >= start;

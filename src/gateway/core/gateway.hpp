@@ -108,6 +108,7 @@ class Gateway {
   void count(NodeId replica, const Answer& answer);
   void settle_start(Job& job, LocalTime now) const;
   void begin(Errands::iterator entry, LocalTime now);
+  static Request request_for(const Job& job, const Errand& errand, const TurbineView& view);
   void ask(Errands::iterator entry, LocalTime now);
   void postpone(Errands::iterator entry, LocalTime until);
   void finish(Errands::iterator entry, TurbineResult result);

@@ -5,7 +5,7 @@
 namespace tidal::gateway {
 namespace {
 
-// What a failing disk has dropped is offered again after this long.
+// Stops and moments are forgotten this often, so that any which a failing disk dropped come again.
 constexpr Duration memory = 1min;
 
 Readings readings_of(auto... values) { return {static_cast<float>(values)...}; }

@@ -4,22 +4,16 @@
 // cycles are the actuator's own count, and an epoch tells the cycle in which it was claimed.
 #pragma once
 
-#include <nlohmann/json.hpp>
 #include <set>
 #include <vector>
 
+#include "gateway/history/events.hpp"
 #include "gateway/history/trends.hpp"
 #include "gateway/survey/survey.hpp"
 
 namespace tidal::gateway {
 
-struct TurbineEvent {
-  TurbineId turbine = 0;
-  std::string_view kind;
-  Cycle cycle;
-  nlohmann::json details;
-};
-
+// All that is to be remembered of one survey.
 struct Chapter {
   Calendar calendar;
   std::vector<Readings> readings;  // the array's, and then each turbine's

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "gateway/history/recordings.hpp"
-#include "record/names.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -23,9 +22,6 @@ constexpr std::array<std::string_view, 1> migrations{R"(
   CREATE TABLE anchors (cycle INT, at INT);
   CREATE TABLE last_seen (at INT, utc INT))"};
 
-constexpr std::array event_kinds{"leader", "missed", "setpoint", "restart"};
-constexpr std::int64_t events_kept = 250'000;  // of each kind, so that none crowds out another
-constexpr std::int64_t events_shown = 500;
 constexpr std::int64_t stops_kept = 4'000;
 constexpr std::int64_t stops_shown = 1'000;
 constexpr std::int64_t anchors_kept = 100'000;
@@ -36,12 +32,7 @@ constexpr Filed writing_lag = 300ms;
 
 void prune(Database& database) {
   prune_trends(database);
-  for (const char* kind : event_kinds) {
-    database.execute(
-        "DELETE FROM events WHERE kind = ?1 AND at <= "
-        "(SELECT at FROM events WHERE kind = ?1 ORDER BY at DESC LIMIT 1 OFFSET ?2)",
-        kind, events_kept);
-  }
+  prune_events(database);
   const auto keep_newest = [&](const char* table, std::int64_t rows) {
     database.execute(
         fmt::format("DELETE FROM {0} WHERE rowid <= (SELECT max(rowid) FROM {0}) - ?", table),
@@ -98,9 +89,7 @@ void History::write(std::vector<Chapter> chapters) {
     for (Chapter& chapter : chapters) {
       surveys.push_back(std::move(chapter.readings));
       for (const TurbineEvent& event : chapter.events) {
-        database.execute("INSERT OR IGNORE INTO events VALUES (?, ?, ?, ?, ?)", event.kind,
-                         timeline.of(event.cycle, now).count(), event.turbine, event.cycle.value,
-                         event.details.dump());
+        record_event(database, event, timeline.of(event.cycle, now));
       }
       for (const auto& [turbine, latch] : chapter.stops) {
         record_stop(database, turbine, latch, timeline.of(latch.since, now));
@@ -141,33 +130,8 @@ Json History::history(const HistoryQuery& query, const Calendar& now) {
   json["turbine"] = *query.turbine;
   json["speed_urad_s"] = column_of(trend, Quantity::speed);
   json["pitch_mdeg"] = column_of(trend, Quantity::pitch);
-  json["events"] = events(*query.turbine, from, to, now);
+  json["events"] = read_events(database, {*query.turbine, from, to}, timeline, now);
   return json;
-}
-
-Json History::events(TurbineId turbine, Filed from, Filed to, const Calendar& now) {
-  Open& file = open(now);
-  std::vector<Json> found;
-  const auto add = [&](const char* kind, std::string_view table) {
-    for (const auto& [at, cycle, details] :
-         file.database.query<std::int64_t, std::uint64_t, std::string>(
-             fmt::format("SELECT at, cycle, details FROM {} WHERE kind = ? AND turbine = ? AND "
-                         "at BETWEEN ? AND ? ORDER BY at DESC LIMIT ?",
-                         table),
-             kind, turbine, from.count(), to.count(), events_shown)) {
-      Json event{
-          {"kind", kind}, {"cycle", cycle}, {"utc_ms", file.timeline.utc_ms(Filed{at}, now)}};
-      event.update(Json::parse(details));
-      found.push_back(std::move(event));
-    }
-  };
-  for (const char* kind : event_kinds) add(kind, "events");
-  add("stop",
-      "(SELECT 'stop' AS kind, at, turbine, since AS cycle, json_object('cause', cause) AS details "
-      "FROM stops)");
-  std::ranges::stable_sort(found, {},
-                           [](const Json& it) { return it["utc_ms"].get<std::int64_t>(); });
-  return found;
 }
 
 Json History::stops(std::optional<TurbineId> turbine, const Calendar& now) {

@@ -44,7 +44,6 @@ class History {
 
   Open& open(const Calendar& now);
   void write(std::vector<Chapter> chapters);
-  Json events(TurbineId turbine, Filed from, Filed to, const Calendar& now);
   Json select_stops(std::optional<TurbineId> turbine, std::optional<std::uint64_t> since,
                     const Calendar& now);
 

@@ -11,6 +11,7 @@
 
 namespace tidal::gateway {
 
+// A time on this timeline.
 using Filed = std::chrono::milliseconds;
 
 class Timeline {

@@ -26,6 +26,7 @@ class Mean {
     std::ranges::transform(sums_, readings, sums_.begin(), std::plus{});
   }
 
+  // A gap, unless nine tenths of the `whole` number of parts were added.
   [[nodiscard]] Readings of(std::int64_t whole) const {
     if (parts_ == 0 || parts_ * 10 < whole * 9) return no_readings;
     Readings mean{};

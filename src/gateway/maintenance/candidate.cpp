@@ -61,8 +61,8 @@ std::optional<std::string> objection_to(const Candidate& candidate, const Fleet&
 }
 
 std::optional<std::string> output_of(const std::string& command) {
-  std::FILE* pipe =
-      ::popen(command.c_str(), "re");  // NOLINT(cert-env33-c): engineers write for a shell
+  // NOLINTNEXTLINE(cert-env33-c): engineers write these commands for a shell
+  std::FILE* pipe = ::popen(command.c_str(), "re");
   if (pipe == nullptr) return std::nullopt;
   std::string output;
   for (int letter = 0; (letter = std::fgetc(pipe)) != EOF;) output += static_cast<char>(letter);

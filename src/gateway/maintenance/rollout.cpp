@@ -47,8 +47,17 @@ class Rollout {
   }
 
  private:
-  // Before anything is stopped, every gateway must have answered for itself.
   void upgrade_all() {
+    const std::map<std::uint16_t, Access> gateways = gateways_to_do();
+    const std::vector<HostId> hosts = hosts_to_do();
+    steps_ = hosts.size() + gateways.size();
+    for (const HostId host : hosts) upgrade_host(host);
+    for (const auto& [gateway, alone] : gateways) upgrade_gateway(gateway, alone);
+    tell_of_leaders();
+  }
+
+  // Each with the access that reaches it alone. Before anything is stopped, all must have answered.
+  [[nodiscard]] std::map<std::uint16_t, Access> gateways_to_do() const {
     const ArrayConfig& config = candidate_.schedule.config;
     std::map<std::uint16_t, Access> gateways;
     std::set<std::uint16_t> found;
@@ -65,12 +74,7 @@ class Rollout {
       throw InputError(fmt::format("the config has {} gateways; name each with --gateway",
                                    config.gateways.size()));
     }
-
-    const std::vector<HostId> hosts = hosts_to_do();
-    steps_ = hosts.size() + gateways.size();
-    for (const HostId host : hosts) upgrade_host(host);
-    for (const auto& [gateway, alone] : gateways) upgrade_gateway(gateway, alone);
-    tell_of_leaders();
+    return gateways;
   }
 
   [[nodiscard]] bool is_current(const HostFacts& host) const {

@@ -113,6 +113,20 @@ void restore_values(Client& client, const Json& wanted, Tallies& tallies) {
   tallies.turbines = wanted.size() - tallies.left_out.size();
 }
 
+void copy_ledger(Client& client, const char* ledger, const TakeLine& put, Tallies& tallies) {
+  const Watermarks marks = patiently(client, "GET", ledger_path(ledger));
+  for (const auto& [life, last] : marks.by_life) {
+    for (std::int64_t after = 0; after < last;) {
+      const Stretch stretch = patiently(
+          client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), life, after));
+      if (stretch.through <= after) throw std::runtime_error("a gateway was lost; try again");
+      put({{"ledger", ledger}, {"stretch", stretch}});
+      tallies.count(stretch);
+      after = stretch.through;
+    }
+  }
+}
+
 void wait_until_on_disk(Client& client, const std::string& ledger, const Watermarks& marks) {
   for (int retries = 0;
        !patiently(client, "GET", ledger_path(ledger)).get<Watermarks>().cover(marks);) {
@@ -140,17 +154,7 @@ bool back_up(const Access& access, std::filesystem::path file, Output output) {
   write_backup(file, [&](const TakeLine& put) {
     put({{"turbines", values}});
     for (const char* ledger : {"accounts", "audit"}) {
-      const Watermarks marks = patiently(client, "GET", ledger_path(ledger));
-      for (const auto& [life, last] : marks.by_life) {
-        for (std::int64_t after = 0; after < last;) {
-          const Stretch stretch = patiently(
-              client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), life, after));
-          if (stretch.through <= after) throw std::runtime_error("a gateway was lost; try again");
-          put({{"ledger", ledger}, {"stretch", stretch}});
-          tallies.count(stretch);
-          after = stretch.through;
-        }
-      }
+      copy_ledger(client, ledger, put, tallies);
     }
   });
   return tallies.report("Backed up", output);

@@ -9,9 +9,8 @@
 
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
-#include "gateway/terminal/cells.hpp"
-
 #include "gateway/json/values.hpp"
+#include "gateway/terminal/cells.hpp"
 
 namespace tidal::gateway {
 namespace {
