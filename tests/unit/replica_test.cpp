@@ -39,16 +39,22 @@ Rig running_unit() {
   return rig;
 }
 
+// The turbine's cycles are counted, since over a minute they slide against true time.
 int cycles_missed(Rig& rig, int cycles, const Rig::Network& network) {
-  int missed = 0;
   rig.run(500us, network);
-  for (; cycles > 0; --cycles) {
+  int sampled = 0;
+  int obeyed = 0;
+  for (int half = 0; half < 2 * cycles; ++half) {
     const Cycle before = rig.last_obeyed().cycle;
-    rig.run(10ms, network);
-    if (rig.last_obeyed().cycle == before || rig.last_obeyed().kind != CommandKind::control)
-      ++missed;
+    rig.run(5ms, [&](Rig::Frame& frame) {
+      if (frame.from.is_turbine() && frame.to.seat == leader && carries<Sample>(frame)) ++sampled;
+      return network(frame);
+    });
+    const Judged& last = rig.last_obeyed();
+    if (last.cycle != before && last.kind == CommandKind::control) ++obeyed;
   }
-  return missed;
+  EXPECT_NEAR(sampled, cycles, cycles < 1000 ? 0 : 1);
+  return sampled - obeyed;
 }
 
 // A replica has three links in its unit, each with two directions: 64 ways to be cut off.
