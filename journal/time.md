@@ -12,7 +12,7 @@ real (p99.9, 400 turbines).
 ## Readings are intervals
 
 A frame is stamped in user space, and its sender may stall before the send. So no reading is trusted
-for what it says, only for the interval that its round trip proves, widened by 1,400 ppm of its age. We
+for what it says, only for the interval that its round trip proves, widened by 900 ppm of its age. We
 keep the narrowest, unless a newer one contradicts it. There is no filter to tune, and the same
 intervals give the error bound of P5.
 
@@ -76,5 +76,60 @@ care, because a unit outvotes a replica that leans the wrong way. Simulated, 200
 | **the median of the others** | **5** | 218 to 282 | 440 to 666 | 33 to 38 |
 | the median of the others | 12 | 204 to 275 | 275 to 548 | 41 to 43 |
 
-More gain buys array skew with unit skew, which matters more. What remains probably comes from replicas
-whose four distant peers are all dead. Nothing depends on this figure but how evenly the ten phases spread the load.
+More gain buys array skew with unit skew, which matters more. Nothing depends on this figure but how
+evenly the ten phases spread the load.
+
+## A turbine that outvoted the array
+
+With all 400 leaders dead for two seconds, real skew was still 708 µs, against a target of 500. We suspected
+the restarted replicas, and were wrong. The probes showed nine clocks in ten within 130 µs of the middle, and a
+few whole units leaving it at a steady 170 ppm, from the kill until their leaders were back.
+
+A unit with three clocks follows their median, and a turbine did not lean. So it took both replicas to move the
+unit. If one had lost its four distant peers, as one in 81 does, it sided with the turbine, and the
+other was outvoted for ever. Now a clock that reads no distant one leans towards its unit, by the same clamped rate.
+Simulated, 400 turbines, leaders dead for 4.5 s, trips of 15 to 30 µs, seeds 2 and 3:
+
+| Turbine's gain | Such a replica's gain | Array, µs | In a unit, µs |
+|---|---|---|---|
+| 0 | 0 | 931, 1,243 | 32 |
+| 0.4 | 0 | 436, 612 | 29 |
+| 0.8 | 0 | 323, 461 | 29 |
+| 0.2 | 0.2 | 405, 525 | 29 to 30 |
+| **0.4** | **0.4** | 287, 366 | 29 |
+
+More gain towards distant clocks did nothing (1,206 µs for seed 3, at 12 ppm for each µs). The price is noise in
+an array of one turbine, where all four lean: 25 µs in place of 23. The simulator had hidden most of this, because
+the jitter of its usual network blurs a median into a mean: it gave 414 µs for the same drill.
+
+Our first version let a replica that was 230 µs off draw the turbine halfway to it, so now each pull is limited
+before two are averaged. A limit of one full lean gave 328 and 407 µs; two gave 282 and 372.
+
+## A reading acted on twice
+
+Between separate machines round trips vary so much that a narrow reading is kept for many cycles. Each of them
+corrected by a fifth of the same offset, so clocks overshot and swung. Now what has been made up is subtracted. Simulated:
+8 turbines, a host dead, a bound of 2 ms, trips of 0.5 to 1.1 ms and up to 1.5 ms more at one host, 12 seeds.
+
+| Subtracted | Stops | Worst skew in a unit, µs | The same on a quiet network, leaders dead |
+|---|---|---|---|
+| nothing | 48 | 1,356 | 29 |
+| every slew | 4 | 469 | 43 to 45 |
+| **what a slew has beyond 500 ppm** | 9 | 617 | 29 |
+
+On a quiet network a steady slew only keeps pace with drift. Subtracting it took most of the margin to the target of 50 µs.
+
+## What a deaf replica can know
+
+With one replica dead, another stopped hearing its turbine for 100 ms, and the unit missed a cycle in 2 of 500
+seeds. The last reading was 32 ± 63 µs and 112 ms old, which at 1,400 ppm makes 251 µs. Our first answer was to
+shorten the test's cut. That was wrong, and is undone.
+
+The 1,400 ppm allowed each of two clocks its drift and a full lean. But a clock knows how it has steered itself. So a
+reading now ages by both drifts and the other's lean, 900 ppm, and this clock's own steering is added as it really
+was. That is narrower when it steers little, and wider when it slews by more than a lean, which the old bound overlooked.
+None of the 500 seeds misses a cycle. Slower ageing would have let a dead replica vouch for a quarter of a second,
+so a clock that has been silent for 15 cycles no longer counts.
+
+The leader could also have passed on its own reading of the turbine. We did not build that: it changes the
+header of every frame, for a case of two faults at once.

@@ -12,11 +12,14 @@ constexpr double offset_gain = 0.2;
 constexpr double rate_gain = 0.002;
 constexpr double rate_leak = 0.01;
 
-// Tier two.
-constexpr double lean_gain = 0.05;  // of the offset, each cycle
+// Tier two: shares of an offset, each cycle. Distant clocks are read seldom, and may lie ten times
+// as far off as those of the unit.
+constexpr double distant_lean_gain = 0.05;
+constexpr double near_lean_gain = 0.4;
 constexpr double lean_limit_ppm = 500;
 
 constexpr int reading_lifetime_cycles = 25;
+constexpr int vouching_cycles = 15;        // a clock that is silent for longer may be anything
 constexpr int listening_cycles = 3;        // to hear from everyone who is there before stepping
 constexpr int settling_cycles = 30;        // longer than a late guess takes to cross the array
 constexpr int cold_patience_cycles = 300;  // for peers that have not started
@@ -24,21 +27,6 @@ constexpr int step_probation_cycles = 2;
 constexpr int estrangement_cycles = 100;
 
 double as_ppm(Duration gain, Duration span) { return 1e6 * in_s(gain) / in_s(span); }
-
-Duration upper_median(Offsets offsets) {
-  auto* const middle = offsets.begin() + offsets.size() / 2;
-  std::nth_element(offsets.begin(), middle, offsets.end());
-  return *middle;
-}
-
-// Even one distant clock is worth following: if it is wrong, the unit outvotes whoever leans to it.
-// Of two that disagree, neither counts for more than `limit`.
-Duration limited_median(Offsets offsets, Duration limit) {
-  if (offsets.empty()) return 0ns;
-  for (Duration& offset : offsets) offset = std::clamp(offset, -limit, limit);
-  std::partial_sort(offsets.begin(), offsets.end(), offsets.end());
-  return (offsets[(offsets.size() - 1) / 2] + offsets[offsets.size() / 2]) / 2;
-}
 
 }  // namespace
 
@@ -48,7 +36,7 @@ ArrayClock::ArrayClock(const Charter& charter, LocalTime now, ArrayTime guess, A
       timing_(charter.timetable.timing),
       floor_(floor),
       sync_(sync),
-      ageing_ppm_(2 * (timing_.drift_ppm + lean_limit_ppm)),
+      ageing_ppm_(2 * timing_.drift_ppm + lean_limit_ppm),
       line_(now, guess, timing_.cycle) {
   for (const Peer& peer : charter.peers) {
     if (!peer.id.is_gateway()) remotes_.push_back({.node = peer.id});
@@ -64,6 +52,7 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
   const bool restarted = frame.stamp.state == ClockState::cold && remote->state != ClockState::cold;
   if (frame.stamp.state > remote->state || restarted) remote->reading.reset();
   remote->state = frame.stamp.state;
+  remote->heard = arrived;
   if (!frame.round_trip) return;
 
   // The other side timed its part of the round trip with its own oscillator.
@@ -75,7 +64,8 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
   const Duration one_way = std::max(*frame.round_trip, 0ns) / 2;
   remote->offer({.taken = arrived,
                  .offset = frame.stamp.time + one_way - estimate(arrived),
-                 .error = one_way + hold_error},
+                 .error = one_way + hold_error,
+                 .steered = line_.steered_by(arrived)},
                 ageing_ppm_);
 }
 
@@ -109,14 +99,16 @@ Duration ArrayClock::error_bound(LocalTime now) const {
   // yield. A turbine whose clock merely jumped has come back long before.
   if (estranged_cycles_ == estrangement_cycles) return unknown;
 
+  const Duration steered = line_.steered_by(now);
   Duration nearest = unknown;
   Duration second = unknown;
   Duration turbine = unknown;
   Duration witness = unknown;
   for (const RemoteClock& remote : remotes_) {
     const bool counts = remote.node.unit == self_.unit && remote.state != ClockState::cold;
-    if (!counts || !remote.reading) continue;
-    const Duration offset = abs(remote.reading->offset);
+    const bool silent = abs(now - remote.heard) > vouching_cycles * timing_.cycle;
+    if (!counts || silent || !remote.reading) continue;
+    const Duration offset = remote.reading->distance(steered);
     const Duration error = remote.reading->error_at(now, ageing_ppm_);
     // An unsure replica may step away at any moment, but only ever towards its turbine.
     if (remote.state == ClockState::sure || self_.is_turbine()) {
@@ -140,7 +132,9 @@ void ArrayClock::warm_up(LocalTime now) {
   if (running.empty()) running = offsets(Tier::array, ClockState::unsure, now);
   if (running.empty()) return follow_latest(now);
 
-  const Duration fallback = turbine_offset(ClockState::unsure, now).value_or(upper_median(running));
+  // Between two clocks that disagree lies nobody's time.
+  const Duration fallback =
+      turbine_offset(ClockState::unsure, now).value_or(middle_two(running).upper);
   step(now, agreeing_pair(running).value_or(fallback));
   cold_ = false;
 }
@@ -186,11 +180,33 @@ void ArrayClock::steer(LocalTime now) {
   rate_ppm_ += rate_gain * as_ppm(behind_unit, timing_.cycle) - rate_leak * rate_ppm_;
   rate_ppm_ = std::clamp(rate_ppm_, -rate_limit_ppm, rate_limit_ppm);
 
-  const Duration behind_array = limited_median(offsets(Tier::array, ClockState::sure, now), bound);
-  const double lean_ppm =
-      std::clamp(lean_gain * as_ppm(behind_array, timing_.cycle), -lean_limit_ppm, lean_limit_ppm);
+  const Duration slew = gain_over(behind_unit, offset_gain * 1e6);
+  line_.steer(now, rate_ppm_ + lean_ppm(now), slew);
 
-  line_.steer(now, rate_ppm_ + lean_ppm, gain_over(behind_unit, offset_gain * 1e6));
+  // On a jittery network a narrow reading is kept for many cycles, and must be acted on only once.
+  // But as much of a slew as a lean comes to may only be keeping pace, and closes no gap.
+  const Duration pace = gain_over(timing_.cycle, lean_limit_ppm);
+  for (RemoteClock& remote : remotes_) {
+    if (remote.reading) remote.reading->made_up += slew - std::clamp(slew, -pace, pace);
+  }
+}
+
+// Even one distant clock is worth leaning to: if it is wrong, the unit outvotes whoever does. A
+// clock that reads none, as a turbine never does, goes along with its unit. If it kept its own
+// rate, it could outvote the only replica that knows better, and take the unit away from the array.
+double ArrayClock::lean_ppm(LocalTime now) const {
+  const Offsets distant = offsets(Tier::array, ClockState::sure, now);
+  const Offsets guides = distant.empty() ? offsets(Tier::unit, ClockState::sure, now) : distant;
+  if (guides.empty()) return 0;
+
+  const double gain = distant.empty() ? near_lean_gain : distant_lean_gain;
+  // One of two is enough for a full lean, but cannot draw this clock far from the other.
+  constexpr double pull_limit_ppm = 2 * lean_limit_ppm;
+  const auto pull_ppm = [&](Duration offset) {
+    return std::clamp(gain * as_ppm(offset, timing_.cycle), -pull_limit_ppm, pull_limit_ppm);
+  };
+  const auto [lower, upper] = middle_two(guides);
+  return std::clamp((pull_ppm(lower) + pull_ppm(upper)) / 2, -lean_limit_ppm, lean_limit_ppm);
 }
 
 void ArrayClock::step(LocalTime now, Duration by) {
@@ -211,7 +227,7 @@ Offsets ArrayClock::offsets(Tier tier, ClockState at_least, LocalTime now) const
   for (const RemoteClock& remote : remotes_) {
     const Tier its_tier = remote.node.unit == self_.unit ? Tier::unit : Tier::array;
     if (its_tier == tier && remote.state >= at_least && is_usable(remote, now)) {
-      found.push_back(remote.reading->offset);
+      found.push_back(remote.reading->offset - remote.reading->made_up);
     }
   }
   return found;

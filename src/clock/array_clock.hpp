@@ -3,8 +3,8 @@
 // Tier one holds a unit together: its three replicas and its turbine each follow the fault-tolerant
 // average of the four. A node is sure while two of the other three are provably within the bound,
 // so no single clock can silence a good node or vouch for a bad one. Tier two holds the array
-// together: each replica leans, by a clamped rate, towards a few replicas of distant units. Nothing
-// in a unit depends on it.
+// together: each replica leans, by a clamped rate, towards a few replicas of distant units, and
+// its turbine goes along. No promise of a unit depends on it.
 //
 // A sure clock only slews. A cold one steps to whatever is already running; if nothing is, to the
 // latest clock that it can hear, which spreads through the array until all agree.
@@ -60,6 +60,7 @@ class ArrayClock {
   void steer(LocalTime now);
   void step(LocalTime now, Duration by);
 
+  [[nodiscard]] double lean_ppm(LocalTime now) const;
   [[nodiscard]] bool is_usable(const RemoteClock& remote, LocalTime now) const;
   [[nodiscard]] Offsets offsets(Tier tier, ClockState at_least, LocalTime now) const;
   [[nodiscard]] std::optional<Duration> agreeing_pair(const Offsets& offsets) const;
@@ -69,6 +70,7 @@ class ArrayClock {
   Timing timing_;
   ArrayTime floor_;
   Sync sync_;
+  // How fast another clock may leave this oscillator: both drift, and the other may lean.
   double ageing_ppm_;
   SteeredClock line_;
   Bounded<RemoteClock, limits::links> remotes_;

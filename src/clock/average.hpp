@@ -26,4 +26,15 @@ constexpr Duration fault_tolerant_average(Offsets others) {
   return kept / static_cast<int>(others.size() - 1);
 }
 
+struct Middle {
+  Duration lower;
+  Duration upper;
+};
+
+// Of an odd number, both are the median. There must be at least one.
+constexpr Middle middle_two(Offsets offsets) {
+  std::partial_sort(offsets.begin(), offsets.end(), offsets.end());
+  return {offsets[(offsets.size() - 1) / 2], offsets[offsets.size() / 2]};
+}
+
 }  // namespace tidal

@@ -5,6 +5,7 @@
 // never wrong. So the narrowest one is kept, until a newer one is narrower or contradicts it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "wire/endpoint.hpp"
@@ -13,18 +14,27 @@ namespace tidal {
 
 struct Reading {
   LocalTime taken;
-  Duration offset{};  // how far the other clock was ahead
-  Duration error{};   // either way
+  Duration offset{};   // how far the other clock was ahead
+  Duration error{};    // either way
+  Duration steered{};  // how far this clock had been steered by then
+  Duration made_up{};  // how much of the offset it has set out to make up since
 
   [[nodiscard]] Duration age(LocalTime now) const { return abs(now - taken); }
   [[nodiscard]] Duration error_at(LocalTime now, double ageing_ppm) const {
     return error + gain_over(age(now), ageing_ppm);
+  }
+
+  // Age need not allow for this clock's own steering, which is known. Steering away from the other
+  // counts in full. Steering towards it earns nothing: it may only make up for a bad oscillator.
+  [[nodiscard]] Duration distance(Duration steered_now) const {
+    return std::max(abs(offset), abs(offset - (steered_now - steered)));
   }
 };
 
 struct RemoteClock {
   NodeId node;
   ClockState state = ClockState::cold;
+  LocalTime heard;  // last; the reading may be older
   std::optional<Reading> reading;
 
   void offer(const Reading& newer, double ageing_ppm) {

@@ -23,6 +23,13 @@ TEST(FaultTolerantAverage, IgnoresOneWildClockInEitherDirection) {
   EXPECT_EQ(fault_tolerant_average(offsets_of({1h})), 0us);
 }
 
+TEST(Reading, CountsSteeringAwayFromTheOtherClockButNotTowardsIt) {
+  const Reading ahead{.offset = 30us, .steered = 100us};
+  EXPECT_EQ(ahead.distance(60us), 70us);
+  EXPECT_EQ(ahead.distance(120us), 30us);
+  EXPECT_EQ(ahead.distance(200us), 70us);
+}
+
 // The four clocks of one unit, each reading the other three once a cycle over a jittery wire.
 class UnitClocks : public testing::Test {
  protected:
@@ -78,7 +85,7 @@ class UnitClocks : public testing::Test {
       for (Seat seat = 0; seat <= turbine_seat; ++seat) {
         if (!members[seat].alive) continue;
         for (Seat from = 0; from <= turbine_seat; ++from) {
-          if (from != seat && members[from].alive) exchange(from, seat);
+          if (from != seat && members[from].alive && hears(from, seat)) exchange(from, seat);
         }
         members[seat].clock.correct(local(seat));
         for (Seat other = 0; other < seat; ++other) {
@@ -109,6 +116,7 @@ class UnitClocks : public testing::Test {
   Random random{1};
   std::vector<Member> members;
   std::function<Duration(Seat, Seat)> lie = [](Seat, Seat) { return 0ns; };
+  std::function<bool(Seat, Seat)> hears = [](Seat, Seat) { return true; };
 };
 
 TEST_F(UnitClocks, AllStepToTheLatestAtAColdStart) {
@@ -206,6 +214,8 @@ TEST_F(UnitClocks, OneThatIsPulledAsHardAsAnyLeanStandsCloseToItsUnit) {
   start(Sync::on);
   members[1].alive = false;
   EXPECT_LT(run_with_seat_0_gaining(500, 3s), 65us);
+  // The others lean after it, so only a harder pull shows how far it stands off.
+  EXPECT_LT(run_with_seat_0_gaining(1500, 3s), 52us);
 }
 
 TEST_F(UnitClocks, OneWithAWildOscillatorIsNotSureJustBecauseItHasStepped) {
@@ -220,7 +230,24 @@ TEST_F(UnitClocks, OneWhoseOscillatorHealsDoesNotOvershoot) {
   start(Sync::on);
   run_with_seat_0_gaining(3'000, 1500ms);
   run(200ms);
-  EXPECT_LT(time(2) - time(0), 22us);
+  EXPECT_LT(time(2) - time(0), 7us);
+}
+
+// The worst that a healthy turbine can do unheard is to drift and lean away, both in full.
+TEST_F(UnitClocks, TheBoundOfAReplicaThatNoLongerHearsItsTurbineCoversTheWorstCase) {
+  start(Sync::on);
+  members[1].alive = false;
+  run(1s);
+  const Duration since = now;
+  const ArrayTime turbine_then = time(turbine_seat);
+  hears = [](Seat from, Seat to) { return from != turbine_seat || to != 0; };
+  for (int cycle = 0; cycle < 100; ++cycle) {
+    run(10ms);
+    for (const double ppm : {-700.0, 700.0}) {
+      const ArrayTime turbine = turbine_then + (now - since) + gain_over(now - since, ppm);
+      ASSERT_GE(members[0].clock.error_bound(local(0)), abs(time(0) - turbine)) << cycle;
+    }
+  }
 }
 
 TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {

@@ -57,17 +57,26 @@ TEST(Drain, LeavesAReplicaThatStillVotes) {
   EXPECT_EQ(run.report.figures.missed_per_million, 0);
 }
 
-// The only other replica hears no samples, so it can vote but not lead. After about ten cycles its
-// clock would grow unsure, which leaves the unit no majority, drained or not. So the cut is
-// shorter.
+// The only other replica hears no samples, so it can vote but not lead. The cut ends before its
+// clock can grow unsure, which would leave the unit no majority, drained or not.
 TEST(Drain, LeavesAReplicaThatLeadsWhenNobodyElseCan) {
-  Scenario scenario = scenario_with(R"({at_s = 1, do = "drain", target = "host:0"},
+  const auto run = play(R"({at_s = 1, do = "drain", target = "host:0"},
       {at_s = 2, do = "kill", target = "host:1"},
-      {at_s = 3, do = "cut", target = "plant", from = "host:2", one_way = true, for_ms = 60})",
-                                    {.duration_s = 5});
+      {at_s = 3, do = "cut", target = "plant", from = "host:2", one_way = true, for_ms = 100})",
+                        {.duration_s = 5});
+  EXPECT_EQ(count(run, EventKind::drained), 1);
+  EXPECT_EQ(run.report.figures.missed_per_million, 0);
+}
+
+// A single seed once hid how little of the bound was to spare.
+TEST(Drain, LeavesADeafReplicaSureForTenCyclesWhateverItsClock) {
+  Scenario scenario = scenario_with(R"({at_s = 0.2, do = "drain", target = "host:0"},
+      {at_s = 0.5, do = "kill", target = "host:1"},
+      {at_s = 1.5, do = "cut", target = "plant", from = "host:2", one_way = true, for_ms = 100})",
+                                    {.duration_s = 2});
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
     const auto run = play(scenario);
-    ASSERT_EQ(count(run, EventKind::unsure), 0);
+    EXPECT_EQ(count(run, EventKind::unsure), 0) << scenario.seed;
     EXPECT_EQ(count(run, EventKind::drained), 1);
     EXPECT_EQ(run.report.figures.missed_per_million, 0);
   }
