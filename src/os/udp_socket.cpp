@@ -71,7 +71,8 @@ std::span<const Arrival> UdpSocket::receive(Inbox& inbox) {
   for (mmsghdr& header : inbox.headers_) {
     header.msg_hdr.msg_controllen = sizeof(Inbox::Pigeonhole::stamp);
   }
-  const long received = ::syscall(SYS_recvmmsg, descriptor(), inbox.headers_.data(), Inbox::capacity, 0, nullptr);
+  const long received =
+      ::syscall(SYS_recvmmsg, descriptor(), inbox.headers_.data(), Inbox::capacity, 0, nullptr);
   const auto count = static_cast<std::size_t>(std::max(received, 0L));
 
   // The kernel stamps by the wall clock. If that was set while these waited, they count as arriving

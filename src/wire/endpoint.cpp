@@ -165,8 +165,8 @@ void Endpoint::greet(Link& link, const Heard& heard) {
   greetings_.push_back({link.peer.id, heard});
 }
 
-[[gnu::flatten]] Datagram Endpoint::seal(Link& link, const Heard& echoed, const Message& message, LocalTime now,
-                        Stamp stamp) {
+[[gnu::flatten]] Datagram Endpoint::seal(Link& link, const Heard& echoed, const Message& message,
+                                         LocalTime now, Stamp stamp) {
   link.sent_at[++link.sent % link.sent_at.size()] = now;
   ++traffic_.sent;
   if (std::holds_alternative<TimeOnly>(message)) ++traffic_.sent_for_time;

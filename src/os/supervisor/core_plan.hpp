@@ -2,8 +2,8 @@
 //
 // A core that stalls should look to a unit like one failed replica, so a unit's replicas get
 // different cores, and turbines get cores of their own. Units of one phase wake together, so they
-// are dealt out across the cores. A fifth of the cores, and any that a small array does not need, are
-// left for disks, gateways and records. A machine too small for all that shares every core.
+// are dealt out across the cores. A fifth of the cores, and any that a small array does not need,
+// are left for disks, gateways and records. A machine too small for all that shares every core.
 #pragma once
 
 #include <map>
