@@ -14,7 +14,6 @@ export const kilowatts = (power_w?: number) => number(power_w, 0, 1e3);
 export const megawatts = (power_w?: number) => number(power_w, 1, 1e6);
 export const metresPerSecond = (flow_mm_s?: number) => number(flow_mm_s, 2, 1e3);
 export const radiansPerSecond = (speed_urad_s?: number) => number(speed_urad_s, 3, 1e6);
-export const degrees = (pitch_mdeg?: number) => number(pitch_mdeg, 1, 1e3);
 
 export const timeOfDay = (utc_ms: number) => new Date(utc_ms).toISOString().slice(11, 19);
 

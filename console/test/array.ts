@@ -18,42 +18,44 @@ export async function eventually<Value>(what: string, look: () => Value | Promis
   throw new Error(`waited in vain for ${what}`);
 }
 
-export async function startArray(turbines: number, hosts: number) {
+/** What `tidal up` writes in access.json. */
+interface Access {
+  gateways: string[];
+  token: string;
+  login: { name: string; password: string };
+  authority?: string;
+}
+
+export async function startArray(...flags: string[]) {
   const folder = mkdtempSync(join(tmpdir(), "tidal-console-"));
   const program = join(process.env.TIDAL_BINARY_DIR ?? "../build", "tidal");
-  const flags = ["up", "--dir", folder, "--turbines", `${turbines}`, "--hosts", `${hosts}`];
-  const up = spawn(program, flags, { stdio: ["ignore", "ignore", "inherit"] });
+  const up = spawn(program, ["up", "--dir", folder, ...flags], {
+    stdio: ["ignore", "ignore", "inherit"],
+  });
   const ended = once(up, "exit");
   process.on("exit", () => up.kill());
 
   const file = join(folder, "access.json");
   await eventually("the array to come up", () => existsSync(file));
-  const { gateways, token }: { gateways: string[]; token: string } = JSON.parse(
-    readFileSync(file, "utf8"),
-  );
+  const access: Access = JSON.parse(readFileSync(file, "utf8"));
 
   async function call(path: string, body?: object, gateway = 0) {
-    const response = await fetch(`${gateways[gateway]}/api/v1${path}`, {
+    const response = await fetch(`${access.gateways[gateway]}/api/v1${path}`, {
       method: body ? "POST" : "GET",
       body: body && JSON.stringify(body),
-      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+      headers: { Authorization: `Bearer ${access.token}`, "Content-Type": "application/json" },
     });
     return response.json();
   }
 
   return {
-    gateways,
+    ...access,
     call,
 
     /** To this array's processes whose command line matches. The dead are started again at once. */
     signal(signal: "KILL" | "STOP" | "CONT", pattern: string) {
-      const { status } = spawnSync("pkill", [
-        `-${signal}`,
-        "--parent",
-        `${up.pid}`,
-        "--full",
-        pattern,
-      ]);
+      const ours = ["--parent", `${up.pid}`, "--full", pattern];
+      const { status } = spawnSync("pkill", [`-${signal}`, ...ours]);
       if (status !== 0) throw new Error(`no process of the array matches "${pattern}"`);
     },
 

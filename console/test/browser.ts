@@ -1,12 +1,14 @@
-// The Chromium on PATH, or the one that CHROMIUM names.
+// A browser, and the steps that tests take in it. It is the Chromium on PATH, or the one that the
+// variable CHROMIUM names.
 import { execSync } from "node:child_process";
 import { chromium, type Browser, type Page } from "playwright-core";
 import { password, patience_ms } from "./array";
 
 const laptop = { width: 1366, height: 768 };
 
-export const launch = () =>
+export const launch = (env?: NodeJS.ProcessEnv) =>
   chromium.launch({
+    env,
     executablePath: process.env.CHROMIUM ?? `${execSync("command -v chromium")}`.trim(),
     args: ["--disable-gpu", "--disable-quic", "--disable-sync", "--font-render-hinting=none"],
   });
@@ -31,6 +33,9 @@ export const button = (within: Pick<Page, "getByRole">, name: string) =>
   within.getByRole("button", { name, exact: true });
 export const cell = (page: Page, turbine: number, state = "") =>
   page.getByRole("gridcell", { name: `Turbine ${turbine}: ${state}` });
+
+export const liveFrom = (page: Page, gateway: string) =>
+  page.getByText(`Live from ${new URL(gateway).host}`).waitFor();
 
 export async function setPowerLimit(page: Page, kilowatts: number) {
   await page.getByLabel("New power limit").fill(`${kilowatts}`);

@@ -8,13 +8,13 @@ import { eventually, password, startArray, type LiveArray } from "./array";
 import { cell, launch, logIn, open } from "./browser";
 
 export const turbines = 6;
-export const people = { vic: "viewer", olga: "operator", erin: "engineer" };
+const people = { vic: "viewer", olga: "operator", erin: "engineer" };
 
 export let array: LiveArray;
 let browser: Browser;
 let misdeeds: string[] = [];
 
-/** Whose safe stops are the test's own business. */
+/** Turbines that a test stops on purpose, and that must therefore not be restarted for it. */
 export const leftAlone = new Set<number>();
 
 // A shared machine may stall two replicas at once, and their turbine then rightly stops. These
@@ -45,7 +45,10 @@ const untilWhole = () =>
 export function useControlRoom() {
   let attendant: NodeJS.Timeout;
   before(async () => {
-    [array, browser] = await Promise.all([startArray(turbines, 6), launch()]);
+    [array, browser] = await Promise.all([
+      startArray("--turbines", `${turbines}`, "--hosts", "6"),
+      launch(),
+    ]);
     attendant = setInterval(() => attend().catch(() => {}), 500);
     await untilWhole();
     for (const [name, role] of Object.entries(people))

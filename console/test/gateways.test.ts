@@ -4,11 +4,8 @@ import { describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { eventually } from "./array";
-import { button, cell, panel, setPowerLimit } from "./browser";
+import { button, cell, liveFrom, panel, setPowerLimit } from "./browser";
 import { array, deskOf, statusOf, useControlRoom } from "./control_room";
-
-const liveFrom = (page: Page, gateway: number) =>
-  page.getByText(`Live from ${new URL(array.gateways[gateway]!).host}`).waitFor();
 
 const isMarkedStale = (page: Page) => page.getByText("Data is stale").isVisible();
 
@@ -29,9 +26,9 @@ describe("when gateways fail", () => {
   for (const signal of ["KILL", "STOP"] as const) {
     it(`moves to the other gateway after a SIG${signal}, and stays logged in`, async () => {
       const page = await deskOf("olga", "turbine/0");
-      await liveFrom(page, 0);
+      await liveFrom(page, array.gateways[0]!);
       array.signal(signal, "gateway 0");
-      await liveFrom(page, 1);
+      await liveFrom(page, array.gateways[1]!);
       await setPowerLimit(page, 120);
       await page.getByText(/^Applied/).waitFor();
       assert.equal((await statusOf(0, 1)).power_limit_w, 120_000);

@@ -6,7 +6,10 @@ import { button, cell, launch, logIn, open, panel, setPowerLimit } from "./brows
 
 const folder = "../docs/images";
 
-const [array, browser] = await Promise.all([startArray(400, 40), launch()]);
+const [array, browser] = await Promise.all([
+  startArray("--turbines", "400", "--hosts", "40"),
+  launch(),
+]);
 await eventually(
   "an account",
   async () => (await array.call("/accounts", { name: "ada", role: "engineer", password })).outcome,

@@ -56,7 +56,7 @@ export function callAt(gateway: string, path: string, call: Call = {}): Promise<
   });
 }
 
-export async function problemOf(response: Response): Promise<Problem> {
+async function problemOf(response: Response): Promise<Problem> {
   const { detail } = await response.json();
   return new Problem(response.status, detail.charAt(0).toUpperCase() + detail.slice(1));
 }
@@ -74,7 +74,7 @@ export async function callAny(path: string, call: Call = {}): Promise<Response> 
   throw failure;
 }
 
-/** For calls that are not. */
+/** For calls that are not safe to repeat, which therefore go to one gateway only. */
 export async function callOnce(path: string, call: Call): Promise<Response> {
   const response = await callAt(gateways.value[0]!, path, call).catch(() => {
     throw new Error("The gateway did not answer, so it is unknown whether this was done");

@@ -24,7 +24,7 @@ export const age_ms = computed(() =>
 );
 export const isStale = computed(() => age_ms.value > stale_after_ms);
 
-/** Nothing, once it is stale: a page cannot show an old value by mistake. */
+/** The newest frame, or nothing once it is stale, so that a page cannot show an old value by mistake. */
 export const frame = computed(() => (isStale.value ? undefined : newest.value?.frame));
 
 export const cycle_ms = computed(() => (newest.value?.frame.summary.cycle_us ?? 0) / 1000);
@@ -35,7 +35,7 @@ export const utc_ms = computed(() =>
   newest.value ? newest.value.frame.utc_ms + age_ms.value : now.value.wall_ms,
 );
 
-/** The array's cycle, likewise. It errs low, by the stream's delay. */
+/** The array's cycle, which runs on in the same way. It is too low by the stream's delay. */
 export function cycleNow(): number {
   if (!newest.value) return 0;
   const { frame, written } = newest.value;

@@ -14,7 +14,7 @@ export const identity = signal<Schema<"Identity"> | undefined>(undefined);
 /** Why the login page is showing, if not by choice. */
 export const farewell = signal("");
 
-/** Only what the page offers. The gateway decides what is allowed. */
+/** Decides only which controls the page shows. The gateway decides what is allowed. */
 export const may = (least: Role) =>
   roles.indexOf(identity.value?.role ?? "viewer") >= roles.indexOf(least);
 

@@ -1,7 +1,6 @@
 // Setpoints for the chosen turbines. Everything is confirmed first, except a stop.
 import { may } from "../api/session";
 import { rated_power_w, stopCauses, type Turbine } from "../api/turbines";
-
 import { useShortcut } from "../keys";
 import { confirm } from "../parts/prompts";
 import { restart, stop } from "./orders";

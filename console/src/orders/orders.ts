@@ -77,7 +77,7 @@ export function restart(stops: Frame["stops"]) {
   follow("Restart", idsOf(stops), releaseEach());
 }
 
-/** The actuator took a command, from its start cycle on, of a unit that holds the revision. */
+/** Whether the turbine has this revision, and has been seen to take commands since its start. */
 function isInForce(saved: Outcome, turbine: Turbine | undefined): boolean {
   const { summary } = frame.value ?? {};
   if (!summary || turbine?.condition !== "commanded") return false;

@@ -12,7 +12,8 @@ export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
 const lifetime_cycles = 42;
 const start_lead_cycles = 18;
 
-// Until the next gateway is asked too. A change with a start cycle is answered only just before it.
+// How long one gateway has a change to itself, before the next is asked too. A change that has a
+// start cycle is answered only just before that cycle, so it gets longer.
 const head_start_cycles = 15;
 const timed_head_start_cycles = start_lead_cycles + 8;
 
@@ -24,14 +25,20 @@ const randomId = () =>
     byte.toString(16).padStart(2, "0"),
   ).join("");
 
+/** Where two gateways differ, the heavier outcome is the true one. */
 function weight({ outcome, reason }: Outcome): number {
   if (outcome === "saved") return 4;
   if (outcome === "refused") return finalReasons.includes(reason) ? 3 : 0;
   return reason === "no_gateway" ? 1 : 2;
 }
 
-/** What two gateways' accounts of one turbine come to. */
 const weightier = (one: Outcome, other: Outcome) => (weight(other) > weight(one) ? other : one);
+
+/** Whether no other gateway could say otherwise. `isAlone` means that no other has been asked. */
+function isSettled({ outcome, reason }: Outcome, isAlone: boolean): boolean {
+  if (outcome !== "refused") return outcome === "saved";
+  return isAlone ? reason !== "unheard" : finalReasons.includes(reason);
+}
 
 async function ask(gateway: string, path: string, body: { turbines: readonly number[] }) {
   const forAll = (outcome: Omit<Outcome, "turbine">): Outcome[] =>
@@ -76,11 +83,7 @@ export async function send(
     const attempt = ask(gateway, path, { ...body, ...mayRefuseAlone }).then((heard) => {
       known = heard.map((one, place) => (known ? weightier(known[place]!, one) : one));
       const isAlone = attempts.length === 1;
-      const isSure = (one: Outcome) =>
-        one.outcome === "saved" ||
-        (one.outcome === "refused" &&
-          (isAlone ? one.reason !== "unheard" : finalReasons.includes(one.reason)));
-      if (known.every(isSure)) settle();
+      if (known.every((one) => isSettled(one, isAlone))) settle();
     });
     attempts.push(attempt);
     if ((await Promise.race([settled, attempt, sleep(head_start_ms)])) === "settled") break;

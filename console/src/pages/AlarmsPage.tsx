@@ -126,7 +126,7 @@ function links({ turbines, hosts, stops }: Alarm) {
         </a>
       )}
       {hosts.length === 1 && <a href={linkTo("cluster", hosts[0]!)}>Host {hosts[0]}</a>}
-      {stops.length === 1 && <a href={linkTo("stop", stops[0]!)}>Recording</a>}{" "}
+      {stops.length === 1 && <a href={linkTo("stop", stops[0]!)}>Recording</a>}
     </p>
   );
 }

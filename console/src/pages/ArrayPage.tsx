@@ -87,7 +87,7 @@ function Totals() {
   );
 }
 
-/** So few that each has room for words. */
+/** Up to this many, each cell has room for words. */
 const few_turbines = 60;
 
 /** Rows of whole tens make a turbine easy to find by its number. */
@@ -101,7 +101,7 @@ function cellOf(turbine: Turbine): Cell {
   const isLimited = power_limit_w !== undefined && power_limit_w < rated_power_w;
   return {
     label: `Turbine ${id}: ${label}${isLimited ? `, limit ${kilowatts(power_limit_w)} kW` : ""}`,
-    class: `${severity ?? ""} ${power_w === undefined ? "hatched" : ""} `,
+    class: `${severity ?? ""} ${power_w === undefined ? "hatched" : ""}`,
     content: (
       <>
         {id}

@@ -1,3 +1,4 @@
+// The list of keyboard shortcuts.
 import { show } from "../parts/prompts";
 
 const shortcuts = {

@@ -53,8 +53,8 @@ export function cellOf(host: Host): Cell {
 }
 
 function Maintenance({ host: { host, drained, replicas } }: { host: Host }) {
-  const offer = (verb: "drain" | "undrain", Effect: string, done: string) => () =>
-    confirm(`${words(verb)} host ${host}?`, { Effect }, () => {
+  const offer = (verb: "drain" | "undrain", effect: string, done: string) => () =>
+    confirm(`${words(verb)} host ${host}?`, { Effect: effect }, () => {
       void attempt(
         done,
         callOnce(`/hosts/${host}/${verb}`, { method: "POST", patience_ms: drain_patience_ms }),

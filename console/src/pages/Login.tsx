@@ -1,3 +1,4 @@
+// The only page that is shown without a session.
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { farewell, logIn } from "../api/session";
 import { Field } from "../parts/Field";

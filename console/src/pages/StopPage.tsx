@@ -4,12 +4,12 @@ import { each_second_ms, useResource } from "../api/resource";
 import { stopCauses } from "../api/turbines";
 import type { Got, Schema } from "../api/types";
 import { dateAndTime, number, words } from "../format";
-import { upTo } from "../parts/Grid";
 import type { Severity } from "../parts/Mark";
 import { Panel } from "../parts/Panel";
 import { warn } from "../parts/prompts";
 import { Trends, type Strip } from "../parts/Trends";
 import { linkTo } from "../route";
+import { upTo } from "../up_to";
 
 type Recording = Got<"/api/v1/stops/{stop}">;
 type Moment = Schema<"Moment">;

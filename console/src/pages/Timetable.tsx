@@ -1,9 +1,9 @@
 // The static schedule: who sends what in each slot of a cycle, and when each unit's cycle begins.
 import type { Schema } from "../api/types";
 import { number, words } from "../format";
-import { upTo } from "../parts/Grid";
 import { Panel } from "../parts/Panel";
 import { linkTo } from "../route";
+import { upTo } from "../up_to";
 
 type Schedule = Schema<"Schedule">;
 

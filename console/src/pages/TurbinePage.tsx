@@ -5,27 +5,28 @@ import { turbineCount } from "../api/live";
 import { each_second_ms, live_ms, useResource, type Resource } from "../api/resource";
 import { may } from "../api/session";
 import { stateOf, stopCauses, turbines } from "../api/turbines";
-import type { Got, Schema } from "../api/types";
-import { count, dateAndTime, number, timeOfDay, unknown, words } from "../format";
+import type { Schema } from "../api/types";
+import { count, dateAndTime, number, timeOfDay } from "../format";
 import { useShortcut } from "../keys";
 import { Changes } from "../orders/Changes";
 import { Operate } from "../orders/Operate";
 import { describeValues } from "../orders/wording";
 import { Demo } from "../parts/Demo";
-import { upTo } from "../parts/Grid";
 import { Mark, type Severity } from "../parts/Mark";
 import { Choice, Panel } from "../parts/Panel";
-import { attempt, confirm } from "../parts/prompts";
 import { timesOf } from "../parts/Plot";
-import { Table } from "../parts/Table";
+import { attempt, confirm } from "../parts/prompts";
 import { Trends } from "../parts/Trends";
 import { go, linkTo } from "../route";
+import { upTo } from "../up_to";
+import { Replicas, type Unit } from "./Replicas";
 
 type Event = Schema<"Event">;
-type Unit = Got<"/api/v1/turbines/{turbine}">;
 type History = Resource<Schema<"TurbineHistory">>;
 
 const spans_s = { "1 min": 60, "10 min": 600, "1 h": 3600, "12 h": 43_200, "7 d": 604_800 };
+const ticks_s = [10, 120, 600, 7200, 86_400];
+const most_ticks = 7;
 
 const eventTexts: Record<Event["kind"], (event: Event) => string> = {
   leader: (event) => `Replica ${event.replica} leads, in epoch ${event.epoch}`,
@@ -100,8 +101,7 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
   const { history, span_s } = props;
   const { events } = history;
   const { x, span } = timesOf(history);
-  const tick_ms =
-    (1000 * span_s) / (span_s === spans_s["7 d"] ? 7 : span_s === spans_s["10 min"] ? 5 : 6);
+  const tick_ms = 1000 * ticks_s.find((tick_s) => span_s / tick_s <= most_ticks)!;
   const strip = (label: string, ...kinds: Event["kind"][]) => ({
     label,
     marks: events
@@ -124,61 +124,9 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
         strip("Missed cycles, stops", "missed", "stop"),
         strip("Setpoints", "setpoint", "restart"),
       ]}
-      ticks={upTo(8, Math.ceil(span[0] / tick_ms)).map((n) => n * tick_ms)}
+      ticks={upTo(most_ticks + 1, Math.ceil(span[0] / tick_ms)).map((n) => n * tick_ms)}
       tickLabel={span_s > spans_s["12 h"] ? (at) => dateAndTime(at).slice(5, 16) : timeOfDay}
     />
-  );
-}
-
-function troubleOf(replica: Schema<"Replica">): string | undefined {
-  if (replica.stale) return "Not heard";
-  if (replica.refused) return "Has another law";
-  if (replica.disk_failing) return "Disk failing";
-  if (!replica.clock_sure) return "Clock unsure";
-  return replica.whole ? undefined : "Catching up";
-}
-
-function Replicas({ unit }: { unit: Resource<Unit> }) {
-  function health(replica: Schema<"Replica">) {
-    const trouble = troubleOf(replica);
-    return (
-      <span class="marked">
-        {trouble && <Mark severity="medium" />}
-        {trouble ?? "Whole"}
-        {replica.drained && ", drained"}
-      </span>
-    );
-  }
-  return (
-    <Panel
-      title="Replicas"
-      class="replicas"
-      source={unit}
-      tools="Each hash is of the cycle beside it"
-    >
-      <Table
-        label="Replicas"
-        rows={unit.value?.replicas}
-        columns={[
-          ["Replica", (one) => one.replica],
-          ["Host", (one) => <a href={linkTo("cluster", one.host)}>Host {one.host}</a>],
-          [
-            "Role",
-            (one) =>
-              one.role === "leading" ? <strong>Leading</strong> : words(one.role ?? unknown),
-          ],
-          ["Health", health],
-          ["Epoch", (one) => number(one.epoch), "number"],
-          ["Decided cycle", (one) => number(one.decided_cycle), "number"],
-          ["State hash", (one) => <code>{one.hash ?? unknown}</code>],
-          [
-            "Clock bound",
-            (one) => (one.clock_sure ? `± ${number(one.clock_bound_us)} µs` : unknown),
-            "number",
-          ],
-        ]}
-      />
-    </Panel>
   );
 }
 

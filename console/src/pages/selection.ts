@@ -1,7 +1,7 @@
 // The turbines chosen on the Array page. Other pages choose them too, or act on them.
 import { signal } from "@preact/signals";
 import { turbineCount } from "../api/live";
-import { upTo } from "../parts/Grid";
+import { upTo } from "../up_to";
 
 export const selection = signal<ReadonlySet<number>>(new Set());
 

@@ -10,7 +10,7 @@ interface Props {
   action?: { label: string; run: (form: FormData) => void };
 }
 
-/** Or the key that asked the question would answer it too. */
+/** Otherwise an Enter that is held down would both raise a question and answer it. */
 function ignoreHeldEnter(event: KeyboardEvent) {
   if (event.key === "Enter" && event.repeat) event.preventDefault();
 }

@@ -1,7 +1,8 @@
-// Numbered cells, chosen by pointer or keys as in a file manager. It is one stop for the Tab key.
+// Numbered cells, chosen by pointer or keys as in a file manager. The Tab key stops at it only once.
 import type { ComponentChildren } from "preact";
 import { useEffect, useId, useRef, useState } from "preact/hooks";
 import { nameOf } from "../keys";
+import { upTo } from "../up_to";
 
 export interface Cell {
   label: string;
@@ -20,26 +21,11 @@ interface Props {
   onOpen?: (index: number) => void;
 }
 
-export const upTo = (length: number, first = 0) => Array.from({ length }, (_, n) => first + n);
-
-export function Grid({
-  label,
-  cells,
-  columns,
-  selected,
-  onSelect,
-  multiple,
-  onOpen,
-  ...rest
-}: Props) {
-  const id = useId();
+/** The cell that the keys act on, and the two ways to change the selection. */
+function useChoosing({ selected, multiple, onSelect }: Props) {
   const [moved, setCursor] = useState<number>();
   const cursor = (multiple ? moved : undefined) ?? [...selected][0] ?? 0;
   const anchor = useRef(cursor);
-  useEffect(
-    () => document.getElementById(`${id}-${cursor}`)?.scrollIntoView({ block: "nearest" }),
-    [cursor],
-  );
 
   function toggle(index: number) {
     const next = new Set(multiple ? selected : []);
@@ -57,72 +43,88 @@ export function Grid({
     if (how !== "pass") onSelect(new Set([index]));
   }
 
-  const howOf = (event: KeyboardEvent | PointerEvent) =>
-    event.shiftKey ? "extend" : event.ctrlKey || event.metaKey ? "pass" : "select";
+  return { cursor, moveTo, toggle };
+}
 
-  function onKeyDown(event: KeyboardEvent) {
-    const moves: Record<string, number> = {
-      ArrowLeft: cursor - 1,
-      ArrowRight: cursor + 1,
-      ArrowUp: cursor - columns,
-      ArrowDown: cursor + columns,
-      Home: 0,
-      End: cells.length - 1,
-    };
-    const target = moves[event.key];
-    if (target !== undefined) moveTo(cells[target] ? target : cursor, howOf(event));
-    else if (event.key === " ") toggle(cursor);
-    else if (event.key === "Enter") onOpen?.(cursor);
-    else if (event.key === "Escape") onSelect(new Set());
-    else if (nameOf(event) === "Ctrl+A" && multiple) onSelect(new Set(upTo(cells.length)));
-    else return;
-    event.preventDefault();
-  }
+type Choosing = ReturnType<typeof useChoosing>;
 
-  const indexAt = (event: Event) =>
-    Number((event.target as Element).closest<HTMLElement>("[data-index]")?.dataset.index);
+const howOf = (event: KeyboardEvent | PointerEvent) =>
+  event.shiftKey ? "extend" : event.ctrlKey || event.metaKey ? "pass" : "select";
 
-  function onPointer(event: PointerEvent) {
-    const index = indexAt(event);
-    if (!cells[index] || event.buttons !== 1) return;
-    const how = event.type === "pointerover" ? "extend" : howOf(event);
-    if (event.type === "pointerover" && index === cursor) return;
-    moveTo(index, how);
-    if (how === "pass") toggle(index);
-  }
+function hearKey(event: KeyboardEvent, props: Props, { cursor, moveTo, toggle }: Choosing) {
+  const { cells, columns, multiple, onOpen, onSelect } = props;
+  const moves: Record<string, number> = {
+    ArrowLeft: cursor - 1,
+    ArrowRight: cursor + 1,
+    ArrowUp: cursor - columns,
+    ArrowDown: cursor + columns,
+    Home: 0,
+    End: cells.length - 1,
+  };
+  const target = moves[event.key];
+  if (target !== undefined) moveTo(cells[target] ? target : cursor, howOf(event));
+  else if (event.key === " ") toggle(cursor);
+  else if (event.key === "Enter") onOpen?.(cursor);
+  else if (event.key === "Escape") onSelect(new Set());
+  else if (nameOf(event) === "Ctrl+A" && multiple) onSelect(new Set(upTo(cells.length)));
+  else return;
+  event.preventDefault();
+}
 
+const indexAt = (event: Event) =>
+  Number((event.target as Element).closest<HTMLElement>("[data-index]")?.dataset.index);
+
+function hearPointer(event: PointerEvent, { cells }: Props, { cursor, moveTo, toggle }: Choosing) {
+  const index = indexAt(event);
+  if (!cells[index] || event.buttons !== 1) return;
+  const how = event.type === "pointerover" ? "extend" : howOf(event);
+  if (event.type === "pointerover" && index === cursor) return;
+  moveTo(index, how);
+  if (how === "pass") toggle(index);
+}
+
+export function Grid(props: Props) {
+  const { label, cells, columns, selected, multiple, onOpen } = props;
+  const id = useId();
+  const choosing = useChoosing(props);
+  const { cursor } = choosing;
+  useEffect(
+    () => document.getElementById(`${id}-${cursor}`)?.scrollIntoView({ block: "nearest" }),
+    [cursor],
+  );
+
+  const drawn = (cell: Cell, index: number) => (
+    <div
+      role="gridcell"
+      id={`${id}-${index}`}
+      class={`${cell.class} ${index === cursor ? "cursor" : ""}`}
+      data-index={index}
+      aria-selected={selected.has(index)}
+      aria-label={cell.label}
+      title={cell.label}
+    >
+      {cell.content}
+    </div>
+  );
   return (
     <div
       role="grid"
-      class={rest.class}
+      class={props.class}
       style={{ "--columns": columns }}
       tabIndex={0}
       aria-label={label}
       aria-multiselectable={multiple}
       aria-activedescendant={`${id}-${cursor}`}
-      onKeyDown={onKeyDown}
-      onPointerDown={onPointer}
-      onPointerOver={onPointer}
+      onKeyDown={(event) => hearKey(event, props, choosing)}
+      onPointerDown={(event) => hearPointer(event, props, choosing)}
+      onPointerOver={(event) => hearPointer(event, props, choosing)}
       onDblClick={(event) => cells[indexAt(event)] && onOpen?.(indexAt(event))}
     >
       {upTo(Math.ceil(cells.length / columns)).map((row) => (
         <div role="row">
-          {cells.slice(row * columns, (row + 1) * columns).map((cell, column) => {
-            const index = row * columns + column;
-            return (
-              <div
-                role="gridcell"
-                id={`${id}-${index}`}
-                class={`${cell.class} ${index === cursor ? "cursor" : ""}`}
-                data-index={index}
-                aria-selected={selected.has(index)}
-                aria-label={cell.label}
-                title={cell.label}
-              >
-                {cell.content}
-              </div>
-            );
-          })}
+          {cells
+            .slice(row * columns, (row + 1) * columns)
+            .map((cell, column) => drawn(cell, row * columns + column))}
         </div>
       ))}
     </div>

@@ -1,3 +1,4 @@
+// Rows of any kind, and for each column a function that fills its cells.
 import type { ComponentChildren } from "preact";
 
 export type Column<Row> = [

@@ -4,14 +4,14 @@ import { number } from "../format";
 import type { Severity } from "./Mark";
 import { Plot, type PlotProps, type Values } from "./Plot";
 
-export const signals = {
+const signals = {
   flow_mm_s: { label: "Flow", unit: "m/s", per: 1e3, digits: 2, atLeast: [0, 3e3] },
   speed_urad_s: { label: "Rotor speed", unit: "rad/s", per: 1e6, digits: 3, atLeast: [0, 1.5e6] },
   pitch_mdeg: { label: "Pitch", unit: "deg", per: 1e3, digits: 1, atLeast: [0, 30e3] },
   power_w: { label: "Power", unit: "kW", per: 1e3, digits: 0, atLeast: [0, 600e3] },
 } as const;
 
-export type Signal = keyof typeof signals;
+type Signal = keyof typeof signals;
 
 export interface Strip {
   label: string;
@@ -29,52 +29,46 @@ interface Props extends Pick<PlotProps, "x" | "span" | "rules"> {
   tickLabel: (at: number) => string;
 }
 
-export function Trends({
-  x,
-  span,
-  rules,
-  measured,
-  ordered,
-  readings,
-  strips,
-  ticks,
-  tickLabel,
-}: Props) {
+function Trend(props: Props & { name: Signal; cursor?: number; onCursor: PlotProps["onCursor"] }) {
+  const { name, x, span, rules, measured, ordered, readings, tickLabel, cursor, onCursor } = props;
+  const { label, unit, per, digits, atLeast } = signals[name];
+  const order = ordered[name];
+  const lines = [{ values: measured[name] }, ...(order ? [{ ...order, isOrder: true }] : [])];
+  return (
+    <div class="trend">
+      <div class="reading">
+        <h3>
+          {label} {order && <span class="key">{order.name}</span>}
+        </h3>
+        <p>
+          <strong>{number(readings[name], digits, per)}</strong> <small>{unit}</small>
+        </p>
+        {cursor !== undefined && x[cursor] !== undefined && (
+          <small>
+            {number(measured[name][cursor] ?? undefined, digits, per)} at {tickLabel(x[cursor])}
+          </small>
+        )}
+      </div>
+      <Plot
+        {...{ x, span, rules, lines, per, atLeast }}
+        label={`${label} in ${unit}`}
+        onCursor={onCursor}
+      />
+    </div>
+  );
+}
+
+export function Trends(props: Props) {
+  const { span, strips, ticks, tickLabel } = props;
   const [cursor, setCursor] = useState<number>();
   const share = (at: number) => `${(100 * (at - span[0])) / (span[1] - span[0])}%`;
   const inSpan = (at: number) => at >= span[0] && at <= span[1];
 
-  function trend(name: Signal) {
-    const { label, unit, per, digits, atLeast } = signals[name];
-    const order = ordered[name];
-    const lines = [{ values: measured[name] }, ...(order ? [{ ...order, isOrder: true }] : [])];
-    return (
-      <div class="trend">
-        <div class="reading">
-          <h3>
-            {label} {order && <span class="key">{order.name}</span>}
-          </h3>
-          <p>
-            <strong>{number(readings[name], digits, per)}</strong> <small>{unit}</small>
-          </p>
-          {cursor !== undefined && x[cursor] !== undefined && (
-            <small>
-              {number(measured[name][cursor] ?? undefined, digits, per)} at {tickLabel(x[cursor])}
-            </small>
-          )}
-        </div>
-        <Plot
-          {...{ x, span, rules, lines, per, atLeast }}
-          label={`${label} in ${unit}`}
-          onCursor={setCursor}
-        />
-      </div>
-    );
-  }
-
   return (
     <div class="trends">
-      {(Object.keys(signals) as Signal[]).map(trend)}
+      {(Object.keys(signals) as Signal[]).map((name) => (
+        <Trend {...props} name={name} cursor={cursor} onCursor={setCursor} />
+      ))}
       {strips.map(({ label, marks }) => (
         <div class="strip">
           <h3>{label}</h3>
