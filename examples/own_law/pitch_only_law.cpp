@@ -52,11 +52,11 @@ Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
   const double speed_rad_s = std::clamp(sensors.rotor_speed_urad_s / 1e6, 0.0, 2.0);
   const bool run = input.setpoints.run;
   const bool parked = !run && speed_rad_s < ratings::braking_speed_rad_s;
-  const Finding finding = state.protection.examine(sensors, input.elapsed, parked);
+  const Assessment assessment = state.protection.examine(sensors, input.elapsed, parked);
 
   if (input.elapsed == 0ns || input.stop_latched) state.pitch_mdeg = sensors.pitch_mdeg;
   const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ms, 100ms));
-  const double reach_deg = finding.usable ? ratings::pitch_rate_deg_s * step_s : 0;
+  const double reach_deg = assessment.usable ? ratings::pitch_rate_deg_s * step_s : 0;
   const double change_deg = run ? pitch_change_deg(state, input, step_s) : reach_deg;
   const double pitch_deg = state.pitch_mdeg / 1e3 + std::clamp(change_deg, -reach_deg, reach_deg);
   state.pitch_mdeg = rounded(std::clamp(pitch_deg, 0.0, ratings::feathered_deg) * 1e3);
@@ -67,7 +67,7 @@ Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
           .torque_nm = rounded(std::min(best_torque_nm(speed_rad_s), ratings::torque_nm)),
           .brake = parked,
           .mode = run ? Mode::generating : (parked ? Mode::parked : Mode::stopping),
-          .trip = finding.trip};
+          .trip = assessment.trip};
 }
 
 }  // namespace

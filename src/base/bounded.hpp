@@ -1,4 +1,5 @@
-// A vector that never allocates, and is trivially copyable when its elements are.
+// A vector that never allocates. Unlike Boost's static_vector, it is trivially copyable when its
+// elements are, so a struct that holds one can be handed to another process as plain bytes.
 #pragma once
 
 #include <algorithm>

@@ -1,4 +1,5 @@
-// Two ways to fail. Late or bad frames are neither: they are counted and dropped.
+// The two ways to fail: bad input from a person, and a bug. A late or bad frame is neither, and is
+// only counted and dropped.
 #pragma once
 
 #include <stdexcept>
@@ -13,7 +14,8 @@ class InputError : public std::runtime_error {
 
 [[noreturn]] void broken_invariant(const char* what);
 
-// For what only a bug can make false. No datagram may be able to: it would kill all three replicas.
+// Aborts unless `holds`. Use it only for what a bug alone can make false: if a datagram could, the
+// same datagram would kill all three replicas.
 constexpr void ensure(bool holds, const char* what) {
   if (!holds) broken_invariant(what);
 }

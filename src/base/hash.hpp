@@ -1,4 +1,4 @@
-// A fast hash against accidents. Against people, see wire/keys.hpp.
+// A fast hash that detects accidents. It does not resist a forger; wire/keys.hpp does that.
 #pragma once
 
 #include "base/codec.hpp"

@@ -1,4 +1,4 @@
-// The numbers that name things. Zero always means "none yet".
+// The numbers that name things. A cycle, epoch, revision or incarnation of zero means "none yet".
 #pragma once
 
 #include <compare>
@@ -14,6 +14,9 @@ struct Ordinal {
   friend constexpr auto operator<=>(Ordinal, Ordinal) = default;
   friend constexpr Ordinal operator+(Ordinal from, std::int64_t steps) {
     return {from.value + static_cast<std::uint64_t>(steps)};
+  }
+  friend constexpr Ordinal operator-(Ordinal from, std::int64_t steps) {
+    return {from.value - static_cast<std::uint64_t>(steps)};
   }
   friend constexpr std::int64_t operator-(Ordinal later, Ordinal earlier) {
     return static_cast<std::int64_t>(later.value - earlier.value);

@@ -18,12 +18,12 @@ using ArrayTime = std::chrono::time_point<struct ArrayTimeTag, Duration>;
 // The machine's monotonic clock, or the simulator's. For shells and measuring code only.
 using TrueTime = std::chrono::time_point<struct TrueTimeTag, Duration>;
 
-// A gateway's wall clock, which may be stepped at any moment. Only ever a label, for people.
+// A gateway's wall clock, which may be stepped at any moment. It only labels things for people.
 using UtcTime = std::chrono::sys_time<std::chrono::milliseconds>;
 constexpr std::int64_t milliseconds_of(UtcTime utc) { return utc.time_since_epoch().count(); }
 
-// Two times within 73 years of zero can be added or subtracted without overflow. Whatever comes
-// from a frame or a file is held to that as it comes in.
+// Two times within 73 years of zero can be added or subtracted without overflow. Any time that
+// comes from a frame or a file is checked against this limit as it comes in.
 inline constexpr Duration horizon = Duration::max() / 4;
 constexpr bool is_within_horizon(Duration span) { return -horizon < span && span < horizon; }
 

@@ -10,8 +10,8 @@ namespace tidal {
 // itself, but no trial reaches every branch.
 inline constexpr std::uint16_t law_version = 1;
 
-// Of the version, the parameters, and all that the law does and remembers in a fixed trial of a few
-// thousand steps.
+// A hash of the version, the parameters, and all that the law commands and remembers in a fixed
+// trial of two thousand steps.
 Hash fingerprint_of(const ControlLaw& law);
 
 }  // namespace tidal

@@ -45,7 +45,8 @@ struct ControlLaw {
   // Whether each value is zero, or one that its parameter allows.
   [[nodiscard]] bool allows(const Tuning& tuning) const;
 
-  // Of the names alone: a saved Tuning means the same to all laws that share this.
+  // A hash of the law's name and its parameters' names. A saved Tuning means the same to all laws
+  // that have the same vocabulary.
   [[nodiscard]] Hash vocabulary() const;
 };
 

@@ -17,9 +17,9 @@
 namespace tidal {
 namespace {
 
-// None of these is part of the state, and the loop that they tune yields only changes of pitch. So
-// a new value makes no bump. The gains are at fine pitch; a pitched blade bites harder, so they
-// fall.
+// A new value causes no jump in the command, because none of these is part of the state and the PI
+// loop yields only changes of pitch. The gains are given for fine pitch (0 degrees). They fall as
+// the pitch rises, since each further degree then sheds more load.
 constexpr auto parameters = std::to_array<Parameter>({
     {"proportional_gain", "Degrees of pitch for each rad/s of error", 120, 150, 250},
     {"integral_gain_per_s", "The same, for each second that the error lasts", 100, 250, 350},
@@ -60,7 +60,7 @@ constexpr double connecting_speed_rad_s = 0.25;
 constexpr double flow_averaging_s = 10;
 constexpr double flow_hysteresis = 0.1;
 
-// A longer gap is not made up for: that would be a bump.
+// A longer gap counts as only this long, or the command would jump to make up for it.
 constexpr Duration longest_step = 100ms;
 
 struct State {
@@ -72,9 +72,10 @@ struct State {
   double mean_flow_m_s;
   Protection protection;
   Mode mode;
-  std::uint8_t primed;  // zero in blank memory. Bytes, because a bool cannot hold any bits
+  // These flags are bytes because memory may hold any bits, and most are not valid in a bool.
+  std::uint8_t primed;  // zero in blank memory
   std::uint8_t flow_is_workable;
-  std::array<std::uint8_t, 5> spare;
+  std::array<std::uint8_t, 5> spare;  // fills a LawMemory, leaving no padding
 };
 
 // One step's input, in the law's own units and ranges.
@@ -122,7 +123,7 @@ State recall(const LawMemory& memory) {
   return sound ? state : State{.pitch_deg = ratings::feathered_deg, .protection = state.protection};
 }
 
-// Carries on from whatever someone else has left the machine doing.
+// After a safe stop or a loss of memory, carries on from whatever the machine is doing.
 void take_over(State& state, const Situation& now) {
   state.pitch_deg = now.pitch_deg;
   state.torque_nm = now.torque_nm;
@@ -153,7 +154,7 @@ Mode next_mode(const State& state, const Situation& now, bool run) {
 
 void approach_limits(State& state, const Situation& now) {
   const double wanted_w = state.mode == Mode::generating ? now.power_limit_w : 0;
-  // A falling ceiling skips the room that was not being used.
+  // A falling ceiling starts from the power that is being made, so that it acts at once.
   const double from_w = std::min(state.power_ceiling_w, std::max(wanted_w, now.power_w));
   state.power_ceiling_w = approach(from_w, wanted_w, now.tuned.power_ramp_w_s * now.step_s);
   state.target_speed_rad_s = approach(state.target_speed_rad_s, now.speed_limit_rad_s,
@@ -218,16 +219,16 @@ void steer(State& state, const LawInput& input) {
 Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
   State state = recall(memory);
   const Duration since_last_reading = state.primed == 1 ? input.elapsed : 0ns;
-  const Finding finding =
+  const Assessment assessment =
       state.protection.examine(input.sensors, since_last_reading, state.mode == Mode::parked);
-  if (finding.usable) steer(state, input);
+  if (assessment.usable) steer(state, input);
   memory = std::bit_cast<LawMemory>(state);
   return {
       .pitch_mdeg = rounded(state.pitch_deg * 1e3),
       .torque_nm = rounded(state.torque_nm),
       .brake = state.mode == Mode::parked && state.primed == 1,
       .mode = state.mode,
-      .trip = finding.trip,
+      .trip = assessment.trip,
   };
 }
 

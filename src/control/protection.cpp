@@ -6,7 +6,7 @@
 namespace tidal {
 namespace {
 
-// Ten bad readings in a row trip, and so in the end does more than one in four.
+// Ten bad readings in a row cause a trip. So, in the end, does any share above one in four.
 constexpr std::uint32_t doubt_per_bad_reading = 3;
 constexpr std::uint32_t tripping_doubt = 30;
 
@@ -28,7 +28,7 @@ bool is_within_reach(double change_rad_s, Duration elapsed) {
 
 }  // namespace
 
-Finding Protection::examine(const Sensors& sensors, Duration elapsed, bool parked) {
+Assessment Protection::examine(const Sensors& sensors, Duration elapsed, bool parked) {
   const double speed_rad_s = sensors.rotor_speed_urad_s / 1e6;
   const bool first = elapsed == 0ns;
   const bool jumped = !first && !is_within_reach(speed_rad_s - last_speed_urad_s / 1e6, elapsed);

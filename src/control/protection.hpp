@@ -8,19 +8,19 @@
 
 namespace tidal {
 
-struct Finding {
+struct Assessment {
   bool usable = false;  // the readings are within range, and fit to steer by
   Trip trip = Trip::none;
 };
 
-// Part of a law's memory, so any bits are a valid value.
+// This is kept in a law's memory, so it must work whatever bits it holds.
 struct Protection {
   std::int32_t last_speed_urad_s = 0;
   std::uint32_t doubt = 0;
 
   // `elapsed` is zero if there was no reading before. Unless the turbine is `parked`, a speed that
   // reads exactly as before is suspect: a live sensor has noise in its last digits.
-  Finding examine(const Sensors& sensors, Duration elapsed, bool parked);
+  Assessment examine(const Sensors& sensors, Duration elapsed, bool parked);
 };
 
 }  // namespace tidal

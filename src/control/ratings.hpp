@@ -34,7 +34,7 @@ inline constexpr double braking_speed_rad_s = 0.1;         // the brake is not f
 // Electrical power is this times generator torque times rotor speed.
 inline constexpr double watts_per_torque_and_speed = gear_ratio * generator_efficiency;
 
-// What the generator's torque weighs at the rotor.
+// Multiplies the generator's torque into the load that the rotor feels.
 inline constexpr double load_factor = gear_ratio / gearbox_efficiency;
 
 // The water's torque on the rotor at its best, over the square of the flow.

@@ -22,12 +22,11 @@ std::optional<std::uint32_t> parse_ip(std::string_view dotted) {
 }
 
 std::string format_ip(std::uint32_t ip) {
-  const auto byte = [ip](unsigned shift) { return std::to_string(ip >> shift & 255U); };
-  return byte(24) + '.' + byte(16) + '.' + byte(8) + '.' + byte(0);
+  return fmt::format("{}.{}.{}.{}", ip >> 24U, ip >> 16U & 255U, ip >> 8U & 255U, ip & 255U);
 }
 
 std::string to_string(Address address) {
-  return format_ip(address.ip) + ':' + std::to_string(address.port);
+  return fmt::format("{}:{}", format_ip(address.ip), address.port);
 }
 
 bool needs_tls(const GatewayConfig& gateway) { return !gateway.http_address.starts_with("127."); }

@@ -21,7 +21,7 @@ class Tour {
     }
   }
 
-  // Moves the stops that are badly placed, as far as the array has room.
+  // Swaps stops around until few have flaws. In a small array some may remain.
   void untangle(Random& random) {
     constexpr int sweeps = 8;  // mending one stop may spoil another that was already passed
     for (int sweep = 0; sweep < sweeps; ++sweep) {

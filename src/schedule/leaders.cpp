@@ -36,8 +36,8 @@ std::vector<Vertex> units_and_groups(const Placement& placement, std::size_t hos
   return graph;
 }
 
-// Takes a neighbour at random; whoever is displaced does the same. This walk along an augmenting
-// path must end, since one always exists, and it leaves matched all who were.
+// Matches `vertex` with a neighbour at random, and whoever that displaces does the same. This walk
+// must end, since an augmenting path always exists. Every vertex that was matched stays matched.
 void match(std::vector<Vertex>& graph, std::size_t vertex, Random& random) {
   for (std::optional<std::size_t> single = vertex; single;) {
     const auto& neighbours = graph[*single].neighbours;

@@ -1,6 +1,6 @@
 // First deal the replicas out in a way that is plainly legal and even, but makes the same hosts
-// share unit after unit. Then let units trade hosts, which keeps both virtues, until no pair of
-// hosts shares more than counting shows that some pair must.
+// share unit after unit. Then let units trade hosts, which keeps the placement legal and even,
+// until no pair of hosts shares more units than `fewest_shared` shows to be unavoidable.
 #include "schedule/placement.hpp"
 
 #include <algorithm>
@@ -152,8 +152,8 @@ class Market {
     const std::int64_t before = sharing_.excess();
     move(buyer, buyer_gets);
     move(seller, seller_gets);
-    // A trade that gains nothing may open the way to one that does, but is not worth a host's
-    // spread over the phases.
+    // A trade that gains nothing may open the way to one that does, so it is kept too, unless
+    // it would upset the even spread of a host's replicas over the phases.
     const bool keeps_phases = phase_of(buyer) == phase_of(seller);
     if (sharing_.excess() < before || (sharing_.excess() == before && keeps_phases)) return;
     move(buyer, buyer_had);

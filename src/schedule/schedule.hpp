@@ -31,14 +31,14 @@ struct PlantConfig {
 struct ModbusConfig {
   std::string address = "127.0.0.1";
   std::uint16_t port = 0;  // zero if Modbus is not served
-  std::string writes_as;   // the name in the audit trail; empty if it is read-only
+  std::string writes_as;   // the name in the audit trail; empty if writes are refused
 };
 
 struct GatewayConfig {
   PortRange ports;  // just one
   std::string http_address;
   std::uint16_t http_port = 0;
-  std::string http_name;  // by which people reach it, if not by that address
+  std::string http_name;  // the name in its URL; empty if people use the address
   ModbusConfig modbus;
 };
 
@@ -69,7 +69,7 @@ struct UnitPlan {
   std::array<ReplicaPlan, replicas_per_unit> replicas;  // seat 0 leads when all is well
   std::uint16_t plant = 0;
   Address turbine_address;
-  Duration phase{};
+  Duration phase{};  // how much later than those of phase zero its cycles begin
 };
 
 struct Schedule {

@@ -15,9 +15,9 @@ struct Timing {
   Duration network_delay = 150us;  // the longest one-way trip between healthy nodes
   double drift_ppm = 200;          // the most that a healthy oscillator is off
 
-  // A replica's sleeps end on ticks of its machine's clock, so a task may begin up to a tick into
-  // its slot. Takeovers, which have no time to spare, wait for datagrams and keep to the exact
-  // time. See journal/shared-ticks.md.
+  // Replicas on one machine round their sleeps up to a common tick, and so share timer interrupts.
+  // A task may therefore begin up to a tick into its slot. Takeovers have no time to spare, and are
+  // not rounded. See journal/shared-ticks.md.
   [[nodiscard]] constexpr Duration tick() const { return slot / 2; }
 
   friend bool operator==(const Timing&, const Timing&) = default;
@@ -50,7 +50,7 @@ struct Timetable {
     return {since_zero < 0ns ? 0 : static_cast<std::uint64_t>(since_zero / timing.cycle)};
   }
 
-  // For a cycle read from a file: none, if it lies so far off that it has no time.
+  // For a cycle read from a file: that cycle, or zero if its start would overflow an ArrayTime.
   [[nodiscard]] constexpr Cycle if_possible(Cycle cycle) const {
     return cycle < cycle_at(ArrayTime{horizon}) ? cycle : Cycle{};
   }

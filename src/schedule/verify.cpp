@@ -25,8 +25,8 @@ void verify_clock_bound(const Timing& timing) {
           in_us(timing.clock_bound), std::ceil(in_us(attainable)));
 }
 
-// Tasks wait for late input, so an error between clocks does not add up from slot to slot. It must
-// be found room for once, in the longest chain that P4 depends on: the first takeover, where the
+// Tasks wait for late input, so an error between clocks does not add up from slot to slot. It needs
+// room only once, in the longest chain that P4 depends on. That is the first takeover, where the
 // claimant's clock may be late by the bound and the turbine's early by as much.
 void verify_slots(const Timing& timing) {
   for (const Activity& activity : slot_table) {
@@ -144,9 +144,9 @@ void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
 
 }  // namespace
 
-// A round trip proves another clock only to within one trip, steering by such readings leaves
-// clocks up to half a trip apart, and then they drift. That must stay within the bound for as long
-// as a turbine would wait for its next command.
+// Three errors add up. A round trip measures another clock only to within one trip. Steering by
+// such readings leaves clocks up to half a trip apart. And then they drift, for as long as a
+// turbine would wait for its next command.
 Duration least_clock_bound(const Timing& timing) {
   return timing.network_delay * 3 / 2 +
          gain_over(timing.cycle * limits::watchdog_cycles, 2 * timing.drift_ppm);

@@ -10,6 +10,7 @@ namespace tidal {
 void verify(const Schedule& schedule);
 void verify(const Timing& timing);
 
+// The tightest bound that clocks can keep, with this network delay and drift.
 Duration least_clock_bound(const Timing& timing);
 
 }  // namespace tidal

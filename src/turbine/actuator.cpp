@@ -26,7 +26,7 @@ Actuator::Actuator(Duration cycle_length, Latch latch, Revision secured)
 void Actuator::raise_fence(Epoch epoch) { echo_.fence = std::max(echo_.fence, epoch); }
 
 void Actuator::open(Cycle cycle, bool on_time) {
-  count_missed_through(cycle + -1);
+  count_missed_through(cycle - 1);
   open_ = OpenCycle{cycle, on_time};
 }
 

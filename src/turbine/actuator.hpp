@@ -34,7 +34,7 @@ class Actuator {
   void open(Cycle cycle, bool on_time);
   void close(TurbineNotes& notes);
 
-  // Each gets exactly one Judged note; a safe stop may get it only as its cycle closes.
+  // Each call leads to exactly one Judged note. That of a safe stop may wait for `close`.
   void judge(const Command& command, const Arrival& arrival, TurbineNotes& notes);
   void judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes& notes);
 
@@ -45,10 +45,10 @@ class Actuator {
   // The last accepted command, or while a stop is latched, the stopping sequence.
   [[nodiscard]] Demand demand(double speed_rad_s) const;
 
-  // The command that was accepted in this cycle, if it is the last that had one.
+  // The last accepted command, if it was accepted in `cycle`.
   [[nodiscard]] std::optional<Obeyed> obeyed_in(Cycle cycle) const;
 
-  // All but `hears`.
+  // What the next sample tells the replicas. The caller fills in `hears` and `losing_records`.
   [[nodiscard]] const Echo& echo() const { return echo_; }
 
  private:

@@ -15,7 +15,7 @@ void BlackBox::record(const Moment& moment) {
   const Cycle cycle = moment.cycle;
   if (moment.latch.since == cycle) {
     for (std::int64_t back = limits::recorded_cycles; back > 0; --back) {
-      const Moment& earlier = recent_[(cycle + -back).value % recent_.size()];
+      const Moment& earlier = recent_[(cycle - back).value % recent_.size()];
       if (cycle - earlier.cycle == back && earlier.cycle > keep_until_) keep(earlier);
     }
     keep_until_ = cycle + limits::recorded_cycles;

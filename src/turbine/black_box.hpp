@@ -2,9 +2,9 @@
 //
 // A stop usually means that two replicas are gone, or all three, so only the turbine saw it whole.
 // It has no link to a gateway. Instead each sample carries one kept cycle, and replicas pass those
-// on in their reports. They go round for as long as the stop is latched, and a little longer, so
-// nothing needs acknowledging and whoever returns late still gets them all. A turbine that runs
-// well sends none.
+// on in their reports. The kept cycles are repeated for as long as the stop is latched, and a
+// little longer. So nothing needs acknowledging, and a gateway that returns late still gets them
+// all. A turbine that runs well sends none.
 #pragma once
 
 #include <array>
@@ -19,7 +19,7 @@ class BlackBox {
  public:
   BlackBox();
 
-  // Each cycle that was opened, once it has closed.
+  // Call this for each cycle that was opened, once it has closed.
   void record(const Moment& moment);
 
   // What the next sample should carry.
@@ -28,7 +28,7 @@ class BlackBox {
  private:
   void keep(const Moment& moment);
 
-  std::array<Moment, limits::recorded_cycles> recent_{};  // by cycle, modulo their number
+  std::array<Moment, limits::recorded_cycles> recent_{};  // a ring, indexed by cycle
   std::vector<Moment> kept_;                              // in order
   std::size_t next_ = 0;
   Cycle keep_until_;

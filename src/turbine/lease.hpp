@@ -1,9 +1,10 @@
 // Which cycles a turbine may open, so that it never opens one twice, even across a restart.
 //
-// The replicas' time cannot be trusted to lie past every cycle of an earlier life, for clocks can
-// go back. The disk can. A turbine opens nothing more than a lease beyond the cycle that it has
-// saved, and after a restart it waits that lease out. So a leap is saved before it is made. Only a
-// turbine that is merely running on does not stop for a slow disk.
+// Clocks can go back, so the replicas' time may lie before a cycle that an earlier life opened. The
+// turbine relies on its disk instead. Saving a cycle gives it a lease on the next 1.5 s of cycles,
+// and after a restart it waits that lease out. To leap beyond the lease, it must first save the
+// cycle that it leaps to. There is one exception, so that a slow disk stops no turbine: it may
+// always run on from one cycle to the next.
 #pragma once
 
 #include <optional>
@@ -23,7 +24,7 @@ class Lease {
         saved_(saved),
         earlier_lives_end_(restarted ? saved + length / cycle_length : saved) {}
 
-  // Whether `cycle` may be opened now. If only the disk is in the way, it becomes `to_save`.
+  // Whether `cycle` may be opened now. If it must be saved first, `to_save` gives it from then on.
   bool covers(Cycle cycle) {
     if (cycle <= earlier_lives_end_) return false;
     const bool runs_on = cycle <= used_ + limits::watchdog_cycles;
@@ -41,7 +42,7 @@ class Lease {
   void note_saved(Cycle cycle) { saved_ = cycle; }
 
  private:
-  static constexpr Duration length = 1500ms;  // a period of saving, and slack
+  static constexpr Duration length = 1500ms;  // the shell saves every second
   static constexpr Duration time_to_renew = 250ms;
 
   [[nodiscard]] bool is_near_end(Cycle cycle) const { return cycle > saved_ + renew_after_cycles_; }

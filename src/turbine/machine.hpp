@@ -22,8 +22,8 @@ class Machine {
  public:
   Machine(const SeaState& sea, TurbineId turbine);
 
-  // Lets a cycle pass under the demand before, and only then obeys this one. So a command acts at
-  // the end of its cycle, however early in it, and from whichever leader, it came.
+  // Lets one cycle pass under the previous demand, and only then obeys `next`. So a command always
+  // acts at the end of its cycle, no matter when in that cycle it arrived.
   void advance(Duration cycle, const Demand& next);
 
   Sensors read_sensors();

@@ -8,7 +8,7 @@
 
 namespace tidal {
 
-// A cycle that the plant slept through has none.
+// One for each cycle that was opened. A cycle that the plant slept through has none.
 struct Sampled {
   Cycle cycle;
   Sensors sensors;

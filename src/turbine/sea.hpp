@@ -1,5 +1,4 @@
-// The flow that one rotor meets: a tide of 12.42 hours, turbulence, and in a storm, surge and
-// swell.
+// The flow that one rotor meets: a tide of 12.42 hours, turbulence, and a storm's surge and swell.
 #pragma once
 
 #include <cstdint>

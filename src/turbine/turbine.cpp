@@ -5,9 +5,10 @@
 namespace tidal {
 namespace {
 
-constexpr Duration ceiling_lead = 1h;
+constexpr Duration ceiling_lead = 1h;  // see TurbineMemory
 
-// After a step back it must wait for new cycles. Beyond this, it is the replicas that have to move.
+// A turbine whose clock steps back must wait until it reaches unused cycles again. So it follows
+// its replicas back only this far, and beyond that they have to come forward.
 constexpr Duration longest_step_back = 1s;
 
 // A sample that leaves later than this does not give the unit its fair chance.
@@ -16,10 +17,10 @@ constexpr int on_time_slots = 2;
 // Long enough for an unsure clock to be set right by the replicas, if they are there.
 constexpr int patience_cycles = 6;
 
-// The machine lives through no more of a longer gap, in which nobody could have steered it.
+// After a longer sleep only this much is simulated, since nobody could have steered meanwhile.
 constexpr Duration longest_catch_up = 200ms;
 
-// Commands only answer samples, so even a long stall leaves far fewer notes than this.
+// Enough that `notes_` never grows: commands only answer samples, so few pile up in a stall.
 constexpr std::size_t reserved_notes = 256;
 
 ArrayTime first_guess(const Timetable& timetable, const TurbineStart& start) {
@@ -152,7 +153,7 @@ Sample Turbine::open(Cycle cycle, LocalTime now) {
   return sample;
 }
 
-// The next start of a cycle, even one that is not to be opened: the others need our time.
+// It wakes even for a cycle that it may not open, because the replicas need its time.
 LocalTime Turbine::next_wake(LocalTime now) const {
   if (clock_.state(now) == ClockState::cold) return now + timetable_.timing.cycle;
   const Cycle next = timetable_.cycle_at(clock_.estimate(now)) + 1;

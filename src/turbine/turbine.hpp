@@ -57,7 +57,7 @@ class Turbine {
   [[nodiscard]] bool awaits_save() const { return lease_.awaits_save(); }
   void memory_saved(Cycle used) { lease_.note_saved(used); }
 
-  // Only passed on, in the echo.
+  // The turbine only passes this on, in its samples.
   void set_losing_records(bool losing) { losing_records_ = losing; }
 
   // For fault injection.
@@ -83,14 +83,15 @@ class Turbine {
   TurbineNotes notes_;
   bool losing_records_ = false;
 
-  bool fence_forgotten_;  // by a restart, until the first cycle after it
+  bool fence_forgotten_;  // from a restart until the first cycle that it opens
   Lease lease_;
   Cycle ceiling_;
-  std::int64_t doubts_ = 0;  // wakes in a row at which it would not trust its clock
+  std::int64_t doubts_ = 0;  // wakes in a row at which an unsure clock showed a leap
   LocalTime wake_;
   std::array<std::optional<LocalTime>, replicas_per_unit> heard_;
-  std::optional<Sample> sample_;             // without one, this wake's frames carry only time
-  Seat next_recipient_ = replicas_per_unit;  // of those frames
+  // Each wake sends every replica the sample or, if there is none, only the time.
+  std::optional<Sample> sample_;
+  Seat next_recipient_ = replicas_per_unit;
 };
 
 static_assert(Node<Turbine>);

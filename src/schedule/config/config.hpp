@@ -9,7 +9,7 @@
 
 namespace tidal {
 
-// Where a machine keeps things. No part of the schedule, so machines may differ in these.
+// Where a machine keeps things. These are no part of the schedule, so machines may differ in them.
 struct SiteFiles {
   std::filesystem::path keyring = "keyring";
   std::filesystem::path gateway_token = "gateway.token";
