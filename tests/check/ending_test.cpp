@@ -31,7 +31,7 @@ TEST_F(Endings, AStopThatStallsCausedIsPutDownToThem) {
   expect_blamed_on_stalls(true);
 }
 
-TEST_F(Endings, AStopThatInjectedFaultsCausedIsNot) {
+TEST_F(Endings, AStopThatInjectedFaultsCausedIsNotPutDownToStalls) {
   for (const Seat seat : {Seat{1}, Seat{2}}) {
     fault(seat, FaultKind::degrade, 30ms);
     fault(seat, FaultKind::machine_stall, 30ms);
@@ -40,7 +40,7 @@ TEST_F(Endings, AStopThatInjectedFaultsCausedIsNot) {
   expect_blamed_on_stalls(false);
 }
 
-TEST_F(Endings, NorIsAStopWhileOneReplicaStalled) {
+TEST_F(Endings, AStopIsNotPutDownToAStallOfOneReplica) {
   fault(1, FaultKind::machine_stall, 30ms);
   stop_for_good();
   expect_blamed_on_stalls(false);
@@ -58,14 +58,14 @@ TEST_F(Endings, AReplicaThatAStallKnockedOutIsPutDownToIt) {
   expect_blamed_on_stalls(true);
 }
 
-TEST_F(Endings, OneThatNeverCameBackFromAnInjectedFaultIsNot) {
+TEST_F(Endings, AReplicaThatNeverCameBackFromAnInjectedFaultIsNotPutDownToAStall) {
   fault(2, FaultKind::pause, 30ms);
   fault(2, FaultKind::machine_stall, 30ms);
   drop_out(2);
   expect_blamed_on_stalls(false);
 }
 
-TEST_F(Endings, NorIsOneThatWasOutBeforeTheStall) {
+TEST_F(Endings, AReplicaThatWasOutBeforeAStallIsNotPutDownToIt) {
   drop_out(2);
   fault(2, FaultKind::machine_stall, 30ms);
   serve(5);

@@ -15,12 +15,7 @@ class Site : public Story {
     }
     info.kind = kind;
     verdict = check(info, evidence, summing_law);
-    std::string names;
-    for (const Violation& violation : verdict.violations) {
-      const std::string name = "P" + std::to_string(static_cast<int>(violation.promise) + 1);
-      if (names.find(name) == std::string::npos) names += name;
-    }
-    return names;
+    return broken_in(verdict);
   }
 
   void lose_last_notes_of_leader() {
@@ -38,7 +33,7 @@ TEST_F(Site, IsNotBlamedForItsMachinesDifferentTimes) {
   EXPECT_TRUE(verdict.passed());
   EXPECT_GT(verdict.figures.turbine_cycles, 80);
   EXPECT_EQ(verdict.figures.missed, 0);
-  EXPECT_EQ(broken_apart(RunKind::service), "P5P7");
+  EXPECT_EQ(broken_apart(RunKind::service), "P5 P7");
 }
 
 TEST_F(Site, StillHasItsCommandsReplayed) {

@@ -133,8 +133,7 @@ Report Story::report() {
   return check(info, evidence, summing_law);
 }
 
-std::string Story::broken() {
-  const Report verdict = report();
+std::string broken_in(const Report& verdict) {
   std::string names;
   for (const PromiseId promise : all_promises) {
     if (verdict.tally(promise).broken == 0) continue;

@@ -14,6 +14,8 @@ namespace tidal::lab {
 // Its output depends on every input, and on all earlier ones. A negative flow trips it.
 Actuation summing_law(LawMemory& memory, const LawInput& input);
 
+std::string broken_in(const Report& verdict);  // such as "P1 P3"
+
 class Story : public testing::Test {
  protected:
   // Starts all three replicas, forms the unit, and serves until cycle 110 is next.
@@ -51,7 +53,7 @@ class Story : public testing::Test {
   [[nodiscard]] TrueTime now() const { return TrueTime{10ms * cycle.value}; }
 
   Report report();
-  std::string broken();  // such as "P1 P3"
+  std::string broken() { return broken_in(report()); }
 
   RunInfo info{.name = "story", .kind = RunKind::simulation, .phases = {0ms}};
   std::deque<Entry> entries;

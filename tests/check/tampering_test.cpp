@@ -51,7 +51,7 @@ TEST_F(Tampering, AnotherSetpointBreaksP3) {
   EXPECT_TRUE(breaks(PromiseId::p3));
 }
 
-TEST_F(Tampering, OneDeathFewerBreaksP4) {
+TEST_F(Tampering, AStopWithOnlyOneDeathOnRecordBreaksP4) {
   unit.faults.pop_back();
   EXPECT_TRUE(breaks(PromiseId::p4));
 }

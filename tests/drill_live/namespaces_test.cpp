@@ -1,7 +1,6 @@
 // Other drills cut links inside the sender. Here the kernel does it, to an array that is run as a
 // site would run it: each host is a `tidal host` in a network namespace of its own, on a bridge,
-// and nftables drops its packets. No namespace has a name or a way out, so all of it ends with the
-// test.
+// and nftables drops its packets. No namespace has a name or a way out, so none outlives the test.
 #include <fcntl.h>
 #include <sched.h>
 
@@ -31,14 +30,14 @@ os::Descriptor current_namespace() {
   return os::Descriptor{::open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC)};
 }
 
-// Until it goes, this thread and whatever it starts are in another namespace, if they may be.
+// While one lives, this thread and whatever it starts are in another namespace, if that is allowed.
 class Excursion {
  public:
   Excursion() : left_(::unshare(CLONE_NEWNET) == 0) {}
   explicit Excursion(const os::Descriptor& to) : left_(::setns(to.number(), CLONE_NEWNET) == 0) {}
   ~Excursion() { ::setns(home_.number(), CLONE_NEWNET); }
 
-  // Never at home, where a command could harm the machine's own network.
+  // Runs nothing if the move failed, since the command could then harm the machine's own network.
   [[nodiscard]] bool runs(const std::string& command) const {
     return left_ && std::system(command.c_str()) == 0;
   }

@@ -1,5 +1,4 @@
-// Joins a target to libFuzzer: gives it the target's seeds and one more mutation, and counts
-// frames.
+// Joins a target to libFuzzer. It adds the target's seeds, one more mutation and a count of frames.
 #include <fmt/core.h>
 
 #include <fstream>

@@ -23,7 +23,7 @@ inline std::string_view text_of(Bytes bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-// Parts an input's pieces. With lengths instead, one mutation would garble all that follows it.
+// Stands between an input's pieces. With lengths instead, one mutation would garble all the rest.
 inline constexpr std::string_view separator = "\xF5|~\xF5";
 
 inline void append_piece(Input& input, Bytes piece) {

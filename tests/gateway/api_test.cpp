@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 
+#include "gateway/described.hpp"
 #include "gateway/manual_loop.hpp"
 #include "gateway/scripted_array.hpp"
 
@@ -45,13 +46,10 @@ class TheApi : public testing::Test, protected ScriptedArray {
 
   Json get(const std::string& path) { return Json::parse(*call("GET", path).body); }
 
-  void expect_fields_described(const Json& object, const char* schema) {
-    const Json described = get("/openapi.json")["components"]["schemas"][schema]["properties"];
-    for (const auto& field : object.items()) {
-      ASSERT_TRUE(described.contains(field.key())) << schema << '.' << field.key();
-      const Json allowed = described[field.key()].value("enum", Json::array({field.value()}));
-      EXPECT_THAT(allowed, testing::Contains(field.value())) << schema << '.' << field.key();
-    }
+  void expect_described(const std::string& method, const std::string& path) const {
+    EXPECT_THAT(departures(method, path, static_cast<unsigned>(response.status), *response.body),
+                testing::IsEmpty())
+        << path;
   }
 
   ManualLoop loop{now};
@@ -67,7 +65,6 @@ TEST_F(TheApi, LetsOnlyEngineersDrainAndOnlyHostsThatExist) {
   EXPECT_EQ(call("POST", "/api/v1/hosts/3/drain").status, HttpStatus::not_found);
   EXPECT_EQ(call("POST", "/api/v1/hosts/0/drain", R"({"force":true})").status,
             HttpStatus::bad_request);
-  expect_fields_described(get("/api/v1/hosts"), "Fleet");
 }
 
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
@@ -94,12 +91,10 @@ TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
 }
 
 TEST_F(TheApi, AnswersOnlyWithFieldsThatItDescribes) {
-  Json turbine = get("/api/v1/turbines/1");
-  expect_fields_described(turbine["replicas"][0], "Replica");
-  turbine.erase("replicas");
-  expect_fields_described(turbine, "Turbine");
-  expect_fields_described(get("/api/v1/status")["summary"], "Summary");
-  expect_fields_described(get("/nowhere"), "Problem");
+  for (const char* path : {"/api/v1/turbines/1", "/api/v1/status", "/api/v1/hosts", "/nowhere"}) {
+    call("GET", path);
+    expect_described("GET", path);
+  }
 }
 
 TEST_F(TheApi, AnswersASetpointOnceItIsSaved) {
@@ -111,8 +106,7 @@ TEST_F(TheApi, AnswersASetpointOnceItIsSaved) {
   EXPECT_EQ(response.status, HttpStatus::ok);
   const Json body = Json::parse(*response.body);
   EXPECT_EQ(body["results"][0]["start_cycle"], 1100);
-  expect_fields_described(body, "Result");
-  expect_fields_described(body["results"][0], "TurbineResult");
+  expect_described("POST", "/api/v1/setpoints");
   EXPECT_THAT(*call("GET", "/metrics").body,
               HasSubstr("tidal_gateway_requests_total{outcome=\"saved\"} 1\n"));
 }

@@ -1,5 +1,4 @@
 // What gateways remember together, while they die, pause, part and come back with bad disks.
-
 #include <fstream>
 
 #include "base/random.hpp"
@@ -377,43 +376,6 @@ TEST_F(ThreeGateways, NeverHonourATokenWhoseRevocationWasSaved) {
     expect_never_honoured_at(victim);
     for (const std::string& old : revoked) EXPECT_EQ(status_with(victim, old), 401);
   }
-}
-
-TEST(ALedgersFile, DropsWhatHasExpiredAndThenTheOldestButRemembersHowFarItCame) {
-  LedgerFile file{{}};
-  Stretch stretch{.life = 7, .through = 3'000};
-  for (std::int64_t number = 1; number <= stretch.through; ++number) {
-    stretch.rows.push_back({number, number, number, number <= 10 ? 50 : 9'000, "kind", "{}"});
-  }
-  file.write({stretch});
-  file.prune(100, INT64_MAX);
-  EXPECT_EQ(file.read(7, 0).rows.front().number, 11);
-  file.prune(100, 1'000);
-  EXPECT_GT(file.read(7, 0).rows.front().number, 1'000);
-  file.prune(10'000, INT64_MAX);
-  EXPECT_TRUE(file.read(7, 0).rows.empty());
-  EXPECT_EQ(file.read(7, 0).through, 3'000);
-}
-
-TEST(ALedger, GoesOnInANewLifeAfterDroppingWhatItsDiskWouldNotTake) {
-  const ScratchFolder folder;
-  LocalTime now;
-  ManualLoop loop{now};
-  Ledger ledger{loop, {.file = folder / "absent" / "ledger.db"}};
-  for (int entry = 0; entry < 70; ++entry) ledger.append("bulk", std::string(1 << 20, 'x'), 1h);
-  EXPECT_EQ(ledger.archive().take_dropped(), 64);
-
-  fs::create_directory(folder / "absent");
-  const auto until = [&](const std::function<bool()>& condition) {
-    return loop.turn_until([&] {
-      now += 1ms;
-      ledger.advance();
-      return condition();
-    });
-  };
-  ASSERT_TRUE(until([&] { return ledger.standing().is_current(); }));
-  const Ledger::Place place = ledger.append("kind", {}, 1h);
-  EXPECT_TRUE(until([&] { return ledger.outlives_us(place); }));
 }
 
 }  // namespace

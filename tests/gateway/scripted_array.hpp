@@ -93,7 +93,7 @@ class ScriptedArray {
       Report& report = sender.report;
       report.cycle = cycle() + sender.offset_cycles;
       if (sender.hears_samples) report.sample.cycle = report.cycle;
-      if (sender.decides) report.decided = report.sample.echo.accepted_cycle = report.cycle + -1;
+      if (sender.decides) report.decided = report.sample.echo.accepted_cycle = report.cycle - 1;
       if (sender.reports) say(sender, report);
     }
   }

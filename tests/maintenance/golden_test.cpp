@@ -58,12 +58,13 @@ Request drawn_request(const GroundState& state, Random& random) {
   Request request{.id = RequestId{random.below(200)},
                   .expiry = state.cycle + static_cast<int>(random.below(60))};
   if (random.chance(0.7)) request.change.power_limit_w = static_cast<int>(random.below(550'000));
-  if (random.chance(0.2))
+  if (random.chance(0.2)) {
     request.change.speed_limit_urad_s = static_cast<int>(random.below(1'300'000));
+  }
   if (random.chance(0.2)) request.change.run = random.chance(0.5);
   if (random.chance(0.1)) request.change.release_stop = state.cycle;
   if (random.chance(0.2)) request.start = state.cycle + static_cast<int>(random.below(30));
-  if (random.chance(0.3)) request.seen = state.book.version.revision + -1;
+  if (random.chance(0.3)) request.seen = state.book.version.revision - 1;
   return request;
 }
 
@@ -75,8 +76,9 @@ Inputs drawn_inputs(const GroundState& state, Random& random) {
   if (random.chance(0.002)) inputs.admission = {any_seat(), Incarnation{random.next()}};
   if (random.chance(0.005)) inputs.drain = DrainOrder{};
   if (inputs.drain && !state.membership.drain.seat) inputs.drain->seat = any_seat();
-  while (!inputs.requests.full() && random.chance(0.5))
+  while (!inputs.requests.full() && random.chance(0.5)) {
     inputs.requests.push_back(drawn_request(state, random));
+  }
   return inputs;
 }
 
@@ -85,8 +87,9 @@ Hash history_of_a_busy_unit() {
   const StateMachine machine{[](LawMemory&, const LawInput&) { return Actuation{}; }, 10ms};
   Random random{1};
   GroundState state{.cycle = Cycle{1}};
-  for (int step = 0; step < 20'000; ++step)
+  for (int step = 0; step < 20'000; ++step) {
     state = machine.step(state, hash_of(state), drawn_inputs(state, random));
+  }
   return hash_of(state);
 }
 
@@ -111,8 +114,10 @@ TEST(AFingerprint, TellsALawFromOneThatDiffersByAMillidegreeAboveRatedSpeed) {
   ControlLaw other = installed_law();
   other.step = [](LawMemory& memory, const LawInput& input) {
     Actuation actuation = installed_law().step(memory, input);
-    if (input.sensors.rotor_speed_urad_s > rated_speed_urad_s && actuation.mode == Mode::generating)
+    if (input.sensors.rotor_speed_urad_s > rated_speed_urad_s &&
+        actuation.mode == Mode::generating) {
       ++actuation.pitch_mdeg;
+    }
     return actuation;
   };
   EXPECT_NE(fingerprint_of(other), fingerprint_of(installed_law()));

@@ -2,11 +2,10 @@
 
 #include <gtest/gtest.h>
 
-#include <fstream>
-
 #include "os/key_board.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/supervisor/secrets.hpp"
+#include "schedule/config/toml_table.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
 
@@ -38,8 +37,7 @@ TEST_F(Keyrings, AMachineGetsTheKeysOfItsOwnNodesOnly) {
 TEST_F(Keyrings, AFileWithAnyByteChangedIsRefused) {
   keys.write(site / "key");
   ASSERT_EQ(SiteKeys::read(site / "key").key, keys.key);
-  std::ifstream stream{site / "key"};
-  const std::string sound{std::istreambuf_iterator{stream}, {}};
+  const std::string sound = read_text_file(site / "key");
   for (std::size_t place = 0; place < sound.size(); ++place) {
     std::string damaged = sound;
     damaged[place] ^= 1;

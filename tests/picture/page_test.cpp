@@ -2,10 +2,10 @@
 
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "os/scratch_folder.hpp"
+#include "schedule/config/toml_table.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab {
@@ -27,11 +27,7 @@ class ThePage : public testing::Test {
     write_page(run.path(), report);
   }
 
-  [[nodiscard]] std::string read(const char* file) const {
-    std::string text;
-    std::getline(std::ifstream{run / file}, text, '\0');
-    return text;
-  }
+  [[nodiscard]] std::string read(const char* file) const { return read_text_file(run / file); }
 
   [[nodiscard]] json data() const {
     const std::string page = read("report.html");
@@ -81,7 +77,8 @@ TEST_F(ThePage, DrawsItselfInABrowserWhateverTheRunIsCalled) {
 
 TEST_F(ThePage, ShowsASafeStopFirstWithTheCyclesThatTheCheckerCallsMissed) {
   draw(
-      R"({ at_s = 0.5, do = "kill", target = "leader:0", for_ms = 100 }, { at_s = 2, do = "kill", target = "hosts-of:0:2" })");
+      R"({ at_s = 0.5, do = "kill", target = "leader:0", for_ms = 100 },
+          { at_s = 2, do = "kill", target = "hosts-of:0:2" })");
   const json worst = data()["failovers"].at(0);
   EXPECT_THAT(worst["lanes"][3], MatchesRegex(fmt::format("a+r?m{{{}}}s+", report.figures.missed)));
   EXPECT_EQ(data()["uncommanded"].front(), 0);

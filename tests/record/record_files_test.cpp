@@ -159,7 +159,7 @@ TEST_F(RecordFiles, AreRefusedInAnotherFormat) {
   EXPECT_THAT([&] { read(); }, ThrowsMessage<InputError>(HasSubstr("record format")));
 }
 
-TEST_F(RecordFiles, MustExist) {
+TEST_F(RecordFiles, ThatAreAllMissingAreAnError) {
   EXPECT_THAT([&] { read(); }, ThrowsMessage<InputError>(HasSubstr("no record files")));
 }
 
@@ -181,7 +181,7 @@ TEST_F(RecordFiles, KeepARunsDescription) {
   EXPECT_EQ(info.resources.value().plant_cores, 0.5);
 }
 
-TEST_F(RecordFiles, RefuseADescriptionThatIsNone) {
+TEST_F(RecordFiles, RefuseARunsDescriptionThatIsMissingOrImpossible) {
   EXPECT_THROW(read_run_info(run()), InputError);
   write_text(run() / "run.json", R"({"name": 3})");
   EXPECT_THROW(read_run_info(run()), InputError);

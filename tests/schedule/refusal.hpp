@@ -1,3 +1,4 @@
+// For tests of what a person is told about bad input.
 #pragma once
 
 #include <string>

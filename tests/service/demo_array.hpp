@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 #include <regex>
 
@@ -29,6 +30,10 @@ class DemoArray : public ::testing::Test {
     RunningTidal command{arguments, program_};
     EXPECT_EQ(command.end_with(0), 0) << command.output();
     return command.output();
+  }
+
+  void signal_gateway(int index, int number) {
+    ::kill(array_->children().at(fmt::format("gateway {}", index)), number);
   }
 
   nlohmann::json get(const std::string& path) {

@@ -4,8 +4,6 @@
 
 #include <csignal>
 #include <deque>
-#include <fstream>
-#include <sstream>
 
 #include "gateway/json/status.hpp"
 #include "os/supervisor/keyrings.hpp"
@@ -14,6 +12,7 @@
 #include "os/udp_socket.hpp"
 #include "schedule/address.hpp"
 #include "schedule/config/config.hpp"
+#include "schedule/config/toml_table.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
 #include "service/attendant.hpp"
@@ -87,10 +86,9 @@ TEST_F(Host, PlaysNoDemoFaultEvenForTheTokenThatHasEveryRight) {
   ASSERT_TRUE(eventually([&] { return client.get("/api/v1/demo").body == R"({"demo":false})"; }));
   EXPECT_EQ(client.post("/api/v1/demo/faults", R"({"fault": "stall_host", "host": 0})").status,
             404);
-  std::ostringstream maps;
-  maps << std::ifstream{fmt::format("/proc/{}/maps", site.children().at("gateway 0"))}.rdbuf();
-  EXPECT_EQ(maps.str().find("memfd:tidal"), maps.str().rfind("memfd:tidal"))
-      << "it shares only its records";
+  const std::string maps =
+      read_text_file(fmt::format("/proc/{}/maps", site.children().at("gateway 0")));
+  EXPECT_EQ(maps.find("memfd:tidal"), maps.rfind("memfd:tidal")) << "it shares only its records";
 }
 
 TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
-#include <fstream>
 #include <regex>
 
 #include "record/run_info.hpp"
+#include "schedule/config/toml_table.hpp"
 #include "service/demo_array.hpp"
 
 namespace tidal {
@@ -21,8 +21,7 @@ TEST_F(Metrics, PassPromtoolAndHoldEveryNameThatTheAlertsUse) {
                                    (folder_ / "metrics").string());
   EXPECT_EQ(std::system(command.c_str()), 0);
 
-  std::string alerts;
-  std::getline(std::ifstream{TIDAL_SOURCE_DIR "/deploy/prometheus/alerts.yml"}, alerts, '\0');
+  const std::string alerts = read_text_file(TIDAL_SOURCE_DIR "/deploy/prometheus/alerts.yml");
   const std::regex name{"tidal_[a-z_]+"};
   std::sregex_iterator used{alerts.begin(), alerts.end(), name};
   ASSERT_NE(used, std::sregex_iterator{});

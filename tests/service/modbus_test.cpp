@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "os/socket_address.hpp"
+#include "schedule/config/toml_table.hpp"
 #include "service/demo_array.hpp"
 
 namespace tidal {
@@ -22,9 +23,7 @@ class Modbus : public DemoArray {
     const std::string command = fmt::format("mbpoll -0 -1 -q -o 10 -p {} {} 127.0.0.1 {} > {} 2>&1",
                                             port(), flags, values, (folder_ / "said").string());
     std::ignore = std::system(command.c_str());
-    std::string said;
-    std::getline(std::ifstream{folder_ / "said"}, said, '\0');
-    return said;
+    return read_text_file(folder_ / "said");
   }
 
   [[nodiscard]] int read(int address) const {

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "service/attendant.hpp"
+#include "service/demo_array.hpp"
 
 namespace tidal {
 namespace {
@@ -14,25 +14,21 @@ namespace {
 using Json = nlohmann::json;
 using ::testing::HasSubstr;
 
-class Operator : public testing::Test {
+class Operator : public DemoArray {
  protected:
-  void SetUp() override {
-    const std::filesystem::path access = folder_ / "access.json";
-    ASSERT_TRUE(eventually([&] { return exists(access); })) << array_.output();
-    access_ = gateway::read_access(access);
-    ASSERT_TRUE(attendant_.sees_health(access_));
-  }
+  void SetUp() override { start(folder_.path()); }
 
-  // That of the test's own first change to turbine 1.
+  // The revision that the test's own first change to turbine 1 gets.
   int first_revision() { return attendant_.restarts_of(1) + 1; }
 
   bool status_comes_to_say(std::string_view text) {
-    return attendant_.tends_until(
-        access_, [&] { return tidal("status") == 0 && output.find(text) != std::string::npos; });
+    return attendant_.tends_until(access_, [&] {
+      return status_of("status") == 0 && output.find(text) != std::string::npos;
+    });
   }
 
   // Runs `tidal LINE` and gives its exit status.
-  int tidal(const std::string& line) {
+  int status_of(const std::string& line) {
     std::vector<std::string> arguments;
     boost::split(arguments, line, boost::is_space());
     arguments.insert(arguments.end(), {"--dir", folder_.path()});
@@ -42,79 +38,73 @@ class Operator : public testing::Test {
     return status;
   }
 
-  // Whether turbine 1 comes to show this.
-  bool shows(const char* field, const Json& value) {
+  // Whether the status of turbine 1 comes to have this value.
+  bool turbine_shows(const char* field, const Json& value) {
     return eventually([&] {
-      return tidal("status --turbine 1 --json") == 0 &&
+      return status_of("status --turbine 1 --json") == 0 &&
              Json::parse(output).value(Json::json_pointer{field}, Json{}) == value;
     });
   }
 
   void signal(std::string_view title, int number) {
-    for (const auto& [child, pid] : array_.children()) {
+    for (const auto& [child, pid] : array_->children()) {
       if (child.starts_with(title)) ::kill(pid, number);
     }
   }
 
   std::string output;
-
- private:
-  Attendant attendant_;
-  gateway::Access access_;
-  ScratchFolder folder_;
-  RunningTidal array_{{"up", "--turbines", "2", "--hosts", "3", "--dir", folder_.path()}};
 };
 
 TEST_F(Operator, SetsAndCurtailsAndSeesItInForce) {
-  EXPECT_EQ(tidal("set --turbine 1 --power-kw 123.4 --stop"), 0) << output;
+  EXPECT_EQ(status_of("set --turbine 1 --power-kw 123.4 --stop"), 0) << output;
   EXPECT_THAT(output, HasSubstr(fmt::format("turbine 1: saved as revision {}, in force from cycle",
                                             first_revision())));
-  EXPECT_TRUE(shows("/power_limit_w", 123'400));
+  EXPECT_TRUE(turbine_shows("/power_limit_w", 123'400));
 
-  EXPECT_EQ(tidal("curtail 60 --json"), 0) << output;
+  EXPECT_EQ(status_of("curtail 60 --json"), 0) << output;
   EXPECT_EQ(Json::parse(output)["results"].size(), 2);
-  EXPECT_TRUE(shows("/power_limit_w", 300'000));
-  EXPECT_TRUE(shows("/run", false));
+  EXPECT_TRUE(turbine_shows("/power_limit_w", 300'000));
+  EXPECT_TRUE(turbine_shows("/run", false));
   EXPECT_TRUE(status_comes_to_say("2 of 2 turbines commanded")) << output;
 }
 
 TEST_F(Operator, ChangesNothingWithBadInputOrANeedlessRestart) {
-  EXPECT_EQ(tidal("restart --turbine 1"), 0);
-  EXPECT_THAT(output, HasSubstr("needs no restart: no safe stop is latched"));
+  EXPECT_EQ(status_of("restart --turbine 1"), 0);
+  EXPECT_THAT(output, HasSubstr("refused: no safe stop is latched"));
   for (const char* line : {"set --turbine 1", "set --power-kw 1", "set --turbine 2 --run",
                            "set --turbine 1 --power-kw 501", "set --turbine 1 --power-kw nan",
                            "curtail 101", "restart", "status --turbine 2"}) {
-    EXPECT_EQ(tidal(line), 2) << line;
+    EXPECT_EQ(status_of(line), 2) << line;
   }
-  EXPECT_EQ(tidal("set --turbine 1 --run"), 0);
+  EXPECT_EQ(status_of("set --turbine 1 --run"), 0);
   EXPECT_THAT(output, HasSubstr(fmt::format("revision {},", first_revision())));
 }
 
 TEST_F(Operator, IsServedWithAGatewayAndAReplicaDown) {
   signal("gateway 0", SIGSTOP);
   signal("turbine 1 seat 0", SIGSTOP);
-  EXPECT_EQ(tidal("set --turbine 1 --power-kw 50"), 0) << output;
-  EXPECT_TRUE(shows("/power_limit_w", 50'000));
+  EXPECT_EQ(status_of("set --turbine 1 --power-kw 50"), 0) << output;
+  EXPECT_TRUE(turbine_shows("/power_limit_w", 50'000));
 }
 
 TEST_F(Operator, BringsBackAUnitThatLostItsMemoryAndAReplica) {
-  ASSERT_EQ(tidal("set --turbine 1 --power-kw 77"), 0) << output;
+  ASSERT_EQ(status_of("set --turbine 1 --power-kw 77"), 0) << output;
   signal("turbine 1", SIGSTOP);
   signal("turbine 1 seat 0", SIGKILL);
   signal("turbine 1 seat 1", SIGKILL);
-  ASSERT_TRUE(shows("/hold/reason", "replica_missing")) << output;
-  ASSERT_TRUE(shows("/hold/revision", first_revision())) << output;
+  ASSERT_TRUE(turbine_shows("/hold/reason", "replica_missing")) << output;
+  ASSERT_TRUE(turbine_shows("/hold/revision", first_revision())) << output;
   EXPECT_EQ(Json::parse(output)["hold"]["power_limit_w"], 77'000) << "saved while still pending";
   const std::string reform = "reform --turbine 1 --formation " +
                              Json::parse(output)["hold"]["formation"].dump() + " --revision ";
-  EXPECT_EQ(tidal("set --turbine 1 --power-kw 1"), 1) << output;
+  EXPECT_EQ(status_of("set --turbine 1 --power-kw 1"), 1) << output;
 
-  EXPECT_EQ(tidal(reform + std::to_string(first_revision() + 1)), 1) << output;
-  EXPECT_EQ(tidal(reform + std::to_string(first_revision())), 0) << output;
-  ASSERT_TRUE(shows("/condition", "stopped")) << output;
-  EXPECT_EQ(tidal("restart --all"), 0) << output;
-  EXPECT_TRUE(shows("/condition", "commanded")) << output;
-  EXPECT_TRUE(shows("/power_limit_w", 77'000)) << output;
+  EXPECT_EQ(status_of(reform + std::to_string(first_revision() + 1)), 1) << output;
+  EXPECT_EQ(status_of(reform + std::to_string(first_revision())), 0) << output;
+  ASSERT_TRUE(turbine_shows("/condition", "stopped")) << output;
+  EXPECT_EQ(status_of("restart --all"), 0) << output;
+  EXPECT_TRUE(turbine_shows("/condition", "commanded")) << output;
+  EXPECT_TRUE(turbine_shows("/power_limit_w", 77'000)) << output;
 }
 
 }  // namespace

@@ -47,10 +47,6 @@ class Ordering : public DemoArray {
     return told;
   }
 
-  void signal_gateway(int index, int number) {
-    ::kill(array_->children().at(fmt::format("gateway {}", index)), number);
-  }
-
   // The units' own word for it, by way of a change.
   int power_limit_through(std::size_t gateway) {
     return post(gateway, R"({"turbines":[0],"power_limit_w":1})")

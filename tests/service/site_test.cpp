@@ -35,8 +35,9 @@ using ::testing::HasSubstr;
 class Impostors {
  public:
   Impostors(const Schedule& schedule, const os::Share& share) {
-    for (const os::Part& part : os::parts_of(schedule, share))
+    for (const os::Part& part : os::parts_of(schedule, share)) {
       sockets_.emplace_back(part.roll_call);
+    }
   }
 
   void answer_for_three_roll_calls(const auto& answer_to) {

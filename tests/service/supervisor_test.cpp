@@ -60,8 +60,9 @@ TEST_F(Supervised, AControllerWhoseDiskIsGoneStillTakesPart) {
     bool joined_and_tried_to_save = false;
     read_records(folder_.path(), [&](const Entry& entry) {
       const auto* event = std::get_if<Event>(&entry.record);
-      if (event != nullptr && event->kind == EventKind::disk_failed)
+      if (event != nullptr && event->kind == EventKind::disk_failed) {
         joined_and_tried_to_save = true;
+      }
     });
     return joined_and_tried_to_save;
   }));

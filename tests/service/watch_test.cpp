@@ -34,10 +34,6 @@ class Watching : public DemoArray {
     })) << words;
     return alarms[0];
   }
-
-  void signal_gateway(int index, int number) {
-    ::kill(array_->children().at(fmt::format("gateway {}", index)), number);
-  }
 };
 
 TEST_F(Watching, AnAlarmAndItsAcknowledgementOutliveEitherGateway) {

@@ -29,8 +29,9 @@ class Init : public ::testing::Test {
 
   static std::vector<std::string> names_in(const fs::path& folder) {
     std::vector<std::string> names;
-    for (const auto& entry : fs::directory_iterator{folder})
+    for (const auto& entry : fs::directory_iterator{folder}) {
       names.push_back(entry.path().filename());
+    }
     return names;
   }
 

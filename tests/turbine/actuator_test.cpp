@@ -56,7 +56,7 @@ TEST_F(ActuatorTest, CountsEveryCycleMissedWhileRunningAndNoOther) {
   send(command());
   pass(3);
   EXPECT_EQ(actuator.echo().missed_cycles, 2U);
-  EXPECT_EQ(actuator.echo().last_missed, cycle + -1);
+  EXPECT_EQ(actuator.echo().last_missed, cycle - 1);
 
   send(command());
   cycle = cycle + 7;  // the plant sleeps
@@ -166,7 +166,7 @@ TEST_F(ActuatorTest, WatchdogSleepsUntilTheFirstCommandThenBitesAfterFourEmptyCy
   EXPECT_EQ(row.revision, Revision{5});
 }
 
-TEST_F(ActuatorTest, LateCyclesNeitherCountNorReset) {
+TEST_F(ActuatorTest, ALateCycleNeitherAddsToTheEmptyCyclesNorResetsThem) {
   send(command());
   pass(2);
   for (int late = 0; late < 20; ++late) next_cycle(false);
@@ -204,7 +204,7 @@ TEST_F(ActuatorTest, JudgesEverythingOnceAndAcceptsAtMostOneRowACycle) {
   for (std::uint64_t round = 0; round < 50'000; ++round) {
     const Arrival arrival{static_cast<Seat>(random.below(3)), cycle};
     Command drawn = command(round / 20 + random.below(6));
-    if (random.chance(0.1)) drawn.cycle = cycle + -1;
+    if (random.chance(0.1)) drawn.cycle = cycle - 1;
     if (random.chance(0.3)) drawn.released_stop = latch().since;
     if (random.chance(0.05)) drawn.actuation.trip = Trip::bad_sensor;
     if (random.chance(0.05)) {

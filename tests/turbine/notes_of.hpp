@@ -1,3 +1,4 @@
+// Picks the notes of one kind out of those that a turbine has made.
 #pragma once
 
 #include <span>

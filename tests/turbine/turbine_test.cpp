@@ -266,7 +266,7 @@ TEST_F(TurbineTest, GuessesItsSavedCeilingAndHasAHigherOneToSave) {
   EXPECT_EQ(turbine->memory().ceiling, memory.ceiling + 360'000);
 }
 
-TEST_F(TurbineTest, AVirginGuessesTheFirstCycleThatItIsGiven) {
+TEST_F(TurbineTest, WithNothingSavedGuessesTheFirstCycleThatItIsGiven) {
   constexpr Cycle first{(1ULL << 32U) - 100};
   oscillator_error = 300ms;
   boot({.first_cycle = first});

@@ -100,7 +100,7 @@ TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
   Request informed = if_unchanged(power, 0);
   Request uninformed = if_unchanged(power, 0);
   informed.key = KeyCheck{.shared_until = book.version.formation};
-  uninformed.key = KeyCheck{.shared_until = book.version.formation + -1};
+  uninformed.key = KeyCheck{.shared_until = book.version.formation - 1};
   step({request({.power_limit_w = 5}), informed});
   save();
   EXPECT_EQ(answer_to(informed).value().outcome, Outcome::conflict);
@@ -108,12 +108,12 @@ TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
   EXPECT_FALSE(answer_to(uninformed));
 }
 
-TEST_F(Terms, NorIsSuchAKeyTakenIfItCouldHaveMetAConflictThen) {
+TEST_F(Terms, NoKeyIsTakenThatMayHaveMetAConflictBeforeTheUnitFormed) {
   book = {.version = {.formation = cycle}};
   cycle = cycle + 2 * limits::request_lifetime_cycles;
   Request conditional = if_unchanged(power, 0);
   Request plain = request(speed);
-  conditional.key = plain.key = KeyCheck{.shared_until = book.version.formation + -1};
+  conditional.key = plain.key = KeyCheck{.shared_until = book.version.formation - 1};
   step({conditional, plain});
   EXPECT_EQ(start_of(conditional), Cycle{});
   EXPECT_NE(start_of(plain), Cycle{});
@@ -157,6 +157,7 @@ TEST_F(Terms, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
 }
 
 TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
+  int stops = 0;
   for (int round = 0; round < 200; ++round) {
     for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, book, cycle);
     Request urgent = if_unchanged(stop, 0);
@@ -165,10 +166,12 @@ TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
     round % 7 == 6 ? step({urgent}) : step();
     if (round % 7 == 6 && runs) {
       ASSERT_EQ(start_of(urgent), cycle + limits::start_lead_cycles) << round;
+      ++stops;
     }
     if (round > 60) save();
     answer_to(urgent);
   }
+  EXPECT_GT(stops, 1) << "a turbine that never runs again proves nothing";
 }
 
 TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPassed) {

@@ -1,5 +1,4 @@
 // Whatever run.json and the records say, the checker gives a verdict or a reason for refusing.
-#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "fuzz/target.hpp"
@@ -7,6 +6,7 @@
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/sim/simulation.hpp"
 #include "os/scratch_folder.hpp"
+#include "schedule/config/toml_table.hpp"
 
 namespace tidal::fuzz {
 namespace {
@@ -34,9 +34,8 @@ std::vector<Input> seeds() {
     info.kind = kind;
     if (kind == RunKind::service) info.judged_from = info.judged_until = std::nullopt;
     write_run_info(run.path(), info);
-    std::ifstream written{run / "run.json"};
     Input& input = inputs.emplace_back();
-    append_piece(input, input_of(std::string{std::istreambuf_iterator{written}, {}}));
+    append_piece(input, input_of(read_text_file(run / "run.json")));
     input.insert(input.end(), entries.begin(), entries.end());
   }
   return inputs;

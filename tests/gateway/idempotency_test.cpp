@@ -6,11 +6,11 @@
 namespace tidal::gateway {
 namespace {
 
-class Keys : public Site {
+class IdempotencyKeys : public Site {
  protected:
   using Pending = std::shared_ptr<Answered>;
 
-  Keys() { pass(600ms); }  // for each to catch up with the other's keys
+  IdempotencyKeys() { pass(600ms); }  // for each to catch up with the other's keys
 
   Pending post(int gateway, const Json& body, const std::string& action = "setpoints") {
     return ask(gateway, {"POST",
@@ -58,7 +58,7 @@ class Keys : public Site {
   const Json second{{"turbines", {1}}, {"power_limit_w", 200'000}};
 };
 
-TEST_F(Keys, TwoBodiesAtOnceAreNotBothSent) {
+TEST_F(IdempotencyKeys, TwoBodiesAtOnceAreNotBothSent) {
   const Pending one = post(0, first);
   const Pending other = post(1, second);
   await(one);
@@ -66,7 +66,7 @@ TEST_F(Keys, TwoBodiesAtOnceAreNotBothSent) {
   EXPECT_TRUE(sent(0, 0).empty() || sent(1, 1).empty());
 }
 
-TEST_F(Keys, TwoBodiesThatWereSentWhileCutOffAreNotDeniedAfterwards) {
+TEST_F(IdempotencyKeys, TwoBodiesThatWereSentWhileCutOffAreNotDeniedAfterwards) {
   cut(0, 1);
   pass(1500ms);
   const Pending unanswered = post(0, first);
@@ -81,7 +81,7 @@ TEST_F(Keys, TwoBodiesThatWereSentWhileCutOffAreNotDeniedAfterwards) {
   EXPECT_THAT(sent(1, 0), testing::IsEmpty());
 }
 
-TEST_F(Keys, NoGatewayRefusesOnItsOwnWordWhatAnotherMayGetSaved) {
+TEST_F(IdempotencyKeys, NoGatewayRefusesOnItsOwnWordWhatAnotherMayGetSaved) {
   machines[0].array.for_unit(0, [](auto& replica) { replica.decides = false; });
   pass(1s);
   const Json both{{"turbines", {0, 1}}, {"power_limit_w", 5}};
@@ -93,13 +93,13 @@ TEST_F(Keys, NoGatewayRefusesOnItsOwnWordWhatAnotherMayGetSaved) {
   EXPECT_EQ(await(doubter).body["results"][0]["outcome"], "unknown");
 }
 
-TEST_F(Keys, AUnitsRefusalStandsWhereNoOtherGatewayClaimedTheKey) {
+TEST_F(IdempotencyKeys, AUnitsRefusalStandsWhereNoOtherGatewayClaimedTheKey) {
   const Pending only = post(0, first);
   answer(0, 0, Outcome::expired);
   EXPECT_EQ(await(only).status, 409);
 }
 
-TEST_F(Keys, ATurbineThatARestartPassedOverIsPassedOverByEveryRepeat) {
+TEST_F(IdempotencyKeys, ATurbineThatARestartPassedOverIsPassedOverByEveryRepeat) {
   const Json both{{"turbines", {0, 1}}};
   const auto stop = [&](TurbineId turbine) {
     for (Machine& machine : machines) {
@@ -120,7 +120,7 @@ TEST_F(Keys, ATurbineThatARestartPassedOverIsPassedOverByEveryRepeat) {
   EXPECT_THAT(sent(1, 1), testing::IsEmpty());
 }
 
-TEST_F(Keys, ARepeatOutOfTouchNamesNoCycleLaterThanTheChangeBegan) {
+TEST_F(IdempotencyKeys, ARepeatOutOfTouchNamesNoCycleLaterThanTheChangeBegan) {
   cut(0, 1);
   pass(1500ms);
   const Cycle began = machines[1].array.cycle();
@@ -132,7 +132,7 @@ TEST_F(Keys, ARepeatOutOfTouchNamesNoCycleLaterThanTheChangeBegan) {
   EXPECT_EQ(told["results"][1].value("late", false), true);
 }
 
-TEST_F(Keys, TheTrailDoesNotGuessAPreviousValueThatTheUnitNoLongerKnows) {
+TEST_F(IdempotencyKeys, TheTrailDoesNotGuessAPreviousValueThatTheUnitNoLongerKnows) {
   const Pending order = post(0, first);
   answer(0, 0, Outcome::on_disk, Cycle{1200});
   ASSERT_FALSE(await(order).body["results"][0].contains("previous"));

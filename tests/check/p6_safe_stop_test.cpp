@@ -1,0 +1,90 @@
+// P6: what must follow the loss of two replicas.
+#include "check/story.hpp"
+
+namespace tidal::lab {
+namespace {
+
+class P6WithTwoDead : public Story {
+ protected:
+  void SetUp() override {
+    fault(1, FaultKind::kill);
+    fault(2, FaultKind::kill);
+  }
+};
+
+TEST_F(P6WithTwoDead, HoldsWhenTheSurvivorAsksForTheStop) {
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(20);
+  const Report verdict = report();
+  EXPECT_TRUE(verdict.passed());
+  EXPECT_EQ(verdict.figures.needless_stops, 0);
+  EXPECT_EQ(verdict.figures.missed, 2);
+  EXPECT_EQ(verdict.figures.safe_stop_cycles_max, 2);
+}
+
+TEST_F(P6WithTwoDead, BreaksWhenTheSurvivorCommandsAlone) {
+  serve();
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6WithTwoDead, BreaksWhenNoStopComes) {
+  idle(10);
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6WithTwoDead, LeavesTheStopToTheWatchdogOnlyIfNobodyIsLeft) {
+  idle(3);
+  stop(CommandKind::watchdog);
+  idle(5);
+  EXPECT_EQ(broken(), "P6");
+  add(0, -90ms, Fault{.kind = FaultKind::kill});
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(P6WithTwoDead, BreaksWhenTheStopComesLoose) {
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(3);
+  note<Sampled>(115, turbine_seat).latched_stop = {};
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6WithTwoDead, BreaksWhenANewPlantForgetsTheStop) {
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(60);
+  fault(turbine_seat, FaultKind::kill, 45ms);
+  sleep(5);
+  idle();
+  EXPECT_EQ(broken(), "");
+  note<Sampled>(178, turbine_seat).latched_stop = {};
+  EXPECT_EQ(broken(), "P6");
+}
+
+using P6 = Story;
+
+TEST_F(P6, TakesAFollowersDecisionAsTheMajorityOnlyForAReserve) {
+  voting = {false, true, false};
+  serve();
+  EXPECT_EQ(broken(), "P6");
+  note<Judged>(110, turbine_seat).from_reserve = true;
+  EXPECT_EQ(broken(), "");
+
+  voting = {true, false, false};
+  serve();
+  note<Judged>(111, turbine_seat).from_reserve = true;
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6, BreaksOnACommandWhileTwoAreCutOffWhateverTheyNoted) {
+  fault(1, FaultKind::cut).silenced = true;
+  Fault& second = fault(2, FaultKind::cut);
+  serve(3);
+  EXPECT_EQ(broken(), "");
+  second.silenced = true;
+  EXPECT_EQ(broken(), "P6");
+}
+
+}  // namespace
+}  // namespace tidal::lab

@@ -1,0 +1,99 @@
+// P7: what a replica may do before it is admitted, and how long that may take.
+#include "check/story.hpp"
+
+namespace tidal::lab {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class P7AfterARestart : public Story {
+ protected:
+  void SetUp() override {
+    fault(2, FaultKind::kill, 100ms);
+    serve(10);
+    start(2);
+  }
+
+  void rejoin_after(int cycles) {
+    serve(cycles);
+    admit(2);
+    serve(10);
+  }
+};
+
+TEST_F(P7AfterARestart, HoldsWhenTheReplicaWaitsToBeAdmitted) {
+  rejoin_after(5);
+  const Report verdict = report();
+  EXPECT_TRUE(verdict.passed());
+  EXPECT_TRUE(verdict.recovered());
+  EXPECT_EQ(verdict.figures.rejoin_ms_p99, 52);
+}
+
+TEST_F(P7AfterARestart, BreaksOnAVoteBeforeAdmission) {
+  voting[2] = true;
+  rejoin_after(5);
+  EXPECT_EQ(broken(), "P7");
+}
+
+TEST_F(P7AfterARestart, BreaksWhenTheReplicaAdmitsItself) {
+  rejoin_after(0);
+  EXPECT_EQ(broken(), "P7");
+}
+
+TEST_F(P7AfterARestart, BreaksWhenItComesBackWithAnotherState) {
+  rejoin_after(5);
+  note<Decided>(125, 2).hash = Hash{1};
+  EXPECT_EQ(broken(), "P2 P7");
+}
+
+TEST_F(P7AfterARestart, BreaksWhenItIsNotWholeInTwoSeconds) {
+  serve(200);
+  EXPECT_EQ(broken(), "");
+  EXPECT_THAT(report().unwhole_turbines, ElementsAre(0));
+  serve(2);
+  EXPECT_EQ(broken(), "P7");
+}
+
+TEST_F(P7AfterARestart, WaitsLongerForAReplicaWhoseDiskFails) {
+  fault(2, FaultKind::failing_disk);
+  serve(300);
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(P7AfterARestart, BreaksWhenItIsWholeThoughItsDiskTakesNothing) {
+  add(2, -10ms, Fault{.kind = FaultKind::full_disk});
+  rejoin_after(5);
+  EXPECT_EQ(broken(), "P7");
+}
+
+TEST_F(P7AfterARestart, BreaksWhenTheRejoinCostsACycle) {
+  idle();
+  rejoin_after(5);
+  EXPECT_EQ(broken(), "P7");
+}
+
+TEST_F(P7AfterARestart, PutsAMissDownToAnyOtherFault) {
+  info.kind = RunKind::drill;
+  fault(0, FaultKind::machine_stall, 5ms);
+  idle();
+  rejoin_after(5);
+  EXPECT_EQ(broken(), "");
+}
+
+using P7 = Story;
+
+TEST_F(P7, BreaksWhenAReplicaDropsOutForNoReason) {
+  voting[2] = false;
+  serve(250);
+  EXPECT_THAT(summarize(report()), HasSubstr("P7, turbine 0, cycle 110"));
+}
+
+TEST_F(P7, BreaksWhenACorruptReplicaVotesOn) {
+  event(1, EventKind::corrupt);
+  serve();
+  EXPECT_EQ(broken(), "P7");
+}
+
+}  // namespace
+}  // namespace tidal::lab
