@@ -3,7 +3,7 @@
 The target is an acknowledgement within 40 ms (p99), also while hosts fail, and under 0.1% refused. Listing the slow
 requests of a drill by when they were sent showed that they came in bunches, each with a cause.
 
-**A dispatch filled the disk.** 1,200 replicas on one machine synced in the same cycle, and every other setpoint queued behind
+**A dispatch filled the disk.** A dispatch is a new power limit for the whole array. So 1,200 replicas on one machine synced in the same cycle, and every other setpoint queued behind
 them. [Faster writes had not helped](setpoint-gateway.md). Now replicas that share a machine save a change for many turbines
 in turns, 50 to a cycle, unless another request is waiting. The change takes effect no later; only its own answer waits, for up
 to 24 cycles. A real host's 30 replicas all have the first turn.
@@ -39,7 +39,7 @@ recur, old or new, so its cause is not known.
 
 ## Refusals at slower cycles
 
-Receipts are kept for a count of cycles, but operators send by the second. At 20 ms the hottest turbine's 40 a second needed about 65
+A unit keeps a receipt for each request, to know a repeat. Receipts are kept for a count of cycles, but operators send by the second. At 20 ms the hottest turbine's 40 a second needed about 65
 receipts, and there were 56. Now there are 68, and a crowded book drops a receipt soon after its request must have expired. The book
 notes how far it has dropped, so that a missing receipt is never taken for proof. `tidal sim`, 400 turbines, 30 s, 5,998 setpoints, one seed:
 

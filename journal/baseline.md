@@ -24,5 +24,5 @@ them, and broke P4 and P7. One run of the 2,400 kills broke P7 three times.
 
 Its drill harness still had [the `waitid` flaw](drills.md), which holds up the controllers' cores when
 many are paused or resumed. The witness saw 217 to 245 stalls in each run of host pauses, and 775 to 798
-in each of leader pauses, against fewer than 10 today. So those two rows probably say more about the
+in each of leader pauses, against fewer than 10 once that was mended. So those two rows probably say more about the
 harness than about the protocol, and overstate what we have gained since.

@@ -15,15 +15,13 @@ and no stop. That is one run of each.
 ## "At once" took five slots
 
 One thread needed 5.1 to 5.5 ms to kill 400 leaders, 0.6 ms to pause a host, and 3 to 4 ms to reroute
-a zone. Shared among eight cores these take 1.0 to 1.5 ms, 0.3 ms, and 0.6 to 2.1 ms. The director
-itself wakes 50 µs late at the median and 0.3 to 0.4 ms at p99. So an event on a few nodes is well
+a zone. Shared among eight cores these take 1.0 to 1.5 ms, 0.3 ms, and 0.6 to 2.1 ms. The thread that fires the events wakes 50 µs late at the median and 0.3 to 0.4 ms at p99. So an event on a few nodes is well
 inside a slot, and one on the whole array is not. Faster kills made a harder test: the first one
 showed the two survivors of a unit taking the lead from each other, which was then fixed.
 
 ## The supervisor stalled the controllers' cores
 
-Resuming 400 paused leaders stopped all 400 turbines, and the checker passed the run: the witness had
-seen stalls. But they were on the controllers' cores only, and began in the very cycle of the resume.
+Resuming 400 paused leaders stopped all 400 turbines, and the checker passed the run: the *witness*, a thread on each core that notes when it wakes late, had seen stalls. But they were on the controllers' cores only, and began in the very cycle of the resume.
 
 The supervisor had a thread asleep in `waitid` for each child. A child that stops, continues or dies
 walks that whole list, under one spinlock, on its own core. The threads now sleep on pidfds.

@@ -17,5 +17,4 @@ The second has no state in the protocol and nothing in the header. Its danger is
 would split the array, so a machine refuses a keyring that could not talk to its last one.
 
 **Reaching the processes.** A controller may not read a file or allocate once it runs. A pipe from its
-supervisor would fill while it was paused, and lose what it held if the controller died. So the keys lie
-on a shared page with a change counter, which a controller looks at once in each wake.
+supervisor would fill while it was paused, and lose what it held if the controller died. So the keys lie on a page of shared memory with a change counter, which a controller looks at once in each wake.

@@ -40,7 +40,7 @@ change of frames that must roll will need a release that speaks both.
   expected no miss. The turbine stopped, and did so without the drain too: with so few clocks to read, one grew
   unsure. The test now keeps samples from the other replica for 100 ms, and still demands no miss.
 - The rehearsal first replaced a host after a SIGKILL, and the checker found P1, P2 and P7 broken, from the cycle of the
-  kill. The dead leaders' last notes had gone with their supervisor. It is now stopped by SIGTERM, which hands nothing over either.
+  kill. The dead leaders' last notes had gone with their supervisor. For a while it was stopped by SIGTERM instead, which hands nothing over either. It uses SIGKILL again now.
 - At 400 turbines on the development VM, leaders never all came home, with some 60 takeovers a second. We blamed
   forty supervisors for crowding the same cores, and spread them; nothing changed. A drill on that VM had as
   many, and its witness saw 353 stalls in 16 s.

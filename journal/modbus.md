@@ -1,6 +1,6 @@
 # Modbus on a thread that may not wait
 
-libmodbus does its own I/O. It waits for the rest of a frame, sleeps before some refusals, and uses
+**Problem.** libmodbus does its own I/O. It waits for the rest of a frame, sleeps before some refusals, and uses
 `select`, which cannot hold a descriptor above 1023. A gateway has one network thread, and may have
 hundreds of streams open.
 

@@ -3,7 +3,7 @@
 Operators needed conflicts, one start cycle, idempotency keys and the law's parameters. The largest proposal had
 44 bytes to spare, and drains wanted 27 of them. The options below were weighed on paper; only the winners were built.
 
-**Room.** A receipt was an id and a start cycle, 16 bytes. All starts lie within 83 cycles of the newest, so one
+**Room.** A unit keeps a *receipt* for each recent request in its *book* of setpoints, so that it knows a repeat. A receipt was an id and a start cycle, 16 bytes. All starts lie within 83 cycles of the newest, so one
 byte of each is enough. That paid for everything here, and for 68 receipts in place of 56.
 
 **A conflict is by revision, not by value.** "Set it if it is still 300 kW" can be false now and true again a moment
@@ -11,11 +11,10 @@ later. A refusal must be for ever, so each would need a receipt, saved on two di
 since revision 7" only ever turns false. The book keeps the revision that last set each value, and a repeat meets
 the same verdict with no receipt. The refusal waits until the *other* change is on two disks, or a power cut could undo it.
 
-**What a value was before** is not replicated: four bytes in each receipt would have cost a third of them. Each
-replica remembers the editions that it saw, and the gateway takes the word of any that answers.
+**What a value was before** is not replicated: four bytes in each receipt would have cost a third of them. Each replica remembers the recent values that it saw, and the gateway takes the word of any that answers.
 
 **A timed change waits outside the book.** Revisions start in order. Had an array-wide change been decided at once
-for a later cycle, every setpoint after it would have queued, a stop included. So it waits at the desk, and is decided
+for a later cycle, every setpoint after it would have queued, a stop included. So it waits in each replica's queue, and is decided
 three cycles before its start like any other. The price: it is in force before it is acknowledged, and a unit that
 misses that very cycle starts late, and says so. One campaign of 2,000 seeds had 104,087 start as named and 1,776 late.
 
@@ -55,5 +54,5 @@ then damaged, and the unit formed from older ones, without the order or its note
 repeat met a conflict, and was "refused" though it had once been in force. Now a unit refuses no keyed order for certain
 unless its gateway has heard from all the others since the unit formed.
 The next campaign found its mirror (2256835998672154): refused for a conflict, then applied by a repeat once the disks
-were lost. So such a unit does not take a keyed, conditional order either. The simulator had only that hour begun to repeat
+were lost. So such a unit does not take a keyed, conditional order either. The simulator had only just begun to repeat
 refused keys, and keys are the youngest and most intricate part of a setpoint's way.

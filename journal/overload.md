@@ -19,8 +19,7 @@ overload as a fault, so the checker knows that.
 A harsher search added clock steps, lost memory and cuts every few cycles, and in half the seeds an
 engineer who overrides every hold at once: 8,634 seeds and 210,973 foundings. Eleven of those with the
 engineer lost a saved setpoint, and none without. One broke P1: the plant restarted amid faults in all
-four clocks, took an earlier time from its replicas, and sampled cycle 301 after 335. That is not
-fixed. Making a new plant wait out the second that it may not have saved would lengthen every restart.
+four clocks, took an earlier time from its replicas, and sampled cycle 301 after 335. We left that at first, because making a new plant wait out the second that it may not have saved lengthens every restart. It was mended later, by [the lease](time.md#the-cold-start).
 
 A wrong guess: that a burst of queued frames could overflow the outbox or the notes. Frames are only
 filed as they come, so one advance posts at most 20 letters of 24, however many are waiting.

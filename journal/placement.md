@@ -9,7 +9,7 @@ Block designs reach the bound, but exist only for some sizes, so they were not t
 deals replicas out in a way that is plainly legal and even, then lets units swap hosts while any
 pair is over the bound. A swap cannot change a host's load.
 
-Each cell is the worst pair, then the most replicas that one host wakes in one phase, from
+Each cell gives the most units that any two hosts share, and then the most replicas that one host wakes in one phase, from
 `tidal plan --turbines N --hosts H --zones Z --json`:
 
 | Swaps | 400 on 40 | with 3 zones | 12 on 6 | 7 on 7 |
@@ -34,7 +34,7 @@ construction. From turbine 0, the furthest of 400 units is 4 links away, and of 
 
 A replica's average masks one bad clock, so its four peers should be on four different hosts. The
 first repair made one pass, keeping any swap that was no worse, and left 23 of 1,200 replicas short.
-Keeping only swaps that were better left 4. I guessed that those needed more attempts, but 40 each
+Keeping only swaps that were better left 4. We guessed that those needed more attempts, but 40 each
 in place of 12 left 4 again. Eight short passes leave none: a swap can spoil a stop that the pass
 has already gone by.
 

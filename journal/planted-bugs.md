@@ -3,7 +3,7 @@
 **Problem.** The checker's own tests feed it records written by hand. They show that each rule can
 fire, but not that a wrong program, under the faults that we really draw, leaves such records.
 
-**How.** [`tests/mutants/bugs.toml`](../tests/mutants/bugs.toml) holds 35 bugs as exact substitutions,
+**How.** [`tests/mutants/bugs.toml`](../tests/mutants/bugs.toml) holds the bugs as exact substitutions,
 at least three for each promise. `make test-mutants` compiles only the edited files and links them ahead
 of the libraries, so production code has no hook, and a text that no longer matches fails the test. A
 bug counts as caught only if the named promise breaks with the named complaint, in a run that passes

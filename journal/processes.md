@@ -6,8 +6,7 @@ killed, and die with its supervisor. All figures are from 400 turbines on 40 hos
 
 ## What was chosen
 
-- **The supervisor plans; children are briefed.** A child gets its charter, with only its own link
-  keys, on an inherited descriptor. It links no parser.
+- **The supervisor plans; children are briefed.** A child gets its part of the schedule, with only its own link keys, on an inherited descriptor. It links no parser.
 - **Records go through a ring in the supervisor's memory**, before the datagrams that follow from
   them leave. A buffer in the child would lose the last cycles of a killed leader, which are the ones
   that the checker needs most. Draining 1,600 rings takes 0.06 of a core.
@@ -23,12 +22,12 @@ killed, and die with its supervisor. All figures are from 400 turbines on 40 hos
 | shared libraries | 8.4, 8.7 | 374 KiB | 11 ms, 15 ms |
 | static | 7.2 | 200 KiB | 4 ms, 6 ms |
 
-I expected static linking to matter for memory. Both are far under 2 MiB; the gains that count are
+We expected static linking to matter for memory. Both are far under 2 MiB; the gains that count are
 in starting and in CPU. These runs had no gateways. The program was then made position-independent
 and to lock its code in memory; under operator load it took 259 KiB and about 9 cores.
 
 That was over twice what the bare skeleton needs; [cold-wakes.md](cold-wakes.md) has what came of trying
-to lower it. The VM has no hardware counters, so all profiles are sampled by a timer. My first profile
+to lower it. The VM has no hardware counters, so all profiles are sampled by a timer. Our first profile
 showed only 3.4 cores: it sampled at 1,000 Hz, in step with the 1 ms slots. 1,777 Hz showed them all.
 
 ## Dividing the cores
@@ -40,13 +39,13 @@ Killing all 400 leaders four times, under operator load, two runs each:
 | 18, 6, 8 | 0.202, 0.378 (a machine stall) | 177, 158 ms | 87, 137 ms |
 | 24, 4, 4 | 0.202, 0.202 | 253, 297 ms | 177, 228 ms |
 
-I had guessed that replicas needed more room for 400 takeovers at once. It bought no cycle, and
+We had guessed that replicas needed more room for 400 takeovers at once. It bought no cycle, and
 starting processes and syncing disks on half as many cores was slower. The first division stayed,
 until [takeover-under-load.md](takeover-under-load.md) gave the replicas 22 cores.
 
 ## Two holes in a two-slot store
 
-Both were found by reading, and each now has a test.
+A replica's file has two slots, which it writes in turn, so that a torn write leaves the other intact. Two holes in that scheme were found by reading, and each now has a test.
 
 - A process killed between write and sync leaves its newest slot in the page cache only. The next
   life would take that slot for safe and overwrite the other, and a power cut could then lose both.

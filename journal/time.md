@@ -5,7 +5,7 @@ Three clocks cannot outvote one that tells each peer something different, and a 
 be a way to stop the whole array.
 
 **Design.** Two tiers. A unit's turbine is its fourth clock, which is enough for the fault-tolerant
-average. Across the array each replica leans towards four distant ones, by at most 500 ppm. The first
+average. Across the array each replica *leans* towards four distant ones: it runs faster or slower, by at most 500 ppm. The first
 gains came from a rough numeric model, and gave 37 µs in a unit at the first try, both simulated and
 real (p99.9, 400 turbines).
 
