@@ -21,12 +21,14 @@ std::optional<std::uint32_t> parse_ip(std::string_view dotted) {
   return ip;
 }
 
+// These two do without fmt, because the controller uses them and does not link it.
 std::string format_ip(std::uint32_t ip) {
-  return fmt::format("{}.{}.{}.{}", ip >> 24U, ip >> 16U & 255U, ip >> 8U & 255U, ip & 255U);
+  const auto byte = [ip](unsigned shift) { return std::to_string(ip >> shift & 255U); };
+  return byte(24) + '.' + byte(16) + '.' + byte(8) + '.' + byte(0);
 }
 
 std::string to_string(Address address) {
-  return fmt::format("{}:{}", format_ip(address.ip), address.port);
+  return format_ip(address.ip) + ':' + std::to_string(address.port);
 }
 
 bool needs_tls(const GatewayConfig& gateway) { return !gateway.http_address.starts_with("127."); }

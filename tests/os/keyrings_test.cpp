@@ -2,10 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include "os/key_board.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/config/toml_table.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
 
@@ -37,7 +38,8 @@ TEST_F(Keyrings, AMachineGetsTheKeysOfItsOwnNodesOnly) {
 TEST_F(Keyrings, AFileWithAnyByteChangedIsRefused) {
   keys.write(site / "key");
   ASSERT_EQ(SiteKeys::read(site / "key").key, keys.key);
-  const std::string sound = read_text_file(site / "key");
+  std::ifstream stream{site / "key"};
+  const std::string sound{std::istreambuf_iterator{stream}, {}};
   for (std::size_t place = 0; place < sound.size(); ++place) {
     std::string damaged = sound;
     damaged[place] ^= 1;
