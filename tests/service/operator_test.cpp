@@ -70,7 +70,7 @@ TEST_F(Operator, SetsAndCurtailsAndSeesItInForce) {
 
 TEST_F(Operator, ChangesNothingWithBadInputOrANeedlessRestart) {
   EXPECT_EQ(status_of("restart --turbine 1"), 0);
-  EXPECT_THAT(output, HasSubstr("refused: no safe stop is latched"));
+  EXPECT_THAT(output, HasSubstr("needs no restart: no safe stop is latched"));
   for (const char* line : {"set --turbine 1", "set --power-kw 1", "set --turbine 2 --run",
                            "set --turbine 1 --power-kw 501", "set --turbine 1 --power-kw nan",
                            "curtail 101", "restart", "status --turbine 2"}) {
