@@ -29,7 +29,7 @@ std::optional<Answer> answer_to(const Request& request, const BookKeeper& keeper
     if (!saved && !keeper.failed_to_save(revision)) return std::nullopt;
     return Answer{request.id, saved ? Outcome::on_disk : Outcome::disk_failed,
                   revision,   start,
-                  newest,     keeper.setpoints_of(revision + -1)};
+                  newest,     keeper.setpoints_of(revision - 1)};
   }
   const std::optional<Outcome> refusal = refusal_of(request, keeper);
   if (!refusal) return std::nullopt;

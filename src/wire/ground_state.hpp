@@ -102,10 +102,10 @@ struct OrderBook {
   Hash vocabulary{};  // of the law that the tunings are meant for
 
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
-    return newest_start + -static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
+    return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
   }
   [[nodiscard]] Revision revision_in_force() const {
-    return version.revision + -static_cast<std::int64_t>(pending.size());
+    return version.revision - static_cast<std::int64_t>(pending.size());
   }
   [[nodiscard]] const Orders& newest() const { return pending.empty() ? in_force : pending.back(); }
   [[nodiscard]] Edition newest_edition() const {

@@ -158,7 +158,7 @@ TEST_F(MissingEvidence, IsExpectedOnlyAtTheVeryEndOfAKilledService) {
 
 TEST_F(MissingEvidence, DoesNotExcuseReplicasThatDisagreeAtTheVeryEnd) {
   serve(100);
-  note<Decided>((cycle + -2).value, 1).hash = Hash{1};
+  note<Decided>((cycle - 2).value, 1).hash = Hash{1};
   info.kind = RunKind::service;
   info.judged_until.reset();
   Evidence evidence;

@@ -172,7 +172,7 @@ TEST_F(Unit, ANewcomerHelpsFoundOnlyAboveAllThatItsEarlierLifePromised) {
   const auto offers_to = [&](Epoch epoch) { return replicas[c].promise({epoch, now, true}); };
   EXPECT_FALSE(offers_to(Epoch{1000}));
   replicas[c].hear_sample(now);
-  EXPECT_FALSE(offers_to(in_flight.epoch + -1));
+  EXPECT_FALSE(offers_to(in_flight.epoch - 1));
   EXPECT_FALSE(replicas[c].claim(now, {}, true));
   EXPECT_FALSE(replicas[b].claim(now, epoch_floor(now + 2), false));
   EXPECT_TRUE(offers_to(epoch_floor(now + 2)));

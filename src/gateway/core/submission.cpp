@@ -102,7 +102,7 @@ Cycle middle_of(std::vector<Cycle> cycles) {
 Cycle own_start(Cycle start, Cycle expiry, Cycle middle_expiry) {
   const std::int64_t lag = middle_expiry - expiry;
   if (lag <= in_step_cycles) return start;
-  return start - Cycle{} > lag ? start + -lag : Cycle{};
+  return start - Cycle{} > lag ? start - lag : Cycle{};
 }
 
 Change curtailment(double percent) {

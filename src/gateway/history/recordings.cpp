@@ -68,7 +68,7 @@ Json read_recording(Database& database, TurbineId turbine, Cycle since) {
   Json cycles = Json::array();
   for (const auto& [text] : database.query<std::string>(
            "SELECT list FROM moments WHERE turbine = ? AND cycle BETWEEN ? AND ? ORDER BY cycle",
-           turbine, (since + -limits::recorded_cycles).value,
+           turbine, (since - limits::recorded_cycles).value,
            (since + limits::recorded_cycles).value)) {
     const Json values = Json::parse(text);
     Json& moment = cycles.emplace_back();

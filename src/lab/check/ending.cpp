@@ -10,7 +10,7 @@ constexpr std::int64_t closing_cycles = 5;
 bool whole_until_stalled(const UnitRun& run, const CycleSet& whole) {
   if (whole.empty() || run.info.kind == RunKind::simulation) return false;
   const Cycle last_whole = last_of(*whole.rbegin());
-  const CycleRun lapse = through(last_whole + -discovery_cycles, last_whole + 2);
+  const CycleRun lapse = through(last_whole - discovery_cycles, last_whole + 2);
   bool struck = false;
   for (const auto& fault : run.evidence.faults) {
     const CycleRun cycles = cycles_of(fault, run.timeline);

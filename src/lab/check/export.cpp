@@ -60,7 +60,7 @@ class Exporter {
       timelines_.emplace_back(unit.samples, info.timing.cycle);
       CycleRun& sampled = sampled_.emplace_back();
       if (unit.samples.empty()) continue;
-      sampled = through(unit.samples.front().cycle, unit.samples.back().cycle + -1);
+      sampled = through(unit.samples.front().cycle, unit.samples.back().cycle - 1);
       end_ = std::max(end_, unit.samples.back().at);
     }
     end_ = std::max(end_, info.judged_until.value_or(end_));

@@ -8,7 +8,7 @@ namespace tidal::lab {
 
 void check_agreement(const UnitRun& run, const History& history, Findings& findings) {
   for (const Step& step : history.steps()) {
-    if (!run.is_on_record(step.note->cycle + -1)) continue;
+    if (!run.is_on_record(step.note->cycle - 1)) continue;
     findings.expect(!step.orphan, PromiseId::p2, step.note->cycle,
                     "built on {:016x}, which is not in the history",
                     static_cast<std::uint64_t>(step.note->parent));

@@ -21,7 +21,7 @@ Timeline::Timeline(const Notes<Sampled>& samples, Duration cycle_length)
       mark.start = std::max(mark.start, last.start);
       const Cycle expected = last.cycle + 1 + (mark.start - last.start) / cycle_length;
       if (mark.cycle - expected > shortest_leap / cycle_length) {
-        leaps_ += through(expected, mark.cycle + -1);
+        leaps_ += through(expected, mark.cycle - 1);
       }
     }
     marks_.push_back(mark);
@@ -33,11 +33,11 @@ Cycle Timeline::cycle_at(TrueTime time) const {
   const auto next = std::ranges::upper_bound(marks_, time, {}, &Mark::start);
   if (next == marks_.begin()) {
     const std::int64_t back = (next->start - time + cycle_length_ - 1ns) / cycle_length_;
-    return next->cycle + -std::min(back, number_of(next->cycle));
+    return next->cycle - std::min(back, number_of(next->cycle));
   }
   const Mark& last = *std::prev(next);
   const Cycle counted_on = last.cycle + (time - last.start) / cycle_length_;
-  return next == marks_.end() ? counted_on : std::min(counted_on, next->cycle + -1);
+  return next == marks_.end() ? counted_on : std::min(counted_on, next->cycle - 1);
 }
 
 TrueTime Timeline::start_of(Cycle cycle) const {
