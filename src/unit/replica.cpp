@@ -129,6 +129,7 @@ void Replica::keep_time(LocalTime now) {
 void Replica::follow() {
   if (!proposal_ || cycle_of(*proposal_) != cycle()) return;
   const Acceptance acceptance = agreement_.consider(*proposal_);
+  const Seat proposer = owner_of(proposal_->epoch);
   const Revision secured = proposal_->secured;
   const Tag signature = proposal_->signature;
   proposal_.reset();
@@ -136,7 +137,9 @@ void Replica::follow() {
     case Acceptance::accepted: break;
     case Acceptance::not_named: return;
     case Acceptance::outranked: return count(Branch::refused_outranked);
-    case Acceptance::mismatched: return count(Branch::refused_mismatch);
+    case Acceptance::mismatched:
+      round_.miscomputed = proposer;
+      return count(Branch::refused_mismatch);
     case Acceptance::evicted: count(Branch::evicted); return rejoin();
   }
   stood_down_ = false;

@@ -57,6 +57,7 @@ class Round {
   Revision secured;      // as proposed
   bool yielded = false;  // to another's turn or founding, and so has given up its own
   bool closed = false;   // all of this cycle's work is done
+  std::optional<Seat> miscomputed;  // proposed a step that comes out otherwise here
   std::optional<Slot> claimed_in;
   std::optional<ArrayTime> promised_at;
   std::array<bool, turbine_seat + 1> spoke_to{};

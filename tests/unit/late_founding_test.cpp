@@ -10,8 +10,7 @@ namespace {
 
 class ALeaderToldThatTheOthersHaveRestarted : public testing::Test {
  protected:
-  // Runs until `leader` sends such a message, and then for no longer than the frame takes to
-  // arrive.
+  // Runs until `leader` sends such a message, but not until it arrives.
   template <typename Kind>
   std::optional<Kind> await(Duration patience) {
     std::optional<Kind> found;

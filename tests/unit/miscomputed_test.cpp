@@ -1,0 +1,45 @@
+// A bit that flips while the leader computes leaves it with a wrong state that fits its own hash.
+#include <gtest/gtest.h>
+
+#include "base/hash.hpp"
+#include "fuzz/insider.hpp"
+
+namespace tidal::fuzz {
+namespace {
+
+TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
+  const NodeId leader = NodeId::replica(Rig::unit, 0);
+  Insider unit = Insider::running();
+  std::optional<Proposal> proposal;
+  const auto keep_proposal = [&](const Rig::Frame& /*frame*/, const Message& message) {
+    if (const auto* sent = std::get_if<Proposal>(&message)) proposal = *sent;
+  };
+  Insider sound = unit;
+  sound.run(10ms, keep_proposal);
+  ASSERT_TRUE(proposal && proposal->inputs);
+  const StateMachine machine{pitch_and_brake_law, 10ms};
+  GroundState wrong = machine.step(proposal->base, hash_of(proposal->base), *proposal->inputs);
+  wrong.actuation.pitch_mdeg ^= 1024;
+  proposal->hash = hash_of(wrong);
+
+  unit.make(Mute{leader.seat});
+  for (const Seat follower : {Seat{1}, Seat{2}}) {
+    unit.make(Forge{.from = leader, .to = follower, .mends_proof = false, .message = *proposal});
+  }
+  std::optional<Claim> claim;
+  for (const LocalTime end = unit.now() + 15ms; !claim && unit.now() < end;) {
+    unit.run(Rig::trip, [&](const Rig::Frame& /*frame*/, const Message& message) {
+      if (const auto* sent = std::get_if<Claim>(&message)) claim = *sent;
+    });
+  }
+  const Epoch epoch = claim.value().epoch;
+  unit.make(Forge{
+      .from = leader, .to = owner_of(epoch), .message = Promise{epoch, proposal->epoch, wrong}});
+  unit.run(3ms);
+
+  EXPECT_EQ(unit.rig().last_obeyed().cycle, wrong.cycle);
+  EXPECT_EQ(unit.rig().last_obeyed().actuation, sound.rig().last_obeyed().actuation);
+}
+
+}  // namespace
+}  // namespace tidal::fuzz
