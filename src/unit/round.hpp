@@ -54,9 +54,9 @@ class Round {
 
   bool reviewed = false;
   bool proposed = false;
-  Revision secured;      // as proposed
-  bool yielded = false;  // to another's turn or founding, and so has given up its own
-  bool closed = false;   // all of this cycle's work is done
+  Revision secured;                 // as proposed
+  bool yielded = false;             // to another's turn or founding, and so has given up its own
+  bool closed = false;              // all of this cycle's work is done
   std::optional<Seat> miscomputed;  // proposed a step that comes out otherwise here
   std::optional<Slot> claimed_in;
   std::optional<ArrayTime> promised_at;

@@ -137,7 +137,7 @@ std::string broken_in(const Report& verdict) {
   std::string names;
   for (const PromiseId promise : all_promises) {
     if (verdict.tally(promise).broken == 0) continue;
-    names += (names.empty() ? "P" : " P") + std::to_string(static_cast<int>(promise) + 1);
+    names += (names.empty() ? "" : " ") + name_of(promise);
   }
   return names;
 }

@@ -53,8 +53,9 @@ void Archive::deal_out(const fs::path& run, TurbineId turbines) {
       [&](const Entry& entry) {
         if (entry.node.is_gateway()) return loaded_.add(entry);
         loaded_.admit(entry);
-        if (entry.node.unit < turbines)
+        if (entry.node.unit < turbines) {
           writers[entry.node.unit / turbines_per_bundle_].append(entry);
+        }
       },
       progress_);
   for (RecordWriter& writer : writers) {

@@ -47,8 +47,9 @@ std::vector<Book> rebuild_books(const UnitEvidence& evidence, const History& his
   std::map<RequestId, Change> changes;
   for (const Requested& request : evidence.requests) changes[request.request] = request.change;
   std::map<Hash, std::map<Revision, Enrolled>> enrolled_by_step;
-  for (const Enrolled& note : evidence.enrolments)
+  for (const Enrolled& note : evidence.enrolments) {
     enrolled_by_step[note.step][note.revision] = note;
+  }
 
   std::vector<Book> books;
   for (std::span<const Step> rest = history.steps(); !rest.empty();) {

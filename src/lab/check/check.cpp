@@ -56,9 +56,10 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   check_setpoints(run, books, findings);
   check_silence(run, outages, findings);
   check_safe_stops(run, outages, findings);
-  check_rejoining(run, history, wholeness, findings);
+  check_admission(run, history, wholeness, findings);
   if (can_judge_gaps(run.info)) {
     check_continuity(service, findings);
+    check_recovery(run, history, wholeness, findings);
     check_rejoin_cost(run, outages, service, rejoins, findings);
   }
 

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <utility>
 
 // g++ 12 mistakes std::set::swap, as Boost.ICL calls it, for a leak of a local's address.
@@ -56,6 +57,15 @@ class CycleGatherer {
   CycleSet set_;
   CycleRun open_;
 };
+
+// The cycles of those `notes` that match.
+CycleSet cycles_where(const auto& notes, auto matches) {
+  CycleGatherer cycles;
+  for (const auto& note : notes) {
+    if (std::invoke(matches, note)) cycles.add(note.cycle);
+  }
+  return cycles.finish();
+}
 
 // The cycles that are in two or more of a unit's three.
 inline CycleSet in_any_two(const std::array<CycleSet, replicas_per_unit>& sets) {

@@ -5,10 +5,7 @@
 namespace tidal::lab {
 
 void Findings::add_to(Report& report) const {
-  for (std::size_t promise = 0; promise < promise_count; ++promise) {
-    report.promises.at(promise).checked += tallies_.at(promise).checked;
-    report.promises.at(promise).broken += tallies_.at(promise).broken;
-  }
+  add_tallies(report.promises, tallies_);
   std::ranges::copy(missing_evidence_, std::back_inserter(report.missing_evidence));
   for (const Violation& violation : violations_) keep_if_early(report.violations, violation);
 }

@@ -41,7 +41,7 @@ class Findings {
   static void keep_if_early(std::vector<Violation>& kept, Violation violation);
 
   TurbineId turbine_;
-  std::array<Tally, promise_count> tallies_{};
+  Tallies tallies_{};
   std::vector<Violation> violations_;
   std::vector<std::string> missing_evidence_;
 };

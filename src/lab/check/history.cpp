@@ -27,8 +27,9 @@ History::History(const UnitEvidence& evidence) {
   for (Cycle reached{UINT64_MAX};; reached = steps_.back().note->cycle) {
     const Decided* latest = nullptr;
     for (const Decided& decision : evidence.decisions) {
-      if (decision.cycle >= reached || (latest != nullptr && decision.cycle <= latest->cycle))
+      if (decision.cycle >= reached || (latest != nullptr && decision.cycle <= latest->cycle)) {
         continue;
+      }
       if (step_before(decision.hash, reached) != nullptr) latest = &decision;
     }
     if (latest == nullptr) break;

@@ -163,8 +163,9 @@ void Measures::merge(const Measures& other) {
   missed_at_leader_faults_ += other.missed_at_leader_faults_;
   datagrams_ += other.datagrams_;
   time_datagrams_ += other.time_datagrams_;
-  for (const auto& [instant, spread] : other.array_spreads_)
+  for (const auto& [instant, spread] : other.array_spreads_) {
     array_spreads_[instant].include(spread);
+  }
 }
 
 Figures Measures::figures(const RunInfo& run) const {

@@ -117,8 +117,9 @@ void check_setpoints(const UnitRun& run, std::span<const Book> books, Findings& 
       const std::span amendments{books[place->book].amendments};
       check_terms(request, amendments.first(place->amendment + 1), findings);
     }
-    if (request.conflict)
+    if (request.conflict) {
       check_conflict(request, books, run.timeline.cycle_at(request.at), findings);
+    }
     if (request.outcome == RequestOutcome::refused) {
       findings.expect(!applied, p3, run.timeline.cycle_at(request.at),
                       "request {} was refused, and yet applied", number_of(request.request));

@@ -9,8 +9,7 @@ namespace {
 
 constexpr PromiseId p5 = PromiseId::p5;
 
-// A turbine's clock that goes back within a cycle dates that cycle's command before the cycle
-// began.
+// A turbine whose clock goes back within a cycle may date its command before that cycle began.
 bool is_backdated(const UnitRun& run, const Noted<Judged>& command) {
   return command.arrival_cycle < command.cycle &&
          std::ranges::any_of(run.evidence.faults, [&](const Noted<Fault>& fault) {
@@ -19,8 +18,9 @@ bool is_backdated(const UnitRun& run, const Noted<Judged>& command) {
          });
 }
 
-// When it arrived. A turbine's clock may have gone back since the cycle of arrival was opened, so
-// that is also reckoned backwards from the next sample, and the later date is taken.
+// A command was sent no later than it arrived. But its turbine's clock may have gone back since the
+// cycle of arrival was opened, so that is also reckoned backwards from the next sample, and the
+// later date is taken.
 TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command) {
   const Notes<Sampled>& samples = run.evidence.samples;
   const auto next = std::ranges::lower_bound(samples, command.at, {}, &Noted<Sampled>::at);
@@ -37,6 +37,7 @@ void check_speech(const UnitRun& run, Findings& findings) {
                     step.seat);
   }
   for (const auto& decision : run.evidence.decisions) {
+    // A follower decides by voting. A leader decides by hearing a vote, and sends nothing for it.
     const bool only_heard_a_vote = owner_of(decision.epoch) == decision.seat;
     findings.expect(sure.held_at(decision) || only_heard_a_vote, p5, decision.cycle,
                     "replica {} voted while unsure", decision.seat);

@@ -10,7 +10,8 @@ constexpr PromiseId p6 = PromiseId::p6;
 constexpr int most_cycles_to_stop = 5;
 constexpr Duration time_to_save = 500ms;
 
-// Not merely lost, which a node can be and still vote: it can have had no part in these cycles.
+// The cycles in which two replicas were dead, paused or silenced. That is more than lost: a replica
+// that is lost to a wrong clock or a bad link may still vote.
 CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
   // A real signal takes a moment to land, and a frame sent just before is still on its way.
   const std::int64_t onset_cycles = run.info.kind == RunKind::simulation ? 1 : 2;
@@ -26,11 +27,11 @@ CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
 }
 
 void check_no_guess(const UnitRun& run, const CycleSet& down, Findings& findings) {
-  std::array<CycleGatherer, replicas_per_unit> gathered;
-  for (const auto& decision : run.evidence.decisions)
-    gathered.at(decision.seat).add(decision.cycle);
-  std::array<CycleSet, replicas_per_unit> decided;
-  std::ranges::transform(gathered, decided.begin(), &CycleGatherer::finish);
+  const auto decided_by = [&](Seat seat) {
+    return cycles_where(run.evidence.decisions,
+                        [=](const auto& note) { return note.seat == seat; });
+  };
+  const std::array decided{decided_by(0), decided_by(1), decided_by(2)};
   const CycleSet agreed = in_any_two(decided);
   const std::array seconded{decided[1] + decided[2], decided[0] + decided[2],
                             decided[0] + decided[1]};
@@ -51,8 +52,9 @@ void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
     if (!is_accepted(stop) || stop.kind == CommandKind::control) continue;
     const CycleRun lately = through(stop.cycle + -most_cycles_to_stop, stop.cycle);
     std::array<bool, turbine_seat + 1> troubled{};
-    for (const Outage& outage : outages)
+    for (const Outage& outage : outages) {
       troubled.at(outage.seat()) |= intersects(outage.lost, lately);
+    }
     const bool one_survivor = std::ranges::count(troubled, true) == 2 && !troubled[turbine_seat];
     if (one_survivor && holds(down, stop.cycle) && holds(down, stop.cycle + -2)) {
       findings.expect(stop.kind == CommandKind::safe_stop, p6, stop.cycle,
@@ -69,11 +71,7 @@ void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages
   for (const Outage& outage : outages) {
     if (outage.seat() == turbine_seat && outage.is(FaultKind::kill)) plant_dead += outage.active;
   }
-  CycleGatherer gathered;
-  for (const Judged& command : run.evidence.commands) {
-    if (is_accepted_control(command)) gathered.add(command.cycle);
-  }
-  const CycleSet commanded = gathered.finish();
+  const CycleSet commanded = cycles_where(run.evidence.commands, is_accepted_control);
 
   bool running = false;
   int empty_cycles = 0;
@@ -99,8 +97,7 @@ void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages
   }
 }
 
-// A plant saves a stop off the cycle's thread, so only one that it had time to save must outlive
-// it.
+// A plant saves a stop off the cycle's thread, so it must keep only one that it had time to save.
 void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& outages,
                                Findings& findings) {
   const Notes<Sampled>& samples = run.evidence.samples;

@@ -1,4 +1,5 @@
-// The rules for each promise, a file for each. replay.hpp holds one more of P1's and one of P3's.
+// The rules for each promise, in files named for it. replay.hpp holds one more of P1's and one of
+// P3's.
 #pragma once
 
 #include "lab/check/books.hpp"
@@ -30,8 +31,10 @@ void check_conflict(const Requested& request, std::span<const Book> books, Cycle
 void check_continuity(const Service& service, Findings& findings);
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);
 void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);
-void check_rejoining(const UnitRun& run, const History& history, const Wholeness& wholeness,
+void check_admission(const UnitRun& run, const History& history, const Wholeness& wholeness,
                      Findings& findings);
+void check_recovery(const UnitRun& run, const History& history, const Wholeness& wholeness,
+                    Findings& findings);
 
 // `rejoins` are the whole array's.
 void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,

@@ -12,8 +12,6 @@ using nlohmann::json;
 
 constexpr std::size_t gaps_in_evidence_shown = 5;
 
-std::string name_of(PromiseId promise) { return fmt::format("P{}", static_cast<int>(promise) + 1); }
-
 json figures_json(const Figures& figures) {
   return {{"first_cycle", figures.first_cycle.value},
           {"last_cycle", figures.last_cycle.value},
@@ -92,6 +90,15 @@ std::string summarize_figures(const Report& report) {
 }
 
 }  // namespace
+
+std::string name_of(PromiseId promise) { return fmt::format("P{}", static_cast<int>(promise) + 1); }
+
+void add_tallies(Tallies& sum, const Tallies& more) {
+  for (std::size_t promise = 0; promise < sum.size(); ++promise) {
+    sum.at(promise).checked += more.at(promise).checked;
+    sum.at(promise).broken += more.at(promise).broken;
+  }
+}
 
 bool Report::passed() const {
   return missing_evidence.empty() &&

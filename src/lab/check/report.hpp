@@ -15,12 +15,17 @@ namespace tidal::lab {
 enum class PromiseId : std::uint8_t { p1, p2, p3, p4, p5, p6, p7 };
 inline constexpr std::array all_promises{PromiseId::p1, PromiseId::p2, PromiseId::p3, PromiseId::p4,
                                          PromiseId::p5, PromiseId::p6, PromiseId::p7};
-inline constexpr std::size_t promise_count = all_promises.size();
+
+std::string name_of(PromiseId promise);
 
 struct Tally {
   std::uint64_t checked = 0;
   std::uint64_t broken = 0;
 };
+
+using Tallies = std::array<Tally, all_promises.size()>;  // by promise
+
+void add_tallies(Tallies& sum, const Tallies& more);
 
 struct Violation {
   PromiseId promise = PromiseId::p1;
@@ -61,8 +66,8 @@ struct Figures {
 
 struct Report {
   RunInfo run;  // with its window closed
-  std::array<Tally, promise_count> promises{};
-  std::vector<Violation> violations;          // the first few, oldest first
+  Tallies promises{};
+  std::vector<Violation> violations;          // the earliest few of each promise, oldest first
   std::vector<std::string> missing_evidence;  // a run with any has not passed
   std::vector<std::string> not_judged;        // what a run of this kind cannot show
   Figures figures;

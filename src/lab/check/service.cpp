@@ -116,14 +116,8 @@ Service measure_service(const UnitRun& run, const CycleSet& served,
   for (const CycleRun& gap : service.missed) {
     if (count(gap) > longest_promised_gap) service.long_gaps.push_back({gap, excuses.of(gap)});
   }
-
   service.excuse_at_end = excuse_at_end(run, served, excuses, service);
-
-  CycleGatherer on_time;
-  for (const Sampled& sample : run.evidence.samples) {
-    if (sample.on_time) on_time.add(sample.cycle);
-  }
-  service.plant_late = service.missed - on_time.finish();
+  service.plant_late = service.missed - cycles_where(run.evidence.samples, &Sampled::on_time);
   return service;
 }
 

@@ -17,8 +17,9 @@ Trail trail_of(const UnitEvidence& evidence, Seat seat) {
     if (decision.seat == seat) trail.emplace_back(decision.order, decision.cycle);
   }
   for (const auto& event : evidence.events) {
-    if (event.seat == seat && event.kind == EventKind::started)
+    if (event.seat == seat && event.kind == EventKind::started) {
       trail.emplace_back(event.order, Cycle{});
+    }
   }
   std::ranges::sort(trail);
   return trail;

@@ -7,7 +7,6 @@
 #include <tuple>
 #include <vector>
 
-#include "base/random.hpp"
 #include "base/time.hpp"
 
 namespace tidal::lab::sim {
@@ -69,10 +68,5 @@ class Agenda {
   std::uint64_t added_ = 0;
   std::vector<Item> items_;
 };
-
-// Evenly from `low` to `high`.
-inline Duration draw_between(Random& random, Duration low, Duration high) {
-  return low + Duration{random.below(static_cast<std::uint64_t>((high - low).count()) + 1)};
-}
 
 }  // namespace tidal::lab::sim

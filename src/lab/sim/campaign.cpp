@@ -41,10 +41,7 @@ void add(CampaignTotals& totals, const Run& run, const Coverage& coverage) {
   ++totals.seeds;
   totals.failed += run.passed() ? 0 : 1;
   totals.unit_time += run.simulated * run.report.run.turbines();
-  for (std::size_t index = 0; index < promise_count; ++index) {
-    totals.promises.at(index).checked += run.report.promises.at(index).checked;
-    totals.promises.at(index).broken += run.report.promises.at(index).broken;
-  }
+  add_tallies(totals.promises, run.report.promises);
   for (const auto& [branch, reached] : coverage) {
     totals.coverage[branch].times += reached.times;
     totals.coverage[branch].runs += reached.runs;
@@ -91,8 +88,8 @@ std::string replay_command(std::uint64_t seed) {
 std::string first_complaint(const Run& run) {
   if (!run.report.violations.empty()) {
     const Violation& first = run.report.violations.front();
-    return fmt::format("P{} at turbine {}, cycle {}: {}", static_cast<int>(first.promise) + 1,
-                       first.turbine, first.cycle.value, first.what);
+    return fmt::format("{} at turbine {}, cycle {}: {}", name_of(first.promise), first.turbine,
+                       first.cycle.value, first.what);
   }
   return run.failures.empty() ? run.report.missing_evidence.at(0) : run.failures.front();
 }
@@ -103,9 +100,9 @@ std::string summarize(const CampaignTotals& totals) {
     text += fmt::format("  {:<42}{:>14}{:>10}\n", branch, reached.times, reached.runs);
   }
   text += fmt::format("{:<44}{:>14}{:>10}\n", "Promises", "checked", "broken");
-  for (std::size_t index = 0; index < promise_count; ++index) {
-    const Tally& tally = totals.promises.at(index);
-    text += fmt::format("  P{:<41}{:>14}{:>10}\n", index + 1, tally.checked, tally.broken);
+  for (const PromiseId promise : all_promises) {
+    const Tally& tally = totals.promises.at(static_cast<std::size_t>(promise));
+    text += fmt::format("  {:<42}{:>14}{:>10}\n", name_of(promise), tally.checked, tally.broken);
   }
   return text + fmt::format("{} seeds, {:.1f} unit-hours of virtual time, {} failed\n",
                             totals.seeds, in_s(totals.unit_time) / 3600, totals.failed);

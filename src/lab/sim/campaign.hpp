@@ -16,7 +16,7 @@ struct CampaignTotals {
   std::uint64_t seeds = 0;
   std::uint64_t failed = 0;
   Duration unit_time{};
-  std::array<Tally, promise_count> promises{};
+  Tallies promises{};
   Coverage coverage;
 };
 

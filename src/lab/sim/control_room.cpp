@@ -116,8 +116,9 @@ void ControlRoom::record(const Call& call, const gateway::Result& result) {
 
 void ControlRoom::give_up(const Call& call, RequestOutcome outcome) {
   gateway::Result result{call.id};
-  for (const TurbineId turbine : call.request.turbines)
+  for (const TurbineId turbine : call.request.turbines) {
     result.turbines.push_back({turbine, outcome});
+  }
   record(call, result);
 }
 

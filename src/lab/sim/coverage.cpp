@@ -29,8 +29,9 @@ void count_notes(Coverage& coverage, std::string_view group, const Evidence& evi
   using Enum = std::remove_cvref_t<std::invoke_result_t<decltype(kind_of), const T&>>;
   Counts<Enum> counts{};
   for (const UnitEvidence& unit : evidence.units) {
-    for (const T& note : unit.*notes)
+    for (const T& note : unit.*notes) {
       ++counts.at(static_cast<std::size_t>(std::invoke(kind_of, note)));
+    }
   }
   count_each<Enum>(coverage, group, counts);
 }
@@ -50,8 +51,9 @@ void count_reformations(Coverage& coverage, const Run& run) {
 void count_terms(Coverage& coverage, const Evidence& evidence) {
   const auto count_if = [&](std::string_view what, auto is_one) {
     std::uint64_t times = 0;
-    for (const UnitEvidence& unit : evidence.units)
+    for (const UnitEvidence& unit : evidence.units) {
       times += std::ranges::count_if(unit.requests, is_one);
+    }
     count(coverage, fmt::format("request: {}", what), times);
   };
   count_if("conflict", [](const Requested& one) { return one.conflict; });

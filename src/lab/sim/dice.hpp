@@ -2,13 +2,20 @@
 // order them: compilers differ in which they evaluate first.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <initializer_list>
 #include <vector>
 
-#include "lab/sim/agenda.hpp"
+#include "base/random.hpp"
+#include "base/time.hpp"
 
 namespace tidal::lab::sim {
+
+// Evenly from `low` to `high`.
+inline Duration draw_between(Random& random, Duration low, Duration high) {
+  return low + Duration{random.below(static_cast<std::uint64_t>((high - low).count()) + 1)};
+}
 
 class Dice {
  public:

@@ -22,8 +22,10 @@ class Disk final : public os::File {
   Duration draw_latency();
   void set_trouble(const DiskTrouble& trouble) { trouble_ = trouble; }
 
-  // Its process has died; and later, this is what the next one finds.
+  // Its process has died. A stale disk goes back from this moment.
   void close() { forget_all_but_stale(); }
+
+  // What the next process is to find.
   void suffer(DiskFate fate);
 
  private:

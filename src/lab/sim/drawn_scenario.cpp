@@ -76,8 +76,9 @@ bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
   for (const ScenarioEvent& event : scenario.events) {
     const auto* kill = std::get_if<verb::Kill>(&event.verb);
-    if (kill != nullptr && destroys(kill->disk))
+    if (kill != nullptr && destroys(kill->disk)) {
       destroyed += hits_one_per_unit(event.target) ? 1 : 2;
+    }
   }
   return destroyed > 1;
 }

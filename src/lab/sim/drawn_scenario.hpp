@@ -2,8 +2,9 @@
 //
 // Faults drawn evenly from one big bag hide each other: a unit that is always down is never caught
 // half-way through a takeover. So a seed first draws which few kinds of fault it uses and how they
-// are timed, and only then the faults ("swarm testing"). Every fault ends. Operators then restart
-// what has stopped, and last of all they send one setpoint to every turbine.
+// are timed, and only then the faults ("swarm testing"). A few seeds add ambushes. Every fault
+// ends. Operators then restart what has stopped, and last of all they send one setpoint to every
+// turbine.
 #pragma once
 
 #include "lab/scenario/scenario.hpp"

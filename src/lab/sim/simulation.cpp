@@ -8,6 +8,7 @@
 
 #include "base/errors.hpp"
 #include "lab/check/check.hpp"
+#include "lab/check/unit_run.hpp"
 #include "lab/scenario/director.hpp"
 #include "lab/scenario/expectations.hpp"
 #include "lab/sim/world.hpp"
@@ -19,8 +20,7 @@ namespace tidal::lab::sim {
 namespace {
 
 constexpr std::int64_t longest_start_cycles = 2000;
-constexpr std::int64_t trailing_cycles =
-    5;  // so that the last judged cycles have all their records
+constexpr std::int64_t trailing_cycles = 5;  // for the records of the last judged cycles
 
 class Simulation {
  public:
@@ -64,8 +64,9 @@ class Simulation {
     for (TurbineId unit = 0; unit < schedule_.config.turbines; ++unit) {
       for (Seat seat = 0; seat <= turbine_seat; ++seat) {
         const NodeId node{unit, seat};
-        if (stage_.overload.strikes(node))
+        if (stage_.overload.strikes(node)) {
           record({TrueTime{}, node, Fault{.kind = FaultKind::cpu_hog}});
+        }
       }
     }
   }
@@ -102,9 +103,7 @@ class Simulation {
       const bool saved = request != nullptr && request->outcome == RequestOutcome::saved;
       if (saved) director_->acknowledged(entry.node.unit);
     } else if (const auto* judged = std::get_if<Judged>(&entry.record)) {
-      const bool obeyed =
-          judged->kind == CommandKind::control && judged->verdict == Verdict::accepted;
-      if (obeyed) commanded_.insert(entry.node.unit);
+      if (is_accepted_control(*judged)) commanded_.insert(entry.node.unit);
     } else if (const auto* sampled = std::get_if<Sampled>(&entry.record)) {
       next_cycle_starts_ = entry.at - sampled->late + cycle();
     }
@@ -143,14 +142,16 @@ Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
   RecordWriter writer{folder, "sim"};
   Run run = simulate(scenario, trace, [&](const Entry& entry) {
     writer.append(entry);
-    if (std::holds_alternative<Sampled>(entry.record))
+    if (std::holds_alternative<Sampled>(entry.record)) {
       progress(in_s(entry.at.time_since_epoch()), in_s(scenario.duration));
+    }
   });
   write_run_info(folder, run.report.run);
   write_report(folder, run.report);
   const auto report = nlohmann::json::parse(std::ifstream{folder / "report.json"});
-  for (const std::string& miss : missed_expectations(scenario, report))
+  for (const std::string& miss : missed_expectations(scenario, report)) {
     run.failures.push_back(miss);
+  }
   return run;
 }
 

@@ -5,6 +5,7 @@
 
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/agenda.hpp"
+#include "lab/sim/dice.hpp"
 #include "lab/sim/network.hpp"
 #include "lab/sim/trace.hpp"
 #include "unit/branches.hpp"
