@@ -67,10 +67,6 @@ class Agreement {
   // Whether this made it the leader.
   bool count(Seat from, Incarnation incarnation, const Promise& promise);
 
-  // Whether the unit has formed anew without this life. If it did not then start over, it might win
-  // the others' promises in every cycle, and never be able to use them.
-  [[nodiscard]] bool is_left_behind(const Promise& promise) const;
-
   // Takes the lead from a founding state, made of the offers that its claim has drawn.
   void found(const GroundState& founding_state);
 

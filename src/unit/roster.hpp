@@ -21,6 +21,9 @@ class Roster {
     peers_[seat].applied_at = now;
     if (sure) peers_[seat].joining_at = now;
   }
+  // After an override, it and this replica may be members of different formations. Neither would
+  // ever say that it is joining, so this counts as saying so, and the unit can form anew.
+  void heard_void_promise(Seat seat, Cycle now) { peers_[seat].joining_at = now; }
   void heard_taking_part(Seat seat, Cycle cycle, bool fit_to_lead) {
     peers_[seat].applied_at = peers_[seat].joining_at = {};
     if (fit_to_lead) peers_[seat].fit = std::max(peers_[seat].fit, cycle);
@@ -83,7 +86,7 @@ class Roster {
     Cycle fit;
     Cycle whole;
     Cycle applied_at;
-    Cycle joining_at;  // applied with a sure clock
+    Cycle joining_at;  // applied with a sure clock, or promised in vain
     Incarnation applicant{};
     Version saved;
   };

@@ -87,12 +87,9 @@ void Replica::count_promise(const Delivery& frame, const Promise& promise) {
   if (!claim || claim->epoch != promise.epoch || !agreement_.is_member()) return;
   // Its promise would bind this replica to the very value that it has refused. The third's will do.
   if (round_.miscomputed == frame.from.seat) return;
-  if (agreement_.is_left_behind(promise)) {
-    count(Branch::evicted);
-    return rejoin();
-  }
   const Hash before = agreement_.accepted().hash;
   if (!agreement_.count(frame.from.seat, frame.incarnation, promise)) {
+    roster_.heard_void_promise(frame.from.seat, cycle());
     return count(Branch::voided_promise);
   }
   begin_leading();

@@ -68,6 +68,20 @@ TEST(Regression, AMemberThatAnOverrideLeftBehindDoesNotBlockItsUnit) {
   }
 }
 
+// One has forgotten, and one belongs to a formation that is gone but has not been told so.
+TEST(Regression, AUnitFormsAnewIfItsLastTwoMembersAreOfDifferentFormations) {
+  constexpr auto script = R"({{at_s = 0.5, do = "pause", target = "host:{0}", for_ms = 1500}},
+      {{at_s = 0.5, do = "kill", target = "host:{1}", for_ms = 10}},
+      {{at_s = 1.2, do = "reform", target = "turbine:0"}},
+      {{at_s = 1.8, do = "kill", target = "host:{1}", for_ms = 10}},
+      {{at_s = 2.5, do = "restart_turbine", target = "turbine:0"}})";
+  for (const int away : {0, 1, 2}) {
+    for (const int restarted : {(away + 1) % 3, (away + 2) % 3}) {
+      EXPECT_TRUE(play(fmt::format(script, away, restarted)).report.recovered());
+    }
+  }
+}
+
 TEST(Regression, AClockThatJumpsToBeforeTheFirstCycleComesBack) {
   const auto run = play(R"({at_s = 0.5, do = "clock", target = "leader:0", step_us = -10000000})");
   EXPECT_TRUE(run.report.recovered());

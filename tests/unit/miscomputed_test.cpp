@@ -35,7 +35,7 @@ TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
   const Epoch epoch = claim.value().epoch;
   unit.make(Forge{
       .from = leader, .to = owner_of(epoch), .message = Promise{epoch, proposal->epoch, wrong}});
-  unit.run(3ms);
+  unit.run(10ms);
 
   EXPECT_EQ(unit.rig().last_obeyed().cycle, wrong.cycle);
   EXPECT_EQ(unit.rig().last_obeyed().actuation, sound.rig().last_obeyed().actuation);
