@@ -39,6 +39,8 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [model-check](model-check.md): a model of the protocol, and the flaw that it found
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
 - [drills](drills.md): faults on real processes, without the harness spoiling the result
+- [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
+- [rare-branches](rare-branches.md): ambushes for what random faults never reach
 - [overload](overload.md): safety when every process is late
 - [audit](audit.md): the promises, checked from outside
 - [turbine-interface](turbine-interface.md): a turbine written from the document alone

@@ -18,6 +18,11 @@ for a later cycle, every setpoint after it would have queued, a stop included. S
 three cycles before its start like any other. The price: it is in force before it is acknowledged, and a unit that
 misses that very cycle starts late, and says so. One campaign of 2,000 seeds had 104,087 start as named and 1,776 late.
 
+**A unit that is behind** at first waited for the common cycle if it could, and else started at once. With its clocks set back by
+150, 250 and 350 ms, a simulated curtailment took 232, 332 and 432 ms, and seed 439318855822223 failed for it. Beyond ten cycles a unit is now
+told the same moment by its own count, and all three take 86 ms. Starting it at once would have been simpler, but too early for a
+client that names a later cycle, and would have left the checker no cycle to hold it to.
+
 **Keys.** The gateways' ledger has no majority. If a key had to reach every gateway, one dead gateway would stop all keyed
 requests. If it did not, two that are cut off from each other could each apply it. The unit is the one party that both
 reach, so it keeps 17 bytes on who last worked alone (`gateway/core/key_book.hpp`). The simulator's operators repeat keys

@@ -50,12 +50,9 @@ Most failures were the checker's. None was a disagreement or a wrong command.
 
 ## What it did not reach
 
-In seeds 10000 to 14999, no command was rejected as `deposed`, `latched` or `wrong_owner`: every stale
-command was already in the wrong cycle, or second in its own. No replica was evicted, had its promise
-voided, or computed a hash other than the leader's, and no rotor oversped. The campaign says nothing
-about those branches.
+Six branches were never reached, and [hid three bugs](rare-branches.md).
 
-It also gives each process a core of its own. So it could not show survivors duelling for the lead
+The simulator gives each process a core of its own. So it could not show survivors duelling for the lead
 when 400 takeovers overload a machine. A drill found that.
 
 ## The last two seeds
@@ -87,11 +84,9 @@ propose the last leader's value again.
 unit-hours, with no promise broken, as judged with the longer grace that has since been taken back. The two before it, each followed by fixes, broke one in 1 seed and in 2
 ([orders](orders.md), and above).
 
-One seed, 439318855822223, still fails the demand for recovery, which gives the closing curtailment 550 ms. Faults had left its
-units' clocks 0.73 s apart, and one that is behind waits for the array's start cycle, for up to 45 cycles. Played for longer, the
-curtailment is saved at all four turbines after 554 ms. That wait is longer than a curtailment should take, and is not mended.
+One seed, 439318855822223, failed the demand for recovery, which gives the closing curtailment 550 ms. Faults had left its
+units' clocks 0.73 s apart, and one that was behind waited for the array's start cycle. It [no longer does](orders.md).
 
 Seeds that reached the rarest branches: an overspeed trip 1, standing down for a newcomer 117, a bad-sensor trip 3,200, a
 takeover in the third turn 5,122, founding on an override 5,558, a hold for lost setpoints 6,031, a frame withheld while
-unsure 6,706, standing down on the echo 6,855, a late start 9,738, a value proposed again 11,341. The campaign prints the rest. None reached
-`deposed`, `latched`, `wrong_owner`, `evicted`, `refused_mismatch` or `voided_promise`; only unit tests do.
+unsure 6,706, standing down on the echo 6,855, a late start 9,738, a value proposed again 11,341. The campaign prints the rest.

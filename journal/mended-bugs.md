@@ -1,0 +1,28 @@
+# Tests that had stopped testing
+
+**Problem.** Every bug that a campaign found kept its seed as a test. But a seed replays a bug only
+while the draws and the protocol's timing stay as they were, and both had changed many times. The
+tests were green, and nobody knew whether they could be anything else.
+
+**Options.** Searching for new seeds after each change costs a campaign for each bug, and most took
+tens of thousands of seeds to find. Keeping the drawn scenario as a file pins the faults, but not the
+microseconds. So each bug got a test that aims at it: a unit test where one part was at fault, or else
+a short script. [`mended.toml`](../tests/mutants/mended.toml) holds the edit that puts each bug back, and
+`make test-mutants` demands that its test then fail. The old seeds are listed there, and are no longer played.
+
+**Every bug there has a test that was seen to fail.** They are all that seeds have found, in the system, the
+simulator and the checker, but one: the checker's alarm at a founder that proposes before it is admitted,
+which failed every seed. Of the bugs that drills and audits found, only a few are there; their tests have not been tried so.
+
+**What the first run showed.** Five of 33 tests passed with their bug put back.
+
+| Test | Why it could not fail |
+|---|---|
+| no key is refused that may have been taken (P3) | it asked for the answer to a request that it had never sent |
+| a wild oscillator is not trusted after a step (P5) | its one script did not meet the bug; a test of the clock alone does |
+| three that had just been written as scripts | two became hand-written records for the checker, and the third now tries every host |
+
+**The blank founding state** ([last-gap](last-gap.md)) had no test. We found no way for sound replicas
+to reach that guard since the reminder went, so its test forges the frames.
+
+**Limit.** A unit test holds the mechanism that we blamed, not the whole chain of events that the seed found.

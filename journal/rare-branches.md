@@ -1,0 +1,44 @@
+# Six branches that no campaign reached
+
+**Problem.** 108,000 seeds never reached `evicted`, `voided_promise`, `latched`, `deposed`, `wrong_owner`
+or `refused_mismatch`. We worked out what each needs. That found three bugs.
+
+## Three can be reached
+
+| Branch | What it takes | Seeds of 1 to 2,000 |
+|---|---|---|
+| `evicted` | an engineer forms the unit while a member is away with its memory, and that member returns | 120 |
+| `voided_promise` | the same, and it returns while the unit is undecided | 61 |
+| `latched` | a lone replica's safe stop arrives behind a command that trips, in the same cycle | 92 |
+
+Engineers had only ever overridden once all faults were over. Now 7% of seeds add
+[ambushes](../src/lab/sim/drawn_ambush.hpp), which fix the order of such faults and draw the rest. That is
+drawn last, so every other seed plays as before. The counts are from the first version of the cure below.
+
+**The first 4,000 seeds failed 19 times.** The member that was left behind had been the leader. It claimed
+first in every cycle, the other two yielded, their promises were void, and the turbine stayed stopped for
+ever. We had it start over when a later promise did not name it.
+
+That was half the bug. With ambushes in every seed that overlaps its faults, 18 of 14,000 still failed. The one
+left behind was now a follower, promising in vain, while a third had restarted. Two replicas were of no use,
+but only one said so, and it takes two to form anew. Now a void promise counts as saying so. That cures both
+cases, so the first rule was taken out again.
+
+## Three cannot
+
+- **`deposed`** needs a timely command below the fence. The sample tells a leader the fence before it
+  proposes, so the higher epoch must be of the same cycle. The two majorities then share a replica. A follower that
+  has voted is done for that cycle, and a leader that has accepted the higher value no longer commands its own.
+  So a deposed leader's command is always late as well. The fence stays, because that argument rests on the
+  replicas' timetable, and P1 must not.
+- **`wrong_owner`** needs a replica that commands under another's epoch, which none does. The check guards the
+  actuator against a controller with a bug.
+- **`refused_mismatch`** needs two replicas that compute differently. A bit that flips at rest is caught by
+  its owner first, and a simulated step takes no time.
+
+For the last we planted a bit that flips inside one step of the leader. Both followers refused the proposal
+and one took over, as designed. But the leader's *promise* carried the same wrong value, and a successor must build on that.
+**In 9 runs of 50 the turbine got the wrong command.** A replica that has refused a proposal now ignores its
+sender's promise in that cycle, and waits for the third's. Then all 50 passed, with no cycle missed.
+
+**Limit.** If the third replica has failed too, the leader goes on from its wrong state, and the follower copies it.
