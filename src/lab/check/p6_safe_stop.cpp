@@ -50,13 +50,13 @@ void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
                          const CycleSet& down, Findings& findings) {
   for (const Judged& stop : run.evidence.commands) {
     if (!is_accepted(stop) || stop.kind == CommandKind::control) continue;
-    const CycleRun lately = through(stop.cycle + -most_cycles_to_stop, stop.cycle);
+    const CycleRun lately = through(stop.cycle - most_cycles_to_stop, stop.cycle);
     std::array<bool, turbine_seat + 1> troubled{};
     for (const Outage& outage : outages) {
       troubled.at(outage.seat()) |= intersects(outage.lost, lately);
     }
     const bool one_survivor = std::ranges::count(troubled, true) == 2 && !troubled[turbine_seat];
-    if (one_survivor && holds(down, stop.cycle) && holds(down, stop.cycle + -2)) {
+    if (one_survivor && holds(down, stop.cycle) && holds(down, stop.cycle - 2)) {
       findings.expect(stop.kind == CommandKind::safe_stop, p6, stop.cycle,
                       "the last replica left the stop to the watchdog");
     }

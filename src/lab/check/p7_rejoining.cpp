@@ -39,7 +39,7 @@ CycleSet handing_over(const UnitRun& run) {
   CycleSet cycles;
   for (const auto& event : run.evidence.events) {
     if (event.kind != EventKind::drained && event.kind != EventKind::undrained) continue;
-    cycles += through(event.cycle + -1, event.cycle + handover_cycles);
+    cycles += through(event.cycle - 1, event.cycle + handover_cycles);
   }
   return cycles;
 }
@@ -85,7 +85,7 @@ void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,
     // A death costs its cycles at once. What follows is the rejoin.
     const bool dead_replica = outage.is(FaultKind::kill) && outage.seat() != turbine_seat;
     explained +=
-        through(first_of(outage.lost) + -1,
+        through(first_of(outage.lost) - 1,
                 (dead_replica ? first_of(outage.lost) : last_of(outage.lost)) + aftermath_cycles);
   }
   CycleSet rejoining;

@@ -48,8 +48,7 @@ Stop judge_stop(Latch latch, const CycleSet& served, const Excuses& excuses) {
     return {latch, tripped ? Excuse::law : Excuse::none};
   }
   const auto after = served.lower_bound(only(latch.since));
-  const Cycle last_command =
-      after == served.begin() ? latch.since + -1 : last_of(*std::prev(after));
+  const Cycle last_command = after == served.begin() ? latch.since - 1 : last_of(*std::prev(after));
   const CycleRun gap = through(last_command + 1, latch.since);
   return {latch, excuses.of(gap), latch.since - std::max(last_command, excuses.onset(gap))};
 }

@@ -46,7 +46,7 @@ CycleSet holes_in(const Trail& trail, std::int64_t longest, bool begins_late) {
     }
     if (!last && begins_late) holes += through({}, cycle);
     if (std::exchange(reborn, false) && last) {
-      holes += through(*last, std::min(cycle + -1, *last + longest));
+      holes += through(*last, std::min(cycle - 1, *last + longest));
     }
     last = cycle;
   }

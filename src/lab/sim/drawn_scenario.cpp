@@ -19,7 +19,7 @@ void draw_array(Scenario& scenario, Dice& dice) {
       dice.chance(0.03) ? dice.one_of<TurbineId>({8, 12}) : dice.one_of<TurbineId>({1, 1, 2, 3, 4});
   array.hosts = std::min(dice.one_of<HostId>({3, 3, 4, 5, 6}), HostId(3 * array.turbines));
   array.gateways = dice.one_of<std::uint16_t>({1, 2, 2});
-  if (dice.chance(0.1)) array.first_cycle = Cycle{dice.one_of({1ULL << 31U, 1ULL << 32U})} + -600;
+  if (dice.chance(0.1)) array.first_cycle = Cycle{dice.one_of({1ULL << 31U, 1ULL << 32U})} - 600;
 
   scenario.clocks.pattern =
       dice.one_of({DriftPattern::extremes, DriftPattern::uniform, DriftPattern::wander});
