@@ -161,7 +161,10 @@ PARTS = [
     drill_part("pauses", "leaders", "bench/scenarios/leader-pauses.toml"),
     drill_part("hosts", "hosts", "bench/scenarios/host-failures.toml"),
     drill_part("dispatch", "dispatch", "scenarios/dispatch.toml"),
-    *(Part(f"{n} watchers", "watchers", "tidal", partial(watched, watchers=n)) for n in (0, 40, 400)),
+    *(
+        Part(f"{n} watchers", "watchers", "tidal", partial(watched, watchers=n))
+        for n in (0, 40, 400)
+    ),
     Part("small", "scale", "skeleton", partial(skeleton, scale=0.1)),
     Part("small", "scale", "tidal", partial(calm, scale=0.1)),
     Part("large", "scale", "skeleton", partial(skeleton, scale=LARGE)),

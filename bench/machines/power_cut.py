@@ -7,6 +7,7 @@
 RUN is the folder of a `tidal up`. Keep LOG on a disk that does not lose its power.
 """
 
+import argparse
 import itertools
 import json
 import sys
@@ -15,49 +16,74 @@ from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
-if len(sys.argv) != 4:
-    sys.exit(__doc__)
-mode, run, log = sys.argv[1], Path(sys.argv[2]), Path(sys.argv[3])
-access = json.loads((run / "access.json").read_text())
+KEPT_ONE_IN = 8  # tokens; the others are revoked
 
 
-def call(gateway, method, path, body=None, token=access["token"]):
-    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-    data = body and json.dumps(body).encode()
-    try:
-        with urlopen(Request(f"{gateway}/api/v1/{path}", data, headers, method=method)) as answer:
-            return answer.status, json.load(answer)
-    except HTTPError as refusal:
-        return refusal.code, {}
+class Gateway:
+    def __init__(self, url, site_token):
+        self.url, self.site_token = url, site_token
+
+    def call(self, method, path, body=None, token=None):
+        """The HTTP status and the answer."""
+        headers = {"Authorization": f"Bearer {token or self.site_token}"}
+        headers["Content-Type"] = "application/json"
+        data = body and json.dumps(body).encode()
+        try:
+            with urlopen(
+                Request(f"{self.url}/api/v1/{path}", data, headers, method=method)
+            ) as reply:
+                return reply.status, json.load(reply)
+        except HTTPError as refusal:
+            return refusal.code, {}
 
 
-def write(note):
-    for count, gateway in enumerate(itertools.cycle(access["gateways"])):
-        made = call(gateway, "POST", "tokens", {"name": f"t{time.time_ns()}", "role": "viewer"})[1]
+def confirmations(gateways):
+    """Yields what must outlive the cut, until a gateway no longer answers."""
+    for count, gateway in enumerate(itertools.cycle(gateways)):
+        made = gateway.call("POST", "tokens", {"name": f"t{time.time_ns()}", "role": "viewer"})[1]
         if made.get("outcome") != "saved":
             continue
-        if count % 8 == 0:
-            note(token=made["token"], status=200)
-        elif call(gateway, "DELETE", f"tokens/{made['id']}")[1].get("outcome") == "saved":
-            note(token=made["token"], status=401)
-        status, answer = call(gateway, "POST", "setpoints", {"turbines": [0], "power_limit_w": count})
+        if count % KEPT_ONE_IN == 0:
+            yield {"token": made["token"], "status": 200}
+        elif gateway.call("DELETE", f"tokens/{made['id']}")[1].get("outcome") == "saved":
+            yield {"token": made["token"], "status": 401}
+        status, answer = gateway.call(
+            "POST", "setpoints", {"turbines": [0], "power_limit_w": count}
+        )
         if status == 200:
-            note(revision=answer["results"][0]["revision"])
+            yield {"revision": answer["results"][0]["revision"]}
 
 
-def check(gateway, notes):
-    while call(gateway, "GET", "gateways")[1].get("ledger") != "current":
+def has_kept(gateway, notes):
+    while gateway.call("GET", "gateways")[1].get("ledger") != "current":
         time.sleep(0.1)
     tokens = [note for note in notes if "token" in note]
-    wrong = sum(call(gateway, "GET", "summary", token=note["token"])[0] != note["status"] for note in tokens)
+    statuses = [gateway.call("GET", "summary", token=note["token"])[0] for note in tokens]
+    wrong = sum(status != note["status"] for status, note in zip(statuses, tokens))
     saved = max(note.get("revision", 0) for note in notes)
-    shown = call(gateway, "GET", "turbines/0")[1]["revision"]
-    print(f"{gateway}: {wrong} of {len(tokens)} tokens wrong; revision {shown}, and {saved} was saved")
+    shown = gateway.call("GET", "turbines/0")[1]["revision"]
+    print(f"{gateway.url}: {wrong} of {len(tokens)} tokens wrong;", end=" ")
+    print(f"revision {shown}, and {saved} was saved")
     return wrong == 0 and shown >= saved
 
 
-if mode == "write":
-    with log.open("a", buffering=1) as file:
-        write(lambda **note: print(json.dumps(note), file=file))
-notes = [json.loads(line) for line in log.read_text().splitlines()]
-sys.exit(not all([check(gateway, notes) for gateway in access["gateways"]]))
+def main():
+    parser = argparse.ArgumentParser(usage=__doc__)
+    parser.add_argument("mode", choices=["write", "check"])
+    parser.add_argument("run", type=Path)
+    parser.add_argument("log", type=Path)
+    flags = parser.parse_args()
+    access = json.loads((flags.run / "access.json").read_text())
+    gateways = [Gateway(url, access["token"]) for url in access["gateways"]]
+    if flags.mode == "write":
+        with flags.log.open("a", buffering=1) as log:
+            for note in confirmations(gateways):
+                print(json.dumps(note), file=log)
+    else:
+        notes = [json.loads(line) for line in flags.log.read_text().splitlines()]
+        kept = [has_kept(gateway, notes) for gateway in gateways]
+        sys.exit(0 if all(kept) else 1)
+
+
+if __name__ == "__main__":
+    main()

@@ -34,8 +34,11 @@ class Clock:
 
     def steer(self, now_ns, earliest_ns):
         """Is called once a cycle. A cold clock will not step to before `earliest_ns`."""
-        warm = [reading for reading in self.readings.values()
-                if reading.state != COLD and now_ns - reading.arrived_ns <= self.reading_life_ns]
+        warm = [
+            reading
+            for reading in self.readings.values()
+            if reading.state != COLD and now_ns - reading.arrived_ns <= self.reading_life_ns
+        ]
         if self.state == COLD:
             self._join(warm, earliest_ns - self.at(now_ns))
             return
@@ -70,5 +73,7 @@ class Clock:
 
     def _correct(self, step_ns):
         self.correction_ns += step_ns
-        self.readings = {seat: reading._replace(offset_ns=reading.offset_ns - step_ns)
-                         for seat, reading in self.readings.items()}
+        self.readings = {
+            seat: reading._replace(offset_ns=reading.offset_ns - step_ns)
+            for seat, reading in self.readings.items()
+        }

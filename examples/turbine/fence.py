@@ -57,9 +57,12 @@ class Fence:
                 self._stop(WATCHDOG)
 
     def _passes(self, command):
-        return (command.cycle == self.cycle and command.epoch >= self.epoch
-                and self.accepted_cycle != self.cycle
-                and (self.latch == UNLATCHED or command.released_stop == self.latch.since))
+        return (
+            command.cycle == self.cycle
+            and command.epoch >= self.epoch
+            and self.accepted_cycle != self.cycle
+            and (self.latch == UNLATCHED or command.released_stop == self.latch.since)
+        )
 
     def _accept(self, command, used_reserve):
         self.command, self.used_reserve = command, used_reserve

@@ -13,17 +13,26 @@ GREETING, TIME_ONLY, SAMPLE, COMMAND, RESERVE, SAFE_STOP = range(6)
 COLD, UNSURE, SURE = range(3)
 
 HEADER = struct.Struct("<2sQHBHBIHQQQQqqB")
-Header = namedtuple("Header", "format schedule from_unit from_seat to_unit to_seat ip port "
-                    "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state")
+Header = namedtuple(
+    "Header",
+    "format schedule from_unit from_seat to_unit to_seat ip port "
+    "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state",
+)
 
 COMMAND_FIELDS = struct.Struct("<QQii?BBQQQ")
-Command = namedtuple("Command", "cycle epoch pitch_mdeg torque_nm brake mode trip "
-                     "revision secured released_stop")
+Command = namedtuple(
+    "Command", "cycle epoch pitch_mdeg torque_nm brake mode trip " "revision secured released_stop"
+)
 
 SAFE_STOP_FIELDS = struct.Struct("<QQ")
 SAMPLE_FIELDS = struct.Struct("<Q5iQQB?QBQ3??IQ?")
-RECEIVED_BYTES = {GREETING: 0, TIME_ONLY: 0, COMMAND: COMMAND_FIELDS.size,
-                  RESERVE: COMMAND_FIELDS.size + TAG_BYTES, SAFE_STOP: SAFE_STOP_FIELDS.size}
+RECEIVED_BYTES = {
+    GREETING: 0,
+    TIME_ONLY: 0,
+    COMMAND: COMMAND_FIELDS.size,
+    RESERVE: COMMAND_FIELDS.size + TAG_BYTES,
+    SAFE_STOP: SAFE_STOP_FIELDS.size,
+}
 
 Frame = namedtuple("Frame", "header kind fields")
 
@@ -68,7 +77,7 @@ def unseal(datagram, schedule, unit, keys_by_seat):
     data = untag(datagram, keys_by_seat[header.from_seat])
     if data is None:
         return None
-    kind, fields = data[HEADER.size], data[HEADER.size + 1:]
+    kind, fields = data[HEADER.size], data[HEADER.size + 1 :]
     return Frame(header, kind, fields) if RECEIVED_BYTES.get(kind) == len(fields) else None
 
 
@@ -78,6 +87,18 @@ def parse_command(fields):
 
 def pack_sample(cycle, measurements, fence, hears):
     """The last four fields are those that may always be 0."""
-    return SAMPLE_FIELDS.pack(cycle, *measurements, fence.accepted_cycle, fence.epoch,
-                              fence.empty_cycles, fence.used_reserve, *fence.latch, fence.secured,
-                              *hears, False, 0, 0, False)
+    return SAMPLE_FIELDS.pack(
+        cycle,
+        *measurements,
+        fence.accepted_cycle,
+        fence.epoch,
+        fence.empty_cycles,
+        fence.used_reserve,
+        *fence.latch,
+        fence.secured,
+        *hears,
+        False,
+        0,
+        0,
+        False
+    )

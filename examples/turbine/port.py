@@ -20,10 +20,14 @@ class Port:
         self.schedule = int(charter["schedule"], 16)
         self.address = frames.parse_address(charter["address"])
         self.incarnation = 1 + secrets.randbelow(2**64 - 1)
-        self.links = [Link(self.incarnation, frames.parse_address(replica["address"]))
-                      for replica in charter["replicas"]]
-        self.keys = [[bytes.fromhex(replica[name]) for name in ("key", "spare_key")
-                      if name in replica] for replica in charter["replicas"]]
+        self.links = [
+            Link(self.incarnation, frames.parse_address(replica["address"]))
+            for replica in charter["replicas"]
+        ]
+        self.keys = [
+            [bytes.fromhex(replica[name]) for name in ("key", "spare_key") if name in replica]
+            for replica in charter["replicas"]
+        ]
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.socket.bind(frames.socket_address(self.address))
@@ -64,11 +68,21 @@ class Port:
         destination = frames.socket_address(echoed.address)
         now_ns = time.monotonic_ns()
         header = frames.Header(
-            frames.FORMAT, self.schedule, self.unit, frames.TURBINE_SEAT, self.unit, seat,
-            *self.address, self.incarnation, self.links[seat].count_send(now_ns),
-            echoed.incarnation, echoed.sequence,
+            frames.FORMAT,
+            self.schedule,
+            self.unit,
+            frames.TURBINE_SEAT,
+            self.unit,
+            seat,
+            *self.address,
+            self.incarnation,
+            self.links[seat].count_send(now_ns),
+            echoed.incarnation,
+            echoed.sequence,
             now_ns - echoed.arrived_ns if echoed.incarnation else 0,
-            self.clock.at(now_ns), self.clock.state)
+            self.clock.at(now_ns),
+            self.clock.state
+        )
         try:
             self.socket.sendto(frames.seal(header, kind, fields, self.keys[seat][0]), destination)
         except OSError:

@@ -15,6 +15,11 @@ from rotor import Rotor
 
 SECOND_NS = 1_000_000_000
 
+# How a turbine keeps from using a cycle twice, though it saves only once a second.
+LONGEST_UNSAVED_NS = 1.25 * SECOND_NS
+SKIPPED_AT_RESTART_NS = 1.5 * SECOND_NS
+CEILING_AHEAD_NS = 3600 * SECOND_NS
+
 
 def log(event, **details):
     print(json.dumps({"event": event, **details}), flush=True)
@@ -73,14 +78,17 @@ class Turbine:
     def may_open(self, cycle):
         if self.clock.state == frames.COLD or cycle <= self.last_opened:
             return False
-        return not self.restarting or (cycle - self.last_opened) * self.cycle_ns > 1.5 * SECOND_NS
+        return (
+            not self.restarting
+            or (cycle - self.last_opened) * self.cycle_ns > SKIPPED_AT_RESTART_NS
+        )
 
     def open(self, cycle):
         unsaved_ns = (cycle - self.memory.on_disk.cycle) * self.cycle_ns
-        if cycle > self.last_opened + 4 and unsaved_ns > 1.25 * SECOND_NS:
+        if cycle > self.last_opened + 4 and unsaved_ns > LONGEST_UNSAVED_NS:
             self.save(cycle).result()
         if self.restarting:
-            self.fence.epoch, self.restarting = 10 * cycle, False
+            self.fence.epoch, self.restarting = 10 * cycle, False  # above every earlier epoch
         self.last_opened = cycle
         self.fence.open(cycle)
         now_ns = time.monotonic_ns()
@@ -103,7 +111,7 @@ class Turbine:
             self.save(self.last_opened)
 
     def save(self, cycle):
-        ceiling = cycle + 3600 * SECOND_NS // self.cycle_ns
+        ceiling = cycle + CEILING_AHEAD_NS // self.cycle_ns
         return self.memory.save(Saved(cycle, ceiling, self.fence.latch, self.fence.secured))
 
 

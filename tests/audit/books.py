@@ -10,6 +10,8 @@ from evidence import STATUS_PATHS, Calendar, answered_readings, flat, rows_of
 LAST_ENTRIES_S = 0.5  # "about 20 ms", on a machine that may stall
 STALE_S = 0.5  # 40 cycles, and the age of a cached answer
 STOP_CYCLES = 10  # from asking to being in force; other changes take five
+# From a group's first alarm, which another gateway may have raised up to four reports later.
+GROUP_CYCLES = range(-40, 201)
 
 
 def gateway_faults(record):
@@ -17,6 +19,10 @@ def gateway_faults(record):
         hit = {node[1] for node in fault["nodes"] if node[0] == "gateway"}
         if hit := {0, 1} if fault["name"] == "power cut" else hit:
             yield fault | {"hit": hit}
+
+
+def partings(record):
+    return [fault for fault in record["faults"] if fault["name"] == "part the gateways"]
 
 
 def near(fault, answer, until="healed"):
@@ -45,7 +51,7 @@ def binds(record, answer, attempt):
         return False
     if body_of(answer)["outcome"] == "saved" or attempt["gateway"] == answer["gateway"]:
         return True
-    cuts = (fault for fault in record["faults"] if fault["name"] == "part the gateways")
+    cuts = partings(record)
     return all(
         met_again(record, cut) < attempt["sent"] for cut in cuts if cut["begin"] < answer["got"]
     )
@@ -74,8 +80,9 @@ def in_a_group(name, alarms):
     """Alarms of one kind that come within two seconds are shown as one, under another id."""
     kind, _, cycle = name.split("-")[:3]
     groups = (one for one in alarms.values() if "-x" in one["id"] and one["kind"] == kind)
-    # Another gateway may have raised the group's first up to four reports later than this one did.
-    return name not in alarms and any(-40 <= int(cycle) - one["raised_cycle"] <= 200 for one in groups)
+    return name not in alarms and any(
+        int(cycle) - one["raised_cycle"] in GROUP_CYCLES for one in groups
+    )
 
 
 def alarms_are_shared(record):
@@ -98,7 +105,7 @@ def trails_agree(record):
 
 
 def entry_may_be_lost(record, answer):
-    """The last ones may, if all gateways die at once."""
+    """The last entries of the audit trail may be lost if all gateways die at once."""
     return any(
         fault["kills"] and len(fault["hit"]) == 2 and near(fault, answer, "end")
         for fault in gateway_faults(record)
@@ -134,7 +141,7 @@ def orders_are_in_the_trail(record):
 
 
 def wrong_befores(entry, attempts):
-    """The `previous` of an answer is itself held against the turbine's revisions."""
+    """Compares the entry with its answer's `previous`, whose own truth edits.py checks."""
     before = entry.get("before") if entry["outcome"] == "saved" else None
     for results in map(results_of, attempts if before else []):
         befores = before if isinstance(before, list) else [before] * len(results)
@@ -152,9 +159,8 @@ def deeds_are_in_the_trail(record):
 
 
 def one_key_one_change(record):
-    """But gateways that are parted can each save a body, if those name different turbines."""
-    cuts = [fault for fault in record["faults"] if fault["name"] == "part the gateways"]
-    spans = [(cut["begin"], met_again(record, cut)) for cut in cuts]
+    """Except that parted gateways can each save a body, if the two name different turbines."""
+    spans = [(cut["begin"], met_again(record, cut)) for cut in partings(record)]
     firsts = {}
     for request in (request for request in record["requests"] if request.get("key")):
         if not (saved := next(filter(took_effect, request["attempts"]), None)):
@@ -170,7 +176,7 @@ def one_key_one_change(record):
 
 
 def one_start_cycle(record):
-    """A retry by id, which here does not repeat the start cycle, names one of its own."""
+    """Retries by id are left out: they do not repeat the start cycle, and so name their own."""
     for request in (one for one in record["requests"] if len(one["body"]["turbines"]) > 1):
         if not request["change"] or "id" in request["body"] and len(request["attempts"]) > 1:
             continue

@@ -20,7 +20,7 @@ def body_of(answer):
 
 
 def read_trail(clients, gateway):
-    """Begins again after an error, which, unlike a page that lacks entries, is no wrong answer."""
+    """Begins again after an error. That is no wrong answer, but a trail with a hole would be."""
     entries, page, deadline = [], {"next": ""}, time.monotonic() + PATIENCE_S
     while "next" in page and time.monotonic() < deadline:
         before = page["next"] and f"&before={page['next']}"

@@ -19,7 +19,7 @@ NOT_SENT, NO_ANSWER = -1, 0
 
 
 def leave_no_port_waiting(link):
-    """Hundreds of connections a second would use up the machine's ports within a minute."""
+    """In TIME_WAIT, hundreds of connections a second would use up the ports within a minute."""
     link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 

@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from ledger import STALE_CYCLES, formed_anew, open_requests, possible_values, saved_requests
+from ledger import STALE_CYCLES, may_have_been_dropped, possible_values, saved_requests
 from promises import SLACK
 
 REPORT_CYCLES = 10
@@ -21,11 +21,8 @@ def claims_are_true(turbine):
     for claim in turbine.claims:
         allowed = values[min(claim.revision, len(values) - 1)]
         for name in (name for name in allowed if name in claim.values):
-            value, span = claim.values[name], (claim.sent - STALE_CYCLES, claim.got + STALE_CYCLES)
-            if value in allowed[name]:
-                continue
-            undecided = {request.change.get(name) for request in open_requests(turbine)}
-            if not (value in undecided and formed_anew(turbine, *span)):
+            value = claim.values[name]
+            if not (value in allowed[name] or may_have_been_dropped(turbine, name, value, claim)):
                 yield f"{claim.source} has {name} {value} at {claim.revision}, not {allowed[name]}"
 
 

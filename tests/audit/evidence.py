@@ -12,6 +12,7 @@ from feeds import row_of_block, rows_of_frame
 
 CYCLE_S = 0.01
 BUCKET_S = 0.5
+LONGEST_LIFE_CYCLES = 50  # of a request that names no expiry, past its answer
 STATUS_PATHS = ("/status", "/turbines", "/parameters", "stream", "modbus")
 
 Command = namedtuple("Command", "cycle arrival epoch replica kind accepted pitch revision")
@@ -129,7 +130,7 @@ def add_request(turbines, calendar, request):
         cycle = calendar.cycle(number, sent)
         gots = [answer.got for answer in answers[number]]
         last = max(gots) if request.get("key") else gots[0]  # any repeat of a key may be the one
-        expiry = body["expires_cycle"][place] if "id" in body else last + 50
+        expiry = body["expires_cycle"][place] if "id" in body else last + LONGEST_LIFE_CYCLES
         seen = body.get("if_revision")
         entry = Request(name, request["change"], cycle, expiry, answers[number], seen)
         turbines[number].requests.append(entry)

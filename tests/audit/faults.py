@@ -98,7 +98,9 @@ class Saboteur:
             self.clients.restart(stopped)
         if any(row["condition"] != "commanded" or row["whole_replicas"] < 3 for row in rows):
             return False
-        return fault["name"] == "power cut" or all(  # which no report outlives
+        if fault["name"] == "power cut":
+            return True  # the gateways died too, so they hold no earlier report
+        return all(
             self._whole_since(node, asked - fault["end"])
             for node in fault["nodes"]
             if node[0] == "turbine"

@@ -31,7 +31,7 @@ class GatewaySaboteur(Saboteur):
             lambda: self._cut("deafen gateway 0", [("gateway", 0)], ["daddr"], "udp", 1.2),
             lambda: self._with_a_host("roll back", one, self._roll_back),
             lambda: self._with_a_host("corrupt", other, self._corrupt),
-            lambda: [self._with_a_host("empty", gateway, self._empty) for gateway in both],
+            lambda: self._empty_each_with_a_host(both),
             lambda: self._kill("flip bits in a gateway's rows", [one], self._rot),
             lambda: self._kill("kill both, one disk empty", both, lambda _: self._empty([other])),
             lambda: self._start_alone(one, other),
@@ -48,6 +48,10 @@ class GatewaySaboteur(Saboteur):
 
     def _with_a_host(self, harm, gateway, tamper):
         self._kill(f"{harm} a gateway and a host", [gateway, *self._hosts(1)], tamper)
+
+    def _empty_each_with_a_host(self, gateways):
+        for gateway in gateways:
+            self._with_a_host("empty", gateway, self._empty)
 
     def _rot(self, nodes):
         """Alters names inside the rows, and leaves a file that SQLite itself finds sound."""

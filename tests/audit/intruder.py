@@ -22,8 +22,14 @@ BAD_BODIES = [
     b'{"turbines":[0],"power_limit_w":7,"\xc3\x28":1}',
     {"turbines": [0]},
     {"power_limit_w": 7},
-    *(GOOD | {"turbines": bad} for bad in ([], [0, 0], [-1], [0, 10**6], [2**32], [0.5], 0, "ALL")),
-    *(GOOD | {"power_limit_w": bad} for bad in (-1, 500_001, 2**32 + 7, 2**64 + 7, 7.5, "7", None)),
+    *(
+        GOOD | {"turbines": bad}
+        for bad in ([], [0, 0], [-1], [0, 10**6], [2**32], [0.5], 0, "ALL")
+    ),
+    *(
+        GOOD | {"power_limit_w": bad}
+        for bad in (-1, 500_001, 2**32 + 7, 2**64 + 7, 7.5, "7", None)
+    ),
     *(GOOD | {"speed_limit_urad_s": bad} for bad in (0, 399_999, 1_204_001, True)),
     *(GOOD | LABEL | {"id": bad} for bad in ("", "0x23456789abcdef", "-123456789abcdef", 7)),
     *(GOOD | LABEL | {"expires_cycle": bad} for bad in ([], [1, 2], "1", -1, 2**64 - 1)),
@@ -34,7 +40,10 @@ BAD_CALLS = [
     *(("/api/v1/curtail", {"turbines": "all", "percent": bad}) for bad in (-0.1, 100.1, "5", None)),
     *(("/api/v1/restart", {"turbines": [0], "stop": bad}) for bad in (0, -1, "1")),
     ("/api/v1/turbines/0/reform", {"formation": 0, "revision": 0}),
-    *((f"/api/v1/turbines/{bad}", None) for bad in (-1, 10**6, 2**32, 2**64, "0x0", "%00", "")),
+    *(
+        (f"/api/v1/turbines/{bad}", None)
+        for bad in (-1, 10**6, 2**32, 2**64, "0x0", "%00", "")
+    ),
     *((path, None) for path in ("/../site.key", "/%2e%2e/gateway.token", "/api/v1/setpoints")),
 ]
 BAD_STREAMS = [

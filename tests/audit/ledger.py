@@ -45,6 +45,13 @@ def formed_anew(turbine, first, last):
     )
 
 
+def may_have_been_dropped(turbine, name, value, seen):
+    """Whether the value that was `seen` can be of a revision that forming anew has dropped."""
+    undecided = {request.change.get(name) for request in open_requests(turbine)}
+    span = seen.sent - STALE_CYCLES, seen.got + STALE_CYCLES
+    return value in undecided and formed_anew(turbine, *span)
+
+
 def answers_agree(turbine):
     for request in turbine.requests:
         if len({answer[:3] for answer in request.answers if answer.outcome != "unknown"}) > 1:
@@ -118,9 +125,7 @@ def values_follow_requests(turbine):
                 continue
             allowed = values[min(row["revision"], len(values) - 1)]
             for name in (name for name in DEFAULTS if row[name] not in allowed[name]):
-                undecided = {request.change.get(name) for request in open_requests(turbine)}
-                span = reading.sent - STALE_CYCLES, reading.got + STALE_CYCLES
-                if not (row[name] in undecided and formed_anew(turbine, *span)):
+                if not may_have_been_dropped(turbine, name, row[name], reading):
                     yield f"revision {row['revision']} has {name} {row[name]}, not {allowed[name]}"
 
 
@@ -134,6 +139,7 @@ def readings_on_record(turbine):
 
 
 def status_is_true(turbine):
+    """Each reading fits the records of some cycle that its stated age allows."""
     commanded = {row.cycle for row in accepted(turbine, "control")}
     stops = {row.cycle for row in accepted(turbine, "safe_stop", "watchdog")}
     hashes = {row.cycle: row.hash for row in turbine.hashes}
