@@ -74,8 +74,9 @@ bool from_columns(Bytes columns, std::vector<std::byte>& entries) {
   if (!decoder.get(count) || count > decoder.rest().size()) return false;
   const std::span lengths{reinterpret_cast<const Length*>(decoder.rest().data()), count};
   const Bytes tables = decoder.rest().subspan(count);
-  if (std::accumulate(lengths.begin(), lengths.end(), std::size_t{0}) != tables.size())
+  if (std::accumulate(lengths.begin(), lengths.end(), std::size_t{0}) != tables.size()) {
     return false;
+  }
   entries.resize(tables.size());
   const std::span rows{entries};
   for_each_byte(lengths, [=](std::size_t in_rows, std::size_t in_columns, std::uint8_t& above) {

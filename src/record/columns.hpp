@@ -4,8 +4,7 @@
 // So entries of one length, which are nearly always of one kind, become the rows of a table. Each
 // byte is replaced by its difference from the one above, and the table is written column by column:
 //
-//   the count of entries (32 bits), the length of each (8 bits), the tables from narrowest to
-//   widest
+//   the count of entries (32 bits), the length of each (8 bits), the tables, narrowest first
 #pragma once
 
 #include <vector>

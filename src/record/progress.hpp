@@ -1,4 +1,4 @@
-// How long work tells a person that it is getting on. By default it tells nobody.
+// Lets a long piece of work say how far it has got. By default it tells nobody.
 #pragma once
 
 #include <functional>

@@ -60,8 +60,9 @@ class Reader {
       }
       const auto [refused, overrun] = facts.lost_before;
       if (refused > 0) report(fmt::format("the disk refused {} records", refused));
-      if (overrun > 0)
+      if (overrun > 0) {
         report(fmt::format("{} records came faster than the disk took them", overrun));
+      }
       if (facts.stored_bytes == 0 || !read_exactly(file, facts.stored_bytes, stored_)) return;
       if (!unpack(facts) || !take_entries()) report("a damaged chunk was skipped");
       offset += chunk_header_bytes + facts.stored_bytes;

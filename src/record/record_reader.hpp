@@ -12,7 +12,7 @@
 
 namespace tidal {
 
-// A file that ends in the middle of a chunk is none of these: its writer was killed.
+// A file that ends in the middle of a chunk is not counted as damaged: its writer was killed.
 struct RecordLosses {
   std::vector<std::string> damage;  // a sentence for each place
   // Set if a cap dropped the oldest records: every writer's are complete from this time on.

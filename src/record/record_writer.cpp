@@ -49,7 +49,7 @@ RecordWriter::RecordWriter(const fs::path& run, std::string name,
 RecordWriter::~RecordWriter() {
   flush();
   if (file_ < 0) return;
-  if (untold_.total() == 0) cut_at(file_, segments_.back().bytes);
+  if (unreported_.total() == 0) cut_at(file_, segments_.back().bytes);
   ::close(file_);
 }
 
@@ -60,24 +60,24 @@ void RecordWriter::append_encoded(Bytes entries) {
 
 void RecordWriter::note_overrun(std::uint64_t entries) {
   lost_.overrun += entries;
-  untold_.overrun += entries;
+  unreported_.overrun += entries;
 }
 
 void RecordWriter::flush() {
-  if (waiting_.empty() && untold_.total() == 0) return;
+  if (waiting_.empty() && unreported_.total() == 0) return;
   ensure(waiting_.size() <= largest_chunk_bytes / 2, "a batch of records outgrew a chunk");
   const std::size_t entries = to_columns(waiting_, columns_);
   waiting_.clear();
   pack_chunk();
   if ((file_ >= 0 || start_segment()) && write_chunk()) {
-    untold_ = {};
+    unreported_ = {};
     const std::uint64_t segment_bytes =
         std::min(largest_segment_bytes, cap_bytes_.value_or(UINT64_MAX) / segments_under_cap);
-    if (segments_.back().bytes >= segment_bytes) start_segment();  // or else this one grows on
+    if (segments_.back().bytes >= segment_bytes) start_segment();  // if it fails, this one grows
   } else {
     lost_.refused += entries;
-    untold_.refused += entries;
-    if (file_ >= 0) std::ignore = write_last_word(file_, segments_.back().bytes);
+    unreported_.refused += entries;
+    if (file_ >= 0) std::ignore = write_empty_chunk(file_, segments_.back().bytes);
   }
   drop_oldest_segments();
 }
@@ -91,7 +91,7 @@ void RecordWriter::pack_chunk() {
   ensure(ZSTD_isError(stored) == 0, "zstd could not compress");
   const ChunkFacts facts{.stored_bytes = static_cast<std::uint32_t>(stored),
                          .plain_bytes = static_cast<std::uint32_t>(columns_.size()),
-                         .lost_before = untold_,
+                         .lost_before = unreported_,
                          .content = hash_bytes(room.first(stored))};
   Encoder{chunk_}.put_raw(header_of(facts).bytes());
   Encoder{room.subspan(stored)}.put_raw(header_of({}).bytes());
@@ -113,8 +113,8 @@ bool RecordWriter::write_chunk() {
   return true;
 }
 
-bool RecordWriter::write_last_word(int file, std::uint64_t offset) const {
-  return write_at(file, offset, header_of({.lost_before = untold_}).bytes());
+bool RecordWriter::write_empty_chunk(int file, std::uint64_t offset) const {
+  return write_at(file, offset, header_of({.lost_before = unreported_}).bytes());
 }
 
 // Leaves errno set if it fails.
@@ -127,7 +127,7 @@ bool RecordWriter::start_segment() {
   const fs::path path = segment_path(folder_, name_, number);
   const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
   if (file < 0) return false;
-  if (!write_last_word(file, 0)) {
+  if (!write_empty_chunk(file, 0)) {
     ::close(file);
     ::unlink(path.c_str());
     return false;

@@ -46,7 +46,7 @@ class RecordWriter {
 
   void pack_chunk();
   bool write_chunk();
-  [[nodiscard]] bool write_last_word(int file, std::uint64_t offset) const;
+  [[nodiscard]] bool write_empty_chunk(int file, std::uint64_t offset) const;
   bool start_segment();
   void drop_oldest_segments();
 
@@ -59,7 +59,7 @@ class RecordWriter {
   std::vector<std::byte> columns_;
   std::vector<std::byte> chunk_;
   LostEntries lost_;
-  LostEntries untold_;  // by any chunk that will stay
+  LostEntries unreported_;  // by any chunk but the empty one at the end
 };
 
 }  // namespace tidal

@@ -52,7 +52,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, seed, kind, hosts, timing, pha
 
 namespace {
 
-// The library would cast a fraction to an integer, however large. Only a few units have fractions.
+// The library would cast any fraction to an integer, even one too large to fit. So a fraction where
+// an integer belongs is made into a string, which the library then refuses.
 nlohmann::json parse_without_stray_fractions(std::istream& file) {
   using Json = nlohmann::json;
   std::string key;

@@ -18,8 +18,10 @@ TEST_F(Folders, AnEarlierRunIsClearedAndOtherFilesStay) {
   create_directory(out_ / "records");
   write_text(out_ / "records/old.0.rec", "");
   write_text(out_ / "notes.txt", "mine");
+  write_text(out_ / "plant_faults.csv", "");
   claim(RunKind::drill);
   EXPECT_FALSE(exists(out_ / "records"));
+  EXPECT_FALSE(exists(out_ / "plant_faults.csv"));
   EXPECT_TRUE(exists(out_ / "notes.txt"));
 }
 

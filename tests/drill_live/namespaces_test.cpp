@@ -10,6 +10,7 @@
 #include "drill_live/drill_fixture.hpp"
 #include "lab/drill/control_room.hpp"
 #include "lab/drill/witness.hpp"
+#include "lab/scenario/selection.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "lab/scenario/auto_restart.hpp"
 #include "lab/scenario/crystals.hpp"
 #include "lab/scenario/garbage.hpp"
 #include "lab/scenario/workload.hpp"

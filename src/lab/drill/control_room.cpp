@@ -22,8 +22,9 @@ ControlRoom::ControlRoom(const Scenario& scenario, const gateway::Access& access
     : logbook_(logbook), acknowledgements_(acknowledgements), shift_(scenario.array.turbines) {
   const Operators& operators = scenario.operators;
   // Even a scenario without operators needs someone to curtail and restart.
-  do clients_.emplace_back(access, clients_.size());
-  while (clients_.size() < operators.count);
+  while (clients_.size() < std::max<std::size_t>(operators.count, 1)) {
+    clients_.emplace_back(access, clients_.size());
+  }
 
   if (const double hz = operators.watch_hz * operators.count; hz > 0) {
     watcher_ = std::jthread{[this, hz](const std::stop_token& stop) { watch(stop, hz); }};
@@ -58,7 +59,7 @@ void ControlRoom::set_drained(HostId host, bool drained) {
   clients_[host % clients_.size()].set_drained(host, drained, [](const gateway::Reply&) {});
 }
 
-Views ControlRoom::drain() {
+Views ControlRoom::finish() {
   watcher_ = {};
   restarter_ = {};
   clients_.clear();
@@ -82,11 +83,11 @@ void ControlRoom::conclude(const OperatorRequest& request, const gateway::Submis
 // The operators take turns, evenly spaced, whether or not earlier views have come.
 void ControlRoom::watch(const std::stop_token& stop, double hz) {
   const auto spacing = std::chrono::duration_cast<Duration>(1.0s / hz);
+  const auto count_if_served = [this](const gateway::Reply& reply) {
+    if (reply.status == 200) ++views_served_;
+  };
   for (TrueTime due = os::true_now(); wait_until(stop, due); due += spacing) {
-    clients_[views_asked_++ % clients_.size()].get(gateway::status_path,
-                                                   [this](const gateway::Reply& reply) {
-                                                     if (reply.status == 200) ++views_served_;
-                                                   });
+    clients_[views_asked_++ % clients_.size()].get(gateway::status_path, count_if_served);
   }
 }
 

@@ -10,6 +10,8 @@
 #include "gateway/client/client.hpp"
 #include "lab/drill/acknowledgements.hpp"
 #include "lab/drill/logbook.hpp"
+#include "lab/scenario/auto_restart.hpp"
+#include "lab/scenario/shift.hpp"
 #include "lab/scenario/workload.hpp"
 
 namespace tidal::lab {
@@ -19,7 +21,7 @@ struct Views {
   std::uint64_t served = 0;
 };
 
-// Call it from one thread at a time. Nothing but `drain` waits for an answer.
+// Call it from one thread at a time. Nothing but `finish` waits for an answer.
 class ControlRoom {
  public:
   // The operators start watching at once.
@@ -32,7 +34,7 @@ class ControlRoom {
   void set_drained(HostId host, bool drained);
 
   // Stops watching, and waits until every request has its outcome. Ask for nothing afterwards.
-  Views drain();
+  Views finish();
 
  private:
   void conclude(const OperatorRequest& request, const gateway::Submission& submission,

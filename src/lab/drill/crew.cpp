@@ -5,13 +5,13 @@
 namespace tidal::lab {
 namespace {
 
-constexpr std::size_t fewest_nodes_to_share = 8;  // fewer are done before a hand would wake
+constexpr std::size_t fewest_nodes_to_share = 8;  // fewer are done before a thread would wake
 
 }  // namespace
 
 Crew::Crew(const std::vector<os::Core>& spare_cores) {
-  while (hands_.size() + 1 < spare_cores.size()) {
-    hands_.emplace_back([this, spare_cores](const std::stop_token& stop) {
+  while (threads_.size() + 1 < spare_cores.size()) {
+    threads_.emplace_back([this, spare_cores](const std::stop_token& stop) {
       take_place(spare_cores, director_priority);
       stand_by(stop);
     });

@@ -1,5 +1,5 @@
-// Lends the director more hands. Alone it takes five slots to kill 400 processes, which is not "at
-// once": the first would be hit in another part of the cycle than the last.
+// Threads that share the director's work. Alone it takes five slots to kill 400 processes, which is
+// not "at once": the first would be hit in another part of the cycle than the last.
 #pragma once
 
 #include <atomic>
@@ -8,9 +8,10 @@
 #include <latch>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <thread>
 
-#include "lab/scenario/selector.hpp"
+#include "lab/scenario/nodes.hpp"
 #include "os/realtime.hpp"
 
 namespace tidal::lab {
@@ -23,7 +24,7 @@ class Crew {
   void for_each(const Nodes& nodes, const std::function<void(NodeId)>& task);
 
  private:
-  // Shared, since a hand that wakes late may look at it after it is done.
+  // Shared, since a thread that wakes late may look at it after it is done.
   struct Job {
     Job(const Nodes& all, const std::function<void(NodeId)>& each)
         : nodes(all), task(each), left(std::ssize(all)) {}
@@ -40,7 +41,7 @@ class Crew {
   std::mutex mutex_;  // of job_
   std::condition_variable_any posted_;
   std::shared_ptr<Job> job_;
-  std::vector<std::jthread> hands_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace tidal::lab

@@ -12,7 +12,7 @@ namespace tidal::lab {
 namespace {
 
 constexpr std::size_t copies_kept = 4;
-constexpr std::size_t corruption_stride_bytes = 61;  // closer than any saved value is long
+constexpr std::size_t corruption_stride_bytes = 61;  // less than any saved value's length
 
 bool wants_stale_disk(const ScenarioEvent& event) {
   const auto* kill = std::get_if<verb::Kill>(&event.verb);
@@ -65,11 +65,12 @@ Disks::Image Disks::image_before(NodeId replica, TrueTime time) {
 
 void Disks::spoil(NodeId replica, const std::filesystem::path& file, DiskFate fate,
                   TrueTime killed_at) {
-  if (fate == DiskFate::keep) return;  // and what was unsynced still is
+  if (fate == DiskFate::keep) return;  // an unsynced slot stays so, for a later kill to lose
+  // One more than the slot's offset, or zero if all is synced.
   const std::int64_t unsynced = lab_.panel(replica).unsynced_offset.exchange(0);
   std::error_code already_gone;
   switch (fate) {
-    case DiskFate::keep:
+    case DiskFate::keep: break;
     case DiskFate::unsynced_lost:
       if (unsynced == 0) break;
       overwrite(file, unsynced - 1, Image(os::StoreOf<OrderBook>::file_bytes() / 2, '\0'));

@@ -71,8 +71,7 @@ class Drill {
     if (supervisor_.spare_cores().empty()) {
       setting_.tell(
           "Without the right to real-time priority nothing is pinned: expect missed cycles. A "
-          "stall "
-          "of any core counts as a fault of every node, which makes P4 easier to keep.");
+          "stall of any core counts as a fault of every node, which makes P4 easier to keep.");
     }
     Witness witness{tenants_of_cores(schedule_, supervisor_), scenario_.timing.slot};
     const bool played_out = play(await_first_commands());
@@ -144,7 +143,7 @@ class Drill {
     info_.resources = meter.read();
     setting_.ended();
 
-    if (const Views views = control_room.drain(); views.asked > 0) {
+    if (const Views views = control_room.finish(); views.asked > 0) {
       setting_.tell(
           fmt::format("Operators got {} of the {} views of the array that they asked for.",
                       views.served, views.asked));

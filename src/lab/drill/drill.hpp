@@ -19,12 +19,10 @@ struct DrillSetting {
   // Hears each remark for a person, as a sentence.
   std::function<void(std::string_view)> tell = [](std::string_view) {};
 
-  // Hears several times a second how much has been played, and returns false to end the drill
-  // early.
+  // Hears several times a second how much has been played. Returning false ends the drill.
   std::function<bool(Duration played)> carry_on = [](Duration) { return true; };
 
-  // For clients of the caller's own: as the scenario begins, and as it ends with the array still
-  // up.
+  // For a caller with clients of its own. The array is up during both calls.
   std::function<void(const gateway::Access&)> began = [](const gateway::Access&) {};
   std::function<void()> ended = [] {};
 };

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "lab/scenario/garbage.hpp"
-#include "lab/scenario/selector.hpp"
+#include "lab/scenario/nodes.hpp"
 #include "os/realtime.hpp"
 #include "os/udp_socket.hpp"
 
@@ -31,7 +31,7 @@ class Flood {
 
     Address address;
     std::atomic<double> per_s = 0;
-    double owed = 0;
+    double owed = 0;   // the fraction of a datagram that the last burst left over
     std::mutex mutex;  // of the maker
     GarbageMaker maker;
   };

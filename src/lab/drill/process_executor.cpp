@@ -74,7 +74,8 @@ void ProcessExecutor::resume(const Nodes& nodes) {
   for (const NodeId node : nodes) paused_.erase(node);
 }
 
-// A replica that has taken the order must carry it out before it is resumed, or it stays stopped.
+// A replica that has already read the order is about to stop itself. A SIGCONT that came before
+// that would be lost, and it would stay stopped.
 void ProcessExecutor::disarm(NodeId replica) {
   if (rig_.lab.panel(replica).stop_before_command.exchange(false)) return;
   if (const auto process = rig_.supervisor.pid_of(replica)) await_stop(*process);

@@ -45,7 +45,7 @@ void Switchboard::reroute(NodeId from, NodeId to) {
   } else if (impairment != Impairment{} || flood_.is_aimed_at(to)) {
     route = os::Route::relayed;
   }
-  // Most routes stay as they are, and a write would take the line from its sender's cache.
+  // Most routes stay as they are, and a write would evict them from their sender's cache.
   if (lab_.route(from, to) != route) lab_.route(from, to) = route;
 }
 

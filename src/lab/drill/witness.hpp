@@ -14,7 +14,7 @@
 #include <vector>
 
 #include "lab/drill/logbook.hpp"
-#include "lab/scenario/selector.hpp"
+#include "lab/scenario/nodes.hpp"
 #include "os/realtime.hpp"
 #include "record/run_info.hpp"
 

@@ -14,15 +14,45 @@ constexpr int steps_per_cycle = 50;
 
 // What the first reading learns of one unit.
 struct Unit {
-  // The starts of some cycles: one whenever counting on from the last would be a step out.
+  // The starts of some cycles. One is added whenever counting on from the last would be a step off.
   std::map<TrueTime, Cycle> marks;
-  std::optional<Judged> obeyed;  // the last so far, like the next
+  std::optional<Judged> obeyed;  // the last command so far
   TrueTime obeyed_at;
   std::vector<TrueTime> upsets;
   std::vector<Entry> faults;
   std::vector<Failover> failovers;
 };
 
+void add_part(Failover& failover, NodeId node, Cycle cycle, Part part) {
+  if (!failover.covers(cycle) || !node.is_replica()) return;
+  Part& shown = failover.columns.at(cycle - failover.first).parts.at(node.seat);
+  shown = std::max(shown, part);
+}
+
+void add(Failover& failover, NodeId node, const Stepped& step) {
+  add_part(failover, node, step.cycle, Part::proposed);
+}
+
+void add(Failover& failover, NodeId node, const Decided& decision) {
+  add_part(failover, node, decision.cycle,
+           owner_of(decision.epoch) == node.seat ? Part::led : Part::followed);
+}
+
+void add(Failover& failover, NodeId /*turbine*/, const Sampled& sample) {
+  if (!failover.covers(sample.cycle)) return;
+  Failover::Column& column = failover.columns.at(sample.cycle - failover.first);
+  column.sampled = true;
+  column.stopped = sample.latched_stop != Cycle{};
+}
+
+void add(Failover& failover, NodeId /*turbine*/, const Judged& command) {
+  if (failover.covers(command.arrival_cycle)) failover.commands.push_back(command);
+}
+
+void add(Failover& /*failover*/, NodeId /*node*/, const auto& /*in_no_picture*/) {}
+
+// Reads the records twice: `find_upsets`, then `frame_upsets` once, then `fill_in`. An upset is a
+// moment that deserves a picture.
 class Surveyor {
  public:
   explicit Surveyor(const RunInfo& info)
@@ -46,8 +76,9 @@ class Surveyor {
     } else if (const auto* fault = std::get_if<Fault>(&entry.record)) {
       unit.faults.push_back(entry);
       paint(overview_.faults[fault->kind], entry.at, fault->until.value_or(until_));
-      if (fault->was_leader && fault->kind != FaultKind::machine_stall)
+      if (fault->was_leader && fault->kind != FaultKind::machine_stall) {
         unit.upsets.push_back(entry.at);
+      }
     }
   }
 
@@ -55,15 +86,15 @@ class Surveyor {
   void frame_upsets() {
     for (std::size_t id = 0; id < units_.size(); ++id) {
       Unit& unit = units_[id];
-      if (unit.obeyed_at + 2 * cycle_ < until_)
+      if (unit.obeyed_at + 2 * cycle_ < until_) {
         paint(overview_.uncommanded, unit.obeyed_at + cycle_, until_);
+      }
       std::ranges::sort(unit.upsets);
       TrueTime framed_until = from_;
       for (const TrueTime upset : unit.upsets) {
         if (upset < framed_until || upset > until_ || unit.marks.empty()) continue;
-        framed_until =
-            unit.failovers.emplace_back(frame(static_cast<TurbineId>(id), upset)).begins +
-            (Failover::cycles - 2) * cycle_;
+        unit.failovers.push_back(frame(static_cast<TurbineId>(id), upset));
+        framed_until = unit.failovers.back().begins + (Failover::cycles - 2) * cycle_;
       }
     }
   }
@@ -79,8 +110,9 @@ class Surveyor {
   }
 
   Overview finish() && {
-    for (Unit& unit : units_)
+    for (Unit& unit : units_) {
       std::ranges::move(unit.failovers, std::back_inserter(overview_.failovers));
+    }
     return std::move(overview_);
   }
 
@@ -88,17 +120,20 @@ class Surveyor {
   void mark(Unit& unit, Cycle cycle, TrueTime start) const {
     if (!unit.marks.empty()) {
       const auto [marked_start, marked_cycle] = *unit.marks.rbegin();
-      if (abs(marked_start + (cycle - marked_cycle) * cycle_ - start) < cycle_ / steps_per_cycle)
+      if (abs(marked_start + (cycle - marked_cycle) * cycle_ - start) < cycle_ / steps_per_cycle) {
         return;
+      }
     }
     unit.marks[start] = cycle;
   }
 
   void note_command(Unit& unit, const Judged& command, TrueTime at) {
-    if (unit.obeyed && command.cycle > unit.obeyed->cycle + 1)
+    if (unit.obeyed && command.cycle > unit.obeyed->cycle + 1) {
       paint(overview_.uncommanded, unit.obeyed_at + cycle_, at - cycle_);
-    if (unit.obeyed && owner_of(command.epoch) != owner_of(unit.obeyed->epoch))
+    }
+    if (unit.obeyed && owner_of(command.epoch) != owner_of(unit.obeyed->epoch)) {
       unit.upsets.push_back(at);
+    }
     unit.obeyed = command;
     unit.obeyed_at = at;
   }
@@ -111,8 +146,9 @@ class Surveyor {
       return static_cast<std::size_t>(
           std::clamp(place, 0.0, static_cast<double>(strip.size() - 1)));
     };
-    for (std::size_t each = slice(from); each <= slice(std::max(from, until)); ++each)
+    for (std::size_t each = slice(from); each <= slice(std::max(from, until)); ++each) {
       ++strip.at(each);
+    }
   }
 
   [[nodiscard]] Failover frame(TurbineId id, TrueTime upset) const {
@@ -131,34 +167,6 @@ class Surveyor {
     }
     return failover;
   }
-
-  static void add_part(Failover& failover, NodeId node, Cycle cycle, Part part) {
-    if (!failover.covers(cycle) || !node.is_replica()) return;
-    Part& shown = failover.columns.at(cycle - failover.first).parts.at(node.seat);
-    shown = std::max(shown, part);
-  }
-
-  static void add(Failover& failover, NodeId node, const Stepped& step) {
-    add_part(failover, node, step.cycle, Part::proposed);
-  }
-
-  static void add(Failover& failover, NodeId node, const Decided& decision) {
-    add_part(failover, node, decision.cycle,
-             owner_of(decision.epoch) == node.seat ? Part::led : Part::followed);
-  }
-
-  static void add(Failover& failover, NodeId /*turbine*/, const Sampled& sample) {
-    if (!failover.covers(sample.cycle)) return;
-    Failover::Column& column = failover.columns.at(sample.cycle - failover.first);
-    column.sampled = true;
-    column.stopped = sample.latched_stop != Cycle{};
-  }
-
-  static void add(Failover& failover, NodeId /*turbine*/, const Judged& command) {
-    if (failover.covers(command.arrival_cycle)) failover.commands.push_back(command);
-  }
-
-  static void add(Failover& /*failover*/, NodeId /*node*/, const auto& /*in_no_picture*/) {}
 
   Duration cycle_;
   TrueTime from_;

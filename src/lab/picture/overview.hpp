@@ -26,7 +26,7 @@ struct Failover {
   struct Hit {
     Seat seat = 0;
     FaultKind kind = FaultKind::kill;
-    double from = 0;  // in cycles from the first, like the next
+    double from = 0;  // both in cycles from the first
     double until = 0;
   };
 

@@ -66,8 +66,9 @@ json json_of(const Failover& failover, const RunInfo& run) {
            {"cost", name_of(cost_of(failover))}};
   std::array<std::string, replicas_per_unit + 1> lanes{"", "", "", actuator_lane(failover)};
   for (const Failover::Column& column : failover.columns) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat)
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       lanes.at(seat) += static_cast<char>(column.parts.at(seat));
+    }
   }
   out["lanes"] = lanes;
   for (const auto& [seat, kind, from, until] : failover.hits) {
@@ -86,8 +87,9 @@ json json_of(const Failover& failover, const RunInfo& run) {
     }
     obeyed.at(2 * column) = static_cast<char>('0' + command.replica);
     obeyed.at(2 * column + 1) = static_cast<char>('0' + static_cast<int>(within * 10));
-    if (std::exchange(epoch, command.epoch) != command.epoch)
+    if (std::exchange(epoch, command.epoch) != command.epoch) {
       out["epochs"].push_back({column, epoch.value});
+    }
   }
   out["obeyed"] = obeyed;
   return out;
@@ -104,11 +106,13 @@ json data_of(Overview overview, const Report& report) {
   for (const auto& [kind, strip] : overview.faults) data["faults"][name_of(kind)] = strip;
 
   std::multimap<Cost, const Failover*, std::greater<>> worst_first;
-  for (const Failover& failover : overview.failovers)
+  for (const Failover& failover : overview.failovers) {
     worst_first.emplace(cost_of(failover), &failover);
+  }
   for (const auto& [cost, failover] : worst_first) {
-    if (data["failovers"].size() < most_failovers)
+    if (data["failovers"].size() < most_failovers) {
       data["failovers"].push_back(json_of(*failover, run));
+    }
   }
   return data;
 }

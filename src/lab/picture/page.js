@@ -6,6 +6,7 @@ const $ = (id) => document.getElementById(id);
 const data = JSON.parse($("data").textContent);
 const { report } = data;
 const cycleMs = report.cycle_us / 1000;
+const pictureWidth = 1138;
 
 const promiseNames = {
   P1: "One command a cycle",
@@ -95,7 +96,7 @@ function drawTimeLine(chosen) {
   const rows = Object.entries(data.faults).map(([kind, strip]) => [faultName(kind), strip, kind === "machine_stall" ? "faint" : "led"]);
   rows.push(["without a command", data.uncommanded, "warn"]);
   const bottom = rows.length * rowHeight;
-  const draw = canvas("time-line", 1138, bottom + 24);
+  const draw = canvas("time-line", pictureWidth, bottom + 24);
   const xAt = (seconds) => left + (width * seconds) / (data.seconds || 1);
 
   const decade = 10 ** Math.floor(Math.log10(data.seconds / 10 || 1));
@@ -110,12 +111,12 @@ function drawTimeLine(chosen) {
     draw("path", "rule", { d: `M${left} ${base}h${width}` });
     draw("path", style, { d: `M${left} ${base}${outline.join("")}V${base}z` });
     draw("text", "name", { x: 0, y: base - 8 }, name);
-    draw("text", "faint end", { x: 1138, y: base - 8 }, most ? `up to ${number(most)}` : "never");
+    draw("text", "faint end", { x: pictureWidth, y: base - 8 }, most ? `up to ${number(most)}` : "never");
   });
   if (chosen) draw("path", "now", { d: `M${xAt(secondsOf(chosen))} 0V${bottom}` });
   $("time-line").onclick = (click) => {
     const { x, width: shown } = $("time-line").getBoundingClientRect();
-    const distance = (failover) => Math.abs(xAt(secondsOf(failover)) - ((click.clientX - x) * 1138) / shown);
+    const distance = (failover) => Math.abs(xAt(secondsOf(failover)) - ((click.clientX - x) * pictureWidth) / shown);
     choose(listed.reduce((best, each) => (distance(each) < distance(best) ? each : best), listed[0]));
   };
 }
@@ -216,7 +217,7 @@ function drawEpochs(draw, { obeyed, epochs = [] }) {
 }
 
 function drawLanes(failover) {
-  const draw = canvas("lanes", 1138, 300);
+  const draw = canvas("lanes", pictureWidth, 300);
   drawCycles(draw, failover);
   laneTops.forEach((_, seat) => drawLane(draw, failover, seat));
   drawCommands(draw, failover);

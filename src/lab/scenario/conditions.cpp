@@ -46,7 +46,8 @@ Conditions::Condition Conditions::sum(const Held& held) {
                    [](const auto&) {}};
     std::visit(add, *hold.verb);
   }
-  // A paused host cannot start a process, nor does a pause that has begun turn into a promised one.
+  // While any fault holds a node, it gets no better: a dead one is not started while its host is
+  // paused, and a paused one does not run on until its next command.
   if (total.life != Life::running) total.life = std::max(total.life, held.condition.life);
   return total;
 }
@@ -57,8 +58,9 @@ void Conditions::update(const Nodes& nodes) {
     Held& held = nodes_[node];
     Condition after = sum(held);
     update_surroundings(node, held.condition, after);
-    if (after.life != held.condition.life)
+    if (after.life != held.condition.life) {
       changes[{held.condition.life, after.life, after.fate}].push_back(node);
+    }
     if (after.life != Life::dead) after.fate = DiskFate::keep;
     held.condition = after;
   }

@@ -36,7 +36,7 @@ class Conditions {
 
   struct Hold {
     const Verb* verb = nullptr;
-    std::size_t nodes = 0;
+    std::size_t nodes = 0;  // how many share it
   };
 
   struct Held {

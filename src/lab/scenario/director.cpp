@@ -5,18 +5,21 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
+#include "lab/scenario/selection.hpp"
 #include "lab/scenario/verbs.hpp"
 
 namespace tidal::lab {
 namespace {
 
 Nodes within_reach(Nodes selected, Reach reach) {
-  if (reach == Reach::clocks)
+  if (reach == Reach::clocks) {
     std::erase_if(selected, [](NodeId node) { return node.is_gateway(); });
+  }
   if (reach != Reach::turbines) return selected;
   Nodes turbines;
-  for (const TurbineId turbine : turbines_of(selected))
+  for (const TurbineId turbine : turbines_of(selected)) {
     turbines.push_back(NodeId::turbine(turbine));
+  }
   return turbines;
 }
 
@@ -24,8 +27,9 @@ std::optional<LinkRule> rule_for(std::uint64_t id, const Verb& verb, const Nodes
                                  Selection& selection, const Schedule& schedule) {
   if (const auto* cut = std::get_if<verb::Cut>(&verb)) {
     Nodes others = cut->from.empty() ? all_nodes(schedule) : selection.resolve(cut->from);
-    if (cut->from.empty())
+    if (cut->from.empty()) {
       std::erase_if(others, [&](NodeId node) { return contains(target, node); });
+    }
     return LinkRule{id, target, std::move(others), cut->one_way, Impairment::cut()};
   }
   if (const auto* degrade = std::get_if<verb::Degrade>(&verb)) {
@@ -33,32 +37,6 @@ std::optional<LinkRule> rule_for(std::uint64_t id, const Verb& verb, const Nodes
     return LinkRule{id, target, std::move(others), degrade->one_way, degrade->impairment};
   }
   return std::nullopt;
-}
-
-// A bad link is a fault of its target. But a turbine that is cut from some of its replicas has lost
-// just those, and if it is only one, the unit owes it service all the same.
-Nodes at_fault(const LinkRule& rule) {
-  Nodes charged;
-  for (const NodeId node : rule.target) {
-    Nodes lost;
-    for (Seat seat = 0; node.is_turbine() && seat < replicas_per_unit; ++seat) {
-      if (contains(rule.others, {node.unit, seat})) lost.push_back({node.unit, seat});
-    }
-    if (!node.is_turbine() || lost.size() == replicas_per_unit) lost = {node};
-    charged.insert(charged.end(), lost.begin(), lost.end());
-  }
-  return charged;
-}
-
-// Whether nothing that this replica sends can reach its turbine, even by way of a peer.
-bool silences(const LinkRule& rule, NodeId node) {
-  if (!rule.impairment.is_cut() || !node.is_replica() || !contains(rule.target, node)) return false;
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-    const NodeId peer{node.unit, seat};
-    if (!contains(rule.others, peer) && !(peer.is_replica() && contains(rule.target, peer)))
-      return false;
-  }
-  return true;
 }
 
 // Over as soon as it is done, unless the event says how long it lasts.
@@ -102,8 +80,9 @@ void Director::run_due() {
 
 void Director::acknowledged(TurbineId turbine) {
   if (executor_.now() >= end_) return;
-  for (const Fire& due : std::exchange(awaiting_acknowledgement_, {}))
+  for (const Fire& due : std::exchange(awaiting_acknowledgement_, {})) {
     fire(due, executor_.now(), turbine);
+  }
 }
 
 void Director::finish() {
@@ -130,8 +109,9 @@ void Director::fire(const Fire& due, TrueTime at, TurbineId acknowledged) {
   const TrueTime began = executor_.now();
   for (Entry& fault : firing.faults) fault.at = began;
   apply(id, firing);
-  if (event.lasts || is_momentary(event.verb))
+  if (event.lasts || is_momentary(event.verb)) {
     cues_.emplace(began + event.lasts.value_or(0s), Undo{id});
+  }
   if (due.times_left > 1) cues_.emplace(at + event.every, Fire{due.event, due.times_left - 1});
 }
 
@@ -209,8 +189,9 @@ void Director::undo(FiringId id) {
 
 void Director::set_drained(const Nodes& replicas, bool drained) {
   std::set<HostId> hosts;
-  for (const NodeId node : replicas)
+  for (const NodeId node : replicas) {
     hosts.insert(schedule_.units[node.unit].replicas[node.seat].host);
+  }
   for (const HostId host : hosts) executor_.set_drained(host, drained);
 }
 

@@ -49,7 +49,7 @@ class Executor {
   virtual void set_hog(NodeId node, bool hogged) = 0;  // something else wants all of its core
   virtual void set_garbage(NodeId node, double per_s) = 0;
 
-  // Through a gateway, as an operator would. The last two do nothing to a turbine that is running.
+  // Through a gateway, as an operator would. A restart or a reform leaves a running turbine alone.
   virtual void request(const OperatorRequest& request) = 0;
   virtual void restart_turbine(TurbineId turbine) = 0;
   virtual void reform(TurbineId turbine) = 0;

@@ -36,6 +36,30 @@ Arrivals draw_arrivals(const Impairment& impairment, Random& random) {
   return arrivals;
 }
 
+Nodes at_fault(const LinkRule& rule) {
+  Nodes charged;
+  for (const NodeId node : rule.target) {
+    Nodes lost;
+    for (Seat seat = 0; node.is_turbine() && seat < replicas_per_unit; ++seat) {
+      if (contains(rule.others, {node.unit, seat})) lost.push_back({node.unit, seat});
+    }
+    if (!node.is_turbine() || lost.size() == replicas_per_unit) lost = {node};
+    charged.insert(charged.end(), lost.begin(), lost.end());
+  }
+  return charged;
+}
+
+bool silences(const LinkRule& rule, NodeId node) {
+  if (!rule.impairment.is_cut() || !node.is_replica() || !contains(rule.target, node)) return false;
+  for (Seat seat = 0; seat <= turbine_seat; ++seat) {
+    const NodeId peer{node.unit, seat};
+    if (!contains(rule.others, peer) && !(peer.is_replica() && contains(rule.target, peer))) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void LinkTable::add(LinkRule rule) { rules_.push_back(std::move(rule)); }
 
 void LinkTable::remove(std::uint64_t id) {

@@ -5,8 +5,9 @@
 #include <vector>
 
 #include "base/bounded.hpp"
+#include "base/random.hpp"
 #include "base/time.hpp"
-#include "lab/scenario/selector.hpp"
+#include "lab/scenario/nodes.hpp"
 
 namespace tidal::lab {
 
@@ -37,6 +38,13 @@ struct LinkRule {
   bool one_way = false;
   Impairment impairment;
 };
+
+// A bad link is a fault of its target. But a turbine that is cut from some of its replicas has lost
+// just those, and if it is only one, the unit owes it service all the same.
+Nodes at_fault(const LinkRule& rule);
+
+// Whether nothing that this replica sends can reach its turbine, even by way of a peer.
+bool silences(const LinkRule& rule, NodeId node);
 
 // A plain value, so that another thread can be given a copy.
 class LinkTable {

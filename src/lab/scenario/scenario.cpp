@@ -1,8 +1,8 @@
 #include "lab/scenario/scenario.hpp"
 
-#include "schedule/loopback.hpp"
-
 #include <algorithm>
+
+#include "schedule/loopback.hpp"
 
 namespace tidal::lab {
 
@@ -23,10 +23,9 @@ SeaState sea_of(const Scenario& scenario) {
   return sea;
 }
 
-ArrayConfig array_config(const Scenario& scenario, std::uint8_t network) {
+ArrayConfig array_config(const Scenario& scenario) {
   const ArraySize& size = scenario.array;
-  ArrayConfig config =
-      loopback_config(size.turbines, size.hosts, size.zones, size.gateways, network);
+  ArrayConfig config = loopback_config(size.turbines, size.hosts, size.zones, size.gateways);
   config.timing = scenario.timing;
   return config;
 }

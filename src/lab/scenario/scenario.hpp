@@ -37,7 +37,7 @@ struct Operators {
   double watch_hz = 0;
   double dispatch_hz = 0;  // array-wide power limits
   double variety = 0;  // the share of their setpoints that are something else: see Workload::vary
-  // They restart a stopped turbine unbidden, this often at most and this long after they see it.
+  // They restart each stopped turbine at most this many times, this long after they see the stop.
   std::uint32_t auto_restarts = 0;
   Duration auto_restart_after = 1s;
 };
@@ -131,7 +131,7 @@ Duration lead_in(const Scenario& scenario);
 // The scenario's sea, with eddies drawn from the scenario's seed.
 SeaState sea_of(const Scenario& scenario);
 
-// The scenario's array on one machine, ready for `plan`. See schedule/loopback.hpp for `network`.
-ArrayConfig array_config(const Scenario& scenario, std::uint8_t network = 1);
+// The scenario's array on one machine, ready for `plan`.
+ArrayConfig array_config(const Scenario& scenario);
 
 }  // namespace tidal::lab

@@ -102,8 +102,9 @@ std::optional<std::string_view> remedy_for(const Verb& verb, const Selector& sel
   if (reach == Reach::hosts && selector.kind != Kind::host && selector.kind != Kind::hosts_of) {
     return "name hosts, such as host:0 or hosts-of:0:2";
   }
-  if (reach == Reach::turbines && is_gateway)
+  if (reach == Reach::turbines && is_gateway) {
     return "name turbines, such as turbine:0 or turbine:all";
+  }
   return std::nullopt;
 }
 
@@ -125,8 +126,9 @@ ScenarioEvent read_event(TomlTable& table, const Scenario& scenario) {
   form::describe(reader, event);
   table.refuse_other_keys();
   check_target(table, event);
-  if (event.at > scenario.duration)
+  if (event.at > scenario.duration) {
     table.refuse("at_s", "is after the end: lower it, or raise duration_s");
+  }
   if (event.every > 0s && !table.has("times")) {
     table.refuse("times", "is missing: say how often an event with every_s fires");
   }
@@ -147,8 +149,9 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name) {
   Scenario scenario{.name = std::filesystem::path{file_name}.stem()};
   Reader reader{root, scenario.array};
   form::describe(reader, scenario);
-  for (TomlTable& event : root.tables("event"))
+  for (TomlTable& event : root.tables("event")) {
     scenario.events.push_back(read_event(event, scenario));
+  }
   TomlTable expect = root.table("expect");
   for (const std::string& figure : expect.keys()) {
     scenario.expectations.push_back({figure, expect.number(figure, 0, 1e15)});

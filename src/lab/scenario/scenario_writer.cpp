@@ -66,8 +66,9 @@ std::string to_toml(const Scenario& scenario) {
   form::describe(writer, copy);
   for (ScenarioEvent& event : copy.events) writer.section("[event]", event);
   if (!copy.expectations.empty()) writer.heading("expect");
-  for (const Expectation& expected : copy.expectations)
+  for (const Expectation& expected : copy.expectations) {
     writer.number(expected.figure, expected.at_most);
+  }
   return writer.toml();
 }
 

@@ -10,7 +10,6 @@ namespace tidal::lab {
 namespace {
 
 constexpr double share_of_speed_limits = 0.15;
-constexpr Duration restart_retry_period = 500ms;
 
 // Whole microseconds, so that the last bit of a logarithm cannot make two machines' runs differ.
 Duration from_s(double seconds) { return std::chrono::microseconds{std::llround(seconds * 1e6)}; }
@@ -26,39 +25,6 @@ OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, doubl
           .turbines = std::move(turbines),
           .change = {.power_limit_w = percent_of(rated_power_w, percent)},
           .curtailment = true};
-}
-
-gateway::Submission Shift::submission_for(const OperatorRequest& request) const {
-  gateway::Submission submission{request.turbines, request.change};
-  if (!request.conditional) return submission;
-  for (const TurbineId turbine : request.turbines) submission.seen.push_back(told_[turbine]);
-  return submission;
-}
-
-std::vector<Requested> Shift::conclude(const OperatorRequest& request,
-                                       const gateway::Submission& sent, TrueTime sent_at,
-                                       const gateway::Result& result) {
-  const std::vector<Cycle> own_starts = result.own_starts();
-  std::vector<Requested> records;
-  for (const gateway::TurbineResult& each : result.turbines) {
-    Requested record{.request = result.id,
-                     .change = request.change,
-                     .curtailment = request.curtailment,
-                     .outcome = each.outcome,
-                     .revision = each.revision,
-                     .start = each.start,
-                     .due = request.due,
-                     .sent = sent_at,
-                     .named_start = own_starts[records.size()],
-                     .before = each.before,
-                     .conflict = each.current.has_value()};
-    if (!sent.seen.empty()) record.seen = sent.seen[records.size()];
-    if (each.released_stop != Cycle{}) record.change.release_stop = each.released_stop;
-    records.push_back(record);
-    Revision& told = told_[each.turbine];
-    told = std::max(told, each.current ? each.current->version.revision : each.revision);
-  }
-  return records;
 }
 
 Workload::Workload(const Scenario& scenario, TrueTime start)
@@ -90,8 +56,9 @@ OperatorRequest Workload::take_setpoint() {
                                      random_.fraction() * weight_up_to_rank_.back());
   OperatorRequest request{.due = next_setpoint_,
                           .turbines = {by_rank_[rank - weight_up_to_rank_.begin()]}};
-  if (operators_.count > 0)
+  if (operators_.count > 0) {
     request.sender = static_cast<std::uint16_t>(random_.below(operators_.count));
+  }
   if (random_.chance(share_of_speed_limits)) {
     request.change.speed_limit_urad_s = percent_of(rated_speed_urad_s, random_.between(85, 100));
   } else {
@@ -130,19 +97,6 @@ OperatorRequest Workload::take_dispatch() {
 
 Duration Workload::draw_gap() {
   return from_s(-std::log(1 - random_.fraction()) / operators_.setpoints_per_s);
-}
-
-bool AutoRestart::is_due(TurbineId turbine, const Latch& latch, TrueTime now) {
-  if (!latch.is_set()) return false;
-  Stops& stops = stops_[turbine];
-  if (latch.since > stops.latest) {
-    stops = {.latest = latch.since,
-             .count = stops.count + 1,
-             .next_try = now + operators_.auto_restart_after};
-  }
-  if (stops.count > operators_.auto_restarts || now < stops.next_try) return false;
-  stops.next_try = now + restart_retry_period;
-  return true;
 }
 
 }  // namespace tidal::lab

@@ -2,11 +2,8 @@
 // been answered, so a slow system cannot hide by slowing its clients.
 #pragma once
 
-#include <map>
-#include <optional>
 #include <vector>
 
-#include "gateway/core/submission.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace tidal::lab {
@@ -19,21 +16,6 @@ struct OperatorRequest {
   bool curtailment = false;
   bool conditional = false;  // on the newest revisions that the operators have been told of
   bool keyed = false;        // by an idempotency key, and repeated; only in the simulator
-};
-
-// The operators' shared memory of what they were told, and their record of it.
-class Shift {
- public:
-  explicit Shift(TurbineId turbines) : told_(turbines) {}
-
-  [[nodiscard]] gateway::Submission submission_for(const OperatorRequest& request) const;
-
-  // One for each turbine of the result, in order.
-  std::vector<Requested> conclude(const OperatorRequest& request, const gateway::Submission& sent,
-                                  TrueTime sent_at, const gateway::Result& result);
-
- private:
-  std::vector<Revision> told_;
 };
 
 // A curtailment of these turbines to a share of their rated power.
@@ -61,26 +43,6 @@ class Workload {
   std::vector<double> weight_up_to_rank_;
   TrueTime next_setpoint_ = TrueTime::max();
   TrueTime next_dispatch_ = TrueTime::max();
-};
-
-// Decides when operators restart a stopped turbine unbidden.
-class AutoRestart {
- public:
-  explicit AutoRestart(const Operators& operators) : operators_(operators) {}
-
-  // Show it each turbine's latch whenever they look. While the same stop stays latched it says yes
-  // again from time to time, since a unit without a majority cannot take the request.
-  bool is_due(TurbineId turbine, const Latch& latch, TrueTime now);
-
- private:
-  struct Stops {
-    Cycle latest;
-    std::uint32_t count = 0;
-    TrueTime next_try;
-  };
-
-  Operators operators_;
-  std::map<TurbineId, Stops> stops_;
 };
 
 }  // namespace tidal::lab

@@ -5,6 +5,8 @@
 #include <deque>
 #include <map>
 
+#include "lab/scenario/auto_restart.hpp"
+#include "lab/scenario/shift.hpp"
 #include "lab/scenario/workload.hpp"
 #include "lab/sim/key_ledger.hpp"
 
