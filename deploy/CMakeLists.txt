@@ -2,5 +2,5 @@
 # beside itself.
 install(TARGETS tidal tidal-controller tidal-plant tidal-gateway DESTINATION libexec/tidal)
 install(PROGRAMS reload DESTINATION libexec/tidal)
-install(DIRECTORY ansible prometheus prometheus ${PROJECT_SOURCE_DIR}/scenarios DESTINATION share/tidal)
+install(DIRECTORY ansible prometheus ${PROJECT_SOURCE_DIR}/scenarios DESTINATION share/tidal)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/tidal)

@@ -84,14 +84,12 @@ tidal backup site.backup --dir site
 backed_up=$(limits)
 
 step "Cycles without a command, by the plant's records"
-ssh 192.0.2.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tidal export /var/lib/tidal >&2 &&
-  sudo cat /var/lib/tidal/commands.csv' | awk -F, '
+ssh 192.0.2.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tidal export /var/lib/tidal'
+ssh 192.0.2.5 sudo cat /var/lib/tidal/gaps.csv
+ssh 192.0.2.5 sudo cat /var/lib/tidal/commands.csv | awk -F, '
     $7 != 1 { next }
     $6 != "control" { ++stops; next }
-    $1 in last && $2 > last[$1] + 1 {
-      printf "turbine %d missed %d after cycle %d\n", $1, $2 - last[$1] - 1, last[$1]
-      missed += $2 - last[$1] - 1
-    }
+    $1 in last { missed += $2 - last[$1] - 1 }
     { ++commands; last[$1] = $2 }
     END { printf "%d commands, %d cycles missed, %d stops\n", commands, missed, stops; exit stops > 0 }'
 

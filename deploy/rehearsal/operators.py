@@ -45,5 +45,7 @@ signal.signal(signal.SIGTERM, lambda *_: ending.set())
 turbines = range(tidal("status")[1]["summary"]["turbines"])
 with concurrent.futures.ThreadPoolExecutor(len(turbines)) as pool:
     total = sum(pool.map(operate, turbines), collections.Counter())
-print(", ".join(f"{total[outcome]} {outcome}" for outcome in ("saved", "refused or unknown", "lost")))
+print(
+    ", ".join(f"{total[outcome]} {outcome}" for outcome in ("saved", "refused or unknown", "lost"))
+)
 sys.exit(total["lost"] > 0 or total["saved"] == 0)

@@ -21,6 +21,10 @@ void catch_termination() {
 
 bool termination_requested() { return requested; }
 
+void stop_catching_termination() {
+  for (const int number : {SIGINT, SIGTERM}) (void)std::signal(number, SIG_DFL);
+}
+
 void catch_reload() {
   (void)std::signal(SIGHUP, [](int) { reload_requested = true; });
 }

@@ -5,6 +5,7 @@ namespace tidal::os {
 
 void catch_termination();
 bool termination_requested();
+void stop_catching_termination();
 
 // Likewise for SIGHUP. Each is told once.
 void catch_reload();

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "apps/cli/operator_flags.hpp"
 #include "gateway/terminal/watch_pages.hpp"
 

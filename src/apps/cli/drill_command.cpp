@@ -1,10 +1,9 @@
 #include <fmt/core.h>
 
-#include <atomic>
-#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "apps/cli/progress_line.hpp"
 #include "apps/cli/verdict.hpp"
 #include "lab/check/check.hpp"
@@ -12,6 +11,7 @@
 #include "lab/drill/resize.hpp"
 #include "lab/scenario/expectations.hpp"
 #include "lab/scenario/scenario_file.hpp"
+#include "os/termination.hpp"
 
 namespace tidal {
 namespace {
@@ -28,12 +28,6 @@ struct DrillFlags {
     (void)std::fflush(stdout);
   }
 };
-
-std::atomic<bool> interrupted = false;  // NOLINT(*non-const-global*): set by a signal handler
-
-void handle_interruptions(void (*handler)(int)) {
-  for (const int number : {SIGINT, SIGTERM}) (void)std::signal(number, handler);
-}
 
 lab::Scenario scenario_of(const DrillFlags& flags) {
   lab::Scenario scenario = lab::load_scenario(flags.scenario);
@@ -52,13 +46,13 @@ void drill(const DrillFlags& flags) {
                          scenario.array.turbines, scenario.array.hosts, in_s(scenario.duration)));
   const auto carry_on = [&](Duration played) {
     progress(in_s(played), in_s(scenario.duration));
-    return !interrupted;
+    return !os::termination_requested();
   };
-  handle_interruptions([](int) { interrupted = true; });
+  os::catch_termination();
   run_drill(
       scenario,
       {.out = flags.out, .tell = std::bind_front(&DrillFlags::tell, flags), .carry_on = carry_on});
-  handle_interruptions(SIG_DFL);
+  os::stop_catching_termination();
 
   const lab::Report report = lab::check_folder(flags.out, progress);
   give_verdict(flags.out, report, missed_expectations(scenario, report_json(report)), flags.json);
@@ -72,11 +66,11 @@ void add_drill_command(CLI::App& app) {
   command->add_option("scenario", flags->scenario, "The scenario's TOML file")->required();
   command->add_option("--out", flags->out, "The folder for records and reports")->required();
   command->add_option("--turbines", flags->resize.turbines, "Instead of the scenario's own")
-      ->check(CLI::Range(std::size_t{1}, limits::turbines));
+      ->check(count_of_turbines());
   command->add_option("--hosts", flags->resize.hosts, "Instead of the scenario's own")
-      ->check(CLI::Range(std::size_t{replicas_per_unit}, limits::hosts));
+      ->check(count_of_hosts());
   command->add_option("--duration", flags->resize.duration_s, "In seconds, likewise")
-      ->check(CLI::Range(0.1, 86'400.0));
+      ->check(number_within(0.1, 86'400));
   add_verdict_flags(
       *command, flags->json,
       "tidal drill scenarios/leaders-killed.toml --out /tmp/drill --turbines 24 --hosts 6");

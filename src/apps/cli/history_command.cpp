@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "apps/cli/operator_flags.hpp"
 #include "gateway/terminal/watch_pages.hpp"
 

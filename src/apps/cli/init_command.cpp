@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "apps/site/init.hpp"
-#include "base/limits.hpp"
 
 namespace tidal {
 namespace {
@@ -17,7 +17,7 @@ struct InitFlags {
 
 void add_sketch_flags(CLI::App& command, SiteSketch& sketch) {
   auto* turbines = command.add_option("--turbines", sketch.turbines, "For a new site: how many")
-                       ->check(CLI::Range(std::size_t{1}, limits::turbines));
+                       ->check(count_of_turbines());
   const auto add_machines = [&](const char* flag, std::vector<std::string>& to, const char* help) {
     return command.add_option(flag, to, help)->type_name("ADDRESS")->needs(turbines);
   };

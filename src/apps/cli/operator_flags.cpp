@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "gateway/terminal/login.hpp"
 
 namespace tidal {
@@ -91,17 +92,6 @@ void OrderFlags::add_terms_to(CLI::App& command) {
 void OrderFlags::order(const Change& change) const {
   const auto seen = seen_ ? std::optional{Revision{*seen_}} : std::nullopt;
   fail_unless(gateway_.open().order(turbines_, change, seen));
-}
-
-CLI::Validator number_within(double low, double high) {
-  const std::string range = fmt::format("from {} to {}", low, high);
-  return {[=](const std::string& text) {
-            char* end = nullptr;
-            const double value = std::strtod(text.c_str(), &end);
-            const bool is_number = !text.empty() && *end == '\0';
-            return is_number && value >= low && value <= high ? "" : "give a number " + range;
-          },
-          range};
 }
 
 }  // namespace tidal

@@ -47,13 +47,4 @@ class OrderFlags {
   std::optional<std::uint64_t> seen_;
 };
 
-// An option that names a turbine or a host by its number.
-CLI::Option* add_index_option(CLI::App& command, const std::string& flag, auto& index,
-                              const std::string& help) {
-  return command.add_option(flag, index, help)->type_name("N")->check(CLI::Number.description(""));
-}
-
-// Unlike CLI::Range, it refuses NaN.
-CLI::Validator number_within(double low, double high);
-
 }  // namespace tidal

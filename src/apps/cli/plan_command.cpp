@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "base/errors.hpp"
 #include "schedule/config/config.hpp"
 #include "schedule/config/describe.hpp"
@@ -33,10 +34,10 @@ void add_plan_command(CLI::App& app) {
   auto* command = app.add_subcommand("plan", "Compute, verify and print a schedule");
   auto* config = command->add_option("--config", flags->config, "The array's TOML file");
   auto* turbines = command->add_option("--turbines", flags->turbines, "Or: this many turbines")
-                       ->check(CLI::Range(std::size_t{1}, limits::turbines))
+                       ->check(count_of_turbines())
                        ->excludes(config);
   auto* hosts = command->add_option("--hosts", flags->hosts, "on this many hosts")
-                    ->check(CLI::Range(std::size_t{replicas_per_unit}, limits::hosts))
+                    ->check(count_of_hosts())
                     ->needs(turbines);
   turbines->needs(hosts);
   command->add_option("--zones", flags->zones, "in this many zones")->needs(hosts);

@@ -1,10 +1,10 @@
 #include <cmath>
 
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "apps/cli/operator_flags.hpp"
 
 namespace tidal {
-
 namespace {
 
 struct SetFlags {

@@ -1,4 +1,5 @@
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "apps/cli/operator_flags.hpp"
 #include "gateway/terminal/pages.hpp"
 #include "gateway/terminal/watch_pages.hpp"

@@ -6,6 +6,29 @@
 #include "lab/sim/sweep.hpp"
 
 namespace tidal {
+namespace {
+
+void sweep_both_faults(std::uint64_t seed, bool json) {
+  nlohmann::json costs;
+  std::string text;
+  bool passed = true;
+  const auto sweep = [&](const char* key, const char* title, const lab::Verb& fault) {
+    const auto strikes = lab::sim::sweep_leader_fault(fault, seed);
+    text += fmt::format("{}: {}", title, summarize(strikes));
+    for (const lab::sim::Strike& strike : strikes) {
+      costs[key].push_back({{"phase_us", strike.phase / 1us},
+                            {"missed", strike.missed},
+                            {"passed", strike.kept_promises}});
+      passed = passed && strike.kept_promises;
+    }
+  };
+  sweep("kill", "Killed", lab::verb::Kill{});
+  sweep("pause", "Paused", lab::verb::Pause{});
+  fmt::print("{}", json ? costs.dump() + '\n' : text);
+  fail_unless(passed);
+}
+
+}  // namespace
 
 void add_sweep_command(CLI::App& app) {
   auto seed = std::make_shared<std::uint64_t>(1);
@@ -17,25 +40,7 @@ void add_sweep_command(CLI::App& app) {
   const CLI::Option* json =
       command->add_flag("--json")->description("Print every fault's cost as JSON");
   command->footer("Example: tidal sweep --seed 7");
-  command->callback([=] {
-    nlohmann::json costs;
-    std::string text;
-    bool passed = true;
-    const auto sweep = [&](const char* key, const char* title, const lab::Verb& fault) {
-      const auto strikes = lab::sim::sweep_leader_fault(fault, *seed);
-      text += fmt::format("{}: {}", title, summarize(strikes));
-      for (const lab::sim::Strike& strike : strikes) {
-        costs[key].push_back({{"phase_us", strike.phase / 1us},
-                              {"missed", strike.missed},
-                              {"passed", strike.kept_promises}});
-        passed = passed && strike.kept_promises;
-      }
-    };
-    sweep("kill", "Killed", lab::verb::Kill{});
-    sweep("pause", "Paused", lab::verb::Pause{});
-    fmt::print("{}", json->as<bool>() ? costs.dump() + '\n' : text);
-    fail_unless(passed);
-  });
+  command->callback([=] { sweep_both_faults(*seed, json->as<bool>()); });
 }
 
 }  // namespace tidal

@@ -4,12 +4,12 @@
 #include <CLI/CLI.hpp>
 #include <iostream>
 
+#include "apps/cli/numbers.hpp"
 #include "lab/sim/trace.hpp"
 
 namespace tidal {
 
-// Returns --trace.
-inline CLI::Option* add_trace_flags(CLI::App& command, lab::sim::Trace& trace) {
+inline void add_trace_flags(CLI::App& command, lab::sim::Trace& trace) {
   const auto choose_unit = [&trace](TurbineId unit) {
     trace.out = &std::cout;
     trace.unit = unit;
@@ -19,12 +19,11 @@ inline CLI::Option* add_trace_flags(CLI::App& command, lab::sim::Trace& trace) {
   const auto add_time = [&](const char* name, TrueTime& time, const char* help) {
     const auto set = [&time](double s) { time = TrueTime{duration_cast<Duration>(s * 1s)}; };
     command.add_option_function<double>(name, set, help)
-        ->check(CLI::Range(0.0, 1e9))
+        ->check(number_within(0, 1e9))
         ->needs(chosen);
   };
   add_time("--from", trace.from, "from this many virtual seconds after the processes start");
   add_time("--until", trace.until, "and until this many");
-  return chosen;
 }
 
 }  // namespace tidal

@@ -1,5 +1,5 @@
 #include "apps/cli/commands.hpp"
-#include "apps/cli/operator_flags.hpp"
+#include "apps/cli/numbers.hpp"
 #include "apps/service/service.hpp"
 #include "schedule/config/config.hpp"
 
@@ -14,10 +14,10 @@ void add_up_command(CLI::App& app) {
       ->default_val("run");
   auto* config = command->add_option("--config", options->config, "The array's TOML file");
   command->add_option("--turbines", options->turbines, "Or: this many; by default, what fits here")
-      ->check(CLI::Range(std::size_t{1}, limits::turbines))
+      ->check(count_of_turbines())
       ->excludes(config);
   command->add_option("--hosts", options->hosts, "on this many hosts")
-      ->check(CLI::Range(std::size_t{replicas_per_unit}, limits::hosts))
+      ->check(count_of_hosts())
       ->excludes(config);
   command
       ->add_option("--records-cap-mib", options->records_cap_mib,

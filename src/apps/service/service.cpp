@@ -45,6 +45,14 @@ ArrayConfig fitted_config(const UpOptions& options) {
   return loopback_config(turbines, options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6)));
 }
 
+SiteConfig with_options(SiteConfig site, const UpOptions& options) {
+  if (options.records_cap_mib) site.files.records_cap_mib = *options.records_cap_mib;
+  for (GatewayConfig& gateway : site.array.gateways) {
+    gateway.modbus.writes_as = options.modbus_writes_as.value_or(gateway.modbus.writes_as);
+  }
+  return site;
+}
+
 // A run is judged by itself, so the last one's records make way. Saved setpoints stay.
 void clear_last_run(const fs::path& folder) {
   std::error_code absent;
@@ -54,6 +62,19 @@ void clear_last_run(const fs::path& folder) {
   if (!fs::exists(records_folder(folder), absent)) return;
   fs::remove_all(folder / "previous-records", absent);
   fs::rename(records_folder(folder), folder / "previous-records", absent);
+}
+
+os::Launch launch_in(const fs::path& folder, const SiteConfig& site) {
+  const SiteFiles names;
+  os::Launch launch = service_launch(site, os::Share::whole(site.array));
+  launch.crystal_of = made_up_crystals(site.array.timing);
+  launch.keyring = os::SiteKeys::read_or_draw(folder / os::site_key_file_name)
+                       .keyring_for(launch.share, launch.schedule);
+  launch.token = os::read_or_create_secret(folder / names.gateway_token);
+  launch.data = folder / names.data;
+  launch.certificate = folder / names.certificate;
+  launch.run = folder;
+  return launch;
 }
 
 bool every_gateway_sees_service(const gateway::Access& access) {
@@ -72,7 +93,8 @@ fs::path certify_gateways(const ArrayConfig& config, const fs::path& folder) {
   return fs::absolute(folder / gateway::authority_file_name);
 }
 
-// False if it is too early. A gateway's disk that fails costs the login, and no more.
+// Writes access.json. While `waits_for_login`, it returns false instead if no gateway can make the
+// console's login yet. The caller gives that up in time, so that a failing disk hides no array.
 bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs::path& folder,
               bool waits_for_login) {
   const std::optional<DemoLogin> login = provide_login(access, folder);
@@ -112,26 +134,17 @@ void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Acc
 void run_array(const UpOptions& options) {
   os::catch_termination();
   std::optional<os::LoopbackLease> lease;
-  SiteConfig site = options.config ? read_config(*options.config)
-                                   : SiteConfig{lease.emplace(fitted_config(options)).config()};
-  if (options.records_cap_mib) site.files.records_cap_mib = *options.records_cap_mib;
-  for (GatewayConfig& gateway : site.array.gateways) {
-    gateway.modbus.writes_as = options.modbus_writes_as.value_or(gateway.modbus.writes_as);
-  }
+  const SiteConfig site =
+      with_options(options.config ? read_config(*options.config)
+                                  : SiteConfig{lease.emplace(fitted_config(options)).config()},
+                   options);
   const ArrayConfig& config = site.array;
   if (config.gateways.empty()) throw InputError("the config has no gateway; add a [[gateway]]");
 
   const fs::path& folder = options.folder;
   const os::Descriptor lock = os::lock_folder(folder);
   clear_last_run(folder);
-  const SiteFiles names;
-  os::Launch launch = service_launch(site, os::Share::whole(config));
-  launch.crystal_of = made_up_crystals(config.timing);
-  launch.keyring = os::SiteKeys::read_or_draw(folder / os::site_key_file_name)
-                       .keyring_for(launch.share, launch.schedule);
-  launch.token = os::read_or_create_secret(folder / names.gateway_token);
-  launch.data = folder / names.data;
-  launch.run = folder;
+  os::Launch launch = launch_in(folder, site);
   const os::DemoBlock demo;
   launch.demo = &demo;
 
@@ -139,7 +152,6 @@ void run_array(const UpOptions& options) {
   write_run_info(folder, info);
   const gateway::Access access{os::gateway_urls(config), launch.token,
                                certify_gateways(config, folder)};
-  launch.certificate = folder / names.certificate;
   os::Supervisor supervisor{launch};
   const os::Saboteur saboteur{demo, launch.schedule, supervisor};
   say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", config.turbines,

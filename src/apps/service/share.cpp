@@ -51,7 +51,7 @@ class RunningShare {
       : config_file_(options.config),
         site_(read_config(config_file_)),
         launch_(launch_for(options, site_)) {
-    stand_by_keyring();
+    publish_keyring();
     try {
       write_run_info(launch_.run, describe_run("tidal host", RunKind::site, launch_.schedule));
     } catch (const InputError& error) {
@@ -59,7 +59,8 @@ class RunningShare {
     }
   }
 
-  // The processes do not wait for the roll call, as they can do no harm where they do not belong.
+  // The processes start before the roll call has been answered. With the wrong keys or schedule,
+  // their peers drop all that they send, so they can do no harm.
   bool run() {
     for (bool announced = false; !os::termination_requested();) {
       if (belongs_) {
@@ -101,7 +102,7 @@ class RunningShare {
       require_peers_to_understand(keyring);
       supervisor_.rekey(keyring);
       launch_.keyring = std::move(keyring);
-      stand_by_keyring();
+      publish_keyring();
       say("The new keyring is in force.");
     } catch (const InputError& error) {
       say(fmt::format("Keeping the old keyring: {}", error.what()));
@@ -118,8 +119,9 @@ class RunningShare {
     throw InputError(behind + " would not understand the new one; finish the last step there");
   }
 
-  // A signal has no answer, so deploy/reload looks at the copy to learn whether it was obeyed.
-  void stand_by_keyring() {
+  // Answers roll calls with it, and leaves a copy. A signal has no reply, so deploy/reload looks at
+  // that copy to learn whether the new keyring was taken.
+  void publish_keyring() {
     responder_.emplace(launch_.schedule, launch_.share, launch_.keyring);
     if (const char* folder = ::secure_getenv("RUNTIME_DIRECTORY")) {
       os::write_keyring(std::filesystem::path{folder} / "keyring", launch_.keyring);

@@ -27,7 +27,7 @@ std::vector<std::string> paragraphs_of(std::string_view text) {
   return paragraphs;
 }
 
-// If the paragraph has the key. A comment after the value stays where it is.
+// Does nothing unless the paragraph has the key. A comment after the value keeps its column.
 void set(std::string& paragraph, std::string_view key, const std::string& value) {
   const std::string lead = fmt::format("\n{} = ", key);
   const std::size_t line = paragraph.find(lead);

@@ -1,4 +1,4 @@
-// A new site's config: deploy/array.toml, with its comments, and the site's machines for its own.
+// A new site's config: deploy/array.toml, comments and all, with the site's machines filled in.
 #pragma once
 
 #include <string>
@@ -16,7 +16,7 @@ struct SiteSketch {
   std::string data = "/var/lib/tidal";
 };
 
-// Throws InputError for an address that is none.
+// Throws InputError for a malformed address.
 std::string commented_config(const SiteSketch& sketch);
 
 }  // namespace tidal

@@ -71,6 +71,29 @@ Finding judge_peers(const std::vector<os::Hearing>& hearings) {
                              silent));
 }
 
+// What matters only on a machine with controllers or turbines.
+void judge_timekeeping(const Vitals& vitals, const Timing& timing, Diagnosis& diagnosis) {
+  const Spread delay = one_way_delay(vitals.hearings);
+  const Duration slack = timing.slot - timing.network_delay;
+  const bool is_punctual = vitals.lateness.p99 <= slack;
+  const bool is_near = delay.p99 <= timing.network_delay;
+  const auto add = [&](Finding next) { diagnosis.findings.push_back(std::move(next)); };
+  add(finding("rights", vitals.real_time ? "real-time priority" : "ordinary priority only",
+              vitals.real_time, std::string{os::how_to_get_real_time}));
+  add(finding(
+      "wake-up", against(vitals.lateness, slack), is_punctual,
+      fmt::format("take other work off the machine and turn deep CPU sleep off, {}", see_timing)));
+  add(finding("network", delay.worst > 0ns ? against(delay, timing.network_delay) : "not measured",
+              is_near, fmt::format("give the array a faster or quieter network, {}", see_timing)));
+  add(finding("clock", fmt::format("steered by {:.0f} ppm", vitals.slew_ppm),
+              std::abs(vitals.slew_ppm) <= timing.drift_ppm,
+              fmt::format("make the time daemon steer more gently (chrony: maxslewrate {:.0f})",
+                          timing.drift_ppm / 2)));
+  if (!is_punctual || !is_near) {
+    diagnosis.timing = timing_for(timing, delay.p99, vitals.lateness.p99);
+  }
+}
+
 bool is_sound(const Timing& timing) {
   try {
     verify(timing);
@@ -106,33 +129,13 @@ Timing timing_for(Timing timing, Duration network_delay, Duration lateness) {
 
 Diagnosis diagnose(const Vitals& vitals, const Schedule& schedule, const os::Share& share) {
   const Timing& timing = schedule.config.timing;
-  const Spread delay = one_way_delay(vitals.hearings);
-  const Duration slack = timing.slot - timing.network_delay;
   const Duration save = timing.cycle * limits::start_lead_cycles;
-  const bool is_punctual = vitals.lateness.p99 <= slack;
-  const bool is_near = delay.p99 <= timing.network_delay;
 
   Diagnosis diagnosis{{{"files", "the config is sound, and the keyring has every link"},
                        judge_ports(vitals, schedule, share),
                        judge_peers(vitals.hearings)}};
   const auto add = [&](Finding next) { diagnosis.findings.push_back(std::move(next)); };
-  if (share.keeps_a_timetable()) {
-    add(finding("rights", vitals.real_time ? "real-time priority" : "ordinary priority only",
-                vitals.real_time, std::string{os::how_to_get_real_time}));
-    add(finding("wake-up", against(vitals.lateness, slack), is_punctual,
-                fmt::format("take other work off the machine and turn deep CPU sleep off, {}",
-                            see_timing)));
-    add(finding("network",
-                delay.worst > 0ns ? against(delay, timing.network_delay) : "not measured", is_near,
-                fmt::format("give the array a faster or quieter network, {}", see_timing)));
-    add(finding("clock", fmt::format("steered by {:.0f} ppm", vitals.slew_ppm),
-                std::abs(vitals.slew_ppm) <= timing.drift_ppm,
-                fmt::format("make the time daemon steer more gently (chrony: maxslewrate {:.0f})",
-                            timing.drift_ppm / 2)));
-    if (!is_punctual || !is_near) {
-      diagnosis.timing = timing_for(timing, delay.p99, vitals.lateness.p99);
-    }
-  }
+  if (share.keeps_a_timetable()) judge_timekeeping(vitals, timing, diagnosis);
   if (const auto left = vitals.certificate_left) {
     add(finding("tls", fmt::format("the certificate lasts {} more days", left->count()),
                 *left >= time_to_renew,

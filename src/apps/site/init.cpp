@@ -61,7 +61,8 @@ void equip_gateways(const fs::path& site, const ArrayConfig& config) {
   os::write_private_file(site / "access.json", access.dump(2) + '\n');
 }
 
-// A fresh key beside folders cut from another would lock every new machine out of the array.
+// Once machines have keyrings, a lost site key must not be replaced: new machines would get keys
+// that the others do not know.
 os::SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
   const bool has_machines = std::ranges::any_of(
       os::machine_addresses(config),
@@ -70,11 +71,11 @@ os::SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
   return has_machines ? os::SiteKeys::read(file) : os::SiteKeys::read_or_draw(file);
 }
 
-bool gives_another(const fs::path& config, const Schedule& schedule) {
+bool plans_otherwise(const fs::path& config, const Schedule& schedule) {
   try {
     return plan(read_config(config).array).fingerprint != schedule.fingerprint;
   } catch (const InputError&) {
-    return false;  // one that is missing or damaged gives none
+    return false;  // it is missing or damaged, and so plans nothing
   }
 }
 
@@ -83,10 +84,10 @@ bool gives_another(const fs::path& config, const Schedule& schedule) {
 WrittenSite init_site(const fs::path& site, const std::optional<SiteSketch>& sketch) {
   const fs::path file = site / config_name;
   if (std::error_code absent; fs::exists(file, absent) == sketch.has_value()) {
-    throw InputError(file.string() +
-                     (sketch
-                          ? " exists; edit it, and run `tidal init` with only the folder"
-                          : " does not exist; to begin a site, give --turbines and its machines"));
+    const char* trouble = sketch
+                              ? "exists; edit it, and run `tidal init` with only the folder"
+                              : "does not exist; to begin a site, give --turbines and its machines";
+    throw InputError(fmt::format("{} {}", file.string(), trouble));
   }
   const std::string text = sketch ? commented_config(*sketch) : read_text_file(file);
   const Schedule schedule = plan(parse_config(text, file).array);
@@ -100,7 +101,7 @@ WrittenSite init_site(const fs::path& site, const std::optional<SiteSketch>& ske
   WrittenSite written{os::machine_addresses(schedule.config)};
   for (const std::string& address : written.machines) {
     const fs::path copy = os::machine_folder(site, address) / config_name;
-    written.schedule_changed = written.schedule_changed || gives_another(copy, schedule);
+    written.schedule_changed = written.schedule_changed || plans_otherwise(copy, schedule);
     os::write_private_file(copy, text);
   }
   equip_gateways(site, schedule.config);

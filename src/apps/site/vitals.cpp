@@ -34,7 +34,7 @@ Samples lateness_on(os::Core core, TrueTime end) {
   return samples;
 }
 
-// As a setpoint is saved: one block, written over and synced. The file never has a name for long.
+// As a setpoint is saved: one block, written over and synced. The file is unlinked at once.
 Samples sync_times(const fs::path& data, TrueTime end) {
   const auto fail = [&] {
     os::fail_to("write in " + data.string(), "free some space, or let this user write there");

@@ -1,0 +1,27 @@
+#include "apps/cli/numbers.hpp"
+
+#include <fmt/core.h>
+
+#include <cstdlib>
+
+#include "base/ids.hpp"
+#include "base/limits.hpp"
+
+namespace tidal {
+
+CLI::Validator number_within(double low, double high) {
+  const std::string range = fmt::format("from {} to {}", low, high);
+  return {[=](const std::string& text) {
+            char* end = nullptr;
+            const double value = std::strtod(text.c_str(), &end);
+            const bool is_number = !text.empty() && *end == '\0';
+            return is_number && value >= low && value <= high ? "" : "give a number " + range;
+          },
+          range};
+}
+
+CLI::Range count_of_turbines() { return {std::size_t{1}, limits::turbines}; }
+
+CLI::Range count_of_hosts() { return {std::size_t{replicas_per_unit}, limits::hosts}; }
+
+}  // namespace tidal
