@@ -52,6 +52,8 @@ failed at the replacement, where the script had forgotten to excuse the spare ma
 The misses are not explained. The machine was also compiling and drilling, and no witness ran. Most hit several
 turbines in one cycle, as a stall would. But in the second run 35 came about 3 s apart, always a multiple of ten cycles, from
 before the load began; in the third, 7 came as the key rotation ended. So this shows the procedures, not their timing.
+The rehearsal's last step empties every disk, so those records are gone. It now prints the plant's `gaps.csv` first, which says
+whether the plant itself was late.
 
 **Not shown.** Our machine cannot raise the limit on real-time priority for a process, so `LimitRTPRIO` and
 `LimitMEMLOCK` were checked only by `systemd-analyze verify`. The units refused to start, as they should; the

@@ -40,7 +40,10 @@ change of frames that must roll will need a release that speaks both.
   expected no miss. The turbine stopped, and did so without the drain too: with so few clocks to read, one grew
   unsure. The test now keeps samples from the other replica for 100 ms, and still demands no miss.
 - The rehearsal first replaced a host after a SIGKILL, and the checker found P1, P2 and P7 broken, from the cycle of the
-  kill. The dead leaders' last notes had gone with their supervisor. For a while it was stopped by SIGTERM instead, which hands nothing over either. It uses SIGKILL again now.
+  kill. The dead leaders' last notes had gone with their supervisor. For a while we stopped it by SIGTERM instead, which was an easier test. Now it is killed
+  again, judged as a site that loses records, and the script itself checks who admitted the new replicas, and their disks.
+- We gave the rehearsal's operators idempotency keys, believing that the console used them. At 400 turbines, 46 and 54
+  setpoints then ended `key_unchecked`. The console sends an id and an expiry, which need no word between gateways.
 - At 400 turbines on the development VM, leaders never all came home, with some 60 takeovers a second. We blamed
   forty supervisors for crowding the same cores, and spread them; nothing changed. A drill on that VM had as
   many, and its witness saw 353 stalls in 16 s.

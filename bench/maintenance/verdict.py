@@ -13,6 +13,7 @@ from machines import cores_for
 
 CYCLES_LOST_BY_A_KILL = 100  # of records, at most
 CYCLES_COMPARED = 100  # after an admission
+CYCLES_AROUND_A_GAP = 10  # whose events are shown with it
 
 
 class Work(typing.NamedTuple):
@@ -111,7 +112,12 @@ class Verdict:
 
     def gaps(self, first, end, work, stalls):
         """Each run of missed cycles, with all that might explain it."""
-        for gap in rows_of(self.run / "gaps.csv"):
+        gaps = list(rows_of(self.run / "gaps.csv"))
+        begun = collections.defaultdict(set)
+        for gap in gaps:
+            begun[gap["turbine"]].add(gap["from_cycle"])
+        hashes = self.hashes_of(begun)
+        for gap in gaps:
             turbine = gap["turbine"]
             cycles = range(max(gap["from_cycle"], first), min(gap["to_cycle"] + 1, end))
             if not cycles:
@@ -127,6 +133,10 @@ class Verdict:
                 "on_its_hosts": any(each.host in hosts for each in in_hand),
                 "plant_late": bool(gap["plant_late"]),
                 "stalls_ms": stalls_during(gap, hosts, stalls),
+                "decided_on": [
+                    hosts[n] for n, own in enumerate(hashes[turbine]) if cycles[0] in own
+                ],
+                "events": events_around(cycles[0], self.events[turbine], hosts),
             }
 
     def admissions(self, replacement, setpoints):
@@ -136,7 +146,7 @@ class Verdict:
             for turbine, hosts in enumerate(self.units)
             if replacement.host in hosts
         }
-        hashes = self.hashes_since(replacement.killed, seats)
+        hashes = self.hashes_of(dict.fromkeys(seats, range(replacement.killed, sys.maxsize)))
         counts = {"units": len(seats), "admitted_by_both": 0, "setpoints_on_disk": 0}
         for turbine, seat in seats.items():
             if life := new_life(self.events[turbine], seat, replacement.killed):
@@ -145,16 +155,25 @@ class Verdict:
                 counts["setpoints_on_disk"] += setpoints.are_in(store, turbine, life[1])
         return counts
 
-    def hashes_since(self, first, turbines):
+    def hashes_of(self, cycles_by_turbine):
         """By turbine, seat and cycle. The table has millions of rows, so few are parsed in full."""
-        hashes = {turbine: ({}, {}, {}) for turbine in turbines}
-        wanted = tuple(f"{turbine}," for turbine in turbines)
+        hashes = {turbine: ({}, {}, {}) for turbine in cycles_by_turbine}
+        wanted = set(map(str, cycles_by_turbine))
         with (self.run / "hashes.csv").open() as table:
-            rows = csv.reader(line for line in table if line.startswith(wanted))
+            rows = csv.reader(line for line in table if line.partition(",")[0] in wanted)
             for turbine, cycle, seat, value, _ in rows:
-                if int(cycle) >= first:
+                if int(cycle) in cycles_by_turbine[int(turbine)]:
                     hashes[int(turbine)][int(seat)][int(cycle)] = value
         return hashes
+
+
+def events_around(cycle, events, hosts):
+    """Like "-2:host 7:unsure", for two cycles earlier."""
+    return [
+        f"{event['cycle'] - cycle:+}:host {hosts[event['replica']]}:{event['event']}"
+        for event in sorted(events, key=lambda event: event["cycle"])
+        if abs(event["cycle"] - cycle) <= CYCLES_AROUND_A_GAP and event["replica"] < len(hosts)
+    ]
 
 
 def stalls_during(gap, hosts, stalls):
