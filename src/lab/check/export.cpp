@@ -73,7 +73,7 @@ class Exporter {
   }
 
   void finish() {
-    for (TurbineId turbine = 0; turbine < commanded_.size(); ++turbine) add_gaps(turbine);
+    for (std::size_t turbine = 0; turbine < commanded_.size(); ++turbine) add_gaps(turbine);
     for (Table* table : {&commands_, &hashes_, &setpoints_, &events_, &faults_, &plant_faults_,
                          &gaps_, &clocks_}) {
       table->finish();
@@ -129,7 +129,7 @@ class Exporter {
 
   void add_row(NodeId /*node*/, TrueTime /*at*/, const auto& /*in_no_table*/) {}
 
-  void add_gaps(TurbineId turbine) {
+  void add_gaps(std::size_t turbine) {
     const Timeline& timeline = timelines_[turbine];
     for (const CycleRun& gap : timeline.lived(sampled_[turbine]) - commanded_[turbine].finish()) {
       const Sampled* sample = timeline.sample_of(first_of(gap));
