@@ -20,8 +20,14 @@ intervals give the error bound of P5.
 
 The latest clock wins, and spreads from peer to peer. A median would tolerate a wild clock, but array
 time is arbitrary, and "latest" has the property that matters: it is at or after every turbine's saved
-cycle, so cycles never go back. A replica ends the search once it has heard all its peers and nothing
-has moved for 30 cycles; the rest then copy it.
+cycle, so cycles never go back. A replica ends the search once it has heard all its peers for 30
+cycles, and nothing has moved; the rest then copy it.
+
+At first those 30 cycles could pass before the last peer was heard. Some drills then showed 2.8 ms of skew, which we
+took for an effect of the leaders that they killed. Five more drills, and 168 simulated starts, did not show it. When one
+did, the probes put a single unit 2.9 ms ahead from its first cycle. It had the latest clock, but was cut off for 0.4 s
+by processes that had yet to start, and the array settled on the second latest. Its own replica had been calm all
+along, so it ended the search as its last peer appeared. Slewing back took five seconds.
 
 Turbines save a ceiling an hour ahead. A ceiling of a few seconds was the first idea, so that a
 restarted plant could wait it out. But then a disk that stalls for those seconds stops 400 turbines.

@@ -154,7 +154,9 @@ void ArrayClock::follow_latest(LocalTime now) {
   step(now, ahead);
   const bool settled = ahead <= timing_.clock_bound && turbine_offset(ClockState::cold, now);
   settled_cycles_ = settled ? settled_cycles_ + 1 : 0;
-  cold_ = settled_cycles_ < (hears_everyone ? settling_cycles : cold_patience_cycles);
+  // Calm means little while a peer is missing, for it may be the only way to the rest of the array.
+  attended_cycles_ = settled && hears_everyone ? attended_cycles_ + 1 : 0;
+  cold_ = attended_cycles_ < settling_cycles && settled_cycles_ < cold_patience_cycles;
 }
 
 // Two sure clocks that agree are the unit's time, unless this one is close to either: then the

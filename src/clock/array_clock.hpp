@@ -81,6 +81,7 @@ class ArrayClock {
   // Counts of corrections in a row.
   int cold_cycles_ = 0;
   int settled_cycles_ = 0;
+  int attended_cycles_ = 0;  // settled, and with every peer heard
   int unsure_cycles_ = 0;
   int estranged_cycles_ = 0;  // out of bound with a turbine that it can read
 };

@@ -125,6 +125,16 @@ TEST_F(UnitClocks, AllStepToTheLatestAtAColdStart) {
   EXPECT_NEAR(in_ms(time(0).time_since_epoch() - now), 1000, 1);
 }
 
+TEST_F(UnitClocks, GoOnSearchingAfterTheirLastPeerIsFirstHeard) {
+  hears = [](Seat from, Seat to) { return from != 2 && to != 2; };
+  start(Sync::on);
+  hears = [](Seat, Seat) { return true; };
+  run(250ms);
+  EXPECT_EQ(members[0].clock.state(local(0)), ClockState::cold);
+  run(250ms);
+  EXPECT_EQ(sure_count(), 4);
+}
+
 TEST_F(UnitClocks, StayWithinFortyMicrosecondsAtTheExtremesOfDrift) {
   start(Sync::on);
   EXPECT_LT(run(60s), 40us);
