@@ -1,8 +1,5 @@
 #include "os/true_clock.hpp"
 
-#include <sys/syscall.h>
-#include <unistd.h>
-
 namespace tidal::os {
 
 TrueTime true_now() {
@@ -11,10 +8,9 @@ TrueTime true_now() {
   return TrueTime{to_duration(now)};
 }
 
-// Not through the C library, for the reason given at UdpSocket::send.
 void sleep_until(TrueTime time) {
   const timespec until = to_timespec(time.time_since_epoch());
-  ::syscall(SYS_clock_nanosleep, CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+  ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
 }
 
 void sleep_until_tick(TrueTime time, Duration tick) {

@@ -1,8 +1,6 @@
 #include "os/udp_socket.hpp"
 
 #include <poll.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -60,20 +58,18 @@ UdpSocket::UdpSocket(Address address)
   bind_to(socket_, address);
 }
 
-// The calls of each cycle go straight to the kernel. In a program with threads, the C library wraps
-// them in bookkeeping for pthread_cancel, which we never use, on pages that are cold at every wake.
 void UdpSocket::send(Address to, Bytes bytes) const {
   const sockaddr_in remote = to_socket_address(to);
-  ::syscall(SYS_sendto, descriptor(), bytes.data(), bytes.size(), 0, &remote, sizeof remote);
+  (void)::sendto(descriptor(), bytes.data(), bytes.size(), 0,
+                 reinterpret_cast<const sockaddr*>(&remote), sizeof remote);
 }
 
 std::span<const Arrival> UdpSocket::receive(Inbox& inbox) {
   for (mmsghdr& header : inbox.headers_) {
     header.msg_hdr.msg_controllen = sizeof(Inbox::Pigeonhole::stamp);
   }
-  const long received =
-      ::syscall(SYS_recvmmsg, descriptor(), inbox.headers_.data(), Inbox::capacity, 0, nullptr);
-  const auto count = static_cast<std::size_t>(std::max(received, 0L));
+  const int received = ::recvmmsg(descriptor(), inbox.headers_.data(), Inbox::capacity, 0, nullptr);
+  const auto count = static_cast<std::size_t>(std::max(received, 0));
 
   // The kernel stamps by the wall clock. If that was set while these waited, they count as arriving
   // now. That looks like a slow network, and clocks already distrust long round trips.
