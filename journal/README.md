@@ -29,6 +29,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [processes](processes.md): running 1,200 controllers as real processes
 - [cold-wakes](cold-wakes.md): where the controllers' CPU goes
 - [shared-ticks](shared-ticks.md): fewer timer interrupts, and how many turbines a machine carries
+- [cost-of-a-cycle](cost-of-a-cycle.md): each part of a cycle counted and priced; fewer cores for small arrays
 - [system-calls](system-calls.md): plain calls against batching and io_uring
 
 **The evidence**

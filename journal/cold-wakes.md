@@ -58,3 +58,5 @@ before, and 1.68, 1.80 and 1.90 after: there the target is missed as often as no
 an ordinary dynamically linked program; built like the controller, it might be a lower floor.
 
 Killing all 400 leaders six times missed no cycle in any of the six runs, before or after.
+
+A [later look](cost-of-a-cycle.md) priced each part of the cycle, and did keep the codec inlined.
