@@ -53,7 +53,9 @@ The misses are not explained. The machine was also compiling and drilling, and n
 turbines in one cycle, as a stall would. But in the second run 35 came about 3 s apart, always a multiple of ten cycles, from
 before the load began; in the third, 7 came as the key rotation ended. So this shows the procedures, not their timing.
 The rehearsal's last step empties every disk, so those records are gone. It now prints the plant's `gaps.csv` first, which says
-whether the plant itself was late.
+whether the plant itself was late. A fifth run, with the audit's witness beside it, saved 4,319 setpoints and missed 3 of
+28,218 cycles. All three were cycle 3545, in which the witness saw all 32 cores stall, for up to 49 ms. That fits the earlier
+misses that hit several turbines at once, but not the second run's regular ones.
 
 **Not shown.** Our machine cannot raise the limit on real-time priority for a process, so `LimitRTPRIO` and
 `LimitMEMLOCK` were checked only by `systemd-analyze verify`. The units refused to start, as they should; the
