@@ -90,12 +90,14 @@ void Agreement::found(const GroundState& founding_state) {
   admitted_ = lives_of(founding_state.membership);
 }
 
+// Others adopt an undecided value, and build on it, with no way to check it. So its state and its
+// hash come from separate steps: if a bit flips during either, this replica is no longer intact.
 Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
   ensure(leading_ && accepted_, "only a leader proposes");
   Proposal proposal{promised_, has_firm_members(), accepted_->state, inputs};
   if (inputs) {
-    accepted_->state = machine_.step(proposal.base, accepted_->hash, *inputs);
-    accepted_->hash = hash_of(accepted_->state);
+    accepted_->state = machine_.step(proposal.base, hash_of(proposal.base), *inputs);
+    accepted_->hash = hash_of(machine_.step(proposal.base, accepted_->hash, *inputs));
   }
   accepted_->epoch = promised_;
   decided_ = false;

@@ -8,7 +8,10 @@
 namespace tidal {
 namespace {
 
+int steps_until_flip = 0;  // a law is a plain function, so this is the only way in
+
 Actuation summing_law(LawMemory& memory, const LawInput& input) {
+  if (steps_until_flip > 0 && --steps_until_flip == 0) memory[0] ^= 1024U;
   memory[0] += static_cast<std::uint64_t>(input.sensors.flow_mm_s);
   return {.pitch_mdeg = static_cast<std::int32_t>(memory[0])};
 }
@@ -187,6 +190,16 @@ TEST_F(Unit, AFlippedBitIsSeenByItsOwnerAndRefusedByTheOthers) {
   replicas[a].flip_state_bit(70);
   EXPECT_FALSE(replicas[a].is_intact());
   EXPECT_EQ(replicas[b].consider(propose(a, 2)), Acceptance::mismatched);
+}
+
+TEST_F(Unit, ALeaderSeesABitThatFlippedWhileItStepped) {
+  const Agreement sound = replicas[a];
+  for (const int step : {1, 2}) {
+    replicas[a] = sound;
+    steps_until_flip = step;
+    propose(a, 2);
+    EXPECT_FALSE(replicas[a].is_intact()) << step;
+  }
 }
 
 TEST(Founding, TakesTheNewestFormationThenTheNewestRevision) {
