@@ -9,7 +9,7 @@
 namespace tidal::gateway {
 namespace {
 
-// Every open call costs work in each cycle, and an engineer needs only one at a time.
+// Every open call costs work until it ends, and an engineer needs only one at a time.
 constexpr std::size_t most_open_calls = 16;
 
 DeedOutcome outcome_of(const DrainResult& result) {
