@@ -41,4 +41,8 @@ and one took over, as designed. But the leader's *promise* carried the same wron
 **In 9 runs of 50 the turbine got the wrong command.** A replica that has refused a proposal now ignores its
 sender's promise in that cycle, and waits for the third's. Then all 50 passed, with no cycle missed.
 
-**Limit.** If the third replica has failed too, the leader goes on from its wrong state, and the follower copies it.
+A reviewer showed that this was half a cure too. With the third replica dead, or one frame lost, the leader
+goes on from its wrong state and a follower copies it. We thought of shunning that leader until another
+value is decided, but then a follower that has itself miscomputed could hold its unit for ever. Instead the
+leader takes each step twice, for its state and for its hash, and the check that precedes every use of the state
+finds a difference. A computer that is wrong twice alike still needs both followers to outvote it.

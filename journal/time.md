@@ -137,5 +137,9 @@ was. That is narrower when it steers little, and wider when it slews by more tha
 None of the 500 seeds misses a cycle. Slower ageing would have let a dead replica vouch for a quarter of a second,
 so a clock that has been silent for 15 cycles no longer counts.
 
+That change left a gap, which one seed in 108,000 found. An oscillator that ran 5% slow during a round trip made a
+reading look only 2 µs wide. It was kept for 15 cycles as the narrowest, while this clock's steering, which the
+choice of reading did not count, took it past the bound. A good clock fell silent. Now the choice counts it too.
+
 The leader could also have passed on its own reading of the turbine. We did not build that: it changes the
 header of every frame, for a case of two faults at once.

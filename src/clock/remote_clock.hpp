@@ -41,7 +41,8 @@ struct RemoteClock {
     if (reading) {
       const Duration aged_error = reading->error_at(newer.taken, ageing_ppm);
       const bool overlaps = abs(newer.offset - reading->offset) <= newer.error + aged_error;
-      if (overlaps && aged_error < newer.error) return;
+      const Duration steered_away = reading->distance(newer.steered) - abs(reading->offset);
+      if (overlaps && aged_error + steered_away < newer.error) return;
     }
     reading = newer;
   }

@@ -270,5 +270,13 @@ TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {
   }
 }
 
+TEST(AKeptReading, GivesWayToAWiderOneOnceThisClockHasBeenSteeredAway) {
+  RemoteClock remote{.reading = Reading{.error = 2us}};
+  remote.offer({.error = 100us, .steered = 50us}, 0);
+  EXPECT_EQ(remote.reading.value().error, 2us);
+  remote.offer({.error = 100us, .steered = 130us}, 0);
+  EXPECT_EQ(remote.reading.value().error, 100us);
+}
+
 }  // namespace
 }  // namespace tidal

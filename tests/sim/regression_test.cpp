@@ -7,10 +7,92 @@
 namespace tidal::lab::sim {
 namespace {
 
-void expect_to_pass(std::initializer_list<std::uint64_t> seeds) {
+TEST(Regression, EverySeedThatEverFailedPasses) {
+  const auto seeds = std::to_array<std::uint64_t>({116,
+                                                   181,
+                                                   186,
+                                                   279,
+                                                   378,
+                                                   626,
+                                                   796,
+                                                   806,
+                                                   1066,
+                                                   1095,
+                                                   1269,
+                                                   1571,
+                                                   1990,
+                                                   5014,
+                                                   5023,
+                                                   5045,
+                                                   5075,
+                                                   5122,
+                                                   5182,
+                                                   5220,
+                                                   5336,
+                                                   5517,
+                                                   5654,
+                                                   5896,
+                                                   6147,
+                                                   6791,
+                                                   6924,
+                                                   10836,
+                                                   12247,
+                                                   21928,
+                                                   21986,
+                                                   23204,
+                                                   23238,
+                                                   309625,
+                                                   439318855822223,
+                                                   1696208653389420,
+                                                   1696208653390805,
+                                                   1696208653409886,
+                                                   1696208653448570,
+                                                   2046022013411796,
+                                                   2216325605753721,
+                                                   2256835998672154,
+                                                   2256835998691943,
+                                                   2338808915340345,
+                                                   2980944742974701,
+                                                   3135851596875195,
+                                                   3135851596875226,
+                                                   3204513426048064,
+                                                   3324721166819180,
+                                                   3324721166823265,
+                                                   3421759335312591,
+                                                   3421759335315429,
+                                                   3421759335316137,
+                                                   3421759335323292,
+                                                   3421759335345079,
+                                                   3421759335352008,
+                                                   3421759335360665,
+                                                   3421759335361759,
+                                                   3421759335362227,
+                                                   3421759335362637,
+                                                   3421759335362713,
+                                                   3421759335367168,
+                                                   3421759335402677,
+                                                   3421759335405044,
+                                                   3421759335407548,
+                                                   3497134637720090});
   for (const std::uint64_t seed : seeds) {
-    const Run run = run_seed(seed);
+    const auto run = run_seed(seed);
     EXPECT_TRUE(run.passed()) << replay_command(seed) << '\n' << summarize(run);
+  }
+}
+
+TEST(Regression, AWildOscillatorIsNotTrustedJustBecauseItHasStepped) {
+  play(R"({at_s = 0.5, do = "clock", target = "leader:0", drift_ppm = -50000})");
+}
+
+TEST(Regression, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
+  Scenario scenario = scenario_with(R"({at_s = 0.1, do = "kill", target = "follower:0"},
+      {at_s = 0.6, do = "clock", target = "follower:0", step_us = -240})",
+                                    {.duration_s = 1, .setpoints_per_s = 0});
+  scenario.clocks.pattern = DriftPattern::uniform;
+  scenario.network = {.delay = 96us, .jitter = 79us};
+  for (scenario.seed = 0; scenario.seed < 400; ++scenario.seed) {
+    scenario.events.back().at += 25us;
+    play(scenario);
   }
 }
 
@@ -25,7 +107,6 @@ TEST(Regression, ACurtailmentReachesAUnitWhoseCycleIsFarFromTheArrays) {
 }
 
 TEST(Regression, ACurtailmentDoesNotWaitForAUnitWhoseCycleIsBehind) {
-  expect_to_pass({439318855822223});
   for (const int lag_ms : {50, 150, 250, 350, 450, 1500}) {
     const auto run =
         play(fmt::format(
@@ -99,7 +180,6 @@ TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {
 
 // The leader fails in the first cycle after the silence, before the newcomer has had a vote.
 TEST(Regression, AReplicaRestartedUnderASilentTurbineServesFromItsFirstCommand) {
-  expect_to_pass({3497134637720090});
   constexpr auto script = R"({{at_s = 0.5, do = "pause", target = "plant", for_ms = 3000}},
       {{at_s = 0.6, do = "kill", target = "host:{}", for_ms = 100}},
       {{at_s = 1, do = "pause", target = "host:{}", before_send = true, for_ms = 2800}})";
