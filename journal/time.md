@@ -110,6 +110,8 @@ the jitter of its usual network blurs a median into a mean: it gave 414 µs for 
 
 Our first version let a replica that was 230 µs off draw the turbine halfway to it, so now each pull is limited
 before two are averaged. A limit of one full lean gave 328 and 407 µs; two gave 282 and 372.
+Five real drills of `scenarios/leaders-killed.toml` on each build, in turn, gave 597 to 645 µs before (`7e6a45f`) and 288 to 312 µs
+after (`0044975`). In a unit, 38 µs became 31.
 
 ## A reading acted on twice
 
