@@ -22,7 +22,7 @@ from judge import PROMISED_GAP, SHORTEST_LEAP_US, rows_of
 HoldUp = collections.namedtuple("HoldUp", "from_us until_us kind machines")
 Gap = collections.namedtuple("Gap", "first turbine stopped")
 CAUSES = "core", "ordinary", "network"  # each shows in those after it too
-SHORTEST_ABSENCE_US = 1_000_000
+SHORTEST_ABSENCE_US = 1_000_000  # a replica away for longer is taken for dead, paused or cut off
 
 
 def machines_of(unit):
@@ -45,6 +45,21 @@ def read_gaps(run):
                 yield Gap(before + 1, turbine, stopped)
 
 
+def read_absences(run):
+    """The cycles in which a replica decided nothing, or, if it was only mute, was marked absent."""
+    last = {}
+    for turbine, seat, cycle in rows_of(run / "hashes.csv", "turbine", "replica", "cycle"):
+        yield turbine, seat, range(last.get((turbine, seat), cycle) + 1, cycle)
+        last[turbine, seat] = cycle
+    since = {}
+    events = rows_of(run / "events.csv", "cycle", "turbine", "replica", "event")
+    for cycle, turbine, seat, event in sorted(events):
+        if event == "absent":
+            since[turbine, seat] = cycle
+        elif event == "present":
+            yield turbine, seat, range(since.pop((turbine, seat), cycle), cycle)
+
+
 def covered_us(hold_ups, from_us, until_us):
     total_us = 0
     for each in sorted(hold_ups):
@@ -60,7 +75,11 @@ class Evidence:
         self.units, self.cycle_us = plan["units"], plan["cycle_us"]
         self.notes = {machine: json_lines(run / f"{machine}.jsonl") for machine in self.machines()}
         self.hold_ups = list(self.lay_on_array_time(run))
-        self.absences = list(self.find_absences(run))
+        self.absences = [
+            (turbine, seat, cycles)
+            for turbine, seat, cycles in read_absences(run)
+            if SHORTEST_ABSENCE_US < len(cycles) * self.cycle_us < SHORTEST_LEAP_US
+        ]
         events = rows_of(run / "events.csv", "turbine", "cycle", "event")
         self.turned_unsure = {(turbine, cycle) for turbine, cycle, it in events if it == "unsure"}
 
@@ -80,14 +99,6 @@ class Evidence:
                 offset = offsets[times[max(bisect.bisect(times, from_us) - 1, 0)]]
                 ends = {machine, note.get("peer", machine)}
                 yield HoldUp(from_us + offset, until_us + offset, note["kind"], ends)
-
-    def find_absences(self, run):
-        """A replica that decides nothing for a second is taken for dead, paused or cut off."""
-        last = {}
-        for turbine, seat, cycle in rows_of(run / "hashes.csv", "turbine", "replica", "cycle"):
-            before, last[turbine, seat] = last.get((turbine, seat), cycle), cycle
-            if SHORTEST_ABSENCE_US < (cycle - before) * self.cycle_us < SHORTEST_LEAP_US:
-                yield turbine, seat, range(before + 1, cycle)
 
     def live_hosts(self, turbine, cycle):
         away = {seat for unit, seat, cycles in self.absences if unit == turbine and cycle in cycles}
