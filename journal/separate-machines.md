@@ -2,8 +2,9 @@
 
 Until this, every run had shared one kernel. These used rented 4-core VMs joined by tunnels that run
 on the same cores, so the network is slower than a plant's, and speeds vary between VMs and runs.
-Each row is one run, and no run is left out. [bench/machines](../bench/machines/README.md) has the
+No run is left out. [bench/machines](../bench/machines/README.md) has the
 commands. **P1, P2 and P3 held in every run in the tables, and no saved setpoint was lost.**
+P4 holds there at 15 ms and not at 10; [the last sections](#what-the-witnesses-saw) say why.
 
 The seven faults of one host are a kill, a pause, a partition, one in each direction alone, and two
 power cuts, for 3 or 4 s each. A power cut kills the programs and drops every write that was not
@@ -65,7 +66,7 @@ the units saw from their turbines' echo that setpoints were lost, and decided no
 now also demands that they are in force at the end. It fails that run for all 20 turbines, and still
 passes the others, judged again from the same records.
 
-## What limited the cycle was the clock bound, not the hops
+## The first limit was the clock bound
 
 We expected the four hops to be the limit. But a clock is read to within half a round trip, here
 0.5 ms, and the verifier wanted two clock bounds in each slot. At 10 ms it therefore allowed no bound
@@ -74,9 +75,8 @@ ever admitted. At 15 ms the bound is 0.6 ms, which was too near.
 
 With the verifier's slot rule switched off and a bound of 1.2 ms, the same code missed none of 39,800
 cycles of 10 ms. Slots are windows, so a late hop borrows from the next. So the verifier now charges
-the two bounds once, to the first takeover, and the 400 turbines ran under that rule. Neither the hops
-nor the plant's fan-out (50 turbines took a sixth of a core, apart from the tunnels) called for
-another design.
+the two bounds once, to the first takeover, and the 400 turbines ran under that rule. The plant's
+fan-out was no limit: 50 turbines took a sixth of a core, apart from the tunnels.
 
 ## Also learned
 
@@ -98,6 +98,93 @@ another design.
 
 `tidal check` passed the merged records of both, with the replay, and no saved setpoint was lost. **P4 again did not
 hold.** All 16 stops fell in one half second while a host was dead, in which surviving replicas decided nothing for up
-to 120 ms. No witness ran, so we cannot say what held them up. Most other misses also came to many turbines in the same
-cycle, which is a stall's mark and not that of a path that is too long. The reserve is already a path of three hops,
-and it served 266 cycles. So we built no further design.
+to 120 ms. No witness ran, so we cannot say what held them up. We guessed at stalls, and that the hops did not matter.
+The first guess was two thirds of the truth, and the second was wrong.
+
+## What the witnesses saw
+
+From here on every machine ran `witness.py`, and `explain.py` laid its notes beside each gap over two and each stop.
+All runs have 40 turbines on 4 hosts, one plant, one gateway and 40 setpoints a second. The round trip was about 1.5 ms.
+"Stolen" is how many of its four cores the worst machine lost to its hypervisor, on average over the run.
+
+At 10 ms, with each host in turn dead for 5 s of every 7, on `82150ef`:
+
+| Run | Stolen | Missed per million | Stops | Gaps over two | Put down to: a core withheld | an ordinary process waiting | a slow link | an unsure clock |
+|---|---|---|---|---|---|---|---|---|
+| 58 s | 0.09 | 704 | 0 | 0 | | | | |
+| 30 s, a core kept free | 0.20 | 2,031 | 4 | 4 | 1 | 0 | 3 | 0 |
+| 30 s | 0.57 | 9,061 | 15 | 17 | 12 | 0 | 2 | 3 |
+| 30 s | 0.83 | 51,306 | 80 | 83 | 34 | 2 | 15 | 32 |
+| 30 s, a core kept free | 0.86 | 35,917 | 51 | 54 | 19 | 2 | 16 | 17 |
+
+All 158 gaps came while one of the unit's hosts was dead, and the witnesses saw something at each. The same test finds
+something in at most 15% of moments drawn at random from these runs.
+
+- **The limit is stolen time.** For minutes on end one VM or another lost up to half its cores, mostly in pieces of under 10 ms.
+  Its tunnel runs on those cores, so its round trips grew to 7 ms at the median and 28 at p99. That is a failed host. A unit
+  mostly bears it until another of its hosts is killed. Our load may invite the theft: idle, no machine lost over 0.03.
+- **We do not starve the tunnel.** Everything together kept at most 1.5 of the four cores busy. With the array confined to three,
+  the tunnel waited for a core just as long (0.18 s a second in both of the last two runs), and turbines still stopped.
+- **Not the disk, nor the plant.** No sync is on a cycle's path, and the plant's machine lost at most 0.08. So we did not spread the plant.
+- **A third were unsure clocks, and that was partly our bug.** Clocks [acted on one reading many times](time.md#a-reading-acted-on-twice)
+  when round trips varied, and swung by milliseconds.
+- **Many takeovers are needless**, 2,845 in the first run, since a proposal that is slightly late draws a claim. We let a leader that
+  has proposed wait two slots before it grants one. That saved no stops, here or in the simulator, and was dropped. Never granting
+  missed ten times as many cycles under simulated loss.
+
+We compared the two changes in turns, three runs each. Throughout, one host lost 1.9 cores, which no design here survives:
+
+| | Clocks on one machine apart, median, µs | Turned unsure | Gaps put down to that | Stops |
+|---|---|---|---|---|
+| as before | 2,011; 1,371; 1,449 | 3,000; 2,659; 2,358 | 83; 73; 66 | 257; 278; 300 |
+| steering mended | 693; 531; 395 | 1,780; 985; 717 | 35; 47; 30 | 316; 319; 320 |
+| and the leader waits | 571; 756; 397 | 1,149; 1,191; 1,019 | 34; 36; 43 | 330; 326; 345 |
+
+So the clocks are better, but on such a host no fewer turbines stop. At 9 of these 2,800 gaps the witnesses saw nothing.
+
+## Three hops against four
+
+[All three computing at once](who-computes-first.md) (`847522f`) took turns with its parent, at 10 ms, for 30 s each.
+Both have the old steering.
+
+| No faults | Stolen | Missed per million | Stops | Command arrives: median, ms | p99 | Setpoint saved, p99, ms |
+|---|---|---|---|---|---|---|
+| four hops | 0.18; 1.94; 1.01 | 0; 1,364; 117 | 0; 1; 0 | 3.8; 3.7; 3.6 | 5.3; 5.6; 5.1 | 26; 25; 25 |
+| three hops | 0.15; 1.90; 0.60 | 167; 192; 8 | 0; 0; 0 | 2.8; 2.6; 2.7 | 4.3; 4.6; 3.8 | 35; 35; 35 |
+| bare skeleton | 1.22; 1.79; 0.13 | 106,775; 143,583; 283 | | | | |
+
+The skeleton has no takeover to get round a slow host. An earlier 20 s of it, with 0.06 stolen, missed 38 per million.
+Then each host died in turn, in nine pairs of runs on two sets of machines. They are sorted here by theft:
+
+| Four hops: stolen | Missed per million | Stops | Three hops: stolen | Missed per million | Stops |
+|---|---|---|---|---|---|
+| 0.37 | 2,709 | 4 | 0.20 | 109 | 0 |
+| 0.19 | 1,640 | 3 | 0.45 | 452 | 0 |
+| 0.47 | 2,224 | 1 | 0.36 | 134 | 0 |
+| 0.40 | 34,617 | 49 | 0.49 | 644 | 0 |
+| 0.48 | 13,836 | 12 | 0.49 | 1,227 | 1 |
+| 0.62 | 42,472 | 72 | 0.64 | 97,097 | 119 |
+| 0.94 | 155,470 | 164 | 1.50 | 180,154 | 231 |
+| 1.68 | 236,266 | 296 | 1.94 | 283,958 | 284 |
+| 1.93 | 279,097 | 309 | 1.77 | 214,746 | 273 |
+
+**The hop matters.** With under half a core stolen, three hops kept P4 in four runs of five and four hops in none: 1 stop against 69.
+Beyond that both fail alike. We keep four hops, since the other design would not make 10 ms dependable here either, costs every
+setpoint a cycle, and has no Spin model. For a slow network between machines that are its own, a site should look at it again.
+
+## The shortest cycle
+
+Commit `8123a0f`, with the steering mended, on two sets of machines at once, for 55 s at each cycle. One host at a time was killed,
+paused, cut off, cut off one way, and lost its power, for 4 s each. `tidal check` and `judge.py` passed all eight runs, and all
+17,620 setpoints were saved.
+
+| Cycle | Stolen | Missed per million | Worst gap | Stops | Answered, p99, ms |
+|---|---|---|---|---|---|
+| 10 ms | 1.11; 0.91 | 104,357; 11,620 | 124; 120 | 245; 40 | 88; 49 |
+| **15 ms** | 0.23; 0.14 | 942; 0 | 2; 0 | 0; 0 | 58; 45 |
+| 20 ms | 0.07; 0.28 | 18; 0 | 1; 0 | 0; 0 | 55; 55 |
+| 30 ms | 0.10; 0.28 | 0; 0 | 0; 0 | 0; 0 | 67; 66 |
+
+**P4 held at 15 ms on both sets, and at 10 ms on neither.** Of the 325 gaps at 10 ms, 137 were put down to a withheld core, 146 to a slow
+link, 29 to an ordinary process waiting and 13 to an unsure clock. The longer cycles also met less theft, so they have not shown
+that they would bear as much. We tried nothing between 10 and 15.

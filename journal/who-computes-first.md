@@ -65,3 +65,4 @@ better, while the 10 ms on each setpoint and about a tenth more CPU are paid on 
 The hop does matter once a trip takes about two slots, and there the other design wins by far. The
 planner refuses a trip longer than one slot, and asks for a longer cycle. A site that must have 10 ms
 on such a network should start from `847522f`.
+[Between real machines](separate-machines.md#three-hops-against-four) it did stop fewer turbines, unless a host was badly starved.
