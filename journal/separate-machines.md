@@ -186,5 +186,5 @@ paused, cut off, cut off one way, and lost its power, for 4 s each. `tidal check
 | 30 ms | 0.10; 0.28 | 0; 0 | 0; 0 | 0; 0 | 67; 66 |
 
 **P4 held at 15 ms on both sets, and at 10 ms on neither.** Of the 325 gaps at 10 ms, 137 were put down to a withheld core, 146 to a slow
-link, 29 to an ordinary process waiting and 13 to an unsure clock. The longer cycles also met less theft, so they have not shown
-that they would bear as much. We tried nothing between 10 and 15.
+link, 29 to an ordinary process waiting and 13 to an unsure clock. On the second set the starved machine was the plant's.
+The longer cycles also met less theft, so they have not shown that they would bear as much. We tried nothing between 10 and 15.
