@@ -8,7 +8,7 @@ tests were green, and nobody knew whether they could be anything else.
 tens of thousands of seeds to find. Keeping the drawn scenario as a file pins the faults, but not the
 microseconds. So each bug got a test that aims at it: a unit test where one part was at fault, or else
 a short script. [`mended.toml`](../tests/mutants/mended.toml) holds the edit that puts each bug back, and
-`make test-mutants` demands that its test then fail. The old seeds are listed there, and are no longer played.
+`make test-mutants` demands that its test then fail. The old seeds are listed there, and are still played.
 
 **Every bug there has a test that was seen to fail.** They are all that seeds have found, in the system, the
 simulator and the checker, but one: the checker's alarm at a founder that proposes before it is admitted,

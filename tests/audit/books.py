@@ -130,7 +130,7 @@ def orders_are_in_the_trail(record):
         saved = list(filter(took_effect, request["attempts"]))
         if not saved:
             continue
-        if all(entry["outcome"] == "refused" and " saved" not in entry["detail"] for entry in own):
+        if all(entry["outcome"] == "refused" for entry in own):
             if not any(entry_may_be_lost(record, one) for one in request["attempts"]):
                 yield f"{request['change']} was saved at {saved[0]['got']:.2f}; the trail has {own}"
         name = json.loads(saved[0]["text"]).get("id")

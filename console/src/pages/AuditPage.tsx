@@ -43,7 +43,7 @@ const subject = ({ turbines, subject }: Entry) =>
 const outcome = ({ outcome, detail, times }: Entry) => (
   <>
     <p class="marked">
-      {outcome === "refused" && <Mark severity="medium" hollow />}
+      {(outcome === "refused" || outcome === "partial") && <Mark severity="medium" hollow />}
       {(outcome === "unknown" || outcome === "begun") && <Mark severity="unknown" hollow />}
       {outcome === "begun" ? "Begun; no outcome on record" : words(outcome)}
       {times > 1 && `; sent ${times} times`}

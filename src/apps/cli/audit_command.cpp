@@ -18,7 +18,7 @@ void add_audit_command(CLI::App& app) {
   for (const auto& [name, description] : std::vector<std::pair<std::string, std::string>>{
            {"who", "Only this account's"},
            {"action", "Only this, like setpoints or login"},
-           {"outcome", "Only saved, done, refused, unknown or begun"},
+           {"outcome", "Only saved, done, partial, refused, unknown or begun"},
            {"turbine", "Only those that name this turbine"},
            {"text", "Only those that contain this"},
            {"limit", "The most entries; by default 20"},

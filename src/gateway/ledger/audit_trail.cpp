@@ -12,7 +12,7 @@ using Json = nlohmann::json;
 constexpr Duration longest_wait = 5ms;
 
 std::string_view name_of(DeedOutcome outcome) {
-  return name_among(outcome, "begun", "saved", "done", "refused", "unknown");
+  return name_among(outcome, "begun", "saved", "done", "partial", "refused", "unknown");
 }
 
 void put_unless_empty(Json& body, const char* field, Json value) {

@@ -27,7 +27,8 @@ enum class DeedOutcome : std::uint8_t {
   begun,    // and not yet concluded
   saved,    // done, and on two disks
   done,     // with no promise about disks
-  refused,  // in whole or in part
+  partial,  // saved at some turbines, and refused by the rest
+  refused,  // and so without any effect
   unknown,
   last = unknown,
 };

@@ -18,7 +18,8 @@ Json shortened(const Json& list) {
 
 DeedOutcome outcome_of(const Result& result) {
   if (result.count(RequestOutcome::unknown) > 0) return DeedOutcome::unknown;
-  return result.succeeded() ? DeedOutcome::saved : DeedOutcome::refused;
+  if (result.succeeded()) return DeedOutcome::saved;
+  return result.count(RequestOutcome::saved) > 0 ? DeedOutcome::partial : DeedOutcome::refused;
 }
 
 }  // namespace
