@@ -43,11 +43,17 @@ Rig running_unit() {
 int cycles_missed(Rig& rig, int cycles, const Rig::Network& network) {
   rig.run(500us, network);
   int sampled = 0;
+  std::optional<Cycle> latest;
   int obeyed = 0;
   for (int half = 0; half < 2 * cycles; ++half) {
     const Cycle before = rig.last_obeyed().cycle;
     rig.run(5ms, [&](Rig::Frame& frame) {
-      if (frame.from.is_turbine() && frame.to.seat == leader && carries<Sample>(frame)) ++sampled;
+      if (frame.from.is_turbine() && frame.to.seat == leader && carries<Sample>(frame)) {
+        const Cycle cycle = std::get<Sample>(message_in(frame)).cycle;
+        EXPECT_EQ(cycle, latest.value_or(cycle - 1) + 1) << "the turbine skipped a cycle";
+        latest = cycle;
+        ++sampled;
+      }
       return network(frame);
     });
     const Judged& last = rig.last_obeyed();
