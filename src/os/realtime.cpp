@@ -59,4 +59,9 @@ void become_cycle_thread(Core core, int priority) {
   if (raise_to_real_time(priority)) pin_to({core});
 }
 
+void leave_real_time(pid_t thread) {
+  const sched_param ordinary{};
+  ::sched_setscheduler(thread, SCHED_OTHER | SCHED_RESET_ON_FORK, &ordinary);
+}
+
 }  // namespace tidal::os

@@ -2,6 +2,8 @@
 // behind whatever else runs on its core.
 #pragma once
 
+#include <sys/types.h>
+
 #include <string_view>
 #include <vector>
 
@@ -30,5 +32,9 @@ bool pin_to(const std::vector<Core>& cores);
 // Readies the calling thread to keep a timetable. Without the right to real-time priority it stays
 // an ordinary thread, and is not pinned.
 void become_cycle_thread(Core core, int priority);
+
+// For a thread that is about to end, or for the first thread of a process that is about to be
+// killed. A process frees its memory at the priority that it dies with, and would hold up its core.
+void leave_real_time(pid_t thread = 0);
 
 }  // namespace tidal::os

@@ -44,6 +44,7 @@ class Controller {
       }
     }
     shell_.record_totals(replica_.traffic(), true_now());
+    leave_real_time();
   }
 
  private:

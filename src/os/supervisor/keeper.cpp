@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -35,9 +34,7 @@ Duration cpu_time_of(pid_t pid) {
 }
 
 void send(pid_t pid, int number) {
-  // A process frees its memory at the priority that it dies with, which would hold up its core.
-  const sched_param ordinary{};
-  if (number == SIGKILL) ::sched_setscheduler(pid, SCHED_OTHER, &ordinary);
+  if (number == SIGKILL) leave_real_time(pid);
   ::kill(pid, number);
 }
 
