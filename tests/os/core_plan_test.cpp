@@ -36,6 +36,22 @@ TEST(CorePlan, AUnitsReplicasShareACoreOnlyIfThereAreFewerThanThree) {
   }
 }
 
+TEST(CorePlan, HostsThatShareAMachineKeepAUnitsReplicasApartWithoutAWord) {
+  const Schedule schedule = plan(loopback_config(turbines, 6));
+  std::map<TurbineId, std::set<Core>> used;
+  for (Core host = 0; host < 6; ++host) {
+    std::vector<NodeId> nodes;
+    for (TurbineId unit = 0; unit < turbines; ++unit) {
+      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+        if (schedule.units[unit].replicas[seat].host == host) nodes.push_back({unit, seat});
+      }
+    }
+    const CorePlan own = plan_cores(schedule, nodes, {host, host + 1, host + 2, host + 3});
+    for (const auto& [node, core] : own.core_of) used[node.unit].insert(core);
+  }
+  for (const auto& [unit, cores] : used) EXPECT_EQ(cores.size(), replicas_per_unit) << unit;
+}
+
 TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
   for (int core_count = 5; core_count <= 64; ++core_count) {
     const CorePlan plan = plan_for(core_count);

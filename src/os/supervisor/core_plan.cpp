@@ -1,8 +1,10 @@
 #include "os/supervisor/core_plan.hpp"
 
 #include <algorithm>
+#include <array>
 #include <span>
 #include <tuple>
+#include <utility>
 
 namespace tidal::os {
 namespace {
@@ -35,6 +37,48 @@ Division divide(std::span<const Core> cores, bool any_turbines, std::size_t repl
   return {cores.first(cores.size() - used.size()), used.first(turbines), used.subspan(turbines)};
 }
 
+using Thirds = std::array<int, replicas_per_unit>;  // by seat
+
+// Gives a unit's seats different thirds, and each host about as many of each. Every supervisor
+// comes to the same answer, as it depends on the schedule alone.
+std::vector<Thirds> deal_thirds(const Schedule& schedule) {
+  std::map<std::pair<HostId, int>, int> dealt;
+  std::vector<Thirds> all;
+  for (const UnitPlan& unit : schedule.units) {
+    const auto crowding = [&](const Thirds& thirds) {
+      int sum = 0;
+      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+        sum += dealt[{unit.replicas[seat].host, thirds[seat]}];
+      }
+      return sum;
+    };
+    const auto best = std::min<Thirds>({{0, 1, 2}, {1, 2, 0}, {2, 0, 1}},
+                                       [&](auto a, auto b) { return crowding(a) < crowding(b); });
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      ++dealt[{unit.replicas[seat].host, best[seat]}];
+    }
+    all.push_back(best);
+  }
+  return all;
+}
+
+// Other supervisors on this machine may have a unit's other replicas, and an overlapping set of
+// cores. So a replica keeps to a third of the cores that is told by their numbers alone.
+std::map<NodeId, Core> place_by_thirds(const Schedule& schedule, std::span<const NodeId> replicas,
+                                       std::span<const Core> cores) {
+  const std::vector<Thirds> thirds = deal_thirds(schedule);
+  std::map<NodeId, Core> core_of;
+  std::map<Core, int> tenants;
+  for (const NodeId node : replicas) {
+    const Core best = std::ranges::min(cores, {}, [&](Core core) {
+      return std::pair{core % replicas_per_unit != thirds[node.unit][node.seat], tenants[core]};
+    });
+    core_of[node] = best;
+    ++tenants[best];
+  }
+  return core_of;
+}
+
 }  // namespace
 
 CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
@@ -49,6 +93,10 @@ CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
   });
 
   CorePlan plan{.spare = {division.spare.begin(), division.spare.end()}};
+  if (replicas == nodes.size()) {
+    plan.core_of = place_by_thirds(schedule, nodes, division.replicas);
+    return plan;
+  }
   std::size_t turn = 0;
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     const NodeId node = nodes[i];
