@@ -2,9 +2,8 @@
 """Loads an array through its gateways, and prints what was sent and what came back as JSON lines.
 
 Setpoints leave on time whether or not earlier ones were answered, and each has a power limit of its
-own. One whose fate is unknown is sent to the next gateway under the same id and expiry, as the
-command line and the console do. One operator watches the array, and restarts the turbines that have
-stopped. SIGTERM ends the load early.
+own. One whose fate is unknown is sent to the next gateway under the same idempotency key. One
+operator watches the array, and restarts the turbines that have stopped. SIGTERM ends the load early.
 """
 
 import argparse
@@ -15,18 +14,17 @@ import itertools
 import json
 import pathlib
 import random
-import secrets
 import signal
 import ssl
 import threading
 import time
+import uuid
 
 ZIPF = 1.1
 LOOK_PERIOD_S = 0.2
 RESTART_PERIOD_S = 1
 WATCH_PERIOD_S = 0.1
 PATIENCE_S = 15
-LIFETIME_CYCLES = 45
 
 
 def failure_in(answer):
@@ -42,7 +40,6 @@ class ControlRoom:
         self.gateways = gateways
         self.headers = {"Authorization": f"Bearer {token}"}
         self.began = time.monotonic()
-        self.cycles = None  # the gateways' latest answer, and when it came
         self.printing = threading.Lock()
         self.pool = concurrent.futures.ThreadPoolExecutor(max_workers=1000)
 
@@ -58,12 +55,12 @@ class ControlRoom:
         with self.printing:
             print(json.dumps({"at_s": round(self.now_s(), 4), **row}))
 
-    def exchange(self, gateway, path, body=None):
+    def exchange(self, gateway, path, body=None, headers=()):
         """The gateway's answer, or {"failure": why there was none}."""
         method, text = ("POST", json.dumps(body).encode()) if body else ("GET", None)
         with contextlib.closing(self.connect(gateway)) as connection:
             try:
-                connection.request(method, f"/api/v1/{path}", text, self.headers)
+                connection.request(method, f"/api/v1/{path}", text, self.headers | dict(headers))
                 response = connection.getresponse()
                 answer = json.load(response)
             except (OSError, http.client.HTTPException) as error:
@@ -75,22 +72,12 @@ class ControlRoom:
         answer = self.exchange(random.choice(self.gateways), path)
         return {} if "failure" in answer else answer
 
-    def learn_cycles(self):
-        answer = self.read("cycles")
-        if any(answer.get("cycles", [])):
-            self.cycles = answer, self.now_s()
-
-    def label(self, turbine):
-        """The fields that make a change apply at most once, however often it is sent."""
-        answer, at_s = self.cycles
-        cycle = answer["cycles"][turbine] + int(1e6 * (self.now_s() - at_s) / answer["cycle_us"])
-        return {"id": secrets.token_hex(8), "expires_cycle": cycle + LIFETIME_CYCLES}
-
     def change(self, path, body, due_s):
-        """With a label, tries each gateway and the first once more, until one knows the outcome."""
-        gateways, failures = random.sample(self.gateways, len(self.gateways)), []
-        for gateway in gateways + gateways[:1] if "id" in body else gateways[:1]:
-            answer = self.exchange(gateway, path, body)
+        """Tries each gateway in turn, and the first once more, until one knows the outcome."""
+        key, failures = {"Idempotency-Key": str(uuid.uuid4())}, []
+        gateways = random.sample(self.gateways, len(self.gateways))
+        for gateway in gateways + gateways[:1]:
+            answer = self.exchange(gateway, path, body, key)
             if not (failure := failure_in(answer)):
                 break
             failures.append(failure)
@@ -116,7 +103,6 @@ class ControlRoom:
         restarted_s = 0
         while self.now_s() < self.duration_s:
             time.sleep(LOOK_PERIOD_S)
-            self.learn_cycles()
             if not (status := self.read("status")):
                 continue
             self.note(summary=status["summary"])
@@ -139,8 +125,7 @@ class ControlRoom:
                 return
             time.sleep(max(due_s - self.now_s(), 0))
             chosen = random.choices(range(turbines), cum_weights=weights)
-            body = {"turbines": chosen, "power_limit_w": limit_w}
-            self.send("setpoints", body | self.label(*chosen))
+            self.send("setpoints", {"turbines": chosen, "power_limit_w": limit_w})
 
 
 def main():
@@ -159,9 +144,8 @@ def main():
         flags.gateways, flags.token_file.read_text().strip(), flags.ca, flags.duration
     )
     signal.signal(signal.SIGTERM, lambda *_: setattr(room, "duration_s", 0))
-    room.learn_cycles()
-    if not (room.cycles and (turbines := room.read("summary").get("turbines"))):
-        parser.error("a gateway did not answer, has not heard the array, or refused the token")
+    if not (turbines := room.read("summary").get("turbines")):
+        parser.error("a gateway did not answer, or refused the token")
     watcher = threading.Thread(target=room.watch)
     watcher.start()
     for gateway in itertools.islice(itertools.cycle(flags.gateways), flags.onlookers):

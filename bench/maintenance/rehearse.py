@@ -213,11 +213,12 @@ def rehearse(flags, folder):
 
     verdict, setpoints = Verdict(site, folder / "run"), Setpoints(log)
     gaps = list(verdict.gaps(first, end, rehearsal.work, stalls))
+    turbine_cycles = flags.turbines * (end - first)
     return gaps, rehearsal.figures | {
         "admissions": verdict.admissions(replacement, setpoints),
         "setpoints": setpoints.figures(last_status),
-        "turbine_cycles": flags.turbines * (end - first),
-        "missed": sum(gap["missed"] for gap in gaps),
+        "turbine_cycles": turbine_cycles,
+        "missed": turbine_cycles - verdict.commanded(first, end),
         "missed_during_own_hosts_work": sum(gap["missed"] for gap in gaps if gap["on_its_hosts"]),
         "missed_with_no_stall_seen": sum(gap["missed"] for gap in gaps if not gap["stalls_ms"]),
         "stalls_seen": sum(map(len, stalls.values())),
@@ -235,16 +236,18 @@ def main():
     parser.add_argument(
         "--busy-machine", action="store_true", help="excuse misses and leaders away"
     )
+    parser.add_argument("--keep", type=pathlib.Path, help="a new folder to leave the records in")
     flags = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # and so clean up
 
-    with tempfile.TemporaryDirectory(prefix="tidal-") as folder:
-        gaps, figures = rehearse(flags, pathlib.Path(folder))
+    with tempfile.TemporaryDirectory(prefix="tidal-") as scratch:
+        gaps, figures = rehearse(flags, (flags.keep or pathlib.Path(scratch)).resolve())
     print(*map(json.dumps, [*gaps, figures]), sep="\n", flush=True)
     require(figures["upgrade"]["build"] != figures["rollback"]["build"], "two builds")
     require(figures["setpoints"].get("saved") and not figures["setpoints"]["lost"], "setpoints")
     require(len(set(figures["admissions"].values())) == 1, "every new replica properly admitted")
     require(not figures["promises_broken"], "promises")
+    require(figures["missed"] == sum(gap["missed"] for gap in gaps), "samples until the end")
     require(flags.busy_machine or not figures["missed_during_own_hosts_work"], "no missed cycle")
 
 

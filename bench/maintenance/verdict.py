@@ -110,6 +110,12 @@ class Verdict:
             for violation in self.check()["violations"]
         )
 
+    def commanded(self, first, end):
+        """How many turbine-cycles had a command. Unlike a gap, this needs no later sample."""
+        with (self.run / "commands.csv").open() as table:
+            cycles = (line.split(",", 2)[1] for line in table if ",control,1," in line)
+            return sum(first <= int(cycle) < end for cycle in cycles)
+
     def gaps(self, first, end, work, stalls):
         """Each run of missed cycles, with all that might explain it."""
         gaps = list(rows_of(self.run / "gaps.csv"))
