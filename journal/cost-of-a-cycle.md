@@ -60,3 +60,21 @@ The 120 replicas of 40 turbines were spread over 22 cores, so nearly each of the
 24 replicas before another is used. That is under half of what it carries at 400, where nothing changes. A machine that runs only
 hosts still spreads them: it may run many, and each would choose the same few cores. So this helps `tidal up` and drills, and
 a plant's host costs what it did, which never depended on the size of its array.
+
+## What it costs elsewhere, and the most turbines
+
+Three more rounds in turn on another such VM, with the scenario resized by `--turbines` and `--hosts`. Other changes lie between
+these commits too, the clock's among them, so we do not know which of them helped at 800.
+
+| | `82150ef` | `763097e` |
+|---|---|---|
+| Calm at 400: cores | 6.64, 7.00, 8.04 | 7.10, 7.80, 6.78 |
+| … over the skeleton's | 2.11, 1.73, 1.99 | 1.90, 2.08, 2.01 |
+| Calm at 40: cores | 0.84, 1.08, 0.94 | 0.67, 0.66, 0.62 |
+| `leader-kills` at 40: missed; setpoint saved, p99 | 0; 16 ms in each | 0; 16 ms in each |
+| Calm at 800, 3 s, all passed: missed of 240,000 | 14, 49, 46 | 1, 0, 3 |
+| … setpoint saved, p99, ms | 62, 114, 206 | 25, 27, 27 |
+| `host-failures` at 700: turbines stopped | **2, 3**, 0 | 0, 0, **93** |
+
+Each run that stopped a turbine broke P4, and two of them P7. In the round with 93, the VM waited 35 s for its host, against 2 to 14 s
+in the others. So **800 run calm, and 700 are still not shown through faults.** We did not try 1,200, which by these figures need all 22 cores.
