@@ -145,3 +145,23 @@ choice of reading did not count, took it past the bound. A good clock fell silen
 
 The leader could also have passed on its own reading of the turbine. We did not build that: it changes the
 header of every frame, for a case of two faults at once.
+
+## Only just out
+
+Two seeds in 216,000 stopped a turbine with one replica down and the other two nearly right, on a network as slow as the
+config allows. In one a replica was 200 µs from its turbine; in the other the turbine stepped 100 µs on jittery readings.
+An unsure replica listened for three cycles, stepped, and kept silent for two more. Its turbine stops after three.
+
+We drew 3,000 runs of that kind, with three turbines each: one or two hosts' clocks stepped by 100 to 330 µs, and a host killed
+within 70 ms of it. Most have two replicas at fault, so a stop is allowed; a run fails if it has a stop that is not.
+
+| | Runs that failed | Stops |
+|---|---|---|
+| as it was | 101 | 3,109 |
+| a turbine never steps by less than the bound | 52 | 3,046 |
+| an unsure replica within two bounds of its turbine at once steps half the way | 0 | 157 |
+| the same, and is silent for that cycle | 0 | 246 |
+| **that, and the turbine's rule** | 0 | 247 |
+
+The third row lets a clock step between two frames that both say it is sure, so its peers would keep readings that are no
+longer true. We paid the cycle. The turbine's rule gains nothing here, but it is what cures the second seed.

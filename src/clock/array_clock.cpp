@@ -80,7 +80,11 @@ void ArrayClock::correct(LocalTime now) {
   const bool sure = state(now) == ClockState::sure;
   unsure_cycles_ = sure ? 0 : std::min(unsure_cycles_ + 1, listening_cycles);
 
-  if (unsure_cycles_ == listening_cycles) recover(now);
+  if (unsure_cycles_ == listening_cycles) {
+    recover(now);
+  } else if (!sure && to_turbine && probation_cycles_ == 0) {
+    close_in(now, *to_turbine);
+  }
   steer(now);
 }
 
@@ -159,6 +163,15 @@ void ArrayClock::follow_latest(LocalTime now) {
   cold_ = attended_cycles_ < settling_cycles && settled_cycles_ < cold_patience_cycles;
 }
 
+// A replica that is only just out cannot wait to recover: with another one dead, its turbine would
+// stop first. Half the way is soon enough, and keeps it near its peers if the turbine is the one
+// out.
+void ArrayClock::close_in(LocalTime now, Duration to_turbine) {
+  if (abs(to_turbine) > 2 * timing_.clock_bound) return;
+  step(now, to_turbine / 2);
+  probation_cycles_ = 1;  // so that its peers see it unsure, and drop their readings of it
+}
+
 // Two sure clocks that agree are the unit's time, unless this one is close to either: then the
 // other is the odd one out, and will come by itself. Failing that, the turbine's time holds.
 void ArrayClock::recover(LocalTime now) {
@@ -167,6 +180,8 @@ void ArrayClock::recover(LocalTime now) {
   if (target && abs(fault_tolerant_average(sure)) <= timing_.clock_bound / 4) return;
   if (!target) target = turbine_offset(ClockState::unsure, now);
   if (!target || abs(*target) <= timing_.clock_bound / 4) return;
+  // Replicas that are sure by their turbine can follow it as it slews, but not if it steps.
+  if (self_.is_turbine() && abs(*target) <= timing_.clock_bound) return;
   step(now, *target);
   rate_ppm_ = 0;
   // Any clock looks right just after a step, even one whose oscillator is wildly off.

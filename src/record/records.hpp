@@ -79,6 +79,7 @@ struct Fault {
   std::optional<TrueTime> until;  // none if it lasted to the end
   bool deferred = false;  // a pause that waits for a command to be sent, so it may never begin
   bool silenced = false;  // a cut, past which it reaches only replicas that the same cut silences
+  Duration delay{};       // that a slow disk adds to each save
 };
 
 using Record = std::variant<Stepped, Enrolled, Founded, Decided, Event, Sampled, Judged,

@@ -198,6 +198,22 @@ TEST_F(UnitClocks, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
   }
 }
 
+TEST_F(UnitClocks, AnUnsureTurbineOnlySlewsToReplicasThatAreWithinTheBound) {
+  start(Sync::on);
+  ArrayClock& turbine = members[turbine_seat].clock;
+  for (Duration later = 1s; later < 1100ms; later += 10ms) {
+    const LocalTime at = local(turbine_seat, later);
+    const ArrayTime before = turbine.estimate(at);
+    for (const Seat seat : {Seat{0}, Seat{1}, Seat{2}}) {
+      const Stamp stamp{before - 50us, ClockState::sure};  // so it seems 150 us ahead
+      turbine.observe({.from = {0, seat}, .stamp = stamp, .round_trip = 400us}, at);
+    }
+    turbine.correct(at);
+    EXPECT_EQ(turbine.state(at), ClockState::unsure);
+    EXPECT_EQ(turbine.estimate(at), before);
+  }
+}
+
 TEST_F(UnitClocks, OneIsNotSureOnTheWordOfUnsureReplicasAlone) {
   start(Sync::on);
   members[turbine_seat].alive = false;

@@ -47,6 +47,9 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    1696208653390805,
                                                    1696208653409886,
                                                    1696208653448570,
+                                                   1743261231118551,
+                                                   1743261231207584,
+                                                   1743261231261831,
                                                    2046022013411796,
                                                    2216325605753721,
                                                    2256835998672154,
@@ -82,6 +85,24 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
 
 TEST(Regression, AWildOscillatorIsNotTrustedJustBecauseItHasStepped) {
   play(R"({at_s = 0.5, do = "clock", target = "leader:0", drift_ppm = -50000})");
+}
+
+TEST(Regression, AClockThatIsOnlyJustOutIsBackBeforeItsTurbineStops) {
+  Scenario scenario = scenario_with(R"({at_s = 0.1, do = "kill", target = "follower:0"},
+      {at_s = 0.6, do = "clock", target = "leader:0", step_us = 200})",
+                                    {.duration_s = 1, .setpoints_per_s = 0});
+  scenario.network = {.delay = 96us, .jitter = 79us};
+  for (scenario.seed = 0; scenario.seed < 50; ++scenario.seed) {
+    EXPECT_EQ(play(scenario).report.figures.safe_stops, 0) << scenario.seed;
+  }
+}
+
+TEST(Regression, ASaveThatOutlastsItsSlowDiskIsWaitedFor) {
+  const auto run = play(R"({at_s = 0.3, do = "kill", target = "host:0", for_ms = 100},
+      {at_s = 0.2, do = "slow_disk", target = "host:0", delay_ms = 1500, for_ms = 500},
+      {at_s = 0.2, do = "slow_disk", target = "host:0", delay_ms = 1500, for_ms = 500})",
+                        {.duration_s = 4});
+  EXPECT_GT(run.report.figures.rejoin_ms_p99, 3000);
 }
 
 TEST(Regression, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
