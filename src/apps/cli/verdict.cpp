@@ -27,7 +27,7 @@ void give_verdict(const std::filesystem::path& run, const lab::Report& report,
     fmt::print("{}\n", printed.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
   } else {
     fmt::print("{}", lab::summarize(report));
-    for (const std::string& failure : failures) fmt::print("FAILED: {}\n", failure);
+    for (const std::string& each : failures) fmt::print("FAILED: {}\n", each);
     fmt::print("Pictures: {}\n", (run / "report.html").string());
   }
   fail_unless(report.passed() && failures.empty());
