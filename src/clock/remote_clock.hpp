@@ -37,15 +37,7 @@ struct RemoteClock {
   LocalTime heard;  // last; the reading may be older
   std::optional<Reading> reading;
 
-  void offer(const Reading& newer, double ageing_ppm) {
-    if (reading) {
-      const Duration aged_error = reading->error_at(newer.taken, ageing_ppm);
-      const bool overlaps = abs(newer.offset - reading->offset) <= newer.error + aged_error;
-      const Duration steered_away = reading->distance(newer.steered) - abs(reading->offset);
-      if (overlaps && aged_error + steered_away < newer.error) return;
-    }
-    reading = newer;
-  }
+  void offer(const Reading& newer, double ageing_ppm);
 };
 
 }  // namespace tidal

@@ -61,6 +61,14 @@ TEST_F(P7AfterARestart, WaitsLongerForAReplicaWhoseDiskFails) {
   EXPECT_EQ(broken(), "");
 }
 
+TEST_F(P7AfterARestart, WaitsForASaveThatASlowDiskHoldsButNoLonger) {
+  add(2, -10ms, Fault{.kind = FaultKind::slow_disk, .until = now(), .delay = 3s});
+  serve(300);
+  EXPECT_EQ(broken(), "");
+  serve(10);
+  EXPECT_EQ(broken(), "P7");
+}
+
 TEST_F(P7AfterARestart, BreaksWhenItIsWholeThoughItsDiskTakesNothing) {
   add(2, -10ms, Fault{.kind = FaultKind::full_disk});
   rejoin_after(5);

@@ -1,0 +1,15 @@
+#include "clock/remote_clock.hpp"
+
+namespace tidal {
+
+void RemoteClock::offer(const Reading& newer, double ageing_ppm) {
+  if (reading) {
+    const Duration aged_error = reading->error_at(newer.taken, ageing_ppm);
+    const bool overlaps = abs(newer.offset - reading->offset) <= newer.error + aged_error;
+    const Duration steered_away = reading->distance(newer.steered) - abs(reading->offset);
+    if (overlaps && aged_error + steered_away < newer.error) return;
+  }
+  reading = newer;
+}
+
+}  // namespace tidal
