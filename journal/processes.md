@@ -68,3 +68,12 @@ One drill of 400 restarts broke P7: four units missed one cycle, and the witness
 on the same core. Either that core ran slowly, or a new process held it while faulting its pages in, at the same priority as its
 neighbours. We could not tell which. The second we can rule out, so a controller now runs one priority lower until its clock is sure.
 Nine more runs of the old code and nine of the new all passed, so the cure is not shown.
+
+It happened again, and worse: 36 turbines stopped as the 400 restarts began, which broke P4 and P7. This time we kept the records. Every
+one of the 36 had a surviving replica on the same core. Wakes that follow each other on that core are usually 20 to 45 µs apart.
+For 185 ms they were 127 µs apart at the median, and often 300, so its replicas fell a whole cycle behind. No process held the core,
+and the witness, which outranks them all, was never 2 ms late. So **the core itself ran several times slower**, and giving way was a wrong guess.
+We do not know why; both cases were on the Intel VM, and none on the EPYC ones.
+
+A slow replica beside a dead one is two failures, so the stops were right. The drill fails all the same, since its witness cannot see
+slowness. We have left it so: an excuse that we cannot provoke, and so cannot test, would hide our own overloads too.
