@@ -21,6 +21,7 @@ from pathlib import Path
 
 import bookkeeping
 import evidence
+import probe_checks
 import verdict
 from clerks import Clerks, closing_books
 from clients import Clients
@@ -31,6 +32,7 @@ from feeds import Feeds
 from gateway_faults import GatewaySaboteur
 from insider import overreach
 from intruder import intrude
+from probes import probe
 from witness import Witness
 
 SHOWN_PER_CHECK = 5
@@ -116,6 +118,7 @@ def record_run(arguments, folder):
         stalls = witness.finish()
     if status != 0:
         record["findings"].append(("up", f"exited with {status} on SIGTERM"))
+    record["findings"] += probe(arguments.tidal, folder / "probes")
     record |= {"turbines": farm.turbines, "hottest": clients.by_heat[0], "stalls": stalls}
     record |= {"requests": clients.requests, "readings": clients.readings}
     (folder / "audit.json").write_text(json.dumps(record))
@@ -152,8 +155,7 @@ def judge_turbines(record, lives, numbers):
 
 
 def judge_books(record):
-    findings = [*bookkeeping.breaches(record), *bookkeeping.unnoticed_forgeries(record)]
-    return findings, bookkeeping.figures(record)
+    return list(bookkeeping.findings(bookkeeping.CHECKS, record)), bookkeeping.figures(record)
 
 
 def ask_tidal(tidal, life):
@@ -187,7 +189,7 @@ def judge(tidal, folder):
     for check, texts in by_check.items():
         print(f"FINDING {check} ({len(texts)})", *texts[:SHOWN_PER_CHECK], sep="\n    ")
     if not findings:
-        forgeries = len(verdict.CHECKS) + len(bookkeeping.CHECKS)
+        forgeries = len(verdict.CHECKS) + len(bookkeeping.CHECKS) + len(probe_checks.CHECKS)
         print(f"No findings. All {forgeries} doctored records were noticed.")
     return not findings
 

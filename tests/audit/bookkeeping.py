@@ -55,13 +55,11 @@ CHECKS = [
 ]
 
 
-def breaches(record):
-    for check in dict(CHECKS):
+def findings(checks, record):
+    """Its breaches, and then the forgeries of it that go unnoticed."""
+    for check in dict(checks):
         yield from ((check.__name__, breach) for breach in dict.fromkeys(check(record)))
-
-
-def unnoticed_forgeries(record):
-    for place, (check, forge) in enumerate(CHECKS):
+    for place, (check, forge) in enumerate(checks):
         known = set(check(record))
         if all(breach in known for breach in check(record | forge(record))):
             yield "audit", f"{check.__name__} does not notice forgery {place}"

@@ -1,0 +1,105 @@
+"""Judges what probes.py wrote down. Each check comes with a forgery that it must notice."""
+
+HOUR_MS = 3_600_000
+LIFETIMES_MS = {"session": 12 * HOUR_MS, "token": 365 * 24 * HOUR_MS}
+SLACK_MS = 1000  # for rounding, and for the 400 ms that a report stays fresh
+
+
+def saved_results(notes):
+    return [result for result in notes["order"]["results"] if result["outcome"] == "saved"]
+
+
+def rights_are_given_their_lifetimes(notes):
+    login = notes["login"]
+    for kind, lifetime_ms in LIFETIMES_MS.items():
+        made = login[kind]["expires_utc_ms"] - lifetime_ms
+        if not login["asked"] - SLACK_MS <= made <= login["got"] + SLACK_MS:
+            yield f"a {kind} expires {(made - login['asked']) / 1000:+.0f} s from when it should"
+
+
+def a_partly_saved_order_is_partial(notes):
+    saved = ",".join(str(result["turbine"]) for result in saved_results(notes))
+    for entry in notes["order"]["entries"]:
+        if entry["outcome"] != "partial" or f"[{saved}]" not in entry["detail"]:
+            yield f"an order that only turbines {saved} saved has the entry {entry}"
+
+
+def an_early_expiry_is_no_early_start(notes):
+    named = notes["order"]["body"]["start_cycle"]
+    for result in saved_results(notes):
+        if result["start_cycle"] < named:
+            yield f"cycle {named} was named, but the answer has {result}"
+
+
+def a_gateway_answers_before_it_ends(notes):
+    if notes["farewell"]["status"] not in (200, 409, 504):
+        yield f"after SIGTERM, an order that had been taken got {notes['farewell']}"
+
+
+def history_has_the_setpoints(notes):
+    limit_w = notes["order"]["body"]["power_limit_w"]
+    for result in saved_results(notes):
+        expected = result["revision"], result["start_cycle"], limit_w
+        events = notes["histories"][result["turbine"]]["events"]
+        changes = (one for one in events if one["kind"] == "setpoint")
+        if expected not in ((it["revision"], it["cycle"], it["power_limit_w"]) for it in changes):
+            yield f"history lacks {result}"
+
+
+def history_shows_its_gaps(notes):
+    history, (held, released) = notes["histories"][notes["recording"]["turbine"]], notes["frozen"]
+    for begin, flow in zip(history["utc_ms"], history["flow_mm_s"]):
+        unheard = held + SLACK_MS <= begin <= released - history["step_ms"] - SLACK_MS / 4
+        if unheard and flow is not None:
+            yield f"history has a flow at {begin}, when no replica of that turbine was running"
+
+
+def a_recording_is_true(notes):
+    commanded = set(notes["commanded"])
+    for moment in notes["recording"]["cycles"]:
+        if (moment["outcome"] in ("commanded", "reserve")) != (moment["cycle"] in commanded):
+            yield f"the actuator's log contradicts {moment}"
+
+
+def alarm_counts_wait_for_the_alarms(notes):
+    for counts in notes["counts"]:
+        before, after = counts["statuses"]
+        if before == after and counts["shown"] != [before == 200] * 2:
+            yield f"the alarms get {before}, and [stream, metrics] count them: {counts['shown']}"
+
+
+def only_trust_ends_the_wait(notes):
+    if notes["sessions"] != [503, 200]:
+        yield f"at a gateway alone, a session gets {notes['sessions']} before and after trust"
+
+
+def within(name, **fields):
+    return lambda notes: {name: notes[name] | fields}
+
+
+def histories_with(**fields):
+    return lambda notes: {"histories": [history | fields for history in notes["histories"]]}
+
+
+def gap_filled(notes):
+    return histories_with(utc_ms=[notes["frozen"][0] + SLACK_MS], flow_mm_s=[1])(notes)
+
+
+def started_early(notes):
+    return within("order", results=[it | {"start_cycle": 1} for it in saved_results(notes)])(notes)
+
+
+CHECKS = [
+    (rights_are_given_their_lifetimes, within("login", asked=0, got=0)),
+    (a_partly_saved_order_is_partial, within("order", entries=[{"outcome": "refused"}])),
+    (an_early_expiry_is_no_early_start, started_early),
+    (a_gateway_answers_before_it_ends, within("farewell", status=0)),
+    (history_has_the_setpoints, histories_with(events=[])),
+    (history_shows_its_gaps, gap_filled),
+    (a_recording_is_true, lambda _: {"commanded": range(2**20)}),
+    (
+        alarm_counts_wait_for_the_alarms,
+        lambda _: {"counts": [{"statuses": [503, 503], "shown": [True, False]}]},
+    ),
+    (only_trust_ends_the_wait, lambda _: {"sessions": [200, 200]}),
+]
