@@ -39,3 +39,10 @@ overdue. Neither change failed any of 2,000 seeds.
 
 **Cross-check.** For one simulated and one real run of 12 turbines, a short script over the CSV files gave
 the same missed per million, missed per leader fault and acknowledgement wait as report.json.
+
+## A save that outlasts its fault
+
+Seed 1743261231261831 broke P7's demand that a replica left alone be whole in 2 s. Three slow disks had overlapped, and
+their delays held one save for 2.7 s, until 2.1 s after they ended. No replica may be whole before its save, so the rule
+was wrong. Our first replacement added up the delays, and a reviewer showed that it excused saves that were never held
+so long. Now the simulator records each long hold, and only that is excused. Drills keep the old rule.

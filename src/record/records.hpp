@@ -79,11 +79,15 @@ struct Fault {
   std::optional<TrueTime> until;  // none if it lasted to the end
   bool deferred = false;  // a pause that waits for a command to be sent, so it may never begin
   bool silenced = false;  // a cut, past which it reaches only replicas that the same cut silences
-  Duration delay{};       // that a slow disk adds to each save
+};
+
+// The simulator's word that a slow disk has only now let a save finish. Its fault may be long over.
+struct HeldSave {
+  TrueTime since;
 };
 
 using Record = std::variant<Stepped, Enrolled, Founded, Decided, Event, Sampled, Judged,
-                            LatchChanged, ClockProbe, TrafficTotals, Requested, Fault>;
+                            LatchChanged, ClockProbe, TrafficTotals, Requested, Fault, HeldSave>;
 
 struct Entry {
   TrueTime at;  // for a node's note, the `now` of the advance after which it was collected

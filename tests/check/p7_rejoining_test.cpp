@@ -62,8 +62,9 @@ TEST_F(P7AfterARestart, WaitsLongerForAReplicaWhoseDiskFails) {
 }
 
 TEST_F(P7AfterARestart, WaitsForASaveThatASlowDiskHoldsButNoLonger) {
-  add(2, -10ms, Fault{.kind = FaultKind::slow_disk, .until = now(), .delay = 3s});
+  const TrueTime began = now() - 10ms;
   serve(300);
+  add(2, 0ms, HeldSave{began});
   EXPECT_EQ(broken(), "");
   serve(10);
   EXPECT_EQ(broken(), "P7");

@@ -35,6 +35,7 @@ struct UnitEvidence {
   Notes<TrafficTotals> traffic;
   Notes<Requested> requests;
   Notes<Fault> faults;
+  Notes<HeldSave> held_saves;
   std::uint32_t count = 0;
 };
 

@@ -33,21 +33,12 @@ CycleSet left_alone(const UnitRun& run, const CycleSet& deciding, Seat seat) {
   return cycles;
 }
 
-// A save that began as a slow disk's fault ended is held up all the same, by the delays of all the
-// faults then in force. This is the last cycle in which the replica can be waiting for such a save.
-Cycle held_by_disk_until(const UnitRun& run, Seat seat, Cycle from) {
-  Cycle held;
-  for (const auto& fault : run.evidence.faults) {
-    if (fault.kind != FaultKind::slow_disk || fault.seat != seat || !fault.until) continue;
-    if (run.timeline.cycle_at(*fault.until) > from) continue;
-    TrueTime saved = *fault.until;
-    for (const auto& each : run.evidence.faults) {
-      const bool in_force = each.at < *fault.until && each.until >= fault.until;
-      if (each.seat == seat && in_force) saved += each.delay;
-    }
-    held = std::max(held, run.timeline.cycle_at(saved) + aftermath_cycles);
-  }
-  return held;
+// Whether one save was held up for all of these cycles, but for the few that the next one takes.
+bool waited_for_disk(const UnitRun& run, Seat seat, const CycleRun& cycles) {
+  return std::ranges::any_of(run.evidence.held_saves, [&](const Noted<HeldSave>& save) {
+    return save.seat == seat && run.timeline.cycle_at(save.since) <= first_of(cycles) &&
+           last_of(cycles) <= run.timeline.cycle_at(save.at) + aftermath_cycles;
+  });
 }
 
 // From each drain or undrain until its handover is due, which may wait for a replica to be steady.
@@ -84,9 +75,7 @@ void check_recovery(const UnitRun& run, const History& history, const Wholeness&
   const auto allowed = static_cast<std::uint64_t>(run.cycles_in(recovery_allowance));
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     for (const CycleRun& out : left_alone(run, deciding, seat) - wholeness.cycles(seat)) {
-      const bool in_time =
-          count(out) <= allowed || last_of(out) <= held_by_disk_until(run, seat, first_of(out));
-      findings.expect(in_time, p7, first_of(out),
+      findings.expect(count(out) <= allowed || waited_for_disk(run, seat, out), p7, first_of(out),
                       "replica {} was left alone for {} cycles, and was not whole in any", seat,
                       count(out));
     }

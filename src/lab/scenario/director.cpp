@@ -129,7 +129,6 @@ Director::Firing Director::aim(FiringId id, std::uint32_t index, TurbineId ackno
   firing.links = rule_for(id, event.verb, firing.target, selection, schedule_);
   const auto* kill = std::get_if<verb::Kill>(&event.verb);
   const auto* pause = std::get_if<verb::Pause>(&event.verb);
-  const auto* slow = std::get_if<verb::SlowDisk>(&event.verb);
   for (const NodeId node : firing.links ? at_fault(*firing.links) : firing.target) {
     const Fault fault{
         .event = index,
@@ -137,8 +136,7 @@ Director::Firing Director::aim(FiringId id, std::uint32_t index, TurbineId ackno
         .disk = kill != nullptr ? kill->disk : DiskFate::keep,
         .was_leader = node.is_replica() && executor_.leader_of(node.unit) == node.seat,
         .deferred = pause != nullptr && pause->before_send,
-        .silenced = firing.links && silences(*firing.links, node),
-        .delay = slow != nullptr ? slow->delay : 0ns};
+        .silenced = firing.links && silences(*firing.links, node)};
     firing.faults.push_back({.node = node, .record = fault});
   }
   return firing;

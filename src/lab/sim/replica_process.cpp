@@ -62,7 +62,12 @@ void ReplicaProcess::write_notes() {
 void ReplicaProcess::save(const OrderBook& book) {
   later(draw_between(stage().random, 20us, 300us), [this, book] {
     const bool written = store_->write(book);
-    later(disk_.draw_latency(), [this, written] { synced_ = written && store_->sync(); });
+    const Duration latency = disk_.draw_latency();
+    later(latency, [this, written, latency] {
+      synced_ = written && store_->sync();
+      const TrueTime now = stage().now();
+      if (latency > 1s) stage().record({now, id(), HeldSave{now - latency}});
+    });
   });
 }
 
