@@ -34,6 +34,40 @@ Now it is not admitted, and for the others each stand-down doubles the wait befo
 No build speaks two frame versions. That would be code with no second version to test it against. The first
 change of frames that must roll will need a release that speaks both.
 
+## Cycles missed in the rehearsal
+
+Three runs at 400 turbines on `de64181` missed 0, 1 and 1 cycles. On `c415bd8`, turbines 56, 243 and 370 missed one
+cycle together, and in another run turbine 329 missed one during its own host's restart. The witness saw no stall
+at those two moments, and the records were not kept. We found two faults.
+
+**Replicas shared cores.** Forty supervisors on one machine each planned alone. Working out their plans showed 40 units
+with two replicas on one core, and 56, 243 and 370 were three of the four such units on core 28. Now a replica keeps to a
+third of the cores, told by their numbers, and every supervisor deals the thirds alike from the schedule.
+
+| Plan, worked out for the rehearsal's 22 cores | Units that share a core | Most replicas on a core | Most of one host's |
+|---|---|---|---|
+| In turn, as before | 40 | 73 | |
+| Thirds by the unit's number and the seat | 0 | 78 | 17 |
+| Thirds dealt evenly to each host (chosen) | 0 | 82 | 12 |
+
+The 82 comes of 22 being no multiple of three; the next fullest has 68. We left the rehearsal's cores as they were.
+
+**Controllers ended at real-time priority.** `perf record -e sched:sched_switch` showed each freeing its memory for 0.24 ms,
+ahead of replicas that were serving. That is about 2 ms of each of a host's four cores, and the witness, whose priority is
+higher, cannot see it. A controller now leaves real time first, and the trace shows no such exit. Late commands on the
+development VM were too noisy to show a gain.
+
+Neither explains turbine 329: its other two replicas were on different cores, and not on those of the restarting host.
+Our best guess is a core that ran slowly while the unit had no spare. Cores do that here. In one later run, 113
+decisions came over 6 ms late within 23 ms, never more than 1.3 ms apart, while no controller started or ended.
+
+After both changes, the two runs that finished missed nothing. In them, none of 880,000 commands sent as controllers ended
+or started came later than 8 ms into its cycle, and 14 of the other 8.1 million did.
+
+**Leaders that stay away.** [Four runs of six](../docs/performance.md#upgrades-and-replacement) failed for this. The planned restart
+is not to blame: an undrain forgives a host's strikes, and one run failed before anything was restarted. Each later failure
+as leader doubles its wait, and each absence starts the wait again. We kept that rule, and the rehearsal's two minutes.
+
 ## Wrong guesses
 
 - A test had a drained replica lead while one peer was dead and the turbine could not hear the other, and
@@ -44,6 +78,7 @@ change of frames that must roll will need a release that speaks both.
   again, judged as a site that loses records, and the script itself checks who admitted the new replicas, and their disks.
 - We gave the rehearsal's operators idempotency keys, believing that the console used them. At 400 turbines, 46 and 54
   setpoints then ended `key_unchecked`. The console sends an id and an expiry, which need no word between gateways.
+  For a while the operators did so too. But that is a lighter load than the one under which a run had failed, so the keys are back.
 - At 400 turbines on the development VM, leaders never all came home, with some 60 takeovers a second. We blamed
   forty supervisors for crowding the same cores, and spread them; nothing changed. A drill on that VM had as
   many, and its witness saw 353 stalls in 16 s.
