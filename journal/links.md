@@ -20,3 +20,10 @@ The price is one exchange before a link delivers, and 81 bytes on every frame.
 
 Tags are SipHash with a 128-bit result, from libsodium. Poly1305 is faster on long inputs but needs a
 fresh key for each frame. Keys are per link and not per unit, so one replica cannot speak as another.
+
+## A replay that was not a repeat
+
+One seed in 216,000 missed a cycle under a flood of replays. A replica had been paused, and had lost some frames. The flood
+brought them back a quarter of a second later, and the window let them in, rightly, as frames never seen. Their stamps said
+"unsure". The clock took that for its peers' present state, and dropped its readings when they next said "sure". So a replay
+did change state. The clock now ignores any frame that a later one has overtaken.

@@ -46,9 +46,9 @@ ArrayClock::ArrayClock(const Charter& charter, LocalTime now, ArrayTime guess, A
 void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
   auto* remote = std::find_if(remotes_.begin(), remotes_.end(),
                               [&](const RemoteClock& each) { return each.node == frame.from; });
-  if (remote == remotes_.end()) return;
-  // A clock that is not sure may step, so what it read then says nothing of it once it has moved
-  // on.
+  // A lost frame that somebody replays must not pass for the present state of that clock.
+  if (remote == remotes_.end() || frame.overtaken) return;
+  // A clock that is not sure may step, so a reading from then is void once it has moved on.
   const bool restarted = frame.stamp.state == ClockState::cold && remote->state != ClockState::cold;
   if (frame.stamp.state > remote->state || restarted) remote->reading.reset();
   remote->state = frame.stamp.state;

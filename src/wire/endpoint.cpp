@@ -68,6 +68,7 @@ Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::spa
   delivery_.incarnation = header.incarnation;
   delivery_.stamp = header.stamp;
   delivery_.held = header.held;
+  delivery_.overtaken = header.sequence < link->newest.sequence;
   delivery_.round_trip.reset();
   if (link->sent - header.echoed_sequence < link->sent_at.size()) {
     const LocalTime sent = link->sent_at[header.echoed_sequence % link->sent_at.size()];

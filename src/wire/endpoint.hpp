@@ -57,6 +57,7 @@ struct Delivery {
   Stamp stamp;
   std::optional<Duration> round_trip;  // less `held`; negative if either clock has jumped
   Duration held{};
+  bool overtaken = false;  // a later frame of the sender's has been delivered already
   Message message;
 };
 

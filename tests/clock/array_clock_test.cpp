@@ -214,6 +214,15 @@ TEST_F(UnitClocks, AnUnsureTurbineOnlySlewsToReplicasThatAreWithinTheBound) {
   }
 }
 
+TEST_F(UnitClocks, AnOvertakenFrameDoesNotUndoWhatIsKnownOfItsSender) {
+  start(Sync::on);
+  for (const Seat peer : {Seat{1}, Seat{2}, turbine_seat}) {
+    const Delivery old{.from = {0, peer}, .stamp = {.state = ClockState::cold}, .overtaken = true};
+    members[0].clock.observe(old, local(0));
+  }
+  EXPECT_TRUE(is_sure(0));
+}
+
 TEST_F(UnitClocks, OneIsNotSureOnTheWordOfUnsureReplicasAlone) {
   start(Sync::on);
   members[turbine_seat].alive = false;

@@ -119,6 +119,13 @@ TEST_F(Link, DeliversReorderedFramesOnceEach) {
   EXPECT_FALSE(bob_takes(second));
 }
 
+TEST_F(Link, SaysWhichFramesWereOvertaken) {
+  shake_hands();
+  const Packet first = to_bob();
+  EXPECT_FALSE(bob.open(to_bob(), now)->overtaken);
+  EXPECT_TRUE(bob.open(first, now)->overtaken);
+}
+
 TEST_F(Link, RefusesFramesMeantForItsEarlierLife) {
   shake_hands();
   const Packet withheld = to_bob();
