@@ -22,7 +22,9 @@ ever. We had it start over when a later promise did not name it.
 That was half the bug. With ambushes in every seed that overlaps its faults, 18 of 14,000 still failed. The one
 left behind was now a follower, promising in vain, while a third had restarted. Two replicas were of no use,
 but only one said so, and it takes two to form anew. Now a void promise counts as saying so. That cures both
-cases, so the first rule was taken out again.
+cases, so the first rule was taken out again. That was a mistake, which one seed in 432,000 showed. The leader's links
+were bad, so the one left behind heard no proposal and stayed useless for three seconds, though a promise told it
+otherwise in every cycle. Both rules are in now.
 
 ## Three cannot
 

@@ -83,6 +83,11 @@ bool Agreement::count(Seat from, Incarnation incarnation, const Promise& promise
   return true;
 }
 
+bool Agreement::is_left_behind(const Promise& promise) const {
+  return promise.accepted && promise.accepted_epoch > accepted().epoch &&
+         !names(promise.accepted->membership, seat_, incarnation_);
+}
+
 void Agreement::found(const GroundState& founding_state) {
   take_lead();
   accepted_ = Value{promised_, founding_state, hash_of(founding_state)};

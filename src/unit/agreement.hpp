@@ -67,6 +67,9 @@ class Agreement {
   // Whether this made it the leader.
   bool count(Seat from, Incarnation incarnation, const Promise& promise);
 
+  // Whether the unit has formed anew without this life, which should then start over.
+  [[nodiscard]] bool is_left_behind(const Promise& promise) const;
+
   // Takes the lead from a founding state, made of the offers that its claim has drawn.
   void found(const GroundState& founding_state);
 

@@ -85,6 +85,10 @@ void Replica::claim(Slot turn) {
 void Replica::count_promise(const Delivery& frame, const Promise& promise) {
   const auto claim = agreement_.open_claim();
   if (!claim || claim->epoch != promise.epoch || !agreement_.is_member()) return;
+  if (agreement_.is_left_behind(promise)) {
+    count(Branch::evicted);
+    return rejoin();
+  }
   // Its promise would bind this replica to the very value that it has refused. The third's will do.
   if (round_.miscomputed == frame.from.seat) return;
   const Hash before = agreement_.accepted().hash;

@@ -44,6 +44,7 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    309625,
                                                    439318855822223,
                                                    668931379492610,
+                                                   1690991558190717,
                                                    1696208653389420,
                                                    1696208653390805,
                                                    1696208653409886,
@@ -169,6 +170,15 @@ TEST(Regression, AMemberThatAnOverrideLeftBehindDoesNotBlockItsUnit) {
     ASSERT_EQ(count(run, &UnitEvidence::foundings, std::mem_fn(&Founded::overridden)), 1);
     EXPECT_TRUE(run.report.recovered()) << away;
   }
+}
+
+// It hears no proposal, so only a promise can tell it. The other two must not be left to need it.
+TEST(Regression, AMemberThatAnOverrideLeftBehindLearnsSoFromAPromise) {
+  const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:0", for_ms = 1500},
+      {at_s = 0.5, do = "kill", target = "host:1", for_ms = 10},
+      {at_s = 1.2, do = "reform", target = "turbine:0"},
+      {at_s = 1.8, do = "kill", target = "host:2"})");
+  EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::evicted)), 1);
 }
 
 // One has forgotten, and one belongs to a formation that is gone but has not been told so.
