@@ -106,6 +106,8 @@ def watched(setting, watchers):
     with tempfile.TemporaryDirectory(prefix="tidal-bench-") as out:
         flags = [*size_flags(setting.turbines), "--duration", setting.duration_s, "--out", out]
         program = setting.programs / "tidal-watchers"
+        if not program.exists():
+            raise RunFailed(f"{program} is missing; a baseline may have no stream to watch")
         ages = json.loads(output_of(program, "scenarios/calm.toml", *flags, "--watchers", watchers))
         check = subprocess.run([setting.programs / "tidal", "check", out], capture_output=True)
         if check.returncode not in (0, 1):

@@ -46,3 +46,8 @@ Seed 1743261231261831 broke P7's demand that a replica left alone be whole in 2 
 their delays held one save for 2.7 s, until 2.1 s after they ended. No replica may be whole before its save, so the rule
 was wrong. Our first replacement added up the delays, and a reviewer showed that it excused saves that were never held
 so long. Now the simulator records each long hold, and only that is excused. Drills keep the old rule.
+
+## The earlier of two starts
+
+In seed 1711890646360059 a replica was halted for 3.4 s, handed on from one waiting pause to the next. A plain pause also hit it near
+the end, and the checker dated the whole outage from that. It now takes the earlier start, unless the replica decided anything between the two.

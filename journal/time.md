@@ -165,3 +165,7 @@ within 70 ms of it. Most have two replicas at fault, so a stop is allowed; a run
 
 The third row lets a clock step between two frames that both say it is sure, so its peers would keep readings that are no
 longer true. We paid the cycle. The turbine's rule gains nothing here, but it is what cures the second seed.
+
+A later seed showed why such a clock was slow to notice. It had jumped by 255 µs, but on that network each reading is 130 µs wide either way,
+so the new ones still overlapped the kept ones, and it crept back at 12 µs a cycle, unsure only twelve cycles on. A reading now
+gives way once a newer one's middle is further off than the wider of the two errors.

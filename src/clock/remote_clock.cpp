@@ -5,9 +5,10 @@ namespace tidal {
 void RemoteClock::offer(const Reading& newer, double ageing_ppm) {
   if (reading) {
     const Duration aged_error = reading->error_at(newer.taken, ageing_ppm);
-    const bool overlaps = abs(newer.offset - reading->offset) <= newer.error + aged_error;
+    // Mere overlap would let a jump of nearly both widths go unseen for many cycles.
+    const bool agrees = abs(newer.offset - reading->offset) <= std::max(newer.error, aged_error);
     const Duration steered_away = reading->distance(newer.steered) - abs(reading->offset);
-    if (overlaps && aged_error + steered_away < newer.error) return;
+    if (agrees && aged_error + steered_away < newer.error) return;
   }
   reading = newer;
 }

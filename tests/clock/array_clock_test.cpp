@@ -295,6 +295,14 @@ TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {
   }
 }
 
+TEST(AKeptReading, GivesWayToOneThatOnlyJustOverlapsIt) {
+  RemoteClock remote{.reading = Reading{.error = 120us}};
+  remote.offer({.offset = 100us, .error = 140us}, 0);
+  EXPECT_EQ(remote.reading.value().offset, 0us);
+  remote.offer({.offset = 250us, .error = 140us}, 0);
+  EXPECT_EQ(remote.reading.value().offset, 250us);
+}
+
 TEST(AKeptReading, GivesWayToAWiderOneOnceThisClockHasBeenSteeredAway) {
   RemoteClock remote{.reading = Reading{.error = 2us}};
   remote.offer({.error = 100us, .steered = 50us}, 0);

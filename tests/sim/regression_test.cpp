@@ -49,6 +49,8 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    1696208653390805,
                                                    1696208653409886,
                                                    1696208653448570,
+                                                   1711890646360059,
+                                                   1711890646399690,
                                                    1743261231118551,
                                                    1743261231207584,
                                                    1743261231261831,
@@ -198,6 +200,17 @@ TEST(Regression, AUnitFormsAnewIfItsLastTwoMembersAreOfDifferentFormations) {
 TEST(Regression, AClockThatJumpsToBeforeTheFirstCycleComesBack) {
   const auto run = play(R"({at_s = 0.5, do = "clock", target = "leader:0", step_us = -10000000})");
   EXPECT_TRUE(run.report.recovered());
+}
+
+TEST(Regression, AWaitingPauseCountsFromItsHandOverThoughAPlainOneComesLater) {
+  const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:1", for_ms = 100},
+      {at_s = 0.55, do = "pause", target = "host:1", for_ms = 200, before_send = true},
+      {at_s = 0.7, do = "pause", target = "host:1", for_ms = 2900, before_send = true},
+      {at_s = 3.2, do = "pause", target = "host:2", for_ms = 100},
+      {at_s = 3.5, do = "pause", target = "host:1", for_ms = 10},
+      {at_s = 3.8, do = "restart_turbine", target = "turbine:0"})",
+                        {.duration_s = 4.2});
+  EXPECT_EQ(run.report.figures.safe_stops, 1);
 }
 
 TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {

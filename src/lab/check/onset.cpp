@@ -28,9 +28,9 @@ std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault)
   return start;
 }
 
-// Or else when another such pause, which did begin, ends and leaves the replica in its hands.
+// Or when another such pause, which did begin, ends and leaves the replica in its hands.
 std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& fault) {
-  if (const auto start = own_start(run, fault)) return start;
+  const std::optional<TrueTime> own = own_start(run, fault);
   std::multimap<TrueTime, const Noted<Fault>*> ending_before;
   for (const auto& other : run.evidence.faults) {
     const bool ends_before = other.until && *other.until < fault.until.value_or(TrueTime::max());
@@ -41,9 +41,15 @@ std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& f
   std::optional<TrueTime> held_until;
   for (const auto& [until, other] : ending_before) {
     if (held_until > other->at || own_start(run, *other)) held_until = until;
-    if (held_until > fault.at) return held_until;
+    if (held_until <= fault.at) continue;
+    const auto ran_meanwhile = [&](const Noted<Decided>& note) {
+      return note.seat == fault.seat && note.at > held_until && note.at < own;
+    };
+    const bool is_own =
+        own && (own < held_until || std::ranges::any_of(run.evidence.decisions, ran_meanwhile));
+    return is_own ? own : held_until;
   }
-  return std::nullopt;
+  return own;
 }
 
 }  // namespace
