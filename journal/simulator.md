@@ -78,15 +78,27 @@ the protocol's, and is [mended there](agreement.md#a-newcomer-that-either-can-vo
 A third, 2256835998691943, was P7's: the checker did not see that a replica had a hand in an admission, because all it did was
 propose the last leader's value again.
 
-## The latest campaign
+## The latest campaigns
 
-`tidal campaign --seeds 439318855741499..439318855849498`, on `8d75983`, in four equal parts: 108,000 fresh seeds and 1,026
-unit-hours, with no promise broken, as judged with the longer grace that has since been taken back. The two before it, each followed by fixes, broke one in 1 seed and in 2
-([orders](orders.md), and above).
+Each is of fresh seeds, run in six equal parts, and every failure was mended before the next.
 
-One seed, 439318855822223, failed the demand for recovery, which gives the closing curtailment 550 ms. Faults had left its
-units' clocks 0.73 s apart, and one that was behind waited for the array's start cycle. It [no longer does](orders.md).
+| Commit | First seed | Seeds | Failed |
+|---|---|---|---|
+| `8d75983` | 439318855741499 | 108,000 | 1: a unit that was behind [waited for the array's start cycle](orders.md) |
+| `a1d7fce` | 2046022013354101 | 108,000 | 1: [a reading kept too long](time.md#what-a-deaf-replica-can-know) |
+| `e7cf542` | 1743261231093420 | 216,000 | 3: two [clocks only just out](time.md#only-just-out), and [the checker](checker.md#a-save-that-outlasts-its-fault) |
+| `ab18272` | 729726492978285 | 216,000 | 0 |
+| `4b183c3` | 240336886751623 | 216,000 | 0 |
+| `0e4b1f0` | 668931379313136 | 216,000 | 1: [a replayed frame](links.md#a-replay-that-was-not-a-repeat) |
+| `0ac1ab4` | 1690991557919797 | 432,000 | 1: [a member left behind](rare-branches.md) |
+| `c73fd4a` | 1711890646271814 | 216,000 | 2: [a small jump of a clock](time.md#only-just-out), and [the checker](checker.md#the-earlier-of-two-starts) |
+| **`9b7f979`** | 720767111800599 | **216,000** | **0**, in 2,048 unit-hours |
 
-Seeds that reached the rarest branches: an overspeed trip 1, standing down for a newcomer 117, a bad-sensor trip 3,200, a
-takeover in the third turn 5,122, founding on an override 5,558, a hold for lost setpoints 6,031, a frame withheld while
-unsure 6,706, standing down on the echo 6,855, a late start 9,738, a value proposed again 11,341. The campaign prints the rest.
+    tidal campaign --seeds 720767111800599..720767112016598
+
+**One clean campaign does not mean that no seed fails.** Two were clean before, and the next three each found something. Each
+failure in the table cost service, under several faults at once; none was a wrong command, a disagreement or a lost setpoint.
+
+Seeds of the last that reached the rarest branches: an overspeed trip 7, standing down for a newcomer 198, a void promise 6,648, a
+newcomer's promise 9,190, a command refused by the latch 9,914, a hold for lost setpoints 10,715, an eviction 11,810, a frame withheld while
+unsure 12,232, a takeover in the third turn 12,386. The campaign prints the rest. [Three cannot be reached](rare-branches.md#three-cannot).
