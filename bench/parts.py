@@ -107,6 +107,8 @@ def watched(setting, watchers):
         flags = [*size_flags(setting.turbines), "--duration", setting.duration_s, "--out", out]
         program = setting.programs / "tidal-watchers"
         if not program.exists():
+            raise RunFailed(f"{program} was not built")  # as for a baseline
+        if not program.exists():
             raise RunFailed(f"{program} is missing; a baseline may have no stream to watch")
         ages = json.loads(output_of(program, "scenarios/calm.toml", *flags, "--watchers", watchers))
         check = subprocess.run([setting.programs / "tidal", "check", out], capture_output=True)
