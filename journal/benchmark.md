@@ -83,6 +83,29 @@ setpoints in 28 ms (p99). Calm skew was 41 (41) µs in a unit and 353 (355) in t
 and 849 (881); with two hosts killed, 46 (46) and 595 (597). The last turbine was curtailed in 67 (70) ms. The witness saw 144 (181)
 stalls in that drill, and at most 5 in any other. They cost no cycle, but were probably of our own making.
 
+### `428eb44` and `fabfc49` in turn
+
+`428eb44` had no console, accounts, history or maintenance. Each of these runs kept every promise, no turbine stopped, and two
+cycles were missed in all.
+
+| | `428eb44` | `fabfc49` |
+|---|---|---|
+| Missed per leader kill, and per pause | 0 (0) | 0 (0) |
+| A host whole again; 400 replicas at once, p99, ms | 61 (62); 189 (193) | 67 (68); 409 (410) |
+| Skew in the array, p99.9, µs: calm; all leaders killed | 348 (349); 886 (911) | 221 (223); [2,790 (2,828)](time.md) |
+| Setpoint saved, p99, ms: calm; as hosts die; through 2,400 kills | 23 (23); 23 (23); 98 (105) | 17 (17); 17 (18); 28 (30) |
+| Curtailment at the last turbine, ms | 65 (66) | 99 (103) |
+| Cores of the controllers; over the skeleton's | 9.2 (9.4); 1.75 (1.75) | 7.7 (8.2); 2.15 (2.24) |
+| Age of what 40 watchers see; 400, p99, ms | | 141 (147); 178 (179) |
+
+Restarts are slower because they are [spaced out](acknowledgement.md), and curtailments probably because all turbines wait for
+[one start cycle](orders.md). With 400 watchers no cycle was missed, and at most 0.007 datagrams were added to a turbine-cycle.
+
+Ten calm minutes on `2d2085c` missed 52.8 per million while the VM's cores waited 1,006 s for their host, and 0.7 while they waited 180 s.
+
+On `1eb2dae`, 700 turbines passed one of three short drills with the soak's faults, 800 passed none of three calm ones, and 900 and 1,000
+none of six. With a trial of its ticks, `b06802e` had missed nothing in three calm drills each at 600 and 700.
+
 ### Watchers seemed to add datagrams
 
 On `4b80b17`, runs of 20 s counted 12.83, 12.87 and 12.87 datagrams per turbine-cycle with no watcher, 12.91, 12.90 and 12.92 with 40, and

@@ -67,6 +67,7 @@ or started came later than 8 ms into its cycle, and 14 of the other 8.1 million 
 **Leaders that stay away.** [Four runs of six](../docs/performance.md#upgrades-and-replacement) failed for this. The planned restart
 is not to blame: an undrain forgives a host's strikes, and one run failed before anything was restarted. Each later failure
 as leader doubles its wait, and each absence starts the wait again. We kept that rule, and the rehearsal's two minutes.
+Those four were the runs in which the VM waited most for its host. But three more on `9f3ec23` all failed so, one with less waiting than either pass.
 
 ## Wrong guesses
 
