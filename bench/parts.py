@@ -108,8 +108,6 @@ def watched(setting, watchers):
         program = setting.programs / "tidal-watchers"
         if not program.exists():
             raise RunFailed(f"{program} was not built")  # as for a baseline
-        if not program.exists():
-            raise RunFailed(f"{program} is missing; a baseline may have no stream to watch")
         ages = json.loads(output_of(program, "scenarios/calm.toml", *flags, "--watchers", watchers))
         check = subprocess.run([setting.programs / "tidal", "check", out], capture_output=True)
         if check.returncode not in (0, 1):

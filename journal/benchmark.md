@@ -122,3 +122,21 @@ a stall of over 60 ms; in `zone-lost`, where units had no replica to spare, that
 threads have stood in for each other since. Runs with no such stall missed 5 to 730 cycles per million,
 where no stop was due. Nine ran again on `6ff2aff`, those four among them. All kept every promise;
 `wrong-clocks` again missed its expected gap, to a stall of 65 ms.
+
+### Earlier soaks
+
+| | 12 minutes, 400 turbines, 32 cores, `1eb2dae` | 60 minutes, 100 turbines, 8 cores, `56a68f1` | 60 minutes, 250 turbines, 8 cores, `57fe3ee` |
+|---|---|---|---|
+| Verdict | passed | passed | **failed** P1, P4 and P7 |
+| Missed per million; worst gap; stops | 0.1; 1; 0 | 0.6; 2; 0 | 52,413; 44,632; 15,758 |
+| Leader faults; rejoins | 1,677; 7,200 | 9,974; 35,910 | 10,021; 35,898 |
+| Setpoints saved; refused; unknown | 144,050; 0; 0 | 179,682; 1; 0 | 458,315; 500; 6,156 |
+| PSS of a controller, first and last sample, KiB | 257.8, 258.1 | 260.9, 260.9 | 225.4, 225.4 |
+
+The hour at 100 turbines has as many to a core as 400 on 32. It missed 0.0002 cycles per leader fault. The twelve minutes
+gained 0.3 KiB a controller; we have not found where.
+
+**The hour at 250 came first, and ran out of CPU.** A trial of 30 s had missed nothing, but that VM then slowed to half its
+speed. Its six breaches of P1 [were a gateway's wrong answer](shared-ticks.md) in the five that we traced, and
+that is mended. No saved setpoint was lost. When we [starved such a machine on purpose](overload.md#on-real-cores),
+only service failed.
