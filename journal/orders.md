@@ -19,9 +19,12 @@ three cycles before its start like any other. The price: it is in force before i
 misses that very cycle starts late, and says so. One campaign of 2,000 seeds had 104,087 start as named and 1,776 late.
 
 **A unit that is behind** at first waited for the common cycle if it could, and else started at once. With its clocks set back by
-150, 250 and 350 ms, a simulated curtailment took 232, 332 and 432 ms, and seed 439318855822223 failed for it. Beyond ten cycles a unit is now
-told the same moment by its own count, and all three take 86 ms. Starting it at once would have been simpler, but too early for a
-client that names a later cycle, and would have left the checker no cycle to hold it to.
+150, 250 and 350 ms, a simulated curtailment took 232, 332 and 432 ms, and seed 439318855822223 failed for it. Three cures:
+- Tell that unit the same moment by its own count (`9a2dc60`). All three took 86 ms. But it then started before the cycle number
+  that the client had been given, and the checker had to be loosened to allow that. We took it back.
+- Start it at once. That breaks the same promise.
+- Name an earlier cycle, at most ten more ahead of that unit than usual. Every turbine keeps to the number that was named, and the
+  checker is as it was. The price: until that unit has crept back, the others start as soon as each can, a cycle or two apart, and say `late`. We chose this.
 
 **Keys.** The gateways' ledger has no majority. If a key had to reach every gateway, one dead gateway would stop all keyed
 requests. If it did not, two that are cut off from each other could each apply it. The unit is the one party that both

@@ -175,17 +175,30 @@ TEST_F(Requests, ForSeveralTurbinesExpireByEachUnitsOwnCycle) {
                                                 replica(1, 0).requests[0].expiry));
 }
 
-TEST(AChangeForSeveralTurbines, StartsAtTheSameMomentAtAUnitThatIsOutOfStep) {
+TEST(AChangeForSeveralTurbines, KeepsNoUnitWaitingLongForItsStartCycle) {
   for (std::int64_t lag = 0; lag < 2 * lifetime_cycles; ++lag) {
     ScriptedArray array;
     array.for_unit(1, [lag](auto& one) { one.offset_cycles = -lag; });
     array.run(ScriptedArray::warm_up);
     array.gateway.submit({{0, 1}, less_power}, array.now);
     array.run(1ms);
-    const std::int64_t earlier =
-        array.replica(0, 0).requests.at(0).start - array.replica(1, 0).requests.at(0).start;
-    EXPECT_EQ(earlier, lag > in_step_cycles ? lag : 0);
+    const Request behind = array.replica(1, 0).requests.at(0);
+    EXPECT_LE(behind.start - (behind.expiry - lifetime_cycles), 20) << lag;
+    const Cycle named = array.replica(0, 0).requests.at(0).start;
+    EXPECT_EQ(behind.start, named <= behind.expiry ? named : Cycle{}) << lag;
   }
+}
+
+TEST(AChangeForSeveralTurbines, IsBroughtForwardOnlyForUnitsThatWouldWait) {
+  const auto start_with = [](std::uint64_t one, std::uint64_t other) {
+    const std::array cycles{Cycle{1000}, Cycle{1000}, Cycle{1000}, Cycle{one}, Cycle{other}};
+    return start_for({every_turbine(cycles.size()), less_power}, cycles);
+  };
+  const Cycle usual = start_with(1000, 1000);
+  EXPECT_EQ(start_with(990, 5000), usual);
+  EXPECT_EQ(start_with(940, 0), usual);
+  EXPECT_EQ(start_with(970, 1000), usual - 20);
+  EXPECT_EQ(start_with(940, 970), usual - 50);
 }
 
 TEST_F(Requests, ThatExpireEarlyAtOneUnitDoNotStartEarlyThere) {

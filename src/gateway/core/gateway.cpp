@@ -143,11 +143,9 @@ void Gateway::settle_start(Job& job, LocalTime now) const {
   if (submission.turbines.size() == 1 && submission.start == Cycle{}) return;
   const std::vector<Cycle> cycles = view_.cycles(now);
   job.result.start = start_for(submission, cycles);
-  const Cycle common = common_cycle(submission, cycles);
   // A client's guess of the cycle may be a little ahead of this gateway's.
-  job.starts_too_far = job.result.start > common + (furthest_start_cycles + 2);
-  job.middle_expiry =
-      submission.label ? middle_of(submission.label->expiries) : common + lifetime_cycles;
+  job.starts_too_far =
+      job.result.start > common_cycle(submission, cycles) + (furthest_start_cycles + 2);
 }
 
 void Gateway::begin(Errands::iterator entry, LocalTime now) {
@@ -182,10 +180,10 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
 
 Request Gateway::request_for(const Job& job, const Errand& errand, const TurbineView& view) {
   Request request{job.result.id, errand.expiry, job.submission.change};
-  // A client may also give an early expiry to a unit that is not behind at all.
-  const bool is_in_step = job.middle_expiry - (view.cycle + lifetime_cycles) <= in_step_cycles;
-  request.start = is_in_step ? job.result.start
-                             : own_start(job.result.start, request.expiry, job.middle_expiry);
+  // A unit whose clocks have jumped may be so far behind that it would never reach the start.
+  if (job.result.start <= std::max(view.cycle + lifetime_cycles, request.expiry)) {
+    request.start = job.result.start;
+  }
   if (!job.submission.seen.empty()) request.seen = job.submission.seen[errand.place];
   if (const auto& label = job.submission.label; label && !label->checks.empty()) {
     request.key = label->checks[errand.place];

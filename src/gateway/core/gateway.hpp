@@ -83,7 +83,6 @@ class Gateway {
     std::size_t open_errands = 0;
     bool is_timed = false;  // its start has been settled
     bool starts_too_far = false;
-    Cycle middle_expiry;  // likewise settled; see `own_start`
   };
 
   // One turbine's share of a job.

@@ -96,15 +96,12 @@ std::optional<Submission> KeyBook::labelled(Submission submission, Hash key) con
 void KeyBook::allow_for_rivals(Result& result, Hash key) const {
   const Entry* entry = find(key);
   if (entry != nullptr && entry->is_shared && !entry->has_rival) return;
-  const Cycle named = result.start;
-  const std::vector<Cycle> own_starts = result.own_starts();
-  for (std::size_t place = 0; place < own_starts.size(); ++place) {
-    TurbineResult& one = result.turbines[place];
+  for (TurbineResult& one : result.turbines) {
     if (one.outcome == RequestOutcome::refused && one.reason != Reason::conflict) {
       one.outcome = RequestOutcome::unknown;
     }
     // An earlier start than was named here was named by a rival, unless that unit is far behind.
-    if (one.outcome == RequestOutcome::saved && own_starts[place] == named) {
+    if (one.outcome == RequestOutcome::saved && result.start <= one.expiry) {
       result.start = std::min(result.start, one.start);
     }
   }

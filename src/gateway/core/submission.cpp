@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 #include <numeric>
 
 #include "unit/order_book.hpp"
@@ -43,15 +44,13 @@ constexpr auto wordings = std::to_array<Wording>({
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 
-}  // namespace
-
-std::vector<Cycle> Result::own_starts() const {
-  std::vector<Cycle> cycles;
-  for (const TurbineResult& one : turbines) cycles.push_back(one.expiry);
-  const Cycle middle_expiry = middle_of(cycles);
-  for (Cycle& each : cycles) each = own_start(start, each, middle_expiry);
-  return cycles;
+std::vector<Cycle> cycles_of(const Submission& submission, std::span<const Cycle> cycles) {
+  std::vector<Cycle> theirs;
+  for (const TurbineId turbine : submission.turbines) theirs.push_back(cycles[turbine]);
+  return theirs;
 }
+
+}  // namespace
 
 std::size_t Result::count(RequestOutcome outcome) const {
   return std::ranges::count(turbines, outcome, &TurbineResult::outcome);
@@ -77,18 +76,28 @@ std::vector<Cycle> expiries_for(std::span<const TurbineId> turbines,
 }
 
 Cycle common_cycle(const Submission& submission, std::span<const Cycle> cycles) {
-  std::vector<Cycle> theirs;
-  for (const TurbineId turbine : submission.turbines) theirs.push_back(cycles[turbine]);
-  return middle_of(std::move(theirs));
+  return middle_of(cycles_of(submission, cycles));
 }
 
 Cycle start_for(const Submission& submission, std::span<const Cycle> cycles) {
   if (is_stop(submission.change)) return {};
   if (submission.start != Cycle{} || submission.turbines.size() == 1) return submission.start;
   const Cycle now = common_cycle(submission, cycles);
+  if (now == Cycle{}) return now;
   const std::int64_t lead =
-      start_margin_cycles + std::ssize(submission.turbines) / turbines_reached_per_cycle;
-  return now == Cycle{} ? now : now + std::min(lead, furthest_start_cycles);
+      std::min(start_margin_cycles + std::ssize(submission.turbines) / turbines_reached_per_cycle,
+               furthest_start_cycles);
+
+  // A unit whose clocks have jumped back would sit out the difference, so the start is brought
+  // forward for it. That may bring it within the reach of one that is further behind still.
+  Cycle start = now + lead;
+  std::vector<Cycle> latest_first = cycles_of(submission, cycles);
+  std::ranges::sort(latest_first, std::greater{});
+  for (const Cycle own : latest_first) {
+    const bool may_wait = own != Cycle{} && start <= own + (lifetime_cycles + in_step_cycles);
+    if (may_wait) start = std::min(start, own + (lead + in_step_cycles));
+  }
+  return start;
 }
 
 Cycle middle_of(std::vector<Cycle> cycles) {
@@ -97,12 +106,6 @@ Cycle middle_of(std::vector<Cycle> cycles) {
   const auto middle = cycles.begin() + std::ssize(cycles) / 2;
   std::ranges::nth_element(cycles, middle);
   return *middle;
-}
-
-Cycle own_start(Cycle start, Cycle expiry, Cycle middle_expiry) {
-  const std::int64_t lag = middle_expiry - expiry;
-  if (lag <= in_step_cycles) return start;
-  return start - Cycle{} > lag ? start - lag : Cycle{};
 }
 
 Change curtailment(double percent) {

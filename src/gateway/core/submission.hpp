@@ -18,7 +18,7 @@ namespace tidal::gateway {
 // A little short of what replicas take, because the cycle is only estimated outside the unit.
 inline constexpr std::int64_t lifetime_cycles = limits::request_lifetime_cycles - 5;
 
-// A unit this far behind the others still waits for the start cycle that they share.
+// A unit may be this far behind the others before their common start is brought forward for it.
 inline constexpr std::int64_t in_step_cycles = 10;
 
 inline constexpr std::int64_t furthest_start_cycles = lifetime_cycles - in_step_cycles;
@@ -99,9 +99,6 @@ struct Result {
     return start != Cycle{} && one.start > start;
   }
 
-  // `own_start` for each turbine, in order.
-  [[nodiscard]] std::vector<Cycle> own_starts() const;
-
   [[nodiscard]] std::size_t count(RequestOutcome outcome) const;
 
   // Saved everywhere, except that a restart may pass over turbines that were running.
@@ -123,11 +120,6 @@ Cycle start_for(const Submission& submission, std::span<const Cycle> cycles);
 
 // The median of those that are not zero, or else zero.
 Cycle middle_of(std::vector<Cycle> cycles);
-
-// A unit whose clocks have jumped may be far behind the rest, and must not wait for their cycle. It
-// starts at the same moment by its own count. How far behind it is, is read from the expiries,
-// because those are the same at every gateway that a retry may reach.
-Cycle own_start(Cycle start, Cycle expiry, Cycle middle_expiry);
 
 // Limits power to `percent`, from 0 to 100, of rated.
 Change curtailment(double percent);

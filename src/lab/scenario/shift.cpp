@@ -3,19 +3,6 @@
 #include <algorithm>
 
 namespace tidal::lab {
-namespace {
-
-// The earliest cycle in which docs/api.md lets a turbine start. It is worked out from that page,
-// and not by the gateway's code, since the checker holds the gateway to it.
-Cycle promised_start(Cycle named, Cycle own_expiry, const std::vector<Cycle>& sorted_expiries) {
-  constexpr std::int64_t longest_wait_cycles = 10;
-  if (sorted_expiries.empty()) return named;
-  const std::int64_t behind = sorted_expiries[sorted_expiries.size() / 2] - own_expiry;
-  if (behind <= longest_wait_cycles) return named;
-  return named - Cycle{} > behind ? named - behind : Cycle{};
-}
-
-}  // namespace
 
 gateway::Submission Shift::submission_for(const OperatorRequest& request) const {
   gateway::Submission submission{request.turbines, request.change};
@@ -27,12 +14,6 @@ gateway::Submission Shift::submission_for(const OperatorRequest& request) const 
 std::vector<Requested> Shift::conclude(const OperatorRequest& request,
                                        const gateway::Submission& sent, TrueTime sent_at,
                                        const gateway::Result& result) {
-  std::vector<Cycle> expiries;
-  for (const gateway::TurbineResult& each : result.turbines) {
-    if (each.expiry != Cycle{}) expiries.push_back(each.expiry);
-  }
-  std::ranges::sort(expiries);
-
   std::vector<Requested> records;
   for (const gateway::TurbineResult& each : result.turbines) {
     Requested record{.request = result.id,
@@ -43,7 +24,7 @@ std::vector<Requested> Shift::conclude(const OperatorRequest& request,
                      .start = each.start,
                      .due = request.due,
                      .sent = sent_at,
-                     .named_start = promised_start(result.start, each.expiry, expiries),
+                     .named_start = result.start <= each.expiry ? result.start : Cycle{},
                      .before = each.before,
                      .conflict = each.current.has_value()};
     if (!sent.seen.empty()) record.seen = sent.seen[records.size()];
