@@ -64,6 +64,23 @@ describe("when gateways fail", () => {
     assert.equal((await statusOf(3)).run, false);
   });
 
+  it("dates a change by its turbine's own cycle, where that is not the array's", async () => {
+    const ahead = 1_000_000;
+    const page = await deskOf("olga", "turbine/1");
+    let told = 0;
+    await page.route("**/cycles", async (route) => {
+      const json = await (await route.fetch()).json();
+      json.cycles[1] += ahead;
+      await route.fulfill({ json });
+      told++;
+    });
+    await eventually("the page has read the cycles", () => told > 1);
+    const sent = page.waitForRequest("**/setpoints");
+    await setPowerLimit(page, 150);
+    assert.ok((await sent).postDataJSON().expires_cycle[0] > ahead);
+    await page.unrouteAll({ behavior: "wait" });
+  });
+
   it("marks all data stale within a second of the stream's hanging", async () => {
     const page = await frozenDesk();
     await page.clock.runFor(900);

@@ -131,6 +131,14 @@ TEST_F(TheView, FollowsAUnitWhoseCycleNumbersHaveStartedAgain) {
   EXPECT_LT(view(0).sample.cycle, Cycle{100});
 }
 
+TEST_F(TheView, StopsGuessingTheCycleOfAUnitThatHasLongBeenSilent) {
+  ArrayView fresh{2, 10ms};
+  fresh.hear(NodeId::replica(0, 0), {.cycle = {900}, .sure = true}, now);
+  fresh.hear(NodeId::replica(1, 0), {.cycle = {5930}, .sure = true}, now + 50s);
+  EXPECT_THAT(fresh.cycles(now + 50s), testing::ElementsAre(Cycle{5900}, Cycle{5930}));
+  EXPECT_THAT(fresh.cycles(now + 70s), testing::Each(Cycle{7930}));
+}
+
 TEST_F(TheView, DatesASampleByWhenItWasTakenAndNotByLaterReports) {
   for_unit(0, [](Replica& one) { one.hears_samples = false; });
   run(200ms);

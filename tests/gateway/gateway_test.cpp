@@ -183,7 +183,7 @@ TEST(AChangeForSeveralTurbines, KeepsNoUnitWaitingLongForItsStartCycle) {
     array.gateway.submit({{0, 1}, less_power}, array.now);
     array.run(1ms);
     const Request behind = array.replica(1, 0).requests.at(0);
-    EXPECT_LE(behind.start - (behind.expiry - lifetime_cycles), 20) << lag;
+    EXPECT_LE(behind.start - (behind.expiry - lifetime_cycles), 19) << lag;
     const Cycle named = array.replica(0, 0).requests.at(0).start;
     EXPECT_EQ(behind.start, named <= behind.expiry ? named : Cycle{}) << lag;
   }
@@ -196,7 +196,8 @@ TEST(AChangeForSeveralTurbines, IsBroughtForwardOnlyForUnitsThatWouldWait) {
   };
   const Cycle usual = start_with(1000, 1000);
   EXPECT_EQ(start_with(990, 5000), usual);
-  EXPECT_EQ(start_with(940, 0), usual);
+  EXPECT_EQ(start_with(953, 0), usual);
+  EXPECT_EQ(start_with(954, 0), usual - 36);
   EXPECT_EQ(start_with(970, 1000), usual - 20);
   EXPECT_EQ(start_with(940, 970), usual - 50);
 }

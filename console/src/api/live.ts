@@ -1,9 +1,9 @@
 // The live stream, and the one judgement that every page relies on: whether it is current.
 import { batch, computed, signal } from "@preact/signals";
 import { between, Freshness, instant, type Instant } from "./freshness";
-import { callAt, gateways, learnGateways, sleep, turnToNextGateway } from "./gateways";
+import { callAt, gateways, get, learnGateways, sleep, turnToNextGateway } from "./gateways";
 import { checkSession } from "./session";
-import type { Schema } from "./types";
+import type { Got, Schema } from "./types";
 
 export type Frame = Schema<"Frame">;
 
@@ -11,6 +11,7 @@ export const stale_after_ms = 700; // with a tick's delay, still within the seco
 const give_up_after_ms = 1200;
 const cut_off_for_ms = 3000;
 const tick_ms = 100;
+const leads_period_ms = 3000;
 
 export const now = signal(instant());
 const tick = () => (now.value = instant());
@@ -40,6 +41,17 @@ export function cycleNow(): number {
   if (!newest.value) return 0;
   const { frame, written } = newest.value;
   return frame.summary.cycle + Math.floor(between(written, instant()) / cycle_ms.value);
+}
+
+let leads: readonly number[] = [];
+
+/** How many cycles this turbine counts ahead of the array. It is many only if its clocks have jumped. */
+export const leadOf = (turbine: number) => leads[turbine] ?? 0;
+
+async function learnLeads() {
+  const { cycles } = await get<Got<"/api/v1/cycles">>("/cycles");
+  const median = [...cycles].sort((one, other) => one - other)[cycles.length >> 1]!;
+  leads = cycles.map((cycle) => cycle - median);
 }
 
 async function* eventsOf(body: ReadableStream<BufferSource>): AsyncGenerator<string> {
@@ -86,6 +98,9 @@ async function watchThrough(gateway: string, ended: AbortSignal) {
 
 export async function watchUntil(ended: AbortSignal) {
   const ignore = () => {}; // whatever went wrong, the remedy is the next gateway
+  void (async () => {
+    for (; !ended.aborted; await sleep(leads_period_ms)) await learnLeads().catch(ignore);
+  })();
   while (!ended.aborted) {
     if (gateways.value.length === 1) await learnGateways().catch(ignore);
     await watchThrough(gateways.value[0]!, ended).catch(ignore);

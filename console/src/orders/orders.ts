@@ -1,6 +1,6 @@
 // The changes made from this page, each followed from pending to applied.
 import { effect, signal } from "@preact/signals";
-import { frame, utc_ms, type Frame } from "../api/live";
+import { frame, leadOf, utc_ms, type Frame } from "../api/live";
 import { edits } from "../api/resource";
 import { identity } from "../api/session";
 import { turbines, type Turbine } from "../api/turbines";
@@ -41,7 +41,11 @@ function follow(title: string, turbines: readonly number[], outcomes: Promise<Ou
 }
 
 export function place({ title, path, turbines, fields }: Order) {
-  follow(title, turbines, send(path, turbines, { ...fields, ...label(turbines.length > 1) }));
+  follow(
+    title,
+    turbines,
+    send(path, turbines, { ...fields, ...label(turbines, turbines.length > 1) }),
+  );
 }
 
 /** Asks nobody and waits for nothing. Stopping twice does no harm, so it insists where it failed. */
@@ -51,7 +55,7 @@ export function stop(ids: readonly number[]) {
     let left = ids;
     for (let attempt = 0; attempt < stop_attempts && left.length > 0; attempt++) {
       // On a slow link a label expires on its way, and a late stop is better than none.
-      const fields = { run: false, ...(attempt === 0 && label()) };
+      const fields = { run: false, ...(attempt === 0 && label(left)) };
       for (const one of await send("/setpoints", left, fields)) {
         const mayHaveStopped = outcomes.get(one.turbine)?.outcome === "unknown";
         if (one.outcome === "saved" || !mayHaveStopped) outcomes.set(one.turbine, one);
@@ -70,7 +74,7 @@ export function restart(stops: Frame["stops"]) {
     const outcomes: Outcome[] = [];
     for (const since of new Set(stops.map((one) => one.since))) {
       const ids = idsOf(stops.filter((one) => one.since === since));
-      outcomes.push(...(await send("/restart", ids, { stop: since, ...label() })));
+      outcomes.push(...(await send("/restart", ids, { stop: since, ...label(ids) })));
     }
     return outcomes;
   }
@@ -81,7 +85,8 @@ export function restart(stops: Frame["stops"]) {
 function isInForce(saved: Outcome, turbine: Turbine | undefined): boolean {
   const { summary } = frame.value ?? {};
   if (!summary || turbine?.condition !== "commanded") return false;
-  const measured_cycle = summary.cycle - (turbine.age_ms! * 1000) / summary.cycle_us;
+  const measured_cycle =
+    summary.cycle + leadOf(saved.turbine) - (turbine.age_ms! * 1000) / summary.cycle_us;
   return turbine.revision! >= saved.revision! && measured_cycle > saved.start_cycle!;
 }
 

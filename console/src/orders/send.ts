@@ -1,7 +1,7 @@
 // One change on its way to the array. With an id and an expiry, it may be given to several
 // gateways and still apply once; and a gateway that hung with it cannot apply it on waking.
 import { callAt, gateways, sleep } from "../api/gateways";
-import { cycle_ms, cycleNow } from "../api/live";
+import { cycle_ms, cycleNow, leadOf } from "../api/live";
 import type { Schema } from "../api/types";
 
 export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
@@ -54,11 +54,11 @@ async function ask(gateway: string, path: string, body: { turbines: readonly num
 }
 
 /** The fields that make a change apply once, and soon or never; and from one cycle, if `together`. */
-export function label(together = false) {
+export function label(turbines: readonly number[], together = false) {
   const cycle = cycleNow();
   return {
     id: randomId(),
-    expires_cycle: cycle + lifetime_cycles,
+    expires_cycle: turbines.map((turbine) => cycle + leadOf(turbine) + lifetime_cycles),
     ...(together && { start_cycle: cycle + start_lead_cycles }),
   };
 }

@@ -9,6 +9,9 @@ namespace {
 
 constexpr std::int64_t stale_cycles = 4 * limits::report_period_cycles;  // three may be lost
 
+// A silent unit's count is guessed by this gateway's clock, which by then may be five cycles out.
+constexpr std::int64_t longest_guess_cycles = 6000;
+
 // A takeover must not show as an outage, nor a report sent before this cycle's decision.
 constexpr std::int64_t lag_cycles = limits::watchdog_cycles;
 
@@ -166,8 +169,12 @@ bool ArrayView::runs_other_law(TurbineId turbine, Hash law, LocalTime now) const
 
 std::vector<Cycle> ArrayView::cycles(LocalTime now) const {
   std::vector<Cycle> all;
-  for (const Unit& unit : units_) all.push_back(cycle_of(unit, now));
-  std::ranges::replace(all, Cycle{}, median_cycle(now));
+  const Cycle median = median_cycle(now);
+  for (const Unit& unit : units_) {
+    const bool is_known =
+        unit.cycle != Cycle{} && now - unit.cycle_told < cycle_length_ * longest_guess_cycles;
+    all.push_back(is_known ? cycle_of(unit, now) : median);
+  }
   return all;
 }
 
