@@ -14,7 +14,7 @@ constexpr std::size_t longest = UINT8_MAX;
 static_assert(max_encoded_bytes<Entry>() <= longest);
 
 // Bytes that are no entry are carried along, for the reader to complain of.
-std::vector<Length> lengths_in(Bytes entries) {
+[[gnu::flatten]] std::vector<Length> lengths_in(Bytes entries) {
   std::vector<Length> lengths;
   for (Entry entry; !entries.empty(); entries = entries.subspan(lengths.back())) {
     Decoder decoder{entries};
@@ -26,7 +26,7 @@ std::vector<Length> lengths_in(Bytes entries) {
 
 // Calls `move(in_rows, in_columns, above)` with each byte's two places. It must leave the byte in
 // `above`, for the next row.
-void for_each_byte(std::span<const Length> lengths, auto move) {
+[[gnu::always_inline]] inline void for_each_byte(std::span<const Length> lengths, auto move) {
   struct Table {
     std::size_t rows = 0;
     std::size_t next_row = 0;  // the place of its first byte

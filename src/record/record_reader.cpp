@@ -4,6 +4,7 @@
 #include <zstd.h>
 
 #include <fstream>
+#include <future>
 
 #include "record/columns.hpp"
 #include "record/file_format.hpp"
@@ -13,17 +14,60 @@ namespace {
 
 namespace fs = std::filesystem;
 
+using Take = std::function<void(const Entry&)>;
+
 bool read_exactly(std::istream& file, std::size_t count, std::vector<std::byte>& into) {
   into.resize(count);
   return !file.read(reinterpret_cast<char*>(into.data()), static_cast<std::streamsize>(count))
               .fail();
 }
 
+// Calls `work` with each number below `count`, all at once. The caller's thread does the first.
+void side_by_side(std::size_t count, const std::function<void(std::size_t)>& work) {
+  std::vector<std::future<void>> others;
+  for (std::size_t each = 1; each < count; ++each) {
+    others.push_back(std::async(std::launch::async, std::cref(work), each));
+  }
+  work(0);
+  for (std::future<void>& other : others) other.get();
+}
+
+// One chunk, on its way from a file to its entries. It is used again, for the sake of its buffers.
+struct Chunk {
+  std::size_t offset = 0;
+  ChunkFacts facts;
+  std::vector<std::byte> stored;
+  std::vector<std::byte> columns;
+  std::vector<std::byte> plain;
+  std::vector<std::vector<Entry>> lanes;
+  bool is_sound = false;  // if not, the lanes have the entries that came before the damage
+
+  [[gnu::flatten]] bool unpack(const Lanes& plan) {
+    lanes.resize(plan.count);
+    for (std::vector<Entry>& lane : lanes) lane.clear();
+    if (hash_bytes(stored) != facts.content) return false;
+    columns.resize(facts.plain_bytes);
+    const auto size = ZSTD_decompress(columns.data(), columns.size(), stored.data(), stored.size());
+    if (size != columns.size() || !from_columns(columns, plain)) return false;
+
+    Decoder decoder{plain};
+    for (Entry entry; !decoder.rest().empty();) {
+      if (!decoder.get(entry)) return false;
+      lanes[plan.of(entry.node)].push_back(entry);
+    }
+    return true;
+  }
+};
+
+// Reads a batch of chunks, unpacks them side by side, and then hands out the lanes side by side.
 class Reader {
  public:
-  Reader(const std::function<void(const Entry&)>& take, const Progress& progress,
-         std::uint64_t total_bytes)
-      : take_(take), progress_(progress), total_bytes_(total_bytes) {}
+  Reader(const Take& take, const Progress& progress, const Lanes& lanes, std::uint64_t total_bytes)
+      : take_(take),
+        progress_(progress),
+        lanes_(lanes),
+        total_bytes_(total_bytes),
+        chunks_(lanes.count * lanes.count) {}
 
   void read_series(const std::string& writer, const Segments& segments) {
     std::uint64_t expected = segments.begin()->first;
@@ -34,84 +78,100 @@ class Reader {
         losses_.damage.push_back(fmt::format("{}: file {} is missing", writer, expected));
       }
       expected = number + 1;
-      read_segment(path);
+      path_ = path;
+      read_segment();
+      finish_batch();
     }
   }
 
   [[nodiscard]] const RecordLosses& losses() const { return losses_; }
 
  private:
-  void read_segment(const fs::path& path) {
-    std::ifstream file{path, std::ios::binary};
+  void read_segment() {
+    std::ifstream file{path_, std::ios::binary};
     std::size_t offset = 0;
     const auto report = [&](const std::string& what) {
-      losses_.damage.push_back(fmt::format("{} at byte {}: {}", path.string(), offset, what));
+      finish_batch();  // whose damage lies before this
+      note_damage(offset, what);
     };
     if (!file) return report("cannot be read");
-    while (read_exactly(file, chunk_header_bytes, stored_)) {
-      const auto [facts, check] = decode<ChunkHeader>(stored_).value_or(ChunkHeader{});
+    for (std::vector<std::byte> header; read_exactly(file, chunk_header_bytes, header);) {
+      const auto [facts, check] = decode<ChunkHeader>(header).value_or(ChunkHeader{});
       if (check != hash_of(facts) ||
           std::max(facts.stored_bytes, facts.plain_bytes) > largest_chunk_bytes) {
         return report("a damaged header hides the rest of the file");
       }
       if (facts.format != record_format) {
         throw InputError(fmt::format("{}: record format {}, not {}; use the tidal that wrote it",
-                                     path.string(), facts.format, record_format));
+                                     path_.string(), facts.format, record_format));
       }
       const auto [refused, overrun] = facts.lost_before;
       if (refused > 0) report(fmt::format("the disk refused {} records", refused));
       if (overrun > 0) {
         report(fmt::format("{} records came faster than the disk took them", overrun));
       }
-      if (facts.stored_bytes == 0 || !read_exactly(file, facts.stored_bytes, stored_)) return;
-      if (!unpack(facts) || !take_entries()) report("a damaged chunk was skipped");
+      Chunk& chunk = chunks_[in_batch_];
+      if (facts.stored_bytes == 0 || !read_exactly(file, facts.stored_bytes, chunk.stored)) return;
+      chunk.facts = facts;
+      chunk.offset = offset;
       offset += chunk_header_bytes + facts.stored_bytes;
-      progress_(bytes_read_ += chunk_header_bytes + facts.stored_bytes, total_bytes_);
+      if (++in_batch_ == chunks_.size()) finish_batch();
     }
   }
 
-  bool unpack(const ChunkFacts& facts) {
-    if (hash_bytes(stored_) != facts.content) return false;
-    columns_.resize(facts.plain_bytes);
-    return ZSTD_decompress(columns_.data(), columns_.size(), stored_.data(), stored_.size()) ==
-               columns_.size() &&
-           from_columns(columns_, plain_);
-  }
-
-  bool take_entries() {
-    Decoder decoder{plain_};
-    Entry entry;
-    while (!decoder.rest().empty()) {
-      if (!decoder.get(entry)) return false;
-      // A chunk mixes nodes whose entries are not quite in step, so trust only what follows it.
-      if (begins_late_) losses_.complete_from = std::max(losses_.complete_from, {entry.at});
-      take_(entry);
+  void finish_batch() {
+    const std::span batch = std::span{chunks_}.first(std::exchange(in_batch_, 0));
+    side_by_side(lanes_.count, [&](std::size_t first) {
+      for (std::size_t each = first; each < batch.size(); each += lanes_.count) {
+        batch[each].is_sound = batch[each].unpack(lanes_);
+      }
+    });
+    side_by_side(lanes_.count, [&](std::size_t lane) {
+      for (const Chunk& chunk : batch) std::ranges::for_each(chunk.lanes[lane], std::cref(take_));
+    });
+    for (const Chunk& chunk : batch) {
+      if (begins_late_) trust_only_what_follows(chunk);
+      if (!chunk.is_sound) note_damage(chunk.offset, "a damaged chunk was skipped");
+      progress_(bytes_read_ += chunk_header_bytes + chunk.facts.stored_bytes, total_bytes_);
     }
-    begins_late_ = false;
-    return true;
   }
 
-  const std::function<void(const Entry&)>& take_;
+  // The first chunk that a cap left mixes nodes whose entries are not quite in step.
+  void trust_only_what_follows(const Chunk& chunk) {
+    for (const std::vector<Entry>& lane : chunk.lanes) {
+      for (const Entry& entry : lane) {
+        losses_.complete_from = std::max(losses_.complete_from, {entry.at});
+      }
+    }
+    begins_late_ = !chunk.is_sound;
+  }
+
+  void note_damage(std::size_t offset, const std::string& what) {
+    losses_.damage.push_back(fmt::format("{} at byte {}: {}", path_.string(), offset, what));
+  }
+
+  const Take& take_;
   const Progress& progress_;
+  const Lanes& lanes_;
   std::uint64_t total_bytes_;
   std::uint64_t bytes_read_ = 0;
   RecordLosses losses_;
   bool begins_late_ = false;
-  std::vector<std::byte> stored_;
-  std::vector<std::byte> columns_;
-  std::vector<std::byte> plain_;
+  fs::path path_;
+  std::vector<Chunk> chunks_;
+  std::size_t in_batch_ = 0;
 };
 
 }  // namespace
 
-RecordLosses read_records(const fs::path& run, const std::function<void(const Entry&)>& take,
-                          const Progress& progress) {
+RecordLosses read_records(const fs::path& run, const Take& take, const Progress& progress,
+                          const Lanes& lanes) {
   const auto writers = find_segments(records_folder(run));
   if (writers.empty()) {
     throw InputError(fmt::format("{}: no record files; name the folder of a finished run",
                                  records_folder(run).string()));
   }
-  Reader reader{take, progress, bytes_on_record(run)};
+  Reader reader{take, progress, lanes, bytes_on_record(run)};
   for (const auto& [writer, segments] : writers) reader.read_series(writer, segments);
   return reader.losses();
 }

@@ -20,10 +20,23 @@ struct RecordLosses {
   std::uint64_t files_capped = 0;  // how many it deleted
 };
 
+// An hour of 400 turbines leaves a billion entries, so a reader may share them out among threads.
+// Each lane has one, and keeps its entries in order. Lanes keep no order among themselves.
+struct Lanes {
+  static constexpr std::size_t most = 8;
+
+  std::size_t count = 1;
+  std::size_t units_together = 1;  // so many neighbours are in the same lane
+
+  [[nodiscard]] std::size_t of(NodeId node) const {
+    return count == 1 || node.is_gateway() ? 0 : node.unit / units_together % count;
+  }
+};
+
 // Calls `take` with each entry in `run`/records, writer by writer, in the order written. Throws
 // InputError if there are no record files, or if they are of another format.
 RecordLosses read_records(const std::filesystem::path& run,
                           const std::function<void(const Entry&)>& take,
-                          const Progress& progress = {});
+                          const Progress& progress = {}, const Lanes& lanes = {});
 
 }  // namespace tidal

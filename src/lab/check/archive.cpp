@@ -48,16 +48,23 @@ void Archive::deal_out(const fs::path& run, TurbineId turbines) {
   for (std::size_t first = 0; first < turbines; first += turbines_per_bundle_) {
     writers.emplace_back(bundles_ / std::to_string(first), "bundle");
   }
+  const Lanes lanes{Lanes::most, turbines_per_bundle_};
+  struct alignas(128) Outline : Evidence {};  // so that no two threads write to one cache line
+  std::vector<Outline> outlines(lanes.count);
   loaded_.losses = read_records(
       run,
       [&](const Entry& entry) {
         if (entry.node.is_gateway()) return loaded_.add(entry);
-        loaded_.admit(entry);
+        outlines[lanes.of(entry.node)].admit(entry);
         if (entry.node.unit < turbines) {
           writers[entry.node.unit / turbines_per_bundle_].append(entry);
         }
       },
-      progress_);
+      progress_, lanes);
+  for (const Evidence& outline : outlines) {
+    loaded_.units.resize(std::max(loaded_.units.size(), outline.units.size()));
+    loaded_.last_cycle = std::max(loaded_.last_cycle, outline.last_cycle);
+  }
   for (RecordWriter& writer : writers) {
     writer.flush();
     if (writer.lost().total() > 0) throw unwritable(bundles_);

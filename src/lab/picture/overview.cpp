@@ -20,8 +20,12 @@ struct Unit {
   TrueTime obeyed_at;
   std::vector<TrueTime> upsets;
   std::vector<Entry> faults;
-  std::vector<Failover> failovers;
+  Overview overview;  // of this unit alone, as others are read on other threads
 };
+
+void add(Strip& sum, const Strip& more) {
+  std::ranges::transform(sum, more, sum.begin(), std::plus{});
+}
 
 void add_part(Failover& failover, NodeId node, Cycle cycle, Part part) {
   if (!failover.covers(cycle) || !node.is_replica()) return;
@@ -75,7 +79,7 @@ class Surveyor {
       if (change->latch.is_set()) unit.upsets.push_back(emptied);
     } else if (const auto* fault = std::get_if<Fault>(&entry.record)) {
       unit.faults.push_back(entry);
-      paint(overview_.faults[fault->kind], entry.at, fault->until.value_or(until_));
+      paint(unit.overview.faults[fault->kind], entry.at, fault->until.value_or(until_));
       if (fault->was_leader && fault->kind != FaultKind::machine_stall) {
         unit.upsets.push_back(entry.at);
       }
@@ -87,21 +91,21 @@ class Surveyor {
     for (std::size_t id = 0; id < units_.size(); ++id) {
       Unit& unit = units_[id];
       if (unit.obeyed_at + 2 * cycle_ < until_) {
-        paint(overview_.uncommanded, unit.obeyed_at + cycle_, until_);
+        paint(unit.overview.uncommanded, unit.obeyed_at + cycle_, until_);
       }
       std::ranges::sort(unit.upsets);
       TrueTime framed_until = from_;
       for (const TrueTime upset : unit.upsets) {
         if (upset < framed_until || upset > until_ || unit.marks.empty()) continue;
-        unit.failovers.push_back(frame(static_cast<TurbineId>(id), upset));
-        framed_until = unit.failovers.back().begins + (Failover::cycles - 2) * cycle_;
+        unit.overview.failovers.push_back(frame(static_cast<TurbineId>(id), upset));
+        framed_until = unit.overview.failovers.back().begins + (Failover::cycles - 2) * cycle_;
       }
     }
   }
 
   void fill_in(const Entry& entry) {
     if (entry.node.is_gateway() || entry.node.unit >= units_.size()) return;
-    std::vector<Failover>& failovers = units_[entry.node.unit].failovers;
+    std::vector<Failover>& failovers = units_[entry.node.unit].overview.failovers;
     const Duration reach = 2 * Failover::cycles * cycle_;  // a paused node takes its notes late
     auto near = std::ranges::lower_bound(failovers, entry.at - reach, {}, &Failover::begins);
     for (; near != failovers.end() && near->begins <= entry.at + reach; ++near) {
@@ -110,10 +114,13 @@ class Surveyor {
   }
 
   Overview finish() && {
+    Overview all;
     for (Unit& unit : units_) {
-      std::ranges::move(unit.failovers, std::back_inserter(overview_.failovers));
+      for (const auto& [kind, strip] : unit.overview.faults) add(all.faults[kind], strip);
+      add(all.uncommanded, unit.overview.uncommanded);
+      std::ranges::move(unit.overview.failovers, std::back_inserter(all.failovers));
     }
-    return std::move(overview_);
+    return all;
   }
 
  private:
@@ -129,7 +136,7 @@ class Surveyor {
 
   void note_command(Unit& unit, const Judged& command, TrueTime at) {
     if (unit.obeyed && command.cycle > unit.obeyed->cycle + 1) {
-      paint(overview_.uncommanded, unit.obeyed_at + cycle_, at - cycle_);
+      paint(unit.overview.uncommanded, unit.obeyed_at + cycle_, at - cycle_);
     }
     if (unit.obeyed && owner_of(command.epoch) != owner_of(unit.obeyed->epoch)) {
       unit.upsets.push_back(at);
@@ -172,7 +179,6 @@ class Surveyor {
   TrueTime from_;
   TrueTime until_;
   std::vector<Unit> units_;
-  Overview overview_;
 };
 
 }  // namespace
@@ -181,12 +187,14 @@ class Surveyor {
 Overview overview_of(const std::filesystem::path& run, const RunInfo& info,
                      const Progress& progress) {
   Surveyor surveyor{info};
+  const Lanes lanes{Lanes::most};
   read_records(
       run, [&](const Entry& entry) { surveyor.find_upsets(entry); },
-      progress.stage("finding the failovers"));
+      progress.stage("finding the failovers"), lanes);
   surveyor.frame_upsets();
   read_records(
-      run, [&](const Entry& entry) { surveyor.fill_in(entry); }, progress.stage("drawing them"));
+      run, [&](const Entry& entry) { surveyor.fill_in(entry); }, progress.stage("drawing them"),
+      lanes);
   return std::move(surveyor).finish();
 }
 
