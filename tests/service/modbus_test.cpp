@@ -2,7 +2,9 @@
 #include <gmock/gmock.h>
 #include <sys/socket.h>
 
+#include <csignal>
 #include <fstream>
+#include <future>
 
 #include "os/socket_address.hpp"
 #include "schedule/config/toml_table.hpp"
@@ -20,10 +22,11 @@ class Modbus : public DemoArray {
   }
 
   [[nodiscard]] std::string mbpoll(std::string_view flags, std::string_view values = "") const {
+    const ScratchFolder own;
     const std::string command = fmt::format("mbpoll -0 -1 -q -o 10 -p {} {} 127.0.0.1 {} > {} 2>&1",
-                                            port(), flags, values, (folder_ / "said").string());
+                                            port(), flags, values, (own / "said").string());
     std::ignore = std::system(command.c_str());
-    return read_text_file(folder_ / "said");
+    return read_text_file(own / "said");
   }
 
   [[nodiscard]] int read(int address) const {
@@ -70,6 +73,15 @@ TEST_F(Modbus, WritesAreSavedAndAuditedWhereTheyAreAllowed) {
   ASSERT_TRUE(writes(143, "1"));
   EXPECT_TRUE(attendant_.sees_health(access_));
   EXPECT_EQ(read(140), 3000);
+}
+
+TEST_F(Modbus, AWriteIsAnsweredThoughItsGatewayIsToldToStop) {
+  start(folder_.path(), {"--turbines", "2", "--hosts", "3", "--modbus-writes-as", "scada"});
+  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "2500"});  // so it must wait
+  auto said = std::async([&] { return mbpoll("-r 140", "1000"); });
+  ASSERT_TRUE(eventually([&] { return read(146) != 0; }));
+  ::kill(array_->children().at("gateway 0"), SIGTERM);
+  EXPECT_THAT(said.get(), testing::ContainsRegex("Written|server failure|failed to respond"));
 }
 
 TEST_F(Modbus, AnswersAmidMoreHalfSentFramesThanLibmodbusCouldHoldSockets) {

@@ -50,7 +50,7 @@ Server::Server(asio::io_context& io, const std::string& address, std::uint16_t p
 }
 
 asio::awaitable<void> Server::accept() {
-  while (true) {
+  while (acceptor_.is_open()) {
     co_await take_turn();
     error_code error;
     const auto socket = std::make_shared<Socket>(co_await acceptor_.async_accept(noting(error)));
@@ -74,10 +74,14 @@ asio::awaitable<void> Server::converse(std::shared_ptr<Socket> socket) {
     const Frame request = co_await read_frame(*socket);
     if (request.empty() || !socket->is_open()) break;
     connections_[socket] = {true, Clock::now()};
+    ++unanswered_;
     co_await take_turn();
-    if (!socket->is_open()) break;
-    const Frame reply = co_await answer(request, from);
-    co_await async_write(*socket, asio::buffer(reply), noting(error));
+    if (socket->is_open()) {
+      const Frame reply = co_await answer(request, from);
+      co_await async_write(*socket, asio::buffer(reply), noting(error));
+    }
+    --unanswered_;
+    if (!acceptor_.is_open()) break;
   }
   connections_.erase(socket);
 }

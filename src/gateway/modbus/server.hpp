@@ -24,6 +24,12 @@ class Server {
 
   [[nodiscard]] std::uint16_t port() const { return acceptor_.local_endpoint().port(); }
 
+  // Takes no more connections, and ends each that it has after its next reply.
+  void close() { acceptor_.close(); }
+
+  // Whether every request that it has read has had its reply written.
+  [[nodiscard]] bool is_idle() const { return unanswered_ == 0; }
+
  private:
   using Socket = boost::asio::ip::tcp::socket;
   using Clock = std::chrono::steady_clock;
@@ -39,6 +45,7 @@ class Server {
   Handler handler_;
   std::map<std::shared_ptr<Socket>, Standing> connections_;
   Clock::time_point next_turn_;
+  std::size_t unanswered_ = 0;
 };
 
 }  // namespace tidal::gateway::modbus

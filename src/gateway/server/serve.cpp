@@ -112,8 +112,10 @@ class Shell : public Loop {
     if (!closed_at_) {
       closed_at_ = now();
       server_.close();
+      if (modbus_) modbus_->close();
     }
-    if (now() - *closed_at_ >= (server_.is_idle() ? shortest_farewell : longest_farewell)) {
+    const bool is_idle = server_.is_idle() && (!modbus_ || modbus_->is_idle());
+    if (now() - *closed_at_ >= (is_idle ? shortest_farewell : longest_farewell)) {
       std::_Exit(EXIT_SUCCESS);
     }
   }
