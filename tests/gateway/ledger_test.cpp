@@ -227,6 +227,29 @@ TEST_F(TwoGateways, DoNotHonourWhatWasRevokedDuringAPause) {
   expect_never_honoured_at(1);
 }
 
+TEST_F(TwoGateways, MakeOneTokenOfARequestThatIsRepeatedThoughTheyAreApart) {
+  const Json request{{"name", "again"}, {"nonce", std::string(32, 'n')}};
+  const std::string session = log_in(0, "ada");
+  cut(0, 1);
+  pass(1500ms);
+  const Json unheard = call(0, "POST", "tokens", request, session).body;
+  machines[1].loop.step_wall_clock(1s);
+  token = call(1, "POST", "tokens", request, session).body;
+  EXPECT_EQ(token["token"], unheard["token"]);
+  heal();
+  pass(2s);
+  const auto tokens_at = [&](int gateway) { return call(gateway, "GET", "tokens").body["tokens"]; };
+  EXPECT_TRUE(until([&] { return tokens_at(0) == tokens_at(1); }));
+  EXPECT_EQ(tokens_at(0).size(), 2) << "with the one that every test begins with";
+
+  EXPECT_NE(call(0, "POST", "tokens", request).body["token"], token["token"])
+      << "for another caller";
+  revoke_at(0);
+  EXPECT_EQ(call(1, "POST", "tokens", request, session).status, 409);
+  expect_never_honoured_at(1);
+  EXPECT_EQ(call(1, "POST", "tokens", {{"name", "weak"}, {"nonce", "1"}}).status, 400);
+}
+
 TEST_F(TwoGateways, LetARemovalWinOverWhatCameAfterItElsewhere) {
   cut(0, 1);
   pass(1500ms);

@@ -4,6 +4,7 @@
 #include "apps/cli/operator_flags.hpp"
 #include "gateway/terminal/account_pages.hpp"
 #include "gateway/terminal/login.hpp"
+#include "os/supervisor/secrets.hpp"
 
 namespace tidal {
 namespace {
@@ -172,7 +173,7 @@ void add_token_verbs(CLI::App& token) {
       .with_days()
       .like("token add prometheus --role viewer > token")
       .does([](const AccountFlags& flags) {
-        Json body{{"name", flags.name}, {"days", flags.days}};
+        Json body{{"name", flags.name}, {"days", flags.days}, {"nonce", os::random_secret()}};
         if (!flags.role.empty()) body["role"] = flags.role;
         flags.send("POST", tokens_path, body, gateway::new_token_page);
       });

@@ -1,9 +1,5 @@
 #include "gateway/accounts/credentials.hpp"
 
-#include <fmt/format.h>
-
-#include <array>
-
 #include "base/errors.hpp"
 #include "gateway/accounts/digest.hpp"
 #include "gateway/json/names.hpp"
@@ -20,12 +16,6 @@ constexpr const char* site_name = "site token";  // which no account can have
 // A logout is kept for this long after its session would have ended. So even if a gateway's wall
 // clock is wrong, no disk drops the logout while it still holds the session.
 constexpr Duration logout_kept_for = 30 * 24h;
-
-// Secrets are 256 random bits, so a fast hash is enough. And as only hashes are compared, the time
-// that takes tells nothing.
-std::string digest_of(std::string_view secret) {
-  return fmt::format("{:02x}", fmt::join(digest<32>(secret), ""));
-}
 
 Right right_in(const Json& role) { return named(role.get<std::string>(), Right::none); }
 
@@ -123,17 +113,20 @@ void Credentials::remove_account(const Account& account, Ledger::Settled settled
 
 void Credentials::open_session(const Account& account, Issued issued) {
   issue({{"account", account.id}, {"password_mark", digest_of(account.password_hash)}},
-        session_lifetime, std::move(issued));
+        session_lifetime, os::random_secret(), std::move(issued));
 }
 
 void Credentials::add_token(const Account& account, const std::string& name, Right most,
-                            Duration lifetime, Issued issued) {
-  issue({{"account", account.id}, {"name", name}, {"role", name_of(most)}}, lifetime,
+                            Duration lifetime, const std::string& secret, Issued issued) {
+  issue({{"account", account.id}, {"name", name}, {"role", name_of(most)}}, lifetime, secret,
         std::move(issued));
 }
 
-void Credentials::issue(Json body, Duration lifetime, Issued issued) {
-  const std::string secret = os::random_secret();
+bool Credentials::was_revoked(std::string_view secret) const {
+  return revoked_.contains(digest_of(secret).substr(0, id_digits));
+}
+
+void Credentials::issue(Json body, Duration lifetime, const std::string& secret, Issued issued) {
   const std::string hash = digest_of(secret);
   body.update({{"hash", hash}, {"lifetime_s", lifetime / 1s}});
   ledger_.append("credential", body, lifetime,
@@ -188,8 +181,10 @@ void Credentials::fold_credential(const LedgerEntry& entry) {
                               .password_mark = body.value("password_mark", ""),
                               .made = entry.at,
                               .expires = entry.at + lifetime,
+                              .stamp = entry.stamp,
                               .deadline = now + (lifetime - age)};
-  credentials_.emplace(credential.id, credential);
+  Credential& known = credentials_.try_emplace(credential.id, credential).first->second;
+  if (credential.stamp > known.stamp) known = credential;
 }
 
 void Credentials::fold_revocation(const LedgerEntry& entry) {

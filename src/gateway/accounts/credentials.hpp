@@ -1,8 +1,9 @@
 // The accounts of a site and their sessions and tokens, folded from the ledger.
 //
-// Nothing has an id twice, and nothing undoes a revocation. So a revocation wins in whatever order
-// entries arrive, and an account made again under an old name inherits nothing. Of two changes to a
-// role or a password, the one with the higher stamp stands. No secret is kept, only its hash.
+// No two things have one id, and nothing undoes a revocation. So a revocation wins in whatever
+// order entries arrive, and an account made again under an old name inherits nothing. Of two
+// changes to a role or a password, the one with the higher stamp stands, and so it is with a token
+// that was asked for twice. No secret is kept, only its hash.
 #pragma once
 
 #include <optional>
@@ -38,6 +39,7 @@ struct Credential {
   std::string password_mark;  // a session's: it ends when the account has another password
   UtcTime made;
   UtcTime expires;
+  LedgerStamp stamp;
   LocalTime deadline;  // `expires`, safe from steps of the wall clock
 
   [[nodiscard]] bool is_session() const { return !password_mark.empty(); }
@@ -77,11 +79,12 @@ class Credentials {
   using Issued = std::function<void(const std::string& secret, const Credential&, LedgerReceipt)>;
   void open_session(const Account& account, Issued issued);
   void add_token(const Account& account, const std::string& name, Right most, Duration lifetime,
-                 Issued issued);
+                 const std::string& secret, Issued issued);
+  [[nodiscard]] bool was_revoked(std::string_view secret) const;
   void revoke(const Credential& credential, Ledger::Settled settled);
 
  private:
-  void issue(nlohmann::json body, Duration lifetime, Issued issued);
+  void issue(nlohmann::json body, Duration lifetime, const std::string& secret, Issued issued);
   void fold_account(const LedgerEntry& entry);
   void fold_credential(const LedgerEntry& entry);
   void fold_revocation(const LedgerEntry& entry);

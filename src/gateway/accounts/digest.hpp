@@ -2,6 +2,7 @@
 // stands up only to accidents.
 #pragma once
 
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include <array>
@@ -16,6 +17,12 @@ std::array<unsigned char, Size> digest(std::string_view text) {
   ::crypto_generichash(bytes.data(), Size, reinterpret_cast<const unsigned char*>(text.data()),
                        text.size(), nullptr, 0);
   return bytes;
+}
+
+// In hexadecimal digits. Secrets are 256 random bits, so a fast hash is enough for them. And as
+// only hashes are compared, the time that takes tells nothing.
+inline std::string digest_of(std::string_view text) {
+  return fmt::format("{:02x}", fmt::join(digest<32>(text), ""));
 }
 
 }  // namespace tidal::gateway

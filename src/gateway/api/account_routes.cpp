@@ -1,6 +1,8 @@
 #include "gateway/api/account_routes.hpp"
 
+#include "gateway/accounts/digest.hpp"
 #include "gateway/api/account_fields.hpp"
+#include "os/supervisor/secrets.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -9,6 +11,19 @@ using Json = nlohmann::json;
 
 constexpr int usual_token_days = 365;
 constexpr int most_token_days = 3'650;
+constexpr std::size_t shortest_nonce = 32;
+
+// A caller who had no answer will ask again, perhaps at a gateway that never heard of the first
+// token. So the secret follows from the call itself, and a repeat makes the same token. Nobody else
+// can work it out, as no gateway keeps the caller's own secret or the nonce.
+std::string take_token_secret(const Call& call, Fields& fields) {
+  const std::optional<Json> nonce = fields.take("nonce");
+  if (!nonce) return os::random_secret();
+  if (!nonce->is_string() || nonce->get<std::string>().size() < shortest_nonce) {
+    reject("nonce", fmt::format("must be {} or more random characters", shortest_nonce));
+  }
+  return digest_of(fmt::format("{}\n{}", call.header("Authorization"), call.request.body));
+}
 
 }  // namespace
 
@@ -115,24 +130,29 @@ void AccountRoutes::add_token(const Call& call) {
   const std::string name = take_name(fields);
   const Right right = take_role(fields).value_or(caller.right);
   const int days = fields.integer("days", 1, most_token_days).value_or(usual_token_days);
+  const std::string secret = take_token_secret(call, fields);
   fields.expect_no_more();
   // If a token could make another, a thief could keep access after the stolen one was revoked.
   if (!caller.token_name.empty()) throw HttpError(HttpStatus::forbidden, "a token cannot make one");
   if (right > caller.right) throw HttpError(HttpStatus::forbidden, "that role is above your own");
+  if (credentials_.was_revoked(secret)) {
+    throw HttpError(HttpStatus::conflict, "this token was made, and revoked; use another nonce");
+  }
   require_no_wait(tokens_made_.wait(caller.name, call.now));
   tokens_made_.take(caller.name, call.now);
 
-  const auto issued = [this](const AccountChange& change, const std::string& secret,
+  const auto issued = [this](const AccountChange& change, const std::string& told,
                              const Credential& token, LedgerReceipt receipt) {
     Json answer = json_of(token);
-    answer["token"] = secret;
+    answer["token"] = told;
     change.finish(receipt, HttpStatus::created, answer);
   };
   AccountChange::begin(
       call,
       {.action = "token.add", .subject = name, .after = {{"role", name_of(right)}, {"days", days}}},
       [=, this, owner = *credentials_.account_named(caller.name)](const AccountChange& change) {
-        credentials_.add_token(owner, name, right, days * 24h, std::bind_front(issued, change));
+        credentials_.add_token(owner, name, right, days * 24h, secret,
+                               std::bind_front(issued, change));
       });
 }
 
