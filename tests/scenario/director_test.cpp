@@ -62,7 +62,9 @@ class Play : Executor {
     note("disk", in_ms(disk.delay));
   }
   void set_sensor(TurbineId id, SensorFault /*fault*/) override { note("sensor", id); }
-  void set_hog(NodeId /*node*/, bool hogged) override { note("hog", hogged); }
+  void set_hog(NodeId /*node*/, std::optional<verb::CpuHog> hog) override {
+    note("hog", hog.has_value());
+  }
   void set_garbage(NodeId /*node*/, double per_s) override { note("garbage", per_s); }
   void request(const OperatorRequest& asked) override {
     note("limit", *asked.change.power_limit_w);

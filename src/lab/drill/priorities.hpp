@@ -10,6 +10,9 @@ namespace tidal::lab {
 inline constexpr int flood_priority = os::controller_priority - 20;
 inline constexpr int relay_priority = os::controller_priority - 10;
 
+// Above the replicas only, so the witness sees nothing of what it steals and excuses nobody.
+inline constexpr int thief_priority = os::controller_priority + 1;
+
 // Above every node. Faults begin on time, and no node can make the witness late and so excuse
 // itself.
 inline constexpr int director_priority = os::plant_priority + 10;

@@ -113,9 +113,12 @@ void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
   rig_.lab.panel(NodeId::turbine(turbine)).sensor_fault = fault;
 }
 
-void ProcessExecutor::set_hog(NodeId node, bool hogged) {
-  const bool changed = hogged ? hogged_.insert(node).second : hogged_.erase(node) != 0;
-  if (changed) hogs_.set(rig_.supervisor.core_of(node), hogged);
+void ProcessExecutor::set_hog(NodeId node, std::optional<verb::CpuHog> hog) {
+  const auto core = rig_.supervisor.core_of(node);
+  if (hogged_.erase(node) != 0) hogs_.set(core, std::nullopt);
+  if (!hog) return;
+  hogged_.insert(node);
+  hogs_.set(core, hog);
 }
 
 }  // namespace tidal::lab

@@ -46,7 +46,7 @@ class ProcessExecutor final : public Executor {
   void set_drift(NodeId node, double drift_ppm) override;
   void set_disk(NodeId replica, const DiskTrouble& trouble) override;
   void set_sensor(TurbineId turbine, SensorFault fault) override;
-  void set_hog(NodeId node, bool hogged) override;
+  void set_hog(NodeId node, std::optional<verb::CpuHog> hog) override;
   void set_garbage(NodeId node, double per_s) override {
     rig_.switchboard.set_garbage(node, per_s);
   }

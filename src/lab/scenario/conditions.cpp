@@ -18,7 +18,8 @@ void Conditions::lift(std::uint64_t id, const Nodes& nodes) {
   update(nodes);
 }
 
-// Amounts add up. Of two drifts or sensor faults the newer holds, and of two disk fates the worse.
+// Amounts add up. Of two drifts, hogs or sensor faults the newer holds, and of two disk fates the
+// worse.
 Conditions::Condition Conditions::sum(const Held& held) {
   Condition total{.fate = held.condition.fate};
   for (const auto& entry : held.holds) {
@@ -39,7 +40,7 @@ Conditions::Condition Conditions::sum(const Held& held) {
                    [&](const verb::FullDisk&) { total.disk.full = true; },
                    [&](const verb::FailingDisk&) { total.disk.failing = true; },
                    [&](const verb::Sensor& sensor) { total.sensor = sensor.fault; },
-                   [&](const verb::CpuHog&) { total.hogged = true; },
+                   [&](const verb::CpuHog& hog) { total.hog = hog; },
                    [&](const verb::Garbage& garbage) {
                      total.garbage_per_s += garbage.per_s / static_cast<double>(hold.nodes);
                    },
@@ -76,7 +77,7 @@ void Conditions::update_surroundings(NodeId node, const Condition& before, const
   }
   if (after.disk != before.disk) executor_.set_disk(node, after.disk);
   if (after.sensor != before.sensor) executor_.set_sensor(node.unit, after.sensor);
-  if (after.hogged != before.hogged) executor_.set_hog(node, after.hogged);
+  if (after.hog != before.hog) executor_.set_hog(node, after.hog);
   if (after.garbage_per_s != before.garbage_per_s) executor_.set_garbage(node, after.garbage_per_s);
 }
 

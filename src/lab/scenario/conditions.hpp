@@ -30,7 +30,7 @@ class Conditions {
     std::optional<double> drift_ppm;
     DiskTrouble disk;
     SensorFault sensor = SensorFault::none;
-    bool hogged = false;
+    std::optional<verb::CpuHog> hog;
     double garbage_per_s = 0;
   };
 

@@ -46,7 +46,7 @@ class Executor {
   virtual void set_drift(NodeId node, double drift_ppm) = 0;  // likewise; the clock does not jump
   virtual void set_disk(NodeId replica, const DiskTrouble& trouble) = 0;
   virtual void set_sensor(TurbineId turbine, SensorFault fault) = 0;
-  virtual void set_hog(NodeId node, bool hogged) = 0;  // something else wants all of its core
+  virtual void set_hog(NodeId node, std::optional<verb::CpuHog> hog) = 0;  // on its core
   virtual void set_garbage(NodeId node, double per_s) = 0;
 
   // Through a gateway, as an operator would. A restart or a reform leaves a running turbine alone.

@@ -103,6 +103,7 @@ void describe(Form& form, Verb& any_verb) {
       [&](verb::Sensor& sensor) {
         form.choice("fault", sensor.fault, {"none", "stuck", "out_of_range", "spikes"});
       },
+      [&](verb::CpuHog& hog) { form.number("steal_percent", hog.steal_percent, 0, 100); },
       [&](verb::Curtail& curtail) {
         form.require("percent");
         form.number("percent", curtail.percent, 0, 100);

@@ -75,7 +75,10 @@ struct FailingDisk {};
 struct Sensor {
   SensorFault fault = SensorFault::stuck;
 };
-struct CpuHog {};
+struct CpuHog {
+  double steal_percent = 0;  // of the core, taken ahead of every replica on it
+  bool operator==(const CpuHog&) const = default;
+};
 struct Curtail {
   double percent = 100;  // undone by asking for 100
 };

@@ -36,7 +36,9 @@ class World final : public Executor {
   void set_sensor(TurbineId turbine, SensorFault fault) override {
     turbines_[turbine].set_sensor(fault);
   }
-  void set_hog(NodeId node, bool hogged) override { process(node).set_hog(hogged); }
+  void set_hog(NodeId node, std::optional<verb::CpuHog> hog) override {
+    process(node).set_hog(hog.has_value());
+  }
   void set_garbage(NodeId node, double per_s) override { stage_.network.set_garbage(node, per_s); }
 
   void request(const OperatorRequest& request) override { control_room_.request(request); }
