@@ -48,6 +48,7 @@ TEST(CorePlan, HostsThatShareAMachineKeepAUnitsReplicasApartWithoutAWord) {
     }
     const CorePlan own = plan_cores(schedule, nodes, {host, host + 1, host + 2, host + 3});
     for (const auto& [node, core] : own.core_of) used[node.unit].insert(core);
+    for (const auto& [node, core] : own.refuge_of) EXPECT_EQ(core % 3, own.core_of.at(node) % 3);
   }
   for (const auto& [unit, cores] : used) EXPECT_EQ(cores.size(), replicas_per_unit) << unit;
 }
@@ -62,6 +63,19 @@ TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
     }
     EXPECT_EQ(std::ssize(users), core_count);
     for (const auto& [core, kinds] : users) ASSERT_TRUE(core % 2 == 1 && kinds.size() == 1);
+  }
+}
+
+TEST(CorePlan, NoRefugeIsOnACoreThatTheRestOfItsUnitMayUse) {
+  for (int core_count = 3; core_count <= 64; ++core_count) {
+    const CorePlan plan = plan_for(core_count);
+    std::set<std::pair<TurbineId, Core>> used;
+    for (const auto& [node, core] : plan.core_of) used.emplace(node.unit, core);
+    for (const auto& [node, core] : plan.refuge_of) {
+      ASSERT_TRUE(used.emplace(node.unit, core).second) << core_count;
+    }
+    if (core_count < 7) continue;
+    EXPECT_EQ(plan.refuge_of.size(), turbines * replicas_per_unit) << core_count;
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
+#include <set>
 #include <span>
 #include <tuple>
 #include <utility>
@@ -79,6 +81,31 @@ std::map<NodeId, Core> place_by_thirds(const Schedule& schedule, std::span<const
   return core_of;
 }
 
+// A refuge is a core that is nothing to the rest of the unit. One core's replicas are scattered, so
+// that they overload no other. Spare cores come last, as starts and disks hold them up.
+void find_refuges(CorePlan& plan, const Division& division, bool by_thirds) {
+  std::vector<Core> choice{division.replicas.begin(), division.replicas.end()};
+  if (choice.size() < 2 * std::size_t{replicas_per_unit}) {
+    choice.insert(choice.end(), division.spare.begin(), division.spare.end());
+  }
+  std::set<std::pair<TurbineId, Core>> taken;
+  for (const auto& [node, home] : plan.core_of) taken.emplace(node.unit, home);
+  std::map<std::pair<Core, Core>, int> sent;
+  for (const auto& [node, home] : plan.core_of) {
+    if (!node.is_replica()) continue;
+    std::optional<Core> best;
+    for (const Core core : choice) {
+      if (taken.contains({node.unit, core})) continue;
+      if (by_thirds && core % replicas_per_unit != home % replicas_per_unit) continue;
+      if (!best || sent[{home, core}] < sent[{home, *best}]) best = core;
+    }
+    if (!best) continue;
+    plan.refuge_of[node] = *best;
+    taken.emplace(node.unit, *best);
+    ++sent[{home, *best}];
+  }
+}
+
 }  // namespace
 
 CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
@@ -95,6 +122,7 @@ CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
   CorePlan plan{.spare = {division.spare.begin(), division.spare.end()}};
   if (replicas == nodes.size()) {
     plan.core_of = place_by_thirds(schedule, nodes, division.replicas);
+    find_refuges(plan, division, true);
     return plan;
   }
   std::size_t turn = 0;
@@ -104,6 +132,7 @@ CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
     const auto choice = node.is_turbine() ? division.turbines : division.replicas;
     plan.core_of[node] = choice[(turn + node.seat * seat_stride) % choice.size()];
   }
+  find_refuges(plan, division, false);
   return plan;
 }
 

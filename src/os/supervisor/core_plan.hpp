@@ -16,6 +16,7 @@ namespace tidal::os {
 
 struct CorePlan {
   std::map<NodeId, Core> core_of;
+  std::map<NodeId, Core> refuge_of;  // a replica's second core, if there is one to be had
   std::vector<Core> spare;
 };
 
