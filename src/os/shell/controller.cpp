@@ -29,12 +29,12 @@ class Controller {
   }
 
   // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
-  void run(Core core) {
+  void run(Core core, Core refuge) {
     become_cycle_thread(core, newcomer_priority);
     for (bool is_new = true; !termination_requested();) {
       const Alarm alarm = wake();
       if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
-        raise_to_real_time(controller_priority);
+        if (raise_to_real_time(controller_priority)) pin_to({core, refuge});
         is_new = false;
       }
       if (alarm.on_datagram) {
@@ -83,7 +83,7 @@ void run_controller(const Inheritance& inheritance) {
   const SharedMemory records{Descriptor{inherited::records}, brief.records};
   records.populate();
   Controller controller{brief, RecordRing::all_in(records.bytes()).front(), inheritance};
-  controller.run(brief.node.core);
+  controller.run(brief.node.core, brief.node.refuge);
 }
 
 }  // namespace tidal::os

@@ -13,6 +13,7 @@ struct NodeBrief {
   TrueTime origin;  // of its oscillator, which runs on through restarts
   Sync sync = Sync::on;
   Core core = 0;
+  Core refuge = 0;
 };
 
 // The one file in a data folder.
