@@ -31,16 +31,27 @@ class Controller {
   // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
   void run(Core core, Core refuge) {
     become_cycle_thread(core, newcomer_priority);
+    TrueTime away_until = TrueTime::max();
     for (bool is_new = true; !termination_requested();) {
       const Alarm alarm = wake();
       if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
-        if (raise_to_real_time(controller_priority)) pin_to({core, refuge});
+        raise_to_real_time(controller_priority);
         is_new = false;
       }
       if (alarm.on_datagram) {
         shell_.port().await(alarm.at);
       } else {
         sleep_until_tick(alarm.at, tick_);
+      }
+      const TrueTime now = true_now();
+      const bool is_late = !is_new && now - alarm.at > 3 * tick_;
+      if (is_late || now > away_until) {
+        const bool was_away = away_until != TrueTime::max();
+        away_until = was_away ? TrueTime::max() : now + 1s;
+        cpu_set_t set;
+        CPU_ZERO(&set);
+        CPU_SET(was_away ? core : refuge, &set);
+        ::sched_setaffinity(0, sizeof set, &set);
       }
     }
     shell_.record_totals(replica_.traffic(), true_now());
