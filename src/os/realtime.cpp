@@ -43,11 +43,11 @@ bool raise_to_real_time(int priority) {
   return ::sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &parameters) == 0;
 }
 
-bool pin_to(const std::vector<Core>& cores) {
+bool pin_to(const std::vector<Core>& cores, pid_t thread) {
   cpu_set_t set;
   CPU_ZERO(&set);
   for (const Core core : cores) CPU_SET(core, &set);
-  return ::sched_setaffinity(0, sizeof set, &set) == 0;
+  return ::sched_setaffinity(thread, sizeof set, &set) == 0;
 }
 
 void become_cycle_thread(Core core, int priority) {

@@ -11,9 +11,10 @@ namespace tidal::os {
 
 using Core = int;
 
-// SCHED_FIFO priorities. A drill's own threads go above both.
+// SCHED_FIFO priorities. A drill's own threads go above them all.
 inline constexpr int newcomer_priority = 49;
 inline constexpr int controller_priority = 50;
+inline constexpr int lifeguard_priority = 55;
 inline constexpr int plant_priority = 60;
 
 // The cores that this process may run on.
@@ -27,7 +28,7 @@ inline constexpr std::string_view how_to_get_real_time =
 // These apply to the calling thread, and say whether they worked. Threads that it goes on to start
 // inherit the core, but not the priority.
 bool raise_to_real_time(int priority);
-bool pin_to(const std::vector<Core>& cores);
+bool pin_to(const std::vector<Core>& cores, pid_t thread = 0);  // or to the one named
 
 // Readies the calling thread to keep a timetable. Without the right to real-time priority it stays
 // an ordinary thread, and is not pinned.

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/codec.hpp"
+#include "os/appointment.hpp"
 
 namespace tidal::os {
 
@@ -34,6 +35,9 @@ class RecordRing {
   [[nodiscard]] bool is_losing() const { return losing_; }
   void set_losing(bool losing) { losing_ = losing; }
 
+  // It lodges here because every wake touches this page anyway.
+  Appointment& appointment() { return appointment_; }
+
  private:
   static constexpr std::size_t cache_line = 64;
   static constexpr std::size_t capacity = footprint - 2 * cache_line;
@@ -41,6 +45,7 @@ class RecordRing {
   alignas(cache_line) std::atomic<std::uint64_t> written_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;
   std::atomic<bool> losing_ = false;
+  Appointment appointment_;
   alignas(cache_line) std::atomic<std::uint64_t> read_ = 0;
   alignas(cache_line) std::array<std::byte, capacity> bytes_{};
 };

@@ -114,6 +114,16 @@ TEST_F(Drills, AReplicaWithABadClockOrStateStandsAside) {
   EXPECT_TRUE(report_.recovered_but_for_stalls());
 }
 
+// The witness cannot see this theft, so only the hog's own target has an excuse.
+TEST_F(Drills, ReplicasThatCannotBeSparedLeaveAStolenCore) {
+  if (!os::may_run_in_real_time() || os::allowed_cores().size() < 8) {
+    GTEST_SKIP() << "it takes real-time priority, and cores to move to";
+  }
+  drill(2, R"({at_s = 0.3, do = "kill", target = "follower:all", for_ms = 1000},
+              {at_s = 0.6, do = "cpu_hog", target = "leader:0", steal_percent = 100, for_ms = 300})");
+  EXPECT_TRUE(report_.recovered_but_for_stalls());
+}
+
 TEST_F(Drills, ABrokenSensorStopsItsTurbine) {
   drill(2, R"({at_s = 0.5, do = "sensor", target = "turbine:3", fault = "out_of_range"})");
   std::erase_if(report_.stopped_turbines, [&](TurbineId turbine) {

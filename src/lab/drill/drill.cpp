@@ -31,7 +31,7 @@ RunInfo claim_folder(const Scenario& scenario, const Schedule& schedule,
   return info;
 }
 
-// Where each replica and turbine may run.
+// Where each replica and turbine begins. A refuge is watched too, even if it has no tenant yet.
 std::map<os::Core, Nodes> tenants_of_cores(const Schedule& schedule,
                                            const os::Supervisor& supervisor) {
   const std::vector<os::Core> anywhere = os::allowed_cores();
@@ -42,6 +42,7 @@ std::map<os::Core, Nodes> tenants_of_cores(const Schedule& schedule,
     for (const os::Core core : pinned ? std::vector{*pinned} : anywhere) {
       tenants[core].push_back(node);
     }
+    if (const auto refuge = supervisor.refuge_of(node)) tenants.try_emplace(*refuge);
   }
   return tenants;
 }
@@ -76,10 +77,11 @@ class Drill {
     Witness witness{tenants_of_cores(schedule_, supervisor_), scenario_.timing.slot};
     const bool played_out = play(await_first_commands());
     supervisor_.stop();
-    const Stalls stalls = witness.testify(logbook_, info_);
+    const Stalls stalls = witness.testify(logbook_, info_, supervisor_.moves());
     setting_.tell(
-        fmt::format("Meanwhile cores stalled for {} slots or more {} times, for at most {:.1f} ms.",
-                    stall_slots, stalls.count, in_ms(stalls.longest)));
+        fmt::format("Meanwhile cores stalled for {} slots or more {} times, for at most {:.1f} ms. "
+                    "Replicas changed cores {} times.",
+                    stall_slots, stalls.count, in_ms(stalls.longest), supervisor_.moves().size()));
     info_.records_dropped = supervisor_.records_dropped();
     write_run_info(setting_.out, info_);
     if (!played_out) {

@@ -1,14 +1,26 @@
 #include "lab/drill/witness.hpp"
 
+#include <algorithm>
+
 #include "lab/drill/priorities.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::lab {
 
-Witness::Witness(const std::map<os::Core, Nodes>& tenants, Duration slot) {
+std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, Duration shortest) {
+  std::vector<Span> felt;
+  for (auto stall = std::ranges::upper_bound(stalls, stay.from, {}, &Span::until);
+       stall != stalls.end() && stall->from < stay.until; ++stall) {
+    const Span part{std::max(stall->from, stay.from), std::min(stall->until, stay.until)};
+    if (part.from == stall->from || part.until - part.from >= shortest) felt.push_back(part);
+  }
+  return felt;
+}
+
+Witness::Witness(const std::map<os::Core, Nodes>& tenants, Duration slot) : slot_(slot) {
   for (const auto& [core, nodes] : tenants) {
-    Post& post = posts_.emplace_back();
-    post.tenants = nodes;
+    Post& post = posts_[core];
+    for (const NodeId node : nodes) post.tenants[node] = {};
     post.thread = std::jthread{[&post, slot, own = core](const std::stop_token& stop) {
       take_place({own}, witness_priority);
       watch(stop, slot, post);
@@ -30,17 +42,29 @@ void Witness::watch(const std::stop_token& stop, Duration slot, Post& post) {
 
 Duration Witness::longest() const {
   Duration longest{};
-  for (const Post& post : posts_) longest = std::max(longest, post.longest.load());
+  for (const auto& [core, post] : posts_) longest = std::max(longest, post.longest.load());
   return longest;
 }
 
-Stalls Witness::testify(Logbook& logbook, const RunInfo& run) {
+Stalls Witness::testify(Logbook& logbook, const RunInfo& run, const std::deque<os::Move>& moves) {
+  for (auto& [core, post] : posts_) post.thread = {};
+  const auto end_stay = [&](const Post& post, NodeId node, TrueTime at) {
+    const Span stay{post.tenants.at(node), at};
+    for (const auto [from, until] : stalls_felt(post.stalls, stay, stall_slots * slot_)) {
+      logbook.add({from, node, Fault{.kind = FaultKind::machine_stall, .until = until}});
+    }
+  };
+  constexpr std::size_t moves_per_flush = 10'000;
+  for (std::size_t done = 0; const os::Move& move : moves) {
+    if (++done % moves_per_flush == 0) logbook.flush();
+    end_stay(posts_.at(move.from), move.node, move.at);
+    posts_.at(move.from).tenants.erase(move.node);
+    posts_.at(move.to).tenants[move.node] = move.at;
+  }
   Stalls seen;
-  for (Post& post : posts_) {
-    post.thread = {};
-    for (const Stall& stall : post.stalls) {
-      const Fault fault{.kind = FaultKind::machine_stall, .until = stall.until};
-      for (const NodeId node : post.tenants) logbook.add({stall.from, node, fault});
+  for (const auto& [core, post] : posts_) {
+    for (const auto& [node, since] : post.tenants) end_stay(post, node, TrueTime::max());
+    for (const Span& stall : post.stalls) {
       if (stall.until < run.judged_from || stall.from > run.judged_until) continue;
       seen = {seen.count + 1, std::max(seen.longest, stall.until - stall.from)};
     }

@@ -8,14 +8,14 @@
 #pragma once
 
 #include <atomic>
-#include <list>
+#include <deque>
 #include <map>
 #include <thread>
 #include <vector>
 
 #include "lab/drill/logbook.hpp"
 #include "lab/scenario/nodes.hpp"
-#include "os/realtime.hpp"
+#include "os/supervisor/core_plan.hpp"
 #include "record/run_info.hpp"
 
 namespace tidal::lab {
@@ -27,34 +27,41 @@ struct Stalls {
   Duration longest{};
 };
 
+struct Span {
+  TrueTime from;
+  TrueTime until;
+
+  bool operator==(const Span&) const = default;
+};
+
+// What a node felt of a core's stalls, which are in order, during one stay there. Of a stall that
+// it walked into, it must have felt at least `shortest`.
+std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, Duration shortest);
+
 class Witness {
  public:
-  // Watches each of these cores on behalf of the nodes that may run there.
+  // Watches each of these cores on behalf of the nodes that begin there.
   Witness(const std::map<os::Core, Nodes>& tenants, Duration slot);
 
   // Of the stalls so far, on any core.
   [[nodiscard]] Duration longest() const;
 
-  // Stops watching, and records each stall as a fault of all its core's tenants. Sums up
-  // those in the run's judged window.
-  Stalls testify(Logbook& logbook, const RunInfo& run);
+  // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
+  // long as they were. Sums up the stalls in the run's judged window.
+  Stalls testify(Logbook& logbook, const RunInfo& run, const std::deque<os::Move>& moves = {});
 
  private:
-  struct Stall {
-    TrueTime from;
-    TrueTime until;
-  };
-
   struct Post {
-    Nodes tenants;
-    std::vector<Stall> stalls;
+    std::map<NodeId, TrueTime> tenants;  // and since when
+    std::vector<Span> stalls;
     std::atomic<Duration> longest{};
     std::jthread thread;
   };
 
   static void watch(const std::stop_token& stop, Duration slot, Post& post);
 
-  std::list<Post> posts_;
+  Duration slot_;
+  std::map<os::Core, Post> posts_;
 };
 
 }  // namespace tidal::lab

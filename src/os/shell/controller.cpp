@@ -1,5 +1,7 @@
 #include "os/shell/controller.hpp"
 
+#include <unistd.h>
+
 #include "os/disk_file.hpp"
 #include "os/shell/book_saver.hpp"
 #include "os/shell/shell.hpp"
@@ -14,6 +16,7 @@ class Controller {
  public:
   Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance)
       : tick_(brief.node.charter.timetable.timing.tick()),
+        appointment_(records.appointment()),
         lock_(lock_folder_if_there(brief.data_folder)),
         shell_(brief.node, records, inheritance),
         file_(std::filesystem::path{brief.data_folder} / store_file_name,
@@ -29,29 +32,22 @@ class Controller {
   }
 
   // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
-  void run(Core core, Core refuge) {
+  void run(Core core) {
     become_cycle_thread(core, newcomer_priority);
-    TrueTime away_until = TrueTime::max();
+    (void)std::signal(rousing_signal, [](int) {});
+    appointment_.thread = ::gettid();
     for (bool is_new = true; !termination_requested();) {
       const Alarm alarm = wake();
       if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
         raise_to_real_time(controller_priority);
         is_new = false;
       }
+      appointment_.due.store(alarm.on_datagram ? alarm.at : rounded_up(alarm.at, tick_),
+                             std::memory_order_release);
       if (alarm.on_datagram) {
         shell_.port().await(alarm.at);
       } else {
         sleep_until_tick(alarm.at, tick_);
-      }
-      const TrueTime now = true_now();
-      const bool is_late = !is_new && now - alarm.at > 3 * tick_;
-      if (is_late || now > away_until) {
-        const bool was_away = away_until != TrueTime::max();
-        away_until = was_away ? TrueTime::max() : now + 1s;
-        cpu_set_t set;
-        CPU_ZERO(&set);
-        CPU_SET(was_away ? core : refuge, &set);
-        ::sched_setaffinity(0, sizeof set, &set);
       }
     }
     shell_.record_totals(replica_.traffic(), true_now());
@@ -76,6 +72,7 @@ class Controller {
   }
 
   Duration tick_;
+  Appointment& appointment_;
   Descriptor lock_;
   Shell shell_;
   DiskFile file_;
@@ -94,7 +91,7 @@ void run_controller(const Inheritance& inheritance) {
   const SharedMemory records{Descriptor{inherited::records}, brief.records};
   records.populate();
   Controller controller{brief, RecordRing::all_in(records.bytes()).front(), inheritance};
-  controller.run(brief.node.core, brief.node.refuge);
+  controller.run(brief.node.core);
 }
 
 }  // namespace tidal::os

@@ -13,7 +13,6 @@ struct NodeBrief {
   TrueTime origin;  // of its oscillator, which runs on through restarts
   Sync sync = Sync::on;
   Core core = 0;
-  Core refuge = 0;
 };
 
 // The one file in a data folder.

@@ -20,6 +20,14 @@ struct CorePlan {
   std::vector<Core> spare;
 };
 
+// A replica went to its refuge, or came home.
+struct Move {
+  TrueTime at;  // by when it had
+  NodeId node;
+  Core from = 0;
+  Core to = 0;
+};
+
 // `nodes` are the replicas and turbines that run on this machine.
 CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
                     const std::vector<Core>& cores);

@@ -22,6 +22,7 @@ class Recorder {
   void finish() { thread_ = {}; }
 
   [[nodiscard]] int descriptor() const { return memory_.descriptor(); }
+  [[nodiscard]] std::span<RecordRing> rings() const { return rings_; }
   [[nodiscard]] std::uint64_t dropped() const;
   [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;
 

@@ -134,12 +134,8 @@ void prepare(const Post& post, const Schedule& schedule) {
 std::vector<std::byte> brief_for(const Post& post, const Launch& launch, const CorePlan& cores,
                                  TrueTime origin) {
   const auto node_brief = [&](NodeId node) {
-    return NodeBrief{charter_of(node, launch.schedule, launch.keyring),
-                     launch.crystal_of(node),
-                     origin,
-                     launch.sync,
-                     cores.core_of.at(node),
-                     (cores.refuge_of.contains(node) ? cores.refuge_of : cores.core_of).at(node)};
+    return NodeBrief{charter_of(node, launch.schedule, launch.keyring), launch.crystal_of(node),
+                     origin, launch.sync, cores.core_of.at(node)};
   };
   std::vector<std::byte> bytes;
   if (const NodeId node = post.nodes.front(); node.is_replica()) {

@@ -9,6 +9,7 @@
 #include "os/key_board.hpp"
 #include "os/shell/node_brief.hpp"
 #include "os/supervisor/keeper.hpp"
+#include "os/supervisor/lifeguard.hpp"
 #include "os/supervisor/recorder.hpp"
 #include "os/supervisor/roster.hpp"
 #include "os/true_clock.hpp"
@@ -40,7 +41,9 @@ struct Supervisor::Parts {
         cores(plan_cores(launch.schedule, roster.recording, allowed_cores())),
         ordinary_cores(pinned ? cores.spare : allowed_cores()),
         recorder(roster.recording, launch.run, writer_name(launch.share), launch.records_cap_bytes,
-                 ordinary_cores) {}
+                 ordinary_cores),
+        lifeguard(cores, roster.recording, recorder.rings(), launch.schedule.config.timing,
+                  launch.lab != nullptr) {}
 
   Keeper& keeper_of(NodeId node) { return keepers[post_of.at(node)]; }
 
@@ -60,6 +63,7 @@ struct Supervisor::Parts {
   const CorePlan cores;
   const std::vector<Core> ordinary_cores;
   Recorder recorder;
+  Lifeguard lifeguard;
   std::map<NodeId, std::size_t> post_of;
   StartPace pace;
   std::deque<KeyBoard> key_boards;  // one for each post
@@ -86,6 +90,7 @@ Supervisor::~Supervisor() { stop(); }
 
 void Supervisor::stop() {
   parts_->end_where([](NodeId node) { return node.is_turbine(); });
+  parts_->lifeguard.finish();
   parts_->end_where([](NodeId node) { return !node.is_turbine(); });
   parts_->recorder.finish();
 }
@@ -119,6 +124,14 @@ std::filesystem::path Supervisor::store_file(NodeId node) const {
 std::optional<Core> Supervisor::core_of(NodeId node) const {
   if (!parts_->pinned || node.is_gateway()) return std::nullopt;
   return parts_->cores.core_of.at(node);
+}
+
+const std::deque<Move>& Supervisor::moves() const { return parts_->lifeguard.log(); }
+
+std::optional<Core> Supervisor::refuge_of(NodeId node) const {
+  const auto refuge = parts_->cores.refuge_of.find(node);
+  if (!parts_->pinned || refuge == parts_->cores.refuge_of.end()) return std::nullopt;
+  return refuge->second;
 }
 
 std::vector<Core> Supervisor::spare_cores() const {

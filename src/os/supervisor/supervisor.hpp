@@ -6,10 +6,11 @@
 
 #include <sys/types.h>
 
+#include <deque>
 #include <memory>
 #include <span>
 
-#include "os/realtime.hpp"
+#include "os/supervisor/core_plan.hpp"
 #include "os/supervisor/launch.hpp"
 
 namespace tidal::os {
@@ -43,9 +44,13 @@ class Supervisor {
   [[nodiscard]] Duration cpu_time(NodeId node) const;  // over all its lives
   [[nodiscard]] std::filesystem::path store_file(NodeId node) const;
 
-  // Both are empty without the right to real-time priority, when nothing is pinned.
+  // These are empty without the right to real-time priority, when nothing is pinned.
   [[nodiscard]] std::optional<Core> core_of(NodeId node) const;  // of a replica or a turbine
-  [[nodiscard]] std::vector<Core> spare_cores() const;           // for everything else
+  [[nodiscard]] std::optional<Core> refuge_of(NodeId node) const;
+  [[nodiscard]] std::vector<Core> spare_cores() const;  // for everything else
+
+  // Of replicas between their two cores, in order. Only for a drill, once it has stopped.
+  [[nodiscard]] const std::deque<Move>& moves() const;
 
   // When the last of this share's turbines took its first command, or woke to a latched stop.
   [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;
