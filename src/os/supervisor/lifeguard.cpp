@@ -8,6 +8,7 @@ namespace tidal::os {
 namespace {
 
 constexpr int guard_count = 2;
+constexpr int slots_to_catch_up = 2;  // after a rescue, before it can be rescued again
 constexpr Duration time_away = 1s;
 
 // A replica that is later than this is dead or paused, and says nothing about its core.
@@ -70,7 +71,7 @@ void Lifeguard::patrol(TrueTime now) {
   // When all cores are behind alike, moving would only add to their work.
   for (Ward* ward : late) {
     const bool is_better = 2 * late_on[ward->other_core] < late_on[ward->core];
-    if (!is_better || now < ward->rescued_at + timing_.cycle) continue;
+    if (!is_better || now < ward->rescued_at + slots_to_catch_up * timing_.slot) continue;
     ward->rescued_at = now;
     enqueue(*ward);
   }
