@@ -30,3 +30,13 @@ cycles and a process takes many cycles to start, so a real restart meets this, b
 timing; a replica that finds its state corrupt forgets within one cycle. So the floor is now a rule, in
 `Agreement::may_take_part`. With it no search finds anything, and the search without it is kept as a
 test that must fail.
+
+## A rule that the model had only paraphrased
+
+The code vouches for a newcomer while its members are those that it last knew to be admitted. The model asked
+instead whether its value descended from a decided one with those members. That is less in one case: a replica
+that adopts another's founding state, with the same members as before. The model now keeps the same variable as the code,
+and a vote that may never come. No search finds anything, and three of the four have fewer states than before.
+
+That alone proved nothing, for a search showed that three epochs never reach the case: one admits the newcomer, one founds,
+and the adopter's own next epoch is the fourth. So there is now a search with four epochs and founding, and one that must reach the case.

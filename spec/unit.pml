@@ -37,7 +37,7 @@ typedef Replica {
   bool joining; /* it has restarted, and is no member yet */
   byte promised;
   byte floor; /* no earlier life promised more: epochs count cycles, and it knows the cycle */
-  byte founded; /* the lives in the state that it began from, until it learns of a later one */
+  byte admitted; /* the lives in the last value that it knew decided, or that it founded */
   Value accepted
 }
 typedef Proposal {
@@ -133,6 +133,14 @@ inline decide(value) {
 #define newcomer_leads (me.accepted.lives >> 2 * after(reign, 0) & 3)
 #define unit_forms_anew (decided[1].cycle && digit(me.accepted, 1) == FORGOTTEN)
 
+/* Likewise for NEVER_LEADING: it adopts another's founding, and vouches for a newcomer at once. */
+#define is_named_newcomer(other) (replicas[other].joining && \
+                                  names(me.accepted.lives, other, replicas[other].life))
+#define vouches_on_a_founding (digit(me.accepted, me.accepted.cycle) == FORGOTTEN && \
+                               has_firm_members && me.accepted.epoch % SEATS != seat && \
+                               (is_named_newcomer(after(seat, 1)) || \
+                                is_named_newcomer(after(seat, 2))))
+
 /* ---- Housekeeping ---- */
 
 inline copy(to, from) {
@@ -173,11 +181,18 @@ inline drop_dead_frames() {
 #define promise(from) promises[reign * SEATS + from]
 #define is_founding (me.accepted.cycle == 0 || digit(me.accepted, me.accepted.cycle) == FORGOTTEN)
 
-/* Its value has the members of one that was decided, or that it founded, and descends from that. */
+#define has_firm_members (me.accepted.lives == me.admitted)
+
+/* A vote tells it that a decided value had these members. It may never come. */
 #define keeps_members_of(n) (decided[n].cycle && decided[n].lives == me.accepted.lives && \
                              decided[n].history == me.accepted.history % (1 << 3 * (n + 1)))
-#define has_firm_members (me.accepted.lives == me.founded || keeps_members_of(1) || \
-                          keeps_members_of(2) || keeps_members_of(3) || keeps_members_of(4))
+inline count_vote(n) {
+  d_step {
+    !me.joining && !has_firm_members && keeps_members_of(n) ->
+    printf("%d learns that cycle %d is decided\n", seat, n);
+    me.admitted = me.accepted.lives
+  }
+}
 
 /* The leader has accepted it already, so this decides it. */
 inline consider(n) {
@@ -188,8 +203,8 @@ inline consider(n) {
     printf("%d accepts cycle %d in epoch %d\n", seat, n, reign);
     me.promised = reign;
     me.joining = false;
-    me.founded = NOBODY;
     copy(me.accepted, proposal(n).value);
+    me.admitted = me.accepted.lives;
     decide(me.accepted);
     command(n) = ACTUATOR;
 #ifdef NEVER
@@ -229,6 +244,9 @@ inline take_lead(from) {
     :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted)
     :: else
     fi;
+#ifdef NEVER_LEADING
+    assert(!NEVER_LEADING);
+#endif
     drop_dead_frames()
   }
 }
@@ -243,7 +261,7 @@ inline found(a, b) {
     raise(me.accepted.cycle, promise(a).accepted.cycle);
     raise(me.accepted.cycle, promise(b).accepted.cycle);
     me.accepted.lives = me.life << 2 * seat | promise(a).life << 2 * a | promise(b).life << 2 * b;
-    me.founded = me.accepted.lives;
+    me.admitted = me.accepted.lives;
     me.accepted.history = (1 << 3 * me.accepted.cycle) - 1 << 3;
     drop_dead_frames()
   }
@@ -295,7 +313,7 @@ inline restart() {
     me.joining = true;
     raise(me.floor, FOUNDING * me.promised);
     me.promised = 0;
-    me.founded = NOBODY;
+    me.admitted = NOBODY;
     copy(me.accepted, blank);
     me.accepted.cycle = latest_cycle
   }
@@ -324,6 +342,7 @@ proctype as_owner(byte seat, reign) {
   :: take_lead(after(seat, 2))
   :: found(after(seat, 1), after(seat, 2))
   in_any_cycle(lead)
+  in_any_cycle(count_vote)
   in_any_cycle(judge)
   od
 }

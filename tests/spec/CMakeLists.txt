@@ -8,6 +8,8 @@ model_check(TakeoversAndTheFenceAreSafe holds EPOCHS=4 CYCLES=3 RESTARTS=0 ACTUA
 model_check(ARestartIsSafe holds EPOCHS=4 CYCLES=3 RESTARTS=1)
 model_check(TwoRestartsAreSafe holds EPOCHS=3 CYCLES=3 RESTARTS=2)
 model_check(FormingAnewIsSafe holds EPOCHS=3 CYCLES=2 RESTARTS=3 FOUNDING)
+set(adopting EPOCHS=4 CYCLES=2 RESTARTS=1 FOUNDING)
+model_check(AdoptingAFoundingIsSafe holds ${adopting})
 
 set(small EPOCHS=3 CYCLES=3 RESTARTS=1)
 set(founding EPOCHS=3 CYCLES=2 RESTARTS=3 FOUNDING)
@@ -19,3 +21,5 @@ model_check(TheFenceIsNeeded breaks ${small} ACTUATOR WITHOUT_FENCE)
 model_check(FoundingNeedsTheEpochFloor breaks ${founding} WITHOUT_EPOCH_FLOOR)
 model_check(TheSearchReachesANewcomerLeading breaks ${small} NEVER=newcomer_leads)
 model_check(TheSearchReachesANewFormation breaks ${founding} NEVER=unit_forms_anew)
+model_check(TheSearchReachesVouchingOnAFounding breaks ${adopting}
+            NEVER_LEADING=vouches_on_a_founding)
