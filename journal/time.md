@@ -169,3 +169,24 @@ longer true. We paid the cycle. The turbine's rule gains nothing here, but it is
 A later seed showed why such a clock was slow to notice. It had jumped by 255 µs, but on that network each reading is 130 µs wide either way,
 so the new ones still overlapped the kept ones, and it crept back at 12 µs a cycle, unsure only twelve cycles on. A reading now
 gives way once a newer one's middle is further off than the wider of the two errors.
+
+## One way back
+
+By then an unsure clock had four rules: two guards against a small step, a third for turbines, and the half step. Each had
+come from one seed. The half step already served every replica within two bounds, so the guards were all asking
+whether the clock was near. Now that is the only question, and two bounds the only threshold.
+
+We compared five kinds of simulated run, each with three turbines. The first is that of the section above. Each cell has the stops in 500 runs,
+most of them allowed, and in brackets the runs that failed.
+
+| When near | Small steps, a host killed | A replica steps up to 800 µs | Turbines do | Jitter | A wild oscillator |
+|---|---|---|---|---|---|
+| the four rules | 178 | 894 | 380 | 712 | 487 |
+| half the way to the middle of the agreeing pair | 376 (4) | 896 | 383 | 763 | 498 |
+| half the way to the nearer of that pair | 525 (18) | 897 | 391 | 787 | 510 |
+| half the way to the turbine, and near is one bound | 335 | 1,153 | 581 | 715 | 512 |
+| **half the way to the turbine** | 165 | 894 | 380 | 715 | 492 |
+
+We had hoped for one target as well as one threshold, and were wrong: a clock that is near must aim at the turbine, by whose
+clock it is judged. Over 3,000 runs of each kind the four rules stopped 15,958 turbines and the final code 15,901, and neither failed a run.
+So the gain is only that there is less to understand.

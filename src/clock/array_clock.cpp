@@ -80,11 +80,7 @@ void ArrayClock::correct(LocalTime now) {
   const bool sure = state(now) == ClockState::sure;
   unsure_cycles_ = sure ? 0 : std::min(unsure_cycles_ + 1, listening_cycles);
 
-  if (unsure_cycles_ == listening_cycles) {
-    recover(now);
-  } else if (!sure && to_turbine && probation_cycles_ == 0) {
-    close_in(now, *to_turbine);
-  }
+  if (!sure && probation_cycles_ == 0) recover(now);
   steer(now);
 }
 
@@ -163,29 +159,30 @@ void ArrayClock::follow_latest(LocalTime now) {
   cold_ = attended_cycles_ < settling_cycles && settled_cycles_ < cold_patience_cycles;
 }
 
-// A replica that is only just out cannot wait to recover: with another one dead, its turbine would
-// stop first. Half the way is soon enough, and keeps it near its peers if the turbine is the one
-// out.
-void ArrayClock::close_in(LocalTime now, Duration to_turbine) {
-  if (abs(to_turbine) > 2 * timing_.clock_bound) return;
-  step(now, to_turbine / 2);
-  probation_cycles_ = 1;  // so that its peers see it unsure, and drop their readings of it
-}
-
-// Two sure clocks that agree are the unit's time, unless this one is close to either: then the
-// other is the odd one out, and will come by itself. Failing that, the turbine's time holds.
+// The unit's time is that of two sure clocks that agree, or failing that, the turbine's. How an
+// unsure clock gets back to it depends only on whether it is near.
+//
+// From afar it must have jumped, so it listens to everyone and then steps all the way. Nearby, the
+// doubt may lie in the readings or in one of that pair, and such a step could take it away from a
+// good clock. So there the turbine only slews, which its replicas can follow, and a replica closes
+// in on the turbine. It cannot wait to: with another one dead, the turbine would stop first. Half
+// the way each cycle is soon enough, and keeps it near its peers if the turbine is the one out.
 void ArrayClock::recover(LocalTime now) {
-  const Offsets sure = offsets(Tier::unit, ClockState::sure, now);
-  auto target = agreeing_pair(sure);
-  if (target && abs(fault_tolerant_average(sure)) <= timing_.clock_bound / 4) return;
-  if (!target) target = turbine_offset(ClockState::unsure, now);
-  if (!target || abs(*target) <= timing_.clock_bound / 4) return;
-  // Replicas that are sure by their turbine can follow it as it slews, but not if it steps.
-  if (self_.is_turbine() && abs(*target) <= timing_.clock_bound) return;
-  step(now, *target);
-  rate_ppm_ = 0;
-  // Any clock looks right just after a step, even one whose oscillator is wildly off.
-  probation_cycles_ = step_probation_cycles;
+  const auto is_near = [&](Duration offset) { return abs(offset) <= 2 * timing_.clock_bound; };
+  const auto to_turbine = turbine_offset(ClockState::unsure, now);
+  const auto to_pair = agreeing_pair(offsets(Tier::unit, ClockState::sure, now));
+  const auto to_unit = to_pair ? to_pair : to_turbine;
+
+  if (to_unit && !is_near(*to_unit)) {
+    if (unsure_cycles_ < listening_cycles) return;
+    step(now, *to_unit);
+    rate_ppm_ = 0;
+    // Any clock looks right just after a step, even one whose oscillator is wildly off.
+    probation_cycles_ = step_probation_cycles;
+  } else if (to_turbine && is_near(*to_turbine)) {
+    step(now, *to_turbine / 2);
+    probation_cycles_ = 1;  // so that its peers see it unsure, and drop their readings of it
+  }
 }
 
 void ArrayClock::steer(LocalTime now) {

@@ -56,7 +56,6 @@ class ArrayClock {
 
   void warm_up(LocalTime now);
   void follow_latest(LocalTime now);
-  void close_in(LocalTime now, Duration to_turbine);
   void recover(LocalTime now);
   void steer(LocalTime now);
   void step(LocalTime now, Duration by);
