@@ -26,6 +26,13 @@ cases, so the first rule was taken out again. That was a mistake, which one seed
 were bad, so the one left behind heard no proposal and stayed useless for three seconds, though a promise told it
 otherwise in every cycle. Both rules are in now.
 
+**Ambushes took something away.** They need three hosts, half of them cleared the seed's other faults, and none
+could be judged beside a destroyed disk, since an override with one replica away may then rightly lose a setpoint.
+Three seeds that had once found bugs (5896, 3421759335345079, 3421759335352008) had quietly become ambushes. Putting
+the faults back into the same run would have needed a new excuse in the checker, and changed the ten seeds that found
+bugs *as* ambushes. So such a seed now plays twice: its own faults untouched, and then the ambushed run as it was.
+That is 7% more runs. Each of the 73 seeds that ever failed still draws its earlier scenario, byte for byte but for the name.
+
 ## Three cannot
 
 - **`deposed`** needs a timely command below the fence. The sample tells a leader the fence before it

@@ -14,9 +14,15 @@ Hash hash_of_records(const Scenario& scenario) {
   return all;
 }
 
+std::vector<Hash> hashes_of_seed(std::uint64_t seed) {
+  std::vector<Hash> hashes;
+  std::ranges::transform(draw_scenarios(seed), std::back_inserter(hashes), hash_of_records);
+  return hashes;
+}
+
 TEST(Determinism, OneSeedGivesOneSetOfRecords) {
   for (std::uint64_t seed = 1; seed <= 10; ++seed) {
-    EXPECT_EQ(hash_of_records(draw_scenario(seed)), hash_of_records(draw_scenario(seed))) << seed;
+    EXPECT_EQ(hashes_of_seed(seed), hashes_of_seed(seed)) << seed;
   }
 }
 
@@ -30,8 +36,9 @@ TEST(Determinism, AnotherSeedGivesOtherRecords) {
 using DrawnScenario = testing::TestWithParam<int>;
 
 TEST_P(DrawnScenario, ReplaysExactlyFromItsFile) {
-  const Scenario drawn = draw_scenario(GetParam());
-  EXPECT_EQ(hash_of_records(parse_scenario(to_toml(drawn), "kept")), hash_of_records(drawn));
+  for (const Scenario& drawn : draw_scenarios(GetParam())) {
+    EXPECT_EQ(hash_of_records(parse_scenario(to_toml(drawn), "kept")), hash_of_records(drawn));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Determinism, DrawnScenario, testing::Range(1, 41));

@@ -29,10 +29,12 @@ TEST_P(FixedSeedsOverloaded, LoseCyclesButBreakNoPromise) {
   std::uint64_t saved = 0;
   for (std::uint64_t nth = 0; nth < seeds_per_shard; ++nth) {
     const std::uint64_t seed = 1 + GetParam() + nth * shards;
-    const sim::Run run = simulate_overloaded(draw_scenario(seed), draw_overload(seed));
-    EXPECT_TRUE(run.report.violations.empty()) << "seed " << seed << ": " << first_complaint(run);
-    missed += run.report.figures.missed;
-    saved += run.report.figures.setpoints_saved;
+    for (const Scenario& scenario : draw_scenarios(seed)) {
+      const sim::Run run = simulate_overloaded(scenario, draw_overload(seed));
+      EXPECT_TRUE(run.report.violations.empty()) << scenario.name << ": " << first_complaint(run);
+      missed += run.report.figures.missed;
+      saved += run.report.figures.setpoints_saved;
+    }
   }
   EXPECT_GT(missed, 0);
   EXPECT_GT(saved, 0);

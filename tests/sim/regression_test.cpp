@@ -82,8 +82,9 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    3421759335407548,
                                                    3497134637720090});
   for (const std::uint64_t seed : seeds) {
-    const auto run = run_seed(seed);
-    EXPECT_TRUE(run.passed()) << replay_command(seed) << '\n' << summarize(run);
+    for (const sim::Run& run : run_seed(seed)) {
+      EXPECT_TRUE(run.passed()) << replay_command(seed) << '\n' << summarize(run);
+    }
   }
 }
 

@@ -59,17 +59,19 @@ void name_seed_on_crash() {
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE}) std::ignore = std::signal(signal, handler);
 }
 
-void keep_scenario(const CampaignFlags& flags, std::uint64_t seed) {
+void keep_scenarios(const CampaignFlags& flags, std::uint64_t seed) {
   if (!flags.keep) return;
-  std::ofstream{*flags.keep / fmt::format("seed-{}.toml", seed)}
-      << to_toml(sim::draw_scenario(seed));
+  for (int number = 1; const lab::Scenario& scenario : sim::draw_scenarios(seed)) {
+    std::ofstream{*flags.keep / fmt::format("seed-{}-{}.toml", seed, number++)}
+        << to_toml(scenario);
+  }
 }
 
 bool replay(const CampaignFlags& flags, std::uint64_t seed) {
-  keep_scenario(flags, seed);
-  const sim::Run run = sim::run_seed(seed, flags.trace);
-  fmt::print("{}", summarize(run));
-  return run.passed();
+  keep_scenarios(flags, seed);
+  const std::vector<sim::Run> runs = sim::run_seed(seed, flags.trace);
+  for (const sim::Run& run : runs) fmt::print("{}", summarize(run));
+  return std::ranges::all_of(runs, &sim::Run::passed);
 }
 
 nlohmann::json json_of(const sim::CampaignTotals& totals) {
@@ -79,7 +81,7 @@ nlohmann::json json_of(const sim::CampaignTotals& totals) {
                                                      {"broken", tally.broken}};
   }
   for (const auto& [branch, reached] : totals.coverage) {
-    out["reached"][branch] = {{"times", reached.times}, {"seeds", reached.runs}};
+    out["reached"][branch] = {{"times", reached.times}, {"seeds", reached.seeds}};
   }
   return out;
 }
@@ -98,7 +100,7 @@ bool run_many(const CampaignFlags& flags, Seeds seeds) {
     fmt::print(news, "FAILED: {}  # {}\n", sim::replay_command(seed), first_complaint(run));
     std::ignore = std::fflush(news);
     failures.push_back({{"seed", seed}, {"what", first_complaint(run)}});
-    keep_scenario(flags, seed);
+    keep_scenarios(flags, seed);
   };
   const auto totals = sim::run_campaign(seeds.first, seeds.count, flags.jobs, on_failure,
                                         shown_progress().stage("simulating"));
@@ -121,7 +123,7 @@ void add_campaign_command(CLI::App& app) {
       ->excludes(seeds);
   command->add_option("--jobs", flags->jobs, "Threads")->check(CLI::Range(1, 1024));
   command->add_option("--keep", flags->keep,
-                      "A folder for the scenario of each seed that fails, or of the only one");
+                      "A folder for the scenarios of each seed that fails, or of the only one");
   add_trace_flags(*command, flags->trace);
   command->add_flag("--json", flags->json, "Print the totals and the failures as JSON")
       ->excludes("--trace");

@@ -37,24 +37,27 @@ void demand_recovery(Run& run) {
   demand_none(unsaved, "the closing setpoint was not saved");
 }
 
-void add(CampaignTotals& totals, const Run& run, const Coverage& coverage) {
+void add(CampaignTotals& totals, const std::vector<Run>& runs, const Coverage& coverage) {
   ++totals.seeds;
-  totals.failed += run.passed() ? 0 : 1;
-  totals.unit_time += run.simulated * run.report.run.turbines();
-  add_tallies(totals.promises, run.report.promises);
+  for (const Run& run : runs) {
+    totals.unit_time += run.simulated * run.report.run.turbines();
+    add_tallies(totals.promises, run.report.promises);
+  }
   for (const auto& [branch, reached] : coverage) {
     totals.coverage[branch].times += reached.times;
-    totals.coverage[branch].runs += reached.runs;
+    totals.coverage[branch].seeds += reached.seeds;
   }
 }
 
 }  // namespace
 
-Run run_seed(std::uint64_t seed, const Trace& trace) {
+std::vector<Run> run_seed(std::uint64_t seed, const Trace& trace) {
   replay_of_this_thread = replay_command(seed);
-  Run run = simulate(draw_scenario(seed), trace);
-  demand_recovery(run);
-  return run;
+  std::vector<Run> runs;
+  for (const Scenario& scenario : draw_scenarios(seed)) {
+    demand_recovery(runs.emplace_back(simulate(scenario, trace)));
+  }
+  return runs;
 }
 
 CampaignTotals run_campaign(std::uint64_t first_seed, std::uint64_t count, unsigned jobs,
@@ -65,11 +68,15 @@ CampaignTotals run_campaign(std::uint64_t first_seed, std::uint64_t count, unsig
   std::atomic<std::uint64_t> taken = 0;
   const auto work = [&] {
     for (std::uint64_t nth = taken++; nth < count; nth = taken++) {
-      const Run run = run_seed(first_seed + nth);
-      const Coverage coverage = coverage_of(run);
+      const std::vector<Run> runs = run_seed(first_seed + nth);
+      const Coverage coverage = coverage_of(runs);
+      const auto failed = std::ranges::find_if_not(runs, &Run::passed);
       const std::lock_guard lock{mutex};
-      add(totals, run, coverage);
-      if (!run.passed()) on_failure(run);
+      add(totals, runs, coverage);
+      if (failed != runs.end()) {
+        ++totals.failed;
+        on_failure(*failed);
+      }
       progress(totals.seeds, count);
     }
   };
@@ -97,7 +104,7 @@ std::string first_complaint(const Run& run) {
 std::string summarize(const CampaignTotals& totals) {
   std::string text = fmt::format("{:<44}{:>14}{:>10}\n", "Reached", "times", "seeds");
   for (const auto& [branch, reached] : totals.coverage) {
-    text += fmt::format("  {:<42}{:>14}{:>10}\n", branch, reached.times, reached.runs);
+    text += fmt::format("  {:<42}{:>14}{:>10}\n", branch, reached.times, reached.seeds);
   }
   text += fmt::format("{:<44}{:>14}{:>10}\n", "Promises", "checked", "broken");
   for (const PromiseId promise : all_promises) {

@@ -8,9 +8,9 @@
 
 namespace tidal::lab::sim {
 
-// Runs the seed's scenario. It is a failure to end with a turbine uncommanded, a replica not
-// whole, or the closing setpoint unsaved.
-Run run_seed(std::uint64_t seed, const Trace& trace = {});
+// Runs each of the seed's scenarios. It is a failure to end with a turbine uncommanded, a replica
+// not whole, or the closing setpoint unsaved.
+std::vector<Run> run_seed(std::uint64_t seed, const Trace& trace = {});
 
 struct CampaignTotals {
   std::uint64_t seeds = 0;
@@ -20,7 +20,8 @@ struct CampaignTotals {
   Coverage coverage;
 };
 
-// Calls back from one thread at a time. The totals do not depend on `jobs`.
+// Calls back from one thread at a time, with the first run of a seed that failed. The totals do not
+// depend on `jobs`.
 CampaignTotals run_campaign(std::uint64_t first_seed, std::uint64_t count, unsigned jobs,
                             const std::function<void(const Run&)>& on_failure,
                             const Progress& progress = {});

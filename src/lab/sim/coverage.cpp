@@ -11,7 +11,9 @@ template <typename Enum>
 using Counts = std::array<std::uint64_t, static_cast<std::size_t>(Enum::last) + 1>;
 
 void count(Coverage& coverage, std::string branch, std::uint64_t times) {
-  coverage[std::move(branch)] = {times, times > 0 ? 1U : 0U};
+  Reached& reached = coverage[std::move(branch)];
+  reached.times += times;
+  reached.seeds = reached.times > 0 ? 1 : 0;
 }
 
 template <typename Enum>
@@ -67,10 +69,7 @@ void count_terms(Coverage& coverage, const Evidence& evidence) {
   });
 }
 
-}  // namespace
-
-Coverage coverage_of(const Run& run) {
-  Coverage coverage;
+void count_run(Coverage& coverage, const Run& run) {
   const Evidence& evidence = run.evidence;
   count_notes(coverage, "command", evidence, &UnitEvidence::commands, &Judged::verdict);
   count_notes(coverage, "event", evidence, &UnitEvidence::events, &Event::kind);
@@ -84,6 +83,13 @@ Coverage coverage_of(const Run& run) {
   count_reformations(coverage, run);
   count_terms(coverage, evidence);
   count(coverage, "fault: on a leader", run.report.figures.leader_faults);
+}
+
+}  // namespace
+
+Coverage coverage_of(const std::vector<Run>& runs) {
+  Coverage coverage;
+  for (const Run& run : runs) count_run(coverage, run);
   return coverage;
 }
 

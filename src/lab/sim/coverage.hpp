@@ -10,14 +10,14 @@ namespace tidal::lab::sim {
 
 struct Reached {
   std::uint64_t times = 0;
-  std::uint64_t runs = 0;
+  std::uint64_t seeds = 0;
 
   friend bool operator==(const Reached&, const Reached&) = default;
 };
 
 using Coverage = std::map<std::string, Reached>;
 
-// Has every branch, including those that the run did not reach.
-Coverage coverage_of(const Run& run);
+// Of one seed. Has every branch, including those that its runs did not reach.
+Coverage coverage_of(const std::vector<Run>& runs);
 
 }  // namespace tidal::lab::sim

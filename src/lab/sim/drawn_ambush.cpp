@@ -51,7 +51,8 @@ Events race_two_stops(Dice& dice, Duration at) {
 
 }  // namespace
 
-void add_ambushes(Scenario& scenario, Dice& dice, Duration span) {
+Scenario ambushed(Scenario scenario, Dice& dice, Duration span) {
+  scenario.name += ", ambushed";
   scenario.array.hosts = replicas_per_unit;  // so that a host holds one replica of every unit
   if (dice.chance(0.5)) scenario.events.clear();
   // An override with one replica away and another's disk destroyed may rightly lose a setpoint.
@@ -63,6 +64,7 @@ void add_ambushes(Scenario& scenario, Dice& dice, Duration span) {
     const auto ambush = dice.one_of({leave_a_member_behind, race_two_stops});
     std::ranges::copy(ambush(dice, at), std::back_inserter(scenario.events));
   }
+  return scenario;
 }
 
 }  // namespace tidal::lab::sim

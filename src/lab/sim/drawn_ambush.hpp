@@ -8,7 +8,7 @@
 
 namespace tidal::lab::sim {
 
-// Adds ambushes that end within `span`, and suits the array and the other faults to them.
-void add_ambushes(Scenario& scenario, Dice& dice, Duration span);
+// The scenario with ambushes that end within `span`, its array and other faults suited to them.
+Scenario ambushed(Scenario scenario, Dice& dice, Duration span);
 
 }  // namespace tidal::lab::sim

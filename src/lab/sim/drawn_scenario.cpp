@@ -102,7 +102,7 @@ void add_recovery(Scenario& scenario, bool with_engineer) {
 
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed) {
+std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   Dice dice{seed};
   Scenario scenario{.seed = seed};
   draw_array(scenario, dice);
@@ -111,9 +111,11 @@ Scenario draw_scenario(std::uint64_t seed) {
   (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, dice);
   if (dice.chance(0.4)) draw_drains(scenario, dice);
   scenario.operators.variety = dice.one_of({0.0, 0.3, 1.0});
-  if (!tolerated && dice.chance(0.1)) add_ambushes(scenario, dice, fault_span);
-  add_recovery(scenario, !tolerated && needs_engineer(scenario));
-  return scenario;
+
+  std::vector<Scenario> scenarios{scenario};
+  if (!tolerated && dice.chance(0.1)) scenarios.push_back(ambushed(scenario, dice, fault_span));
+  for (Scenario& each : scenarios) add_recovery(each, !tolerated && needs_engineer(each));
+  return scenarios;
 }
 
 }  // namespace tidal::lab::sim
