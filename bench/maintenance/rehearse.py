@@ -3,7 +3,8 @@
 host and gateway, its rollback, and the replacement of a dead host by an empty one with another
 address. Prints a line of JSON for each run of missed cycles, and then one of figures. Exits 1 if a
 step failed, a promise broke, a saved setpoint was lost, the replacement was not properly admitted,
-or a turbine missed a cycle while one of its hosts was being worked on.
+or a turbine missed a cycle while one of its hosts was being worked on. A step that fails ends
+the play, but what was missed or lost until then is still judged and printed.
 """
 
 import argparse
@@ -32,9 +33,13 @@ REPLACED_HOST = 1
 RESTART = 'echo "restart $TIDAL_ROLE $TIDAL_INDEX"; read -r _'
 
 
+class Failure(SystemExit):
+    pass
+
+
 def require(holds, what):
     if not holds:
-        sys.exit(f"failed: {what}")
+        raise Failure(f"failed: {what}")
 
 
 def await_that(condition, what):
@@ -50,6 +55,8 @@ class Rehearsal:
         self.busy_machine = busy_machine
         self.figures = {}
         self.work = []
+        self.killed = None  # the cycle in which a host was, and lost its last records
+        self.replacement = None
 
     def hosts(self):
         return (self.site.ask("hosts")[1] or {}).get("hosts", [])
@@ -68,7 +75,7 @@ class Rehearsal:
         await_that(lambda: (hosts := self.hosts()) and all(map(is_calm, hosts)), "a calm array")
 
     def await_leaders(self):
-        """A leader that stalls is kept waiting ever longer, so on a busy machine some stay away."""
+        """A leader that keeps stalling waits ever longer, so on a busy machine some stay away."""
         excused_from = time.monotonic() + BUSY_LEADERS_PATIENCE_S
 
         def is_settled():
@@ -150,6 +157,7 @@ class Rehearsal:
 
     def replace_host(self, programs):
         site, began = self.site, self.cycle()
+        self.killed = began
         site.kill("host", REPLACED_HOST)
         require(site.ask("drain", REPLACED_HOST)[0] == 0, "the dead host drained")
         await_that(lambda: not self.hosts()[REPLACED_HOST]["builds"], "the dead host unheard")
@@ -170,15 +178,16 @@ class Rehearsal:
             "leaders_meanwhile": leaders_meanwhile,
             "leaders": self.leaders(),
         }
-        return Replacement(REPLACED_HOST, began, stores)
+        self.replacement = Replacement(REPLACED_HOST, began, stores)
 
     def play(self, flags):
+        self.await_leaders()
         self.meet_trouble(flags.old, flags.new)
         self.move_to(flags.new, "upgrade")
         self.move_to(flags.old, "rollback")
         if flags.other_law:
             self.meet_other_law(flags.old, flags.other_law)
-        return self.replace_host(flags.old)
+        self.replace_host(flags.old)
 
 
 def start_operators(site, turbines, log):
@@ -198,10 +207,12 @@ def rehearse(flags, folder):
     try:
         site.start_all(flags.old)
         rehearsal.await_calm()
-        rehearsal.await_leaders()
         operators = start_operators(site, flags.turbines, log)
         first = rehearsal.cycle()
-        replacement = rehearsal.play(flags)
+        try:
+            rehearsal.play(flags)
+        except Failure as failure:
+            rehearsal.figures["failure"] = failure.code
         operators.terminate()
         operators.wait()
         end = rehearsal.cycle()
@@ -213,9 +224,10 @@ def rehearse(flags, folder):
 
     verdict, setpoints = Verdict(site, folder / "run"), Setpoints(log)
     gaps = list(verdict.gaps(first, end, rehearsal.work, stalls))
+    if rehearsal.replacement:
+        rehearsal.figures["admissions"] = verdict.admissions(rehearsal.replacement, setpoints)
     turbine_cycles = flags.turbines * (end - first)
     return gaps, rehearsal.figures | {
-        "admissions": verdict.admissions(replacement, setpoints),
         "setpoints": setpoints.figures(last_status),
         "turbine_cycles": turbine_cycles,
         "missed": turbine_cycles - verdict.commanded(first, end),
@@ -223,7 +235,7 @@ def rehearse(flags, folder):
         "missed_with_no_stall_seen": sum(gap["missed"] for gap in gaps if not gap["stalls_ms"]),
         "stalls_seen": sum(map(len, stalls.values())),
         "safe_stops": verdict.report["safe_stops"],
-        "promises_broken": verdict.promises_broken(replacement),
+        "promises_broken": verdict.promises_broken(rehearsal.killed or end),
     }
 
 
@@ -243,6 +255,8 @@ def main():
     with tempfile.TemporaryDirectory(prefix="tidal-") as scratch:
         gaps, figures = rehearse(flags, (flags.keep or pathlib.Path(scratch)).resolve())
     print(*map(json.dumps, [*gaps, figures]), sep="\n", flush=True)
+    if "failure" in figures:
+        sys.exit(figures["failure"])
     require(figures["upgrade"]["build"] != figures["rollback"]["build"], "two builds")
     require(figures["setpoints"].get("saved") and not figures["setpoints"]["lost"], "setpoints")
     require(len(set(figures["admissions"].values())) == 1, "every new replica properly admitted")

@@ -97,11 +97,11 @@ class Verdict:
         subprocess.run([self.tidal, "check", self.run], stdout=sys.stderr)
         return json.loads((self.run / "report.json").read_text())
 
-    def promises_broken(self, replacement):
+    def promises_broken(self, killed):
         """A site is excused its clocks and its restarts. These machines share a clock and lose no
         record until the kill, so they must also pass as `tidal up` would: P5 always, and the rest
         until then."""
-        whole_until = replacement.killed - CYCLES_LOST_BY_A_KILL
+        whole_until = killed - CYCLES_LOST_BY_A_KILL
         info = json.loads((self.run / "run.json").read_text())
         (self.run / "run.json").write_text(json.dumps(info | {"kind": "service"}))
         print(f"As one machine, P5 and all before {whole_until}:", file=sys.stderr)
