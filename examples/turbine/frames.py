@@ -6,7 +6,7 @@ import ipaddress
 import struct
 from collections import namedtuple
 
-FORMAT = b"\x54\x04"
+FORMAT = b"\x54\x05"
 TURBINE_SEAT = 3
 TAG_BYTES = 16
 GREETING, TIME_ONLY, SAMPLE, COMMAND, RESERVE, SAFE_STOP = range(6)

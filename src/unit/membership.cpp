@@ -6,26 +6,52 @@
 namespace tidal {
 namespace {
 
-// A replica must be steady this long before it is handed the lead, and twice as long for each time
-// that it has failed while leading, so a host that keeps stalling is soon left alone.
+// A replica must be steady this long before it is handed the lead, and twice as long for each
+// strike, so a host that keeps stalling is soon left alone.
 constexpr std::int64_t probation_cycles = 100;
 constexpr std::uint8_t most_strikes = 10;
-constexpr std::int64_t forgiveness_cycles = 360'000;
 
-void strike(Member& member, Cycle cycle) {
-  if (cycle - member.steady_since > forgiveness_cycles) member.strikes = 0;
+// But the best of hosts is now and then late for one proposal, and its successor is no better. So a
+// few lapses are excused, once there has been time to see that no absence follows.
+constexpr std::int64_t excused_probation_cycles = 10;
+constexpr std::uint8_t excusable_lapses = 5;
+
+// Both wear off by leading well, or every host would in the end have the most.
+constexpr std::uint64_t cycles_per_forgiven_lapse = 200;
+constexpr std::uint64_t cycles_per_forgiven_strike = 6'000;
+
+void strike(Member& member) {
+  member.excused = false;
   if (member.strikes < most_strikes) ++member.strikes;
+}
+
+void depose(Member& member, Cycle cycle) {
   member.steady_since = cycle;
+  if (member.lapses >= excusable_lapses) return strike(member);
+  ++member.lapses;
+  member.excused = true;
+}
+
+void credit(Member& leader, Cycle cycle) {
+  leader.excused = false;
+  if (leader.lapses > 0 && cycle.value % cycles_per_forgiven_lapse == 0) --leader.lapses;
+  if (leader.strikes > 0 && cycle.value % cycles_per_forgiven_strike == 0) --leader.strikes;
+}
+
+std::int64_t probation_of(const Member& member) {
+  if (member.excused) return excused_probation_cycles;
+  return probation_cycles << std::min(member.strikes, most_strikes);
 }
 
 bool has_been_steady(const Member& member, std::int64_t cycles, Cycle now) {
   return member.present && now - member.steady_since >= cycles;
 }
 
-// The host may be a new machine when its drain ends, so its strikes are forgiven.
+// The host may be a new machine when its drain ends, so its past is forgiven.
 void obey(Membership& membership, const DrainOrder& order, Cycle cycle) {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (membership.drain.seat == seat) membership.members[seat].strikes = 0;
+    Member& member = membership.members[seat];
+    if (membership.drain.seat == seat) member.strikes = member.lapses = 0;
   }
   membership.drain = {order.seat, cycle};
 }
@@ -33,8 +59,7 @@ void obey(Membership& membership, const DrainOrder& order, Cycle cycle) {
 // Whom the leader hands over to, which is mostly itself.
 Seat next_leader(const Membership& membership, Cycle cycle) {
   const Member& home = membership.members[home_seat];
-  const std::int64_t probation = probation_cycles << std::min(home.strikes, most_strikes);
-  if (membership.drain.seat != home_seat && has_been_steady(home, probation, cycle)) {
+  if (membership.drain.seat != home_seat && has_been_steady(home, probation_of(home), cycle)) {
     return home_seat;
   }
   if (membership.drain.seat != membership.leader) return membership.leader;
@@ -64,7 +89,8 @@ bool may_obey(const Membership& membership, const DrainOrder& order,
 
 Membership next_membership(Membership membership, const Inputs& inputs) {
   auto& members = membership.members;
-  if (inputs.proposer != membership.leader) strike(members[membership.leader], inputs.cycle);
+  if (inputs.proposer != membership.leader) depose(members[membership.leader], inputs.cycle);
+  credit(members[inputs.proposer], inputs.cycle);
 
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     Member& member = members[seat];
@@ -72,6 +98,7 @@ Membership next_membership(Membership membership, const Inputs& inputs) {
     if (admitted) member.incarnation = inputs.admission->incarnation;
     member.present = inputs.present[seat] && !admitted;
     if (!member.present) member.steady_since = inputs.cycle;
+    if (!member.present && member.excused) strike(member);
   }
 
   if (inputs.drain) obey(membership, *inputs.drain, inputs.cycle);
@@ -84,7 +111,7 @@ int place_in_line(const Membership& membership, Seat seat) {
   const auto merit = [&](Seat each) {
     const Member& member = membership.members[each];
     return std::tuple{each != membership.leader, !member.present, each == membership.drain.seat,
-                      member.strikes, each};
+                      member.strikes + member.lapses, each};
   };
   int ahead = 0;
   for (Seat other = 0; other < replicas_per_unit; ++other) {

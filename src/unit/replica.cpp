@@ -166,8 +166,10 @@ void Replica::follow() {
 
 // Followers hear each other only to be ready for a takeover, and datagrams are most of what a
 // controller costs. So while all are present they take turns. Every other cycle is as seldom as
-// Roster::present allows: a new leader must not find the other follower absent.
+// Roster::present allows: a new leader must not find the other follower absent. A handover
+// changes the turns, and its new leader is the other follower, so then nobody is skipped.
 bool Replica::may_skip_other_follower() const {
+  if (membership().leader != owner_of(agreement_.accepted().epoch)) return false;
   const auto& members = membership().members;
   const bool its_turn = (cycle().value + place_in_line(membership(), self_.seat)) % 2 == 0;
   return !its_turn && std::all_of(members.begin(), members.end(), std::mem_fn(&Member::present));

@@ -116,7 +116,9 @@ struct OrderBook {
 struct Member {
   Incarnation incarnation{};  // the one life of this seat that may vote
   bool present = false;       // absence costs a replica its turn to lead, never its vote
-  std::uint8_t strikes = 0;   // how often it has lately failed while leading
+  std::uint8_t lapses = 0;    // how often it has lately been deposed
+  std::uint8_t strikes = 0;   // how often that was not excused
+  bool excused = false;       // for the last time, unless it now goes absent
   Cycle steady_since;
 };
 

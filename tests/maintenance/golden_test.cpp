@@ -94,11 +94,11 @@ Hash history_of_a_busy_unit() {
 }
 
 TEST(Golden, FramesChangeOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "4: a096dd0bb3f966f2");
+  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "5: 9a9437e24e7d7e10");
 }
 
 TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "4: c8acb2dd2966a163");
+  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "5: ec61592ddec1cb83");
 }
 
 TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {

@@ -49,6 +49,22 @@ TEST(MainJob, AHostThatKeepsStallingStopsNothing) {
   EXPECT_EQ(run.report.figures.safe_stops, 0);
 }
 
+TEST(MainJob, ALeaderThatWasOnlyLateSoonLeadsAgainAndFindsNobodyAbsent) {
+  const auto run = play(
+      R"({at_s = 0.2, do = "pause", target = "host:3", for_ms = 6, every_s = 0.2133, times = 4})",
+      {.turbines = 40, .hosts = 12, .duration_s = 1.2});
+  EXPECT_GT(count(run, EventKind::leading), 0);
+  for (const UnitEvidence& unit : run.evidence.units) {
+    Event last;
+    for (const Event& event : unit.events) {
+      if (event.kind == EventKind::leading && event.cycle > last.cycle) last = event;
+    }
+    EXPECT_EQ(last.subject, 0);
+  }
+  EXPECT_EQ(count(run, EventKind::absent), 0);
+  EXPECT_EQ(run.report.figures.missed, 0);
+}
+
 TEST(MainJob, ALeaderPausedJustBeforeItsSendHasItsCommandArriveAndBeRejected) {
   const auto run =
       play(R"({at_s = 1, do = "pause", target = "leader:0", before_send = true, for_ms = 50})");

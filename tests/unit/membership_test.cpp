@@ -35,14 +35,50 @@ class Leadership : public testing::Test {
     return cycles;
   }
 
+  // Likewise, but the home seat has stalled for long enough to be marked absent.
+  int cycles_until_handed_back_after_a_stall() {
+    step(1);
+    step(1, {false, true, true});
+    return 1 + cycles_until_handed_back();
+  }
+
   Cycle cycle;
   Membership membership;
 };
 
 TEST_F(Leadership, GoesHomeTwiceAsSlowlyAfterEachFailureThere) {
-  EXPECT_EQ(cycles_until_handed_back(), 200);
-  EXPECT_EQ(cycles_until_handed_back(), 400);
-  EXPECT_EQ(cycles_until_handed_back(), 800);
+  EXPECT_EQ(cycles_until_handed_back_after_a_stall(), 200);
+  EXPECT_EQ(cycles_until_handed_back_after_a_stall(), 400);
+  EXPECT_EQ(cycles_until_handed_back_after_a_stall(), 800);
+}
+
+TEST_F(Leadership, GoesHomeAtOnceToAHostThatIsOnlyLateNowAndThen) {
+  for (int each = 0; each < 1'000; ++each) {
+    ASSERT_EQ(cycles_until_handed_back(), 10);
+    lead_for(300);
+  }
+}
+
+TEST_F(Leadership, GoesHomeEverMoreSlowlyToAHostThatIsAlwaysLate) {
+  for (const int cycles : {10, 10, 10, 10, 10, 200, 400, 800, 1'600}) {
+    EXPECT_EQ(cycles_until_handed_back(), cycles);
+  }
+}
+
+TEST_F(Leadership, HoldsNoStallAgainstAHostThatHasSinceLedWellForAMinute) {
+  for (int each = 0; each < 20; ++each) {
+    ASSERT_EQ(cycles_until_handed_back_after_a_stall(), 200);
+    lead_for(6'000);
+  }
+}
+
+TEST_F(Leadership, SoonStaysAwayFromAHostThatStallsTwiceAMinute) {
+  for (int stall = 0; stall < 100; ++stall) {
+    step(1);
+    step(1, {false, true, true});
+    lead_for(3'000);
+    ASSERT_TRUE(stall < 20 || membership.leader == 1) << stall;
+  }
 }
 
 TEST_F(Leadership, NeverGoesHomeToAHostThatKeepsStalling) {
@@ -59,6 +95,11 @@ TEST_F(Leadership, PassesOverAnAbsentSuccessor) {
   EXPECT_EQ(place_in_line(membership, 0), 0);
   EXPECT_EQ(place_in_line(membership, 2), 1);
   EXPECT_EQ(place_in_line(membership, 1), 2);
+}
+
+TEST_F(Leadership, TriesTheThirdReplicaBeforeOneThatWasJustDeposed) {
+  step(1);
+  EXPECT_EQ(place_in_line(membership, 2), 1);
 }
 
 TEST_F(Leadership, LeavesADrainedReplicaAtOnceAndReturnsWhenTheDrainEnds) {
@@ -83,7 +124,7 @@ TEST_F(Leadership, StaysWithADrainedReplicaOnlyWhileNoOtherIsSteady) {
 }
 
 TEST_F(Leadership, ComesHomeToAReplacedHostWithoutItsPredecessorsStrikes) {
-  for (int failures = 0; failures < 5; ++failures) cycles_until_handed_back();
+  for (int failures = 0; failures < 5; ++failures) cycles_until_handed_back_after_a_stall();
   ASSERT_TRUE(order(home_seat));
   lead_for(10, {false, true, true});
   ASSERT_TRUE(order(std::nullopt));
