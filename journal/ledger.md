@@ -69,3 +69,10 @@ A process that is killed leaves its writes with the kernel, so only a power cut 
 what was not synced, `bench/machines/power_cut.py` made and revoked tokens and set limits as fast as one client can, through five
 cuts of a whole six-turbine site. After each, both gateways honoured exactly the tokens that they should (862 by the
 end), and had the last saved revision.
+
+## A token asked for twice
+
+A client that has no answer asks the next gateway, and each made a token with a secret of its own. Nobody held the
+first. The orders' idempotency keys would not do: they keep the answer in a ledger, and this answer is a secret. Not
+asking again would still leave a token that nobody holds. So the request may carry a random `nonce`, and the secret is
+the hash of the caller's own secret and the body. Any gateway then makes the same token, even if it is cut off.
