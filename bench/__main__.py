@@ -87,7 +87,7 @@ def run_rounds(flags, results):
         for part in (part for part in PARTS if part.topic in flags.parts):
             number = len(results.of(part.subject, part.name)) + 1
             results.add(measure(part, ours, number))
-            if theirs and part.subject == "tidal":
+            if theirs and part.has_baseline:
                 results.add(measure(replace(part, subject="baseline"), theirs, number))
 
 

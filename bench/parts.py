@@ -106,8 +106,6 @@ def watched(setting, watchers):
     with tempfile.TemporaryDirectory(prefix="tidal-bench-") as out:
         flags = [*size_flags(setting.turbines), "--duration", setting.duration_s, "--out", out]
         program = setting.programs / "tidal-watchers"
-        if not program.exists():
-            raise RunFailed(f"{program} was not built")  # as for a baseline
         ages = json.loads(output_of(program, "scenarios/calm.toml", *flags, "--watchers", watchers))
         check = subprocess.run([setting.programs / "tidal", "check", out], capture_output=True)
         if check.returncode not in (0, 1):
@@ -145,6 +143,11 @@ class Part:
     topic: str  # what --parts chooses by
     subject: str
     run: Callable[[Setting], dict]
+
+    @property
+    def has_baseline(self):
+        """An earlier commit is built without tidal-watchers, which it may not even have."""
+        return self.subject == "tidal" and self.topic != "watchers"
 
 
 def drill_part(name, topic, scenario):

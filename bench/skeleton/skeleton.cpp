@@ -130,8 +130,9 @@ nlohmann::ordered_json run_skeleton(const Schedule& schedule, const std::vector<
       {"real_time", os::may_run_in_real_time()},
       {"controller_cores", in_s(after.controllers - before.controllers) / elapsed_s},
       {"plant_cores", in_s(after.plant - before.plant) / elapsed_s}};
-  if (!turbines.empty())
+  if (!turbines.empty()) {
     figures.update(service_of(turbines, end - cycle_at(measured.from, period)));
+  }
   return figures;
 }
 
