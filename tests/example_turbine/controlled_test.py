@@ -12,13 +12,13 @@ import time
 from pathlib import Path
 
 EXAMPLE = Path(__file__).resolve().parents[2] / "examples/turbine"
-DEAF_TO_THE_LEADER = ("-c", f"""
+DEAF_TO_THE_LEADER = f"""
 import sys
 sys.path.insert(0, {str(EXAMPLE)!r})
 import fence, turbine
 fence.Fence.offer_command = lambda *_: None
 turbine.main()
-""")
+"""
 HOSTS = ["127.0.78.1", "127.0.78.2", "127.0.78.3"]
 GATEWAY, PLANT = "127.0.78.8", "127.0.78.9"
 PATIENCE_S = 15
@@ -30,8 +30,8 @@ class Site:
 
     def __init__(self, tidal, folder, cycle_ms):
         self.program, self.folder, self.processes = tidal, folder, {}
-        self.tidal("init", "site", "--turbines", 1, "--hosts", *HOSTS, "--plants", PLANT,
-                   "--gateways", GATEWAY, "--data", folder / "data")
+        machines = "--hosts", *HOSTS, "--plants", PLANT, "--gateways", GATEWAY
+        self.tidal("init", "site", "--turbines", 1, *machines, "--data", folder / "data")
         config = folder / "site/array.toml"
         text = config.read_text()
         text = re.sub(r"(?<=_us = )\d+", lambda us: str(int(us[0]) * cycle_ms // 10), text)
@@ -48,12 +48,14 @@ class Site:
 
     def start(self, name, *words):
         with (self.folder / f"{name}.log").open("a") as log:
-            self.processes[name] = subprocess.Popen(words, cwd=self.folder, stdout=log,
-                                                    start_new_session=True)
+            self.processes[name] = subprocess.Popen(
+                words, cwd=self.folder, stdout=log, start_new_session=True
+            )
 
     def start_machine(self, address, *share):
-        self.start(address, self.program, "host", "--config",
-                   f"site/machines/{address}/array.toml", *share)
+        self.start(
+            address, self.program, "host", "--config", f"site/machines/{address}/array.toml", *share
+        )
 
     def start_hosts(self, *hosts):
         for host in hosts:
@@ -70,11 +72,17 @@ class Site:
 
     def logged(self, event, after_cycle=0):
         whole_lines = (self.folder / "turbine.log").read_text().split("\n")[:-1]
-        return [entry for entry in map(json.loads, whole_lines)
-                if entry["event"] == event and entry["cycle"] > after_cycle]
+        return [
+            entry
+            for entry in map(json.loads, whole_lines)
+            if entry["event"] == event and entry["cycle"] > after_cycle
+        ]
 
     def cycle(self):
         return self.logged("opened")[-1]["cycle"]
+
+    def leading_seat(self):
+        return self.logged("accepted")[-1]["epoch"] % len(HOSTS)
 
     def latched_since(self):
         return self.logged("latched")[0]["cycle"]
@@ -89,8 +97,11 @@ class Site:
         self.wait_for(wanted, lambda: wanted.items() <= self.operate("status").items())
 
     def wait_for_commands(self, after_cycle, count=1, **wanted):
-        self.wait_for(f"{count} commands {wanted}", lambda: count <= sum(
-            wanted.items() <= command.items() for command in self.logged("accepted", after_cycle)))
+        def are_there():
+            commands = self.logged("accepted", after_cycle)
+            return sum(wanted.items() <= command.items() for command in commands) >= count
+
+        self.wait_for(f"{count} commands {wanted}", are_there)
 
 
 def it_is_commanded(site):
@@ -109,11 +120,11 @@ def a_setpoint_reaches_it(site):
 
 
 def it_survives_its_leaders_death(site):
-    seat = site.logged("accepted")[-1]["epoch"] % 3
+    seat = site.leading_seat()
     host = site.operate("status")["replicas"][seat]["host"]
     site.kill(HOSTS[host])
     site.wait_for_commands(site.cycle(), count=20)
-    assert site.logged("accepted")[-1]["epoch"] % 3 != seat
+    assert site.leading_seat() != seat
     assert not site.logged("latched")
     site.start_hosts(host)
     site.wait_for_status(condition="commanded", whole_replicas=3)
@@ -122,7 +133,7 @@ def it_survives_its_leaders_death(site):
 def it_restarts_and_runs_on_reserves_alone(site):
     site.kill("turbine")
     last_cycle = site.cycle()
-    site.start_turbine(DEAF_TO_THE_LEADER)
+    site.start_turbine(["-c", DEAF_TO_THE_LEADER])
     site.wait_for_commands(last_cycle, count=10, used_reserve=True)
     assert site.logged("accepted", last_cycle)[0]["epoch"] >= 10 * last_cycle
 
@@ -178,12 +189,17 @@ def main():
     with tempfile.TemporaryDirectory() as folder:
         site = Site(arguments.tidal.resolve(), Path(folder), arguments.cycle_ms)
         try:
-            for step in (it_is_commanded, a_setpoint_reaches_it, it_survives_its_leaders_death,
-                         it_restarts_and_runs_on_reserves_alone, losing_two_replicas_latches_a_stop,
-                         the_stop_outlives_a_restart_of_everything,
-                         an_operators_restart_lifts_the_stop,
-                         its_replicas_come_over_to_a_saved_cycle_far_ahead,
-                         no_cycle_was_opened_or_commanded_twice):
+            for step in (
+                it_is_commanded,
+                a_setpoint_reaches_it,
+                it_survives_its_leaders_death,
+                it_restarts_and_runs_on_reserves_alone,
+                losing_two_replicas_latches_a_stop,
+                the_stop_outlives_a_restart_of_everything,
+                an_operators_restart_lifts_the_stop,
+                its_replicas_come_over_to_a_saved_cycle_far_ahead,
+                no_cycle_was_opened_or_commanded_twice,
+            ):
                 print(step.__name__.replace("_", " "), flush=True)
                 step(site)
         finally:

@@ -48,8 +48,10 @@ class FenceTest(unittest.TestCase):
         self.fence.offer_reserve(command())
         self.assertIsNone(self.fence.command)
         self.pass_cycles()
-        self.assertEqual((self.fence.command, self.fence.used_reserve, self.fence.latch),
-                         (command(), True, UNLATCHED))
+        self.assertEqual(
+            (self.fence.command, self.fence.used_reserve, self.fence.latch),
+            (command(), True, UNLATCHED),
+        )
 
     def test_the_watchdog_counts_four_empty_cycles_that_were_sampled_on_time(self):
         self.fence.offer_command(command(), 0)
