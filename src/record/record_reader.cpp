@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "record/columns.hpp"
 #include "record/file_format.hpp"
@@ -15,6 +16,9 @@ namespace {
 namespace fs = std::filesystem;
 
 using Take = std::function<void(const Entry&)>;
+
+// Enough work to be worth starting a thread for.
+constexpr std::size_t batch_bytes_per_thread = std::size_t{2} << 20U;
 
 bool read_exactly(std::istream& file, std::size_t count, std::vector<std::byte>& into) {
   into.resize(count);
@@ -63,11 +67,7 @@ struct Chunk {
 class Reader {
  public:
   Reader(const Take& take, const Progress& progress, const Lanes& lanes, std::uint64_t total_bytes)
-      : take_(take),
-        progress_(progress),
-        lanes_(lanes),
-        total_bytes_(total_bytes),
-        chunks_(lanes.count * lanes.count) {}
+      : take_(take), progress_(progress), lanes_(lanes), total_bytes_(total_bytes) {}
 
   void read_series(const std::string& writer, const Segments& segments) {
     std::uint64_t expected = segments.begin()->first;
@@ -110,17 +110,20 @@ class Reader {
       if (overrun > 0) {
         report(fmt::format("{} records came faster than the disk took them", overrun));
       }
-      Chunk& chunk = chunks_[in_batch_];
+      Chunk& chunk = in_batch_ < chunks_.size() ? chunks_[in_batch_] : chunks_.emplace_back();
       if (facts.stored_bytes == 0 || !read_exactly(file, facts.stored_bytes, chunk.stored)) return;
       chunk.facts = facts;
       chunk.offset = offset;
       offset += chunk_header_bytes + facts.stored_bytes;
-      if (++in_batch_ == chunks_.size()) finish_batch();
+      ++in_batch_;
+      batch_bytes_ += facts.plain_bytes;
+      if (batch_bytes_ >= (lanes_.count - 1) * batch_bytes_per_thread) finish_batch();
     }
   }
 
   void finish_batch() {
     const std::span batch = std::span{chunks_}.first(std::exchange(in_batch_, 0));
+    batch_bytes_ = 0;
     side_by_side(lanes_.count, [&](std::size_t first) {
       for (std::size_t each = first; each < batch.size(); each += lanes_.count) {
         batch[each].is_sound = batch[each].unpack(lanes_);
@@ -160,9 +163,15 @@ class Reader {
   fs::path path_;
   std::vector<Chunk> chunks_;
   std::size_t in_batch_ = 0;
+  std::size_t batch_bytes_ = 0;  // unpacked
 };
 
 }  // namespace
+
+std::size_t reading_threads() {
+  static const std::size_t count = std::clamp(std::thread::hardware_concurrency(), 1U, 16U);
+  return count;
+}
 
 RecordLosses read_records(const fs::path& run, const Take& take, const Progress& progress,
                           const Lanes& lanes) {

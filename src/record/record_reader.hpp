@@ -20,11 +20,12 @@ struct RecordLosses {
   std::uint64_t files_capped = 0;  // how many it deleted
 };
 
+// How many threads go through a long run: one for each core, within a limit that bounds the memory.
+std::size_t reading_threads();
+
 // An hour of 400 turbines leaves a billion entries, so a reader may share them out among threads.
 // Each lane has one, and keeps its entries in order. Lanes keep no order among themselves.
 struct Lanes {
-  static constexpr std::size_t most = 8;
-
   std::size_t count = 1;
   std::size_t units_together = 1;  // so many neighbours are in the same lane
 

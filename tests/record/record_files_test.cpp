@@ -69,6 +69,26 @@ TEST_F(RecordFiles, GiveBackEverythingInOrderAcrossChunks) {
   EXPECT_FALSE(losses.complete_from);
 }
 
+TEST_F(RecordFiles, GiveEachLaneItsOwnUnitsInOrderAcrossBatches) {
+  std::array<std::vector<std::uint64_t>, 2> written;
+  {
+    RecordWriter writer{run(), "host"};
+    for (std::uint64_t number = 0; number < 150'000; ++number) {
+      Entry next = entry(number);
+      next.node.unit = static_cast<TurbineId>(number % 5);
+      writer.append(next);
+      written.at(next.node.unit == 2 || next.node.unit == 3 ? 1 : 0).push_back(number);
+    }
+  }
+  const Lanes lanes{.count = 2, .units_together = 2};
+  std::array<std::vector<std::uint64_t>, 2> found;
+  const auto take = [&](const Entry& next) {
+    found.at(lanes.of(next.node)).push_back(std::get<Decided>(next.record).cycle.value);
+  };
+  EXPECT_THAT(read_records(run(), take, {}, lanes).damage, IsEmpty());
+  EXPECT_EQ(found, written);
+}
+
 TEST_F(RecordFiles, TakeABatchThatIsAlreadyEncoded) {
   std::array<std::byte, 256> buffer{};
   Encoder batch{buffer};

@@ -13,7 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t most_bundles = 512;  // each is an open file while they are dealt
+constexpr std::size_t most_bundles = 512;      // each is an open file while they are dealt
+constexpr std::size_t bundles_held_whole = 8;  // a run of no more is not dealt out
 
 fs::path make_scratch_folder(const fs::path& run) {
   std::string name = run / "sorting-XXXXXX";
@@ -29,7 +30,7 @@ Archive::Archive(const fs::path& run, TurbineId turbines, std::uint64_t bundle_b
     : Archive() {
   progress_ = progress.stage("reading the records");
   const std::size_t bundles = std::min(bytes_on_record(run) / bundle_bytes, most_bundles);
-  if (bundles <= most_threads) {
+  if (bundles <= bundles_held_whole) {
     loaded_ = load_evidence(run, progress_);
     return;
   }
@@ -48,7 +49,7 @@ void Archive::deal_out(const fs::path& run, TurbineId turbines) {
   for (std::size_t first = 0; first < turbines; first += turbines_per_bundle_) {
     writers.emplace_back(bundles_ / std::to_string(first), "bundle");
   }
-  const Lanes lanes{Lanes::most, turbines_per_bundle_};
+  const Lanes lanes{reading_threads(), turbines_per_bundle_};
   struct alignas(128) Outline : Evidence {};  // so that no two threads write to one cache line
   std::vector<Outline> outlines(lanes.count);
   loaded_.losses = read_records(

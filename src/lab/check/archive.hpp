@@ -36,8 +36,6 @@ class Archive {
   void read(TurbineId turbines, const Make& make, const Take& take) const;
 
  private:
-  static constexpr std::size_t most_threads = 8;
-
   Archive() = default;
 
   void deal_out(const std::filesystem::path& run, TurbineId turbines);
@@ -66,7 +64,7 @@ void Archive::read(TurbineId turbines, const Make& make, const Take& take) const
   std::deque<std::future<decltype(make_bundle(0))>> making;
   std::size_t begun = 0;
   for (TurbineId taken = 0; taken < turbines; making.pop_front()) {
-    for (; begun < turbines && making.size() < most_threads; begun += turbines_per_bundle_) {
+    for (; begun < turbines && making.size() < reading_threads(); begun += turbines_per_bundle_) {
       making.push_back(std::async(policy, make_bundle, begun));
     }
     for (auto& made : making.front().get()) take(taken++, std::move(made));

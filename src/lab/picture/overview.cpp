@@ -187,7 +187,7 @@ class Surveyor {
 Overview overview_of(const std::filesystem::path& run, const RunInfo& info,
                      const Progress& progress) {
   Surveyor surveyor{info};
-  const Lanes lanes{Lanes::most};
+  const Lanes lanes{reading_threads()};
   read_records(
       run, [&](const Entry& entry) { surveyor.find_upsets(entry); },
       progress.stage("finding the failovers"), lanes);
