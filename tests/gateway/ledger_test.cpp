@@ -112,6 +112,17 @@ TEST_F(TwoGateways, KeepTokensThroughStartsWithTheWallClockYearsAhead) {
   EXPECT_EQ(status_with(1, token["token"]), 200);
 }
 
+TEST_F(TwoGateways, RefuseAnExpiredSessionOnceAClockThatStartedBehindIsSet) {
+  const std::string session = log_in(0, "ada");
+  kill(1);
+  leap(session_lifetime + 1h);
+  machines[1].loop.step_wall_clock(-55h);
+  start(1);
+  machines[1].loop.step_wall_clock(55h);
+  EXPECT_EQ(status_with(1, session), 401);
+  EXPECT_EQ(status_with(1, token["token"]), 200);
+}
+
 TEST_F(TwoGateways, DropAnExpiredSessionAfterRunningForAWeek) {
   leap(8 * 24h);
   pass(2s);

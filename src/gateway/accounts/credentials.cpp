@@ -69,7 +69,7 @@ const Credential* Credentials::credential(const std::string& id) const {
   if (found == credentials_.end() || revoked_.contains(id)) return nullptr;
   const Credential& credential = found->second;
   const auto owner = accounts_.find(credential.account);
-  if (loop_.now() >= credential.deadline || owner == accounts_.end() || !is_live(owner->second)) {
+  if (credential.has_expired(loop_) || owner == accounts_.end() || !is_live(owner->second)) {
     return nullptr;
   }
   const bool is_outdated = credential.is_session() && id != owner->second.spared_session &&
@@ -182,7 +182,8 @@ void Credentials::fold_credential(const LedgerEntry& entry) {
                               .made = entry.at,
                               .expires = entry.at + lifetime,
                               .stamp = entry.stamp,
-                              .deadline = now + (lifetime - age)};
+                              .deadline = now + (lifetime - age),
+                              .was_heard_late = !is_current()};
   Credential& known = credentials_.try_emplace(credential.id, credential).first->second;
   if (credential.stamp > known.stamp) known = credential;
 }

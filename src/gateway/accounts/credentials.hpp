@@ -42,7 +42,14 @@ struct Credential {
   LedgerStamp stamp;
   LocalTime deadline;  // `expires`, safe from steps of the wall clock
 
+  // It was learned of in catching up, so only the wall clock told its age, and that may have been
+  // behind. It is therefore judged by that clock as well.
+  bool was_heard_late = false;
+
   [[nodiscard]] bool is_session() const { return !password_mark.empty(); }
+  [[nodiscard]] bool has_expired(const Loop& loop) const {
+    return loop.now() >= deadline || (was_heard_late && loop.utc() >= expires);
+  }
 };
 
 class Credentials {
