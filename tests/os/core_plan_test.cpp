@@ -48,7 +48,12 @@ TEST(CorePlan, HostsThatShareAMachineKeepAUnitsReplicasApartWithoutAWord) {
     }
     const CorePlan own = plan_cores(schedule, nodes, {host, host + 1, host + 2, host + 3});
     for (const auto& [node, core] : own.core_of) used[node.unit].insert(core);
-    for (const auto& [node, core] : own.refuge_of) EXPECT_EQ(core % 3, own.core_of.at(node) % 3);
+    // Each has a refuge, though only the first core and the last are of one third.
+    EXPECT_EQ(own.refuge_of.size(), nodes.size());
+    for (const auto& [node, home] : own.core_of) {
+      if (home % 3 != host % 3) continue;
+      EXPECT_EQ(own.refuge_of.at(node) % 3, home % 3);
+    }
   }
   for (const auto& [unit, cores] : used) EXPECT_EQ(cores.size(), replicas_per_unit) << unit;
 }

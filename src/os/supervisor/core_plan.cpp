@@ -93,11 +93,15 @@ void find_refuges(CorePlan& plan, const Division& division, bool by_thirds) {
   std::map<std::pair<Core, Core>, int> sent;
   for (const auto& [node, home] : plan.core_of) {
     if (!node.is_replica()) continue;
+    // A small host may have no other core in the third, and any is better than none.
+    const auto drawback = [&, from = home](Core core) {
+      const bool strays = by_thirds && core % replicas_per_unit != from % replicas_per_unit;
+      return std::pair{strays, sent[{from, core}]};
+    };
     std::optional<Core> best;
     for (const Core core : choice) {
       if (taken.contains({node.unit, core})) continue;
-      if (by_thirds && core % replicas_per_unit != home % replicas_per_unit) continue;
-      if (!best || sent[{home, core}] < sent[{home, *best}]) best = core;
+      if (!best || drawback(core) < drawback(*best)) best = core;
     }
     if (!best) continue;
     plan.refuge_of[node] = *best;
