@@ -76,4 +76,4 @@ and the witness, which outranks them all, was never 2 ms late. So **the core its
 We do not know why; both cases were on the Intel VM, and none on the EPYC ones.
 
 A slow replica beside a dead one is two failures, so the stops were right. The drill fails all the same, since its witness cannot see
-slowness. We have left it so: an excuse that we cannot provoke, and so cannot test, would hide our own overloads too.
+slowness. We added no excuse, which would hide our own overloads too. Replicas now [leave such a core](slow-cores.md).

@@ -57,7 +57,7 @@ enum class FaultKind : std::uint8_t {
   failing_disk,
   sensor,
   cpu_hog,
-  machine_stall,  // not injected: seen by the witness on the core that the node is pinned to
+  machine_stall,  // not injected: seen by the witness on the core that the node was on
   last = machine_stall,
 };
 

@@ -1,4 +1,4 @@
-// Which core each cycle's thread is pinned to.
+// Which core each cycle's thread is pinned to, and where a replica can go if that core fails it.
 //
 // A core that stalls should look to a unit like one failed replica, so a unit's replicas get
 // different cores, and turbines get cores of their own. Units of one phase wake together, so they

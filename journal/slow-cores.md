@@ -1,0 +1,42 @@
+# A replica should not be the prisoner of one core
+
+**Problem.** Real runs at 400 turbines broke P4 or P7 with no stall on record. In one, a core
+[ran several times slower for 185 ms](processes.md#a-newcomer-gives-way) and 36 turbines stopped. In the hour's soak, turbines 38 and 41
+each missed a cycle while a replica rejoined. Its records show that each had a survivor on the same core, and that for 11 ms this core ran in
+fits: up to 2.7 ms passed between wakes that are usually 30 µs apart, yet the witness was never 2 ms late. No newcomer was on it, the
+samples left on time, and the protocol did nothing wrong. Both times one bad core failed all the 55 replicas that were pinned to it.
+
+**Provoking it.** `cpu_hog` can now steal a share of a core, above the replicas and below the witness, so that nothing excuses its
+neighbours. `scenarios/slow-core.toml` takes 90% of ten cores in turn while every unit is short of a replica.
+
+## Options
+
+Each replica was given a second core that the rest of its unit never uses. All figures are from a shared 32-core Intel VM, one for each run.
+
+| Who moves it | `slow-core`: needless stops | … cycles missed, without the plant's | `calm`, 5 s: controllers' cores | … missed, without the plant's |
+|---|---|---|---|---|
+| nobody | 211 | 99,235 | 6.55, 6.37, 6.46 | 191, 0, 113 |
+| the kernel, within a mask of both (bb871db) | 0 | 155 | 7.73, 8.29 | 0, 182 |
+| the replica, when it wakes 1.5 ms late (d23a54f) | 30 | 9,624 | 6.88 | 0 |
+| **the supervisor, when it is 1 ms late** | 0, 0 | 26, 116 | 6.39, 6.17, 6.85, 6.77 | 0, 0, 0, 0 |
+
+The mask works and is two lines, but costs a fifth more CPU at all times, and nobody could say which core a replica was on in a stall. A replica
+that moves itself must first get to run on the bad core. The supervisor needs nothing of that core: it moves the replica and wakes it with a signal,
+so it can help even when the hypervisor has taken the core away altogether.
+
+`scenarios/slow-core-restarts.toml` acts out the first failure. Before, it broke P4 190 times and P7 65 times. After, it passed twice, missing 2 cycles and 0.
+
+## On the machine's own stalls
+
+Runs meet different stalls, so we guarded only every second unit, and compared the halves of one run. With a follower of every unit dead for 24 s,
+the guarded half had 20 gaps and the other 106, leaving out one stall of the whole machine. In a second run they missed 31 and 69 cycles whose samples were on time.
+In calm the guarded half took 3 to 6% less CPU, which we put down to where the halves sit, not to a gain. The two guards
+take 0.06 of a core, in the supervisor. This VM makes them move a replica some 400 to 900 times a second.
+
+## What went wrong, and what is left
+
+- At first a replica could be rescued only once a cycle. A few missed a cycle when several cores stalled beside the stolen one, probably for
+  fleeing onto it. The wait is now two slots, but we have not shown that this helps. The first `slow-core` run and two calm runs above are from before.
+- Nothing helps when both of a replica's cores are bad, or all are, and a replica that is running when its core is taken away cannot be moved.
+- A third failure, one needless stop before 400 watchers, left no records. It may have had the same cause. It did not recur in one run of 8 s.
+- We still do not know why a core of this VM slows down.
