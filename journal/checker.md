@@ -33,6 +33,12 @@ A unit needs only the window and the rejoins from the others, so the records are
 on disk, and read twice. We reckoned that reading all the records again for each group of turbines would take over an
 hour, and did not build that.
 
+That hour still took 11 minutes to check, and its page took two more readings. We looked for a rule that grew with the
+square of the run, and found none that mattered: the time went on unpacking records, on one thread. Now chunks are unpacked side
+by side, and each thread takes the entries of its own units. Two and a half minutes of that run went from 41 s to 11 s on 16
+threads, with the same bytes in report.json and report.html. On 8 threads of a busy machine, the whole hour took 317 s
+to check and 171 s to draw.
+
 **Two exemptions gone.** A replica now takes only votes under its own epoch as a decision, so P5 no longer excuses
 a successor's. And a restarted plant could be excused by two faults that began up to 6 s later, when it was long
 overdue. Neither change failed any of 2,000 seeds.
