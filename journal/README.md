@@ -12,6 +12,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [time](time.md): two tiers of clocks, and no master
 - [links](links.md): forged and replayed frames
 - [keys](keys.md): a keyring for each machine, changed while running
+- [leaders-home](leaders-home.md): telling a leader that was late once from a host that keeps stalling
 - [maintenance](maintenance.md): draining a host, replacing it, and telling builds apart
 - [placement](placement.md): which replica runs where
 

@@ -64,10 +64,19 @@ decisions came over 6 ms late within 23 ms, never more than 1.3 ms apart, while 
 After both changes, the two runs that finished missed nothing. In them, none of 880,000 commands sent as controllers ended
 or started came later than 8 ms into its cycle, and 14 of the other 8.1 million did.
 
-**Leaders that stay away.** [Four runs of six](../docs/performance.md#upgrades-and-replacement) failed for this. The planned restart
-is not to blame: an undrain forgives a host's strikes, and one run failed before anything was restarted. Each later failure
-as leader doubles its wait, and each absence starts the wait again. We kept that rule, and the rehearsal's two minutes.
-Those four were the runs in which the VM waited most for its host. But three more on `9f3ec23` all failed so, one with less waiting than either pass.
+**Most replicas had no refuge.** Later it happened again: as host 32 restarted, two of its units missed one and two cycles, and the witness
+saw nothing. Their survivors were not on its cores, and had only cores 14 to 17 in common. A `perf` trace of eight cores through 16 restarts
+showed no controller held up for a cycle, so we still do not know what happened. But taking 15 ms from one core, below the witness's priority,
+while a host is down gives the same picture. The [lifeguard](slow-cores.md) should cure that, and did not: on a host of four cores, two replicas in three
+had no other core in their third to go to. Now they prefer their third, and take any other core before none. The price, on a shared machine only,
+is that two replicas of a unit may be on one core for a second.
+
+| One host down, and 15 ms taken from a core 44 times | Cycles that its 30 units missed |
+|---|---|
+| Refuges only in the same third | 69; 67 |
+| Any refuge before none (chosen) | 6; and 4 in three quarters of a run, before a stall of the whole VM stopped turbines |
+
+Most rehearsals used to fail for another reason: [leaders stayed away](leaders-home.md).
 
 ## Wrong guesses
 
