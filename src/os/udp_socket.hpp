@@ -28,6 +28,8 @@ class Inbox {
   Inbox(const Inbox&) = delete;
   Inbox& operator=(const Inbox&) = delete;
 
+  void prefetch() const;
+
  private:
   friend class UdpSocket;
 

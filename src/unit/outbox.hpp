@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/prefetch.hpp"
 #include "wire/frames.hpp"
 
 namespace tidal {
@@ -36,6 +37,8 @@ class Outbox {
     sent_ = posted_ = 0;
     return nullptr;
   }
+
+  void prefetch() const { prefetch_heads(posted_, letters_[0], letters_[1]); }
 
  private:
   std::size_t posted_ = 0;
