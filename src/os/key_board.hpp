@@ -5,7 +5,6 @@
 
 #include <atomic>
 
-#include "base/prefetch.hpp"
 #include "os/shared_memory.hpp"
 #include "wire/keys.hpp"
 
@@ -24,8 +23,6 @@ class KeyBoard {
   class Reader {
    public:
     Reader(const KeyBoard& board, NodeId self) : board_(board), self_(self) {}
-
-    void prefetch() const { prefetch_heads(board_.edition()); }
 
     void update(auto& node) {
       const std::uint64_t edition = board_.edition().load();

@@ -1,7 +1,6 @@
 // A node's socket. Every frame of every node leaves through here, which lets a drill cut any link.
 #pragma once
 
-#include "base/prefetch.hpp"
 #include "os/lab_block.hpp"
 #include "os/udp_socket.hpp"
 
@@ -16,10 +15,6 @@ class Port : private UdpSocket {
   void send(const Datagram& datagram) const {
     const auto to = lab_ != nullptr ? lab_->destination(self_, datagram) : datagram.address;
     if (to) UdpSocket::send(*to, datagram.bytes);
-  }
-
-  void prefetch() const {
-    if (lab_ != nullptr) prefetch_heads(lab_->panel(self_), lab_->route(self_, self_));
   }
 
   using UdpSocket::await;

@@ -22,12 +22,6 @@ void RecordRing::push(Bytes record) {
   written_.store(written + record.size(), std::memory_order_release);
 }
 
-void RecordRing::prefetch() const {
-  prefetch_heads(read_);
-  const Bytes next = Bytes{bytes_}.subspan(written_.load(std::memory_order_relaxed) % capacity);
-  prefetch_bytes(next.first(std::min(next.size(), 3 * cache_line_bytes)));
-}
-
 void RecordRing::drain_into(std::vector<std::byte>& records) {
   const std::uint64_t written = written_.load(std::memory_order_acquire);
   for (std::uint64_t read = read_.load(std::memory_order_relaxed); read < written;) {

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "base/codec.hpp"
-#include "base/prefetch.hpp"
 #include "os/appointment.hpp"
 
 namespace tidal::os {
@@ -25,7 +24,6 @@ class RecordRing {
   static std::span<RecordRing> all_in(std::span<std::byte> memory);
 
   void push(Bytes record);
-  void prefetch() const;
 
   // Moves whole records to the end of `records`.
   void drain_into(std::vector<std::byte>& records);
@@ -41,14 +39,15 @@ class RecordRing {
   Appointment& appointment() { return appointment_; }
 
  private:
-  static constexpr std::size_t capacity = footprint - 2 * cache_line_bytes;
+  static constexpr std::size_t cache_line = 64;
+  static constexpr std::size_t capacity = footprint - 2 * cache_line;
 
-  alignas(cache_line_bytes) std::atomic<std::uint64_t> written_ = 0;
+  alignas(cache_line) std::atomic<std::uint64_t> written_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;
   std::atomic<bool> losing_ = false;
   Appointment appointment_;
-  alignas(cache_line_bytes) std::atomic<std::uint64_t> read_ = 0;
-  alignas(cache_line_bytes) std::array<std::byte, capacity> bytes_{};
+  alignas(cache_line) std::atomic<std::uint64_t> read_ = 0;
+  alignas(cache_line) std::array<std::byte, capacity> bytes_{};
 };
 
 static_assert(sizeof(RecordRing) == RecordRing::footprint);

@@ -6,7 +6,6 @@
 #include <cstring>
 #include <optional>
 
-#include "base/prefetch.hpp"
 #include "os/socket_address.hpp"
 #include "os/true_clock.hpp"
 
@@ -46,12 +45,6 @@ Inbox::Inbox() {
     hole.vector = {hole.payload.data(), hole.payload.size()};
     headers_[i].msg_hdr = {.msg_iov = &hole.vector, .msg_iovlen = 1, .msg_control = &hole.stamp};
   }
-}
-
-// A calm cycle brings a node about three datagrams.
-void Inbox::prefetch() const {
-  prefetch_bytes(std::as_bytes(std::span{headers_}));
-  prefetch_heads(arrivals_, holes_[0], holes_[1], holes_[2]);
 }
 
 UdpSocket::UdpSocket(Address address)

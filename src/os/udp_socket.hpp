@@ -28,8 +28,6 @@ class Inbox {
   Inbox(const Inbox&) = delete;
   Inbox& operator=(const Inbox&) = delete;
 
-  void prefetch() const;
-
  private:
   friend class UdpSocket;
 

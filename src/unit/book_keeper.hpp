@@ -3,7 +3,6 @@
 
 #include <optional>
 
-#include "base/prefetch.hpp"
 #include "wire/ground_state.hpp"
 
 namespace tidal {
@@ -53,8 +52,6 @@ class BookKeeper {
   [[nodiscard]] bool failed_to_save(Revision revision) const {
     return failed_ && covers(*failed_, revision);
   }
-
-  void prefetch() const { prefetch_heads(book_, cycle_); }
 
  private:
   static constexpr std::int64_t retry_cycles = 10;

@@ -3,7 +3,6 @@
 
 #include <array>
 
-#include "base/prefetch.hpp"
 #include "wire/frames.hpp"
 
 namespace tidal {
@@ -37,8 +36,6 @@ class Outbox {
     sent_ = posted_ = 0;
     return nullptr;
   }
-
-  void prefetch() const { prefetch_heads(posted_, letters_[0], letters_[1]); }
 
  private:
   std::size_t posted_ = 0;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/prefetch.hpp"
 #include "unit/order_book.hpp"
 
 namespace tidal {
@@ -94,15 +93,6 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
     count(Branch::withheld_while_unsure);
   }
   return endpoint_.next_greeting(now, stamp);
-}
-
-void Replica::prefetch() const {
-  prefetch_heads(self_, round_, roster_, agreement_, last_decided_, to_be_whole_, sample_, notes_,
-                 desk_);
-  prefetch_bytes(std::as_bytes(std::span{&clock_, 1}));
-  keeper_.prefetch();
-  outbox_.prefetch();
-  endpoint_.prefetch();
 }
 
 void Replica::save_finished(bool synced) {

@@ -52,9 +52,6 @@ class Replica {
   const OrderBook* next_save() { return awaits_disk_turn() ? nullptr : keeper_.next_save(); }
   void save_finished(bool synced);
 
-  // Asks for the memory that a calm cycle begins with.
-  void prefetch() const;
-
   // Only passed on, to the gateways.
   void set_losing_records(bool losing) { losing_records_ = losing; }
 
@@ -172,9 +169,9 @@ class Replica {
   bool setpoints_lost_ = false;
 
   Endpoint endpoint_;
-  BranchCounts branches_{};
-  Bounded<ReplicaNote, 32> notes_;
   RequestDesk desk_;
+  Bounded<ReplicaNote, 32> notes_;
+  BranchCounts branches_{};
   Outbox outbox_;
 };
 

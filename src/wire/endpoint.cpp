@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.hpp"
-
 namespace tidal {
 namespace {
 
@@ -104,11 +102,6 @@ void Endpoint::rekey(const LinkKeys& keys) {
   Peer& peer = link_to(keys.peer).peer;
   peer.key = keys.key;
   peer.spare_key = keys.spare_key;
-}
-
-void Endpoint::prefetch() const {
-  prefetch_heads(self_, traffic_, delivery_, buffer_);
-  prefetch_bytes(std::as_bytes(std::span{links_}));
 }
 
 Endpoint::Link& Endpoint::link_to(NodeId peer) {

@@ -102,8 +102,6 @@ class Endpoint {
   // Begins a new life, to which no earlier frame is addressed.
   void reincarnate(Incarnation incarnation) { incarnation_ = incarnation; }
 
-  void prefetch() const;
-
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
 

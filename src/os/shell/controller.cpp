@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include "base/prefetch.hpp"
 #include "os/disk_file.hpp"
 #include "os/shell/book_saver.hpp"
 #include "os/shell/shell.hpp"
@@ -22,13 +21,13 @@ class Controller {
         shell_(brief.node, records, inheritance),
         file_(std::filesystem::path{brief.data_folder} / store_file_name,
               StoreOf<OrderBook>::file_bytes(), shell_.panel()),
-        flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0),
         replica_(brief.node.charter, {.incarnation = shell_.first_incarnation(),
                                       .disk = store_.found(),
                                       .now = shell_.now(),
                                       .sync = brief.node.sync,
                                       .disk_turn = brief.disk_turn,
-                                      .build = controller_build(installed_law())}) {
+                                      .build = controller_build(installed_law())}),
+        flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_version());
   }
 
@@ -57,10 +56,6 @@ class Controller {
 
  private:
   Alarm wake() {
-    prefetch_heads(tick_);
-    replica_.prefetch();
-    inbox_.prefetch();
-    shell_.prefetch();
     shell_.listen(replica_, inbox_);
     if (const auto synced = saver_.take_outcome()) replica_.save_finished(*synced);
     const Alarm alarm = shell_.advance(replica_);
@@ -82,10 +77,10 @@ class Controller {
   Shell shell_;
   DiskFile file_;
   StoreOf<OrderBook> store_{file_};
-  std::uint32_t flips_seen_;
-  BookSaver saver_{store_};
   Replica replica_;
+  BookSaver saver_{store_};
   Inbox inbox_;
+  std::uint32_t flips_seen_;
 };
 
 }  // namespace

@@ -39,12 +39,6 @@ Shell::Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inh
   if (panel_ != nullptr) follow_lab_clock();
 }
 
-void Shell::prefetch() const {
-  keys_.prefetch();
-  port_.prefetch();
-  records_.prefetch();
-}
-
 [[gnu::flatten]] void Shell::record(TrueTime at, const Record& record) {
   records_.push(Encoded<Entry>{{at, self_, record}}.bytes());
 }

@@ -30,8 +30,6 @@ class Shell {
   [[nodiscard]] const Port& port() const { return port_; }
   [[nodiscard]] LabPanel* panel() const { return panel_; }
 
-  void prefetch() const;
-
   void listen(Node auto& node, Inbox& inbox) {
     const TrueTime woke = true_now();
     if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
