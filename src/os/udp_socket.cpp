@@ -1,8 +1,10 @@
 #include "os/udp_socket.hpp"
 
+#include <netinet/in.h>
 #include <poll.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cstring>
 #include <optional>
 
@@ -37,6 +39,20 @@ std::optional<Duration> wall_stamp(msghdr& header) {
   return to_duration(stamp);
 }
 
+// Linux numbers every datagram that it might have to fragment, from counters that all cores share.
+// So a socket does without fragments until a path proves too narrow. Routers are asked not to
+// fragment in both of these modes. Any other is an administrator's choice, and stays.
+constexpr int never_fragment = IP_PMTUDISC_DO;
+constexpr int fragment_if_need_be = IP_PMTUDISC_WANT;
+
+void change_fragmenting(int socket, int from, int to) {
+  int mode = 0;
+  socklen_t size = sizeof mode;
+  if (::getsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, &mode, &size) == 0 && mode == from) {
+    ::setsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, &to, sizeof to);
+  }
+}
+
 }  // namespace
 
 Inbox::Inbox() {
@@ -55,13 +71,19 @@ UdpSocket::UdpSocket(Address address)
   };
   set(SO_TIMESTAMPNS, 1);
   if (!set(SO_RCVBUFFORCE, receive_buffer_bytes)) set(SO_RCVBUF, receive_buffer_bytes);
+  change_fragmenting(descriptor(), fragment_if_need_be, never_fragment);
   bind_to(socket_, address);
 }
 
 void UdpSocket::send(Address to, Bytes bytes) const {
   const sockaddr_in remote = to_socket_address(to);
-  (void)::sendto(descriptor(), bytes.data(), bytes.size(), 0,
-                 reinterpret_cast<const sockaddr*>(&remote), sizeof remote);
+  const auto attempt = [&] {
+    return ::sendto(descriptor(), bytes.data(), bytes.size(), 0,
+                    reinterpret_cast<const sockaddr*>(&remote), sizeof remote) >= 0;
+  };
+  if (attempt() || errno != EMSGSIZE) return;
+  change_fragmenting(descriptor(), never_fragment, fragment_if_need_be);
+  attempt();
 }
 
 std::span<const Arrival> UdpSocket::receive(Inbox& inbox) {

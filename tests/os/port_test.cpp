@@ -1,7 +1,12 @@
 #include "os/port.hpp"
 
 #include <gtest/gtest.h>
+#include <net/if.h>
 #include <netinet/in.h>
+#include <sched.h>
+#include <sys/ioctl.h>
+
+#include <thread>
 
 #include "os/true_clock.hpp"
 
@@ -34,6 +39,29 @@ TEST(UdpSocket, AnOversizedDatagramIsNotMistakenForItsFirstPart) {
   socket.await(true_now() + 10s);
   Inbox inbox;
   EXPECT_GT(socket.receive(inbox).front().bytes.size(), limits::datagram_bytes);
+}
+
+// Puts the calling thread on a network of its own, whose loopback takes packets up to this size.
+bool enter_narrow_network(int packet_bytes) {
+  if (::unshare(CLONE_NEWNET) != 0) return false;
+  const Descriptor control{::socket(AF_INET, SOCK_DGRAM, 0)};
+  const ifreq narrow{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_mtu = packet_bytes}};
+  const ifreq up{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
+  return ::ioctl(control.number(), SIOCSIFMTU, &narrow) == 0 &&
+         ::ioctl(control.number(), SIOCSIFFLAGS, &up) == 0;
+}
+
+TEST(UdpSocket, TheLargestFrameCrossesAPathThatIsNarrowerThanEthernet) {
+  std::jthread{[] {
+    if (!enter_narrow_network(1280)) GTEST_SKIP() << "a network namespace needs root";
+    UdpSocket socket{any_port};
+    socket.send(socket.address(), std::vector<std::byte>(limits::datagram_bytes));
+    socket.await(true_now() + 10s);
+    Inbox inbox;
+    const auto arrivals = socket.receive(inbox);
+    ASSERT_EQ(arrivals.size(), 1U);
+    EXPECT_EQ(arrivals[0].bytes.size(), limits::datagram_bytes);
+  }}.join();
 }
 
 TEST(UdpSocket, RefusesAPortInUse) {
