@@ -33,6 +33,12 @@ the faults back into the same run would have needed a new excuse in the checker,
 bugs *as* ambushes. So such a seed now plays twice: its own faults untouched, and then the ambushed run as it was.
 That is 7% more runs. Each of the 73 seeds that ever failed still draws its earlier scenario, byte for byte but for the name.
 
+Seed 504599385707495 found two more ways to be left behind. A member that is cut off from the new leader hears no promise, since
+the follower has already decided and owes it none. So it learned the truth only when the leader died and it was needed. Now a follower answers a
+stranger's claim with its last promise. That did not cure the seed: the leader died 210 ms later, and it takes 300 to stand down for a newcomer.
+The real fault came earlier. The override had been carried out by a replica that heard only one other, while that other heard both. Now
+that one declines, and founds the unit from all three disks in its own turn.
+
 ## Three cannot
 
 - **`deposed`** needs a timely command below the fence. The sample tells a leader the fence before it

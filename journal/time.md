@@ -190,3 +190,14 @@ most of them allowed, and in brackets the runs that failed.
 We had hoped for one target as well as one threshold, and were wrong: a clock that is near must aim at the turbine, by whose
 clock it is judged. Over 3,000 runs of each kind the four rules stopped 15,958 turbines and the final code 15,901, and neither failed a run.
 So the gain is only that there is less to understand.
+
+## Clocks that are no longer heard
+
+Two seeds in 320,000 came of trusting a silent clock for too long.
+
+- 504599385834592: one replica had died, and another jumped by 183 µs. The dead one's last reading stayed in the average, which halved each
+  correction. Ten cycles later the jumped clock was still out, turned unsure and cost a cycle. A clock now steers by those that it has heard
+  in the last four cycles, if there are two.
+- 504599385858216: the turbine had been deaf for 2.4 s and drifted by 800 µs. One replica, cut off from everyone, stayed sure for 15 cycles on
+  the word of its two peers, who meanwhile stepped to the turbine. It sent nothing, but its claim was false. Going over to the turbine takes
+  five cycles, so a replica that its turbine does not bear out must now have heard both peers within four.

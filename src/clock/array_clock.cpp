@@ -24,6 +24,8 @@ constexpr int listening_cycles = 3;        // to hear from everyone who is there
 constexpr int settling_cycles = 30;        // longer than a late guess takes to cross the array
 constexpr int cold_patience_cycles = 300;  // for peers that have not started
 constexpr int step_probation_cycles = 2;
+// No clock turns unsure, steps away and is sure again in less.
+constexpr int recent_cycles = listening_cycles + step_probation_cycles - 1;
 constexpr int estrangement_cycles = 100;
 
 double as_ppm(Duration gain, Duration span) { return 1e6 * in_s(gain) / in_s(span); }
@@ -104,6 +106,7 @@ Duration ArrayClock::error_bound(LocalTime now) const {
   Duration second = unknown;
   Duration turbine = unknown;
   Duration witness = unknown;
+  bool may_have_stepped = false;
   for (const RemoteClock& remote : remotes_) {
     const bool counts = remote.node.unit == self_.unit && remote.state != ClockState::cold;
     const bool silent = abs(now - remote.heard) > vouching_cycles * timing_.cycle;
@@ -119,8 +122,11 @@ Duration ArrayClock::error_bound(LocalTime now) const {
       turbine = offset + error;
     } else {
       witness = std::min(witness, std::max(offset - timing_.clock_bound, 0ns) + error);
+      may_have_stepped = may_have_stepped || !is_recent(remote, now);
     }
   }
+  // Replicas that agree far from their turbine may go over to it, unheard.
+  if (self_.is_replica() && turbine > timing_.clock_bound && may_have_stepped) return turbine;
   return std::min(second, std::max(turbine, witness));
 }
 
@@ -187,8 +193,10 @@ void ArrayClock::recover(LocalTime now) {
 
 void ArrayClock::steer(LocalTime now) {
   const Duration bound = timing_.clock_bound;
-  const Duration behind_unit = std::clamp(
-      fault_tolerant_average(offsets(Tier::unit, ClockState::unsure, now)), -bound, bound);
+  // The last reading of a dead clock would hold this one back for as long as it was kept.
+  Offsets near = offsets(Tier::unit, ClockState::unsure, now, Heard::recently);
+  if (near.size() < 2) near = offsets(Tier::unit, ClockState::unsure, now);
+  const Duration behind_unit = std::clamp(fault_tolerant_average(near), -bound, bound);
   // The offset term carries the rest. More would only wind up under an oscillator that is at fault.
   const double rate_limit_ppm = timing_.drift_ppm + lean_limit_ppm / 2;
   rate_ppm_ += rate_gain * as_ppm(behind_unit, timing_.cycle) - rate_leak * rate_ppm_;
@@ -236,9 +244,14 @@ bool ArrayClock::is_usable(const RemoteClock& remote, LocalTime now) const {
          remote.reading->age(now) <= reading_lifetime_cycles * timing_.cycle;
 }
 
-Offsets ArrayClock::offsets(Tier tier, ClockState at_least, LocalTime now) const {
+bool ArrayClock::is_recent(const RemoteClock& remote, LocalTime now) const {
+  return abs(now - remote.heard) <= recent_cycles * timing_.cycle;
+}
+
+Offsets ArrayClock::offsets(Tier tier, ClockState at_least, LocalTime now, Heard heard) const {
   Offsets found;
   for (const RemoteClock& remote : remotes_) {
+    if (heard == Heard::recently && !is_recent(remote, now)) continue;
     const Tier its_tier = remote.node.unit == self_.unit ? Tier::unit : Tier::array;
     if (its_tier == tier && remote.state >= at_least && is_usable(remote, now)) {
       found.push_back(remote.reading->offset - remote.reading->made_up);

@@ -53,6 +53,7 @@ class ArrayClock {
 
  private:
   enum class Tier : std::uint8_t { unit, array };
+  enum class Heard : std::uint8_t { ever, recently };
 
   void warm_up(LocalTime now);
   void follow_latest(LocalTime now);
@@ -62,7 +63,9 @@ class ArrayClock {
 
   [[nodiscard]] double lean_ppm(LocalTime now) const;
   [[nodiscard]] bool is_usable(const RemoteClock& remote, LocalTime now) const;
-  [[nodiscard]] Offsets offsets(Tier tier, ClockState at_least, LocalTime now) const;
+  [[nodiscard]] bool is_recent(const RemoteClock& remote, LocalTime now) const;
+  [[nodiscard]] Offsets offsets(Tier tier, ClockState at_least, LocalTime now,
+                                Heard heard = Heard::ever) const;
   [[nodiscard]] std::optional<Duration> agreeing_pair(const Offsets& offsets) const;
   [[nodiscard]] std::optional<Duration> turbine_offset(ClockState at_least, LocalTime now) const;
 

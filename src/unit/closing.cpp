@@ -5,6 +5,7 @@ namespace tidal {
 
 void Replica::close(LocalTime now) {
   round_.closed = true;
+  answer_stranger();
 
   // Whoever has been neither spoken to nor skipped hears from it now, and so can read its clock.
   const Standing standing{

@@ -62,6 +62,11 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       [&](const Vote& vote) { file_vote(frame, vote, now); },
       [&](const Claim& claim) {
         if (owner_of(claim.epoch) != from) return;
+        if (claim.founding) roster_.heard_stranded(from, now);
+        if (!claim.founding && agreement_.is_member() &&
+            !names(membership(), from, frame.incarnation)) {
+          stranger_ = from;
+        }
         const auto rank = [](const Claim& each) { return std::pair{each.cycle, each.epoch}; };
         if (!claim_ || rank(claim) > rank(*claim_)) claim_ = claim;
       },

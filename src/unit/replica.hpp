@@ -95,9 +95,11 @@ class Replica {
   void grant_claim(ArrayTime time);
   [[nodiscard]] std::optional<Slot> turn() const;
   void claim(Slot turn);
+  void answer_stranger();
   void count_promise(const Delivery& frame, const Promise& promise);
   void begin_leading();
   void try_founding();
+  [[nodiscard]] bool hears_both() const { return roster_.audible(cycle()) == 2; }
   [[nodiscard]] bool wants_founding() const;
   [[nodiscard]] bool has_consent() const;
   [[nodiscard]] Hold hold() const;
@@ -162,6 +164,7 @@ class Replica {
   decltype(Report::recorded) recorded_;
   Cycle safe_stop_cycle_;
   std::optional<Claim> claim_;
+  std::optional<Seat> stranger_;  // has claimed the lead, though it is no member
   std::optional<Proposal> proposal_;
   std::optional<Consent> consent_;
   std::optional<DrainOrder> drain_order_;

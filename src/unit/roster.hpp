@@ -22,8 +22,9 @@ class Roster {
     if (sure) peers_[seat].joining_at = now;
   }
   // After an override, it and this replica may be members of different formations. Neither would
-  // ever say that it is joining, so this counts as saying so, and the unit can form anew.
-  void heard_void_promise(Seat seat, Cycle now) { peers_[seat].joining_at = now; }
+  // ever say that it is joining, so a void promise counts as saying so, and the unit can form anew.
+  // So does a claim to found it.
+  void heard_stranded(Seat seat, Cycle now) { peers_[seat].joining_at = now; }
   void heard_taking_part(Seat seat, Cycle cycle, bool fit_to_lead) {
     peers_[seat].applied_at = peers_[seat].joining_at = {};
     if (fit_to_lead) peers_[seat].fit = std::max(peers_[seat].fit, cycle);

@@ -40,6 +40,8 @@ void Replica::review_leadership() {
 std::optional<ArrayTime> Replica::grant_time() const {
   if (!claim_ || claim_->cycle != cycle() || is_decided()) return std::nullopt;
   if (round_.claimed_in && round_.proposed) return std::nullopt;  // it has just won the turn
+  // This replica can found the unit from all three disks, so no override is needed.
+  if (claim_->founding && !claim_->hears_both && hears_both()) return std::nullopt;
   return is_rightful(*claim_) ? round_.start_of(Slot::proposal) : round_.claims_are_granted_from();
 }
 
@@ -61,6 +63,13 @@ void Replica::grant_claim(ArrayTime time) {
   }
 }
 
+// A member that the unit has formed anew without, and that is cut off from the leader, would claim
+// in vain until the leader failed, and only then learn that it was needed. An old promise tells it.
+void Replica::answer_stranger() {
+  const std::optional<Seat> stranger = std::exchange(stranger_, std::nullopt);
+  if (stranger && is_decided()) tell(*stranger, agreement_.last_promise());
+}
+
 std::optional<Slot> Replica::turn() const {
   if (!has_sample() || is_decided() || round_.yielded || agreement_.is_leading()) {
     return std::nullopt;
@@ -76,24 +85,26 @@ std::optional<Slot> Replica::turn() const {
 void Replica::claim(Slot turn) {
   round_.claimed_in = turn;
   const Epoch at_least = std::max(round_.least_epoch(turn), highest_epoch_ + 1);
-  const auto claim = agreement_.claim(cycle(), at_least, wants_founding());
+  auto claim = agreement_.claim(cycle(), at_least, wants_founding());
   if (!claim) return;
+  claim->hears_both = hears_both();
   if (claim->founding) founding_ = {};
   tell_replicas(*claim);
 }
 
 void Replica::count_promise(const Delivery& frame, const Promise& promise) {
-  const auto claim = agreement_.open_claim();
-  if (!claim || claim->epoch != promise.epoch || !agreement_.is_member()) return;
+  if (!agreement_.is_member()) return;
   if (agreement_.is_left_behind(promise)) {
     count(Branch::evicted);
     return rejoin();
   }
+  const auto claim = agreement_.open_claim();
+  if (!claim || claim->epoch != promise.epoch) return;
   // Its promise would bind this replica to the very value that it has refused. The third's will do.
   if (round_.miscomputed == frame.from.seat) return;
   const Hash before = agreement_.accepted().hash;
   if (!agreement_.count(frame.from.seat, frame.incarnation, promise)) {
-    roster_.heard_void_promise(frame.from.seat, cycle());
+    roster_.heard_stranded(frame.from.seat, cycle());
     return count(Branch::voided_promise);
   }
   begin_leading();
@@ -137,7 +148,7 @@ void Replica::try_founding() {
 bool Replica::wants_founding() const {
   const int joining = roster_.joining(cycle()) + (agreement_.is_member() ? 0 : 1);
   if (has_consent()) return joining >= 1;
-  return joining >= 2 && roster_.audible(cycle()) == 2;
+  return joining >= 2 && hears_both();
 }
 
 bool Replica::has_consent() const { return consent_ && cycle() <= consent_->until; }
@@ -145,7 +156,7 @@ bool Replica::has_consent() const { return consent_ && cycle() <= consent_->unti
 Hold Replica::hold() const {
   if (keeper_.cycle() + limits::watchdog_cycles > cycle()) return Hold::none;
   const bool someone_forgot = !agreement_.is_member() || roster_.joining(cycle()) > 0;
-  if (someone_forgot && roster_.audible(cycle()) < 2) return Hold::replica_missing;
+  if (someone_forgot && !hears_both()) return Hold::replica_missing;
   return setpoints_lost_ ? Hold::setpoints_lost : Hold::none;
 }
 

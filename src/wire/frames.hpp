@@ -126,8 +126,9 @@ struct Vote {
 struct Claim {
   Epoch epoch;
   Cycle cycle;
-  bool founding = false;  // asks for offers, not promises
-  Lives admitted{};       // as the sender knows was decided; a newcomer among them may promise
+  bool founding = false;    // asks for offers, not promises
+  Lives admitted{};         // as the sender knows was decided; a newcomer among them may promise
+  bool hears_both = false;  // if not, a founding would leave a replica out
 };
 
 // The sender will accept nothing below `epoch`, and this is the last value that it did accept.

@@ -285,6 +285,24 @@ TEST_F(UnitClocks, TheBoundOfAReplicaThatNoLongerHearsItsTurbineCoversTheWorstCa
   }
 }
 
+TEST_F(UnitClocks, OneThatHasJumpedIsNotHeldBackByItsLastReadingOfADeadOne) {
+  start(Sync::on);
+  members[0].alive = false;
+  run(50ms);
+  members[1].offset += 160us;
+  run(80ms);
+  EXPECT_LT(abs(time(1) - time(turbine_seat)), 15us);
+}
+
+TEST_F(UnitClocks, OneThatOnlyItsPeersVouchForIsUnsureBeforeTheyCanHaveSteppedAway) {
+  hears = [](Seat from, Seat to) { return from != turbine_seat || to != 0; };
+  start(Sync::on);
+  ASSERT_TRUE(is_sure(0));
+  hears = [](Seat, Seat to) { return to != 0; };
+  run(40ms);
+  EXPECT_FALSE(is_sure(0));
+}
+
 TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {
   start(Sync::on);
   for (Duration ahead = 1ns; ahead < 10h; ahead *= 3) {

@@ -43,6 +43,9 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    23238,
                                                    309625,
                                                    439318855822223,
+                                                   504599385707495,
+                                                   504599385834592,
+                                                   504599385858216,
                                                    668931379492610,
                                                    1690991558190717,
                                                    1696208653389420,
@@ -182,6 +185,28 @@ TEST(Regression, AMemberThatAnOverrideLeftBehindLearnsSoFromAPromise) {
       {at_s = 1.2, do = "reform", target = "turbine:0"},
       {at_s = 1.8, do = "kill", target = "host:2"})");
   EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::evicted)), 1);
+}
+
+// Its claims are all that it sends, and the follower that hears them has no need to promise.
+TEST(Regression, AMemberLeftBehindRejoinsThoughItIsCutOffFromTheNewLeader) {
+  const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:0", for_ms = 1500},
+      {at_s = 0.5, do = "kill", target = "host:1", for_ms = 10},
+      {at_s = 1.2, do = "reform", target = "turbine:0"},
+      {at_s = 1.8, do = "cut", target = "leader:0", from = "host:0"})");
+  EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::evicted)), 1);
+}
+
+TEST(Regression, AnOverrideLeavesOutNoReplicaThatOneOfTheOthersHears) {
+  constexpr auto script = R"({{at_s = 0.5, do = "cut", target = "host:{0}", from = "host:{1}"}},
+      {{at_s = 0.5, do = "kill", target = "host:{0}", for_ms = 10}},
+      {{at_s = 0.5, do = "kill", target = "host:{2}", for_ms = 1000}},
+      {{at_s = 1.2, do = "reform", target = "turbine:0", every_s = 0.1, times = 5}})";
+  std::array hosts{0, 1, 2};
+  do {
+    const auto run = play(fmt::format(script, hosts[0], hosts[1], hosts[2]));
+    EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::founded_on_override)), 0);
+    EXPECT_GT(count(run, EventKind::admitted), 0);
+  } while (std::ranges::next_permutation(hosts).found);
 }
 
 // One has forgotten, and one belongs to a formation that is gone but has not been told so.
