@@ -32,6 +32,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [cold-wakes](cold-wakes.md): where the controllers' CPU goes
 - [shared-ticks](shared-ticks.md): fewer timer interrupts, and how many turbines a machine carries
 - [cost-of-a-cycle](cost-of-a-cycle.md): each part of a cycle counted and priced; fewer cores for small arrays
+- [last-percents](last-percents.md): small savings priced to half a percent, and why 1,200 turbines do not fit
 - [system-calls](system-calls.md): plain calls against batching and io_uring
 
 **The evidence**
