@@ -6,5 +6,6 @@ endfunction()
 
 audit_test(OutsideScriptsGetWhatTheDocumentsSay interface.py sim)
 audit_test(PromisesHoldUnderLoadAndFaults audit.py)
-set_tests_properties(audit.PromisesHoldUnderLoadAndFaults
+audit_test(PromisesHoldThroughUpkeep upkeep.py)
+set_tests_properties(audit.PromisesHoldUnderLoadAndFaults audit.PromisesHoldThroughUpkeep
                      PROPERTIES LABELS realtime RUN_SERIAL TRUE)

@@ -177,7 +177,14 @@ def judge(tidal, folder):
     for found, counted in side_by_side(jobs):
         findings += found
         figures += counted
+    announce(record, findings, figures)
+    if not findings:
+        forgeries = len(verdict.CHECKS) + len(bookkeeping.CHECKS) + len(probe_checks.CHECKS)
+        print(f"No findings. All {forgeries} doctored records were noticed.")
+    return not findings
 
+
+def announce(record, findings, figures):
     print(f"{record['turbines']} turbines, {len(record['faults'])} episodes of faults")
     for name, count in sorted(figures.items()):
         print(f"{count:>10} {name}")
@@ -188,10 +195,6 @@ def judge(tidal, folder):
         by_check[check].append(text)
     for check, texts in by_check.items():
         print(f"FINDING {check} ({len(texts)})", *texts[:SHOWN_PER_CHECK], sep="\n    ")
-    if not findings:
-        forgeries = len(verdict.CHECKS) + len(bookkeeping.CHECKS) + len(probe_checks.CHECKS)
-        print(f"No findings. All {forgeries} doctored records were noticed.")
-    return not findings
 
 
 def main():

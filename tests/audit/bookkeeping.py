@@ -50,6 +50,7 @@ CHECKS = [
     (books.deeds_are_in_the_trail, entries_with(outcome="refused")),
     (books.one_key_one_change, requests_with(key="the same")),
     (books.one_start_cycle, answers_with(',"results"', ',"start_cycle":1,"results"')),
+    (books.one_start_cycle, answers_with('"saved"', '"saved","late":true')),
     (books.stops_are_not_held_up, answers_with('"saved"', '"refused","reason":"conflict"')),
     (books.the_deaf_show_nothing, deaf_all_along),
 ]

@@ -186,6 +186,9 @@ def one_start_cycle(record):
             starts = {one["start_cycle"] for one in timely if one["outcome"] == "saved"}
             if starts - {named}:
                 yield f"{request['change']} names cycle {named}, and starts at {starts}, none late"
+            for one in results_of(attempt):
+                if one.get("late") and one["start_cycle"] <= named:
+                    yield f"{request['change']} names cycle {named}, and calls this late: {one}"
 
 
 def stops_are_not_held_up(record):

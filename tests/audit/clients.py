@@ -1,9 +1,11 @@
 """Operators and watchers. They judge nothing: they write down what they sent and what came back."""
 
+import functools
 import http.client
 import json
 import random
 import socket
+import ssl
 import struct
 import threading
 import time
@@ -23,10 +25,23 @@ def leave_no_port_waiting(link):
     link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
+@functools.cache
+def trust():
+    """In the authority that SSL_CERT_FILE names. Reading it takes longer than a call."""
+    return ssl.create_default_context()
+
+
+def connection_to(url, wait_s, source=None):
+    scheme, address = url.split("://")
+    options = {"timeout": wait_s, "source_address": source and (source, 0)}
+    if scheme == "https":
+        return http.client.HTTPSConnection(address, context=trust(), **options)
+    return http.client.HTTPConnection(address, **options)
+
+
 def call(url, token, path, body=None, method=None, headers=(), source=None, wait_s=WAIT_S):
     """Returns (HTTP status, text). The body may be bytes, or anything that JSON can hold."""
-    address = url.removeprefix("http://")
-    connection = http.client.HTTPConnection(address, None, wait_s, source and (source, 0))
+    connection = connection_to(url, wait_s, source)
     headers = dict(headers) | ({} if token is None else {"Authorization": f"Bearer {token}"})
     if body is not None and not isinstance(body, bytes):
         body = json.dumps(body).encode()

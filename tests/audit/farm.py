@@ -87,9 +87,12 @@ class Farm:
         shutil.copytree(self.run / "records", life / "records")
         shutil.copy(self.run / "run.json", life)
 
+    def _parents(self):
+        return [self.process.pid]
+
     def _is_child(self, pid):
         state, parent = stat_fields(pid)[:2]
-        return state not in "XZ" and int(parent) == self.process.pid
+        return state not in "XZ" and int(parent) in self._parents()
 
     def _find_children(self):
         known = set(self._pids.values())
@@ -146,6 +149,7 @@ class Farm:
 
     def cores(self):
         """The cores of each node's real-time threads, or of all its threads if it has none."""
+        self._find_children()
         cores = {}
         for node, pid in self._pids.items():
             threads = [int(name) for name in os.listdir(f"/proc/{pid}/task")]

@@ -8,7 +8,7 @@ import struct
 import time
 from functools import partial
 
-from clients import WATCH_PERIOD_S, leave_no_port_waiting
+from clients import WATCH_PERIOD_S, connection_to, leave_no_port_waiting
 from crew import Crew
 
 BLOCK, FIRST_BLOCK = 25, 100
@@ -33,7 +33,7 @@ def modbus_write(port, turbine, offset, value):
 
 
 def open_stream(url, token):
-    connection = http.client.HTTPConnection(url.removeprefix("http://"), timeout=10)
+    connection = connection_to(url, wait_s=10)
     connection.request("GET", "/api/v1/stream", headers={"Authorization": f"Bearer {token}"})
     return connection.getresponse()
 

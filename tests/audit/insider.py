@@ -7,6 +7,7 @@ import contextlib
 import http.client
 import json
 import re
+import secrets
 import socket
 import ssl
 import struct
@@ -98,6 +99,27 @@ class Insider:
         if other["id"] in str(self.ask("viewer", "/tokens")):
             yield "a viewer is shown another's token"
 
+    def by_repeating(self):
+        """A nonce makes one token, of its own session, and cannot bring a revoked one back."""
+        body = {"name": "twice", "nonce": secrets.token_hex(16)}
+        gateways = self.farm.access["gateways"]
+
+        def make(url, role="operator"):
+            text = call(url, self.tokens[role], "/api/v1/tokens", body, wait_s=PATIENCE_S)[1]
+            return json.loads(text).get("token")
+
+        with ThreadPoolExecutor() as pool:
+            made = set(pool.map(make, gateways * 2))
+        tokens = self.ask("operator", "/tokens")[1]["tokens"]
+        listed = [token for token in tokens if token["name"] == body["name"]]
+        if len(made) != 1 or len(listed) != 1:
+            yield f"one nonce makes {len(made)} tokens, and {len(listed)} are listed"
+        if make(self.url, "viewer") in made:
+            yield "whoever knows the nonce gets the token"
+        self.ask("operator", f"/tokens/{listed[0]['id']}", method="DELETE")
+        if any(map(make, gateways)) or self.ask(made.pop(), "/session")[0] != 401:
+            yield "a repeated nonce brings a revoked token back"
+
     def with_nonsense(self):
         token = self.tokens["site token"]
         for method, path in self.routes:
@@ -180,9 +202,9 @@ class Insider:
                 yield "a login that raced a new password outlives it"
 
     def on_the_disks(self):
-        secrets = [PASSWORD, *self.tokens.values()]
+        hidden = [PASSWORD, *self.tokens.values()]
         for file in self.farm.data_folder(("gateway", 0)).iterdir():
-            if any(secret.encode() in file.read_bytes() for secret in secrets):
+            if any(secret.encode() in file.read_bytes() for secret in hidden):
                 yield f"{file.name} holds a password or a token in the clear"
 
 
@@ -190,6 +212,7 @@ def overreach(farm):
     insider = Insider(farm)
     yield from insider.above_the_role()
     yield from insider.by_tokens()
+    yield from insider.by_repeating()
     yield from insider.with_nonsense()
     yield from insider.from_another_site()
     yield from insider.by_guessing()

@@ -2,12 +2,14 @@
 """Uses the commands, scenarios and files as an outside script would. Exits 1 on a finding."""
 
 import argparse
+import csv
 import json
 import shutil
 import subprocess
 import sys
 import tempfile
 import tomllib
+from collections import defaultdict
 from pathlib import Path
 
 import figures
@@ -139,6 +141,20 @@ class Outsider:
         if hashes[0] != hashes[1] or hashes[0] == hashes[2]:
             yield "one seed does not mean one result"
 
+    def lagging_units(self):
+        """The cycle is named for turbine 2. Turbine 1 can still make it, and the rest are late."""
+        self.tidal("sim", HERE / "lagging-units.toml", "--out", "lagging")
+        self.tidal("export", "lagging")
+        starts = defaultdict(dict)
+        with open(self._folder / "lagging/setpoints.csv") as file:
+            for row in csv.DictReader(file):
+                starts[row["request"]][int(row["turbine"])] = int(row["start_cycle"])
+        if len(starts) < 5:
+            yield f"only {len(starts)} changes were asked for"
+        for start in starts.values():
+            if not 0 < start[2] == start[1] == min(start.values()):
+                yield f"one change starts at {start}"
+
     def damaged_records(self):
         largest = max((self._folder / "seeded/records").iterdir(), key=lambda f: f.stat().st_size)
         content = bytearray(largest.read_bytes())
@@ -173,6 +189,7 @@ def main():
     if arguments.how == "sim":
         trials |= {"plans": outsider.plans(), "bad input": outsider.bad_input()}
         trials |= {"seeds": outsider.seeds(paths[0]), "damage": outsider.damaged_records()}
+        trials |= {"no early start": outsider.lagging_units()}
     clean = True
     for name, trial in trials.items():
         findings = list(trial)

@@ -57,7 +57,7 @@ IDLE_CONNECTIONS = 600
 
 
 def endpoint(url):
-    host, port = url.removeprefix("http://").split(":")
+    host, port = url.partition("://")[2].split(":")
     return host, int(port)
 
 

@@ -32,7 +32,7 @@ def an_early_expiry_is_no_early_start(notes):
 
 
 def a_gateway_answers_before_it_ends(notes):
-    if notes["farewell"]["status"] not in (200, 409, 504):
+    if notes["farewell"]["status"] not in (200, 409, 504) or notes["farewell"]["modbus"] is None:
         yield f"after SIGTERM, an order that had been taken got {notes['farewell']}"
 
 
@@ -94,6 +94,7 @@ CHECKS = [
     (a_partly_saved_order_is_partial, within("order", entries=[{"outcome": "refused"}])),
     (an_early_expiry_is_no_early_start, started_early),
     (a_gateway_answers_before_it_ends, within("farewell", status=0)),
+    (a_gateway_answers_before_it_ends, within("farewell", modbus=None)),
     (history_has_the_setpoints, histories_with(events=[])),
     (history_shows_its_gaps, gap_filled),
     (a_recording_is_true, lambda _: {"commanded": range(2**20)}),

@@ -14,7 +14,7 @@ from clerks import PASSWORD, body_of
 from clients import PATIENCE_S, Clients, call
 from evidence import csv_rows
 from farm import Farm, send_signal, wait_until
-from feeds import open_stream
+from feeds import POWER_LIMIT, modbus_write, open_stream
 from probe_checks import CHECKS
 
 TURBINES, HOSTS = 6, 5
@@ -84,15 +84,16 @@ class Prober:
         return {"body": body, "results": results, "entries": eventually(concluded, "an entry")}
 
     def end_a_gateway_during_an_order(self):
-        """The unit is frozen, so the order waits. Its entry shows that the gateway has taken it."""
+        """The unit is frozen, so two orders wait. Their entries show that they were taken."""
         order = {"turbines": [FROZEN_TURBINE], "power_limit_w": 234_567}
-        pids = self.farm.pids([("gateway", 0)])
+        pids, port = self.farm.pids([("gateway", 0)]), self.farm.access["modbus_port"]
         with ThreadPoolExecutor() as pool:
             answer = pool.submit(self.post, "/setpoints", order)
-            eventually(lambda: self.entries(f"turbine={FROZEN_TURBINE}"), "an order's entry")
+            write = pool.submit(modbus_write, port, FROZEN_TURBINE, POWER_LIMIT, 2345)
+            eventually(lambda: self.entries(f"turbine={FROZEN_TURBINE}")[1:], "the orders' entries")
             send_signal(pids, signal.SIGTERM)
         eventually(lambda: self.farm.pids([("gateway", 0)]) != pids, "a gateway to end")
-        return answer.result()
+        return answer.result() | {"modbus": write.result()}
 
     def freeze_a_unit(self):
         pids = self.farm.pids([("turbine", FROZEN_TURBINE, seat) for seat in range(3)])
@@ -167,7 +168,7 @@ def probe(tidal, folder):
     folder.mkdir()
     farm = Farm(tidal, folder, TURBINES, HOSTS)
     try:
-        farm.start()
+        farm.start("--modbus-writes-as", "scada")
         notes = Prober(farm).notes()
     except TimeoutError as error:
         return [("probes", str(error))]

@@ -1,0 +1,41 @@
+# Auditing upkeep
+
+The [audit](../tests/audit/README.md) ran only `tidal up`, so it could not upgrade a site, rotate its
+keys or restore it, and it never met TLS, a browser or an expired session. `upkeep.py` does these on
+a site of `tidal host` processes. It was written from the documents alone.
+
+## Choices
+
+- **A second build** is the first with one byte of each ELF build id changed. That costs no compiling
+  and exercises the whole procedure, but shows nothing about code that really differs.
+- **TLS is tried without load.** At first the whole run was over TLS. The audit's clients open a
+  connection for each call, and on six cores both gateways shared one: their queues of connections
+  grew to 830 each, and handshakes took over 3 s. Real clients keep their connections.
+- **Expiry.** We first stepped a running gateway's clock with libfaketime, and sessions lived on. That
+  was no fault, since a step of the wall clock is meant to disturb nothing. Orders timed out too, but
+  only because the kernel's stamps on datagrams had not moved. So gateways now *start* in the future.
+- **The roll back ends half way.** A complete one took up to 5 s more, waiting for leaders to go home,
+  and this way the later chores meet a site of two builds.
+
+## Can it fail?
+
+| Spoilt by hand | Noticed as |
+|---|---|
+| a host undrained before its restart; the plant paused for 18 ms | restarted as a leader; one cycle missed in the upgrade |
+| a compatible build passed off as another law | a restart asked for; admitted to its units |
+| a sound keyring as the damaged one; the new keyring as the old; a kill during a step | taken; admitted; a process restarted |
+| a backup left whole, or made readable; a value, token and entry changed after the restore | each of them |
+| `openssl s_server` as a gateway; the right authority as the wrong one; `site.key` on a host | each of them |
+| no shifted clock; the site token not replaced | every right outlives its end |
+| everyone an engineer; the content security policy bypassed; a cookie; a logout that only forgets | each of them |
+| the nonce left out | four tokens |
+| the build of 9665243 | an early start at units that lag; no answer to a Modbus write on SIGTERM |
+
+Two checks passed when they should have failed, and were mended. A `data:` page could frame nothing
+on loopback, so the console seemed safe from framing whatever it did. And a viewer's Drain button
+was looked for before the page had its data.
+
+## Found
+
+A gateway that started with its wall clock 55 hours behind honoured a session that had ended two hours
+before, even after its clock was put right. That is mended, and `doors.py` now tries it.
