@@ -37,7 +37,8 @@ Seed 504599385707495 found two more ways to be left behind. A member that is cut
 the follower has already decided and owes it none. So it learned the truth only when the leader died and it was needed. Now a follower answers a
 stranger's claim with its last promise. That did not cure the seed: the leader died 210 ms later, and it takes 300 to stand down for a newcomer.
 The real fault came earlier. The override had been carried out by a replica that heard only one other, while that other heard both. Now
-that one declines, and founds the unit from all three disks in its own turn.
+that one declines, and founds the unit from all three disks in its own turn. A reviewer saw that it could then decline for ever,
+if the third was heard but could not take part, so it gives up after ten cycles.
 
 ## Three cannot
 

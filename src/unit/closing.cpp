@@ -6,6 +6,8 @@ namespace tidal {
 void Replica::close(LocalTime now) {
   round_.closed = true;
   answer_stranger();
+  if (is_asked_to_leave_one_out()) ++declined_cycles_;
+  if (is_decided() || !hears_both()) declined_cycles_ = 0;
 
   // Whoever has been neither spoken to nor skipped hears from it now, and so can read its clock.
   const Standing standing{

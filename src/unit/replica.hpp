@@ -100,6 +100,7 @@ class Replica {
   void begin_leading();
   void try_founding();
   [[nodiscard]] bool hears_both() const { return roster_.audible(cycle()) == 2; }
+  [[nodiscard]] bool is_asked_to_leave_one_out() const;
   [[nodiscard]] bool wants_founding() const;
   [[nodiscard]] bool has_consent() const;
   [[nodiscard]] Hold hold() const;
@@ -165,6 +166,7 @@ class Replica {
   Cycle safe_stop_cycle_;
   std::optional<Claim> claim_;
   std::optional<Seat> stranger_;  // has claimed the lead, though it is no member
+  int declined_cycles_ = 0;       // in which it would not help to found the unit from two disks
   std::optional<Proposal> proposal_;
   std::optional<Consent> consent_;
   std::optional<DrainOrder> drain_order_;

@@ -40,9 +40,15 @@ void Replica::review_leadership() {
 std::optional<ArrayTime> Replica::grant_time() const {
   if (!claim_ || claim_->cycle != cycle() || is_decided()) return std::nullopt;
   if (round_.claimed_in && round_.proposed) return std::nullopt;  // it has just won the turn
-  // This replica can found the unit from all three disks, so no override is needed.
-  if (claim_->founding && !claim_->hears_both && hears_both()) return std::nullopt;
+  // It tries first to found the unit from all three disks. The third may be unable to take part.
+  constexpr int attempts = 10;
+  if (is_asked_to_leave_one_out() && declined_cycles_ < attempts) return std::nullopt;
   return is_rightful(*claim_) ? round_.start_of(Slot::proposal) : round_.claims_are_granted_from();
+}
+
+bool Replica::is_asked_to_leave_one_out() const {
+  return claim_ && claim_->cycle == cycle() && claim_->founding && !claim_->hears_both &&
+         hears_both();
 }
 
 bool Replica::is_rightful(const Claim& claim) const {

@@ -209,6 +209,18 @@ TEST(Regression, AnOverrideLeavesOutNoReplicaThatOneOfTheOthersHears) {
   } while (std::ranges::next_permutation(hosts).found);
 }
 
+TEST(Regression, AnOverrideGoesAheadWithoutAReplicaThatIsHeardButHasNoSamples) {
+  constexpr auto script =
+      R"({{at_s = 0.5, do = "cut", target = "host:{0}", from = ["host:{1}", "plant"]}},
+      {{at_s = 0.5, do = "kill", target = ["host:{0}", "host:{1}"], for_ms = 10}},
+      {{at_s = 1.2, do = "reform", target = "turbine:0"}})";
+  std::array hosts{0, 1, 2};
+  do {
+    const auto run = play(fmt::format(script, hosts[0], hosts[1]));
+    EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::founded_on_override)), 1);
+  } while (std::ranges::next_permutation(hosts).found);
+}
+
 // One has forgotten, and one belongs to a formation that is gone but has not been told so.
 TEST(Regression, AUnitFormsAnewIfItsLastTwoMembersAreOfDifferentFormations) {
   constexpr auto script = R"({{at_s = 0.5, do = "pause", target = "host:{0}", for_ms = 1500}},
