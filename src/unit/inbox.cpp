@@ -60,16 +60,7 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
         if (!proposal_ || rank(proposal) > rank(*proposal_)) proposal_ = proposal;
       },
       [&](const Vote& vote) { file_vote(frame, vote, now); },
-      [&](const Claim& claim) {
-        if (owner_of(claim.epoch) != from) return;
-        if (claim.founding) roster_.heard_stranded(from, now);
-        if (!claim.founding && agreement_.is_member() &&
-            !names(membership(), from, frame.incarnation)) {
-          stranger_ = from;
-        }
-        const auto rank = [](const Claim& each) { return std::pair{each.cycle, each.epoch}; };
-        if (!claim_ || rank(claim) > rank(*claim_)) claim_ = claim;
-      },
+      [&](const Claim& claim) { file_claim(frame, claim, now); },
       [&](const Promise& promise) {
         if (promise.accepted && !is_replica(promise.accepted->membership.leader)) return;
         count_promise(frame, promise);
@@ -103,6 +94,18 @@ void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
   newcomer_wait_.count_vote(vote.hears_newcomer);
   highest_epoch_ = std::max(highest_epoch_, vote.epoch);
   if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, keeper_.book(), now);
+}
+
+void Replica::file_claim(const Delivery& frame, const Claim& claim, Cycle now) {
+  const Seat from = frame.from.seat;
+  if (owner_of(claim.epoch) != from) return;
+  if (claim.founding) {
+    roster_.heard_stranded(from, now);
+  } else if (agreement_.is_member() && !names(membership(), from, frame.incarnation)) {
+    stranger_ = from;
+  }
+  const auto rank = [](const Claim& each) { return std::pair{each.cycle, each.epoch}; };
+  if (!claim_ || rank(claim) > rank(*claim_)) claim_ = claim;
 }
 
 void Replica::file_from_gateway(const Delivery& frame, Cycle now) {

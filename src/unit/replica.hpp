@@ -70,6 +70,7 @@ class Replica {
   void file_from_turbine(const Delivery& frame, LocalTime arrived);
   void file_from_replica(const Delivery& frame, Cycle now);
   void file_vote(const Delivery& frame, const Vote& vote, Cycle now);
+  void file_claim(const Delivery& frame, const Claim& claim, Cycle now);
   void file_from_gateway(const Delivery& frame, Cycle now);
 
   // replica.cpp
