@@ -169,22 +169,26 @@ def judge(tidal, folder):
     if not all(side_by_side((succeeds, tidal, "export", life) for life in lives)):
         raise RuntimeError("the records cannot be exported")
     others = [number for number in range(record["turbines"]) if number != record["hottest"]]
-    judges = min(len(os.sched_getaffinity(0)), 1 + len(others) // TURBINES_PER_JUDGE)
-    shares = [[record["hottest"]], *(others[first::judges] for first in range(judges))]
-    jobs = [(judge_turbines, record, lives, share) for share in shares]
+    jobs = [(judge_turbines, record, lives, it) for it in [[record["hottest"]], *shares(others)]]
     jobs += [(judge_books, record), *((ask_tidal, tidal, life) for life in lives)]
-    findings, figures = [*record["findings"], *unbidden_deaths(record, folder)], Counter()
-    for found, counted in side_by_side(jobs):
-        findings += found
-        figures += counted
-    announce(record, findings, figures)
+    findings = announce(record, [*record["findings"], *unbidden_deaths(record, folder)], jobs)
     if not findings:
         forgeries = len(verdict.CHECKS) + len(bookkeeping.CHECKS) + len(probe_checks.CHECKS)
         print(f"No findings. All {forgeries} doctored records were noticed.")
     return not findings
 
 
-def announce(record, findings, figures):
+def shares(turbines):
+    judges = min(len(os.sched_getaffinity(0)), 1 + len(turbines) // TURBINES_PER_JUDGE)
+    return [turbines[first::judges] for first in range(judges)]
+
+
+def announce(record, findings, jobs):
+    """Adds what the jobs find, prints it all with their figures, and returns the findings."""
+    figures = Counter()
+    for found, counted in side_by_side(jobs):
+        findings += found
+        figures += counted
     print(f"{record['turbines']} turbines, {len(record['faults'])} episodes of faults")
     for name, count in sorted(figures.items()):
         print(f"{count:>10} {name}")
@@ -195,6 +199,7 @@ def announce(record, findings, figures):
         by_check[check].append(text)
     for check, texts in by_check.items():
         print(f"FINDING {check} ({len(texts)})", *texts[:SHOWN_PER_CHECK], sep="\n    ")
+    return findings
 
 
 def main():

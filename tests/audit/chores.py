@@ -61,10 +61,8 @@ class Engineer(Saboteur):
     def _restart(self, machine, tidal):
         """Notes the fault, and leaves it to `tidal upgrade` to wait until that has healed."""
         if machine[0] == "host":
-            hosts = self._hosts_shown()
-            unwhole = [host for host in hosts if host["whole"] < host["replicas"]]
-            self._expect(not unwhole, f"{machine} is restarted beside {unwhole}")
-            self._expect(not hosts[machine[1]]["leading"], f"{machine} is restarted as a leader")
+            leading = self._hosts_shown()[machine[1]]["leading"]
+            self._expect(not leading, f"{machine} is restarted as a leader")
         fault = {"name": "upgrade", "nodes": self.farm.nodes_of(machine), "kills": True}
         fault["begin"] = time.monotonic()
         self._expect(self.farm.halt(machine) == [0], f"{machine} fails on SIGTERM")

@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 from pathlib import Path
 
 import bookkeeping
@@ -21,7 +22,7 @@ import doors
 import evidence
 import promises
 import verdict
-from audit import announce, dismiss, succeeds
+from audit import announce, ask_tidal, dismiss, shares, succeeds
 from chores import Engineer
 from clerks import Clerks, closing_books
 from clients import Clients
@@ -118,20 +119,36 @@ def needless_misses(turbine, record, calendar):
                 yield f"turbine {turbine.number}: {outage}, during: {chore['name']}"
 
 
-def judge(tidal, life, record, backup):
-    subprocess.run([tidal, "export", life], check=True, capture_output=True)
-    turbines = evidence.gather(record, [life], range(record["turbines"]))
+def hasty_restarts(turbine):
+    """A replica is whole again, by its own record, before the next of its unit is taken away."""
+    wholes = [event for event in turbine.events if event.name == "whole"]
+    for one, other in pairwise(fault for fault in turbine.faults if fault.name == "upgrade"):
+        if not promises.within(wholes, *one.seats, one.begin, other.begin):
+            yield f"turbine {turbine.number}: a restart at cycle {other.begin:.0f} did not wait"
+
+
+def judge_turbines(record, life, backup, numbers):
+    turbines = evidence.gather(record, [life], numbers)
     calendar = evidence.Calendar(evidence.answered_readings(record))
-    findings = [*record["findings"], *verdict.breaches(turbines)]
+    findings = list(verdict.breaches(turbines))
     for turbine in turbines:
         findings += [("upkeep", text) for text in needless_misses(turbine, record, calendar)]
+        findings += [("upkeep", text) for text in hasty_restarts(turbine)]
         findings += [("restore", text) for text in backup.wrong_values(turbine)]
-    for check in dict(bookkeeping.CHECKS):
-        findings += [(check.__name__, text) for text in check(record)]
-    if not succeeds(tidal, "check", life):
-        findings.append(("tidal check", f"fails {life}"))
-    announce(record, findings, verdict.figures(turbines) + bookkeeping.figures(record))
-    return not findings
+    return findings, verdict.figures(turbines)
+
+
+def judge_books(record):
+    checks = dict(bookkeeping.CHECKS)
+    findings = [(check.__name__, text) for check in checks for text in check(record)]
+    return findings, bookkeeping.figures(record)
+
+
+def judge(tidal, life, record, backup):
+    subprocess.run([tidal, "export", life], check=True, capture_output=True)
+    jobs = [(judge_turbines, record, life, backup, it) for it in shares(range(record["turbines"]))]
+    jobs += [(judge_books, record), (ask_tidal, tidal, life)]
+    return not announce(record, record["findings"], jobs)
 
 
 def main():
