@@ -37,6 +37,13 @@ take 0.06 of a core, in the supervisor. This VM makes them move a replica some 4
 
 - At first a replica could be rescued only once a cycle. A few missed a cycle when several cores stalled beside the stolen one, probably for
   fleeing onto it. The wait is now two slots, but we have not shown that this helps. The first `slow-core` run and two calm runs above are from before.
+- A review found that moving had loosened the drill's excuses. A move was dated when its guard got round to it, so a guard that stalled left the old core
+  excusing the replica. The time before the move would be wrong too, as the kernel makes the guard wait for a replica that really is stuck. So the replica
+  now notes when it first runs on a new core, and the earlier of that and the guard's time counts. A moment on a stalled refuge excused a whole cycle: it now
+  takes two slots. And the target of an ordinary `cpu_hog` could flee and stay excused, so its refuge is hogged too.
+- A core that everyone has fled has nobody late on it, so it looks healthy, and a replica can be sent into its stall and need rescuing again. Shunning
+  cores that were lately fled might help, but at this rate of moves would also refuse good rescues. We have not tried it.
+- A killed or paused replica counts as late for three cycles, which can cause a needless move or delay a useful one.
 - Nothing helps when both of a replica's cores are bad, or all are, and a replica that is running when its core is taken away cannot be moved.
 - A third failure, one needless stop before 400 watchers, left no records. It may have had the same cause. It did not recur in one run of 8 s.
 - We still do not know why a core of this VM slows down.

@@ -14,6 +14,15 @@ namespace tidal::os {
 struct Appointment {
   std::atomic<pid_t> thread = 0;
   std::atomic<TrueTime> due;
+  std::atomic<TrueTime> arrived;  // when it first ended a wake on its present core
+
+  // When a move that was made between these times had surely taken effect. The mover may have
+  // stalled since, or may have waited all along for a replica that was stuck on its old core.
+  // Only the replica can tell which.
+  [[nodiscard]] TrueTime moved_by(TrueTime before, TrueTime after) const {
+    const TrueTime seen = arrived;
+    return before < seen && seen < after ? seen : after;
+  }
 };
 
 // Ends a replica's sleep, and does nothing else.

@@ -3,6 +3,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <utility>
 
 namespace tidal::lab {
 namespace {
@@ -113,12 +114,15 @@ void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
   rig_.lab.panel(NodeId::turbine(turbine)).sensor_fault = fault;
 }
 
+// An ordinary hog is on every core that the node can use. A thief makes just one core slow.
 void ProcessExecutor::set_hog(NodeId node, std::optional<verb::CpuHog> hog) {
-  const auto core = rig_.supervisor.core_of(node);
-  if (hogged_.erase(node) != 0) hogs_.set(core, std::nullopt);
+  auto& cores = hogged_[node];
+  for (const auto core : std::exchange(cores, {})) hogs_.set(core, std::nullopt);
   if (!hog) return;
-  hogged_.insert(node);
-  hogs_.set(core, hog);
+  cores.push_back(rig_.supervisor.core_of(node));
+  const auto refuge = rig_.supervisor.refuge_of(node);
+  if (refuge && hog->steal_percent == 0) cores.push_back(refuge);
+  for (const auto core : cores) hogs_.set(core, hog);
 }
 
 }  // namespace tidal::lab

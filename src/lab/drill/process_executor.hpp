@@ -68,7 +68,7 @@ class ProcessExecutor final : public Executor {
   std::map<NodeId, TrueTime> killed_at_;  // of the dead
   std::set<NodeId> paused_;
   std::set<NodeId> armed_;  // told to stop before their next command
-  std::set<NodeId> hogged_;
+  std::map<NodeId, std::vector<std::optional<os::Core>>> hogged_;
 };
 
 }  // namespace tidal::lab

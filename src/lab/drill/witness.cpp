@@ -7,12 +7,14 @@
 
 namespace tidal::lab {
 
-std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, Duration shortest) {
+std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, bool at_home,
+                              Duration shortest) {
   std::vector<Span> felt;
   for (auto stall = std::ranges::upper_bound(stalls, stay.from, {}, &Span::until);
        stall != stalls.end() && stall->from < stay.until; ++stall) {
     const Span part{std::max(stall->from, stay.from), std::min(stall->until, stay.until)};
-    if (part.from == stall->from || part.until - part.from >= shortest) felt.push_back(part);
+    const bool struck_at_home = at_home && part.from == stall->from;
+    if (struck_at_home || part.until - part.from >= shortest) felt.push_back(part);
   }
   return felt;
 }
@@ -20,6 +22,7 @@ std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, Durati
 Witness::Witness(const std::map<os::Core, Nodes>& tenants, Duration slot) : slot_(slot) {
   for (const auto& [core, nodes] : tenants) {
     Post& post = posts_[core];
+    post.residents = nodes;
     for (const NodeId node : nodes) post.tenants[node] = {};
     post.thread = std::jthread{[&post, slot, own = core](const std::stop_token& stop) {
       take_place({own}, witness_priority);
@@ -50,7 +53,8 @@ Stalls Witness::testify(Logbook& logbook, const RunInfo& run, const std::deque<o
   for (auto& [core, post] : posts_) post.thread = {};
   const auto end_stay = [&](const Post& post, NodeId node, TrueTime at) {
     const Span stay{post.tenants.at(node), at};
-    for (const auto [from, until] : stalls_felt(post.stalls, stay, stall_slots * slot_)) {
+    const bool at_home = std::ranges::count(post.residents, node) != 0;
+    for (const auto [from, until] : stalls_felt(post.stalls, stay, at_home, stall_slots * slot_)) {
       logbook.add({from, node, Fault{.kind = FaultKind::machine_stall, .until = until}});
     }
   };

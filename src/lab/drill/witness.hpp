@@ -34,9 +34,11 @@ struct Span {
   bool operator==(const Span&) const = default;
 };
 
-// What a node felt of a core's stalls, which are in order, during one stay there. Of a stall that
-// it walked into, it must have felt at least `shortest`.
-std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, Duration shortest);
+// What a node felt of a core's stalls, which are in order, during one stay there. It must have
+// felt at least `shortest` of a stall, unless the stall found it at home: there it is charged no
+// more than a node that cannot move.
+std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, bool at_home,
+                              Duration shortest);
 
 class Witness {
  public:
@@ -52,6 +54,7 @@ class Witness {
 
  private:
   struct Post {
+    Nodes residents;                     // whose home it is
     std::map<NodeId, TrueTime> tenants;  // and since when
     std::vector<Span> stalls;
     std::atomic<Duration> longest{};

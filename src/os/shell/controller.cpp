@@ -1,5 +1,6 @@
 #include "os/shell/controller.hpp"
 
+#include <sched.h>
 #include <unistd.h>
 
 #include "os/disk_file.hpp"
@@ -41,6 +42,9 @@ class Controller {
       if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
         raise_to_real_time(controller_priority);
         is_new = false;
+      }
+      if (const Core here = ::sched_getcpu(); std::exchange(core, here) != here) {
+        appointment_.arrived = true_now();
       }
       appointment_.due.store(alarm.on_datagram ? alarm.at : rounded_up(alarm.at, tick_),
                              std::memory_order_release);

@@ -44,10 +44,12 @@ void Lifeguard::guard(const std::stop_token& stop, int turn) {
       Ward& ward = *queue_.front();  // nobody else touches a ward that is queued
       queue_.pop_front();
       lock.unlock();
+      const TrueTime before = true_now();
       const bool moved = pin_to({ward.other_core}, ward.thread);
       if (moved) ::tgkill(ward.thread, ward.thread, rousing_signal);
+      const TrueTime at = ward.appointment->moved_by(before, true_now());
       lock.lock();
-      if (moved) note_move(ward);
+      if (moved) note_move(ward, at);
       ward.is_queued = false;
     }
   }
@@ -84,7 +86,7 @@ void Lifeguard::look_at(Ward& ward) {
   ward.due = ward.appointment->due;
   const pid_t thread = ward.appointment->thread;
   const bool is_new_life = std::exchange(ward.thread, thread) != thread;
-  if (is_new_life && ward.is_away) note_move(ward);  // it has pinned itself at home
+  if (is_new_life && ward.is_away) note_move(ward, true_now());  // it has pinned itself at home
 }
 
 void Lifeguard::enqueue(Ward& ward) {
@@ -92,8 +94,8 @@ void Lifeguard::enqueue(Ward& ward) {
   queue_.push_back(&ward);
 }
 
-void Lifeguard::note_move(Ward& ward) {
-  if (keep_log_) log_.push_back({true_now(), ward.node, ward.core, ward.other_core});
+void Lifeguard::note_move(Ward& ward, TrueTime at) {
+  if (keep_log_) log_.push_back({at, ward.node, ward.core, ward.other_core});
   std::swap(ward.core, ward.other_core);
   ward.is_away = !ward.is_away;
 }

@@ -26,7 +26,7 @@ class Lifeguard {
 
   void finish() { guards_.clear(); }
 
-  // Every move in order, if it was to keep a log. Read it only after `finish`.
+  // Every move, in order for each replica, if it was to keep a log. Read it only after `finish`.
   [[nodiscard]] const std::deque<Move>& log() const { return log_; }
 
  private:
@@ -46,7 +46,7 @@ class Lifeguard {
   void patrol(TrueTime now);
   void look_at(Ward& ward);
   void enqueue(Ward& ward);
-  void note_move(Ward& ward);
+  void note_move(Ward& ward, TrueTime at);
 
   Timing timing_;
   bool keep_log_;
