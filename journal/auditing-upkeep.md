@@ -44,7 +44,8 @@ At 400 turbines (`upkeep.py --turbines 400`, one run, f667d0c), 568 gaps of one 
 2.9 million commands, with no longer gap, no stop and no lost setpoint. Eleven, all in the upgrade, had
 no witnessed stall, so that run **failed**. None of those units had a replica down. Each gap came about
 0.2 or 0.8 s after another host's restart, mostly on cores that carried 70 replicas where others had 40.
-We have not traced it further.
+We have not traced it further. That run read each replica's core only once, though replicas move, so
+it charged some stalls to the wrong ones; `whereabouts.py` now follows them.
 
 That run also showed a check to be wrong. It demanded that every replica of the array be whole at each
 restart, which nothing promises, and a few on other hosts were not. It now demands, from the replicas' own records,

@@ -33,6 +33,7 @@ from gateway_faults import GatewaySaboteur
 from insider import overreach
 from intruder import intrude
 from probes import probe
+from whereabouts import Whereabouts
 from witness import Witness
 
 SHOWN_PER_CHECK = 5
@@ -76,7 +77,6 @@ def dismiss(crews, clients):
 
 def torment(farm, clients, arguments):
     """Returns the part of the record that is not the clients'."""
-    cores = list(farm.cores().items())
     saboteur = GatewaySaboteur(farm, clients, arguments.seed)
     intrusions = list(overreach(farm))  # before the clerks queue for the password hash
     deadline = time.monotonic() + arguments.duration
@@ -101,7 +101,6 @@ def torment(farm, clients, arguments):
         "skipped": saboteur.skipped,
         "faults": saboteur.faults,
         "kills": saboteur.kills,
-        "cores": cores,
     }
 
 
@@ -109,18 +108,19 @@ def record_run(arguments, folder):
     farm = Farm(arguments.tidal, folder, arguments.turbines, arguments.hosts)
     clients = Clients(farm, arguments.seed)
     witness = Witness(os.sched_getaffinity(0))  # from before the first command to after the last
+    whereabouts = Whereabouts()
     try:
         farm.start()
         record = torment(farm, clients, arguments)
     finally:
         clients.stop()
         status = farm.stop()
-        stalls = witness.finish()
+        stalls, cores = witness.finish(), whereabouts.finish()
     if status != 0:
         record["findings"].append(("up", f"exited with {status} on SIGTERM"))
     record["findings"] += probe(arguments.tidal, folder / "probes")
     record |= {"turbines": farm.turbines, "hottest": clients.by_heat[0], "stalls": stalls}
-    record |= {"requests": clients.requests, "readings": clients.readings}
+    record |= {"requests": clients.requests, "readings": clients.readings, "cores": cores}
     (folder / "audit.json").write_text(json.dumps(record))
 
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 from clients import NOT_SENT
 from feeds import row_of_block, rows_of_frame
+from whereabouts import stalls_of
 
 CYCLE_S = 0.01
 BUCKET_S = 0.5
@@ -179,10 +180,10 @@ def add_faults(turbine, calendar, record):
         if seats:
             times = (calendar.cycle(number, fault.get(key)) for key in Fault._fields[3:])
             turbine.faults.append(Fault(fault["name"], seats, fault["kills"], *times))
-    for node, cores in record["cores"]:
+    for node, places in record["cores"]:
         if node[0] == "plant" or node[:2] == ["turbine", number]:
             who = "plant" if node[0] == "plant" else node[2]
-            for begin, end in (stall for core in cores for stall in record["stalls"][str(core)]):
+            for begin, end in stalls_of(places, record["stalls"]):
                 first = calendar.cycle(number, begin)
                 turbine.stalls.append(Stall(who, first, first + (end - begin) / CYCLE_S))
 

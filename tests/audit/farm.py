@@ -35,6 +35,16 @@ def stat_fields(pid):
         return ["X", "0"]
 
 
+def node_of(pid):
+    with contextlib.suppress(OSError):
+        match Path(f"/proc/{pid}/cmdline").read_text(errors="replace").replace("\0", " ").split():
+            case [*_, "turbine", turbine, "seat", seat, "host", _] if (turbine + seat).isdigit():
+                return "turbine", int(turbine), int(seat)
+            case [*_, "gateway" | "plant" as kind, index] if index.isdigit():
+                return kind, int(index)
+    return None
+
+
 class Farm:
     """A node is ("turbine", turbine, seat), ("gateway", n) or ("plant", n)."""
 
@@ -99,12 +109,8 @@ class Farm:
         for pid in (int(name) for name in os.listdir("/proc") if name.isdigit()):
             if pid in known or not self._is_child(pid):
                 continue
-            with contextlib.suppress(OSError):
-                match Path(f"/proc/{pid}/cmdline").read_text().replace("\0", " ").split():
-                    case [*_, "turbine", turbine, "seat", seat, "host", _]:
-                        self._pids["turbine", int(turbine), int(seat)] = pid
-                    case [*_, "gateway" | "plant" as kind, index]:
-                        self._pids[kind, int(index)] = pid
+            if node := node_of(pid):
+                self._pids[node] = pid
 
     def pids(self, nodes):
         """Waits for any node that is between two lives."""
@@ -146,13 +152,3 @@ class Farm:
                 address, port = fields[1].split(":")
                 return ".".join(map(str, reversed(bytes.fromhex(address)))), int(port, 16)
         raise RuntimeError(f"{node} has no UDP socket")
-
-    def cores(self):
-        """The cores of each node's real-time threads, or of all its threads if it has none."""
-        self._find_children()
-        cores = {}
-        for node, pid in self._pids.items():
-            threads = [int(name) for name in os.listdir(f"/proc/{pid}/task")]
-            urgent = [one for one in threads if os.sched_getscheduler(one) != os.SCHED_OTHER]
-            cores[node] = sorted(set().union(*map(os.sched_getaffinity, urgent or threads)))
-        return cores

@@ -32,6 +32,7 @@ from editors import Editors
 from estate import Estate
 from feeds import Feeds
 from probes import eventually
+from whereabouts import Whereabouts
 from witness import Witness
 
 OFF_LOOPBACK = ["10.0.8.1", "10.0.8.2"]
@@ -72,7 +73,6 @@ def await_service(clients):
 def maintain(farm, clients, seed):
     """Returns the record, and the backup that was made on the way."""
     await_service(clients)
-    cores = list(farm.cores().items())
     engineer = Engineer(farm, clients, seed)
     crews = [kind(farm, seed) for kind in (Operators, Clerks, Editors, Feeds)]
     engineer.upgrade()
@@ -85,7 +85,7 @@ def maintain(farm, clients, seed):
     record |= closing_books(clients, record["passes"])
     findings = [("chores", text) for text in engineer.findings]
     findings += [("console", text) for text in visit.result()]
-    record |= {"findings": findings, "cores": cores}
+    record |= {"findings": findings}
     record |= {"skipped": engineer.skipped, "faults": engineer.faults, "planned": engineer.planned}
     record |= {"requests": clients.requests, "readings": clients.readings}
     return record | {"turbines": farm.turbines}, backup.result()
@@ -159,7 +159,7 @@ def main():
     folder.mkdir(parents=True, exist_ok=not arguments.out)
     tidal, hosts = arguments.tidal.resolve(), max(4, arguments.turbines // 10)
     farm = Estate(tidal, folder, arguments.turbines, hosts)
-    witness = Witness(os.sched_getaffinity(0))
+    witness, whereabouts = Witness(os.sched_getaffinity(0)), Whereabouts()
     try:
         farm.start()
         record, backup = maintain(farm, Clients(farm, arguments.seed), arguments.seed)
@@ -168,8 +168,8 @@ def main():
         record["findings"] += try_the_doors(farm, backup, isolated, record["skipped"])
     finally:
         farm.stop()
-        stalls = witness.finish()
-    (folder / "audit.json").write_text(json.dumps(record | {"stalls": stalls}))
+        stalls, cores = witness.finish(), whereabouts.finish()
+    (folder / "audit.json").write_text(json.dumps(record | {"stalls": stalls, "cores": cores}))
     if not judge(tidal, life, json.loads((folder / "audit.json").read_text()), backup):
         sys.exit(f"The evidence is in {folder}")
     print("No findings.")
