@@ -50,3 +50,7 @@ it charged some stalls to the wrong ones; `whereabouts.py` now follows them.
 That run also showed a check to be wrong. It demanded that every replica of the array be whole at each
 restart, which nothing promises, and a few on other hosts were not. It now demands, from the replicas' own records,
 that each be whole again before the next of its unit is restarted.
+
+An older check was wrong too. It once saw a gateway's revision go back, because it put two calls in
+order by their estimated cycles, and the estimate had just moved by a third of a cycle. By the audit's
+own clock the lower revision came first. It now goes by that clock.

@@ -22,7 +22,7 @@ Event = namedtuple("Event", "cycle replica name")
 Answer = namedtuple("Answer", "outcome revision start got")
 Request = namedtuple("Request", "name change sent expiry answers seen")
 Claim = namedtuple("Claim", "source revision values sent got")
-Reading = namedtuple("Reading", "sent got row life")
+Reading = namedtuple("Reading", "sent got row life sent_s got_s")
 Fault = namedtuple("Fault", "name seats kills begin held released end healed")
 Stall = namedtuple("Stall", "node begin end")
 
@@ -167,7 +167,7 @@ def add_reading(turbines, calendar, reading, life):
         if reading["path"] == "/parameters":
             add_claims(turbine, row, *times)
         else:
-            turbine.readings.append(Reading(*times, row, life))
+            turbine.readings.append(Reading(*times, row, life, reading["sent"], reading["got"]))
 
 
 def add_faults(turbine, calendar, record):

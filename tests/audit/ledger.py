@@ -144,7 +144,7 @@ def status_is_true(turbine):
     stops = {row.cycle for row in accepted(turbine, "safe_stop", "watchdog")}
     hashes = {row.cycle: row.hash for row in turbine.hashes}
     revisions = dict(revisions_in_force(turbine))
-    for (sent, got, row, _), cycles in readings_on_record(turbine):
+    for (sent, got, row, *_), cycles in readings_on_record(turbine):
         when = f"near cycle {got:.0f}"
         lately = range(cycles.start - GRACE_CYCLES, cycles.stop)
         if row["condition"] == "commanded" and commanded.isdisjoint(lately):
@@ -167,13 +167,16 @@ def status_is_true(turbine):
 
 
 def status_never_goes_back(turbine):
-    """One life of a gateway shows nothing older than it showed before it was asked."""
+    """One life of a gateway shows nothing older than it showed before it was asked.
+
+    This goes by seconds, since cycles are too rough to put two calls in order.
+    """
     for life in {reading.life for reading in turbine.readings} - {None}:
         own = [one for one in turbine.readings if one.life == life and "revision" in one.row]
-        answered = sorted(own, key=lambda reading: reading.got)
+        answered = sorted(own, key=lambda reading: reading.got_s)
         shown, place = (0, 0), 0
-        for reading in sorted(own, key=lambda reading: reading.sent):
-            while place < len(answered) and answered[place].got < reading.sent:
+        for reading in sorted(own, key=lambda reading: reading.sent_s):
+            while place < len(answered) and answered[place].got_s < reading.sent_s:
                 shown, place = max(shown, version_of(answered[place])), place + 1
             if version_of(reading) < shown:
                 yield f"shows {version_of(reading)} near cycle {reading.got:.0f}, after {shown}"
