@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <set>
 
 #include "schedule/loopback.hpp"
@@ -36,16 +37,23 @@ TEST(CorePlan, AUnitsReplicasShareACoreOnlyIfThereAreFewerThanThree) {
   }
 }
 
+TEST(CorePlan, HostsThatShareAllOfAMachineLoadItsCoresAlike) {
+  const Schedule schedule = plan(loopback_config(400, 40));
+  std::vector<Core> cores(32);
+  std::iota(cores.begin(), cores.end(), 0);
+  std::map<Core, int> tenants;
+  for (HostId host = 0; host < 40; ++host) {
+    const CorePlan own = plan_cores(schedule, schedule.replicas_on(host), cores);
+    for (const auto& [node, core] : own.core_of) ++tenants[core];
+  }
+  for (const auto& [core, replicas] : tenants) EXPECT_LE(replicas, 56) << core;
+}
+
 TEST(CorePlan, HostsThatShareAMachineKeepAUnitsReplicasApartWithoutAWord) {
   const Schedule schedule = plan(loopback_config(turbines, 6));
   std::map<TurbineId, std::set<Core>> used;
-  for (Core host = 0; host < 6; ++host) {
-    std::vector<NodeId> nodes;
-    for (TurbineId unit = 0; unit < turbines; ++unit) {
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        if (schedule.units[unit].replicas[seat].host == host) nodes.push_back({unit, seat});
-      }
-    }
+  for (HostId host = 0; host < 6; ++host) {
+    const std::vector<NodeId> nodes = schedule.replicas_on(host);
     const CorePlan own = plan_cores(schedule, nodes, {host, host + 1, host + 2, host + 3});
     for (const auto& [node, core] : own.core_of) used[node.unit].insert(core);
     // Each has a refuge, though only the first core and the last are of one third.

@@ -72,8 +72,11 @@ std::map<NodeId, Core> place_by_thirds(const Schedule& schedule, std::span<const
   std::map<NodeId, Core> core_of;
   std::map<Core, int> tenants;
   for (const NodeId node : replicas) {
+    // Each host begins elsewhere in the third, or all would put their odd replicas on one core.
+    const HostId host = schedule.units[node.unit].replicas[node.seat].host;
     const Core best = std::ranges::min(cores, {}, [&](Core core) {
-      return std::pair{core % replicas_per_unit != thirds[node.unit][node.seat], tenants[core]};
+      return std::tuple{core % replicas_per_unit != thirds[node.unit][node.seat], tenants[core],
+                        (core / replicas_per_unit + host) % (cores.size() / replicas_per_unit + 1)};
     });
     core_of[node] = best;
     ++tenants[best];
