@@ -27,7 +27,7 @@ def claims_are_true(turbine):
 
 
 def old_data_is_marked(turbine):
-    for sent, got, row, _ in turbine.readings:
+    for sent, got, row, *_ in turbine.readings:
         when = f"near cycle {got:.0f}"
         if "power_w" in row and (row["age_ms"] > STALE_CYCLES * 10 or not row.get("good", True)):
             yield f"shows measurements that are {row['age_ms']} ms old {when}: {row}"
