@@ -1,7 +1,7 @@
 # The last few percent of CPU, and where 1,200 turbines fail
 
 **Problem.** After [two](cold-wakes.md) [rounds](cost-of-a-cycle.md) the controllers still took twice the skeleton's CPU, and
-1,200 turbines had never started. We gained 2%, and found that 800 get through faults. **Both targets stay missed.**
+1,200 turbines had never started. We gained 2%, and found that 600 get through faults, and 800 mostly. **Both targets stay missed.**
 
 ## Work that we could not drop
 
@@ -71,3 +71,23 @@ Other divisions of the cores were single runs of trial builds, so the division s
 | 900 | 23, 5, 4 | `host-failures` | passed and missed nothing |
 | 1,000 | 24, 5, 3 | `calm` | 647 stops, put down to stalls |
 | 1,000; 1,100 | 24 or 25, 4, 3 or 4 | `calm` | on a busy host, three did not start, and one failed |
+
+## The most turbines, and the cost by size
+
+`8acefb9`, on another such AMD VM. The fault scenarios are those of `bench/scenarios`, cut short.
+
+    build/tidal drill bench/scenarios/leader-kills.toml --turbines 600 --hosts 60 --duration 5 --out /tmp/drill
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| Withheld, s | 6 | 9 | 63 |
+| Cores per 100 turbines at 40; 400; 600, in 3 calm seconds | 1.57; 1.85; 1.78 | 1.63; 1.81; 1.72 | 1.88; 1.98; 1.98 |
+| … their spread | 18% | 11% | 5% |
+| Over the skeleton's, at 400 | 1.90 | 2.18 | 2.06 |
+| 600, every leader killed twice: missed | 0 | 0 | 0 |
+| 800, likewise | 0 | **1 stop; P4 and P7 broken** | 0 |
+| 800, four hosts killed in turn in 7 s | 0 | 0 | **173 stops; P4 and P7 broken** |
+
+So **one machine carries 600 through faults.** At 800 its cores are 70% busy and a busy host tips them over; we did not trace those two failures.
+The spread is within its target of 20% here, but by no change of ours: the trial build above gave 25, 15 and 14%, and
+most of it is the host's mood.
