@@ -80,7 +80,7 @@ propose the last leader's value again.
 
 ## The latest campaigns
 
-Each is of fresh seeds, run in six equal parts, and every failure was mended before the next.
+Each is of fresh seeds, run in six or eight equal parts, and every failure was mended before the next.
 
 | Commit | First seed | Seeds | Failed |
 |---|---|---|---|
@@ -92,13 +92,17 @@ Each is of fresh seeds, run in six equal parts, and every failure was mended bef
 | `0e4b1f0` | 668931379313136 | 216,000 | 1: [a replayed frame](links.md#a-replay-that-was-not-a-repeat) |
 | `0ac1ab4` | 1690991557919797 | 432,000 | 1: [a member left behind](rare-branches.md) |
 | `c73fd4a` | 1711890646271814 | 216,000 | 2: [a small jump of a clock](time.md#only-just-out), and [the checker](checker.md#the-earlier-of-two-starts) |
-| **`9b7f979`** | 720767111800599 | **216,000** | **0**, in 2,048 unit-hours |
+| `9b7f979` | 720767111800599 | 216,000 | 0 |
+| `03ca2e5` | 504599385705400 | 320,000 | 3: two [silent clocks](time.md#clocks-that-are-no-longer-heard), and [an override](rare-branches.md) |
+| a draft of their cures | 6120938475610001 | 240,000 | 0 |
+| `b02e645` | 2873410956620001 | 320,000 | 0 |
+| **`8bcf439`** | 7719203845510001 | **320,000** | **0**, in 3,245 unit-hours |
 
-    tidal campaign --seeds 720767111800599..720767112016598
+    tidal campaign --seeds 7719203845510001..7719203845830000
 
-**One clean campaign does not mean that no seed fails.** Two were clean before, and the next three each found something. Each
-failure in the table cost service, under several faults at once; none was a wrong command, a disagreement or a lost setpoint.
+**A clean campaign does not mean that no seed fails.** Three were clean before, and later ones each found something. Each
+failure in the table cost service or left a clock wrongly sure, under several faults at once; none was a wrong command, a disagreement or a lost setpoint.
 
-Seeds of the last that reached the rarest branches: an overspeed trip 7, standing down for a newcomer 198, a void promise 6,648, a
-newcomer's promise 9,190, a command refused by the latch 9,914, a hold for lost setpoints 10,715, an eviction 11,810, a frame withheld while
-unsure 12,232, a takeover in the third turn 12,386. The campaign prints the rest. [Three cannot be reached](rare-branches.md#three-cannot).
+Seeds of the last that reached the rarest branches: an overspeed trip 17, standing down for a newcomer 317, a void promise 9,647, a
+command refused by the latch 14,769, a newcomer's promise 14,959, a takeover in the third turn 17,219, a hold for lost setpoints 17,424, an
+eviction 17,595, a frame withheld while unsure 19,426. The campaign prints the rest. [Three cannot be reached](rare-branches.md#three-cannot).
