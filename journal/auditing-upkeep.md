@@ -54,3 +54,22 @@ that each be whole again before the next of its unit is restarted.
 An older check was wrong too. It once saw a gateway's revision go back, because it put two calls in
 order by their estimated cycles, and the estimate had just moved by a third of a cycle. By the audit's
 own clock the lower revision came first. It now goes by that clock.
+
+## After a review
+
+The new check of restarts missed each unit's first, the third seat, and a replica that was whole and
+lapsed. It now also demands that both other replicas be whole when the drain is granted, and must
+notice forgeries of that. A stall of the replica that was stopped no longer excuses a missed cycle.
+
+A replica was charged with a whole stall even if it was moved away at once, and with every core before
+it had pinned itself. We now look every 10 ms instead of 100, and clip each charge to the stay. A new
+mask does not show that a thread has left, so we ask where it last ran. The plant's 26 cores at 400
+turbines were thought to be those of its other threads. On 4 and 8 cores, though, the many that
+excuse it each held a pinned real-time thread, so that excuse stays as wide as it was.
+
+`audit.py` and `upkeep.py` each passed three runs of three on a quiet 8-core VM, and on a 4-core one.
+Ten more runs passed with each core seized for 3 to 40 ms about once a second. In nine of them clipping
+cut the time charged to replicas by 36 to 46%; in the other, with 8 turbines on 4 cores, by nothing.
+
+On the way we found that `events.csv` named the leader in its `drained` and `undrained` rows, and
+not, as documented, the drained replica. The check does not use that column.

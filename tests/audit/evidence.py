@@ -180,10 +180,10 @@ def add_faults(turbine, calendar, record):
         if seats:
             times = (calendar.cycle(number, fault.get(key)) for key in Fault._fields[3:])
             turbine.faults.append(Fault(fault["name"], seats, fault["kills"], *times))
-    for node, places in record["cores"]:
+    for node, stays in record["cores"]:
         if node[0] == "plant" or node[:2] == ["turbine", number]:
             who = "plant" if node[0] == "plant" else node[2]
-            for begin, end in stalls_of(places, record["stalls"]):
+            for begin, end in stalls_of(stays, record["stalls"]):
                 first = calendar.cycle(number, begin)
                 turbine.stalls.append(Stall(who, first, first + (end - begin) / CYCLE_S))
 

@@ -88,13 +88,13 @@ def service(turbine):
             yield f"{outage}, with seats {sorted(lost)} lost and no stall to explain it"
 
 
-def spells(turbine, openers, closer):
+def spells(turbine, openers, closers):
     """(seat, first, last) from each opening event to that replica's next closing one."""
     opened = {}
     for event in sorted(turbine.events, key=lambda event: event.cycle):
         if event.name in openers:
             opened.setdefault(event.replica, event.cycle)
-        elif event.name == closer and event.replica in opened:
+        elif event.name in closers and event.replica in opened:
             yield event.replica, opened.pop(event.replica), event.cycle
     yield from ((seat, first, float("inf")) for seat, first in opened.items())
 
@@ -105,7 +105,7 @@ def within(rows, seat, first, last):
 
 def silence(turbine):
     sent = [row for row in turbine.commands if row.kind == "control"]
-    for seat, first, last in spells(turbine, {"started", "unsure"}, "sure"):
+    for seat, first, last in spells(turbine, {"started", "unsure"}, {"sure"}):
         if cycles := within(sent, seat, first, last):
             yield f"seat {seat} commanded cycle {cycles[0]} while unsure of the time"
 
@@ -138,7 +138,7 @@ def safe_stop(turbine):
 
 def rejoining(turbine):
     sent = [row for row in turbine.commands if row.kind == "control"]
-    for seat, first, last in spells(turbine, {"started"}, "admitted"):
+    for seat, first, last in spells(turbine, {"started"}, {"admitted"}):
         if cycles := within(turbine.hashes + sent, seat, first, last - 1):
             yield f"seat {seat} took part in cycle {cycles[0]}, before it was admitted"
     noted = defaultdict(list)

@@ -13,14 +13,13 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
-from itertools import pairwise
 from pathlib import Path
 
 import bookkeeping
 import console
 import doors
 import evidence
-import promises
+import planned
 import verdict
 from audit import announce, ask_tidal, dismiss, shares, succeeds
 from chores import Engineer
@@ -110,30 +109,18 @@ def try_the_doors(farm, backup, isolated, skipped):
             print(f"{time.monotonic() - begin:8.1f} s {name}", flush=True)
 
 
-def needless_misses(turbine, record, calendar):
-    """Planned work may not cost even one cycle, unless the machine stalled the unit just then."""
-    for chore in record["planned"]:
-        begin, end = (calendar.cycle(turbine.number, chore[key]) for key in ("begin", "end"))
-        for outage in (one for one in promises.outages(turbine) if begin <= one.first <= end):
-            if not promises.stalled(turbine, outage.first, outage.last):
-                yield f"turbine {turbine.number}: {outage}, during: {chore['name']}"
-
-
-def hasty_restarts(turbine):
-    """A replica is whole again, by its own record, before the next of its unit is taken away."""
-    wholes = [event for event in turbine.events if event.name == "whole"]
-    for one, other in pairwise(fault for fault in turbine.faults if fault.name == "upgrade"):
-        if not promises.within(wholes, *one.seats, one.begin, other.begin):
-            yield f"turbine {turbine.number}: a restart at cycle {other.begin:.0f} did not wait"
-
-
 def judge_turbines(record, life, backup, numbers):
     turbines = evidence.gather(record, [life], numbers)
     calendar = evidence.Calendar(evidence.answered_readings(record))
     findings = list(verdict.breaches(turbines))
     for turbine in turbines:
-        findings += [("upkeep", text) for text in needless_misses(turbine, record, calendar)]
-        findings += [("upkeep", text) for text in hasty_restarts(turbine)]
+        chores = [
+            (chore["name"], *(calendar.cycle(turbine.number, chore[at]) for at in ("begin", "end")))
+            for chore in record["planned"]
+        ]
+        breaches = [*planned.needless_misses(turbine, chores), *planned.hasty_restarts(turbine)]
+        findings += [("upkeep", f"turbine {turbine.number}: {text}") for text in breaches]
+        findings += [("audit", text) for text in planned.unnoticed_forgeries(turbine, chores)]
         findings += [("restore", text) for text in backup.wrong_values(turbine)]
     return findings, verdict.figures(turbines)
 
