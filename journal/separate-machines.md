@@ -188,3 +188,17 @@ paused, cut off, cut off one way, and lost its power, for 4 s each. `tidal check
 **P4 held at 15 ms on both sets, and at 10 ms on neither.** Of the 325 gaps at 10 ms, 137 were put down to a withheld core, 146 to a slow
 link, 29 to an ordinary process waiting and 13 to an unsure clock. On the second set the starved machine was the plant's.
 The longer cycles also met less theft, so they have not shown that they would bear as much. We tried nothing between 10 and 15.
+
+## Once more, on `8bcf439`
+
+The same array and load at 15 ms, on one set of machines, with a round trip of 1.5 to 2.3 ms. These were the only two runs.
+
+| Faults | Stolen | Missed per million | Worst gap | Stops | Setpoints saved; refused; unknown | Answered, p99, ms |
+|---|---|---|---|---|---|---|
+| the same 5 of one host, 60 s | 0.13 | 44 | 1 | 0 | 2,504; 0; 0 | 62 |
+| 6 blackouts of 3 s, 85 s | 0.42 | | | 40 | 2,531; 0; 926 | 185 |
+
+`tidal check` and `judge.py` passed both, and P4 held in the first. After each blackout the operators saw all 120 replicas whole within
+a second of the order to start. The first and the last blackout each left 20 turbines stopped, until the operators restarted them.
+The records hold the first 20 stops, as the power was going, and so both judges count 20. The others are only in the operators' log:
+presumably they too came as the power went, and their records died with the plant, while their latches had been saved.
