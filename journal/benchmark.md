@@ -39,7 +39,7 @@ perfect client could thus save about a tenth of a cycle, and perhaps a tenth of 
 
 ## Earlier figures
 
-All are of 400 turbines under operator load on a quiet 32-core EPYC VM, as the median (worst) of three runs.
+Unless they say otherwise, all are of 400 turbines under operator load on a quiet 32-core EPYC VM, as the median (worst) of three runs.
 
 ### The drills on `07c2020`, beside the [baseline](baseline.md)
 
@@ -105,6 +105,29 @@ Ten calm minutes on `2d2085c` missed 52.8 per million while the VM's cores waite
 
 On `1eb2dae`, 700 turbines passed one of three short drills with the soak's faults, 800 passed none of three calm ones, and 900 and 1,000
 none of six. With a trial of its ticks, `b06802e` had missed nothing in three calm drills each at 600 and 700.
+
+### Three rounds and every drill on `9f3ec23`
+
+The host grew busier from round to round.
+
+| | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|
+| The VM's cores waited for their host, s | 76 | 442 | 1,107 |
+| Missed per leader kill; per pause | 0; 0 | 0; 0 | 0.36; 1.2 |
+| Missed per million in ten calm seconds; by the skeleton | 0; 0 | 49,890; 80,910 | 946; 15 |
+| … with 400 watchers | 1,009 | 0 | 54 |
+| … at 600 turbines; by the skeleton | 0; 0 | 55,380; 263 | 18,030; 255 |
+| A host whole again, p99, ms | 63 | 60 | 218 |
+| Setpoint saved, p99, ms: calm; as hosts die; through the kills | 17; 41; 30 | 146; 20; 27 | 35; 186; 91 |
+| Setpoint in effect, p99, ms: calm; as hosts die | 44; 50 | 88; 45 | 51; 142 |
+| Cores of the controllers; over the skeleton's | 7.9; 1.79 | 11.1; 2.19 | 8.2; 2.15 |
+| Spread of CPU per turbine from 40 to 600 | 26% | 43% | 29% |
+
+Three of the 30 drills **broke P4**: two at 600 turbines, which stopped 540 and 135, and one with 400 watchers, which stopped one and was never traced.
+Stalls stopped from 5 to 310 turbines in seven more. The baseline broke P4 in 8 of its 15. etcd missed at most 3,000 calm cycles per million.
+
+Ten calm minutes missed 6.6 per million, with a gap of 2. On another VM, whose cores waited about 1 s a minute, all 24 scenarios of faults ran once, and kept
+every promise and expectation with no stall as an excuse. Killing all 400 leaders cost no cycle, with 32 µs of skew in a unit and 309 in the array.
 
 ### Watchers seemed to add datagrams
 
