@@ -242,6 +242,14 @@ TEST_F(RunFolder, IsExportedWithEachGapAndWhetherThePlantWasLate) {
                           "0,120,121,1200000,1220000,0"));
 }
 
+TEST_F(RunFolder, IsExportedWithTheReplicaThatAnEventIsAbout) {
+  entries.clear();
+  add(0, 0ms, Event{Cycle{115}, EventKind::drained, 2});
+  RecordWriter{folder.path(), "story-sequel"}.append(entries.at(0));
+  export_csv(folder.path());
+  EXPECT_THAT(lines("events.csv"), Contains("0,115,2,drained"));
+}
+
 TEST_F(RunFolder, GetsAReportWithThePublishedKeys) {
   check_folder(folder.path());
   const auto json = nlohmann::json::parse(std::ifstream{folder.path() / "report.json"});

@@ -105,9 +105,8 @@ class Exporter {
   }
 
   void add_row(NodeId node, TrueTime at, const Event& event) {
-    const bool of_another = event.kind == EventKind::absent || event.kind == EventKind::present;
     events_.add(node.unit, event.cycle == Cycle{} ? cycle_at(node, at) : event.cycle.value,
-                of_another ? event.subject : node.seat, name_of(event.kind));
+                event.subject, name_of(event.kind));
   }
 
   void add_row(NodeId node, TrueTime at, const Fault& fault) {
