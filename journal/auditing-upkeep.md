@@ -63,7 +63,8 @@ notice forgeries of that. A stall of the replica that was stopped no longer excu
 
 A replica was charged with a whole stall even if it was moved away at once, and with every core before
 it had pinned itself. We now look every 10 ms instead of 100, and clip each charge to the stay. A new
-mask does not show that a thread has left, so we ask where it last ran. The plant's 26 cores at 400
+mask does not show that a thread has left, so we ask where it last ran. One charge is new: a stall that a replica
+was seen to be moved into, for 2 ms or more. The plant's 26 cores at 400
 turbines were thought to be those of its other threads. On 4 and 8 cores, though, the many that
 excuse it each held a pinned real-time thread, so that excuse stays as wide as it was.
 
@@ -72,4 +73,4 @@ Ten more runs passed with each core seized for 3 to 40 ms about once a second. I
 cut the time charged to replicas by 36 to 46%; in the other, with 8 turbines on 4 cores, by nothing.
 
 On the way we found that `events.csv` named the leader in its `drained` and `undrained` rows, and
-not, as documented, the drained replica. The check does not use that column.
+not, as documented, the drained replica. The export is mended.

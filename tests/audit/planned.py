@@ -52,6 +52,9 @@ def hasty_restarts(turbine):
 
 def unnoticed_forgeries(turbine, chores):
     """All are made at the unit's first restart."""
+    if not restarts(turbine):
+        yield "a unit that was to be upgraded never restarted"
+        return
     restart = restarts(turbine)[0]
     grant, known = grant_of(turbine, restart) or 0, set(hasty_restarts(turbine))
     for seat, lapse in product({0, 1, 2} - restart.seats, ["started", "absent"]):
