@@ -97,12 +97,13 @@ Each is of fresh seeds, run in six or eight equal parts, and every failure was m
 | a draft of their cures | 6120938475610001 | 240,000 | 0 |
 | `b02e645` | 2873410956620001 | 320,000 | 0 |
 | **`8bcf439`** | 7719203845510001 | **320,000** | **0**, in 3,245 unit-hours |
+| `8bcf439` again | 4402917736150001 | 420,000 | 0 |
 
     tidal campaign --seeds 7719203845510001..7719203845830000
 
 **A clean campaign does not mean that no seed fails.** Three were clean before, and later ones each found something. Each
 failure in the table cost service or left a clock wrongly sure, under several faults at once; none was a wrong command, a disagreement or a lost setpoint.
 
-Seeds of the last that reached the rarest branches: an overspeed trip 17, standing down for a newcomer 317, a void promise 9,647, a
+Seeds of those 320,000 that reached the rarest branches: an overspeed trip 17, standing down for a newcomer 317, a void promise 9,647, a
 command refused by the latch 14,769, a newcomer's promise 14,959, a takeover in the third turn 17,219, a hold for lost setpoints 17,424, an
 eviction 17,595, a frame withheld while unsure 19,426. The campaign prints the rest. [Three cannot be reached](rare-branches.md#three-cannot).
