@@ -74,3 +74,13 @@ cut the time charged to replicas by 36 to 46%; in the other, with 8 turbines on 
 
 On the way we found that `events.csv` named the leader in its `drained` and `undrained` rows, and
 not, as documented, the drained replica. The export is mended.
+
+## At 400 turbines
+
+All on the VM that stalls. `audit.py --turbines 400` had no finding in four runs of four, the last with the stricter checks above.
+
+| `upkeep.py --turbines 400` | |
+|---|---|
+| `f667d0c` | **Failed**: 11 short gaps with no stall seen, on cores that carried 73 replicas where others had 40. Hosts now spread them evenly. |
+| `8bcf439` | No findings. |
+| with the stricter checks | **Failed**: a stall stopped 13 turbines, and `tidal upgrade` halted after host 10, where the audit demands that it finish. It broke no promise. The audit keeps no message of the halt, so its cause is inferred. |

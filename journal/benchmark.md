@@ -163,3 +163,6 @@ gained 0.3 KiB a controller; we have not found where.
 speed. Its six breaches of P1 [were a gateway's wrong answer](shared-ticks.md) in the five that we traced, and
 that is mended. No saved setpoint was lost. When we [starved such a machine on purpose](overload.md#on-real-cores),
 only service failed.
+
+An hour at 400 turbines on `0e4b1f0` kept its memory at 256.7 KiB and saved all 719,295 setpoints. It missed 0.011 cycles per leader fault and
+455 per million, stopped 63 turbines in stalls, and [broke P7 twice](slow-cores.md).
