@@ -84,3 +84,7 @@ All on the VM that stalls. `audit.py --turbines 400` had no finding in four runs
 | `f667d0c` | **Failed**: 11 short gaps with no stall seen, on cores that carried 73 replicas where others had 40. Hosts now spread them evenly. |
 | `8bcf439` | No findings. |
 | with the stricter checks | **Failed**: a stall stopped 13 turbines, and `tidal upgrade` halted after host 10, where the audit demands that it finish. It broke no promise. The audit keeps no message of the halt, so its cause is inferred. |
+
+A run at the size of CI then failed in a stall too. `tidal upgrade` saw a host that was not whole for a moment, took it for one in trouble and
+restarted it first. It now waits up to two seconds for the array to be whole before it chooses. And the audit was wrong to demand that an upgrade
+finish when a turbine has stopped: the manual says that it halts, and is run again. The audit now does so, and checks that there was a stop.

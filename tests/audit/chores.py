@@ -39,6 +39,7 @@ class Engineer(Saboteur):
     def __init__(self, farm, clients, seed):
         super().__init__(farm, clients, seed)
         self.planned = []  # when no cycle may be missed
+        self.halts_for_stops = []  # each from when the last host's turn began
         self._old_keyrings = {one: (farm.home(one) / "keyring").read_bytes() for one in farm.hosts}
         self._other_law = farm.tidal.parent / "own_law/tidal"
         if not self._other_law.exists():
@@ -70,17 +71,27 @@ class Engineer(Saboteur):
         self.faults.append(fault | dict.fromkeys(["end", "healed"], time.monotonic()))
 
     def _upgrade(self, tidal, trouble_at=None):
-        """Returns the exit status, and the machines that it asked to have restarted."""
+        """Returns the exit status, and the machines that it asked to have restarted. It must halt
+        if a turbine stops, and is then run again. The stop is judged like any other."""
         words = ["upgrade", "--config", self.farm.site / "array.toml", "--restart", ASK_FOR_RESTART]
         pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-        asked = []
+        asked, line, turns = [], "", [time.monotonic()]
         with subprocess.Popen(self.farm.command(*words, tidal=tidal), text=True, **pipes) as run:
-            for ask in filter(None, map(re.compile(r"restart (\w+) (\d+)").match, run.stdout)):
-                asked.append((ask[1], int(ask[2])))
-                if asked[-1] != trouble_at:
-                    self._restart(asked[-1], tidal)
-                print(int(asked[-1] == trouble_at), file=run.stdin, flush=True)
-        return run.returncode, asked
+            for line in run.stdout:
+                if ask := re.match(r"restart (\w+) (\d+)", line):
+                    asked.append((ask[1], int(ask[2])))
+                    if asked[-1] != trouble_at:
+                        self._restart(asked[-1], tidal)
+                    print(int(asked[-1] == trouble_at), file=run.stdin, flush=True)
+                elif line.startswith("upgraded"):
+                    turns.append(time.monotonic())
+                elif "a turbine has stopped meanwhile" in line:
+                    self.halts_for_stops.append((turns[-2], time.monotonic()))
+                    break
+        if "a turbine has stopped meanwhile" not in line or run.returncode != 1:
+            return run.returncode, asked
+        status, rest = self._upgrade(tidal, trouble_at)
+        return status, asked + rest
 
     def upgrade(self):
         """It fails at the second host, and is run again. The roll back, too, ends at that host,

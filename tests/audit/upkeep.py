@@ -34,6 +34,8 @@ from probes import eventually
 from whereabouts import Whereabouts
 from witness import Witness
 
+REPORT_LAG = 15  # cycles for which a gateway may not yet know of a stop
+
 OFF_LOOPBACK = ["10.0.8.1", "10.0.8.2"]
 
 
@@ -84,7 +86,7 @@ def maintain(farm, clients, seed):
     record |= closing_books(clients, record["passes"])
     findings = [("chores", text) for text in engineer.findings]
     findings += [("console", text) for text in visit.result()]
-    record |= {"findings": findings}
+    record |= {"findings": findings, "halts_for_stops": engineer.halts_for_stops}
     record |= {"skipped": engineer.skipped, "faults": engineer.faults, "planned": engineer.planned}
     record |= {"requests": clients.requests, "readings": clients.readings}
     return record | {"turbines": farm.turbines}, backup.result()
@@ -131,11 +133,27 @@ def judge_books(record):
     return findings, bookkeeping.figures(record)
 
 
+def groundless_halts(life, record):
+    """An upgrade may halt for a stop only if an actuator made one during that host's turn."""
+    if not record["halts_for_stops"]:
+        return
+    calendar = evidence.Calendar(evidence.answered_readings(record))
+    with open(life / "commands.csv") as rows:
+        rows = [row for row in rows if ",safe_stop,1," in row or ",watchdog,1," in row]
+    stops = [tuple(map(int, row.split(",")[:2])) for row in rows]
+    for begin, end in record["halts_for_stops"]:
+        if not any(
+            calendar.cycle(turbine, begin) - REPORT_LAG <= cycle <= calendar.cycle(turbine, end)
+            for turbine, cycle in stops
+        ):
+            yield "chores", "an upgrade halted for a stop that no actuator made"
+
+
 def judge(tidal, life, record, backup):
     subprocess.run([tidal, "export", life], check=True, capture_output=True)
     jobs = [(judge_turbines, record, life, backup, it) for it in shares(range(record["turbines"]))]
     jobs += [(judge_books, record), (ask_tidal, tidal, life)]
-    return not announce(record, record["findings"], jobs)
+    return not announce(record, [*record["findings"], *groundless_halts(life, record)], jobs)
 
 
 def main():

@@ -11,6 +11,7 @@ namespace tidal::gateway {
 namespace {
 
 constexpr Duration leaders_patience = 5s;
+constexpr Duration hiccup_patience = 2s;
 
 struct Trouble : std::runtime_error {
   using runtime_error::runtime_error;
@@ -82,11 +83,19 @@ class Rollout {
            (host.replicas == 0 || host.builds == std::set{candidate_.controller.name});
   }
 
-  // Those in trouble go first, since no host that shares a unit with them can be drained.
+  // Those in trouble go first, since no host that shares a unit with them can be drained. But a
+  // host that was late for a moment is in no trouble, and may not need a restart at all.
   std::vector<HostId> hosts_to_do() {
+    std::vector<HostFacts> hosts = fleet_from(client_).hosts;
+    await_steady(client_, hiccup_patience, [&](const Fleet& fleet) {
+      for (HostFacts& host : hosts) {
+        if (!host.is_whole()) host = fleet.hosts.at(host.host);
+      }
+      return std::ranges::all_of(hosts, &HostFacts::is_whole);
+    });
     std::vector<HostId> troubled;
     std::vector<HostId> others;
-    for (const HostFacts& host : fleet_from(client_).hosts) {
+    for (const HostFacts& host : hosts) {
       if (!host.is_whole() || host.drained > 0) {
         troubled.push_back(host.host);
       } else if (options_.even_if_current || !is_current(host)) {
