@@ -77,7 +77,7 @@ not, as documented, the drained replica. The export is mended.
 
 ## At 400 turbines
 
-All on the VM that stalls. `audit.py --turbines 400` had no finding in four runs of four, the last with the stricter checks above.
+All on the VM that stalls. `audit.py --turbines 400` had no finding in five runs of five, the last two with the stricter checks above.
 
 | `upkeep.py --turbines 400` | |
 |---|---|
@@ -88,3 +88,7 @@ All on the VM that stalls. `audit.py --turbines 400` had no finding in four runs
 A run at the size of CI then failed in a stall too. `tidal upgrade` saw a host that was not whole for a moment, took it for one in trouble and
 restarted it first. It now waits up to two seconds for the array to be whole before it chooses. And the audit was wrong to demand that an upgrade
 finish when a turbine has stopped: the manual says that it halts, and is run again. The audit now does so, and checks that there was a stop.
+
+After both changes (`e5a3730`), `upkeep.py --turbines 400` had **one finding, which stands**: host 33 was shown as leading when it was restarted. Amid stalls, its drained
+replica of turbine 53 had taken over 60 ms before, and was handing back. A drained replica may lead as a last resort, and `tidal upgrade` does not look again
+before it restarts. No cycle was missed without a stall.
