@@ -64,4 +64,8 @@ constexpr Seat owner_of(Epoch epoch) { return static_cast<Seat>(epoch.value % re
 constexpr Epoch epoch_floor(Cycle cycle) { return {cycle.value * 10}; }
 constexpr Cycle claimed_in(Epoch epoch) { return {epoch.value / 10}; }
 
+// No epoch this high is claimed until the turbine has gone past `cycle`. One that turns up earlier
+// comes from a fault, and to believe it would shut out every leader until time had caught up.
+constexpr Epoch epoch_ceiling(Cycle cycle) { return epoch_floor(cycle + 2); }
+
 }  // namespace tidal

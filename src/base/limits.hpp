@@ -18,6 +18,9 @@ inline constexpr std::size_t links = 3 + distant_peers + gateways;  // a replica
 inline constexpr std::uint8_t tolerated_empty_cycles = 2;
 inline constexpr std::uint8_t watchdog_cycles = 4;
 static_assert(watchdog_cycles > tolerated_empty_cycles + 1);
+// Those count only cycles whose sample left on time. The watchdog's last limit counts late ones
+// too.
+inline constexpr std::uint8_t late_watchdog_cycles = 16;
 inline constexpr std::int64_t recorded_cycles = 100;  // kept on each side of a stop
 
 // Setpoints. A unit keeps a receipt for each request that it takes, so that it knows a repeat.

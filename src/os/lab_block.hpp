@@ -27,6 +27,7 @@ struct alignas(64) LabPanel {
   std::atomic<double> drift_ppm;
   std::atomic<std::uint32_t> flips;  // a replica flips `flipped_bit` each time this grows
   std::atomic<std::uint32_t> flipped_bit;
+  std::atomic<bool> flips_anywhere;
 
   // These take effect at once.
   std::atomic<Address> relay;  // where its relayed datagrams go, unchanged

@@ -20,7 +20,7 @@ Judged command_row(const Command& command, const Arrival& arrival, Verdict verdi
 
 }  // namespace
 
-Actuator::Actuator(Duration cycle_length, Latch latch, Revision secured)
+Actuator::Actuator(Duration cycle_length, Latch latch, Version secured)
     : cycle_length_(cycle_length), echo_{.latch = latch, .secured = secured} {}
 
 void Actuator::raise_fence(Epoch epoch) { echo_.fence = std::max(echo_.fence, epoch); }
@@ -40,18 +40,27 @@ void Actuator::close(TurbineNotes& notes) {
     notes.emplace_back(*open_->held_stop);
     if (!commanded) set_latch({open_->cycle, StopCause::no_majority}, notes);
   }
-  if (is_armed() && !commanded && open_->on_time) count_empty_cycle(notes);
+  if (is_armed() && !commanded) count_empty_cycle(notes);
   open_.reset();
 }
 
 void Actuator::judge(const Command& command, const Arrival& arrival, TurbineNotes& notes) {
   const Verdict verdict = verdict_on(command, arrival);
   notes.emplace_back(command_row(command, arrival, verdict));
+  note_secured(command, verdict);
   if (verdict == Verdict::accepted) accept(command, notes);
 }
 
 void Actuator::hold_in_reserve(const Command& command, const Arrival& arrival) {
-  if (verdict_on(command, arrival) == Verdict::accepted) open_->reserve = Held{command, arrival};
+  const Verdict verdict = verdict_on(command, arrival);
+  note_secured(command, verdict);
+  if (verdict == Verdict::accepted) open_->reserve = Held{command, arrival};
+}
+
+// Operators go on changing setpoints while the turbine is stopped, and those need guarding too.
+void Actuator::note_secured(const Command& command, Verdict verdict) {
+  if (verdict != Verdict::accepted && verdict != Verdict::latched) return;
+  echo_.secured = std::max(echo_.secured, command.secured);
 }
 
 void Actuator::use_reserve(TurbineNotes& notes) {
@@ -99,6 +108,7 @@ bool Actuator::is_timely(Cycle cycle, const Arrival& arrival) const {
 Verdict Actuator::verdict_on(const Command& command, const Arrival& arrival) const {
   if (!is_timely(command.cycle, arrival)) return Verdict::wrong_cycle;
   if (owner_of(command.epoch) != arrival.from) return Verdict::wrong_owner;
+  if (command.epoch >= epoch_ceiling(open_->cycle)) return Verdict::impossible;
   if (command.epoch < echo_.fence) return Verdict::deposed;
   if (command.cycle == echo_.accepted_cycle) return Verdict::duplicate;
   if (echo_.latch.is_set() && command.released_stop != echo_.latch.since) return Verdict::latched;
@@ -120,8 +130,8 @@ void Actuator::accept(const Command& command, TurbineNotes& notes) {
   echo_.accepted_cycle = command.cycle;
   echo_.fence = command.epoch;
   echo_.empty_cycles = 0;
+  uncommanded_cycles_ = 0;
   echo_.used_reserve = false;
-  echo_.secured = command.secured;
   if (echo_.latch.is_set()) set_latch({}, notes);
   if (actuation.trip != Trip::none) set_latch({command.cycle, cause_of(actuation.trip)}, notes);
 }
@@ -137,7 +147,11 @@ void Actuator::count_missed_through(Cycle cycle) {
 }
 
 void Actuator::count_empty_cycle(TurbineNotes& notes) {
-  if (++echo_.empty_cycles < limits::watchdog_cycles) return;
+  if (open_->on_time) ++echo_.empty_cycles;
+  ++uncommanded_cycles_;
+  const bool expired = echo_.empty_cycles >= limits::watchdog_cycles ||
+                       uncommanded_cycles_ >= limits::late_watchdog_cycles;
+  if (!expired) return;
   const Arrival at_the_end{turbine_seat, open_->cycle, cycle_length_ - 1ns};
   notes.emplace_back(stop_row(CommandKind::watchdog, open_->cycle, echo_.fence, at_the_end));
   set_latch({open_->cycle, StopCause::watchdog}, notes);

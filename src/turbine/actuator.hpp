@@ -24,13 +24,13 @@ struct Arrival {
 class Actuator {
  public:
   // Comes up parked, with whatever was saved before a restart.
-  Actuator(Duration cycle_length, Latch latch, Revision secured);
+  Actuator(Duration cycle_length, Latch latch, Version secured);
 
   // Rejects every epoch below this one from now on.
   void raise_fence(Epoch epoch);
 
-  // Cycles must rise, and each must be closed before the next is opened. A cycle counts as empty
-  // only if its sample left `on_time`: the replicas are not to blame for a stalled plant.
+  // Cycles must rise, and each must be closed before the next is opened. The replicas are not
+  // to blame for a stalled plant, so the watchdog waits longer if samples do not leave `on_time`.
   void open(Cycle cycle, bool on_time);
   void close(TurbineNotes& notes);
 
@@ -68,6 +68,7 @@ class Actuator {
   [[nodiscard]] Verdict verdict_on(const Command& command, const Arrival& arrival) const;
   [[nodiscard]] Judged stop_row(CommandKind kind, Cycle cycle, Epoch epoch,
                                 const Arrival& arrival) const;
+  void note_secured(const Command& command, Verdict verdict);
   void use_reserve(TurbineNotes& notes);
   void accept(const Command& command, TurbineNotes& notes);
   [[nodiscard]] bool is_armed() const;
@@ -78,6 +79,7 @@ class Actuator {
   Duration cycle_length_;
   Echo echo_;
   std::optional<OpenCycle> open_;
+  int uncommanded_cycles_ = 0;  // opened in a row, on time or not
   Demand commanded_;
   Revision revision_;    // of the last accepted command
   Actuation actuation_;  // likewise

@@ -15,6 +15,7 @@ struct Sampled {
   Cycle latched_stop;
   Duration late{};       // from the cycle's start until the sample was taken
   bool on_time = false;  // early enough for the cycle to count as empty if nothing comes
+  Version secured;       // as the sample gave it
 };
 
 enum class CommandKind : std::uint8_t { control, safe_stop, watchdog, last = watchdog };
@@ -26,7 +27,8 @@ enum class Verdict : std::uint8_t {
   wrong_owner,  // an epoch that is not its sender's
   duplicate,    // the cycle already has its command
   latched,      // a stop is latched, and this does not release it
-  last = latched,
+  impossible,   // an epoch that nobody can have claimed yet
+  last = impossible,
 };
 
 struct Judged {

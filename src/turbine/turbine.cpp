@@ -149,7 +149,8 @@ Sample Turbine::open(Cycle cycle, LocalTime now) {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     sample.echo.hears[seat] = heard_[seat] && now - *heard_[seat] <= 2 * timing.cycle;
   }
-  notes_.emplace_back(Sampled{cycle, sample.sensors, sample.echo.latch.since, late, on_time});
+  notes_.emplace_back(
+      Sampled{cycle, sample.sensors, sample.echo.latch.since, late, on_time, sample.echo.secured});
   return sample;
 }
 

@@ -22,7 +22,7 @@ struct TurbineMemory {
   Cycle used;     // the last cycle opened, or about to be; no more than a lease beyond it will be
   Cycle ceiling;  // an hour further on: where to start if nobody is left who knows the time
   Latch latch;
-  Revision secured;
+  Version secured;
 
   friend bool operator==(const TurbineMemory&, const TurbineMemory&) = default;
 };

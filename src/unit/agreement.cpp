@@ -7,11 +7,6 @@
 #include "unit/membership.hpp"
 
 namespace tidal {
-namespace {
-
-Epoch epoch_ceiling(Cycle sampled) { return epoch_floor(sampled + 2); }
-
-}  // namespace
 
 void Agreement::hear_sample(Cycle cycle) {
   if (!above_earlier_lives_) above_earlier_lives_ = epoch_ceiling(cycle);

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/hash.hpp"
 #include "wire/ground_state.hpp"
 
 namespace tidal {
@@ -52,6 +53,8 @@ class BookKeeper {
   [[nodiscard]] bool failed_to_save(Revision revision) const {
     return failed_ && covers(*failed_, revision);
   }
+
+  void add_regions(Regions& regions) { add_region(regions, book_, retry_at_); }
 
  private:
   static constexpr std::int64_t retry_cycles = 10;

@@ -17,9 +17,9 @@ int Founding::offers() const {
   return replicas_per_unit - static_cast<int>(missing);
 }
 
-Hold Founding::hold(Revision secured) const {
+Hold Founding::hold(Version secured) const {
   if (offers() < replicas_per_unit) return Hold::replica_missing;
-  return best_.version.revision < secured ? Hold::setpoints_lost : Hold::none;
+  return best_.version < secured ? Hold::setpoints_lost : Hold::none;
 }
 
 GroundState Founding::state(Seat founder, Hash vocabulary) const {

@@ -20,7 +20,7 @@ class Founding {
   [[nodiscard]] Version best() const { return best_.version; }
 
   // Why the offers so far are not enough, if they are not.
-  [[nodiscard]] Hold hold(Revision secured) const;
+  [[nodiscard]] Hold hold(Version secured) const;
 
   // It lies after every cycle that any earlier formation can have decided. Parameters that
   // were saved under another vocabulary go back to their usual values.

@@ -19,7 +19,24 @@ bool is_well_formed(const Proposal& proposal, Seat from) {
   return proposal.inputs->proposer == from && proposal.inputs->cycle > proposal.base.cycle;
 }
 
+// The epoch that a message would have its receiver believe in, if any.
+Epoch epoch_in(const Message& message) {
+  const Overloaded epoch_of{
+      [](const Standing& standing) { return standing.promised; },
+      [](const Promise& promise) { return std::max(promise.epoch, promise.accepted_epoch); },
+      [](const auto& other) {
+        if constexpr (requires { other.epoch; }) return other.epoch;
+        return Epoch{};
+      }};
+  return std::visit(epoch_of, message);
+}
+
 }  // namespace
+
+// Another replica may be a cycle ahead of this one.
+bool Replica::is_possible(Epoch epoch, Cycle now) const {
+  return epoch < epoch_ceiling(std::max(now, sample_.cycle) + 1);
+}
 
 void Replica::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* frame = endpoint_.open(bytes, arrived);
@@ -47,6 +64,7 @@ void Replica::file_from_turbine(const Delivery& frame, LocalTime arrived) {
 }
 
 void Replica::file_from_replica(const Delivery& frame, Cycle now) {
+  if (!is_possible(epoch_in(frame.message), now)) return count(Branch::refused_impossible_epoch);
   const Seat from = frame.from.seat;
   roster_.heard(from, now);
   const Overloaded file{

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/hash.hpp"
 #include "unit/order_book.hpp"
 
 namespace tidal {
@@ -52,14 +53,15 @@ Wake Replica::advance(LocalTime now) {
   const ArrayTime time = clock_.estimate(now);
   const auto reached = [&](Slot slot) { return time >= round_.start_of(slot); };
 
-  if (!agreement_.is_intact()) {
+  const bool sure = clock_state_ == ClockState::sure;
+  if (!agreement_.is_intact() || (sure && !is_possible(agreement_.promised(), cycle()))) {
     note(EventKind::corrupt);
     count(Branch::found_state_corrupt);
     rejoin();
   }
   learn();
 
-  if (clock_state_ == ClockState::sure && reached(Slot::proposal) && !round_.closed) {
+  if (sure && reached(Slot::proposal) && !round_.closed) {
     review_leadership();
     if (reached(Slot::vote)) follow();
     try_founding();
@@ -100,6 +102,39 @@ void Replica::save_finished(bool synced) {
   keeper_.save_finished(synced);
 }
 
+Hash Replica::checksum() {
+  std::uint64_t sum = 0;
+  for (const Region region : regions()) sum += static_cast<std::uint64_t>(hash_bytes(region));
+  return Hash{sum};
+}
+
+// Each region is as likely as any other, so that the small ones are hit too.
+void Replica::flip_state_bit(std::size_t bit, bool anywhere) {
+  if (!anywhere) return agreement_.flip_state_bit(bit);
+  const Regions all = regions();
+  const Region region = all[bit % all.size()];
+  const std::size_t place = bit / all.size();
+  region[place / 8 % region.size()] ^= std::byte{1} << (place % 8);
+}
+
+// Left out are buffers that each wake fills anew, and what is only shown to people.
+Regions Replica::regions() {
+  Regions regions;
+  add_region(regions, self_, gateways_);
+  add_region(regions, clock_, clock_state_);
+  add_region(regions, round_);
+  add_region(regions, roster_);
+  add_region(regions, agreement_);
+  add_region(regions, last_decided_, last_decided_.actuation);
+  add_region(regions, to_be_whole_, setpoints_lost_);
+  if (proposal_) add_region(regions, proposal_);
+  if (agreement_.open_claim()) add_region(regions, founding_);
+  keeper_.add_regions(regions);
+  desk_.add_regions(regions);
+  endpoint_.add_regions(regions);
+  return regions;
+}
+
 bool Replica::is_leading() const {
   return agreement_.is_leading() ||
          (is_due_to_lead() && highest_epoch_ <= agreement_.accepted().epoch);
@@ -130,7 +165,7 @@ void Replica::follow() {
   if (!proposal_ || cycle_of(*proposal_) != cycle()) return;
   const Acceptance acceptance = agreement_.consider(*proposal_);
   const Seat proposer = owner_of(proposal_->epoch);
-  const Revision secured = proposal_->secured;
+  const Version secured = proposal_->secured;
   const Tag signature = proposal_->signature;
   proposal_.reset();
   switch (acceptance) {
@@ -146,8 +181,7 @@ void Replica::follow() {
   drain_order_.reset();
   learn();
 
-  const Reserve reserve{command(secured), signature};
-  if (turbine_would_take(reserve.command)) tell(turbine_seat, reserve);
+  tell(turbine_seat, Reserve{command(secured), signature});
 
   const Value& value = agreement_.accepted();
   const Vote vote{.epoch = value.epoch,
@@ -195,7 +229,7 @@ void Replica::lead() {
 // accepted it, the turbine gets that command whatever becomes of this replica.
 void Replica::propose(const std::optional<Inputs>& inputs) {
   Proposal proposal = agreement_.propose(inputs);
-  proposal.secured = roster_.secured(proposal.base.book.version.formation, keeper_.saved());
+  proposal.secured = roster_.secured(keeper_.saved());
   proposal.signature = endpoint_.sign(NodeId::turbine(self_.unit), command(proposal.secured));
   claim_.reset();        // a late proposal is a quicker answer to it than a promise
   drain_order_.reset();  // obeyed or not; its gateway repeats it for as long as it wants it
@@ -269,7 +303,7 @@ void Replica::learn() {
   notes_.push_back(Decided{state.cycle, epoch, hash, state.book.revision_in_force(), whole});
 }
 
-Command Replica::command(Revision secured) const {
+Command Replica::command(Version secured) const {
   const auto& [epoch, state, hash] = agreement_.accepted();
   return {.cycle = state.cycle,
           .epoch = epoch,
@@ -279,14 +313,10 @@ Command Replica::command(Revision secured) const {
           .released_stop = state.book.in_force.released_stop};
 }
 
-bool Replica::turbine_would_take(const Command& command) const {
-  const Latch& latch = sample_.echo.latch;
-  return command.cycle == cycle() && (!latch.is_set() || latch.since == command.released_stop);
-}
-
+// A stopped turbine is sent its commands too, since they tell it which setpoints are saved.
 void Replica::send_command() {
   const Command decided = command(round_.secured);
-  if (clock_state_ == ClockState::sure && turbine_would_take(decided)) tell(turbine_seat, decided);
+  if (clock_state_ == ClockState::sure && decided.cycle == cycle()) tell(turbine_seat, decided);
 }
 
 // A lone replica cannot tell two deaths from being cut off, but the turbine's echo can. This

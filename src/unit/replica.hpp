@@ -55,8 +55,13 @@ class Replica {
   // Only passed on, to the gateways.
   void set_losing_records(bool losing) { losing_records_ = losing; }
 
-  // For fault injection and its selectors.
-  void flip_state_bit(std::size_t bit) { agreement_.flip_state_bit(bit); }
+  // Of all that the protocol remembers between wakes. If it has changed while the replica slept,
+  // nothing in it can be trusted, and the shell must start a new replica from the disk.
+  [[nodiscard]] Hash checksum();
+
+  // For fault injection and its selectors. The bit is in the law's memory or, if `anywhere`, in any
+  // of what the checksum covers.
+  void flip_state_bit(std::size_t bit, bool anywhere);
   [[nodiscard]] bool is_leading() const;
   [[nodiscard]] const BranchCounts& branches() const { return branches_; }
 
@@ -67,6 +72,7 @@ class Replica {
   };
 
   // inbox.cpp
+  [[nodiscard]] bool is_possible(Epoch epoch, Cycle now) const;
   void file_from_turbine(const Delivery& frame, LocalTime arrived);
   void file_from_replica(const Delivery& frame, Cycle now);
   void file_vote(const Delivery& frame, const Vote& vote, Cycle now);
@@ -74,6 +80,7 @@ class Replica {
   void file_from_gateway(const Delivery& frame, Cycle now);
 
   // replica.cpp
+  Regions regions();
   [[nodiscard]] bool is_due_to_lead() const;
   void keep_time(LocalTime now);
   void follow();
@@ -83,8 +90,7 @@ class Replica {
   void propose(const std::optional<Inputs>& inputs);
   void note_step(const GroundState& base);
   void learn();
-  [[nodiscard]] Command command(Revision secured) const;
-  [[nodiscard]] bool turbine_would_take(const Command& command) const;
+  [[nodiscard]] Command command(Version secured) const;
   void send_command();
   void ask_for_safe_stop();
   [[nodiscard]] Wake next_wake(ArrayTime time) const;
@@ -137,6 +143,7 @@ class Replica {
   }
   void count(Branch branch) { ++branches_[static_cast<std::size_t>(branch)]; }
 
+  // `regions` lists these, some by the first and last of a run.
   NodeId self_;
   Build build_;
   Timetable timetable_;
@@ -163,16 +170,16 @@ class Replica {
   // What has arrived and not been dealt with.
   Sample sample_;
   LocalTime sample_arrived_;
-  decltype(Report::recorded) recorded_;
   Cycle safe_stop_cycle_;
   std::optional<Claim> claim_;
   std::optional<Seat> stranger_;  // has claimed the lead, though it is no member
   int declined_cycles_ = 0;       // in which it would not help to found the unit from two disks
-  std::optional<Proposal> proposal_;
   std::optional<Consent> consent_;
   std::optional<DrainOrder> drain_order_;
-  Founding founding_;
   bool setpoints_lost_ = false;
+  std::optional<Proposal> proposal_;
+  Founding founding_;
+  decltype(Report::recorded) recorded_;
 
   Endpoint endpoint_;
   RequestDesk desk_;

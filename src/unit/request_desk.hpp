@@ -4,6 +4,7 @@
 // answers for its own disk, and the gateway counts to two.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "unit/book_keeper.hpp"
@@ -33,6 +34,13 @@ class RequestDesk {
   void answer(const BookKeeper& keeper, Outbox& outbox);
 
   void discard_stale(Cycle now);
+
+  // A Bounded keeps its count first, so this is the count and the places in use, at least one.
+  void add_regions(Regions& regions) {
+    const auto used = std::clamp<std::size_t>(waiting_.size(), 1, limits::waiting_requests);
+    const Region all = std::as_writable_bytes(std::span{&waiting_, 1});
+    regions.push_back(all.first(all.size() - (limits::waiting_requests - used) * sizeof(Waiting)));
+  }
 
  private:
   struct Waiting {

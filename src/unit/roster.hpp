@@ -70,12 +70,11 @@ class Roster {
     return count([&](const Peer& peer) { return is_recent(peer.heard, now); });
   }
 
-  // The newest revision of this formation that two disks have held.
-  [[nodiscard]] Revision secured(Cycle formation, Version own) const {
-    std::array<Revision, replicas_per_unit> saved{};
+  // The newest version that two disks are known to have reached.
+  [[nodiscard]] Version secured(Version own) const {
+    std::array<Version, replicas_per_unit> saved{};
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const Version version = seat == self_ ? own : peers_[seat].saved;
-      if (version.formation == formation) saved[seat] = version.revision;
+      saved[seat] = seat == self_ ? own : peers_[seat].saved;
     }
     std::sort(saved.begin(), saved.end());
     return saved[1];

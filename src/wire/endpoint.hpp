@@ -17,6 +17,7 @@
 #include <span>
 #include <vector>
 
+#include "base/hash.hpp"
 #include "base/time.hpp"
 #include "wire/frames.hpp"
 #include "wire/keys.hpp"
@@ -101,6 +102,11 @@ class Endpoint {
 
   // Begins a new life, to which no earlier frame is addressed.
   void reincarnate(Incarnation incarnation) { incarnation_ = incarnation; }
+
+  void add_regions(Regions& regions) {
+    add_region(regions, self_, schedule_);
+    add_region(regions, links_.front(), links_.back());
+  }
 
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }

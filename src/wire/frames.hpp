@@ -46,7 +46,7 @@ struct Echo {
   std::uint8_t empty_cycles = 0;  // in a row, just now; zero if latched or never yet commanded
   bool used_reserve = false;      // the last accepted command did not come from the leader itself
   Latch latch;
-  Revision secured;                             // from the last accepted command
+  Version secured;                              // the newest that any command has named
   std::array<bool, replicas_per_unit> hears{};  // whose frames arrived in the last two cycles
   bool losing_records = false;                  // its log of commands has a recent hole
   std::uint32_t missed_cycles = 0;  // ever since the turbine started, those it slept through too
@@ -80,7 +80,7 @@ struct Command {
   Epoch epoch;
   Actuation actuation;
   Revision revision;    // of the setpoints in force
-  Revision secured;     // the newest known to be on two disks: evidence, should disks be lost
+  Version secured;      // the newest known to be on two disks: evidence, should disks be lost
   Cycle released_stop;  // a latched actuator takes the command only if this names its stop
 };
 
@@ -107,7 +107,7 @@ struct Proposal {
   std::optional<Inputs> inputs;  // none if `base` is this cycle's value, proposed again
   Hash hash{};                   // of the state that results
   // What a follower needs besides that state to make a Reserve.
-  Revision secured;
+  Version secured;
   Tag signature{};
 };
 

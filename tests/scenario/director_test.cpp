@@ -54,7 +54,9 @@ class Play : Executor {
   void pause(const Nodes& nodes) override { hit("pause", nodes); }
   void pause_before_send(const Nodes& nodes) override { hit("arm", nodes); }
   void resume(const Nodes& nodes) override { hit("resume", nodes); }
-  void flip_state_bit(NodeId node, std::size_t /*bit*/) override { hit("flip", {node}); }
+  void flip_state_bit(NodeId node, std::size_t /*bit*/, bool /*anywhere*/) override {
+    hit("flip", {node});
+  }
   void set_links(const LinkTable& table) override { links = table; }
   void step_clock(NodeId /*node*/, Duration step) override { note("step", in_us(step)); }
   void set_drift(NodeId /*node*/, double ppm) override { note("drift", ppm); }

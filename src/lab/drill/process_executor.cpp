@@ -82,9 +82,10 @@ void ProcessExecutor::disarm(NodeId replica) {
   if (const auto process = rig_.supervisor.pid_of(replica)) await_stop(*process);
 }
 
-void ProcessExecutor::flip_state_bit(NodeId replica, std::size_t bit) {
+void ProcessExecutor::flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) {
   os::LabPanel& panel = rig_.lab.panel(replica);
   panel.flipped_bit = static_cast<std::uint32_t>(bit);
+  panel.flips_anywhere = anywhere;
   ++panel.flips;
   ++panel.changes;
 }

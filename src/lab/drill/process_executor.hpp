@@ -39,7 +39,7 @@ class ProcessExecutor final : public Executor {
   void pause(const Nodes& nodes) override;
   void pause_before_send(const Nodes& replicas) override;
   void resume(const Nodes& nodes) override;
-  void flip_state_bit(NodeId replica, std::size_t bit) override;
+  void flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) override;
 
   void set_links(const LinkTable& links) override { rig_.switchboard.set_links(links, crew_); }
   void step_clock(NodeId node, Duration step) override;

@@ -153,9 +153,10 @@ void Director::apply(FiringId id, const Firing& firing) {
         if (clock.step == 0ns) return;
         for (const NodeId node : target) executor_.step_clock(node, clock.step);
       },
-      [&](const verb::CorruptState&) {
+      [&](const verb::CorruptState& corrupt) {
         for (const NodeId node : target) {
-          if (!conditions_.is_dead(node)) executor_.flip_state_bit(node, random_.next());
+          if (conditions_.is_dead(node)) continue;
+          executor_.flip_state_bit(node, random_.next(), corrupt.anywhere);
         }
       },
       [&](const verb::Curtail& curtail) {

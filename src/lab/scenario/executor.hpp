@@ -39,7 +39,7 @@ class Executor {
   // Each runs on until it is about to send a command. `pause` and `resume` may come before that.
   virtual void pause_before_send(const Nodes& replicas) = 0;
   virtual void resume(const Nodes& nodes) = 0;
-  virtual void flip_state_bit(NodeId replica, std::size_t bit) = 0;
+  virtual void flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) = 0;
 
   virtual void set_links(const LinkTable& links) = 0;
   virtual void step_clock(NodeId node, Duration step) = 0;    // never of a gateway

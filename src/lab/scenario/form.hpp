@@ -98,6 +98,7 @@ void describe(Form& form, Verb& any_verb) {
           form.number("drift_ppm", *clock.drift_ppm, -most_drift_ppm, most_drift_ppm);
         }
       },
+      [&](verb::CorruptState& corrupt) { form.flag("anywhere", corrupt.anywhere); },
       [&](verb::Garbage& garbage) { form.number("per_s", garbage.per_s, 0, 1'000'000); },
       [&](verb::SlowDisk& slow) { form.span("delay_ms", slow.delay, 1ms, 0s, 1h); },
       [&](verb::Sensor& sensor) {

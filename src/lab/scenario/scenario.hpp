@@ -63,7 +63,9 @@ struct Clock {
   Duration step{};  // once, and never undone
   std::optional<double> drift_ppm;
 };
-struct CorruptState {};
+struct CorruptState {
+  bool anywhere = false;  // in the protocol's state, and not only in the law's memory
+};
 struct Garbage {
   double per_s = 1000;  // shared by the target's nodes
 };

@@ -122,7 +122,7 @@ Verb FaultMix::draw_verb(Dice& dice) const {
     case FaultKind::degrade:
       return verb::Degrade{draw_far_side(dice), dice.chance(0.3), draw_impairment(dice)};
     case FaultKind::clock: return draw_clock_fault(dice);
-    case FaultKind::corrupt_state: return verb::CorruptState{};
+    case FaultKind::corrupt_state: return verb::CorruptState{dice.chance(0.8)};
     case FaultKind::garbage: return verb::Garbage{dice.one_of({1'000.0, 10'000.0})};
     case FaultKind::slow_disk: return verb::SlowDisk{dice.spread(10ms, 1s)};
     case FaultKind::full_disk: return verb::FullDisk{};

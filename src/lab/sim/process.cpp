@@ -111,6 +111,10 @@ void Process::take_step() {
 }
 
 void Process::drain_socket() {
+  if (finds_memory_corrupt()) {
+    kill();
+    return start(DiskFate::keep);
+  }
   if (!socket_.empty()) idle_turns_ = 0;
   for (const Queued& queued : socket_) receive(queued.payload, oscillator_.read(queued.arrived));
   const Duration work = 2us * static_cast<int>(1 + socket_.size());

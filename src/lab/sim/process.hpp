@@ -48,6 +48,7 @@ class Process {
   // The node inside.
   virtual void boot(DiskFate disk) = 0;
   virtual void halt() = 0;
+  virtual bool finds_memory_corrupt() { return false; }  // as it wakes; if so, it starts again
   virtual void receive(Bytes bytes, LocalTime arrived) = 0;
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;

@@ -15,9 +15,23 @@ ReplicaProcess::ReplicaProcess(Stage& stage, NodeId id)
       charter_(charter_of(id, stage.schedule, site_key)),
       disk_(stage, Store::file_bytes()) {}
 
-void ReplicaProcess::flip_state_bit(std::size_t bit) {
+void ReplicaProcess::flip_state_bit(std::size_t bit, bool anywhere) {
   stage().trace.fault(stage().now(), id(), "has a bit flipped");
-  if (replica_) replica_->flip_state_bit(bit);
+  if (replica_) flips_.emplace_back(bit, anywhere);
+}
+
+// Bits flip just before a wake, so that the simulator's own probes never read a spoilt replica. And
+// nothing else changes a sleeping one, so only then is the checksum worth its time.
+bool ReplicaProcess::finds_memory_corrupt() {
+  if (flips_.empty()) return false;
+  const Hash at_sleep = replica_->checksum();
+  for (const auto& [bit, anywhere] : std::exchange(flips_, {})) {
+    replica_->flip_state_bit(bit, anywhere);
+    if (replica_->checksum() == at_sleep) continue;
+    stage().record({stage().now(), id(), Event{{}, EventKind::corrupt, id().seat}});
+    return true;
+  }
+  return false;
 }
 
 std::optional<Epoch> ReplicaProcess::reign() const {
@@ -41,6 +55,7 @@ void ReplicaProcess::halt() {
                  std::plus{});
   replica_.reset();
   synced_.reset();
+  flips_.clear();
   disk_.close();
 }
 

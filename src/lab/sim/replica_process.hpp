@@ -12,7 +12,7 @@ class ReplicaProcess final : public Process {
   ReplicaProcess(Stage& stage, NodeId id);
 
   void set_disk(const DiskTrouble& trouble) { disk_.set_trouble(trouble); }
-  void flip_state_bit(std::size_t bit);
+  void flip_state_bit(std::size_t bit, bool anywhere);
 
   // If it takes itself for the leader, the last epoch in which it knows of a decision.
   [[nodiscard]] std::optional<Epoch> reign() const;
@@ -22,6 +22,7 @@ class ReplicaProcess final : public Process {
 
   void boot(DiskFate disk) override;
   void halt() override;
+  bool finds_memory_corrupt() override;
   void receive(Bytes bytes, LocalTime arrived) override { replica_->receive(bytes, arrived); }
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return replica_->transmit(now); }
@@ -37,6 +38,7 @@ class ReplicaProcess final : public Process {
   std::optional<Replica> replica_;
   std::optional<bool> synced_;  // how the last save ended, until the replica has been told
   Epoch decided_epoch_;
+  std::vector<std::pair<std::size_t, bool>> flips_;  // since the last wake
 };
 
 }  // namespace tidal::lab::sim

@@ -27,7 +27,9 @@ class World final : public Executor {
   void pause(const Nodes& nodes) override { each(nodes, &Process::pause); }
   void pause_before_send(const Nodes& nodes) override { each(nodes, &Process::pause_before_send); }
   void resume(const Nodes& nodes) override { each(nodes, &Process::resume); }
-  void flip_state_bit(NodeId node, std::size_t bit) override { replica(node).flip_state_bit(bit); }
+  void flip_state_bit(NodeId node, std::size_t bit, bool anywhere) override {
+    replica(node).flip_state_bit(bit, anywhere);
+  }
 
   void set_links(const LinkTable& links) override { stage_.network.set_links(links); }
   void step_clock(NodeId node, Duration step) override { process(node).step_clock(step); }

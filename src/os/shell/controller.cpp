@@ -16,7 +16,8 @@ namespace {
 class Controller {
  public:
   Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance)
-      : tick_(brief.node.charter.timetable.timing.tick()),
+      : seat_(brief.node.charter.self.seat),
+        tick_(brief.node.charter.timetable.timing.tick()),
         appointment_(records.appointment()),
         lock_(lock_folder_if_there(brief.data_folder)),
         shell_(brief.node, records, inheritance),
@@ -33,16 +34,24 @@ class Controller {
   }
 
   // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
+  // It returns when told to end, or when the replica's memory has changed while it slept.
   void run(Core core) {
     become_cycle_thread(core, newcomer_priority);
     (void)std::signal(rousing_signal, [](int) {});
     appointment_.thread = ::gettid();
+    Hash at_sleep = replica_.checksum();
     for (bool is_new = true; !termination_requested();) {
+      if (replica_.checksum() != at_sleep) {
+        shell_.record(true_now(), Event{{}, EventKind::corrupt, seat_});
+        break;
+      }
       const Alarm alarm = wake();
+      at_sleep = replica_.checksum();
       if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
         raise_to_real_time(controller_priority);
         is_new = false;
       }
+      if (LabPanel* panel = shell_.panel()) attend(*panel);
       if (const Core here = ::sched_getcpu(); std::exchange(core, here) != here) {
         appointment_.arrived = true_now();
       }
@@ -65,16 +74,17 @@ class Controller {
     const Alarm alarm = shell_.advance(replica_);
     shell_.transmit(replica_);
     if (const OrderBook* book = replica_.next_save()) saver_.save(*book);
-    if (LabPanel* panel = shell_.panel()) attend(*panel);
     return alarm;
   }
 
   void attend(LabPanel& panel) {
     panel.leading = replica_.is_leading();
     const std::uint32_t flips = panel.flips;
-    if (std::exchange(flips_seen_, flips) != flips) replica_.flip_state_bit(panel.flipped_bit);
+    if (std::exchange(flips_seen_, flips) == flips) return;
+    replica_.flip_state_bit(panel.flipped_bit, panel.flips_anywhere);
   }
 
+  Seat seat_;
   Duration tick_;
   Appointment& appointment_;
   Descriptor lock_;
@@ -94,8 +104,13 @@ void run_controller(const Inheritance& inheritance) {
   const auto brief = inheritance.brief<ControllerBrief>();
   const SharedMemory records{Descriptor{inherited::records}, brief.records};
   records.populate();
-  Controller controller{brief, RecordRing::all_in(records.bytes()).front(), inheritance};
-  controller.run(brief.node.core);
+  RecordRing& ring = RecordRing::all_in(records.bytes()).front();
+  cpu_set_t cores;
+  ::sched_getaffinity(0, sizeof cores, &cores);
+  while (!termination_requested()) {
+    Controller{brief, ring, inheritance}.run(brief.node.core);
+    ::sched_setaffinity(0, sizeof cores, &cores);  // for the saving thread of the next
+  }
 }
 
 }  // namespace tidal::os

@@ -60,6 +60,7 @@ class Shell {
     record_notes(node);
   }
 
+  void record(TrueTime at, const Record& record);
   void record_totals(const Traffic& traffic, TrueTime at);
 
  private:
@@ -73,7 +74,6 @@ class Shell {
     node.clear_notes();
   }
 
-  void record(TrueTime at, const Record& record);
   void record_measurements(const ArrayClock& clock, const Traffic& traffic, TrueTime woke);
   void follow_lab_clock();
   void stop_if_command(const Datagram& datagram);
