@@ -1,6 +1,7 @@
 // Every fixed size and count of the protocol. wire/endpoint.cpp asserts that they fit a datagram.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,8 +14,8 @@ inline constexpr std::size_t gateways = 4;
 inline constexpr std::size_t distant_peers = 4;  // replicas of other units whose clocks one reads
 inline constexpr std::size_t links = 3 + distant_peers + gateways;  // a replica's; 3 in its unit
 
-// Stops. P4 allows two empty cycles; a lone replica asks for the stop in the third, and with
-// nobody left the actuator stops by itself at the end of the fourth.
+// Stops. P4 allows two empty cycles, and a lone replica asks for the stop in the third. The
+// actuator stops by itself at the end of the fourth cycle without a majority.
 inline constexpr std::uint8_t tolerated_empty_cycles = 2;
 inline constexpr std::uint8_t watchdog_cycles = 4;
 static_assert(watchdog_cycles > tolerated_empty_cycles + 1);
@@ -23,9 +24,16 @@ static_assert(watchdog_cycles > tolerated_empty_cycles + 1);
 inline constexpr std::uint8_t late_watchdog_cycles = 16;
 inline constexpr std::int64_t recorded_cycles = 100;  // kept on each side of a stop
 
+// Ride-through. The stop is released by the last of this many cycles in a row with a majority.
+inline constexpr int cycles_to_release = 3;
+inline constexpr std::chrono::milliseconds longest_ride_through{1'000};
+
 // Setpoints. A unit keeps a receipt for each request that it takes, so that it knows a repeat.
 inline constexpr std::size_t requests_per_cycle = 2;
 inline constexpr std::int64_t start_lead_cycles = 3;  // from a request's decision to its effect
+// So no deputy's horizon is longer, and each sample repeats those that a deputy may have missed.
+inline constexpr std::size_t repeated_samples = start_lead_cycles - 1;
+static_assert(start_lead_cycles < watchdog_cycles);
 inline constexpr std::size_t pending_revisions = requests_per_cycle * start_lead_cycles;
 inline constexpr std::int64_t request_lifetime_cycles = 50;  // the furthest expiry that is taken
 inline constexpr std::int64_t receipt_grace_cycles = 30;     // answerable this long past expiry

@@ -28,6 +28,8 @@ inline constexpr double gearbox_efficiency = 0.92;
 inline constexpr double generator_efficiency = 0.944;
 
 // Not on the data sheet, but chosen here.
+// The turbine's own overspeed switch. It lies above the law's limit, so a working law trips first.
+inline constexpr double trip_speed_rad_s = 1.25 * speed_rad_s;
 inline constexpr double peak_torque_nm = 1.3 * torque_nm;  // for the seconds that pitch needs
 inline constexpr double braking_speed_rad_s = 0.1;         // the brake is not for a faster rotor
 

@@ -45,7 +45,7 @@ constexpr std::string_view name_of(CommandKind kind) {
 
 constexpr std::string_view name_of(Verdict verdict) {
   return name_among(verdict, "accepted", "wrong_cycle", "deposed", "wrong_owner", "duplicate",
-                    "latched", "impossible");
+                    "latched", "impossible", "no_majority", "contradicted");
 }
 
 constexpr std::string_view name_of(RequestOutcome outcome) {

@@ -44,7 +44,8 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunKind, {{RunKind::simulation, "simulation"},
                                        {RunKind::drill, "drill"},
                                        {RunKind::service, "service"},
                                        {RunKind::site, "site"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_delay, drift_ppm)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_delay, drift_ppm,
+                                   horizon_cycles, ride_through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUse, controller_cores, plant_cores, gateway_cores,
                                    controller_pss_kib)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, seed, kind, hosts, timing, phases, sync_off, law,

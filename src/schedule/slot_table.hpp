@@ -19,21 +19,23 @@ struct Activity {
   int trips = 1;  // messages that follow one another within the window
 };
 
-// A takeover is five trips: claim, promise, proposal, vote, command.
+// A takeover is four trips: claim, promise, proposal, command.
 constexpr Activity takeover(std::string_view name, std::string_view claimant, Slot turn) {
-  return {name, claimant, "if undecided, claims the lead", "unit", turn, Slot::close, 5};
+  return {name, claimant, "if undecided, claims the lead", "unit", turn, Slot::close, 4};
 }
 
 inline constexpr auto slot_table = std::to_array({
     Activity{"sample", "turbine", "reads its sensors", "replicas", Slot::sample},
-    Activity{"proposal", "leader", "fixes the inputs, runs the law", "followers", Slot::proposal},
+    Activity{"proposal", "leader", "fixes the inputs, runs the law, signs the command",
+             "followers, turbine", Slot::proposal},
+    Activity{"leader report", "leader", "reports, tells the time", "gateways, distant peers",
+             Slot::proposal},
     Activity{"vote", "followers", "run the law, compare hashes", "unit", Slot::vote},
-    Activity{"reserve", "followers", "copy the leader's signed command", "turbine", Slot::vote},
+    Activity{"command", "followers", "second the leader's command", "turbine", Slot::vote},
     Activity{"follower report", "followers", "answer, report, tell the time",
              "gateways, distant peers", Slot::vote},
-    Activity{"command", "leader", "awaits one matching vote", "turbine", Slot::command},
-    Activity{"leader report", "leader", "answers, reports, tells the time",
-             "gateways, distant peers", Slot::command},
+    Activity{"repeated command", "leader", "after recent trouble, awaits one matching vote",
+             "turbine", Slot::repeat},
     takeover("first takeover", "first in turn", Slot::first_claim),
     takeover("second takeover", "second in turn", Slot::second_claim),
     takeover("third takeover", "third in turn", Slot::third_claim),

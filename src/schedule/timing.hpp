@@ -15,6 +15,11 @@ struct Timing {
   Duration network_delay = 150us;  // the longest one-way trip between healthy nodes
   double drift_ppm = 200;          // the most that a healthy oscillator is off
 
+  // For how many cycles after the last decision one replica may command alone, as a deputy.
+  int horizon_cycles = 0;
+  // A stop for lack of a majority is released if the majority is back this soon after it began.
+  Duration ride_through = 500ms;
+
   // Replicas on one machine round their sleeps up to a common tick, and so share timer interrupts.
   // A task may therefore begin up to a tick into its slot. Takeovers have no time to spare, and are
   // not rounded. See journal/shared-ticks.md.
@@ -26,12 +31,12 @@ struct Timing {
 // A slot is a window: its task starts on time, and waits if its input is late.
 enum class Slot : std::uint8_t {
   sample = 0,    // turbine to replicas
-  proposal = 1,  // leader to followers
-  vote = 2,      // followers' votes and reserves; then their reports and time frames
-  command = 3,   // leader to turbine; then its reports and time frames
+  proposal = 1,  // leader to followers and turbine; then its reports and time frames
+  vote = 2,      // followers to leader and turbine; then their reports and time frames
+  repeat = 3,    // only after recent trouble: the leader sends the seconded command once more
 
   // Used only while the cycle is undecided. Each replica has one turn to claim the lead. Promise,
-  // proposal, vote and command then follow as fast as they can, each within a slot of the last.
+  // proposal and command then follow as fast as they can, each within a slot of the last.
   first_claim = 3,
   second_claim = 5,
   third_claim = 7,

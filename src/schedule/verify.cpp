@@ -44,6 +44,17 @@ void verify_slots(const Timing& timing) {
   }
 }
 
+void verify_fault_handling(const Timing& timing) {
+  require(0 <= timing.horizon_cycles && timing.horizon_cycles <= limits::start_lead_cycles,
+          "horizon_cycles is {}, but setpoints are known only {} cycles ahead: choose 0 to {}",
+          timing.horizon_cycles, limits::start_lead_cycles, limits::start_lead_cycles);
+  const Duration shortest = timing.cycle * limits::cycles_to_release;
+  require(timing.ride_through == 0ns || (shortest <= timing.ride_through &&
+                                         timing.ride_through <= limits::longest_ride_through),
+          "ride_through_ms is {}: choose 0, which latches every stop, or {} to {}",
+          in_ms(timing.ride_through), in_ms(shortest), in_ms(limits::longest_ride_through));
+}
+
 void verify_unit(const ArrayConfig& config, const UnitPlan& unit, std::size_t turbine) {
   require(unit.plant < config.plants.size(), "turbine {} is in no plant", turbine);
   require(unit.phase >= 0ns && unit.phase < config.timing.cycle,
@@ -155,6 +166,7 @@ Duration least_clock_bound(const Timing& timing) {
 void verify(const Timing& timing) {
   verify_clock_bound(timing);
   verify_slots(timing);
+  verify_fault_handling(timing);
 }
 
 void verify(const Schedule& schedule) {

@@ -9,68 +9,81 @@ namespace {
 constexpr Actuation stop_actuation{
     .pitch_mdeg = rounded(ratings::feathered_deg * 1e3), .brake = true, .mode = Mode::stopping};
 
-StopCause cause_of(Trip trip) {
-  return trip == Trip::overspeed ? StopCause::overspeed : StopCause::bad_sensor;
-}
-
 Judged command_row(const Command& command, const Arrival& arrival, Verdict verdict) {
   return {command.cycle,        arrival.cycle, arrival.into_cycle, command.epoch,   arrival.from,
           CommandKind::control, verdict,       command.actuation,  command.revision};
 }
 
+bool agree(const Judged& one, const Judged& other) {
+  return one.actuation == other.actuation && one.revision == other.revision;
+}
+
 }  // namespace
 
-Actuator::Actuator(Duration cycle_length, Latch latch, Version secured)
-    : cycle_length_(cycle_length), echo_{.latch = latch, .secured = secured} {}
+Actuator::Actuator(const Timing& timing, Latch latch, Version secured)
+    : timing_(timing), echo_{.secured = secured}, stop_(timing, latch) {}
 
 void Actuator::raise_fence(Epoch epoch) { echo_.fence = std::max(echo_.fence, epoch); }
 
-void Actuator::open(Cycle cycle, bool on_time) {
+void Actuator::open(Cycle cycle, bool on_time, TurbineNotes& notes) {
   count_missed_through(cycle - 1);
+  stop_.turn_to(cycle, notes);
   open_ = OpenCycle{cycle, on_time};
 }
 
 void Actuator::close(TurbineNotes& notes) {
   if (!open_) return;
-  use_reserve(notes);
+  without_majority_.extend(open_->on_time);
+  without_majority_.cut_to(open_->cycle - majority_cycle_);
+  if (!open_->majority) {
+    stop_.miss_majority();
+    choose_deputy(notes);
+  }
+
   const bool commanded = echo_.accepted_cycle == open_->cycle;
   count_missed_through(open_->cycle);
-  if (open_->held_stop) {
-    open_->held_stop->verdict = commanded ? Verdict::duplicate : Verdict::accepted;
-    notes.emplace_back(*open_->held_stop);
-    if (!commanded) set_latch({open_->cycle, StopCause::no_majority}, notes);
+  if (std::optional<Judged>& asked = open_->held_stop) {
+    asked->verdict = commanded ? Verdict::duplicate : Verdict::accepted;
+    notes.emplace_back(*asked);
+    if (!commanded) stop_.begin(open_->cycle, StopCause::no_majority, notes);
   }
   if (is_armed() && !commanded) count_empty_cycle(notes);
   open_.reset();
 }
 
-void Actuator::judge(const Command& command, const Arrival& arrival, TurbineNotes& notes) {
-  const Verdict verdict = verdict_on(command, arrival);
-  notes.emplace_back(command_row(command, arrival, verdict));
-  note_secured(command, verdict);
-  if (verdict == Verdict::accepted) accept(command, notes);
-}
+void Actuator::judge(const MajorityCommand& frame, const Arrival& arrival, TurbineNotes& notes) {
+  const Command& command = frame.command;
+  Judged row = command_row(command, arrival, fence_verdict(command, arrival));
+  row.replica = owner_of(command.epoch);
+  row.seconder = arrival.from == row.replica ? frame.cosigner : arrival.from;
+  if ((arrival.from == row.replica) == (frame.cosigner == row.replica)) {
+    row.verdict = Verdict::wrong_owner;
+  } else if (open_ && command.cycle <= open_->cycle) {
+    majority_cycle_ = std::max(majority_cycle_, command.cycle);
+  }
 
-void Actuator::hold_in_reserve(const Command& command, const Arrival& arrival) {
-  const Verdict verdict = verdict_on(command, arrival);
-  note_secured(command, verdict);
-  if (verdict == Verdict::accepted) open_->reserve = Held{command, arrival};
-}
-
-// Operators go on changing setpoints while the turbine is stopped, and those need guarding too.
-void Actuator::note_secured(const Command& command, Verdict verdict) {
-  if (verdict != Verdict::accepted && verdict != Verdict::latched) return;
-  echo_.secured = std::max(echo_.secured, command.secured);
-}
-
-void Actuator::use_reserve(TurbineNotes& notes) {
-  if (!open_->reserve || echo_.accepted_cycle == open_->cycle) return;
-  const auto& [command, arrival] = *open_->reserve;
-  Judged row = command_row(command, arrival, Verdict::accepted);
-  row.from_reserve = true;
+  if (row.verdict == Verdict::accepted && open_->majority) {
+    if (command.epoch == open_->majority) return;
+    row.verdict = Verdict::duplicate;
+  }
+  if (row.verdict == Verdict::accepted) {
+    open_->majority = command.epoch;
+    // Operators go on changing setpoints while the turbine is stopped, and those need guarding too.
+    echo_.secured = std::max(echo_.secured, command.secured);
+    if (!stop_.lets_pass(command, notes)) row.verdict = Verdict::latched;
+  }
   notes.emplace_back(row);
-  accept(command, notes);
-  echo_.used_reserve = true;
+  if (row.verdict == Verdict::accepted) accept(row, notes);
+}
+
+void Actuator::judge(const SoloCommand& frame, const Arrival& arrival, TurbineNotes& notes) {
+  Judged row = command_row(frame.command, arrival, fence_verdict(frame.command, arrival));
+  row.decided = frame.decided;
+  if (row.verdict == Verdict::accepted) {
+    open_->solos[arrival.from] = row;
+  } else {
+    notes.emplace_back(row);
+  }
 }
 
 // A lone replica cannot tell a partition from two deaths, so its request yields to any command.
@@ -78,7 +91,7 @@ void Actuator::judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes&
   Judged row = stop_row(CommandKind::safe_stop, stop.cycle, stop.epoch, arrival);
   if (!is_timely(stop.cycle, arrival)) {
     row.verdict = Verdict::wrong_cycle;
-  } else if (echo_.latch.is_set()) {
+  } else if (stop_.latch().is_set()) {
     row.verdict = Verdict::latched;
   } else if (open_->held_stop) {
     row.verdict = Verdict::duplicate;
@@ -89,78 +102,121 @@ void Actuator::judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes&
   notes.emplace_back(row);
 }
 
+void Actuator::watch_speed(double speed_rad_s, Cycle next, TurbineNotes& notes) {
+  if (speed_rad_s > ratings::trip_speed_rad_s) stop_.trip(next, Trip::overspeed, notes);
+}
+
 // Feathering takes nine seconds, and without its load the rotor would overspeed long before.
 Demand Actuator::demand(double speed_rad_s) const {
-  if (!echo_.latch.is_set()) return commanded_;
+  const Actuation& last = obeyed_.actuation;
+  const auto torque_nm = static_cast<double>(last.torque_nm);
+  if (is_armed()) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
   if (speed_rad_s < ratings::braking_speed_rad_s) return Demand{};
-  return {ratings::feathered_deg, commanded_.torque_nm, false};
+  return {ratings::feathered_deg, torque_nm, false};
 }
 
 std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {
   if (cycle != echo_.accepted_cycle) return std::nullopt;
-  return Obeyed{echo_.fence, actuation_, echo_.used_reserve};
+  return Obeyed{obeyed_.epoch, obeyed_.actuation, obeyed_.is_solo()};
+}
+
+Echo Actuator::echo() const {
+  Echo echo = echo_;
+  echo.latch = stop_.latch();
+  echo.released_stops = stop_.ride_throughs();
+  if (is_armed()) {
+    echo.empty_cycles = without_command_.on_time;
+    echo.cycles_without_majority = without_majority_.on_time;
+  }
+  return echo;
 }
 
 bool Actuator::is_timely(Cycle cycle, const Arrival& arrival) const {
   return open_ && cycle == open_->cycle && cycle == arrival.cycle;
 }
 
-Verdict Actuator::verdict_on(const Command& command, const Arrival& arrival) const {
+Verdict Actuator::fence_verdict(const Command& command, const Arrival& arrival) const {
   if (!is_timely(command.cycle, arrival)) return Verdict::wrong_cycle;
-  if (owner_of(command.epoch) != arrival.from) return Verdict::wrong_owner;
   if (command.epoch >= epoch_ceiling(open_->cycle)) return Verdict::impossible;
-  if (command.epoch < echo_.fence) return Verdict::deposed;
-  if (command.cycle == echo_.accepted_cycle) return Verdict::duplicate;
-  if (echo_.latch.is_set() && command.released_stop != echo_.latch.since) return Verdict::latched;
-  return Verdict::accepted;
+  return command.epoch < echo_.fence ? Verdict::deposed : Verdict::accepted;
+}
+
+Verdict Actuator::deputy_verdict(const Judged& solo) const {
+  if (stop_.latch().is_set()) return Verdict::latched;
+  const bool in_horizon =
+      solo.decided < solo.cycle && solo.cycle - solo.decided <= timing_.horizon_cycles;
+  return in_horizon && !without_majority_.is_too_long() ? Verdict::accepted : Verdict::no_majority;
+}
+
+// The deputy that knows of the newest decision is obeyed, unless another contradicts it.
+void Actuator::choose_deputy(TurbineNotes& notes) {
+  const Judged* chosen = nullptr;
+  bool unanimous = true;
+  for (const std::optional<Judged>& solo : open_->solos) {
+    if (!solo || deputy_verdict(*solo) != Verdict::accepted) continue;
+    unanimous = unanimous && (chosen == nullptr || agree(*chosen, *solo));
+    if (chosen == nullptr || solo->decided > chosen->decided) chosen = &*solo;
+  }
+  for (std::optional<Judged>& solo : open_->solos) {
+    if (!solo) continue;
+    solo->verdict = deputy_verdict(*solo);
+    if (solo->verdict == Verdict::accepted && !unanimous) solo->verdict = Verdict::contradicted;
+    if (solo->verdict == Verdict::accepted && &*solo != chosen) solo->verdict = Verdict::duplicate;
+    notes.emplace_back(*solo);
+  }
+  if (chosen == nullptr || !unanimous) return;
+  ++echo_.deputy_commands;
+  accept(*chosen, notes);
 }
 
 Judged Actuator::stop_row(CommandKind kind, Cycle cycle, Epoch epoch,
                           const Arrival& arrival) const {
-  return {cycle, arrival.cycle,     arrival.into_cycle, epoch,    arrival.from,
-          kind,  Verdict::accepted, stop_actuation,     revision_};
+  return {cycle, arrival.cycle,     arrival.into_cycle, epoch,           arrival.from,
+          kind,  Verdict::accepted, stop_actuation,     obeyed_.revision};
 }
 
-void Actuator::accept(const Command& command, TurbineNotes& notes) {
-  const Actuation& actuation = command.actuation;
-  commanded_ = {actuation.pitch_mdeg / 1e3, static_cast<double>(actuation.torque_nm),
-                actuation.brake};
-  revision_ = command.revision;
-  actuation_ = actuation;
-  echo_.accepted_cycle = command.cycle;
-  echo_.fence = command.epoch;
-  echo_.empty_cycles = 0;
-  uncommanded_cycles_ = 0;
-  echo_.used_reserve = false;
-  if (echo_.latch.is_set()) set_latch({}, notes);
-  if (actuation.trip != Trip::none) set_latch({command.cycle, cause_of(actuation.trip)}, notes);
+void Actuator::accept(const Judged& row, TurbineNotes& notes) {
+  obeyed_ = row;
+  echo_.accepted_cycle = row.cycle;
+  echo_.fence = row.epoch;
+  without_command_ = {};
+  stop_.trip(row.cycle, row.actuation.trip, notes);
 }
 
-// A turbine that is stopped, or has yet to be commanded, misses nothing.
-bool Actuator::is_armed() const { return echo_.accepted_cycle != Cycle{} && !echo_.latch.is_set(); }
+// A turbine that is stopped, or has yet to be commanded, needs no watchdog.
+bool Actuator::is_armed() const {
+  return echo_.accepted_cycle != Cycle{} && !stop_.latch().is_set();
+}
 
+// A stop that the unit may yet release is no reason to be stopped, so its cycles are missed too.
 void Actuator::count_missed_through(Cycle cycle) {
   const std::int64_t missed = cycle - std::max(echo_.accepted_cycle, echo_.last_missed);
-  if (!is_armed() || missed <= 0) return;
+  if (echo_.accepted_cycle == Cycle{} || stop_.latch().needs_restart() || missed <= 0) return;
   echo_.missed_cycles += static_cast<std::uint32_t>(missed);
   echo_.last_missed = cycle;
 }
 
 void Actuator::count_empty_cycle(TurbineNotes& notes) {
-  if (open_->on_time) ++echo_.empty_cycles;
-  ++uncommanded_cycles_;
-  const bool expired = echo_.empty_cycles >= limits::watchdog_cycles ||
-                       uncommanded_cycles_ >= limits::late_watchdog_cycles;
-  if (!expired) return;
-  const Arrival at_the_end{turbine_seat, open_->cycle, cycle_length_ - 1ns};
+  without_command_.extend(open_->on_time);
+  if (!without_command_.is_too_long() && !without_majority_.is_too_long()) return;
+  const Arrival at_the_end{turbine_seat, open_->cycle, timing_.cycle - 1ns};
   notes.emplace_back(stop_row(CommandKind::watchdog, open_->cycle, echo_.fence, at_the_end));
-  set_latch({open_->cycle, StopCause::watchdog}, notes);
+  stop_.begin(open_->cycle, StopCause::watchdog, notes);
 }
 
-void Actuator::set_latch(Latch latch, TurbineNotes& notes) {
-  echo_.latch = latch;
-  echo_.empty_cycles = 0;
-  notes.emplace_back(LatchChanged{open_->cycle, latch});
+void Actuator::Streak::extend(bool was_on_time) {
+  if (is_too_long()) return;
+  ++all;
+  if (was_on_time) ++on_time;
+}
+
+void Actuator::Streak::cut_to(std::int64_t cycles) {
+  on_time = static_cast<std::uint8_t>(std::min<std::int64_t>(on_time, cycles));
+  all = static_cast<std::uint8_t>(std::min<std::int64_t>(all, cycles));
+}
+
+bool Actuator::Streak::is_too_long() const {
+  return on_time >= limits::watchdog_cycles || all >= limits::late_watchdog_cycles;
 }
 
 }  // namespace tidal

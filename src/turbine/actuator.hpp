@@ -2,16 +2,22 @@
 // replica can police itself, and when all three are gone nobody is left to ask for a stop. Hence:
 //
 //   the fence     takes one command, for the open cycle, from an epoch that has not been deposed
-//   the latch     holds a safe stop until a command names it
-//   the watchdog  latches a stop when commands have ceased
+//   the watchdog  stops the turbine when commands cease, or have no majority behind them
+//   the latch     holds a safe stop until it is released (turbine/safe_stop.hpp)
+//
+// The first command with two replicas behind it is obeyed at once. One with a single replica behind
+// it waits for the end of the cycle, and is obeyed only within the horizon, and if no other came.
+// All deputies must compute the same, so the actuator chooses between senders but never commands.
 //
 // It knows no clock: it is told when cycles open and close, and in which one each frame arrived.
 #pragma once
 
 #include <optional>
 
+#include "schedule/timing.hpp"
 #include "turbine/notes.hpp"
 #include "turbine/rotor.hpp"
+#include "turbine/safe_stop.hpp"
 
 namespace tidal {
 
@@ -24,65 +30,72 @@ struct Arrival {
 class Actuator {
  public:
   // Comes up parked, with whatever was saved before a restart.
-  Actuator(Duration cycle_length, Latch latch, Version secured);
+  Actuator(const Timing& timing, Latch latch, Version secured);
 
   // Rejects every epoch below this one from now on.
   void raise_fence(Epoch epoch);
 
-  // Cycles must rise, and each must be closed before the next is opened. The replicas are not
-  // to blame for a stalled plant, so the watchdog waits longer if samples do not leave `on_time`.
-  void open(Cycle cycle, bool on_time);
+  // Cycles must rise, and each must be closed before the next is opened. The replicas are not to
+  // blame for a stalled plant, so the watchdog waits longer if samples do not leave `on_time`.
+  void open(Cycle cycle, bool on_time, TurbineNotes& notes);
   void close(TurbineNotes& notes);
 
-  // Each call leads to exactly one Judged note. That of a safe stop may wait for `close`.
-  void judge(const Command& command, const Arrival& arrival, TurbineNotes& notes);
+  // The caller has checked the cosigner's signature. Each call leads to one Judged note, perhaps
+  // only at the close, except for a copy of a command that the cycle already has.
+  void judge(const MajorityCommand& frame, const Arrival& arrival, TurbineNotes& notes);
+  void judge(const SoloCommand& frame, const Arrival& arrival, TurbineNotes& notes);
   void judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes& notes);
 
-  // Keeps a copy of a leader's command until the cycle closes, in case the original never comes.
-  // `arrival.from` is that leader. Only a copy that is put to use is noted.
-  void hold_in_reserve(const Command& command, const Arrival& arrival);
+  // The turbine's own overspeed switch, which needs no controller. Call it between cycles.
+  void watch_speed(double speed_rad_s, Cycle next, TurbineNotes& notes);
 
-  // The last accepted command, or while a stop is latched, the stopping sequence.
+  // The last accepted command, or during a safe stop, the stopping sequence.
   [[nodiscard]] Demand demand(double speed_rad_s) const;
 
   // The last accepted command, if it was accepted in `cycle`.
   [[nodiscard]] std::optional<Obeyed> obeyed_in(Cycle cycle) const;
 
   // What the next sample tells the replicas. The caller fills in `hears` and `losing_records`.
-  [[nodiscard]] const Echo& echo() const { return echo_; }
+  [[nodiscard]] Echo echo() const;
 
  private:
-  struct Held {
-    Command command;
-    Arrival arrival;
+  // The latest cycles in a row that lacked something.
+  struct Streak {
+    std::uint8_t on_time = 0;
+    std::uint8_t all = 0;
+
+    void extend(bool was_on_time);
+    void cut_to(std::int64_t cycles);
+    [[nodiscard]] bool is_too_long() const;
   };
 
   struct OpenCycle {
     Cycle cycle;
     bool on_time = false;
+    std::optional<Epoch> majority;  // of the first command with two replicas behind it
+    std::array<std::optional<Judged>, replicas_per_unit> solos;
     std::optional<Judged> held_stop;
-    std::optional<Held> reserve;
   };
 
   [[nodiscard]] bool is_timely(Cycle cycle, const Arrival& arrival) const;
-  [[nodiscard]] Verdict verdict_on(const Command& command, const Arrival& arrival) const;
+  [[nodiscard]] Verdict fence_verdict(const Command& command, const Arrival& arrival) const;
+  [[nodiscard]] Verdict deputy_verdict(const Judged& solo) const;
   [[nodiscard]] Judged stop_row(CommandKind kind, Cycle cycle, Epoch epoch,
                                 const Arrival& arrival) const;
-  void note_secured(const Command& command, Verdict verdict);
-  void use_reserve(TurbineNotes& notes);
-  void accept(const Command& command, TurbineNotes& notes);
   [[nodiscard]] bool is_armed() const;
+  void choose_deputy(TurbineNotes& notes);
+  void accept(const Judged& row, TurbineNotes& notes);
   void count_missed_through(Cycle cycle);
   void count_empty_cycle(TurbineNotes& notes);
-  void set_latch(Latch latch, TurbineNotes& notes);
 
-  Duration cycle_length_;
-  Echo echo_;
+  Timing timing_;
+  Echo echo_;  // but for what `echo` takes from the streaks and the stop
   std::optional<OpenCycle> open_;
-  int uncommanded_cycles_ = 0;  // opened in a row, on time or not
-  Demand commanded_;
-  Revision revision_;    // of the last accepted command
-  Actuation actuation_;  // likewise
+  SafeStopLatch stop_;
+  Streak without_command_;
+  Streak without_majority_;
+  Cycle majority_cycle_;  // the last that it knows was decided, even if that came too late
+  Judged obeyed_;         // the last accepted command
 };
 
 }  // namespace tidal

@@ -46,7 +46,7 @@ Turbine::Turbine(const Charter& charter, const TurbineStart& start, const Turbin
       clock_(charter, start.now, guess, timetable_.start_of(timetable_.if_possible(memory.used)),
              start.sync),
       machine_(start.sea, id_),
-      actuator_(timetable_.timing.cycle, memory.latch, memory.secured),
+      actuator_(timetable_.timing, memory.latch, memory.secured),
       fence_forgotten_(start.memory.has_value()),
       lease_(timetable_.timing.cycle, timetable_.if_possible(memory.used),
              start.memory.has_value()),
@@ -61,13 +61,14 @@ void Turbine::receive(Bytes bytes, LocalTime arrived) {
   const Seat from = frame->from.seat;
   clock_.observe(*frame, arrived);
   heard_[from] = arrived;
-  if (const auto* command = std::get_if<Command>(&frame->message)) {
-    actuator_.judge(*command, arrival_of(from, arrived), notes_);
-  } else if (const auto* reserve = std::get_if<Reserve>(&frame->message)) {
-    const Seat leader = owner_of(reserve->command.epoch);
-    if (endpoint_.is_signed_by(NodeId::replica(id_, leader), *reserve)) {
-      actuator_.hold_in_reserve(reserve->command, arrival_of(leader, arrived));
+  if (const auto* majority = std::get_if<MajorityCommand>(&frame->message)) {
+    const auto& [command, cosigner, signature] = *majority;
+    if (cosigner < replicas_per_unit &&
+        endpoint_.is_signed_by(NodeId::replica(id_, cosigner), command, signature)) {
+      actuator_.judge(*majority, arrival_of(from, arrived), notes_);
     }
+  } else if (const auto* solo = std::get_if<SoloCommand>(&frame->message)) {
+    actuator_.judge(*solo, arrival_of(from, arrived), notes_);
   } else if (const auto* stop = std::get_if<SafeStop>(&frame->message)) {
     actuator_.judge(*stop, arrival_of(from, arrived), notes_);
   }
@@ -129,6 +130,7 @@ void Turbine::move_machine_to(Cycle cycle) {
   const std::int64_t most = std::max<std::int64_t>(longest_catch_up / length, 1);
   for (std::int64_t left = std::min(cycle - lease_.last_used(), most); left > 0; --left) {
     machine_.advance(length, actuator_.demand(machine_.rotor().speed_rad_s()));
+    actuator_.watch_speed(machine_.rotor().speed_rad_s(), cycle, notes_);
   }
 }
 
@@ -142,15 +144,19 @@ Sample Turbine::open(Cycle cycle, LocalTime now) {
 
   const Duration late = clock_.estimate(now) - timetable_.start_of(cycle);
   const bool on_time = late <= on_time_slots * timing.slot;
-  actuator_.open(cycle, on_time);
+  actuator_.open(cycle, on_time, notes_);
 
-  Sample sample{cycle, machine_.read_sensors(), actuator_.echo(), black_box_.next()};
+  Sample sample{cycle, machine_.read_sensors(), actuator_.echo(), recent_, black_box_.next()};
+  sample.earlier.erase_if(
+      [&](const PlantInput& each) { return cycle - each.cycle >= limits::start_lead_cycles; });
+  if (recent_.full()) recent_.pop_front();
+  recent_.push_back(sample.input());
   sample.echo.losing_records = losing_records_;
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     sample.echo.hears[seat] = heard_[seat] && now - *heard_[seat] <= 2 * timing.cycle;
   }
-  notes_.emplace_back(
-      Sampled{cycle, sample.sensors, sample.echo.latch.since, late, on_time, sample.echo.secured});
+  notes_.emplace_back(Sampled{cycle, sample.sensors, sample.echo.latch.since, late, on_time,
+                              sample.echo.secured, sample.echo.latch.cause});
   return sample;
 }
 

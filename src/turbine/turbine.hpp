@@ -91,6 +91,7 @@ class Turbine {
   std::array<std::optional<LocalTime>, replicas_per_unit> heard_;
   // Each wake sends every replica the sample or, if there is none, only the time.
   std::optional<Sample> sample_;
+  EarlierSamples recent_;
   Seat next_recipient_ = replicas_per_unit;
 };
 

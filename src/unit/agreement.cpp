@@ -9,7 +9,7 @@
 namespace tidal {
 
 void Agreement::hear_sample(Cycle cycle) {
-  if (!above_earlier_lives_) above_earlier_lives_ = epoch_ceiling(cycle);
+  if (!first_sample_) first_sample_ = cycle;
 }
 
 Acceptance Agreement::consider(const Proposal& proposal) {
@@ -35,7 +35,7 @@ Acceptance Agreement::consider(const Proposal& proposal) {
   }
 
   bind_to(proposal.epoch);
-  claim_.reset();
+  if (claim_ && (claim_->founding || claim_->cycle <= value.state.cycle)) claim_.reset();
   accepted_ = value;
   know_decided();
   return Acceptance::accepted;
@@ -54,6 +54,7 @@ Promise Agreement::last_promise() const {
 
 std::optional<Claim> Agreement::claim(Cycle sampled, Epoch at_least, bool founding) {
   Claim claim{std::max(at_least, promised_ + 1), sampled, founding, admitted_};
+  claim.promised = promised_;
   while (owner_of(claim.epoch) != seat_) claim.epoch = claim.epoch + 1;
   if (claim.epoch >= epoch_ceiling(sampled) || !may_take_part(claim)) return std::nullopt;
   claim_ = claim;
@@ -87,6 +88,7 @@ void Agreement::found(const GroundState& founding_state) {
   take_lead();
   accepted_ = Value{promised_, founding_state, hash_of(founding_state)};
   decided_ = false;
+  decided_cycle_ = {};
   admitted_ = lives_of(founding_state.membership);
 }
 
@@ -105,9 +107,32 @@ Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
   return proposal;
 }
 
+// An epoch has one value a cycle, each built on the last. So a vote that comes after the next
+// proposal has left still shows that a forebear of the accepted value was decided.
 void Agreement::count(const Vote& vote) {
-  if (!accepted_ || owner_of(vote.epoch) != seat_) return;
-  if (vote.epoch == accepted_->epoch && vote.hash == accepted_->hash) know_decided();
+  if (!accepted_ || owner_of(vote.epoch) != seat_ || vote.epoch != accepted_->epoch) return;
+  if (vote.hash == accepted_->hash) know_decided();
+  if (vote.cycle < accepted_->state.cycle) decided_cycle_ = std::max(decided_cycle_, vote.cycle);
+}
+
+std::optional<GroundState> Agreement::predict(const Sample& sample, int horizon_cycles) const {
+  if (!accepted_ || decided_cycle_ == Cycle{} || is_founding(accepted_->state)) return std::nullopt;
+  const GroundState& base = accepted_->state;
+  if (sample.cycle > decided_cycle_ + horizon_cycles || sample.cycle < base.cycle) {
+    return std::nullopt;
+  }
+  if (sample.cycle == base.cycle) return base;
+  const GroundState first = machine_.control(base, sample.earlier, sample.input());
+  const GroundState second = machine_.control(base, sample.earlier, sample.input());
+  return hash_of(first) == hash_of(second) ? std::optional{first} : std::nullopt;
+}
+
+// An earlier life accepted nothing for a cycle that began after this life's first sample.
+Cycle Agreement::end_of_horizon(int horizon_cycles) const {
+  const Cycle earlier_lives = first_sample_.value_or(Cycle{}) + horizon_cycles;
+  if (!accepted_) return earlier_lives;
+  const GroundState& state = accepted_->state;
+  return std::max(earlier_lives, state.cycle + (is_founding(state) ? 0 : horizon_cycles));
 }
 
 bool Agreement::has_firm_members() const {
@@ -137,11 +162,12 @@ bool Agreement::outranks_accepted(Epoch epoch, Cycle cycle) const {
 bool Agreement::may_take_part(const Claim& claim) const {
   if (is_member()) return true;
   if (!claim.founding) return claim.admitted[seat_] == incarnation_;
-  return above_earlier_lives_ && claim.epoch >= *above_earlier_lives_;
+  return first_sample_ && claim.epoch >= epoch_ceiling(*first_sample_);
 }
 
 void Agreement::know_decided() {
   decided_ = true;
+  decided_cycle_ = accepted().state.cycle;
   admitted_ = lives_of(accepted().state.membership);
 }
 

@@ -18,6 +18,11 @@
 // that were saved, by a claim that all three must promise. That ends the old formation for good,
 // provided the claim outranks whatever the forgotten lives promised. It does, because no epoch is
 // claimed two cycles ahead of the turbine, and a new life helps found only in epochs beyond that.
+//
+// A member's accepted value descends from every value that it knows was decided. So for a few
+// cycles after the last of those, it can work out alone the command that the majority will reach
+// (unit/step.hpp), and act as a deputy. That changes nothing here. A new formation starts its law
+// afresh, so it begins only after the last cycle in which the old one can have a deputy.
 #pragma once
 
 #include <array>
@@ -80,11 +85,21 @@ class Agreement {
   void count(const Vote& vote);
   void resign() { leading_ = false; }
 
+  // ---- As a deputy ----
+
+  // The state that any majority will reach for this sample, as far as the command goes. There is
+  // none beyond the horizon, or if computing it twice gives two results.
+  [[nodiscard]] std::optional<GroundState> predict(const Sample& sample, int horizon_cycles) const;
+
+  // No life of this replica has a decision that lets anyone be deputy in a later cycle.
+  [[nodiscard]] Cycle end_of_horizon(int horizon_cycles) const;
+
   // ---- State ----
 
   [[nodiscard]] bool is_member() const { return accepted_.has_value(); }
   [[nodiscard]] bool is_leading() const { return leading_; }
   [[nodiscard]] bool is_decided() const { return decided_; }
+  [[nodiscard]] Cycle decided_cycle() const { return decided_cycle_; }
   [[nodiscard]] bool is_firm() const { return decided_ || is_founding(accepted().state); }
   [[nodiscard]] bool has_firm_members() const;
   [[nodiscard]] bool is_intact() const;
@@ -107,17 +122,18 @@ class Agreement {
   Incarnation incarnation_;
   StateMachine machine_;
 
-  std::optional<Epoch> above_earlier_lives_;
+  std::optional<Cycle> first_sample_;
   Epoch promised_;
   std::optional<Value> accepted_;
   bool decided_ = false;  // of the accepted value, as far as this replica knows
+  Cycle decided_cycle_;   // the last that it knows of; the accepted value may have gone further
   Lives admitted_{};      // by the last value that it knew decided, or by its own founding
   std::optional<Claim> claim_;
   bool leading_ = false;  // under `promised_`
 };
 
 inline Cycle cycle_of(const Proposal& proposal) {
-  return proposal.inputs ? proposal.inputs->cycle : proposal.base.cycle;
+  return proposal.inputs ? proposal.inputs->sample.cycle : proposal.base.cycle;
 }
 
 }  // namespace tidal

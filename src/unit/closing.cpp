@@ -5,6 +5,7 @@ namespace tidal {
 
 void Replica::close(LocalTime now) {
   round_.closed = true;
+  repeat_command();
   answer_stranger();
   if (is_asked_to_leave_one_out()) ++declined_cycles_;
   if (is_decided() || !hears_both()) declined_cycles_ = 0;
@@ -12,8 +13,9 @@ void Replica::close(LocalTime now) {
   // Whoever has been neither spoken to nor skipped hears from it now, and so can read its clock.
   const Standing standing{
       .promised = agreement_.promised(), .joining = !agreement_.is_member(), .law = build_.law};
+  const bool in_trouble = !is_decided() && !(round_.proposed && leaves_cycle_to_followers());
   for (const NodeId other : other_replicas_) {
-    if (!round_.spoke_to[other.seat] || !is_decided()) tell(other.seat, standing);
+    if (!round_.spoke_to[other.seat] || in_trouble) tell(other.seat, standing);
   }
   if (!round_.spoke_to[turbine_seat]) tell(turbine_seat, TimeOnly{});
 

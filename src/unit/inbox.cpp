@@ -16,7 +16,7 @@ bool is_well_formed(const Proposal& proposal, Seat from) {
   if (owner_of(proposal.epoch) != from || !is_replica(proposal.base.membership.leader))
     return false;
   if (!proposal.inputs) return !is_founding(proposal.base);
-  return proposal.inputs->proposer == from && proposal.inputs->cycle > proposal.base.cycle;
+  return proposal.inputs->proposer == from && cycle_of(proposal) > proposal.base.cycle;
 }
 
 // The epoch that a message would have its receiver believe in, if any.
@@ -106,6 +106,9 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
 void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
   const Seat from = frame.from.seat;
   agreement_.count(vote);
+  if (agreement_.is_member() && vote.hash == agreement_.accepted().hash) {
+    endorsement_ = Endorsement{vote.epoch, vote.hash, from, vote.signature};
+  }
   roster_.heard_taking_part(from, vote.cycle, vote.fit_to_lead);
   roster_.heard_saved(from, vote.saved);
   if (vote.whole && vote.fit_to_lead) roster_.heard_whole(from, vote.cycle);

@@ -89,21 +89,21 @@ bool may_obey(const Membership& membership, const DrainOrder& order,
 
 Membership next_membership(Membership membership, const Inputs& inputs) {
   auto& members = membership.members;
-  if (inputs.proposer != membership.leader) depose(members[membership.leader], inputs.cycle);
-  credit(members[inputs.proposer], inputs.cycle);
+  if (inputs.proposer != membership.leader) depose(members[membership.leader], inputs.sample.cycle);
+  credit(members[inputs.proposer], inputs.sample.cycle);
 
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     Member& member = members[seat];
     const bool admitted = inputs.admission && inputs.admission->seat == seat;
     if (admitted) member.incarnation = inputs.admission->incarnation;
     member.present = inputs.present[seat] && !admitted;
-    if (!member.present) member.steady_since = inputs.cycle;
+    if (!member.present) member.steady_since = inputs.sample.cycle;
     if (!member.present && member.excused) strike(member);
   }
 
-  if (inputs.drain) obey(membership, *inputs.drain, inputs.cycle);
+  if (inputs.drain) obey(membership, *inputs.drain, inputs.sample.cycle);
   membership.leader = inputs.proposer;
-  membership.leader = next_leader(membership, inputs.cycle);
+  membership.leader = next_leader(membership, inputs.sample.cycle);
   return membership;
 }
 

@@ -10,6 +10,7 @@ namespace tidal {
 namespace {
 
 constexpr int slots_between_looks_at_disk = 2;
+constexpr int calm_cycles_to_sleep = 50;  // see journal/three-wakes.md
 
 // Array time cannot be earlier than anything on the disk, should the turbine have forgotten it.
 ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
@@ -17,6 +18,16 @@ ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
   const Cycle latest = start.disk ? start.disk->newest_start : Cycle{};
   return timetable.start_of(timetable.if_possible(std::max(latest, formation))) +
          std::max(start.now.time_since_epoch(), 0ns);
+}
+
+Command command_of(Epoch epoch, const GroundState& state, Version secured) {
+  return {.cycle = state.cycle,
+          .epoch = epoch,
+          .actuation = state.actuation,
+          .revision = state.book.revision_in_force(),
+          .formation = state.book.version.formation,
+          .secured = secured,
+          .released_stop = state.book.in_force.released_stop};
 }
 
 // What an unsure replica may still send: time, and word of its own trouble or the turbine's.
@@ -61,27 +72,40 @@ Wake Replica::advance(LocalTime now) {
   }
   learn();
 
-  if (sure && reached(Slot::proposal) && !round_.closed) {
-    review_leadership();
-    if (reached(Slot::vote)) follow();
-    try_founding();
-    lead();
-    if (const auto due = grant_time(); due && time >= *due) grant_claim(time);
-    if (const auto slot = turn(); slot && time >= round_.time_of(*slot)) claim(*slot);
+  if (sure && !round_.closed) {
+    follow(reached(Slot::vote) ? cycle() : cycle() - 1);
+    if (reached(Slot::proposal)) seek_decision(time);
+    if (reached(Slot::vote)) stand_in();
   }
   ask_for_safe_stop();
 
-  if (!round_.closed) {
-    // The cycle being decided is not enough: a founding may have replaced the value since.
-    const bool is_own_value = is_decided() && agreement_.is_decided() &&
-                              owner_of(agreement_.accepted().epoch) == self_.seat;
-    const bool done = is_decided() && (!is_own_value || reached(Slot::command));
-    if (done && is_own_value) send_command();
-    if (done || reached(Slot::close) || clock_state_ == ClockState::cold) close(now);
-  } else {
+  if (round_.closed) {
     answer_requests();
+  } else if (is_done(time) || reached(Slot::close) || clock_state_ == ClockState::cold) {
+    close(now);
   }
   return next_wake(time);
+}
+
+void Replica::seek_decision(ArrayTime time) {
+  review_leadership();
+  try_founding();
+  lead();
+  repeat_proposal();
+  if (const auto due = grant_time(); due && time >= *due) grant_claim(time);
+  if (const auto slot = turn(); slot && time >= round_.time_of(*slot)) claim(*slot);
+}
+
+bool Replica::is_done(ArrayTime time) const {
+  if (!round_.proposed) return is_decided();
+  return is_decided() ? time >= round_.start_of(Slot::repeat) : leaves_cycle_to_followers();
+}
+
+// Either follower can finish the cycle, so the leader saves itself a wake and reads their votes in
+// the next. It stays up if frames have lately been lost or late, since it can then repeat its
+// proposal and the command. It also stays up to answer operators sooner.
+bool Replica::leaves_cycle_to_followers() const {
+  return calm_cycles_ >= calm_cycles_to_sleep && agreement_.is_leading() && desk_.is_empty();
 }
 
 std::optional<Datagram> Replica::transmit(LocalTime now) {
@@ -128,6 +152,7 @@ Regions Replica::regions() {
   add_region(regions, last_decided_, last_decided_.actuation);
   add_region(regions, to_be_whole_, setpoints_lost_);
   if (proposal_) add_region(regions, proposal_);
+  if (round_.proposed && !round_.closed) add_region(regions, own_proposal_);
   if (agreement_.open_claim()) add_region(regions, founding_);
   keeper_.add_regions(regions);
   desk_.add_regions(regions);
@@ -161,8 +186,11 @@ void Replica::keep_time(LocalTime now) {
   if (sure != was_sure) note(sure ? EventKind::sure : EventKind::unsure);
 }
 
-void Replica::follow() {
-  if (!proposal_ || cycle_of(*proposal_) != cycle()) return;
+// Accepts a proposal of a cycle up to `latest`. One whose cycle is over can serve no turbine, but
+// it is still decided, and so moves the horizon.
+void Replica::follow(Cycle latest) {
+  if (!proposal_ || cycle_of(*proposal_) > latest) return;
+  if (cycle() - cycle_of(*proposal_) > limits::start_lead_cycles) return proposal_.reset();
   const Acceptance acceptance = agreement_.consider(*proposal_);
   const Seat proposer = owner_of(proposal_->epoch);
   const Version secured = proposal_->secured;
@@ -181,12 +209,18 @@ void Replica::follow() {
   drain_order_.reset();
   learn();
 
-  tell(turbine_seat, Reserve{command(secured), signature});
-
   const Value& value = agreement_.accepted();
+  const Command command = command_of(value.epoch, value.state, secured);
+  tell(turbine_seat, MajorityCommand{command, proposer, signature});
+  if (value.state.cycle < cycle()) count(Branch::accepted_late);
+  vote_for(value, sign(command));
+}
+
+void Replica::vote_for(const Value& value, const Tag& signature) {
   const Vote vote{.epoch = value.epoch,
-                  .cycle = cycle(),
+                  .cycle = value.state.cycle,
                   .hash = value.hash,
+                  .signature = signature,
                   .hears_newcomer = roster_.joining(cycle()) > 0,
                   .fit_to_lead = has_sample() && sample_.echo.hears[self_.seat],
                   .whole = is_sound(),
@@ -228,25 +262,44 @@ void Replica::lead() {
 // The proposal carries the signature of the command that it leads to. Once any follower has
 // accepted it, the turbine gets that command whatever becomes of this replica.
 void Replica::propose(const std::optional<Inputs>& inputs) {
-  Proposal proposal = agreement_.propose(inputs);
-  proposal.secured = roster_.secured(keeper_.saved());
-  proposal.signature = endpoint_.sign(NodeId::turbine(self_.unit), command(proposal.secured));
+  own_proposal_ = agreement_.propose(inputs);
+  own_proposal_.secured = roster_.secured(keeper_.saved());
+  const Command command = own_command();
+  own_proposal_.signature = sign(command);
   claim_.reset();        // a late proposal is a quicker answer to it than a promise
   drain_order_.reset();  // obeyed or not; its gateway repeats it for as long as it wants it
   round_.proposed = true;
-  round_.secured = proposal.secured;
-  if (inputs) note_step(proposal.base);
-  tell_replicas(proposal);
+  if (inputs) note_step(own_proposal_.base);
+  tell_replicas(own_proposal_);
+  if (agreement_.is_intact()) command_alone(command);
+}
+
+// A replica that has no decision for this cycle works out the command alone, if the horizon allows.
+// The turbine obeys it only should no majority reach it in time.
+void Replica::stand_in() {
+  if (is_decided() || round_.commanded_alone || !has_sample() || sample_.echo.latch.is_set())
+    return;
+  const auto state = agreement_.predict(sample_, timetable_.timing.horizon_cycles);
+  if (!state) return;
+  count(Branch::stood_in);
+  command_alone(command_of(agreement_.accepted().epoch, *state, {}));
+}
+
+void Replica::command_alone(const Command& command) {
+  round_.commanded_alone = true;
+  tell(turbine_seat, SoloCommand{command, agreement_.decided_cycle()});
 }
 
 Inputs Replica::gather_inputs() const {
   const GroundState& base = agreement_.accepted().state;
-  Inputs inputs{.cycle = cycle(),
-                .sensors = sample_.sensors,
-                .latched_stop = sample_.echo.latch.since,
+  Inputs inputs{.sample = sample_.input(),
+                .earlier = sample_.earlier,
                 .proposer = self_.seat,
                 .present = roster_.present(base.cycle),
                 .requests = desk_.due(base.book, cycle())};
+  inputs.earlier.erase_if([&](const PlantInput& each) { return each.cycle <= base.cycle; });
+  // There is not room in a datagram for the most of both.
+  if (!inputs.earlier.empty()) inputs.requests.truncate(limits::requests_per_cycle - 1);
   // One change of members at a time, each decided before the next.
   if (agreement_.has_firm_members()) inputs.admission = roster_.applicant(base.membership, cycle());
   if (drain_order_ &&
@@ -303,26 +356,25 @@ void Replica::learn() {
   notes_.push_back(Decided{state.cycle, epoch, hash, state.book.revision_in_force(), whole});
 }
 
-Command Replica::command(Version secured) const {
-  const auto& [epoch, state, hash] = agreement_.accepted();
-  return {.cycle = state.cycle,
-          .epoch = epoch,
-          .actuation = state.actuation,
-          .revision = state.book.revision_in_force(),
-          .secured = secured,
-          .released_stop = state.book.in_force.released_stop};
+Command Replica::own_command() const {
+  const Value& value = agreement_.accepted();
+  return command_of(value.epoch, value.state, own_proposal_.secured);
 }
 
-// A stopped turbine is sent its commands too, since they tell it which setpoints are saved.
-void Replica::send_command() {
-  const Command decided = command(round_.secured);
-  if (clock_state_ == ClockState::sure && decided.cycle == cycle()) tell(turbine_seat, decided);
+// A leader that has stayed up for a vote passes it on, in case the voter's own frame was lost.
+void Replica::repeat_command() {
+  if (!round_.proposed || !agreement_.is_member() || !endorsement_) return;
+  const Value& value = agreement_.accepted();
+  if (endorsement_->epoch != value.epoch || endorsement_->hash != value.hash) return;
+  tell(turbine_seat, MajorityCommand{own_command(), endorsement_->seat, endorsement_->signature});
 }
 
 // A lone replica cannot tell two deaths from being cut off, but the turbine's echo can. This
 // answers a sample, and yields to any command, so it needs neither an epoch nor a sure clock.
 void Replica::ask_for_safe_stop() {
-  const bool starving = sample_.echo.empty_cycles >= limits::tolerated_empty_cycles;
+  const Echo& echo = sample_.echo;
+  const bool starving = echo.empty_cycles >= limits::tolerated_empty_cycles ||
+                        echo.cycles_without_majority >= limits::start_lead_cycles;
   const bool alone = agreement_.is_member() && keeper_.cycle() + 1 < sample_.cycle;
   if (!starving || !alone || safe_stop_cycle_ == sample_.cycle) return;
   safe_stop_cycle_ = sample_.cycle;
@@ -330,7 +382,7 @@ void Replica::ask_for_safe_stop() {
   tell(turbine_seat, SafeStop{sample_.cycle, agreement_.accepted().epoch});
 }
 
-// While all is well a follower wakes once a cycle and the leader twice, and only by the timer.
+// While all is well each replica wakes once a cycle, and only by the timer.
 // Only an answer that waits for the disk is worth more wakes.
 Wake Replica::next_wake(ArrayTime time) const {
   const Slot first = agreement_.is_leading() || is_due_to_lead() ? Slot::proposal : Slot::vote;
@@ -341,7 +393,7 @@ Wake Replica::next_wake(ArrayTime time) const {
   }
 
   const bool awaits_answer = round_.claimed_in && !round_.proposed;
-  const ArrayTime quiet_until = round_.start_of(round_.proposed ? Slot::command : first);
+  const ArrayTime quiet_until = round_.start_of(round_.proposed ? Slot::repeat : first);
   if (time < quiet_until && !awaits_answer) return {clock_.when(quiet_until)};
 
   ArrayTime next = round_.start_of(Slot::close);

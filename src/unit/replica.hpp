@@ -1,8 +1,8 @@
 // One of a turbine's three controllers: a clock, an agreement and a request desk, on a timetable.
 //
 // `receive` only files what arrives. `advance` then does whatever is due, in the order of the
-// cycle: follow, lead, grant a claim, claim, command, close. replica.cpp holds that path as it runs
-// while all is well; takeover.cpp holds the ways to a new leader.
+// cycle: follow, lead, grant a claim, claim, stand in, close. replica.cpp holds that path as it
+// runs while all is well; takeover.cpp holds the ways to a new leader.
 #pragma once
 
 #include <optional>
@@ -71,6 +71,14 @@ class Replica {
     Cycle until;
   };
 
+  // A follower's signature on the command of the value that it voted for.
+  struct Endorsement {
+    Epoch epoch;
+    Hash hash{};
+    Seat seat = 0;
+    Tag signature{};
+  };
+
   // inbox.cpp
   [[nodiscard]] bool is_possible(Epoch epoch, Cycle now) const;
   void file_from_turbine(const Delivery& frame, LocalTime arrived);
@@ -83,20 +91,27 @@ class Replica {
   Regions regions();
   [[nodiscard]] bool is_due_to_lead() const;
   void keep_time(LocalTime now);
-  void follow();
+  void seek_decision(ArrayTime time);
+  [[nodiscard]] bool is_done(ArrayTime time) const;
+  [[nodiscard]] bool leaves_cycle_to_followers() const;
+  void follow(Cycle latest);
+  void vote_for(const Value& value, const Tag& signature);
   [[nodiscard]] bool may_skip_other_follower() const;
   void lead();
   [[nodiscard]] Inputs gather_inputs() const;
   void propose(const std::optional<Inputs>& inputs);
+  void stand_in();
+  void command_alone(const Command& command);
   void note_step(const GroundState& base);
   void learn();
-  [[nodiscard]] Command command(Version secured) const;
-  void send_command();
+  [[nodiscard]] Command own_command() const;
+  void repeat_command();
   void ask_for_safe_stop();
   [[nodiscard]] Wake next_wake(ArrayTime time) const;
 
   // takeover.cpp
   void review_leadership();
+  void repeat_proposal();
   [[nodiscard]] std::optional<ArrayTime> grant_time() const;
   [[nodiscard]] bool is_rightful(const Claim& claim) const;
   void grant_claim(ArrayTime time);
@@ -129,6 +144,7 @@ class Replica {
     return agreement_.accepted().state.membership;
   }
 
+  Tag sign(const Command& command) { return endpoint_.sign(NodeId::turbine(self_.unit), command); }
   void tell(Seat seat, const auto& message) {
     outbox_.post(NodeId{self_.unit, seat}, message);
     round_.spoke_to[seat] = true;
@@ -162,6 +178,7 @@ class Replica {
   Report last_decided_;                 // the fields that describe a decided value
   std::optional<Version> to_be_whole_;  // what its disk must hold, once admitted
   int troubled_cycles_ = 0;             // in a row, as leader
+  int calm_cycles_ = 0;                 // likewise, with both votes and the command in time
   bool stood_down_ = false;
   bool losing_records_ = false;
   NewcomerWait newcomer_wait_;
@@ -171,6 +188,7 @@ class Replica {
   Sample sample_;
   LocalTime sample_arrived_;
   Cycle safe_stop_cycle_;
+  std::optional<Endorsement> endorsement_;
   std::optional<Claim> claim_;
   std::optional<Seat> stranger_;  // has claimed the lead, though it is no member
   int declined_cycles_ = 0;       // in which it would not help to found the unit from two disks
@@ -178,6 +196,7 @@ class Replica {
   std::optional<DrainOrder> drain_order_;
   bool setpoints_lost_ = false;
   std::optional<Proposal> proposal_;
+  Proposal own_proposal_;  // of this cycle, if it has proposed
   Founding founding_;
   decltype(Report::recorded) recorded_;
 

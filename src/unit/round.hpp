@@ -54,7 +54,7 @@ class Round {
 
   bool reviewed = false;
   bool proposed = false;
-  Version secured;                  // as proposed
+  bool commanded_alone = false;
   bool yielded = false;             // to another's turn or founding, and so has given up its own
   bool closed = false;              // all of this cycle's work is done
   std::optional<Seat> miscomputed;  // proposed a step that comes out otherwise here

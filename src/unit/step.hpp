@@ -1,5 +1,11 @@
 // The replicated state machine: one pure function from a ground state and a cycle's inputs to the
 // next ground state.
+//
+// Deputies rest on one property of it. The law's inputs are the setpoints and the samples. A
+// setpoint starts start_lead_cycles after its decision, and samples have one source. A step that
+// is no longer than that lead runs the law on every sample on its way, and a longer one lands
+// beyond it. So all states that descend from one of cycle d hold the same command for any cycle up
+// to d + start_lead_cycles, whoever proposed them, and whichever cycles were decided in between.
 #pragma once
 
 #include "control/law.hpp"
@@ -16,6 +22,13 @@ struct StateMachine {
 
   [[nodiscard]] GroundState step(const GroundState& base, Hash base_hash,
                                  const Inputs& inputs) const;
+
+  // The part of a step that needs no agreement: it runs the law up to this sample.
+  [[nodiscard]] GroundState control(GroundState state, const EarlierSamples& earlier,
+                                    const PlantInput& sample) const;
+
+ private:
+  void run_law(GroundState& state, const PlantInput& sample) const;
 };
 
 }  // namespace tidal

@@ -1,5 +1,6 @@
 // How a replica gives up the lead, grants it and claims it, and how it founds a unit anew.
 #include <algorithm>
+#include <climits>
 #include <utility>
 
 #include "base/random.hpp"
@@ -9,16 +10,19 @@ namespace tidal {
 
 // A leader that is deaf, or that the turbine cannot hear, looks healthy to the others. Only it can
 // tell, so it falls silent, and the turns do the rest within that cycle. It is not hasty, since
-// the reserve serves the turbine meanwhile, and takeovers add to the load of cores that are behind.
+// its followers serve the turbine meanwhile, and takeovers add to the load of cores that are
+// behind.
 void Replica::review_leadership() {
   constexpr int patience_cycles = 3;
   if (!agreement_.is_leading() || !has_sample() || std::exchange(round_.reviewed, true)) return;
   const Echo& echo = sample_.echo;
-  // A stopped turbine takes no commands, so its word on the last one grows old.
-  const bool unheard = echo.empty_cycles > 0 || (echo.used_reserve && !echo.latch.is_set());
-  const bool unanswered = !agreement_.is_firm();
+  const bool unheard = echo.cycles_without_majority > 0 || !echo.hears[self_.seat];
+  // A vote that is one cycle late still counts as an answer.
+  const bool unanswered = !agreement_.is_firm() && cycle() - agreement_.decided_cycle() > 2;
   const bool bars_newcomer = newcomer_wait_.is_overdue();
   troubled_cycles_ = unheard || unanswered || bars_newcomer ? troubled_cycles_ + 1 : 0;
+  const bool all_voted = roster_.whole(cycle() - 1, true) == std::array{true, true, true};
+  calm_cycles_ = all_voted && !unheard ? std::min(calm_cycles_, INT_MAX - 1) + 1 : 0;
 
   if (troubled_cycles_ == patience_cycles) {
     count(unanswered ? Branch::stood_down_without_vote
@@ -34,6 +38,18 @@ void Replica::review_leadership() {
     count(Branch::outbid);
     agreement_.resign();
   }
+}
+
+// A claim shows that its sender lacks the proposal, which may merely be slow. To grant it would
+// leave the next cycle without a leader, should the proposal get there first. A second copy is as
+// good an answer, and two trips quicker.
+void Replica::repeat_proposal() {
+  if (!round_.proposed || !claim_ || claim_->cycle != cycle() || claim_->founding) return;
+  const Epoch epoch = own_proposal_.epoch;
+  if (is_decided() || agreement_.promised() != epoch || claim_->promised > epoch) return;
+  count(Branch::repeated_proposal);
+  tell(owner_of(claim_->epoch), own_proposal_);
+  claim_.reset();
 }
 
 // The replica whose lead it is may claim at once. Any other must wait until the leader is overdue.
@@ -124,7 +140,7 @@ void Replica::count_promise(const Delivery& frame, const Promise& promise) {
 
 void Replica::begin_leading() {
   stood_down_ = false;
-  troubled_cycles_ = 0;
+  troubled_cycles_ = calm_cycles_ = 0;
   newcomer_wait_.begin_leading();
   round_.reviewed = true;
   note(EventKind::leading);
@@ -167,8 +183,8 @@ Hold Replica::hold() const {
 }
 
 Offer Replica::offer(Epoch epoch) const {
-  const Cycle accepted = agreement_.is_member() ? agreement_.accepted().state.cycle : Cycle{};
-  return {epoch, std::max({sample_.cycle, keeper_.cycle(), accepted}), keeper_.book(),
+  const Cycle horizon_end = agreement_.end_of_horizon(timetable_.timing.horizon_cycles);
+  return {epoch, std::max({sample_.cycle, keeper_.cycle(), horizon_end}), keeper_.book(),
           last_decided_.membership.drain};
 }
 
@@ -182,6 +198,7 @@ void Replica::rejoin() {
   stood_down_ = false;
   proposal_.reset();
   claim_.reset();
+  endorsement_.reset();
 }
 
 }  // namespace tidal

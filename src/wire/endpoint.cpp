@@ -13,8 +13,9 @@ constexpr Duration greeting_spacing = 2ms;
 // A seat that is heard from is not given to a second machine that claims it.
 constexpr Duration silence_before_move = 500ms;
 
-static_assert(max_encoded_bytes<Header>() + max_encoded_bytes<Message>() + sizeof(Tag) <=
-              limits::datagram_bytes);
+// A proposal is the longest message, and one that repeats earlier samples carries a request fewer.
+static_assert(max_encoded_bytes<EarlierSamples>() <= max_encoded_bytes<Request>());
+static_assert(max_frame_bytes - max_encoded_bytes<EarlierSamples>() + 1 <= limits::datagram_bytes);
 
 // Too short to be a frame, so a command's signature can never pass for a frame's tag.
 static_assert(max_encoded_bytes<Command>() < max_encoded_bytes<Header>());
@@ -94,8 +95,8 @@ Tag Endpoint::sign(NodeId peer, const Command& command) {
   return authenticate(link_to(peer).peer.key, Encoded{command}.bytes());
 }
 
-bool Endpoint::is_signed_by(NodeId peer, const Reserve& reserve) {
-  return link_to(peer).peer.has_sealed(Encoded{reserve.command}.bytes(), reserve.signature);
+bool Endpoint::is_signed_by(NodeId peer, const Command& command, const Tag& signature) {
+  return link_to(peer).peer.has_sealed(Encoded{command}.bytes(), signature);
 }
 
 void Endpoint::rekey(const LinkKeys& keys) {

@@ -52,6 +52,9 @@ struct Header {
   Stamp stamp;
 };
 
+inline constexpr std::size_t max_frame_bytes =
+    max_encoded_bytes<Header>() + max_encoded_bytes<Message>() + sizeof(Tag);
+
 struct Delivery {
   NodeId from;
   Incarnation incarnation{};
@@ -95,7 +98,7 @@ class Endpoint {
 
   // For a command that a third node will carry between this one and `peer`.
   Tag sign(NodeId peer, const Command& command);
-  bool is_signed_by(NodeId peer, const Reserve& reserve);
+  bool is_signed_by(NodeId peer, const Command& command, const Tag& signature);
 
   // From now on the link has these keys. Nothing else about it changes.
   void rekey(const LinkKeys& keys);
@@ -152,7 +155,7 @@ class Endpoint {
   std::vector<DueGreeting> greetings_;
   Traffic traffic_;
   Delivery delivery_;
-  std::array<std::byte, limits::datagram_bytes> buffer_{};
+  std::array<std::byte, max_frame_bytes> buffer_{};
 };
 
 }  // namespace tidal

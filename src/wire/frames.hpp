@@ -22,41 +22,39 @@ struct TimeOnly {};
 
 // ---- Between a turbine and its replicas ----
 
-enum class StopCause : std::uint8_t {
-  none,
-  no_majority,  // a lone replica asked for it
-  watchdog,     // nobody was left to ask
-  overspeed,
-  bad_sensor,
-  last = bad_sensor,
-};
-
+// A safe stop that is in force.
 struct Latch {
-  Cycle since;  // zero while no stop is latched
+  Cycle since;  // zero while there is none
   StopCause cause = StopCause::none;
+  bool recoverable = false;  // the majority's return would release it; if not, it needs a person
 
   [[nodiscard]] bool is_set() const { return since != Cycle{}; }
+  [[nodiscard]] bool needs_restart() const { return is_set() && !recoverable; }
   friend bool operator==(const Latch&, const Latch&) = default;
 };
 
 // What the actuator has seen. It is how a unit learns that its commands go nowhere.
 struct Echo {
   Cycle accepted_cycle;
-  Epoch fence;                    // commands of a lower epoch are rejected
-  std::uint8_t empty_cycles = 0;  // in a row, just now; zero if latched or never yet commanded
-  bool used_reserve = false;      // the last accepted command did not come from the leader itself
+  Epoch fence;  // commands of a lower epoch are rejected
+  // These two count the latest cycles in a row. They are zero if stopped or never yet commanded.
+  std::uint8_t empty_cycles = 0;
+  std::uint8_t cycles_without_majority = 0;
   Latch latch;
   Version secured;                              // the newest that any command has named
   std::array<bool, replicas_per_unit> hears{};  // whose frames arrived in the last two cycles
   bool losing_records = false;                  // its log of commands has a recent hole
-  std::uint32_t missed_cycles = 0;  // ever since the turbine started, those it slept through too
+  // These three count from the turbine's start. Cycles that it slept through are missed too.
+  std::uint32_t missed_cycles = 0;
+  std::uint32_t deputy_commands = 0;
+  std::uint32_t released_stops = 0;  // by ride-through
   Cycle last_missed;
 };
 
 struct Obeyed {
   Epoch epoch;
   Actuation actuation;
-  bool from_reserve = false;
+  bool from_deputy = false;
 };
 
 // One cycle near a safe stop, as the turbine saw it; turbine/black_box.hpp says how it travels.
@@ -72,7 +70,10 @@ struct Sample {
   Cycle cycle;
   Sensors sensors;
   Echo echo;
+  EarlierSamples earlier;
   std::optional<Moment> recorded;
+
+  [[nodiscard]] PlantInput input() const { return {cycle, sensors, echo.latch.cause}; }
 };
 
 struct Command {
@@ -80,16 +81,25 @@ struct Command {
   Epoch epoch;
   Actuation actuation;
   Revision revision;    // of the setpoints in force
+  Cycle formation;      // if it changes, the unit has lost the law's memory
   Version secured;      // the newest known to be on two disks: evidence, should disks be lost
-  Cycle released_stop;  // a latched actuator takes the command only if this names its stop
+  Cycle released_stop;  // the stop that an operator has released, if any
 };
 
-// The leader's command again, from a follower that has accepted the same value. The actuator takes
-// it at the end of the cycle if the leader's own never came. The follower works the command out for
-// itself and cannot forge the signature, so the two match only if both computed the same.
-struct Reserve {
+// A command with two replicas behind it: its sender, and one whose signature it carries. One of
+// them is the leader. Each works the command out for itself, and neither can forge the other's
+// signature, so the two match only if both computed the same.
+struct MajorityCommand {
   Command command;
-  Tag signature{};  // by the owner of the command's epoch, under its key with the turbine
+  Seat cosigner = 0;
+  Tag signature{};  // under the cosigner's key with the turbine
+};
+
+// A command with only its sender behind it: the leader's, sent along with its proposal, or that of
+// a follower which has had no proposal. It is obeyed only within the horizon, as a deputy's.
+struct SoloCommand {
+  Command command;
+  Cycle decided;  // the last cycle that the sender knows was decided
 };
 
 // Honoured at the end of its cycle, if no command was accepted in it.
@@ -106,7 +116,7 @@ struct Proposal {
   GroundState base;
   std::optional<Inputs> inputs;  // none if `base` is this cycle's value, proposed again
   Hash hash{};                   // of the state that results
-  // What a follower needs besides that state to make a Reserve.
+  // What a follower needs besides that state to make a MajorityCommand.
   Version secured;
   Tag signature{};
 };
@@ -114,7 +124,8 @@ struct Proposal {
 struct Vote {
   Epoch epoch;
   Cycle cycle;
-  Hash hash{};  // as the voter computed it
+  Hash hash{};      // as the voter computed it
+  Tag signature{};  // on the command, for the leader to make a MajorityCommand
   bool hears_newcomer = false;
   bool fit_to_lead = false;  // it and the turbine hear each other
   bool whole = false;        // as in a Report, and its disk works
@@ -129,6 +140,7 @@ struct Claim {
   bool founding = false;    // asks for offers, not promises
   Lives admitted{};         // as the sender knows was decided; a newcomer among them may promise
   bool hears_both = false;  // if not, a founding would leave a replica out
+  Epoch promised;           // the sender can still accept a proposal of this epoch or a higher one
 };
 
 // The sender will accept nothing below `epoch`, and this is the last value that it did accept.
@@ -141,7 +153,7 @@ struct Promise {
 // A promise to a founding claim, with the newest setpoints that the sender knows were decided.
 struct Offer {
   Epoch epoch;
-  Cycle latest;  // no life of the sender has voted in a later cycle
+  Cycle latest;  // no life of the sender has voted in a later cycle, or can be deputy in one
   OrderBook book;
   Drain drain;  // as it last knew
 };
@@ -213,7 +225,7 @@ struct Report {
 };
 
 using Message =
-    std::variant<Greeting, TimeOnly, Sample, Command, Reserve, SafeStop, Proposal, Vote, Claim,
-                 Promise, Offer, Standing, Request, Override, Answer, Report, DrainOrder>;
+    std::variant<Greeting, TimeOnly, Sample, MajorityCommand, SoloCommand, SafeStop, Proposal, Vote,
+                 Claim, Promise, Offer, Standing, Request, Override, Answer, Report, DrainOrder>;
 
 }  // namespace tidal

@@ -158,11 +158,33 @@ struct Admission {
   Incarnation incarnation{};
 };
 
-// All that one step of the ground state depends on. Agreeing on a cycle is agreeing on this.
-struct Inputs {
+enum class StopCause : std::uint8_t {
+  none,
+  no_majority,  // a lone replica asked for it
+  watchdog,     // nobody was left to ask
+  overspeed,
+  bad_sensor,
+  last = bad_sensor,
+};
+
+constexpr bool is_trip(StopCause cause) {
+  return cause == StopCause::overspeed || cause == StopCause::bad_sensor;
+}
+
+// What the control law takes from one sample.
+struct PlantInput {
   Cycle cycle;
   Sensors sensors;
-  Cycle latched_stop;
+  StopCause stop = StopCause::none;  // of the safe stop in force, if any
+};
+
+// All that the turbine sampled in the cycles just before some other, oldest first.
+using EarlierSamples = Bounded<PlantInput, limits::repeated_samples>;
+
+// All that one step of the ground state depends on. Agreeing on a cycle is agreeing on this.
+struct Inputs {
+  PlantInput sample;
+  EarlierSamples earlier;
   Seat proposer = 0;
   std::array<bool, replicas_per_unit> present{};
   std::optional<Admission> admission;

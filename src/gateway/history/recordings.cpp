@@ -25,7 +25,7 @@ constexpr std::array columns{"cycle",
                              "command_brake"};
 
 std::string_view outcome_of(const Moment& moment) {
-  if (moment.command) return moment.command->from_reserve ? "reserve" : "commanded";
+  if (moment.command) return moment.command->from_deputy ? "deputy" : "commanded";
   return moment.latch.is_set() && moment.latch.since < moment.cycle ? "stopped" : "missed";
 }
 

@@ -85,7 +85,7 @@ class Exporter {
     const bool accepted = command.verdict == Verdict::accepted;
     commands_.add(node.unit, command.cycle.value, command.arrival_cycle.value, command.epoch.value,
                   command.replica, name_of(command.kind), digit(accepted),
-                  command.from_reserve ? "reserve" : name_of(command.verdict),
+                  accepted && command.is_solo() ? "deputy" : name_of(command.verdict),
                   command.actuation.pitch_mdeg / 1e3, digit(command.actuation.brake),
                   command.revision.value);
     if (accepted && command.kind == CommandKind::control) commanded_[node.unit].add(command.cycle);

@@ -48,7 +48,8 @@ void Measures::add_service(const UnitRun& run, const Service& service) {
     counts_.worst_gap = std::max(counts_.worst_gap, count(gap));
   }
   for (const Judged& command : run.evidence.commands) {
-    if (command.from_reserve && run.in_window(command.cycle)) ++counts_.reserve_commands;
+    if (command.is_solo() && is_accepted(command) && run.in_window(command.cycle))
+      ++counts_.reserve_commands;
   }
   CycleSet stalled;
   for (const Gap& gap : service.long_gaps) {

@@ -32,14 +32,13 @@ void check_no_guess(const UnitRun& run, const CycleSet& down, Findings& findings
                         [=](const auto& note) { return note.seat == seat; });
   };
   const std::array decided{decided_by(0), decided_by(1), decided_by(2)};
-  const CycleSet agreed = in_any_two(decided);
   const std::array seconded{decided[1] + decided[2], decided[0] + decided[2],
                             decided[0] + decided[1]};
 
   for (const Judged& command : run.evidence.commands) {
     if (!is_accepted_control(command) || !run.is_on_record(command.cycle)) continue;
     // A leader signs its reserve before the vote, and may never learn that it had one.
-    const CycleSet& majority = command.from_reserve ? seconded.at(command.replica) : agreed;
+    const CycleSet& majority = seconded.at(command.replica);
     findings.expect(holds(majority, command.cycle) && !holds(down, command.cycle), p6,
                     command.cycle, "replica {} commanded without a majority", command.replica);
   }

@@ -41,7 +41,7 @@ std::string actuator_lane(const Failover& failover) {
   }
   for (const Judged& command : failover.commands) {
     if (!is_accepted(command)) continue;
-    const char obeyed = command.from_reserve ? 'r' : 'a';
+    const char obeyed = command.is_solo() ? 'r' : 'a';
     lane.at(command.arrival_cycle - failover.first) =
         command.kind == CommandKind::control ? obeyed : 's';
   }

@@ -31,6 +31,8 @@ void describe(Form& form, Timing& timing) {
   form.span("clock_bound_us", timing.clock_bound, 1us, 1us, 1s);
   form.span("network_delay_us", timing.network_delay, 1us, 1us, 1s);
   form.number("drift_ppm", timing.drift_ppm, 0, 10'000);
+  form.whole("horizon_cycles", timing.horizon_cycles, 0, limits::start_lead_cycles);
+  form.span("ride_through_ms", timing.ride_through, 1ms, 0ms, limits::longest_ride_through);
 }
 
 template <typename Form>

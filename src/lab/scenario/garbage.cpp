@@ -13,7 +13,8 @@ Message draw_lie(Random& random) {
   const Cycle cycle{random.next()};
   switch (random.below(4)) {
     case 0: return SafeStop{.cycle = cycle, .epoch = epoch};
-    case 1: return Command{.cycle = cycle, .epoch = epoch, .actuation = {.brake = true}};
+    case 1:
+      return SoloCommand{{.cycle = cycle, .epoch = epoch, .actuation = {.brake = true}}, cycle - 1};
     case 2: return Claim{.epoch = epoch, .cycle = cycle};
     default:
       return Request{.id = RequestId{random.next()}, .expiry = cycle, .change = {.run = false}};

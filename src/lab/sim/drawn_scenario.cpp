@@ -111,6 +111,8 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, dice);
   if (dice.chance(0.4)) draw_drains(scenario, dice);
   scenario.operators.variety = dice.one_of({0.0, 0.3, 1.0});
+  scenario.timing.horizon_cycles = dice.one_of({0, 0, 0, 1, 2, 3, 3, 3});
+  scenario.timing.ride_through = dice.one_of({0ms, 100ms, 500ms, 500ms, 500ms});
 
   std::vector<Scenario> scenarios{scenario};
   if (!tolerated && dice.chance(0.1)) scenarios.push_back(ambushed(scenario, dice, fault_span));

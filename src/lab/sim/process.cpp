@@ -16,7 +16,7 @@ constexpr std::uint32_t most_idle_turns = 100;
 
 bool is_command(Bytes datagram) {
   const auto frame = peek(datagram);
-  return frame && std::holds_alternative<Command>(frame->message);
+  return frame && std::holds_alternative<SoloCommand>(frame->message);
 }
 
 }  // namespace

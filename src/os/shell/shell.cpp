@@ -21,7 +21,8 @@ bool is_command(const Datagram& datagram) {
   Decoder decoder{datagram.bytes};
   Header header;
   Message message;
-  return decoder.get(header) && decoder.get(message) && std::holds_alternative<Command>(message);
+  return decoder.get(header) && decoder.get(message) &&
+         std::holds_alternative<SoloCommand>(message);
 }
 
 }  // namespace

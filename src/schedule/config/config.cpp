@@ -20,11 +20,17 @@ Timing read_timing(TomlTable table) {
     return microseconds{table.integer(key, 1, whole_us(10s), whole_us(fallback))};
   };
   const Timing usual;
+  // The verifier knows the true range of these two, and says why.
+  const auto any = [&](std::string_view key, std::int64_t fallback) {
+    return static_cast<int>(table.integer(key, INT32_MIN, INT32_MAX, fallback));
+  };
   const Timing timing{.cycle = span("cycle_us", usual.cycle),
                       .slot = span("slot_us", usual.slot),
                       .clock_bound = span("clock_bound_us", usual.clock_bound),
                       .network_delay = span("network_delay_us", usual.network_delay),
-                      .drift_ppm = table.number("drift_ppm", 0, 10'000, usual.drift_ppm)};
+                      .drift_ppm = table.number("drift_ppm", 0, 10'000, usual.drift_ppm),
+                      .horizon_cycles = any("horizon_cycles", usual.horizon_cycles),
+                      .ride_through = 1ms * any("ride_through_ms", usual.ride_through / 1ms)};
   table.refuse_other_keys();
   return timing;
 }
@@ -102,7 +108,9 @@ toml::table as_table(const Timing& timing) {
                      {"slot_us", whole_us(timing.slot)},
                      {"clock_bound_us", whole_us(timing.clock_bound)},
                      {"network_delay_us", whole_us(timing.network_delay)},
-                     {"drift_ppm", timing.drift_ppm}};
+                     {"drift_ppm", timing.drift_ppm},
+                     {"horizon_cycles", timing.horizon_cycles},
+                     {"ride_through_ms", timing.ride_through / 1ms}};
 }
 
 toml::table as_table(const SiteFiles& files) {

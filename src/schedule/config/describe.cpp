@@ -24,16 +24,18 @@ std::string summary_text(const Schedule& schedule, const Figures& figures) {
       "Schedule {}, verified\n"
       "  turbines {}, hosts {}, plants {}, gateways {}\n"
       "  cycle {} ms, slot {} ms, network delay {} us, clock bound {} us, drift {} ppm\n"
+      "  deputies' horizon {} cycles, ride-through {} ms\n"
       "  losing any one {} stops no turbine\n"
       "  losing two hosts stops at most {}; {} of the {} pairs stop any\n",
       fingerprint_text(schedule), config.turbines, config.hosts.size(), config.plants.size(),
       config.gateways.size(), in_ms(timing.cycle), in_ms(timing.slot), in_us(timing.network_delay),
-      in_us(timing.clock_bound), timing.drift_ppm, config.hosts[0].zone.empty() ? "host" : "zone",
+      in_us(timing.clock_bound), timing.drift_ppm, timing.horizon_cycles,
+      in_ms(timing.ride_through), config.hosts[0].zone.empty() ? "host" : "zone",
       figures.worst_pair, figures.sharing_pairs, figures.host_pairs);
 }
 
 std::string slots_text(const Timing& timing) {
-  constexpr std::string_view row = "{:>7} {:>7}  {:<16} {:<16} {:<33} {}\n";
+  constexpr std::string_view row = "{:>7} {:>7}  {:<17} {:<16} {:<50} {}\n";
   std::string text = fmt::format(row, "from ms", "to ms", "message", "sender", "task", "receivers");
   for (const Activity& activity : slot_table) {
     const Window window = window_of(activity, timing);
@@ -118,6 +120,8 @@ std::string describe_in_json(const Schedule& schedule) {
             {"clock_bound_us", in_us(timing.clock_bound)},
             {"network_delay_us", in_us(timing.network_delay)},
             {"drift_ppm", timing.drift_ppm},
+            {"horizon_cycles", timing.horizon_cycles},
+            {"ride_through_ms", in_ms(timing.ride_through)},
             {"worst_pair", figures.worst_pair},
             {"sharing_pairs", figures.sharing_pairs},
             {"slots", slots_json(timing)},

@@ -1,0 +1,55 @@
+#include "turbine/safe_stop.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidal {
+
+void SafeStopLatch::turn_to(Cycle cycle, TurbineNotes& notes) {
+  const std::int64_t passed = cycle - std::exchange(turned_to_, cycle);
+  const Duration earned = timing_.cycle * std::min(passed, refill_time / timing_.cycle);
+  left_ = std::min(left_ + earned / (refill_time / budget), budget);
+
+  if (!latch_.recoverable) return;
+  const bool too_old = cycle - latch_.since > timing_.ride_through / timing_.cycle;
+  if (too_old || cost_by(cycle) > left_) set(cycle, {latch_.since, latch_.cause}, notes);
+}
+
+void SafeStopLatch::begin(Cycle cycle, StopCause cause, TurbineNotes& notes) {
+  if (latch_.is_set()) return;
+  set(cycle, {cycle, cause, timing_.ride_through > 0ns && formation_ != Cycle{}}, notes);
+}
+
+void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineNotes& notes) {
+  if (trip == Trip::none || is_trip(latch_.cause)) return;
+  set(cycle, {cycle, trip == Trip::overspeed ? StopCause::overspeed : StopCause::bad_sensor},
+      notes);
+}
+
+bool SafeStopLatch::lets_pass(const Command& command, TurbineNotes& notes) {
+  const Cycle cycle = command.cycle;
+  if (latch_.is_set() && command.released_stop != latch_.since) {
+    trip(cycle, command.actuation.trip, notes);
+    if (latch_.recoverable && command.formation != formation_) {
+      set(cycle, {latch_.since, latch_.cause}, notes);
+    }
+    if (!latch_.recoverable || ++majority_cycles_ < limits::cycles_to_release) return false;
+    left_ -= cost_by(cycle);
+    ++ride_throughs_;
+  }
+  if (latch_.is_set()) set(cycle, {}, notes);
+  formation_ = command.formation;
+  return true;
+}
+
+Duration SafeStopLatch::cost_by(Cycle cycle) const {
+  return reversal_cost + timing_.cycle * (cycle - latch_.since);
+}
+
+void SafeStopLatch::set(Cycle cycle, Latch latch, TurbineNotes& notes) {
+  latch_ = latch;
+  majority_cycles_ = 0;
+  notes.emplace_back(LatchChanged{cycle, latch});
+}
+
+}  // namespace tidal
