@@ -91,4 +91,4 @@ finish when a turbine has stopped: the manual says that it halts, and is run aga
 
 After both changes (`e5a3730`), `upkeep.py --turbines 400` had **one finding, which stands**: host 33 was shown as leading when it was restarted. Amid stalls, its drained
 replica of turbine 53 had taken over 60 ms before, and was handing back. A drained replica may lead as a last resort, and `tidal upgrade` does not look again
-before it restarts. No cycle was missed without a stall.
+before it restarts. No cycle was missed without a stall. It has [since been mended](stale-looks.md).

@@ -72,6 +72,14 @@ describe("at a healthy array", () => {
     await eventually("the stop", async () => (await statusOf(2)).run === false);
   });
 
+  it("does not look healthy with every turbine switched off", async () => {
+    const page = await deskOf("vic");
+    await array.call("/setpoints", { turbines: "all", run: false });
+    await panel(page, "Generating").getByText("6 switched off").waitFor();
+    await panel(page, "Needs attention").getByText("6 of 6 turbines switched off").waitFor();
+    await cell(page, 0, "Switched off").and(page.locator(".low")).waitFor();
+  });
+
   it("can be worked by keyboard alone", async () => {
     const page = await deskOf("olga");
     const press = async (...keys: string[]) => {
@@ -90,7 +98,10 @@ describe("at a healthy array", () => {
     assert.equal((await statusOf(3)).power_limit_w, 500_000);
 
     await press("g", "3", "Enter", "Shift+S");
-    await page.getByTestId("state").getByText(/Stopp/).waitFor();
+    await page
+      .getByTestId("state")
+      .getByText(/Stopping|Switched off/)
+      .waitFor();
     await press("u", "Enter");
     await eventually("it to run", async () => (await statusOf(3)).run);
     await press("?");

@@ -36,6 +36,13 @@
       ansible.builtin.import_tasks: tasks/package.yml
       become: true
 
+    # Installing takes time, in which another host may have failed and left this one leading.
+    - name: Make sure that the host may still be stopped
+      ansible.builtin.command: tidal drain {{ item }} --dir {{ site | quote }}
+      loop: "{{ host_numbers }}"
+      delegate_to: localhost
+      changed_when: false
+
     - name: Restart the machine's units
       ansible.builtin.systemd:
         name: tidal-{{ item.kind }}@{{ item.number }}

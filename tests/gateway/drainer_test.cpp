@@ -47,6 +47,36 @@ TEST_F(ADrain, IsDoneOnlyWhenNoUnitIsLedFromTheHost) {
   EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
 }
 
+// What a gateway has heard may be out of date, and a unit that is drained already is not asked.
+class ARepeatedDrain : public ADrain {
+ protected:
+  void SetUp() override {
+    decide(0, own(0), other(0));
+    decide(1, own(1), other(1));
+    run(warm_up);
+  }
+};
+
+TEST_F(ARepeatedDrain, WaitsIfTheHostTookTheLeadSinceTheLastReports) {
+  decide(1, own(1), own(1));
+  begin();
+  ASSERT_FALSE(result_after(500ms));
+  decide(1, own(1), other(1));
+  EXPECT_EQ(result_after(300ms).value().outcome, DrainOutcome::done);
+}
+
+TEST_F(ARepeatedDrain, IsRefusedIfAnotherReplicaDiedSinceTheLastReports) {
+  replica(1, other(1)).reports = false;
+  begin();
+  EXPECT_EQ(result_after(3s).value().outcome, DrainOutcome::refused);
+}
+
+TEST_F(ARepeatedDrain, NeedsNoWordFromTheHostItself) {
+  replica(0, own(0)).reports = replica(1, own(1)).reports = false;
+  begin();
+  EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
+}
+
 TEST_F(ADrain, ThatLosesOneUnitGivesBackTheOthersAndNamesTheWinner) {
   begin();
   run(50ms);

@@ -1,5 +1,6 @@
 // The stream's columns as turbines, and what is abnormal about each.
 import { computed } from "@preact/signals";
+import { words } from "../format";
 import type { Severity } from "../parts/Mark";
 import { frame, turbineCount, type Frame } from "./live";
 import type { Schema } from "./types";
@@ -38,22 +39,24 @@ export interface State {
   severity?: Severity; // none if all is well
 }
 
-export function stateOf(turbine: Turbine): State {
-  const { condition, whole_replicas = 0 } = turbine;
-  if (!condition) return { label: "No current data" };
-  if (condition === "stale") return { label: "Not heard", severity: "unknown" };
-  if (turbine.held) return { label: "Held for an engineer", severity: "high" };
-  if (condition === "silent") return { label: "No samples", severity: "unknown" };
-  if (turbine.stop) return { label: "Safe stop", severity: "high" };
-  if (condition !== "commanded") return { label: "Not commanded", severity: "high" };
-  if (whole_replicas < 3) return { label: `${whole_replicas} of 3 replicas`, severity: "medium" };
-  if (!turbine.run) return { label: turbine.mode === "parked" ? "Stopped by order" : "Stopping" };
-  return { label: modes[turbine.mode ?? "parked"] };
-}
-
-const modes: Record<NonNullable<Turbine["mode"]>, string> = {
-  parked: "Parked",
-  starting: "Starting",
-  generating: "Generating",
-  stopping: "Stopping",
+/** The gateway decides a turbine's state. This only says how each looks. */
+const states: Record<Schema<"TurbineState">, State> = {
+  unheard: { label: "Not heard", severity: "unknown" },
+  no_samples: { label: "No samples", severity: "unknown" },
+  held: { label: "Held for an engineer", severity: "high" },
+  safe_stop: { label: "Safe stop", severity: "high" },
+  not_commanded: { label: "Not commanded", severity: "high" },
+  switched_off: { label: "Switched off", severity: "low" },
+  parked: { label: "Parked" },
+  starting: { label: "Starting" },
+  generating: { label: "Generating" },
+  stopping: { label: "Stopping" },
 };
+
+export function stateOf({ state, whole_replicas = 0 }: Turbine): State {
+  if (!state) return { label: "No current data" };
+  // A page that has moved to a newer gateway may be told of a state that it does not know.
+  const shown = states[state] ?? { label: words(state), severity: "unknown" };
+  if (whole_replicas === 3 || (shown.severity && shown.severity !== "low")) return shown;
+  return { label: `${whole_replicas} of 3 replicas`, severity: "medium" };
+}

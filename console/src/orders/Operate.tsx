@@ -44,7 +44,7 @@ export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
       const fields = { run: true, ...unlessChanged(halted) };
       confirmOrder(
         { title: "Run", path: "/setpoints", turbines: halted.map((one) => one.id), fields },
-        { From: "stopped by order", To: "running" },
+        { From: "switched off", To: "running" },
       );
     },
   };

@@ -76,6 +76,14 @@ function Totals() {
           per={1e3}
         />
       </Panel>
+      <Panel title="Generating">
+        <Figure value={number(summary?.states?.generating)} unit={`of ${number(count)}`}>
+          <small class="marked">
+            {!!summary?.states?.switched_off && <Mark severity="low" />}
+            {number(summary?.states?.switched_off)} switched off
+          </small>
+        </Figure>
+      </Panel>
       <Panel title="Commanded">
         <Figure value={number(summary?.commanded)} unit={`of ${number(count)}`}>
           <small>
@@ -136,6 +144,9 @@ function TurbineGrid() {
         power, limit
       </li>
       <li>
+        <Mark severity="low" /> switched off
+      </li>
+      <li>
         <Mark severity="medium" /> replica lost
       </li>
       <li>
@@ -194,6 +205,8 @@ function Selected() {
 
 function Attention() {
   const source = useAlarms({});
+  // An order to stop raises no alarm, but must not be forgotten.
+  const off = turbines.value.filter((one) => one.state === "switched_off").map((one) => one.id);
   return (
     <Panel
       title="Needs attention"
@@ -201,7 +214,9 @@ function Attention() {
       source={source}
       tools={<a href={linkTo("alarms")}>Alarms</a>}
     >
-      {source.value?.alarms.length === 0 && !source.stale && <p class="empty">Nothing</p>}
+      {source.value?.alarms.length === 0 && off.length === 0 && !source.stale && (
+        <p class="empty">Nothing</p>
+      )}
       <ul class="entries">
         {source.value?.alarms.map((alarm) => (
           <li key={alarm.id}>
@@ -217,6 +232,16 @@ function Attention() {
             </button>
           </li>
         ))}
+        {off.length > 0 && (
+          <li>
+            <button title="Select them" onClick={() => (selection.value = new Set(off))}>
+              <span class="marked">
+                <Mark severity="low" hollow />
+                {number(off.length)} of {number(turbineCount.value)} turbines switched off
+              </span>
+            </button>
+          </li>
+        )}
       </ul>
     </Panel>
   );

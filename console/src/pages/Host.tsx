@@ -25,9 +25,10 @@ const microseconds = (value: number | null) => (value === null ? unknown : `${nu
 
 const isHeard = ({ state }: Host) => state === "up" || state === "degraded";
 
-function drainOf({ drained, replicas }: Host): string | undefined {
+function drainOf({ drained, replicas, leaders }: Host): string | undefined {
   if (!drained) return undefined;
-  return drained === replicas ? "drained" : "partly drained";
+  if (drained < replicas) return "partly drained";
+  return leaders > 0 ? `drained, leads ${leaders}` : "drained";
 }
 
 function briefly(host: Host): string {

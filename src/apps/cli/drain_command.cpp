@@ -52,7 +52,8 @@ void add_drain_commands(CLI::App& app) {
   drain->footer(
       "Example: tidal drain 7\n\n"
       "Exits with 0 once the host may be stopped, and with 1 if that would leave a unit with one "
-      "replica. The drain lasts, through restarts, until `tidal undrain`.");
+      "replica. The drain lasts, through restarts, until `tidal undrain`. But a drained host "
+      "leads if no other can, so repeat this just before you stop it.");
   add_order(*drain, true);
   add_wait(*app.add_subcommand("wait", "Wait until all of a host's replicas are whole")
                 ->footer("Example: tidal wait 7 --timeout 60"));

@@ -20,9 +20,10 @@ void print(std::string_view text, std::string_view ending) {
 }
 
 std::string counts_of(const gateway::Summary& summary) {
-  return fmt::format("commanded {}/{}  stopped {}{}  whole replicas {}/{}", summary.commanded,
-                     summary.turbines, summary.stopped,
-                     summary.stopped > 0 ? " (tidal restart)" : "", summary.whole_replicas,
+  return fmt::format("commanded {}/{}  stopped {}{}  switched off {}  whole replicas {}/{}",
+                     summary.commanded, summary.turbines, summary.stopped,
+                     summary.stopped > 0 ? " (tidal restart)" : "",
+                     summary.count(gateway::TurbineState::switched_off), summary.whole_replicas,
                      summary.turbines * replicas_per_unit);
 }
 

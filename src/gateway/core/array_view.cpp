@@ -26,7 +26,35 @@ bool is_obeyed(const Sample& sample) {
   return accepted != Cycle{} && accepted + lag_cycles >= sample.cycle;
 }
 
+// The first that applies.
+TurbineState state_of(const TurbineView& view) {
+  using enum TurbineState;
+  if (view.condition == Condition::stale) return unheard;
+  if (view.hold != Hold::none) return held;
+  if (view.condition == Condition::silent) return no_samples;
+  if (view.sample.echo.latch.is_set()) return safe_stop;
+  if (!view.mode) return not_commanded;
+  if (!view.newest.setpoints.run) return view.mode == Mode::parked ? switched_off : stopping;
+  switch (*view.mode) {
+    case Mode::parked: return parked;
+    case Mode::starting: return starting;
+    case Mode::generating: return generating;
+    case Mode::stopping: break;
+  }
+  return stopping;
+}
+
 }  // namespace
+
+std::optional<Seat> leader_of(const TurbineView& turbine) {
+  if (turbine.whole_replicas == 0) return std::nullopt;
+  return turbine.leader;
+}
+
+std::int32_t power_limit_of(const TurbineView& turbine) {
+  const Setpoints& setpoints = turbine.newest.setpoints;
+  return setpoints.run ? setpoints.power_limit_w : 0;
+}
 
 ArrayView::ArrayView(TurbineId turbines, Duration cycle_length)
     : units_(turbines), cycle_length_(cycle_length) {}
@@ -91,7 +119,6 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   TurbineView view{.cycle = cycle_of(unit, now),
                    .newest = unit.newest,
                    .sample = unit.sample,
-                   .mode = unit.mode,
                    .drain = unit.membership.drain,
                    .leader = unit.membership.leader};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
@@ -100,15 +127,18 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
     view.age = std::clamp(now - heard->arrived, 0ns, view.age.value_or(Duration::max()));
     if (!is_fresh(heard, now)) continue;
     const Report& report = heard->report;
-    const bool whole = report.whole && is_deciding(report);
-    if (whole) ++view.whole_replicas;
-    view.sound[seat] = whole && !report.disk_failing;
+    view.whole[seat] = report.whole && is_deciding(report);
+    if (view.whole[seat]) ++view.whole_replicas;
+    view.sound[seat] = view.whole[seat] && !report.disk_failing;
     view.hold = std::max(view.hold, report.hold);
     if (report.newest.version > view.at_hand.version) view.at_hand = report.newest;
   }
   // A newcomer that is cut off may believe in a hold that the others have overcome.
   if (is_heard_deciding(unit, now)) view.hold = Hold::none;
   view.condition = condition_of(turbine, now);
+  // The law knows nothing of a safe stop, and goes on trying to start a rotor that is braked.
+  if (view.condition == Condition::commanded) view.mode = unit.mode;
+  view.state = state_of(view);
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
   return view;
 }
@@ -135,6 +165,8 @@ Summary ArrayView::summary(LocalTime now) const {
       .cycle = median_cycle(now), .cycle_length = cycle_length_, .turbines = turbines()};
   for (TurbineId id = 0; id < turbines(); ++id) {
     const TurbineView view = turbine(id, now);
+    ++summary.turbines_by_state.at(static_cast<std::size_t>(view.state));
+    ++summary.units_by_whole_replicas.at(view.whole_replicas);
     summary.whole_replicas += view.whole_replicas;
     if (view.drain.seat) ++summary.drained_replicas;
     if (!view.is_measured()) {
@@ -144,6 +176,7 @@ Summary ArrayView::summary(LocalTime now) const {
     if (view.condition == Condition::commanded) ++summary.commanded;
     if (view.sample.echo.latch.is_set()) ++summary.stopped;
     summary.power_w += view.sample.sensors.power_w;
+    summary.power_limit_w += power_limit_of(view);
   }
   return summary;
 }

@@ -4,6 +4,10 @@
 // Any one replica may be behind, cut off, restarted or wrong in its clock. So the newest setpoints
 // and the newest sample are kept apart from the reports that brought them, and do not go back when
 // their bearer fails. Every answer depends on `now`, so that old news cannot pass for live.
+//
+// What a turbine is doing, and the array's totals, are worked out here and nowhere else. The
+// status, the console, the command line, Modbus and the metrics only put them into their own
+// formats.
 #pragma once
 
 #include <array>
@@ -31,24 +35,50 @@ enum class Condition : std::uint8_t {
   last = commanded,
 };
 
+// What a turbine is doing, in the one word that every screen gives. Modbus sends these as their
+// numbers, so a new one goes last; state_of() says which wins when several apply.
+enum class TurbineState : std::uint8_t {
+  unheard,
+  no_samples,
+  held,  // its unit waits for an engineer
+  safe_stop,
+  not_commanded,
+  switched_off,  // at rest, by an operator's order
+  parked,        // at rest, until the flow is workable
+  starting,
+  generating,
+  stopping,
+  last = stopping,
+};
+
+inline constexpr std::size_t turbine_states = static_cast<std::size_t>(TurbineState::last) + 1;
+
 struct TurbineView {
   Condition condition = Condition::stale;
+  TurbineState state = TurbineState::unheard;
   Cycle cycle;  // estimated for now; zero if no replica with a sure clock was ever heard
   std::optional<Duration> age;  // of the sample if it is current, or else of the last report
   Edition newest;               // that any replica has told of
   Sample sample;                // likewise
-  Mode mode{};
+  std::optional<Mode> mode;     // the control law's, while the actuator obeys it
   std::uint8_t whole_replicas = 0;
   Hold hold = Hold::none;
   Edition at_hand;  // the newest among the replicas heard lately: what a held unit would form from
   Drain drain;      // as last decided. It stays while the drained replica is down
   Seat leader = 0;  // likewise
+  std::array<bool, replicas_per_unit> whole{};  // by its own word, in a unit that decides
   std::array<bool, replicas_per_unit> sound{};  // whole, and with a disk that works
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
   }
 };
+
+// The replica that the unit has decided on, while it decides anything.
+std::optional<Seat> leader_of(const TurbineView& turbine);
+
+// The most that it may make: its setpoint, or zero if it is ordered to stop.
+std::int32_t power_limit_of(const TurbineView& turbine);
 
 struct Summary {
   Cycle cycle;  // the median of the turbines'; zero if not yet known
@@ -59,7 +89,14 @@ struct Summary {
   std::size_t stale = 0;    // or silent
   std::size_t whole_replicas = 0;
   std::size_t drained_replicas = 0;
-  std::int64_t power_w = 0;  // of those that are not stale
+  std::int64_t power_w = 0;        // of those that are not stale
+  std::int64_t power_limit_w = 0;  // likewise
+  std::array<std::size_t, turbine_states> turbines_by_state{};
+  std::array<std::size_t, replicas_per_unit + 1> units_by_whole_replicas{};
+
+  [[nodiscard]] std::size_t count(TurbineState state) const {
+    return turbines_by_state.at(static_cast<std::size_t>(state));
+  }
 };
 
 class ArrayView {

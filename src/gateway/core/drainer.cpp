@@ -37,6 +37,15 @@ std::optional<Obstacle> obstacle_to(NodeId replica, std::optional<Cycle> ordered
   return std::nullopt;
 }
 
+// The replica's own host may be dead, so only the rest of its unit need speak.
+bool have_others_reported(NodeId replica, const ArrayView& array, LocalTime since) {
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const std::optional<Heard>& heard = array.replica(replica.unit, seat);
+    if (seat != replica.seat && (!heard || heard->arrived <= since)) return false;
+  }
+  return true;
+}
+
 // The others may be a matter of waiting: for a report, a decision or a handover.
 bool is_final(const Obstacle& obstacle) {
   return obstacle.kind == Kind::other_drained || obstacle.kind == Kind::overtaken;
@@ -80,7 +89,13 @@ bool Drainer::pursue_drain(Job& job, const ArrayView& array, LocalTime now) {
     obstacles.push_back(*obstacle);
     looks_possible = looks_possible && is_deciding(view) && obstacle->kind != Kind::other_not_whole;
   }
-  if (obstacles.empty()) return true;
+  if (obstacles.empty()) {
+    job.clear_since = job.clear_since.value_or(now);
+    return std::ranges::all_of(job.errands, [&](const Errand& each) {
+      return have_others_reported(each.replica, array, *job.clear_since);
+    });
+  }
+  job.clear_since.reset();
 
   const bool overdue = now - job.since >= array.cycle_length() * drain_patience_cycles;
   if (overdue || std::ranges::any_of(obstacles, is_final)) {

@@ -3,6 +3,9 @@
 // Each unit decides for itself whether it can spare a replica (unit/membership.hpp), so no race
 // between gateways can drain two of its three. A gateway only asks, and reads the decisions off the
 // reports. If any unit will not have it, the others are asked to take their replica back.
+//
+// A drained replica still leads if no other can, and a dead one passes for whole until its last
+// report is stale. So a drain is granted only once newer reports have confirmed that it may be.
 #pragma once
 
 #include <vector>
@@ -68,6 +71,7 @@ class Drainer {
     std::vector<Errand> errands;
     bool draining = false;  // or else undraining, as asked or after a refusal
     LocalTime since;
+    std::optional<LocalTime> clear_since;  // no look from then on has found an obstacle
     DrainResult result;
   };
 

@@ -12,7 +12,7 @@ Readings readings_of(auto... values) { return {static_cast<float>(values)...}; }
 
 Readings readings_of(const Survey& survey) {
   if (!survey.flow_mm_s) return no_readings;
-  return readings_of(*survey.flow_mm_s, 0, 0, survey.summary.power_w, survey.power_limit_w,
+  return readings_of(*survey.flow_mm_s, 0, 0, survey.summary.power_w, survey.summary.power_limit_w,
                      survey.summary.commanded);
 }
 

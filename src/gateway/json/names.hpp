@@ -13,6 +13,11 @@ constexpr std::string_view name_of(Condition condition) {
   return name_among(condition, "stale", "silent", "no_majority", "stopped", "waiting", "commanded");
 }
 
+constexpr std::string_view name_of(TurbineState state) {
+  return name_among(state, "unheard", "no_samples", "held", "safe_stop", "not_commanded",
+                    "switched_off", "parked", "starting", "generating", "stopping");
+}
+
 // A name from a newer gateway is taken for `otherwise`.
 template <typename Enum>
 Enum named(std::string_view name, Enum otherwise) {

@@ -36,8 +36,8 @@ void put_measurements(std::string& text, const Sample& sample) {
 
 // Leaves the object open.
 void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) {
-  put(text, R"({{"turbine":{},"condition":"{}","whole_replicas":{})", turbine,
-      name_of(view.condition), view.whole_replicas);
+  put(text, R"({{"turbine":{},"state":"{}","condition":"{}","whole_replicas":{})", turbine,
+      name_of(view.state), name_of(view.condition), view.whole_replicas);
   if (view.cycle != Cycle{}) put(text, R"(,"cycle":{})", view.cycle.value);
   if (!view.age) return;
   put(text, R"(,"age_ms":{})", *view.age / 1ms);
@@ -45,9 +45,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) 
 
   put_edition(text, view.newest);
   if (view.is_measured()) put_measurements(text, view.sample);
-  if (view.condition == Condition::commanded) {
-    put(text, R"(,"mode":"{}")", name_of(view.mode));
-  }
+  if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
   if (view.hold != Hold::none) {
     put(text, R"(,"hold":{{"reason":"{}")", name_of(view.hold));
     put_edition(text, view.at_hand);
@@ -75,11 +73,18 @@ std::string to_json(const Cycles& cycles) {
 }
 
 std::string to_json(const Summary& summary) {
-  return fmt::format(R"({{"cycle":{},"cycle_us":{},"turbines":{},"commanded":{},"stopped":{},)"
-                     R"("stale":{},"whole_replicas":{},"drained_replicas":{},"power_w":{}}})",
-                     summary.cycle.value, summary.cycle_length / 1us, summary.turbines,
-                     summary.commanded, summary.stopped, summary.stale, summary.whole_replicas,
-                     summary.drained_replicas, summary.power_w);
+  std::string text = fmt::format(
+      R"({{"cycle":{},"cycle_us":{},"turbines":{},"commanded":{},"stopped":{},"stale":{},)"
+      R"("whole_replicas":{},"drained_replicas":{},"power_w":{},"power_limit_w":{},"states":{{)",
+      summary.cycle.value, summary.cycle_length / 1us, summary.turbines, summary.commanded,
+      summary.stopped, summary.stale, summary.whole_replicas, summary.drained_replicas,
+      summary.power_w, summary.power_limit_w);
+  for (std::size_t number = 0; number < turbine_states; ++number) {
+    const auto state = static_cast<TurbineState>(number);
+    put(text, R"("{}":{},)", name_of(state), summary.count(state));
+  }
+  text.back() = '}';
+  return text + '}';
 }
 
 std::string array_json(const ArrayView& array, LocalTime now) {
@@ -126,17 +131,25 @@ std::optional<Cycles> cycles_from(std::string_view json) try {
   return std::nullopt;
 }
 
+// `tidal upgrade` reads this from the gateways of an older build, which may know fewer fields.
 std::optional<Summary> summary_from(std::string_view json) try {
   const auto body = nlohmann::json::parse(json);
-  return Summary{.cycle = {body.at("cycle")},
-                 .cycle_length = body.at("cycle_us").get<std::int32_t>() * 1us,
-                 .turbines = body.at("turbines"),
-                 .commanded = body.at("commanded"),
-                 .stopped = body.at("stopped"),
-                 .stale = body.at("stale"),
-                 .whole_replicas = body.at("whole_replicas"),
-                 .drained_replicas = body.at("drained_replicas"),
-                 .power_w = body.at("power_w")};
+  Summary summary{.cycle = {body.at("cycle")},
+                  .cycle_length = body.at("cycle_us").get<std::int32_t>() * 1us,
+                  .turbines = body.at("turbines"),
+                  .commanded = body.at("commanded"),
+                  .stopped = body.at("stopped"),
+                  .stale = body.at("stale"),
+                  .whole_replicas = body.at("whole_replicas"),
+                  .drained_replicas = body.at("drained_replicas"),
+                  .power_w = body.at("power_w"),
+                  .power_limit_w = body.value("power_limit_w", std::int64_t{0})};
+  const auto states = body.value("states", nlohmann::json::object());
+  for (std::size_t number = 0; number < turbine_states; ++number) {
+    summary.turbines_by_state.at(number) =
+        states.value(name_of(static_cast<TurbineState>(number)), std::size_t{0});
+  }
+  return summary;
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration leaders_patience = 5s;
 constexpr Duration hiccup_patience = 2s;
+constexpr Duration drain_retry_period = 200ms;
 
 struct Trouble : std::runtime_error {
   using runtime_error::runtime_error;
@@ -110,7 +111,7 @@ class Rollout {
     const std::string name = fmt::format("[{}/{}] host {}", ++step_, steps_, host);
     const TrueTime began = os::true_now();
     const std::size_t stopped = stopped_turbines();
-    set_drained(host, true);
+    drain(host);
     tell("drained", name + ": drained, restarting");
     restart("host", host, candidate_.schedule.config.hosts[host].ports.address);
     std::string state = "no gateway answers";
@@ -128,6 +129,21 @@ class Rollout {
     if (stopped_turbines() > stopped) {
       throw Trouble("a turbine has stopped meanwhile; find out why");
     }
+  }
+
+  // A drained replica leads if no other can, so the last act before a restart is a look at the
+  // host.
+  void drain(HostId host) {
+    const TrueTime deadline = os::true_now() + options_.patience;
+    while (os::true_now() < deadline) {
+      set_drained(host, true);
+      const HostFacts facts = fleet_from(client_).hosts.at(host);
+      if (facts.drained == facts.replicas && facts.leading == 0) return;
+      os::sleep_until(os::true_now() + drain_retry_period);
+    }
+    throw Trouble(fmt::format(
+        "host {} was not restarted, as it keeps taking the lead; see its units' other hosts",
+        host));
   }
 
   void upgrade_gateway(std::uint16_t gateway, const Access& alone) {

@@ -29,26 +29,29 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
     out.value("condition", name_of(condition),
               std::ranges::count(turbines, condition, &TurbineView::condition));
   }
-  out.metric("units", "Turbines that are heard of, by how many whole replicas they have.");
-  for (int whole = 0; whole <= replicas_per_unit; ++whole) {
-    out.value("whole_replicas", whole, std::ranges::count_if(turbines, [&](const TurbineView& it) {
-                return it.condition != Condition::stale && it.whole_replicas == whole;
-              }));
-  }
   out.metric("turbines_losing_records", "Turbines whose log of commands has a recent hole.")
       .value(std::ranges::count_if(turbines, [](const TurbineView& it) {
         return it.is_measured() && it.sample.echo.losing_records;
       }));
 }
 
-void add_totals(Exposition& out, const Survey& survey) {
-  const Summary& summary = survey.summary;
+void add_totals(Exposition& out, const Summary& summary) {
+  out.metric("turbine_states", "Turbines in each state.");
+  for (std::size_t number = 0; number < turbine_states; ++number) {
+    const auto state = static_cast<TurbineState>(number);
+    out.value("state", name_of(state), summary.count(state));
+  }
+  out.metric("units", "Turbines, by how many whole replicas this gateway hears of them.");
+  for (int whole = 0; whole <= replicas_per_unit; ++whole) {
+    out.value("whole_replicas", whole, summary.units_by_whole_replicas.at(whole));
+  }
   out.metric("cycle_seconds", "The length of a cycle.").value(in_s(summary.cycle_length));
   out.metric("whole_replicas", "Replicas that are full members of a deciding unit.")
       .value(summary.whole_replicas);
   out.metric("power_watts", "Power of the turbines with current measurements.")
       .value(summary.power_w);
-  out.metric("power_limit_watts", "The sum of those turbines' limits.").value(survey.power_limit_w);
+  out.metric("power_limit_watts", "The sum of their limits; one that is ordered to stop has zero.")
+      .value(summary.power_limit_w);
 }
 
 void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
@@ -83,7 +86,7 @@ void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
 
 void add_survey(Exposition& out, const Survey& survey) {
   add_turbines(out, survey.turbines);
-  add_totals(out, survey);
+  add_totals(out, survey.summary);
   add_hosts(out, survey.hosts);
 }
 

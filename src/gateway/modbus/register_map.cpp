@@ -31,6 +31,7 @@ constexpr std::size_t pitch = 7;
 constexpr std::size_t torque = 8;
 constexpr std::size_t stop_cause = 9;
 constexpr std::size_t revision = 11;
+constexpr std::size_t state = 14;
 
 // In the array's.
 constexpr std::size_t turbines = 1;
@@ -40,6 +41,8 @@ constexpr std::size_t total_power_32 = 4;
 constexpr std::size_t total_limit_32 = 6;
 constexpr std::size_t stale = 8;
 constexpr std::size_t writable = 9;
+constexpr std::size_t switched_off = 11;
+constexpr std::size_t generating = 14;
 
 }  // namespace at
 
@@ -52,6 +55,7 @@ constexpr std::int32_t pitch_step_mdeg = 10;
 
 // Enumerators go out as their numbers.
 static_assert(static_cast<int>(Condition::commanded) == 5 &&
+              static_cast<int>(TurbineState::stopping) == 9 &&
               static_cast<int>(Mode::stopping) == 3 &&
               static_cast<int>(StopCause::bad_sensor) == 4);
 
@@ -96,13 +100,14 @@ Block turbine_block(const TurbineView& turbine) {
   Block block = blank_block();
   if (turbine.age) block[at::age] = saturated(*turbine.age / 1ms);
   block[at::condition] = word(turbine.condition);
+  block[at::state] = word(turbine.state);
   block[at::whole_replicas] = turbine.whole_replicas;
   if (!turbine.is_measured()) return block;
 
   const Sensors& sensors = turbine.sample.sensors;
   const Setpoints& setpoints = turbine.newest.setpoints;
   block[at::quality] = word(Quality::good);
-  if (turbine.condition != Condition::no_majority) block[at::mode] = word(turbine.mode);
+  if (turbine.mode) block[at::mode] = word(*turbine.mode);
   block[at::power] = saturated(sensors.power_w / power_step_w);
   block[at::flow] = saturated(sensors.flow_mm_s);
   block[at::speed] = saturated(sensors.rotor_speed_urad_s / speed_step_urad_s);
@@ -123,22 +128,25 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   block[at::turbines] = word(summary.turbines);
   block[at::commanded] = word(summary.commanded);
   block[at::stopped] = word(summary.stopped);
+  block[at::switched_off] = word(summary.count(TurbineState::switched_off));
+  block[at::generating] = word(summary.count(TurbineState::generating));
   block[at::stale] = word(summary.stale);
   block[at::writable] = word(is_writable);
   block[at::whole_replicas] = word(summary.whole_replicas);
   const auto measured = static_cast<std::int64_t>(summary.turbines - summary.stale);
   if (measured == 0) return block;
 
-  std::int64_t limit_w = 0;
+  // The register that curtails reads back what was set, whether or not the turbines may run.
+  std::int64_t setpoints_w = 0;
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     const TurbineView turbine = array.turbine(id, now);
-    if (turbine.is_measured()) limit_w += turbine.newest.setpoints.power_limit_w;
+    if (turbine.is_measured()) setpoints_w += turbine.newest.setpoints.power_limit_w;
   }
   block[at::quality] = word(summary.stale == 0 ? Quality::good : Quality::partial);
   put_32(block, at::total_power_32, summary.power_w / total_power_step_w);
-  put_32(block, at::total_limit_32, limit_w / total_power_step_w);
+  put_32(block, at::total_limit_32, summary.power_limit_w / total_power_step_w);
   put_32(block, at::cycle_32, summary.cycle.value);
-  block[at::power_limit] = word(limit_w / measured / array_limit_step_w);
+  block[at::power_limit] = word(setpoints_w / measured / array_limit_step_w);
   return block;
 }
 

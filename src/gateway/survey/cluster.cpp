@@ -62,9 +62,7 @@ std::string Cluster::json(const Survey& survey, const GatewayStates& gateways) c
   const LocalTime oldest = survey.calendar.local - 2 * limits::report_period_cycles * timing.cycle;
   std::vector<ClockOffsets> by_unit(readings_.size());
   std::vector<ClockOffsets> by_host(survey.hosts.size());
-  std::array<int, replicas_per_unit + 1> units_by_whole_replicas{};
   for (std::size_t unit = 0; unit < readings_.size(); ++unit) {
-    ++units_by_whole_replicas.at(survey.turbines[unit].whole_replicas);
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       const ClockReading& reading = readings_[unit][seat];
       if (reading.arrived < oldest) continue;
@@ -75,7 +73,7 @@ std::string Cluster::json(const Survey& survey, const GatewayStates& gateways) c
 
   const HostSurvey& widest = *std::ranges::max_element(survey.hosts, {}, &HostSurvey::clock_bound);
   Json json{{"cycle", survey.calendar.cycle.value},
-            {"units_by_whole_replicas", units_by_whole_replicas},
+            {"units_by_whole_replicas", survey.summary.units_by_whole_replicas},
             {"clock_bound_us", timing.clock_bound / 1us},
             {"unit_skew_us", in_whole_us(widest.clock_bound)},
             {"array_skew_us", in_whole_us(spread(medians(by_unit)))}};

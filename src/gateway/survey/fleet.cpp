@@ -15,7 +15,7 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
                     .replicas = static_cast<int>(host.replicas.size()),
                     .whole = host.sound_replicas,
                     .drained = host.drained_replicas,
-                    .leading = host.appointed_leaders,
+                    .leading = host.leaders,
                     .planned_leading = host.planned_leaders};
     for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
     fleet.hosts.push_back(std::move(facts));

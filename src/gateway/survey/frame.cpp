@@ -16,7 +16,6 @@ using View = const TurbineView&;
 bool always(View /*turbine*/) { return true; }
 bool is_heard(View turbine) { return turbine.condition != Condition::stale; }
 bool is_measured(View turbine) { return turbine.is_measured(); }
-bool is_commanded(View turbine) { return turbine.condition == Condition::commanded; }
 
 // Numbers and fixed names only, so they go straight to text.
 std::string column(const Survey& survey, std::string_view name, auto is_known, auto value_of) {
@@ -46,12 +45,14 @@ std::vector<std::string> columns_of(const Survey& survey) {
                   [=](View it) { return (it.newest.version.*field).value; });
   };
   return {
+      column(survey, "state", always, [](View it) { return it.state; }),
       column(survey, "condition", always, [](View it) { return it.condition; }),
       column(survey, "age_ms", std::mem_fn(&TurbineView::age),
              [](View it) { return it.age.value_or(0ns) / 1ms; }),
       column(survey, "whole_replicas", always, [](View it) { return it.whole_replicas; }),
-      column(survey, "leader", is_commanded, [](View it) { return leader_of(it).value_or(0); }),
-      column(survey, "mode", is_commanded, [](View it) { return it.mode; }),
+      column(survey, "leader", leader_of, [](View it) { return leader_of(it).value_or(0); }),
+      column(survey, "mode", std::mem_fn(&TurbineView::mode),
+             [](View it) { return it.mode.value_or(Mode{}); }),
       sensor("flow_mm_s", &Sensors::flow_mm_s),
       sensor("speed_urad_s", &Sensors::rotor_speed_urad_s),
       sensor("pitch_mdeg", &Sensors::pitch_mdeg),
@@ -80,7 +81,7 @@ std::string frame_json(const Survey& survey, std::string_view alarm_counts_json)
   return fmt::format(
       R"({{"utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
       R"("stops":[{}],"held":[{}],"turbines":{{{}}}}})",
-      milliseconds_of(survey.calendar.utc), to_json(survey.summary), survey.power_limit_w,
+      milliseconds_of(survey.calendar.utc), to_json(survey.summary), survey.summary.power_limit_w,
       survey.flow_mm_s ? std::to_string(*survey.flow_mm_s) : "null", alarm_counts_json,
       fmt::join(stops, ","), fmt::join(held, ","), fmt::join(columns_of(survey), ","));
 }

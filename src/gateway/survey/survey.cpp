@@ -33,6 +33,7 @@ Health health_of(Seat seat, const Reports& reports) {
 }
 
 void count_seat(HostSurvey& host, Seat seat, const TurbineView& turbine) {
+  if (turbine.whole[seat]) ++host.whole_replicas;
   if (turbine.sound[seat]) ++host.sound_replicas;
   if (turbine.drain.seat == seat) ++host.drained_replicas;
   if (home_seat == seat) ++host.planned_leaders;
@@ -41,7 +42,6 @@ void count_seat(HostSurvey& host, Seat seat, const TurbineView& turbine) {
 
 void count_report(HostSurvey& host, const Report& report) {
   host.builds.insert(report.build);
-  if (report.whole) ++host.whole_replicas;
   if (report.disk_failing) ++host.failing_disks;
   host.is_losing_records = host.is_losing_records || report.losing_records;
   if (report.sure) {
@@ -59,14 +59,13 @@ HostState state_of(const HostSurvey& host) {
   return is_lost ? HostState::lost : HostState::degraded;
 }
 
-void add_totals(Survey& survey) {
+void add_mean_flow(Survey& survey) {
   std::int64_t measured = 0;
   std::int64_t flow_mm_s = 0;
   for (const TurbineView& turbine : survey.turbines) {
     if (!turbine.is_measured()) continue;
     ++measured;
     flow_mm_s += turbine.sample.sensors.flow_mm_s;
-    survey.power_limit_w += power_limit_of(turbine);
   }
   if (measured > 0) survey.flow_mm_s = flow_mm_s / measured;
 }
@@ -87,23 +86,12 @@ Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now
       count_seat(host, seat, turbine);
       if (reports[seat] == nullptr) continue;
       count_report(host, *reports[seat]);
-      if (turbine.whole_replicas > 0 && turbine.leader == seat) ++host.appointed_leaders;
       if (turbine.sound[seat]) survey.sound_builds.insert(reports[seat]->build);
     }
   }
   for (HostSurvey& host : survey.hosts) host.state = state_of(host);
-  add_totals(survey);
+  add_mean_flow(survey);
   return survey;
-}
-
-std::optional<Seat> leader_of(const TurbineView& turbine) {
-  if (turbine.condition != Condition::commanded) return std::nullopt;
-  return owner_of(turbine.sample.echo.fence);
-}
-
-std::int32_t power_limit_of(const TurbineView& turbine) {
-  const Setpoints& setpoints = turbine.newest.setpoints;
-  return setpoints.run ? setpoints.power_limit_w : 0;
 }
 
 }  // namespace tidal::gateway

@@ -27,12 +27,11 @@ enum class HostState : std::uint8_t { up, degraded, lost, unknown, last = unknow
 
 struct HostSurvey {
   std::vector<Health> replicas;
-  int whole_replicas = 0;  // by their own word
-  int sound_replicas = 0;  // whole, in a unit that decides, and with a disk that works
+  int whole_replicas = 0;
+  int sound_replicas = 0;  // whole, and with a disk that works
   int drained_replicas = 0;
-  int planned_leaders = 0;    // that the schedule wants to lead
-  int appointed_leaders = 0;  // that their units have decided on
-  int leaders = 0;            // whose commands their actuators are taking
+  int planned_leaders = 0;  // that the schedule wants to lead
+  int leaders = 0;          // that their units have decided on
   int unsure_clocks = 0;
   int failing_disks = 0;
   bool is_losing_records = false;
@@ -48,16 +47,9 @@ struct Survey {
   std::vector<std::array<Health, replicas_per_unit>> health;  // by turbine
   std::vector<HostSurvey> hosts;
   std::set<Build> sound_builds;           // of all sound replicas
-  std::int64_t power_limit_w = 0;         // the sum over the turbines that are measured
-  std::optional<std::int64_t> flow_mm_s;  // their mean
+  std::optional<std::int64_t> flow_mm_s;  // the mean over the turbines that are measured
 };
 
 Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc);
-
-// The replica whose commands the actuator is taking.
-std::optional<Seat> leader_of(const TurbineView& turbine);
-
-// Zero for a turbine that is ordered to stop.
-std::int32_t power_limit_of(const TurbineView& turbine);
 
 }  // namespace tidal::gateway

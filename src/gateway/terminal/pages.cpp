@@ -7,6 +7,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "gateway/json/names.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
 #include "gateway/json/values.hpp"
@@ -37,7 +38,7 @@ std::string remark_on(const Json& turbine) {
 template <typename... Cells>
 std::string row(const Cells&... cells) {
   std::string line =
-      fmt::format("{:>7}  {:<12}{:>8}{:>10}{:>7}{:>7}{:>7}{:>10}{:>10}  {}", cells...);
+      fmt::format("{:>7}  {:<14}{:>8}{:>10}{:>7}{:>7}{:>7}{:>10}{:>10}  {}", cells...);
   line.erase(line.find_last_not_of(' ') + 1);
   return line + '\n';
 }
@@ -48,8 +49,7 @@ std::string table_heading() {
 }
 
 std::string table_row(const Json& turbine) {
-  return row(plain(turbine, "turbine"),
-             plain(turbine, turbine.contains("mode") ? "mode" : "condition"),
+  return row(plain(turbine, "turbine"), plain(turbine, "state"),
              plain(turbine, "whole_replicas") + "/3", scaled(turbine, "flow_mm_s", 1e3, 2),
              scaled(turbine, "speed_urad_s", 1e6, 2), scaled(turbine, "pitch_mdeg", 1e3, 1),
              scaled(turbine, "power_w", 1e3, 0), scaled(turbine, "power_limit_w", 1e3, 0),
@@ -57,10 +57,21 @@ std::string table_row(const Json& turbine) {
 }
 
 char mark_of(const Json& turbine) {
-  if (turbine.contains("stop")) return 'S';
-  if (!turbine.contains("power_w")) return '?';
-  if (turbine.at("condition") != "commanded") return '!';
-  return turbine.at("whole_replicas") == replicas_per_unit ? '.' : 'o';
+  using enum TurbineState;
+  const bool is_short = turbine.at("whole_replicas") != replicas_per_unit;
+  switch (named(turbine.value("state", ""), unheard)) {
+    case unheard:
+    case no_samples: return '?';
+    case safe_stop: return 'S';
+    case held:
+    case not_commanded: return '!';
+    case switched_off: return is_short ? 'o' : '-';
+    case parked:
+    case starting:
+    case generating:
+    case stopping: break;
+  }
+  return is_short ? 'o' : '.';
 }
 
 std::string map_of(const Json& turbines) {
@@ -70,7 +81,9 @@ std::string map_of(const Json& turbines) {
     if (id % 10 == 0) text += ' ';
     text += mark_of(turbines[id]);
   }
-  return text + "\n\n. well   o a replica short   S safe stop   ! not commanded   ? no news\n";
+  return text +
+         "\n\n. well   - switched off   o a replica short   S safe stop   ! not commanded   ? no "
+         "news\n";
 }
 
 std::string replica_row(const Json& replica) {
@@ -145,11 +158,15 @@ std::string array_page(std::string_view array_json) {
   const Json status = Json::parse(array_json);
   const Json& summary = status.at("summary");
   const Json& turbines = status.at("turbines");
+  const Json states = summary.value("states", Json::object());
   std::string text = fmt::format(
-      "cycle {}   {} of {} turbines commanded   {} stopped   {} of {} replicas whole   {} MW\n",
+      "cycle {}   {} of {} turbines commanded   {} stopped   {} of {} replicas whole\n"
+      "{} generating   {} switched off   {} MW, limit {}\n",
       plain(summary, "cycle"), plain(summary, "commanded"), turbines.size(),
       plain(summary, "stopped"), plain(summary, "whole_replicas"),
-      turbines.size() * replicas_per_unit, scaled(summary, "power_w", 1e6, 2));
+      turbines.size() * replicas_per_unit, plain(states, "generating"),
+      plain(states, "switched_off"), scaled(summary, "power_w", 1e6, 2),
+      scaled(summary, "power_limit_w", 1e6, 2));
   if (summary.at("drained_replicas") != 0) {
     text +=
         plain(summary, "drained_replicas") + " replicas are drained; `tidal hosts` shows where\n";
@@ -161,7 +178,7 @@ std::string array_page(std::string_view array_json) {
   for (const Json& turbine : turbines) order.push_back(&turbine);
   if (order.size() > most_rows) {
     std::ranges::stable_sort(order, {}, [](const Json* turbine) {
-      return std::string_view{"S!?o."}.find(mark_of(*turbine));
+      return std::string_view{"S!?o-."}.find(mark_of(*turbine));
     });
     order.resize(most_rows / 2);
   }

@@ -1,0 +1,91 @@
+// `tidal upgrade` against a gateway that answers as a test tells it to. Its array has one host.
+#include "gateway/maintenance/rollout.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <thread>
+
+#include "gateway/json/status.hpp"
+#include "gateway/server/http_server.hpp"
+#include "gateway/test_address.hpp"
+#include "os/scratch_folder.hpp"
+#include "schedule/loopback.hpp"
+#include "schedule/plan.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+class ARollout : public testing::Test {
+ protected:
+  ARollout() { candidate_.schedule.config.gateways.resize(1); }
+  ~ARollout() override { io_.stop(); }
+
+  // Just after its drain is first granted, the host becomes `then`, for so many looks at it.
+  bool upgrade_while(const HostFacts& then, int looks, Duration patience = 60s) {
+    relapse_ = then;
+    relapse_looks_ = looks;
+    thread_ = std::jthread{[this] { io_.run(); }};
+    const std::string restart =
+        fmt::format("cp {} {}", (folder_ / "now").string(), (folder_ / "restarted").string());
+    return roll_out(candidate_, {.restart = restart, .patience = patience},
+                    {{fmt::format("http://{}:{}", test_address, server_.port())}}, Output::json);
+  }
+
+  // Empty if it was not restarted.
+  [[nodiscard]] std::string host_at_restart() const {
+    std::string line;
+    std::getline(std::ifstream{folder_ / "restarted"}, line);
+    return line;
+  }
+
+ private:
+  std::string answer(const std::string& target) {
+    if (target.ends_with("/cycles")) return to_json(Cycles{10ms, {Cycle{1000}}});
+    if (target.ends_with("/summary")) return to_json(Summary{});
+    if (target.ends_with("/drain")) ++drains_;
+    if (target.ends_with("/hosts") && drains_ > 0) --relapse_looks_;
+
+    HostFacts host{.drained = drains_ > 0 ? 1 : 0, .leading = drains_ > 0 ? 0 : 1};
+    if (drains_ > 0 && relapse_looks_ >= 0) host = relapse_;
+    host.replicas = host.whole = 1;
+    host.builds = {exists(folder_ / "restarted") ? "new" : "old"};
+    std::ofstream{folder_ / "now"}
+        << fmt::format("drained {}, leading {}", host.drained, host.leading);
+    return to_json(Fleet{.gateway_build = candidate_.gateway,
+                         .schedule = text_of(candidate_.schedule.fingerprint),
+                         .cycle_us = 1000,
+                         .builds = {{"old"}},
+                         .hosts = {host}});
+  }
+
+  Candidate candidate_{{"new"}, {"new"}, plan(loopback_config(1, 3))};
+  HostFacts relapse_;
+  int relapse_looks_ = 0;
+  int drains_ = 0;
+  ScratchFolder folder_;
+  boost::asio::io_context io_;
+  HttpServer server_{io_, test_address, 0, [this](const auto& request, const auto& respond) {
+                       respond(json_response(answer(request.target)));
+                     }};
+  std::jthread thread_;
+};
+
+TEST_F(ARollout, WaitsForADrainedHostThatLeadsAgainToHandBack) {
+  EXPECT_TRUE(upgrade_while({.drained = 1, .leading = 1}, 3));
+  EXPECT_EQ(host_at_restart(), "drained 1, leading 0");
+}
+
+TEST_F(ARollout, DoesNotRestartAHostWhoseDrainWasLost) {
+  EXPECT_TRUE(upgrade_while({.drained = 0, .leading = 0}, 3));
+  EXPECT_EQ(host_at_restart(), "drained 1, leading 0");
+}
+
+TEST_F(ARollout, StopsAtADrainedHostThatGoesOnLeading) {
+  EXPECT_FALSE(upgrade_while({.drained = 1, .leading = 1}, 1'000'000, 300ms));
+  EXPECT_EQ(host_at_restart(), "");
+}
+
+}  // namespace
+}  // namespace tidal::gateway
