@@ -10,6 +10,7 @@ namespace {
 TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
   const NodeId leader = NodeId::replica(Rig::unit, 0);
   Insider unit = Insider::running();
+  const LocalTime cycle_began = unit.now();
   std::optional<Proposal> proposal;
   const auto keep_proposal = [&](const Rig::Frame& /*frame*/, const Message& message) {
     if (const auto* sent = std::get_if<Proposal>(&message)) proposal = *sent;
@@ -35,8 +36,11 @@ TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
   const Epoch epoch = claim.value().epoch;
   unit.make(Forge{
       .from = leader, .to = owner_of(epoch), .message = Promise{epoch, proposal->epoch, wrong}});
-  unit.run(10ms);
+  const Duration deadline = unit.now() + 3ms - cycle_began;
+  unit.run(10ms);  // the rig reads the turbine's verdicts only as the next cycle opens
 
+  EXPECT_LT(unit.rig().last_obeyed().arrival, deadline);
+  EXPECT_FALSE(unit.rig().last_obeyed().from_reserve) << "a reserve waits for the cycle's end";
   EXPECT_EQ(unit.rig().last_obeyed().cycle, wrong.cycle);
   EXPECT_EQ(unit.rig().last_obeyed().actuation, sound.rig().last_obeyed().actuation);
 }
