@@ -31,7 +31,7 @@ endfunction()
 
 # tidal_tests(NAME [REALTIME] [libraries...]): the GoogleTest sources of this folder as one program.
 # REALTIME tests start Tidal's own programs, found in TIDAL_BINARY_DIR, and need the machine to
-# themselves: they carry the label `realtime` and run one at a time.
+# themselves: they carry the label `realtime` and run one at a time, unless they end in /simulated.
 function(tidal_tests name)
   cmake_parse_arguments(arg REALTIME "" "" ${ARGN})
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
@@ -41,12 +41,14 @@ function(tidal_tests name)
   target_compile_definitions(${name}_tests PRIVATE TIDAL_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_tests PRIVATE GTest::gtest_main GTest::gmock
                                               ${arg_UNPARSED_ARGUMENTS})
+  set(discovery TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   if(arg_REALTIME)
     target_compile_definitions(${name}_tests PRIVATE TIDAL_BINARY_DIR="${CMAKE_BINARY_DIR}")
-    set(properties LABELS realtime RUN_SERIAL TRUE)
+    gtest_discover_tests(${name}_tests ${discovery} NO_PRETTY_VALUES TEST_FILTER -*/simulated
+                         PROPERTIES TIMEOUT 600 LABELS realtime RUN_SERIAL TRUE)
+    list(APPEND discovery NO_PRETTY_VALUES TEST_FILTER */simulated)
   endif()
-  gtest_discover_tests(${name}_tests TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
-                       DISCOVERY_TIMEOUT 60 PROPERTIES TIMEOUT 600 ${properties})
+  gtest_discover_tests(${name}_tests ${discovery} PROPERTIES TIMEOUT 600)
 endfunction()
 
 # tidal_programs_with_law(NAME source...): Tidal's four programs again, as the target NAME and in a

@@ -1,16 +1,21 @@
 // Short drills on real processes, as large as the machine can carry. Promises are judged here, and
 // speed is not.
+//
+// A real machine stalls, and a drill must forgive what a stall did. So a drill has a twin, which
+// plays the same scenario at full size in the simulator, and forgives nothing.
 #pragma once
 
 #include <fmt/format.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "lab/check/check.hpp"
 #include "lab/drill/drill.hpp"
 #include "lab/scenario/scenario_file.hpp"
+#include "lab/sim/simulation.hpp"
 #include "os/realtime.hpp"
 #include "record/record_reader.hpp"
 
@@ -22,7 +27,10 @@ class Drills : public testing::Test {
     if (!HasFailure()) remove_all(out_);
   }
 
-  static ArraySize size_for_this_machine() {
+  [[nodiscard]] virtual bool is_simulated() const { return false; }
+
+  [[nodiscard]] ArraySize array_size() const {
+    if (is_simulated()) return {.turbines = TIDAL_TWIN_TURBINES, .hosts = TIDAL_TWIN_TURBINES / 10};
     const std::size_t cores = os::allowed_cores().size();
     if (cores >= 32) return {.turbines = 400, .hosts = 40};
     if (cores >= 8) return {.turbines = 60, .hosts = 12};
@@ -31,8 +39,8 @@ class Drills : public testing::Test {
 
   // `events` is a list of TOML inline tables.
   void drill(int duration_s, std::string_view events) {
-    const ArraySize size = size_for_this_machine();
-    fmt::print("This machine has {} cores, so the drill has {} turbines on {} hosts.\n",
+    const ArraySize size = array_size();
+    fmt::print("This machine has {} cores. The drill has {} turbines on {} hosts.\n",
                os::allowed_cores().size(), size.turbines, size.hosts);
     scenario_ = parse_scenario(fmt::format(R"(
       name = "test"
@@ -44,10 +52,18 @@ class Drills : public testing::Test {
                                            duration_s, events, size.turbines, size.hosts,
                                            size.hosts, std::max(size.turbines / 2, 20)),
                                "the test's scenario");
-    run_drill(scenario_, {.out = out_, .programs = TIDAL_BINARY_DIR});
+    if (is_simulated()) {
+      EXPECT_THAT(sim::simulate_into(out_, scenario_).failures, testing::IsEmpty());
+    } else {
+      run_drill(scenario_, {.out = out_, .programs = TIDAL_BINARY_DIR});
+    }
     report_ = check_folder(out_);
     fmt::print("{}", summarize(report_));
     EXPECT_TRUE(report_.passed()) << "the records are in " << out_;
+  }
+
+  [[nodiscard]] bool recovered() const {
+    return is_simulated() ? report_.recovered() : report_.recovered_but_for_stalls();
   }
 
   // How many of the run's records are an R that is `wanted`.
@@ -78,8 +94,11 @@ class Drills : public testing::Test {
 
   std::filesystem::path out_ =
       std::filesystem::temp_directory_path() /
-      fmt::format("tidal-{}-{}", testing::UnitTest::GetInstance()->current_test_info()->name(),
-                  ::getpid());
+      fmt::format(
+          "tidal-{}-{}",
+          boost::replace_all_copy(
+              std::string{testing::UnitTest::GetInstance()->current_test_info()->name()}, "/", "-"),
+          ::getpid());
   Scenario scenario_;
   Report report_;
 };

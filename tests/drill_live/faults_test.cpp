@@ -5,6 +5,15 @@
 namespace tidal::lab {
 namespace {
 
+class Faults : public Drills, public testing::WithParamInterface<bool> {
+ protected:
+  [[nodiscard]] bool is_simulated() const override { return GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, Faults, testing::Bool(), [](const auto& simulated) {
+  return simulated.param ? "simulated" : "real";
+});
+
 // A late leader is replaced at any moment, so a fault can find a unit between two. Killing a
 // replica that does not lead causes no such change.
 bool changed_leader_around(const UnitEvidence& unit, TrueTime time) {
@@ -28,40 +37,43 @@ bool had_no_command_to_hold(const UnitEvidence& unit, const Noted<Fault>& pause)
          std::ranges::any_of(unit.faults, stalls);
 }
 
-TEST_F(Drills, KilledLeadersAreReplacedAndComeBack) {
+TEST_P(Faults, KilledLeadersAreReplacedAndComeBack) {
   drill(4, R"({at_s = 0.5013, do = "kill", target = "leader:all", for_ms = 300})");
   EXPECT_GT(report_.figures.leader_faults, 0U);
+  if (is_simulated()) {
+    EXPECT_EQ(report_.figures.leader_faults, scenario_.array.turbines);
+  }
   expect_of_each_unit([](const UnitEvidence& unit, const Noted<Fault>& kill) {
     return kill.was_leader || changed_leader_around(unit, kill.at);
   });
   EXPECT_EQ(events_of(EventKind::started), 4U * scenario_.array.turbines);
   EXPECT_GT(report_.figures.setpoints_saved, 0U);
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  EXPECT_TRUE(recovered());
 }
 
-TEST_F(Drills, AHostThatKeepsPausingStopsNoTurbine) {
+TEST_P(Faults, AHostThatKeepsPausingStopsNoTurbine) {
   drill(
       4,
       R"({at_s = 0.5, do = "pause", target = "host:1", for_ms = 50, every_s = 0.4007, times = 6})");
   EXPECT_GT(events_of(EventKind::absent), 0U);
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  EXPECT_TRUE(recovered());
 }
 
-TEST_F(Drills, TheCommandOfALeaderPausedBeforeItsSendArrivesAndIsRejected) {
+TEST_P(Faults, TheCommandOfALeaderPausedBeforeItsSendArrivesAndIsRejected) {
   drill(2,
         R"({at_s = 0.5, do = "pause", before_send = true, target = "leader:all", for_ms = 100})");
   const auto is_rejected_as_old = [](const Judged& command) {
     return command.verdict == Verdict::wrong_cycle && command.arrival_cycle - command.cycle > 3;
   };
-  EXPECT_GT(count<Judged>(is_rejected_as_old), 0U);
+  EXPECT_GE(count<Judged>(is_rejected_as_old), is_simulated() ? scenario_.array.turbines : 1U);
   expect_of_each_unit([&](const UnitEvidence& unit, const Noted<Fault>& pause) {
     return std::ranges::any_of(unit.commands, is_rejected_as_old) ||
-           had_no_command_to_hold(unit, pause);
+           (!is_simulated() && had_no_command_to_hold(unit, pause));
   });
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  EXPECT_TRUE(recovered());
 }
 
-TEST_F(Drills, TwoLostHostsStopTheUnitsTheyShareUntilAnOperatorRestartsThem) {
+TEST_P(Faults, TwoLostHostsStopTheUnitsTheyShareUntilAnOperatorRestartsThem) {
   drill(5, R"({at_s = 0.5, do = "kill", target = "hosts-of:0:2", for_ms = 500},
               {at_s = 3.5, do = "restart_turbine", target = "turbine:all"})");
   const std::size_t restarts = count<Requested>([](const Requested& request) {
@@ -72,10 +84,13 @@ TEST_F(Drills, TwoLostHostsStopTheUnitsTheyShareUntilAnOperatorRestartsThem) {
       count<LatchChanged>([](const LatchChanged& change) { return !change.latch.is_set(); });
   EXPECT_GT(restarts, 0U);
   EXPECT_EQ(restarts, releases);
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  if (is_simulated()) {
+    EXPECT_EQ(restarts, report_.figures.safe_stops);
+  }
+  EXPECT_TRUE(recovered());
 }
 
-TEST_F(Drills, SavedSetpointsOutliveEveryFateOfOneDisk) {
+TEST_P(Faults, SavedSetpointsOutliveEveryFateOfOneDisk) {
   drill(12, R"({at_s = 0.2, do = "curtail", target = "turbine:all", percent = 60},
                {at_s = 1, do = "kill", target = "host:0", for_ms = 50, disk = "empty"},
                {at_s = 3, do = "kill", target = "host:1", for_ms = 50, disk = "corrupt"},
@@ -87,10 +102,10 @@ TEST_F(Drills, SavedSetpointsOutliveEveryFateOfOneDisk) {
                {at_s = 9.7, do = "curtail", target = "turbine:all", percent = 80})");
   EXPECT_GT(report_.tally(PromiseId::p3).checked, scenario_.array.turbines);
   EXPECT_GT(events_of(EventKind::disk_failed), 0U);
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  EXPECT_TRUE(recovered());
 }
 
-TEST_F(Drills, ControlGoesOnThroughABadNetworkAndALostGateway) {
+TEST_P(Faults, ControlGoesOnThroughABadNetworkAndALostGateway) {
   drill(8, R"({at_s = 0.5, do = "cut", target = "host:0", for_ms = 300},
               {at_s = 2, do = "cut", target = "leader:1", from = "turbine:1", one_way = true, for_ms = 300},
               {at_s = 3, do = "degrade", target = "host:1", loss_percent = 10, delay_ms = 1, jitter_ms = 2, duplicate_percent = 10, reorder_percent = 10, for_ms = 500},
@@ -101,17 +116,17 @@ TEST_F(Drills, ControlGoesOnThroughABadNetworkAndALostGateway) {
               return totals.traffic.forged > 0 && totals.traffic.malformed > 0;
             }),
             0U);
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  EXPECT_TRUE(recovered());
 }
 
-TEST_F(Drills, AReplicaWithABadClockOrStateStandsAside) {
+TEST_P(Faults, AReplicaWithABadClockOrStateStandsAside) {
   drill(5, R"({at_s = 0.5, do = "clock", target = "leader:0", step_us = 3000},
               {at_s = 0.5, do = "clock", target = "leader:1", drift_ppm = 5000, for_ms = 1000},
               {at_s = 0.5, do = "corrupt_state", target = ["leader:2", "follower:3"]},
               {at_s = 0.5, do = "cpu_hog", target = "leader:4", for_ms = 1000})");
   EXPECT_GT(events_of(EventKind::unsure), 0U);
   EXPECT_GT(events_of(EventKind::corrupt), 0U);
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  EXPECT_TRUE(recovered());
 }
 
 // The witness cannot see this theft, so only the hog's own target has an excuse.
@@ -121,23 +136,24 @@ TEST_F(Drills, ReplicasThatCannotBeSparedLeaveAStolenCore) {
   }
   drill(2, R"({at_s = 0.3, do = "kill", target = "follower:all", for_ms = 1000},
               {at_s = 0.6, do = "cpu_hog", target = "leader:0", steal_percent = 100, for_ms = 300})");
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  EXPECT_TRUE(recovered());
 }
 
-TEST_F(Drills, ABrokenSensorStopsItsTurbine) {
+TEST_P(Faults, ABrokenSensorStopsItsTurbine) {
   drill(2, R"({at_s = 0.5, do = "sensor", target = "turbine:3", fault = "out_of_range"})");
   std::erase_if(report_.stopped_turbines, [&](TurbineId turbine) {
-    return turbine != 3 && std::ranges::binary_search(report_.stalled_turbines, turbine);
+    return !is_simulated() && turbine != 3 &&
+           std::ranges::binary_search(report_.stalled_turbines, turbine);
   });
   EXPECT_EQ(report_.stopped_turbines, std::vector<TurbineId>{3});
 }
 
-TEST_F(Drills, TheArrayOutlivesItsPlant) {
+TEST_P(Faults, TheArrayOutlivesItsPlant) {
   drill(9, R"({at_s = 0.5, do = "pause", target = "plant", for_ms = 200},
               {at_s = 2, do = "kill", target = "plant", for_ms = 200},
               {at_s = 7.5, do = "restart_turbine", target = "turbine:all"})");
   EXPECT_GT(report_.figures.plant_late_cycles, 0U);
-  EXPECT_TRUE(report_.recovered_but_for_stalls());
+  EXPECT_TRUE(recovered());
 }
 
 }  // namespace

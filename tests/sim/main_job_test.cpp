@@ -137,5 +137,18 @@ TEST(AScenario, IsJudgedFromItsVeryStart) {
   }
 }
 
+// The twin of the drill in drill_live/namespaces_test.cpp, with no stall to forgive.
+TEST(MainJob, HostsCutOffBothWaysThenOutwardsThenInwardsStopNoTurbine) {
+  constexpr int turbines = 8;
+  const auto run = play(R"({at_s = 0, do = "cut", target = "host:0", for_ms = 500},
+      {at_s = 2.5, do = "cut", target = "host:1", one_way = true, for_ms = 500},
+      {at_s = 5, do = "cut", target = ["host:0", "host:1", "host:3", "plant", "gateway:all"], from = "host:2", one_way = true, for_ms = 500})",
+                        {.turbines = turbines, .hosts = 4, .duration_s = 7.5});
+  for (const UnitEvidence& unit : run.evidence.units) EXPECT_TRUE(unit.latches.empty());
+  EXPECT_GT(run.report.figures.setpoints_saved, 0);
+  EXPECT_TRUE(run.report.recovered());
+  EXPECT_GE(count(run, EventKind::absent), turbines);
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim
