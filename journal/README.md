@@ -44,6 +44,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
 - [drills](drills.md): faults on real processes, without the harness spoiling the result
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
+- [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each
 - [rare-branches](rare-branches.md): ambushes for what random faults never reach
 - [overload](overload.md): safety when every process is late
 - [audit](audit.md): the promises, checked from outside
