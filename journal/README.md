@@ -44,10 +44,12 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
 - [drills](drills.md): faults on real processes, without the harness spoiling the result
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
+- [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each
 - [rare-branches](rare-branches.md): ambushes for what random faults never reach
 - [overload](overload.md): safety when every process is late
 - [audit](audit.md): the promises, checked from outside
 - [auditing-upkeep](auditing-upkeep.md): upgrades, keys, backups and doors, checked from outside
+- [stale-looks](stale-looks.md): when a drained host may be stopped, and screens that disagreed
 - [turbine-interface](turbine-interface.md): a turbine written from the document alone
 - [separate-machines](separate-machines.md): a real network, real power cuts, and why 10 ms fails there
 - [benchmark](benchmark.md): the machine's floor, and etcd
