@@ -10,6 +10,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [who-computes-first](who-computes-first.md): whether the leader should compute first, or all three at once
 - [takeover-under-load](takeover-under-load.md): why 400 takeovers at once stopped turbines
 - [time](time.md): two tiers of clocks, and no master
+- [corrupt-state](corrupt-state.md): one flipped bit stopped a turbine; a checksum, and a limit on epochs
 - [links](links.md): forged and replayed frames
 - [keys](keys.md): a keyring for each machine, changed while running
 - [leaders-home](leaders-home.md): telling a leader that was late once from a host that keeps stalling

@@ -6,7 +6,7 @@ import ipaddress
 import struct
 from collections import namedtuple
 
-FORMAT = b"\x54\x05"
+FORMAT = b"\x54\x06"
 TURBINE_SEAT = 3
 TAG_BYTES = 16
 GREETING, TIME_ONLY, SAMPLE, COMMAND, RESERVE, SAFE_STOP = range(6)
@@ -19,13 +19,15 @@ Header = namedtuple(
     "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state",
 )
 
-COMMAND_FIELDS = struct.Struct("<QQii?BBQQQ")
+COMMAND_FIELDS = struct.Struct("<QQii?BBQQQQ")
 Command = namedtuple(
-    "Command", "cycle epoch pitch_mdeg torque_nm brake mode trip " "revision secured released_stop"
+    "Command",
+    "cycle epoch pitch_mdeg torque_nm brake mode trip "
+    "revision secured_formation secured_revision released_stop",
 )
 
 SAFE_STOP_FIELDS = struct.Struct("<QQ")
-SAMPLE_FIELDS = struct.Struct("<Q5iQQB?QBQ3??IQ?")
+SAMPLE_FIELDS = struct.Struct("<Q5iQQB?QBQQ3??IQ?")
 RECEIVED_BYTES = {
     GREETING: 0,
     TIME_ONLY: 0,
@@ -95,7 +97,7 @@ def pack_sample(cycle, measurements, fence, hears):
         fence.empty_cycles,
         fence.used_reserve,
         *fence.latch,
-        fence.secured,
+        *fence.secured,
         *hears,
         False,
         0,

@@ -36,7 +36,7 @@ class Turbine:
         self.sampled_on_time = False
         self.clock = Clock(charter, self.start_of(saved.ceiling + 1) - time.monotonic_ns())
         self.port = Port(charter, self.clock)
-        self.fence = Fence(log, Latch(*saved.latch), saved.secured)
+        self.fence = Fence(log, Latch(*saved.latch), tuple(saved.secured))
         self.rotor = Rotor()
 
     def start_of(self, cycle):

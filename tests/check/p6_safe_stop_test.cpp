@@ -33,6 +33,16 @@ TEST_F(P6WithTwoDead, BreaksWhenNoStopComes) {
   EXPECT_EQ(broken(), "P6");
 }
 
+TEST_F(P6WithTwoDead, BreaksWhenALatePlantOpensTwentyCyclesAndDoesNotStop) {
+  on_time = false;
+  for (int opened = 0; opened < 20; ++opened, sleep(1)) idle();
+  EXPECT_EQ(broken(), "");
+  idle();
+  EXPECT_EQ(broken(), "P6");
+  info.kind = RunKind::service;
+  EXPECT_THAT(broken(), testing::HasSubstr("P6"));
+}
+
 TEST_F(P6WithTwoDead, LeavesTheStopToTheWatchdogOnlyIfNobodyIsLeft) {
   idle(3);
   stop(CommandKind::watchdog);

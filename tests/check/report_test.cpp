@@ -208,7 +208,7 @@ TEST_F(RunFolder, IsExportedWithThePublishedColumns) {
   EXPECT_EQ(
       lines("commands.csv").at(0),
       "turbine,cycle,arrival_cycle,epoch,replica,kind,accepted,reason,pitch_deg,brake,revision");
-  EXPECT_EQ(lines("commands.csv").at(2), "0,101,101,3000,0,control,1,accepted,4.01,0,0");
+  EXPECT_EQ(lines("commands.csv").at(2), "0,101,101,900,0,control,1,accepted,4.01,0,0");
   EXPECT_EQ(lines("hashes.csv").at(0), "turbine,cycle,replica,hash,revision");
   EXPECT_THAT(lines("hashes.csv").back(), testing::MatchesRegex("0,114,1,[0-9a-f]{16},1"));
   EXPECT_THAT(lines("setpoints.csv"),

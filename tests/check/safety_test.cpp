@@ -30,7 +30,14 @@ TEST_F(P1, BreaksWhenALateCommandIsAccepted) {
 }
 
 TEST_F(P1, BreaksWhenTheEpochFalls) {
-  note<Judged>(105, turbine_seat).epoch = {2997};
+  note<Judged>(105, turbine_seat).epoch = {897};
+  EXPECT_EQ(broken(), "P1");
+}
+
+TEST_F(P1, BreaksOnAnEpochThatIsAheadOfItsCycle) {
+  note<Judged>(109, turbine_seat).epoch = {1107};
+  EXPECT_EQ(broken(), "");
+  note<Judged>(109, turbine_seat).epoch = {1110};
   EXPECT_EQ(broken(), "P1");
 }
 
@@ -172,6 +179,38 @@ TEST_F(P3AfterASavedSetpoint, HoldsWhenTheUnitFormsAgainWithIt) {
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenTheUnitFormsAgainWithoutIt) {
   EXPECT_EQ(broken_after_forming({version.formation, {}}, false), "P3");
+}
+
+TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineIsNotToldOfItEvenIfStopped) {
+  flow_mm_s = -1;
+  serve(20);
+  EXPECT_EQ(broken(), "P3");
+  for (std::uint64_t later = 131; later < 140; ++later) {
+    note<Sampled>(later, turbine_seat).secured = version;
+  }
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineForgetsItUnlessThePlantIsNew) {
+  note<Sampled>(119, turbine_seat).secured = version;
+  serve();
+  EXPECT_EQ(broken(), "P3");
+  add(turbine_seat, -15ms, Fault{.kind = FaultKind::kill, .until = now() - 12ms});
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(P3AfterASavedSetpoint, BreaksWhenTwoDisksAreLostAndTheUnitIgnoresTheTurbinesWord) {
+  secured = version;
+  for (const Seat seat : {Seat{0}, Seat{1}})
+    fault(seat, FaultKind::kill, 1ms).disk = DiskFate::empty;
+  idle();
+  const Cycle formation = cycle;
+  EXPECT_EQ(broken_after_forming({version.formation, {}}, false), "P3");
+  for (Entry& entry : entries) {
+    auto* founded = std::get_if<Founded>(&entry.record);
+    if (founded != nullptr && founded->formation == formation) founded->overridden = true;
+  }
+  EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P3AfterASavedSetpoint, HoldsWhenTwoDisksWereDestroyedTogether) {

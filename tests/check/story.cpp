@@ -5,7 +5,7 @@
 namespace tidal::lab {
 namespace {
 
-constexpr Epoch epoch{3000};  // seat 0's
+constexpr Epoch epoch{900};  // seat 0's
 
 }  // namespace
 
@@ -94,7 +94,7 @@ Requested& Story::request(const Change& change) {
 }
 
 void Story::sample() {
-  add(turbine_seat, 0ms, Sampled{cycle, {.flow_mm_s = flow_mm_s}, latched_, 0ms, true});
+  add(turbine_seat, 0ms, Sampled{cycle, {.flow_mm_s = flow_mm_s}, latched_, 0ms, on_time, secured});
   for (Seat seat = 0; seat <= turbine_seat && cycle.value % 5 == 0; ++seat) {
     const ArrayTime time{now().time_since_epoch() + clock_errors.at(seat)};
     add(seat, 0ms, ClockProbe{time, ClockState::sure});

@@ -22,7 +22,7 @@ class Story : public testing::Test {
   Story();
 
   // Each of these lives through cycles.
-  void serve(int cycles = 1);  // seat 0 leads; no command is sent while a stop is latched
+  void serve(int cycles = 1);  // seat 0 leads; no command is accepted while a stop is latched
   void idle(int cycles = 1);   // a sample, and nothing else
   void sleep(int cycles) { cycle = cycle + cycles; }
   void stop(CommandKind kind);
@@ -62,6 +62,8 @@ class Story : public testing::Test {
   std::array<bool, replicas_per_unit> voting{};
   std::array<Duration, turbine_seat + 1> clock_errors{};
   std::int32_t flow_mm_s = 2000;
+  bool on_time = true;  // of the samples
+  Version secured;      // likewise
 
  private:
   struct Order {

@@ -114,6 +114,13 @@ TEST_F(Drills, AReplicaWithABadClockOrStateStandsAside) {
   EXPECT_TRUE(report_.recovered_but_for_stalls());
 }
 
+TEST_F(Drills, AControllerWhoseMemoryChangesStartsAgainFromItsDisk) {
+  drill(3, R"({at_s = 0.5013, do = "corrupt_state", anywhere = true, target = "leader:all"})");
+  EXPECT_EQ(events_of(EventKind::corrupt), scenario_.array.turbines);
+  EXPECT_EQ(events_of(EventKind::started), 4U * scenario_.array.turbines);
+  EXPECT_TRUE(report_.recovered_but_for_stalls());
+}
+
 // The witness cannot see this theft, so only the hog's own target has an excuse.
 TEST_F(Drills, ReplicasThatCannotBeSparedLeaveAStolenCore) {
   if (!os::may_run_in_real_time() || os::allowed_cores().size() < 8) {

@@ -10,7 +10,7 @@ EPOCH = 30  # seat 0's
 
 
 def command(cycle=CYCLE, epoch=EPOCH, **fields):
-    return Command(cycle, epoch, *[0] * 8)._replace(**fields)
+    return Command(cycle, epoch, *[0] * 9)._replace(**fields)
 
 
 class FenceTest(unittest.TestCase):
@@ -60,6 +60,24 @@ class FenceTest(unittest.TestCase):
         self.assertEqual(self.fence.latch, UNLATCHED)
         self.pass_cycles()
         self.assertEqual(self.fence.latch, Latch(CYCLE + 9, WATCHDOG))
+
+    def test_the_watchdog_counts_sixteen_cycles_however_late_they_were_sampled(self):
+        self.fence.offer_command(command(), 0)
+        self.pass_cycles(20, sampled_on_time=False)
+        self.assertEqual(self.fence.latch, Latch(CYCLE + 16, WATCHDOG))
+
+    def test_an_epoch_from_beyond_the_next_cycle_is_refused(self):
+        self.fence.offer_command(command(epoch=1020), 0)
+        self.assertEqual(self.fence.epoch, 0)
+        self.fence.offer_command(command(epoch=1019), 2)
+        self.assertEqual(self.fence.epoch, 1019)
+
+    def test_secured_rises_during_a_stop_and_never_falls(self):
+        self.fence.offer_safe_stop(CYCLE)
+        self.pass_cycles()
+        self.fence.offer_command(command(CYCLE + 1, secured_formation=50, secured_revision=7), 0)
+        self.fence.offer_command(command(CYCLE + 1, released_stop=CYCLE), 0)
+        self.assertEqual((self.fence.secured, self.fence.latch), ((50, 7), UNLATCHED))
 
     def test_the_watchdog_sleeps_until_the_first_command(self):
         self.pass_cycles(10)

@@ -94,16 +94,16 @@ Hash history_of_a_busy_unit() {
 }
 
 TEST(Golden, FramesChangeOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "5: d26de172dad1f08a");
+  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "6: 038966bd10667ad2");
 }
 
 TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "5: ec61592ddec1cb83");
+  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "6: ec61592ddec1cb83");
 }
 
 TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
   EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()),
-            "2: 21407f30cd93ae68");
+            "3: 7a3af3574c6dde4d");
 }
 
 TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {

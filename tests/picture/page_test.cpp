@@ -86,6 +86,11 @@ TEST_F(ThePage, ShowsASafeStopFirstWithTheCyclesThatTheCheckerCallsMissed) {
   EXPECT_EQ(data()["faults"]["kill"].back(), 2);
 }
 
+TEST_F(ThePage, CallsNoCommandRejectedJustBecauseItsTurbineIsStopped) {
+  draw(R"({ at_s = 1, do = "sensor", target = "turbine:0", fault = "out_of_range" })");
+  EXPECT_THAT(data()["failovers"].at(0).dump(), Not(HasSubstr("latched")));
+}
+
 TEST_F(ThePage, HasAPictureOfEveryLeaderFaultInAFewHundredBytesEach) {
   draw(
       R"({ at_s = 0.2, do = "kill", target = "leader:all", for_ms = 50, every_s = 0.4007, times = 5 })",

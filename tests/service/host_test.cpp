@@ -1,10 +1,15 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <deque>
 
+#include "control/fingerprint.hpp"
 #include "gateway/json/status.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
@@ -21,6 +26,38 @@ namespace tidal {
 namespace {
 
 using ::testing::HasSubstr;
+
+// Flips a bit of the law's fingerprint wherever it lies in a controller's stack, as its replica
+// does.
+void flip_a_bit_in(pid_t controller) {
+  const std::string maps = read_text_file(fmt::format("/proc/{}/maps", controller));
+  const std::string line = maps.substr(maps.rfind('\n', maps.find("[stack]")) + 1);
+  const std::int64_t end = std::stoll(line.substr(line.find('-') + 1), nullptr, 16);
+  const auto wanted = static_cast<std::uint64_t>(fingerprint_of(installed_law()));
+  const std::uint64_t flipped = wanted ^ 1U;
+  const os::Descriptor memory{::open(fmt::format("/proc/{}/mem", controller).c_str(), O_RDWR)};
+  for (std::int64_t at = std::stoll(line, nullptr, 16); at < end; at += sizeof wanted) {
+    std::uint64_t word = 0;
+    ASSERT_EQ(::pread(memory.number(), &word, sizeof word, at), sizeof word);
+    if (word != wanted) continue;
+    EXPECT_EQ(::pwrite(memory.number(), &flipped, sizeof word, at), sizeof word);
+  }
+}
+
+// The thread that saves a controller's setpoints, or 0 while it has none.
+pid_t saving_thread_of(pid_t controller) {
+  for (const auto& task :
+       std::filesystem::directory_iterator{fmt::format("/proc/{}/task", controller)}) {
+    if (const pid_t thread = std::stoi(task.path().filename()); thread != controller) return thread;
+  }
+  return 0;
+}
+
+int cores_of(pid_t thread) {
+  cpu_set_t cores{};
+  ::sched_getaffinity(thread, sizeof cores, &cores);
+  return CPU_COUNT(&cores);
+}
 
 class Host : public ::testing::Test {
  protected:
@@ -115,6 +152,28 @@ TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
       EXPECT_EQ(machine.children(), before);
     }
   }
+
+  // A controller whose memory changes starts a new replica, though its brief has the old key.
+  const pid_t controller = machines[1].children().begin()->second;
+  const pid_t first_saver = saving_thread_of(controller);
+  const int saving_cores = cores_of(first_saver);
+  ASSERT_TRUE(eventually([&] {
+    ::kill(controller, SIGSTOP);
+    const std::string call = read_text_file(fmt::format("/proc/{}/syscall", controller));
+    const bool between_wakes = call.starts_with(fmt::format("{} ", SYS_clock_nanosleep));
+    if (between_wakes) flip_a_bit_in(controller);
+    ::kill(controller, SIGCONT);
+    return between_wakes;
+  }));
+  ASSERT_TRUE(eventually([&] {
+    const pid_t saver = saving_thread_of(controller);
+    return saver != first_saver && saver != 0;
+  }));
+  EXPECT_EQ(cores_of(saving_thread_of(controller)), saving_cores);
+  const Cycle flipped = gateway::Client{access_}.summary().value().cycle;
+  ASSERT_TRUE(attendant.tends_until(access_, [&] {
+    return gateway::Client{access_}.summary().value().cycle > flipped + 100 && is_healthy(access_);
+  }));
 
   // A host that has only ever held the new key is let in by all the rest.
   const Cycle rotated = gateway::Client{access_}.summary().value().cycle;

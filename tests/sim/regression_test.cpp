@@ -274,5 +274,47 @@ TEST(Regression, AReplicaRestartedUnderASilentTurbineServesFromItsFirstCommand) 
   }
 }
 
+TEST(Regression, ALatePlantStopsItsTurbinesWhenNoControllerIsAlive) {
+  const auto run = play(
+      R"({at_s = 0.5, do = "pause", target = "plant", for_ms = 7, every_s = 0.01, times = 200},
+         {at_s = 0.5, do = "kill", target = "host:all"})",
+      {.turbines = 8, .hosts = 4, .duration_s = 1});
+  EXPECT_EQ(count(run, StopCause::watchdog), 8);
+  EXPECT_GE(run.report.figures.safe_stop_cycles_max, 15) << "some samples should have left late";
+}
+
+// Host 2 never saves the curtailment that is among `events`. The other two do, and then lose it.
+void expect_held_when_two_disks_roll_back(std::string_view events) {
+  const auto run = play(fmt::format(R"({{at_s = 0, do = "full_disk", target = "host:2"}}, {},
+      {{at_s = 5, do = "kill", target = ["host:0", "host:1"], disk = "stale", for_ms = 100}},
+      {{at_s = 5, do = "kill", target = "host:2", for_ms = 100}})",
+                                    events),
+                        {.duration_s = 7, .setpoints_per_s = 0});
+  const UnitEvidence& unit = run.evidence.units.at(0);
+  EXPECT_EQ(unit.requests.at(0).outcome, RequestOutcome::saved);
+  EXPECT_LE(unit.decisions.back().at,
+            std::ranges::find(unit.faults, DiskFate::stale, &Fault::disk)->at);
+  EXPECT_GT(run.branches.at(static_cast<std::size_t>(Branch::held_for_lost_setpoints)), 0);
+}
+
+TEST(Regression, SetpointsSavedDuringAStopAreGuardedAgainstTwoLostDisks) {
+  expect_held_when_two_disks_roll_back(R"({at_s = 1, do = "pause", target = "unit:0", for_ms = 200},
+      {at_s = 4, do = "curtail", target = "turbine:0", percent = 40})");
+}
+
+// The unit forms again and is restarted, but no disk takes the new formation.
+TEST(Regression, SetpointsSavedBeforeAColdStartAreGuardedAgainstTwoLostDisks) {
+  expect_held_when_two_disks_roll_back(
+      R"({at_s = 3.2, do = "curtail", target = "turbine:0", percent = 40},
+      {at_s = 3.5, do = "full_disk", target = "unit:0"},
+      {at_s = 3.6, do = "kill", target = "unit:0", for_ms = 50},
+      {at_s = 4.5, do = "restart_turbine", target = "turbine:0"})");
+}
+
+TEST(Regression, SetpointsSavedJustAfterAColdStartAreGuardedAgainstTwoLostDisks) {
+  expect_held_when_two_disks_roll_back(R"({at_s = 3.6, do = "kill", target = "unit:0", for_ms = 50},
+      {at_s = 4.5, do = "curtail", target = "turbine:0", percent = 40})");
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim

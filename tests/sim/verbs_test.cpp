@@ -80,6 +80,20 @@ TEST(Verbs, AFlippedBitIsFound) {
       1);
 }
 
+// Each flip falls a little later in its cycle than the last.
+TEST(Verbs, ABitFlippedAnywhereIsFoundAndCostsNoCycle) {
+  for (const auto* role : {"leader", "follower"}) {
+    const auto run = play(
+        fmt::format(
+            R"({{at_s = 0.1, do = "corrupt_state", anywhere = true, target = "{}:all", every_s = 0.5004, times = 25}})",
+            role),
+        {.turbines = 20, .hosts = 6, .duration_s = 13, .setpoints_per_s = 200});
+    EXPECT_EQ(count(run, EventKind::corrupt), 500) << role;
+    EXPECT_EQ(count(run, EventKind::whole), 500) << role;
+    EXPECT_EQ(run.report.figures.missed, 0) << role;
+  }
+}
+
 TEST(Verbs, GarbageArrivesIsDroppedAndCostsNoCycle) {
   const auto run =
       play(R"({at_s = 1, do = "garbage", target = "leader:0", per_s = 10000, for_ms = 1000})");

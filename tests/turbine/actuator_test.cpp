@@ -169,11 +169,61 @@ TEST_F(ActuatorTest, WatchdogSleepsUntilTheFirstCommandThenBitesAfterFourEmptyCy
 TEST_F(ActuatorTest, ALateCycleNeitherAddsToTheEmptyCyclesNorResetsThem) {
   send(command());
   pass(2);
-  for (int late = 0; late < 20; ++late) next_cycle(false);
+  for (int late = 0; late < 10; ++late) next_cycle(false);
   next_cycle();
   EXPECT_EQ(actuator.echo().empty_cycles, 2);
   pass(2);
   EXPECT_EQ(latch().cause, StopCause::watchdog);
+}
+
+TEST_F(ActuatorTest, WatchdogBitesAfterSixteenLateCyclesInARow) {
+  for (int round = 0; round < 2; ++round) {
+    send(command());
+    for (int late = 0; late < 16; ++late) next_cycle(false);
+  }
+  EXPECT_FALSE(latch().is_set());
+  next_cycle(false);
+  EXPECT_EQ(latch(), (Latch{Cycle{132}, StopCause::watchdog}));
+}
+
+TEST_F(ActuatorTest, CyclesThatThePlantSleepsThroughStopNothing) {
+  send(command());
+  for (int nap = 0; nap < 16; ++nap) {
+    cycle = cycle + 100;
+    next_cycle(false);
+  }
+  EXPECT_FALSE(latch().is_set());
+}
+
+TEST_F(ActuatorTest, NoEpochFromBeyondTheNextCycleRaisesTheFence) {
+  const std::uint64_t first_impossible = epoch_floor(cycle + 2).value;
+  for (const std::uint64_t epoch : {first_impossible, std::uint64_t{1} << 40U, UINT64_MAX}) {
+    EXPECT_EQ(send(command(epoch)), Verdict::impossible);
+    actuator.hold_in_reserve(command(epoch), {owner_of(Epoch{epoch}), cycle});
+  }
+  actuator.close(notes);
+  EXPECT_EQ(actuator.echo().fence, Epoch{});
+  actuator.open(cycle = cycle + 1, true);
+  EXPECT_EQ(send(command(first_impossible)), Verdict::accepted);
+}
+
+TEST_F(ActuatorTest, KeepsTheNewestSecuredVersionEvenWhileStopped) {
+  const auto naming = [&](std::uint64_t formation, std::uint64_t revision) {
+    Command named = command();
+    named.secured = {Cycle{formation}, Revision{revision}};
+    return named;
+  };
+  send(naming(50, 7));
+  next_cycle();
+  send(naming(0, 0));
+  EXPECT_EQ(actuator.echo().secured, naming(50, 7).secured);
+
+  pass(10);
+  EXPECT_EQ(send(naming(50, 8)), Verdict::latched);
+  EXPECT_EQ(actuator.echo().secured, naming(50, 8).secured);
+  actuator.hold_in_reserve(naming(60, 2), {0, cycle});
+  EXPECT_EQ(send(naming(70, 9), {1, cycle}), Verdict::wrong_owner);
+  EXPECT_EQ(actuator.echo().secured, naming(60, 2).secured);
 }
 
 TEST_F(ActuatorTest, ATripFeathersUnderLoadAndThenBrakes) {

@@ -12,6 +12,8 @@ using testing::ElementsAre;
 constexpr Timetable timetable{};
 constexpr Cycle running_cycle{1'000};
 
+constexpr Version secured{Cycle{2}, Revision{7}};
+
 // A turbine, and three stand-ins for replicas whose clocks are perfect and whose links are instant.
 class TurbineTest : public testing::Test {
  protected:
@@ -44,7 +46,7 @@ class TurbineTest : public testing::Test {
   }
 
   Verdict command(Cycle cycle, Epoch epoch = Epoch{3}) {
-    send(owner_of(epoch), Command{.cycle = cycle, .epoch = epoch, .secured = Revision{7}});
+    send(owner_of(epoch), Command{.cycle = cycle, .epoch = epoch, .secured = secured});
     return notes_of<Judged>(turbine->notes()).back().verdict;
   }
 
@@ -205,7 +207,7 @@ TEST_F(TurbineTest, RejoinsARunningUnitParkedAndWithItsFenceAboveEveryOldEpoch) 
   const Sample& sample = samples.back();
   EXPECT_EQ(sample.sensors.pitch_mdeg, 90'000);
   EXPECT_FALSE(sample.echo.latch.is_set());
-  EXPECT_EQ(sample.echo.secured, Revision{7});
+  EXPECT_EQ(sample.echo.secured, secured);
   EXPECT_EQ(command(sampled(), old_epoch), Verdict::deposed);
   EXPECT_EQ(command(sampled(), sample.echo.fence), Verdict::accepted);
 }

@@ -208,8 +208,10 @@ TEST(Founding, TakesTheNewestFormationThenTheNewestRevision) {
   founding.add(1, Incarnation{2}, {.latest = {950}, .book = {.version = {{500}, {7}}}});
   EXPECT_EQ(founding.hold({}), Hold::replica_missing);
   founding.add(2, Incarnation{3}, {.latest = {940}, .book = {.version = {{500}, {8}}}});
-  EXPECT_EQ(founding.hold(Revision{8}), Hold::none);
-  EXPECT_EQ(founding.hold(Revision{9}), Hold::setpoints_lost);
+  EXPECT_EQ(founding.hold({{500}, {8}}), Hold::none);
+  EXPECT_EQ(founding.hold({{10}, {9}}), Hold::none);
+  EXPECT_EQ(founding.hold({{500}, {9}}), Hold::setpoints_lost);
+  EXPECT_EQ(founding.hold({{600}, {8}}), Hold::setpoints_lost);
   EXPECT_EQ(founding.state(0, {}).book.version, (Version{{950}, {8}}));
 }
 

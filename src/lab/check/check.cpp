@@ -54,6 +54,7 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   check_fence(run, books, findings);
   check_agreement(run, history, findings);
   check_setpoints(run, books, findings);
+  check_secured(run, books, wholeness, outages, findings);
   check_silence(run, outages, findings);
   check_safe_stops(run, outages, findings);
   check_admission(run, history, wholeness, findings);

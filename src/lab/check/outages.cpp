@@ -114,6 +114,20 @@ std::optional<TrueTime> Wholeness::first_from(Seat seat, TrueTime time, Cycle cy
   return note == notes.end() ? std::nullopt : std::optional{(*note)->at};
 }
 
+PlantRestarts::PlantRestarts(const UnitRun& run, const std::vector<Outage>& outages)
+    : on_record_(run.info.is_experiment()) {
+  for (const Outage& outage : outages) {
+    if (outage.seat() == turbine_seat && outage.is(FaultKind::kill)) dead_ += outage.active;
+  }
+}
+
+// A new plant must first find the time, so one that skips only a few cycles was merely late.
+bool PlantRestarts::may_lie_between(Cycle last, Cycle next) const {
+  constexpr std::int64_t quickest_restart_cycles = 4;
+  return on_record_ ? intersects(dead_, through(last, next))
+                    : next - last > quickest_restart_cycles;
+}
+
 CycleRun cycles_of(const Noted<Fault>& fault, const Timeline& timeline) {
   return fault.until ? timeline.during(fault.at, *fault.until)
                      : CycleRun{number_of(timeline.cycle_at(fault.at)), end_of_time};

@@ -45,6 +45,19 @@ struct Outage {
 std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
                                  const CycleSet& served);
 
+// Where one life of the plant may have ended and the next begun.
+class PlantRestarts {
+ public:
+  PlantRestarts(const UnitRun& run, const std::vector<Outage>& outages);
+
+  // Of the cycles of two samples in a row.
+  [[nodiscard]] bool may_lie_between(Cycle last, Cycle next) const;
+
+ private:
+  bool on_record_;
+  CycleSet dead_;
+};
+
 // Where it lasted to the end, the end of time.
 CycleRun cycles_of(const Noted<Fault>& fault, const Timeline& timeline);
 

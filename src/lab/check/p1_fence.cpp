@@ -32,6 +32,9 @@ void check_control(const UnitRun& run, std::span<const Book> books, const Judged
   findings.expect(owner_of(command.epoch) == command.replica, p1, cycle,
                   "accepted epoch {} from replica {}, which does not own it", command.epoch.value,
                   command.replica);
+  // Nobody claims an epoch more than a cycle ahead. One that is would shut out every other leader.
+  findings.expect(claimed_in(command.epoch) <= cycle + 1, p1, cycle,
+                  "accepted epoch {}, which is ahead of its cycle", command.epoch.value);
   const Sampled* sample = run.timeline.sample_of(cycle);
   if (sample != nullptr && sample->latched_stop != Cycle{} && run.is_on_record(cycle)) {
     findings.expect(is_released(books, sample->latched_stop, cycle), p1, cycle,

@@ -8,6 +8,7 @@ namespace {
 
 constexpr PromiseId p6 = PromiseId::p6;
 constexpr int most_cycles_to_stop = 5;
+constexpr int most_late_cycles_to_stop = 20;
 constexpr Duration time_to_save = 500ms;
 
 // The cycles in which two replicas were dead, paused or silenced. That is more than lost: a replica
@@ -63,34 +64,33 @@ void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
   }
 }
 
-// Whatever the cause, a turbine does not run on without commands, nor leave a stop by itself. Only
-// samples that left on time count, and a new plant waits for its first command.
+// Whatever the cause, a turbine does not run on without commands, nor leave a stop by itself. It
+// may take longer if its samples leave late, and a new plant waits for its first command.
 void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages,
                           Findings& findings) {
-  CycleSet plant_dead;
-  for (const Outage& outage : outages) {
-    if (outage.seat() == turbine_seat && outage.is(FaultKind::kill)) plant_dead += outage.active;
-  }
+  const PlantRestarts restarts{run, outages};
   const CycleSet commanded = cycles_where(run.evidence.commands, is_accepted_control);
 
   bool running = false;
   int empty_cycles = 0;
+  int opened_cycles = 0;
   const Notes<Sampled>& samples = run.evidence.samples;
   for (std::size_t index = 1; index < samples.size(); ++index) {
     const Sampled& last = samples[index - 1];
     const Sampled& next = samples[index];
-    const bool may_be_new_plant = !run.info.is_experiment()
-                                      ? next.cycle - last.cycle > 1
-                                      : intersects(plant_dead, through(last.cycle, next.cycle));
+    const bool may_be_new_plant = restarts.may_lie_between(last.cycle, next.cycle);
     if (may_be_new_plant || (last.latched_stop == Cycle{} && next.latched_stop != Cycle{})) {
       running = false;
     } else if (holds(commanded, last.cycle)) {
       running = true;
-      empty_cycles = 0;
+      empty_cycles = opened_cycles = 0;
     } else if (last.latched_stop != Cycle{}) {
       findings.expect(next.latched_stop == last.latched_stop, p6, next.cycle,
                       "the stop of cycle {} came loose", last.latched_stop.value);
-    } else if (running && last.on_time) {
+    } else if (running) {
+      findings.expect(++opened_cycles != most_late_cycles_to_stop, p6, last.cycle,
+                      "still running after {} cycles without a command", most_late_cycles_to_stop);
+      if (!last.on_time) continue;
       findings.expect(++empty_cycles != most_cycles_to_stop, p6, last.cycle,
                       "still running after {} empty cycles", most_cycles_to_stop);
     }

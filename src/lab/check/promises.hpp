@@ -21,6 +21,8 @@ std::vector<Rejoin> find_rejoins(const UnitRun& run, const Wholeness& wholeness)
 void check_fence(const UnitRun& run, std::span<const Book> books, Findings& findings);
 void check_agreement(const UnitRun& run, const History& history, Findings& findings);
 void check_setpoints(const UnitRun& run, std::span<const Book> books, Findings& findings);
+void check_secured(const UnitRun& run, std::span<const Book> books, const Wholeness& wholeness,
+                   const std::vector<Outage>& outages, Findings& findings);
 
 // Of the request that made the last of `amendments`, and of one that was refused for a conflict.
 void check_terms(const Requested& request, std::span<const Amendment> amendments,

@@ -49,7 +49,9 @@ void add(Failover& failover, NodeId /*turbine*/, const Sampled& sample) {
   column.stopped = sample.latched_stop != Cycle{};
 }
 
+// A stopped turbine is sent a command in every cycle, and to turn those away is nothing of note.
 void add(Failover& failover, NodeId /*turbine*/, const Judged& command) {
+  if (command.kind == CommandKind::control && command.verdict == Verdict::latched) return;
   if (failover.covers(command.arrival_cycle)) failover.commands.push_back(command);
 }
 

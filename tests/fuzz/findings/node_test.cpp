@@ -1,4 +1,4 @@
-// What once crashed a node. An overflow fails these only in the sanitized build.
+// What once crashed a node or stopped a unit. An overflow fails these only in the sanitized build.
 #include <gtest/gtest.h>
 
 #include "fuzz/insider.hpp"
@@ -12,6 +12,62 @@ Charter charter(Seat seat) { return charter_of({Rig::unit, seat}, Rig::schedule(
 
 TEST(Findings, ClocksDecadesApartOverflowNothing) {
   for (const Seat victim : {Seat{1}, turbine_seat}) play(clock_plot(victim, Duration::max() / 5));
+}
+
+// For six cycles, one replica names `epoch` to the others in every frame that can carry one, and
+// once to the turbine, always ahead of the leader. Returns the longest gap in the true commands.
+std::int64_t worst_gap_when_told_of(Epoch epoch, Seat liar) {
+  Insider insider = Insider::running();
+  Cycle served = insider.rig().last_obeyed().cycle;
+  Cycle cycle;
+  std::optional<Proposal> proposal;
+  std::int64_t worst = 0;
+  const auto witness = [&](const Rig::Frame&, const Message& message) {
+    if (const auto* proposed = std::get_if<Proposal>(&message)) proposal = *proposed;
+    if (const auto* sampled = std::get_if<Sample>(&message)) cycle = sampled->cycle;
+  };
+  for (int round = 0; round < 20; ++round) {
+    insider.run(Timing{}.cycle, witness);
+    const Judged& obeyed = insider.rig().last_obeyed();
+    if (obeyed.kind == CommandKind::control && obeyed.revision == Revision{1})
+      served = obeyed.cycle;
+    worst = std::max(worst, cycle - served - 1);
+    if (round >= 6) continue;
+    const NodeId from = NodeId::replica(Rig::unit, liar);
+    Proposal forged = proposal.value();
+    forged.epoch = epoch;
+    for (const Seat to : {Seat{0}, Seat{1}, Seat{2}}) {
+      for (const Message& message :
+           {Message{Standing{.promised = epoch}}, Message{Vote{.epoch = epoch, .cycle = cycle}},
+            Message{Claim{epoch, cycle}}, Message{Promise{.epoch = epoch}}, Message{forged}}) {
+        insider.make(Forge{.from = from, .to = to, .message = message});
+      }
+    }
+    if (round > 0) continue;
+    insider.make(Forge{.from = from, .to = turbine_seat, .message = Command{cycle, epoch}});
+  }
+  EXPECT_EQ(insider.forged(), 6U * 10 + 1);
+  return worst;
+}
+
+TEST(Findings, NoFlippedBitOfOneReplicasEpochCostsMoreThanTwoCycles) {
+  const Epoch epoch = Insider::running().rig().last_obeyed().epoch;
+  for (Seat liar = 0; liar < replicas_per_unit; ++liar) {
+    for (unsigned bit = 0; bit < 64; ++bit) {
+      const Epoch flipped{epoch.value ^ (std::uint64_t{1} << bit)};
+      EXPECT_LE(worst_gap_when_told_of(flipped, liar), 2) << "seat " << +liar << ", bit " << bit;
+    }
+  }
+}
+
+// These are too near to be refused for long, so the unit must outbid them.
+TEST(Findings, NoEpochOfTheNextFewCyclesCostsMoreThanTwo) {
+  const Epoch now = epoch_floor(Insider::running().rig().last_obeyed().cycle);
+  for (Seat liar = 0; liar < replicas_per_unit; ++liar) {
+    for (int ahead = 0; ahead < 120; ++ahead) {
+      EXPECT_LE(worst_gap_when_told_of(now + ahead, liar), 2) << "seat " << +liar << ", " << ahead;
+    }
+  }
 }
 
 TEST(Findings, AReplicaTakesNoTimeFromAnImpossibleDisk) {
