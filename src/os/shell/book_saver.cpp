@@ -2,7 +2,8 @@
 
 namespace tidal::os {
 
-BookSaver::BookSaver(StoreOf<OrderBook>& store) : store_(store) {}
+BookSaver::BookSaver(StoreOf<OrderBook>& store, const std::vector<Core>& cores)
+    : store_(store), thread_([this, cores] { serve(cores); }) {}
 
 BookSaver::~BookSaver() {
   closing_ = true;
@@ -24,7 +25,9 @@ std::optional<bool> BookSaver::take_outcome() {
   return stage == Stage::synced;
 }
 
-void BookSaver::serve() {
+// The thread that made this one may have been pinned to a core that runs cycles.
+void BookSaver::serve(const std::vector<Core>& cores) {
+  pin_to(cores);
   while (!closing_) {
     bell_.wait_until();
     if (stage_ != Stage::saving) continue;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <thread>
 
+#include "os/realtime.hpp"
 #include "os/shell/doorbell.hpp"
 #include "os/store.hpp"
 #include "wire/ground_state.hpp"
@@ -13,7 +14,7 @@ namespace tidal::os {
 
 class BookSaver {
  public:
-  explicit BookSaver(StoreOf<OrderBook>& store);
+  BookSaver(StoreOf<OrderBook>& store, const std::vector<Core>& cores);
   ~BookSaver();
 
   // Call again only after `take_outcome` has given one.
@@ -25,14 +26,14 @@ class BookSaver {
  private:
   enum class Stage : std::uint8_t { idle, saving, synced, failed };
 
-  void serve();
+  void serve(const std::vector<Core>& cores);
 
   StoreOf<OrderBook>& store_;
   OrderBook book_;  // belongs to the saving thread while the stage is `saving`
   std::atomic<Stage> stage_ = Stage::idle;
   std::atomic<bool> closing_ = false;
   Doorbell bell_;
-  std::thread thread_{[this] { serve(); }};
+  std::thread thread_;
 };
 
 }  // namespace tidal::os

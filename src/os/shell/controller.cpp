@@ -15,7 +15,8 @@ namespace {
 
 class Controller {
  public:
-  Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance)
+  Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance,
+             const std::vector<Core>& cores)
       : seat_(brief.node.charter.self.seat),
         tick_(brief.node.charter.timetable.timing.tick()),
         appointment_(records.appointment()),
@@ -29,6 +30,7 @@ class Controller {
                                       .sync = brief.node.sync,
                                       .disk_turn = brief.disk_turn,
                                       .build = controller_build(installed_law())}),
+        saver_(store_, cores),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_version());
   }
@@ -63,6 +65,7 @@ class Controller {
         sleep_until_tick(alarm.at, tick_);
       }
     }
+    appointment_.due = TrueTime{};  // or it would be taken for late, and moved
     shell_.record_totals(replica_.traffic(), true_now());
     leave_real_time();
   }
@@ -92,7 +95,7 @@ class Controller {
   DiskFile file_;
   StoreOf<OrderBook> store_{file_};
   Replica replica_;
-  BookSaver saver_{store_};
+  BookSaver saver_;
   Inbox inbox_;
   std::uint32_t flips_seen_;
 };
@@ -105,11 +108,10 @@ void run_controller(const Inheritance& inheritance) {
   const SharedMemory records{Descriptor{inherited::records}, brief.records};
   records.populate();
   RecordRing& ring = RecordRing::all_in(records.bytes()).front();
-  cpu_set_t cores;
-  ::sched_getaffinity(0, sizeof cores, &cores);
+  const std::vector<Core> cores = allowed_cores();
   while (!termination_requested()) {
-    Controller{brief, ring, inheritance}.run(brief.node.core);
-    ::sched_setaffinity(0, sizeof cores, &cores);  // for the saving thread of the next
+    Controller{brief, ring, inheritance, cores}.run(brief.node.core);
+    pin_to(cores);
   }
 }
 
