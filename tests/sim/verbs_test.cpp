@@ -75,9 +75,9 @@ TEST(Verbs, ASteppedOrRacingClockSilencesItsReplica) {
 }
 
 TEST(Verbs, AFlippedBitIsFound) {
-  EXPECT_EQ(
-      count(play(R"({at_s = 1, do = "corrupt_state", target = "leader:0"})"), EventKind::corrupt),
-      1);
+  const auto run = play(R"({at_s = 1, do = "corrupt_state", target = "leader:0"})");
+  EXPECT_EQ(count(run, EventKind::corrupt), 1);
+  EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::found_state_corrupt)), 1);
 }
 
 // Each flip falls a little later in its cycle than the last.

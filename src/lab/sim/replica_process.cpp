@@ -17,7 +17,9 @@ ReplicaProcess::ReplicaProcess(Stage& stage, NodeId id)
 
 void ReplicaProcess::flip_state_bit(std::size_t bit, bool anywhere) {
   stage().trace.fault(stage().now(), id(), "has a bit flipped");
-  if (replica_) flips_.emplace_back(bit, anywhere);
+  if (!replica_) return;
+  if (anywhere) return flips_.push_back(bit);
+  replica_->flip_state_bit(bit, false);  // as if during a wake, unseen by the checksum
 }
 
 // Bits flip just before a wake, so that the simulator's own probes never read a spoilt replica. And
@@ -25,8 +27,8 @@ void ReplicaProcess::flip_state_bit(std::size_t bit, bool anywhere) {
 bool ReplicaProcess::finds_memory_corrupt() {
   if (flips_.empty()) return false;
   const Hash at_sleep = replica_->checksum();
-  for (const auto& [bit, anywhere] : std::exchange(flips_, {})) {
-    replica_->flip_state_bit(bit, anywhere);
+  for (const std::size_t bit : std::exchange(flips_, {})) {
+    replica_->flip_state_bit(bit, true);
     if (replica_->checksum() == at_sleep) continue;
     stage().record({stage().now(), id(), Event{{}, EventKind::corrupt, id().seat}});
     return true;

@@ -38,7 +38,7 @@ class ReplicaProcess final : public Process {
   std::optional<Replica> replica_;
   std::optional<bool> synced_;  // how the last save ended, until the replica has been told
   Epoch decided_epoch_;
-  std::vector<std::pair<std::size_t, bool>> flips_;  // since the last wake
+  std::vector<std::size_t> flips_;  // anywhere, since the last wake
 };
 
 }  // namespace tidal::lab::sim

@@ -41,14 +41,14 @@ class Controller {
     become_cycle_thread(core, newcomer_priority);
     (void)std::signal(rousing_signal, [](int) {});
     appointment_.thread = ::gettid();
-    Hash at_sleep = replica_.checksum();
+    at_sleep_ = replica_.checksum();
     for (bool is_new = true; !termination_requested();) {
-      if (replica_.checksum() != at_sleep) {
+      if (replica_.checksum() != at_sleep_) {
         shell_.record(true_now(), Event{{}, EventKind::corrupt, seat_});
         break;
       }
       const Alarm alarm = wake();
-      at_sleep = replica_.checksum();
+      at_sleep_ = replica_.checksum();
       if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
         raise_to_real_time(controller_priority);
         is_new = false;
@@ -85,6 +85,7 @@ class Controller {
     const std::uint32_t flips = panel.flips;
     if (std::exchange(flips_seen_, flips) == flips) return;
     replica_.flip_state_bit(panel.flipped_bit, panel.flips_anywhere);
+    if (!panel.flips_anywhere) at_sleep_ = replica_.checksum();  // as if during the wake
   }
 
   Seat seat_;
@@ -98,6 +99,7 @@ class Controller {
   BookSaver saver_;
   Inbox inbox_;
   std::uint32_t flips_seen_;
+  Hash at_sleep_{};  // the replica's checksum
 };
 
 }  // namespace
