@@ -15,8 +15,10 @@ namespace {
 
 class Controller {
  public:
-  Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance)
-      : tick_(brief.node.charter.timetable.timing.tick()),
+  Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance,
+             const std::vector<Core>& cores)
+      : seat_(brief.node.charter.self.seat),
+        tick_(brief.node.charter.timetable.timing.tick()),
         appointment_(records.appointment()),
         lock_(lock_folder_if_there(brief.data_folder)),
         shell_(brief.node, records, inheritance),
@@ -28,21 +30,30 @@ class Controller {
                                       .sync = brief.node.sync,
                                       .disk_turn = brief.disk_turn,
                                       .build = controller_build(installed_law())}),
+        saver_(store_, cores),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_version());
   }
 
   // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
+  // It returns when told to end, or when the replica's memory has changed while it slept.
   void run(Core core) {
     become_cycle_thread(core, newcomer_priority);
     (void)std::signal(rousing_signal, [](int) {});
     appointment_.thread = ::gettid();
+    at_sleep_ = replica_.checksum();
     for (bool is_new = true; !termination_requested();) {
+      if (replica_.checksum() != at_sleep_) {
+        shell_.record(true_now(), Event{{}, EventKind::corrupt, seat_});
+        break;
+      }
       const Alarm alarm = wake();
+      at_sleep_ = replica_.checksum();
       if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
         raise_to_real_time(controller_priority);
         is_new = false;
       }
+      if (LabPanel* panel = shell_.panel()) attend(*panel);
       if (const Core here = ::sched_getcpu(); std::exchange(core, here) != here) {
         appointment_.arrived = true_now();
       }
@@ -54,6 +65,7 @@ class Controller {
         sleep_until_tick(alarm.at, tick_);
       }
     }
+    appointment_.due = TrueTime{};  // or it would be taken for late, and moved
     shell_.record_totals(replica_.traffic(), true_now());
     leave_real_time();
   }
@@ -65,16 +77,18 @@ class Controller {
     const Alarm alarm = shell_.advance(replica_);
     shell_.transmit(replica_);
     if (const OrderBook* book = replica_.next_save()) saver_.save(*book);
-    if (LabPanel* panel = shell_.panel()) attend(*panel);
     return alarm;
   }
 
   void attend(LabPanel& panel) {
     panel.leading = replica_.is_leading();
     const std::uint32_t flips = panel.flips;
-    if (std::exchange(flips_seen_, flips) != flips) replica_.flip_state_bit(panel.flipped_bit);
+    if (std::exchange(flips_seen_, flips) == flips) return;
+    replica_.flip_state_bit(panel.flipped_bit, panel.flips_anywhere);
+    if (!panel.flips_anywhere) at_sleep_ = replica_.checksum();  // as if during the wake
   }
 
+  Seat seat_;
   Duration tick_;
   Appointment& appointment_;
   Descriptor lock_;
@@ -82,9 +96,10 @@ class Controller {
   DiskFile file_;
   StoreOf<OrderBook> store_{file_};
   Replica replica_;
-  BookSaver saver_{store_};
+  BookSaver saver_;
   Inbox inbox_;
   std::uint32_t flips_seen_;
+  Hash at_sleep_{};  // the replica's checksum
 };
 
 }  // namespace
@@ -94,8 +109,12 @@ void run_controller(const Inheritance& inheritance) {
   const auto brief = inheritance.brief<ControllerBrief>();
   const SharedMemory records{Descriptor{inherited::records}, brief.records};
   records.populate();
-  Controller controller{brief, RecordRing::all_in(records.bytes()).front(), inheritance};
-  controller.run(brief.node.core);
+  RecordRing& ring = RecordRing::all_in(records.bytes()).front();
+  const std::vector<Core> cores = allowed_cores();
+  while (!termination_requested()) {
+    Controller{brief, ring, inheritance, cores}.run(brief.node.core);
+    pin_to(cores);
+  }
 }
 
 }  // namespace tidal::os
