@@ -15,7 +15,8 @@ namespace {
 
 class Controller {
  public:
-  Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance)
+  Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance,
+             const std::vector<Core>& cores)
       : seat_(brief.node.charter.self.seat),
         tick_(brief.node.charter.timetable.timing.tick()),
         appointment_(records.appointment()),
@@ -29,6 +30,7 @@ class Controller {
                                       .sync = brief.node.sync,
                                       .disk_turn = brief.disk_turn,
                                       .build = controller_build(installed_law())}),
+        saver_(store_, cores),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_version());
   }
@@ -39,14 +41,14 @@ class Controller {
     become_cycle_thread(core, newcomer_priority);
     (void)std::signal(rousing_signal, [](int) {});
     appointment_.thread = ::gettid();
-    Hash at_sleep = replica_.checksum();
+    at_sleep_ = replica_.checksum();
     for (bool is_new = true; !termination_requested();) {
-      if (replica_.checksum() != at_sleep) {
+      if (replica_.checksum() != at_sleep_) {
         shell_.record(true_now(), Event{{}, EventKind::corrupt, seat_});
         break;
       }
       const Alarm alarm = wake();
-      at_sleep = replica_.checksum();
+      at_sleep_ = replica_.checksum();
       if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
         raise_to_real_time(controller_priority);
         is_new = false;
@@ -63,6 +65,7 @@ class Controller {
         sleep_until_tick(alarm.at, tick_);
       }
     }
+    appointment_.due = TrueTime{};  // or it would be taken for late, and moved
     shell_.record_totals(replica_.traffic(), true_now());
     leave_real_time();
   }
@@ -82,6 +85,7 @@ class Controller {
     const std::uint32_t flips = panel.flips;
     if (std::exchange(flips_seen_, flips) == flips) return;
     replica_.flip_state_bit(panel.flipped_bit, panel.flips_anywhere);
+    if (!panel.flips_anywhere) at_sleep_ = replica_.checksum();  // as if during the wake
   }
 
   Seat seat_;
@@ -92,9 +96,10 @@ class Controller {
   DiskFile file_;
   StoreOf<OrderBook> store_{file_};
   Replica replica_;
-  BookSaver saver_{store_};
+  BookSaver saver_;
   Inbox inbox_;
   std::uint32_t flips_seen_;
+  Hash at_sleep_{};  // the replica's checksum
 };
 
 }  // namespace
@@ -105,11 +110,10 @@ void run_controller(const Inheritance& inheritance) {
   const SharedMemory records{Descriptor{inherited::records}, brief.records};
   records.populate();
   RecordRing& ring = RecordRing::all_in(records.bytes()).front();
-  cpu_set_t cores;
-  ::sched_getaffinity(0, sizeof cores, &cores);
+  const std::vector<Core> cores = allowed_cores();
   while (!termination_requested()) {
-    Controller{brief, ring, inheritance}.run(brief.node.core);
-    ::sched_setaffinity(0, sizeof cores, &cores);  // for the saving thread of the next
+    Controller{brief, ring, inheritance, cores}.run(brief.node.core);
+    pin_to(cores);
   }
 }
 
