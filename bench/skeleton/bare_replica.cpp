@@ -27,8 +27,8 @@ void BareReplica::lead(Cycle cycle) {
   for (const ReplicaPlan& follower : std::span{unit_.replicas}.subspan(1)) {
     send(socket_, follower.address, {cycle, Slot::proposal});
   }
-  if (await(cycle, Slot::command, vote_)) {
-    send(socket_, unit_.turbine_address, {cycle, Slot::command});
+  if (await(cycle, Slot::repeat, vote_)) {
+    send(socket_, unit_.turbine_address, {cycle, Slot::repeat});
   }
 }
 

@@ -65,7 +65,7 @@ Wake Replica::advance(LocalTime now) {
   const auto reached = [&](Slot slot) { return time >= round_.start_of(slot); };
 
   const bool sure = clock_state_ == ClockState::sure;
-  if (!agreement_.is_intact() || (sure && !is_possible(agreement_.promised(), cycle()))) {
+  if (!agreement_.is_intact() || (sure && holds_impossible_epoch())) {
     note(EventKind::corrupt);
     count(Branch::found_state_corrupt);
     rejoin();
@@ -85,6 +85,11 @@ Wake Replica::advance(LocalTime now) {
     close(now);
   }
   return next_wake(time);
+}
+
+bool Replica::holds_impossible_epoch() const {
+  const Epoch accepted = agreement_.is_member() ? agreement_.accepted().epoch : Epoch{};
+  return !is_possible(std::max({agreement_.promised(), accepted, highest_epoch_}), cycle());
 }
 
 void Replica::seek_decision(ArrayTime time) {

@@ -91,6 +91,7 @@ class Replica {
   Regions regions();
   [[nodiscard]] bool is_due_to_lead() const;
   void keep_time(LocalTime now);
+  [[nodiscard]] bool holds_impossible_epoch() const;
   void seek_decision(ArrayTime time);
   [[nodiscard]] bool is_done(ArrayTime time) const;
   [[nodiscard]] bool leaves_cycle_to_followers() const;

@@ -193,6 +193,7 @@ void Replica::rejoin() {
   const auto next = Incarnation{Random{static_cast<std::uint64_t>(endpoint_.incarnation())}.next()};
   endpoint_.reincarnate(next);
   agreement_.reincarnate(next);
+  highest_epoch_ = sample_.echo.fence;
   to_be_whole_.reset();
   last_decided_.whole = false;
   stood_down_ = false;
