@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <numbers>
+#include <numeric>
 #include <set>
 
 #include "lab/scenario/crystals.hpp"
@@ -24,9 +26,9 @@ constexpr NodeId turbine = NodeId::turbine(2);
 // like "1000 kill 6": the millisecond, what was done, and how many nodes or how much.
 class Play : Executor {
  public:
-  explicit Play(const std::string& events)
-      : scenario(parse_scenario("array = { turbines = 12, hosts = 6 }\nevent = [" + events + "]",
-                                "play")),
+  explicit Play(const std::string& events, const std::string& keys = "")
+      : scenario(parse_scenario(
+            keys + "\narray = { turbines = 12, hosts = 6 }\nevent = [" + events + "]", "play")),
         schedule(plan(array_config(scenario))),
         director(scenario, schedule, *this) {}
 
@@ -122,6 +124,63 @@ TEST(Director, ANodeComesBackOnceWhenItsLastFaultEndsWithTheWorseDisk) {
   EXPECT_THAT(play.until(10s).diary,
               ElementsAre("1000 pause 3", "2000 kill 1", "6000 resume 2", "6000 start empty 1",
                           "7000 kill 1", "8000 start 1"));
+}
+
+// When each of the node's recorded faults began, and how long it lasted.
+std::map<TrueTime, Duration> faults_of(NodeId node, const Play& play) {
+  std::map<TrueTime, Duration> found;
+  for (const Entry& entry : play.faults) {
+    if (entry.node == node) found[entry.at] = *std::get<Fault>(entry.record).until - entry.at;
+  }
+  return found;
+}
+
+TEST(Director, AStallTakesItsShareOfTheTimeWhereverItsLengthsAreCapped) {
+  for (const int max_ms : {10, 25, 1000}) {
+    Play play{fmt::format("{{ at_s = 0, do = 'stall', target = 'leader:2', share_percent = 20, "
+                          "median_ms = 8, max_ms = {} }}",
+                          max_ms),
+              "duration_s = 2000"};
+    std::vector<Duration> lengths;
+    for (const auto& [at, length] : faults_of(leader, play.until(2000s))) lengths.push_back(length);
+    std::ranges::sort(lengths);
+    EXPECT_NEAR(in_s(std::reduce(lengths.begin(), lengths.end())), 400, 10) << max_ms;
+    EXPECT_NEAR(in_ms(lengths.at(lengths.size() / 2)), 8, 0.2);
+    EXPECT_NEAR(in_ms(lengths.at(lengths.size() * 1587 / 10'000)), 8 / std::numbers::e,
+                0.1);  // -1σ
+    EXPECT_LE(lengths.back(), max_ms * 1ms);
+  }
+}
+
+const std::string stall_all =
+    "{ at_s = 1, do = 'stall', target = ['host:all', 'plant'], share_percent = 50, median_ms = 8, "
+    "for_ms = 2000 }";
+
+TEST(Director, EachMachineStallsAsAWholeAndByItselfUntilTheEventEnds) {
+  Play play{stall_all};
+  play.until(10s);
+  std::set<std::map<TrueTime, Duration>> series;
+  for (const NodeId node : all_nodes(play.schedule)) {
+    if (!node.is_gateway()) series.insert(faults_of(node, play));
+  }
+  ASSERT_THAT(series, SizeIs(7));
+  for (const auto& pauses : series) {
+    ASSERT_GT(pauses.size(), 30U);
+    EXPECT_GT(pauses.begin()->first, TrueTime{1s});
+    EXPECT_LE(pauses.rbegin()->first + pauses.rbegin()->second, TrueTime{3s});
+  }
+  EXPECT_EQ(play.fault(0).kind, FaultKind::pause);
+  EXPECT_EQ(play.diary, Play{stall_all}.until(10s).diary);
+  EXPECT_NE(play.diary, Play(stall_all, "seed = 2").until(10s).diary);
+}
+
+TEST(Director, AStallNeitherWakesAPausedNodeNorStartsADeadOne) {
+  Play play{R"({ at_s = 1, do = 'pause', target = 'host:0', for_ms = 3000 },
+               { at_s = 1, do = 'kill', target = 'host:1', for_ms = 4000 },
+               { at_s = 2, do = 'stall', target = ['host:0', 'host:1'], for_ms = 1000, share_percent = 50, median_ms = 8 })"};
+  EXPECT_THAT(play.until(10s).diary,
+              ElementsAre("1000 pause 6", "1000 kill 6", "4000 resume 6", "5000 start 6"));
+  EXPECT_GT(play.faults.size(), 100U);
 }
 
 TEST(Director, OverlappingAmountsAddUp) {

@@ -23,18 +23,18 @@ Nodes within_reach(Nodes selected, Reach reach) {
   return turbines;
 }
 
-std::optional<LinkRule> rule_for(std::uint64_t id, const Verb& verb, const Nodes& target,
-                                 Selection& selection, const Schedule& schedule) {
+std::optional<LinkRule> rule_for(const Verb& verb, const Nodes& target, Selection& selection,
+                                 const Schedule& schedule) {
   if (const auto* cut = std::get_if<verb::Cut>(&verb)) {
     Nodes others = cut->from.empty() ? all_nodes(schedule) : selection.resolve(cut->from);
     if (cut->from.empty()) {
       std::erase_if(others, [&](NodeId node) { return contains(target, node); });
     }
-    return LinkRule{id, target, std::move(others), cut->one_way, Impairment::cut()};
+    return LinkRule{0, target, std::move(others), cut->one_way, Impairment::cut()};
   }
   if (const auto* degrade = std::get_if<verb::Degrade>(&verb)) {
     Nodes others = degrade->from.empty() ? all_nodes(schedule) : selection.resolve(degrade->from);
-    return LinkRule{id, target, std::move(others), degrade->one_way, degrade->impairment};
+    return LinkRule{0, target, std::move(others), degrade->one_way, degrade->impairment};
   }
   return std::nullopt;
 }
@@ -73,7 +73,8 @@ void Director::run_due() {
       continue;
     }
     std::visit(Overloaded{[&](const Fire& due) { cue(due, at); },
-                          [&](const Undo& due) { undo(due.firing); }},
+                          [&](const Undo& due) { undo(due.firing); },
+                          [&](Stall due) { pause(std::move(due)); }},
                cues_.extract(cues_.begin()).mapped());
   }
 }
@@ -102,44 +103,74 @@ void Director::cue(const Fire& due, TrueTime at) {
 
 void Director::fire(const Fire& due, TrueTime at, TurbineId acknowledged) {
   const ScenarioEvent& event = scenario_.events[due.event];
-  const FiringId id = firings_++;
-  Firing& firing = in_force_[id] = aim(id, due.event, acknowledged);
-
-  // A director that runs late does not make the fault any shorter, or the next one any later.
-  const TrueTime began = executor_.now();
-  for (Entry& fault : firing.faults) fault.at = began;
-  apply(id, firing);
-  if (event.lasts || is_momentary(event.verb)) {
-    cues_.emplace(began + event.lasts.value_or(0s), Undo{id});
-  }
-  if (due.times_left > 1) cues_.emplace(at + event.every, Fire{due.event, due.times_left - 1});
-}
-
-Director::Firing Director::aim(FiringId id, std::uint32_t index, TurbineId acknowledged) {
-  const ScenarioEvent& event = scenario_.events[index];
-  const VerbTraits& traits = traits_of(event.verb);
   const auto leader_of = [this](TurbineId turbine) {
     return executor_.leader_of(turbine).value_or(0);
   };
   Selection selection{scenario_.array, schedule_, random_, leader_of, acknowledged};
-  Firing firing{.verb = &event.verb,
-                .target = within_reach(selection.resolve(event.target), traits.reach)};
-  if (!traits.fault) return firing;
+  const Nodes target = within_reach(selection.resolve(event.target), traits_of(event.verb).reach);
+  if (std::holds_alternative<verb::Stall>(event.verb)) {
+    start_stalls(due, at, target);
+  } else {
+    begin(due.event, {&event.verb, target, rule_for(event.verb, target, selection, schedule_)},
+          is_momentary(event.verb) ? event.lasts.value_or(0s) : event.lasts);
+  }
+  // A director that runs late does not make the next firing any later.
+  if (due.times_left > 1) cues_.emplace(at + event.every, Fire{due.event, due.times_left - 1});
+}
 
-  firing.links = rule_for(id, event.verb, firing.target, selection, schedule_);
-  const auto* kill = std::get_if<verb::Kill>(&event.verb);
-  const auto* pause = std::get_if<verb::Pause>(&event.verb);
+// Each machine draws from a stream of its own, so a drill has the same pauses as the simulator.
+void Director::start_stalls(const Fire& due, TrueTime at, const Nodes& target) {
+  const ScenarioEvent& event = scenario_.events[due.event];
+  const TrueTime until = event.lasts ? at + *event.lasts : end_;
+  Random seeds = random_for(scenario_, Purpose::stalls).stream(due.event).stream(due.times_left);
+  for (Nodes& machine : by_machine(target, schedule_)) {
+    const StallSeries series{std::get<verb::Stall>(event.verb), Random{seeds.next()}, at, until};
+    cue_next({due.event, std::move(machine), series});
+  }
+}
+
+void Director::cue_next(Stall stall) {
+  const auto next = stall.series.next();
+  if (!next) return;
+  stall.length = next->length;
+  cues_.emplace(next->at, std::move(stall));
+}
+
+void Director::pause(Stall stall) {
+  static const Verb plain_pause = verb::Pause{};
+  begin(stall.event, {&plain_pause, stall.machine}, stall.length);
+  cue_next(std::move(stall));
+}
+
+void Director::begin(std::uint32_t index, Firing firing, std::optional<Duration> lasts) {
+  const FiringId id = firings_++;
+  if (firing.links) firing.links->id = id;
+  firing.faults = faults_of(index, firing);
+
+  // A director that runs late does not make the fault any shorter.
+  const TrueTime began = executor_.now();
+  for (Entry& fault : firing.faults) fault.at = began;
+  apply(id, in_force_[id] = std::move(firing));
+  if (lasts) cues_.emplace(began + *lasts, Undo{id});
+}
+
+std::vector<Entry> Director::faults_of(std::uint32_t index, const Firing& firing) {
+  std::vector<Entry> faults;
+  const std::optional<FaultKind> kind = traits_of(*firing.verb).fault;
+  if (!kind) return faults;
+  const auto* kill = std::get_if<verb::Kill>(firing.verb);
+  const auto* pause = std::get_if<verb::Pause>(firing.verb);
   for (const NodeId node : firing.links ? at_fault(*firing.links) : firing.target) {
     const Fault fault{
         .event = index,
-        .kind = *traits.fault,
+        .kind = *kind,
         .disk = kill != nullptr ? kill->disk : DiskFate::keep,
         .was_leader = node.is_replica() && executor_.leader_of(node.unit) == node.seat,
         .deferred = pause != nullptr && pause->before_send,
         .silenced = firing.links && silences(*firing.links, node)};
-    firing.faults.push_back({.node = node, .record = fault});
+    faults.push_back({.node = node, .record = fault});
   }
-  return firing;
+  return faults;
 }
 
 void Director::apply(FiringId id, const Firing& firing) {

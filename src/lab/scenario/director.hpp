@@ -7,6 +7,7 @@
 
 #include "lab/scenario/conditions.hpp"
 #include "lab/scenario/executor.hpp"
+#include "lab/scenario/stalls.hpp"
 
 namespace tidal::lab {
 
@@ -38,6 +39,13 @@ class Director {
   struct Undo {
     FiringId firing = 0;
   };
+  // One machine's next pause under a `stall` event.
+  struct Stall {
+    std::uint32_t event = 0;
+    Nodes machine;
+    StallSeries series;
+    Duration length{};
+  };
 
   // One firing of an event, until it is undone.
   struct Firing {
@@ -49,7 +57,11 @@ class Director {
 
   void cue(const Fire& due, TrueTime at);
   void fire(const Fire& due, TrueTime at, TurbineId acknowledged);
-  Firing aim(FiringId id, std::uint32_t index, TurbineId acknowledged);
+  void start_stalls(const Fire& due, TrueTime at, const Nodes& target);
+  void cue_next(Stall stall);
+  void pause(Stall stall);
+  void begin(std::uint32_t index, Firing firing, std::optional<Duration> lasts);
+  std::vector<Entry> faults_of(std::uint32_t index, const Firing& firing);
   void apply(FiringId id, const Firing& firing);
   void undo(FiringId id);
   void set_drained(const Nodes& replicas, bool drained);
@@ -63,7 +75,7 @@ class Director {
   Workload workload_;
   Conditions conditions_;
   LinkTable links_;
-  std::multimap<TrueTime, std::variant<Fire, Undo>> cues_;
+  std::multimap<TrueTime, std::variant<Fire, Undo, Stall>> cues_;
   std::vector<Fire> awaiting_acknowledgement_;
   std::map<FiringId, Firing> in_force_;
   FiringId firings_ = 0;

@@ -83,6 +83,13 @@ void describe(Form& form, Verb& any_verb) {
         form.choice("disk", kill.disk, {"keep", "unsynced_lost", "empty", "stale", "corrupt"});
       },
       [&](verb::Pause& pause) { form.flag("before_send", pause.before_send); },
+      [&](verb::Stall& stall) {
+        form.require("share_percent");
+        form.require("median_ms");
+        form.number("share_percent", stall.share_percent, 0, 100);
+        form.span("median_ms", stall.median, 1ms, 10us, 1h);
+        form.span("max_ms", stall.max, 1ms, 10us, 1h);
+      },
       [&](verb::Cut& cut) {
         form.selectors("from", cut.from);
         form.flag("one_way", cut.one_way);

@@ -50,6 +50,12 @@ struct Kill {
 struct Pause {
   bool before_send = false;  // not at once, but between a command's last check and its sending
 };
+// Pauses that come again and again, at each host independently: see StallSeries.
+struct Stall {
+  double share_percent = 0;  // of the time
+  Duration median{};
+  Duration max = 1h;
+};
 struct Cut {
   std::vector<Selector> from;  // empty for everything else
   bool one_way = false;
@@ -90,10 +96,10 @@ struct Drain {};   // undone by an undrain
 
 }  // namespace verb
 
-using Verb =
-    std::variant<verb::Kill, verb::Pause, verb::Cut, verb::Degrade, verb::Clock, verb::CorruptState,
-                 verb::Garbage, verb::SlowDisk, verb::FullDisk, verb::FailingDisk, verb::Sensor,
-                 verb::CpuHog, verb::Curtail, verb::RestartTurbine, verb::Reform, verb::Drain>;
+using Verb = std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade,
+                          verb::Clock, verb::CorruptState, verb::Garbage, verb::SlowDisk,
+                          verb::FullDisk, verb::FailingDisk, verb::Sensor, verb::CpuHog,
+                          verb::Curtail, verb::RestartTurbine, verb::Reform, verb::Drain>;
 
 struct ScenarioEvent {
   Duration at{};
@@ -126,7 +132,7 @@ struct Scenario {
 };
 
 // Each use of the seed has a stream of its own, so adding load does not change whom faults hit.
-enum class Purpose : std::uint8_t { crystals, events, operators, sea, variety, ledger };
+enum class Purpose : std::uint8_t { crystals, events, operators, sea, variety, ledger, stalls };
 Random random_for(const Scenario& scenario, Purpose purpose);
 
 // How long after the first commands the scenario begins. The judged window opens with the first

@@ -28,6 +28,7 @@ struct VerbTraits {
 inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"kill", Reach::processes, FaultKind::kill},
     {"pause", Reach::processes, FaultKind::pause},
+    {"stall", Reach::processes, FaultKind::pause},  // each of its pauses
     {"cut", Reach::nodes, FaultKind::cut},
     {"degrade", Reach::nodes, FaultKind::degrade},
     {"clock", Reach::clocks, FaultKind::clock},

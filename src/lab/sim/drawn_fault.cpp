@@ -18,8 +18,9 @@ std::vector<Targets> several_per_unit() {
 // Those that any verb on replicas can be aimed at. Kills and pauses have the most to teach.
 std::vector<FaultKind> replica_faults() {
   using enum FaultKind;
-  return {kill,    kill,  kill,          pause,   pause,     cut,       cut,          degrade,
-          degrade, clock, corrupt_state, garbage, slow_disk, full_disk, failing_disk, cpu_hog};
+  return {kill,      kill,      kill,         pause,   pause,         cut,
+          cut,       degrade,   degrade,      clock,   corrupt_state, garbage,
+          slow_disk, full_disk, failing_disk, cpu_hog, machine_stall};
 }
 
 std::vector<DiskFate> any_fates() {
@@ -41,6 +42,11 @@ Impairment draw_impairment(Dice& dice) {
   if (dice.chance(0.3)) impairment.duplicate_percent = 30;
   if (dice.chance(0.3) || impairment == Impairment{}) impairment.reorder_percent = 20;
   return impairment;
+}
+
+// A drawn fault is short, so its share of pauses is far above that of any real host.
+verb::Stall draw_stall(Dice& dice) {
+  return {dice.one_of({10.0, 30.0, 70.0}), dice.spread(500us, 16ms), dice.one_of({25ms, 200ms})};
 }
 
 verb::Clock draw_clock_fault(Dice& dice) {
@@ -66,6 +72,9 @@ void aim_beyond_replicas(ScenarioEvent& fault, Dice& dice) {
       [&](verb::Pause& pause) {
         pause.before_send = false;
         fault.target = dice.chance(0.3) ? named({"host:all", "plant"}) : whole_process();
+      },
+      [&](verb::Stall& /*stall*/) {
+        fault.target = dice.chance(0.5) ? named({"host:all", "plant"}) : whole_process();
       },
       [&](verb::Cut& /*cut*/) { fault.target = any_node(); },
       [&](verb::Degrade& /*degrade*/) { fault.target = any_node(); },
@@ -131,8 +140,8 @@ Verb FaultMix::draw_verb(Dice& dice) const {
     case FaultKind::sensor:
       return verb::Sensor{
           dice.one_of({SensorFault::stuck, SensorFault::out_of_range, SensorFault::spikes})};
-    case FaultKind::pause:
-    case FaultKind::machine_stall: break;
+    case FaultKind::machine_stall: return draw_stall(dice);
+    case FaultKind::pause: break;
   }
   return verb::Pause{.before_send = dice.chance(0.25)};
 }
