@@ -5,8 +5,8 @@
 #pragma once
 
 #include <atomic>
-#include <optional>
 
+#include "os/impairment.hpp"
 #include "os/shared_memory.hpp"
 #include "turbine/machine.hpp"
 #include "wire/endpoint.hpp"
@@ -14,7 +14,11 @@
 namespace tidal::os {
 
 // What becomes of the datagrams that one node sends another.
-enum class Route : std::uint8_t { direct, dropped, relayed };
+struct alignas(4) Route {
+  std::uint16_t impairment = 0;  // its number in the block; 0 is a healthy link
+  bool overheard = false;        // a copy of each goes to the forger
+  friend bool operator==(const Route&, const Route&) = default;
+};
 
 enum class DiskFault : std::uint8_t { none, full, failing };
 
@@ -30,13 +34,16 @@ struct alignas(64) LabPanel {
   std::atomic<bool> flips_anywhere;
 
   // These take effect at once.
-  std::atomic<Address> relay;  // where its relayed datagrams go, unchanged
   std::atomic<SensorFault> sensor_fault;
   std::atomic<DiskFault> disk_fault;
   std::atomic<Duration> disk_delay;  // added to each sync
   // A replica that finds this set clears it, and stops itself with SIGSTOP between sealing its next
   // command and sending it.
   std::atomic<bool> stop_before_command;
+
+  // Set before any of the node's routes is. From then on only the node uses them.
+  Address forger;
+  Random link_random{0};
 
   // Written by a replica. They go stale while it is dead or paused.
   std::atomic<bool> leading;
@@ -46,19 +53,23 @@ struct alignas(64) LabPanel {
 
 class LabBlock {
  public:
+  static constexpr std::size_t most_impairments = 1U << 15U;
+
   explicit LabBlock(TurbineId turbines);
   explicit LabBlock(Descriptor inherited);
 
   [[nodiscard]] LabPanel& panel(NodeId node) const;
   [[nodiscard]] std::atomic<Route>& route(NodeId from, NodeId to) const;
+  // Written once, before any route names it.
+  [[nodiscard]] Impairment& impairment(std::size_t number) const;
 
-  // Where `from` must send this datagram, if anywhere.
-  [[nodiscard]] std::optional<Address> destination(NodeId from, const Datagram& datagram) const;
+  // Sends the datagram as its route says.
+  void send(const UdpSocket& socket, NodeId from, const Datagram& datagram) const;
 
   [[nodiscard]] int descriptor() const { return memory_.descriptor(); }
 
  private:
-  SharedMemory memory_;  // a panel for each node, then a route for each pair
+  SharedMemory memory_;  // the impairments, a panel for each node, and a route for each pair
   std::size_t nodes_;
 };
 

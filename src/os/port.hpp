@@ -1,29 +1,45 @@
-// A node's socket. Every frame of every node leaves through here, which lets a drill cut any link.
+// A node's socket. Every frame of every node passes through here, which lets a drill cut or degrade
+// any link.
 #pragma once
 
+#include <memory>
+
+#include "os/impairment.hpp"
 #include "os/lab_block.hpp"
 #include "os/udp_socket.hpp"
 
 namespace tidal::os {
 
-class Port : private UdpSocket {
+class Port {
  public:
   // `lab` is null except in a drill. Throws InputError.
   Port(NodeId self, Address address, const LabBlock* lab)
-      : UdpSocket(address), self_(self), lab_(lab) {}
+      : socket_(address),
+        self_(self),
+        lab_(lab),
+        delayed_(lab != nullptr ? std::make_unique<DelayQueue>(most_delayed(self)) : nullptr) {}
 
   void send(const Datagram& datagram) const {
-    const auto to = lab_ != nullptr ? lab_->destination(self_, datagram) : datagram.address;
-    if (to) UdpSocket::send(*to, datagram.bytes);
+    if (lab_ != nullptr) return lab_->send(socket_, self_, datagram);
+    socket_.send(datagram.address, datagram.bytes);
   }
 
-  using UdpSocket::await;
-  using UdpSocket::descriptor;
-  using UdpSocket::receive;
+  // These two are as a UdpSocket's.
+  std::span<const Arrival> receive(Inbox& inbox) {
+    return delayed_ ? delayed_->receive(socket_, inbox) : socket_.receive(inbox);
+  }
+  void await(TrueTime deadline) const {
+    socket_.await(delayed_ ? std::min(deadline, delayed_->next_due()) : deadline);
+  }
 
  private:
+  // About ten seconds of what a node hears in an array of 400 turbines.
+  static std::size_t most_delayed(NodeId node) { return node.is_gateway() ? 131'072 : 4096; }
+
+  UdpSocket socket_;
   NodeId self_;
   const LabBlock* lab_;
+  std::unique_ptr<DelayQueue> delayed_;
 };
 
 }  // namespace tidal::os

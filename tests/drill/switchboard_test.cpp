@@ -52,12 +52,12 @@ class Switchboards : public testing::Test {
 
 TEST_F(Switchboards, ACutIsMadeAtTheSenderAndLeavesOtherLinksAlone) {
   impair(Impairment::cut(), true);
-  EXPECT_EQ(lab_.route(near, far), os::Route::dropped);
-  EXPECT_EQ(lab_.route(far, near), os::Route::direct);
-  EXPECT_EQ(lab_.route(near, bystander), os::Route::direct);
+  EXPECT_TRUE(lab_.impairment(lab_.route(near, far).load().impairment).is_cut());
+  EXPECT_EQ(lab_.route(far, near).load(), os::Route{});
+  EXPECT_EQ(lab_.route(near, bystander).load(), os::Route{});
 
   switchboard_.set_links({}, crew_);
-  EXPECT_EQ(lab_.route(near, far), os::Route::direct);
+  EXPECT_EQ(lab_.route(near, far).load(), os::Route{});
 }
 
 TEST_F(Switchboards, ADegradedLinkDelaysAndDuplicates) {
@@ -69,13 +69,40 @@ TEST_F(Switchboards, ADegradedLinkDelaysAndDuplicates) {
   EXPECT_GE(times.front() - sent, 29ms);
 }
 
+// Loopback stamps a datagram while it is being sent, so no margin is left for a hop or a queue.
+TEST_F(Switchboards, ADelayIsExactAndIsThatOfTheMomentOfSending) {
+  impair({.delay = 30ms});
+  const TrueTime before = os::true_now();
+  send();
+  const TrueTime after = os::true_now();
+  switchboard_.set_links({}, crew_);
+  const auto times = arrivals(1);
+  ASSERT_EQ(times.size(), 1U);
+  EXPECT_GE(os::true_now(), times[0]);
+  EXPECT_GE(times[0], before + 30ms - 10us);
+  EXPECT_LE(times[0], after + 30ms + 10us);
+}
+
+TEST_F(Switchboards, ALinkWithTargetsAtBothEndsLosesItsShareOnce) {
+  LinkTable links;
+  const Nodes all = all_nodes(schedule_);
+  links.add({.target = all, .others = all, .impairment = {.loss_percent = 20}});
+  switchboard_.set_links(links, crew_);
+  std::size_t arrived = 0;
+  for (int sent = 0; sent < 5000; ++sent) {
+    send();
+    arrived += far_.receive(inbox_).size();
+  }
+  EXPECT_NEAR(static_cast<double>(arrived), 4000, 100);
+}
+
 TEST_F(Switchboards, GarbageReplaysWhatItsVictimWasSent) {
   switchboard_.set_garbage(far, 2000);
   send();
   EXPECT_GE(arrivals(3).size(), 3U);
 
   switchboard_.set_garbage(far, 0);
-  EXPECT_EQ(lab_.route(near, far), os::Route::direct);
+  EXPECT_EQ(lab_.route(near, far).load(), os::Route{});
 }
 
 }  // namespace

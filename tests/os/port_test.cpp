@@ -71,17 +71,67 @@ TEST(UdpSocket, RefusesAPortInUse) {
 
 TEST(LabBlock, RoutesEachDirectionOfEachLinkByItself) {
   const LabBlock lab{2};
-  constexpr Address direct{1, 1};
-  constexpr Address relay{2, 2};
+  UdpSocket socket{any_port};
+  UdpSocket forger{any_port};
+  Inbox inbox;
   const std::array nodes{NodeId::gateway(1), NodeId::replica(0, 1), NodeId::turbine(1)};
-  lab.route(nodes[0], nodes[2]) = Route::dropped;
-  lab.route(nodes[2], nodes[1]) = Route::relayed;
-  lab.panel(nodes[2]).relay = relay;
+  lab.impairment(1) = Impairment::cut();
+  lab.route(nodes[0], nodes[2]) = Route{.impairment = 1};
+  lab.route(nodes[2], nodes[1]) = Route{.overheard = true};
+  lab.panel(nodes[2]).forger = forger.address();
 
-  EXPECT_EQ(lab.destination(nodes[0], {nodes[2], direct}), std::nullopt);
-  EXPECT_EQ(lab.destination(nodes[2], {nodes[0], direct}), direct);
-  EXPECT_EQ(lab.destination(nodes[2], {nodes[1], direct}), relay);
-  EXPECT_EQ(lab.destination(nodes[1], {nodes[2], direct}), direct);
+  const auto delivered_and_overheard = [&](NodeId from, NodeId to) {
+    lab.send(socket, from, {to, socket.address(), payload});
+    forger.await(true_now() + 20ms);
+    return std::pair<int, int>(socket.receive(inbox).size(), forger.receive(inbox).size());
+  };
+  EXPECT_EQ(delivered_and_overheard(nodes[0], nodes[2]), std::pair(0, 0));
+  EXPECT_EQ(delivered_and_overheard(nodes[2], nodes[0]), std::pair(1, 0));
+  EXPECT_EQ(delivered_and_overheard(nodes[2], nodes[1]), std::pair(1, 1));
+  EXPECT_EQ(delivered_and_overheard(nodes[1], nodes[2]), std::pair(1, 0));
+}
+
+TEST(DelayQueue, GivesABacklogInTheOrderInWhichItWasDue) {
+  UdpSocket socket{any_port};
+  DelayQueue queue{100};
+  Inbox inbox;
+  const auto send = [&](int number, Duration delay) {
+    send_delayed(socket, socket.address(), std::array{static_cast<std::byte>(number)}, delay);
+  };
+  send(99, 1h);
+  send(40, 500ms);
+  for (int number = 0; number < 40; ++number) send(number, number % 2 * 1ns);
+  std::this_thread::sleep_for(510ms);
+
+  int next = 0;
+  for (const std::size_t size : {16U, 16U, 9U, 0U}) {
+    const auto arrivals = queue.receive(socket, inbox);
+    EXPECT_EQ(arrivals.size(), size);
+    for (const Arrival& arrival : arrivals) EXPECT_EQ(static_cast<int>(arrival.bytes[0]), next++);
+  }
+  EXPECT_GT(queue.next_due(), true_now() + 59min);
+}
+
+TEST(DelayQueue, LosesWhatItHasNoRoomForAndThenCarriesOn) {
+  UdpSocket socket{any_port};
+  DelayQueue queue{2};
+  Inbox inbox;
+  for (int round = 0; round < 2; ++round) {
+    for (int sent = 0; sent < 3; ++sent) send_delayed(socket, socket.address(), payload, 1ns);
+    std::this_thread::sleep_for(20ms);
+    EXPECT_EQ(queue.receive(socket, inbox).size(), 2U);
+  }
+}
+
+TEST(Port, OutsideADrillTakesADelayedDatagramForPlainBytes) {
+  const Address address = UdpSocket{any_port}.address();
+  Port port{NodeId::turbine(0), address, nullptr};
+  Inbox inbox;
+  send_delayed(UdpSocket{any_port}, address, payload, 1h);
+  port.await(true_now() + 10s);
+  const auto arrivals = port.receive(inbox);
+  ASSERT_EQ(arrivals.size(), 1U);
+  EXPECT_GT(arrivals[0].bytes.size(), payload.size());
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "lab/drill/priorities.hpp"
 #include "os/true_clock.hpp"
+#include "wire/endpoint.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -12,6 +13,9 @@ constexpr Duration burst_period = 1ms;
 
 // A rate that one thread cannot reach must not run up a debt that it pays for ever.
 constexpr Duration longest_arrears = 10ms;
+
+// With many victims it overhears only some of their frames, and keeps its time for sending.
+constexpr int batches_per_burst = 8;
 
 }  // namespace
 
@@ -31,11 +35,17 @@ void Flood::set_rate(NodeId victim, double per_s) {
   aimed_at_ += static_cast<int>(per_s > 0) - static_cast<int>(before > 0);
 }
 
-void Flood::overhear(NodeId to, Bytes frame) {
-  Victim& victim = victims_.at(to);
-  if (victim.per_s == 0) return;
-  const std::scoped_lock lock{victim.mutex};
-  victim.maker.capture(frame);
+void Flood::overhear() {
+  for (int batch = 0; batch < batches_per_burst; ++batch) {
+    const auto arrivals = socket_.receive(inbox_);
+    for (const os::Arrival& arrival : arrivals) {
+      Header header;
+      if (!Decoder{arrival.bytes}.get(header)) continue;
+      const auto victim = victims_.find(header.to);
+      if (victim != victims_.end()) victim->second.maker.capture(arrival.bytes);
+    }
+    if (arrivals.size() < os::Inbox::capacity) return;
+  }
 }
 
 void Flood::run(const std::stop_token& stop) {
@@ -44,23 +54,16 @@ void Flood::run(const std::stop_token& stop) {
     const TrueTime now = os::true_now();
     const Duration elapsed = std::min(now - std::exchange(last, now), longest_arrears);
     if (aimed_at_ == 0) continue;
+    overhear();
     for (auto& [node, victim] : victims_) pelt(victim, elapsed);
   }
 }
 
 void Flood::pelt(Victim& victim, Duration elapsed) {
-  std::vector<std::byte> datagram;
   victim.owed += victim.per_s * in_s(elapsed);
   const int burst = static_cast<int>(victim.owed);
   victim.owed -= burst;
-  for (int sent = 0; sent < burst; ++sent) {
-    {  // The relay must not wait for the sending too.
-      const std::scoped_lock lock{victim.mutex};
-      const Bytes made = victim.maker.next();
-      datagram.assign(made.begin(), made.end());
-    }
-    socket_.send(victim.address, datagram);
-  }
+  for (int sent = 0; sent < burst; ++sent) socket_.send(victim.address, victim.maker.next());
 }
 
 }  // namespace tidal::lab

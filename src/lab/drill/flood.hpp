@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <map>
-#include <mutex>
 #include <thread>
 
 #include "lab/scenario/garbage.hpp"
@@ -21,8 +20,8 @@ class Flood {
   void set_rate(NodeId victim, double per_s);
   [[nodiscard]] bool is_aimed_at(NodeId node) const { return victims_.at(node).per_s > 0; }
 
-  // Shows it a genuine frame, which it may replay.
-  void overhear(NodeId to, Bytes frame);
+  // Where to send copies of the genuine frames that a victim is sent. It may replay them.
+  [[nodiscard]] Address address() const { return socket_.address(); }
 
  private:
   struct Victim {
@@ -31,17 +30,18 @@ class Flood {
 
     Address address;
     std::atomic<double> per_s = 0;
-    double owed = 0;   // the fraction of a datagram that the last burst left over
-    std::mutex mutex;  // of the maker
+    double owed = 0;  // the fraction of a datagram that the last burst left over
     GarbageMaker maker;
   };
 
   void run(const std::stop_token& stop);
+  void overhear();
   void pelt(Victim& victim, Duration elapsed);
 
   std::map<NodeId, Victim> victims_;  // every node, so that the map never changes
   std::atomic<int> aimed_at_ = 0;
   os::UdpSocket socket_;
+  os::Inbox inbox_;
   std::jthread thread_;
 };
 

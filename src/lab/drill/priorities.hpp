@@ -5,10 +5,8 @@
 
 namespace tidal::lab {
 
-// Below every node: however much traffic is impaired or forged, that work takes no slot from a node
-// whose links are healthy.
+// Below every node: however much traffic is forged, that work takes no slot from a node.
 inline constexpr int flood_priority = os::controller_priority - 20;
-inline constexpr int relay_priority = os::controller_priority - 10;
 
 // Above the replicas only, so the witness sees nothing of what it steals and excuses nobody.
 inline constexpr int thief_priority = os::controller_priority + 1;

@@ -1,32 +1,19 @@
 #include "lab/drill/switchboard.hpp"
 
-#include "os/realtime.hpp"
-
 namespace tidal::lab {
-namespace {
-
-constexpr std::size_t cores_per_relay = 4;
-
-}  // namespace
 
 Switchboard::Switchboard(const Schedule& schedule, const os::LabBlock& lab,
                          const std::vector<os::Core>& spare_cores, Random random)
     : lab_(lab), nodes_(all_nodes(schedule)), flood_(schedule, spare_cores, Random{random.next()}) {
-  std::vector<Address> relay_addresses;
-  while (relays_.size() * cores_per_relay < os::allowed_cores().size()) {
-    relay_addresses.push_back(
-        relays_.emplace_back(schedule, flood_, spare_cores, Random{random.next()}).address());
-  }
   for (const NodeId node : nodes_) {
-    // One relay for all that a node sends, so that only the scenario reorders it.
-    lab_.panel(node).relay = relay_addresses[random.below(relay_addresses.size())];
+    lab_.panel(node).forger = flood_.address();
+    lab_.panel(node).link_random = Random{random.next()};
     for (const Peer& peer : peers_of(node, schedule, SiteKey{})) peers_[node].push_back(peer.id);
   }
 }
 
 void Switchboard::set_links(const LinkTable& links, Crew& crew) {
-  links_ = std::make_shared<LinkTable>(links);
-  for (Relay& relay : relays_) relay.set_links(links_);
+  links_ = links;
   crew.for_each(nodes_, [this](NodeId node) {
     for (const NodeId peer : peers_.at(node)) reroute(node, peer);
   });
@@ -38,15 +25,27 @@ void Switchboard::set_garbage(NodeId victim, double per_s) {
 }
 
 void Switchboard::reroute(NodeId from, NodeId to) {
-  const Impairment impairment = links_->between(from, to);
-  os::Route route = os::Route::direct;
-  if (impairment.is_cut()) {
-    route = os::Route::dropped;
-  } else if (impairment != Impairment{} || flood_.is_aimed_at(to)) {
-    route = os::Route::relayed;
-  }
+  const os::Route route{number_of(links_.between(from, to)), flood_.is_aimed_at(to)};
   // Most routes stay as they are, and a write would evict them from their sender's cache.
-  if (lab_.route(from, to) != route) lab_.route(from, to) = route;
+  if (lab_.route(from, to).load() != route) lab_.route(from, to) = route;
+}
+
+// Adds it to the block if it is new. The whole crew asks at once, nearly always for a known one.
+std::uint16_t Switchboard::number_of(const Impairment& impairment) {
+  std::uint16_t number = 0;
+  const auto find = [&] {
+    for (; number < impairments_; ++number) {
+      if (lab_.impairment(number) == impairment) return true;
+    }
+    return false;
+  };
+  if (find()) return number;
+  const std::scoped_lock lock{adding_impairment_};
+  if (find()) return number;
+  ensure(number < os::LabBlock::most_impairments, "a drill has too many kinds of bad link");
+  lab_.impairment(number) = impairment;
+  ++impairments_;
+  return number;
 }
 
 }  // namespace tidal::lab

@@ -1,13 +1,14 @@
-// Gives each link the cheapest route that does what the scenario says. A healthy link goes direct
-// and a cut one is dropped by its sender, so neither costs anything. Only a link that is degraded,
-// or that a forger is listening to, goes through a relay.
+// Tells each sender, through the memory that it shares with the drill, what becomes of the
+// datagrams on each of its links. The nodes do the rest themselves: see os/impairment.hpp.
 #pragma once
 
-#include <list>
+#include <atomic>
+#include <mutex>
 #include <vector>
 
 #include "lab/drill/crew.hpp"
-#include "lab/drill/relay.hpp"
+#include "lab/drill/flood.hpp"
+#include "lab/scenario/links.hpp"
 #include "os/lab_block.hpp"
 
 namespace tidal::lab {
@@ -22,13 +23,15 @@ class Switchboard {
 
  private:
   void reroute(NodeId from, NodeId to);
+  std::uint16_t number_of(const Impairment& impairment);
 
   const os::LabBlock& lab_;
   Nodes nodes_;
   std::map<NodeId, Nodes> peers_;
-  std::shared_ptr<const LinkTable> links_ = std::make_shared<LinkTable>();
+  LinkTable links_;
   Flood flood_;
-  std::list<Relay> relays_;
+  std::atomic<std::size_t> impairments_ = 1;  // in the block, whose first is the healthy link
+  std::mutex adding_impairment_;
 };
 
 }  // namespace tidal::lab

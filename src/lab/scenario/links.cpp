@@ -23,19 +23,6 @@ bool covers(const LinkRule& rule, NodeId from, NodeId to) {
 
 }  // namespace
 
-Arrivals draw_arrivals(const Impairment& impairment, Random& random) {
-  const auto happens = [&](double percent) { return percent > 0 && random.chance(percent / 100); };
-  Arrivals arrivals;
-  if (happens(impairment.loss_percent)) return arrivals;
-  for (int copies = happens(impairment.duplicate_percent) ? 2 : 1; copies > 0; --copies) {
-    Duration delay = impairment.delay;
-    if (impairment.jitter > 0ns) delay += Duration{random.below(impairment.jitter.count())};
-    if (happens(impairment.reorder_percent)) delay += reorder_hold;
-    arrivals.push_back(delay);
-  }
-  return arrivals;
-}
-
 Nodes at_fault(const LinkRule& rule) {
   Nodes charged;
   for (const NodeId node : rule.target) {
