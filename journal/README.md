@@ -44,6 +44,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [model-check](model-check.md): a model of the protocol, and the flaw that it found
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
 - [drills](drills.md): faults on real processes, without the harness spoiling the result
+- [degraded-links](degraded-links.md): why lossy links stopped turbines only in a drill; and noisy hosts from a seed
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
 - [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each
 - [rare-branches](rare-branches.md): ambushes for what random faults never reach

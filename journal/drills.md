@@ -10,7 +10,7 @@ healthy link goes direct, a cut is one byte that the sender reads, and only degr
 
 The relays first ran unpinned, below the controllers' priority. With every link of the array relayed
 for a second, 37 turbines stopped. Pinned to the spare cores, the same second cost 107 missed cycles
-and no stop. That is one run of each.
+and no stop. That is one run of each. The relays were [later removed](degraded-links.md).
 
 ## "At once" took five slots
 

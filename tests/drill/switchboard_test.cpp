@@ -72,6 +72,7 @@ TEST_F(Switchboards, ADegradedLinkDelaysAndDuplicates) {
 // Loopback stamps a datagram while it is being sent, so no margin is left for a hop or a queue.
 TEST_F(Switchboards, ADelayIsExactAndIsThatOfTheMomentOfSending) {
   impair({.delay = 30ms});
+  os::sleep_until(os::true_now() + 100ms);  // the kernel turns stamping on in the background
   const TrueTime before = os::true_now();
   send();
   const TrueTime after = os::true_now();

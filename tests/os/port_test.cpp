@@ -93,6 +93,7 @@ TEST(LabBlock, RoutesEachDirectionOfEachLinkByItself) {
 
 TEST(DelayQueue, GivesABacklogInTheOrderInWhichItWasDue) {
   UdpSocket socket{any_port};
+  sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background
   DelayQueue queue{100};
   Inbox inbox;
   const auto send = [&](int number, Duration delay) {
@@ -114,6 +115,7 @@ TEST(DelayQueue, GivesABacklogInTheOrderInWhichItWasDue) {
 
 TEST(DelayQueue, LosesWhatItHasNoRoomForAndThenCarriesOn) {
   UdpSocket socket{any_port};
+  sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background
   DelayQueue queue{2};
   Inbox inbox;
   for (int round = 0; round < 2; ++round) {
