@@ -30,7 +30,7 @@ class Switchboard {
   std::map<NodeId, Nodes> peers_;
   LinkTable links_;
   Flood flood_;
-  std::atomic<std::size_t> impairments_ = 1;  // in the block, whose first is the healthy link
+  std::atomic<std::uint16_t> impairments_ = 1;  // in the block, whose first is the healthy link
   std::mutex adding_impairment_;
 };
 
