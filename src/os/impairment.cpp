@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 
 #include "os/true_clock.hpp"
-#include "wire/endpoint.hpp"
 
 namespace tidal::os {
 namespace {
@@ -17,9 +17,7 @@ struct DelayPrefix {
   Duration delay{};
 };
 
-static_assert(sizeof(DelayPrefix) + max_encoded_bytes<Header>() + max_encoded_bytes<Message>() +
-                  sizeof(Tag) <=
-              limits::datagram_bytes);
+static_assert(sizeof(DelayPrefix) + limits::datagram_bytes < Inbox::datagram_room);
 
 std::optional<Duration> delay_of(Bytes datagram) {
   DelayPrefix prefix;

@@ -52,7 +52,7 @@ class DelayQueue {
   }
 
  private:
-  using Buffer = std::array<std::byte, limits::datagram_bytes + 1>;
+  using Buffer = std::array<std::byte, Inbox::datagram_room>;
 
   struct Held {
     TrueTime due;

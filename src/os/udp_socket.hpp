@@ -23,6 +23,8 @@ struct Arrival {
 class Inbox {
  public:
   static constexpr std::size_t capacity = 16;
+  // More than the largest frame, even with the delay that a drill may write in front of it.
+  static constexpr std::size_t datagram_room = limits::datagram_bytes + 17;
 
   Inbox();
   Inbox(const Inbox&) = delete;
@@ -34,7 +36,7 @@ class Inbox {
   struct Pigeonhole {
     iovec vector;
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> stamp;
-    std::array<std::byte, limits::datagram_bytes + 1> payload;
+    std::array<std::byte, datagram_room> payload;
   };
 
   std::array<mmsghdr, capacity> headers_{};
