@@ -21,10 +21,11 @@ and the bound is 250 µs. Clocks turned unsure thousands of times, and an unsure
 | Drill | Missed per million | Stops | Unsure |
 |---|---|---|---|
 | through the relays | 1,234; 517; 3,182; 4,065 | 3; 0; 47; 84 | 7,278; 4,865; 10,622; 13,670 |
-| without them | 9.4; 9.4; 9.4; 6.3 | 0 in all four | 15; 8; 17; 11 |
+| without them | 9.4; 9.4; 9.4; 6.3; 3.1 | 0 in all five | 15; 8; 17; 11; not counted |
 | healthy links | 0 | 0 | not counted |
 
 The second run through the relays is the one without the notes.
+The fifth without them is of a later build, and is left out of the figures below.
 
 ## What replaced them
 
