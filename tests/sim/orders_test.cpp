@@ -44,5 +44,35 @@ TEST(Setpoints, ForTheHottestTurbineAreNotRefusedAtASlowCycle) {
   EXPECT_EQ(play(scenario).report.figures.setpoints_refused, 0);
 }
 
+// The checker holds each order to run against the stops that came after it was sent.
+void play_races(std::string_view events) {
+  Scenario scenario = scenario_with(events, {.turbines = 4, .duration_s = 20});
+  scenario.operators.races_per_s = 5;
+  const auto run = play(scenario);
+  const auto orders_to_run = [&](RequestOutcome outcome) {
+    return count_requests(
+        run, [&](const Requested& one) { return one.change.run == true && one.outcome == outcome; });
+  };
+  EXPECT_GT(orders_to_run(RequestOutcome::refused), 10);
+  EXPECT_GT(orders_to_run(RequestOutcome::saved), 50);
+}
+
+TEST(Stops, AreNotUndoneByOrdersThatWaitedForTheirKeysOrStartCycles) { play_races(""); }
+
+TEST(Stops, AreNotUndoneByOrdersThatAPausedGatewayHeldOrByTheirRetries) {
+  play_races(
+      R"({at_s = 0.5, do = "pause", target = "gateway:any", for_ms = 300, every_s = 0.7, times = 26})");
+}
+
+TEST(SafeStops, AreNotReleasedByRestartsThatAPausedGatewayHeld) {
+  Scenario scenario = scenario_with(R"(
+      {at_s = 0.5, do = "pause", target = "gateway:0", for_ms = 900, every_s = 2, times = 10},
+      {at_s = 1.1, do = "pause", target = "hosts-of:0:2", for_ms = 60, every_s = 2, times = 10},
+      {at_s = 2, do = "restart_turbine", target = "turbine:0", every_s = 2, times = 10})",
+                                    {.duration_s = 21});
+  scenario.operators.races_per_s = 8;
+  EXPECT_GT(count(play(scenario), StopCause::no_majority), 5);
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim

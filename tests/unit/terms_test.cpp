@@ -185,6 +185,23 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPassed) {
   EXPECT_EQ(answer_to(timed).value().outcome, Outcome::expired);
 }
 
+TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullDesk) {
+  Request timed = request({.run = true});
+  timed.start = cycle + 26;
+  step({timed});
+  for (std::size_t count = 1; count < limits::waiting_requests; ++count) {
+    Request later = request(power);
+    later.start = cycle + 30;
+    desk.receive(later, {}, book, cycle);
+  }
+  const Request halt = request(stop);
+  step({halt});
+  save();
+  ASSERT_EQ(answer_to(halt).value().outcome, Outcome::on_disk);
+  while (cycle <= timed.expiry) step({timed});
+  EXPECT_FALSE(book.newest().setpoints.run);
+}
+
 TEST_F(Terms, ARepeatOfAStopDoesNotCancelALaterOrderToRun) {
   const Request earlier = request(stop);
   step({earlier});

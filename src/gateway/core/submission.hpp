@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.hpp"
 #include "record/names.hpp"
 
 namespace tidal::gateway {
@@ -47,6 +48,8 @@ struct Submission {
   std::optional<Label> label;  // if none, the gateway makes one
   std::vector<Revision> seen;  // none, or Request::seen for each turbine
   Cycle start;                 // if zero, the gateway takes it from `start_for`
+  // It reached no gateway before this. If none is given, it arrives as it is submitted.
+  std::optional<LocalTime> arrived;
 };
 
 enum class Reason : std::uint8_t {

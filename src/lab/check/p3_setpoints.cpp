@@ -109,6 +109,7 @@ void check_setpoints(const UnitRun& run, std::span<const Book> books, Findings& 
   for (const Book& book : books) {
     if (book.founding() != nullptr) check_in_force(run, book, findings);
   }
+  check_starts(run, books, findings);
   const Places places = place_requests(books, findings);
   for (const auto& request : run.evidence.requests) {
     const auto place = find_place(places, books, request);

@@ -1,6 +1,8 @@
 // P3, for what a request asks beyond its values: it overwrites nothing unseen, it starts no earlier
-// than the cycle that it names, and what its answer says of other revisions is true.
+// than the cycle that it names, it undoes no stop that came after it was sent, and what its answer
+// says of other revisions is true.
 #include <algorithm>
+#include <map>
 
 #include "lab/check/promises.hpp"
 
@@ -53,7 +55,56 @@ bool tells_truly(const Setpoints& told, const Change& named, std::span<const Ame
          agrees(told.run, &Change::run);
 }
 
+// Each request as its client first sent it.
+std::map<RequestId, const Requested*> first_attempts(const UnitEvidence& evidence) {
+  std::map<RequestId, const Requested*> first;
+  for (const Requested& request : evidence.requests) {
+    const Requested*& known = first[request.request];
+    if (known == nullptr || request.sent < known->sent) known = &request;
+  }
+  return first;
+}
+
+// A stop is saved only after it was sent, and after some replica has taken it. Only in the
+// simulator is a request at its gateway as soon as it is sent, so only there does the latter count.
+TrueTime surely_unsaved_at(const UnitRun& run, const Requested& stop) {
+  const auto taken = std::ranges::find(run.evidence.enrolments, stop.request, &Enrolled::request);
+  return run.info.kind == RunKind::simulation ? taken->at : stop.sent;
+}
+
+void check_restart(const UnitRun& run, const Requested& restart, Cycle start, Findings& findings) {
+  for (const auto& note : run.evidence.latches) {
+    if (!note.latch.is_set() || note.latch.since != restart.change.release_stop) continue;
+    findings.expect(note.at <= restart.sent, p3, start,
+                    "the safe stop of cycle {} was undone by a restart that was sent before it",
+                    note.latch.since.value);
+    return;
+  }
+}
+
 }  // namespace
+
+void check_starts(const UnitRun& run, std::span<const Book> books, Findings& findings) {
+  const auto attempts = first_attempts(run.evidence);
+  for (const Book& book : books) {
+    Revision stop;
+    TrueTime unsaved_at = TrueTime::min();
+    for (const auto& [enrolled, change] : book.amendments) {
+      if (!change) continue;
+      const Requested& request = *attempts.at(enrolled.request);
+      if (change->run == false) {
+        stop = enrolled.revision;
+        unsaved_at = std::max(unsaved_at, surely_unsaved_at(run, request));
+      } else if (change->run || change->release_stop) {
+        const bool named_it = change->run && request.seen >= stop;
+        findings.expect(named_it || request.sent >= unsaved_at, p3, enrolled.start,
+                        "the stop of revision {} was undone by revision {}, which was sent before it",
+                        stop.value, enrolled.revision.value);
+        check_restart(run, request, enrolled.start, findings);
+      }
+    }
+  }
+}
 
 void check_terms(const Requested& request, std::span<const Amendment> amendments,
                  Findings& findings) {

@@ -30,6 +30,9 @@ void check_terms(const Requested& request, std::span<const Amendment> amendments
 void check_conflict(const Requested& request, std::span<const Book> books, Cycle answered,
                     Findings& findings);
 
+// Of the requests that start a turbine, against the stops that came after they were sent.
+void check_starts(const UnitRun& run, std::span<const Book> books, Findings& findings);
+
 void check_continuity(const Service& service, Findings& findings);
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);
 void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);

@@ -63,6 +63,7 @@ void describe(Form& form, Operators& operators) {
   form.number("watch_hz", operators.watch_hz, 0, 1000);
   form.number("dispatch_hz", operators.dispatch_hz, 0, 100);
   form.number("variety", operators.variety, 0, 1);
+  form.number("races_per_s", operators.races_per_s, 0, 1000);
   form.whole("auto_restarts", operators.auto_restarts, 0, 1'000'000);
   form.span("auto_restart_after_ms", operators.auto_restart_after, 1ms, 0s, longest);
 }

@@ -37,6 +37,7 @@ struct Operators {
   double watch_hz = 0;
   double dispatch_hz = 0;  // array-wide power limits
   double variety = 0;  // the share of their setpoints that are something else: see Workload::vary
+  double races_per_s = 0;  // orders to run with a stop close behind: see Workload::plan_race
   // They restart each stopped turbine at most this many times, this long after they see the stop.
   std::uint32_t auto_restarts = 0;
   Duration auto_restart_after = 1s;
@@ -132,7 +133,16 @@ struct Scenario {
 };
 
 // Each use of the seed has a stream of its own, so adding load does not change whom faults hit.
-enum class Purpose : std::uint8_t { crystals, events, operators, sea, variety, ledger, stalls };
+enum class Purpose : std::uint8_t {
+  crystals,
+  events,
+  operators,
+  sea,
+  variety,
+  ledger,
+  stalls,
+  races
+};
 Random random_for(const Scenario& scenario, Purpose purpose);
 
 // How long after the first commands the scenario begins. The judged window opens with the first

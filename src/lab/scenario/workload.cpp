@@ -14,6 +14,10 @@ constexpr double share_of_speed_limits = 0.15;
 // Whole microseconds, so that the last bit of a logarithm cannot make two machines' runs differ.
 Duration from_s(double seconds) { return std::chrono::microseconds{std::llround(seconds * 1e6)}; }
 
+Duration draw_gap(Random& random, double per_s) {
+  return from_s(-std::log(1 - random.fraction()) / per_s);
+}
+
 std::int32_t percent_of(std::int32_t whole, double percent) {
   return static_cast<std::int32_t>(std::lround(whole * percent / 100));
 }
@@ -31,6 +35,7 @@ Workload::Workload(const Scenario& scenario, TrueTime start)
     : operators_(scenario.operators),
       random_(random_for(scenario, Purpose::operators)),
       variety_(random_for(scenario, Purpose::variety)),
+      races_(random_for(scenario, Purpose::races)),
       turbines_(scenario.array.turbines) {
   std::iota(turbines_.begin(), turbines_.end(), 0);
   // Shuffled, or the busiest turbines would be neighbours in the schedule.
@@ -41,13 +46,19 @@ Workload::Workload(const Scenario& scenario, TrueTime start)
     total += std::pow(static_cast<double>(rank + 1), -operators_.zipf);
     weight_up_to_rank_.push_back(total);
   }
-  if (operators_.setpoints_per_s > 0) next_setpoint_ = start + draw_gap();
+  if (operators_.setpoints_per_s > 0) {
+    next_setpoint_ = start + draw_gap(random_, operators_.setpoints_per_s);
+  }
+  if (operators_.races_per_s > 0) plan_race(start);
   if (operators_.dispatch_hz > 0) next_dispatch_ = start + from_s(1 / operators_.dispatch_hz);
 }
 
-TrueTime Workload::next_due() const { return std::min(next_setpoint_, next_dispatch_); }
+TrueTime Workload::next_due() const {
+  return std::min({next_setpoint_, next_dispatch_, racers_.empty() ? TrueTime::max() : racers_.begin()->first});
+}
 
 OperatorRequest Workload::take() {
+  if (!racers_.empty() && racers_.begin()->first == next_due()) return take_racer();
   return next_setpoint_ <= next_dispatch_ ? take_setpoint() : take_dispatch();
 }
 
@@ -65,7 +76,7 @@ OperatorRequest Workload::take_setpoint() {
     request.change.power_limit_w = percent_of(rated_power_w, random_.between(40, 100));
   }
   if (variety_.chance(operators_.variety)) vary(request);
-  next_setpoint_ += draw_gap();
+  next_setpoint_ += draw_gap(random_, operators_.setpoints_per_s);
   return request;
 }
 
@@ -95,8 +106,33 @@ OperatorRequest Workload::take_dispatch() {
   return request;
 }
 
-Duration Workload::draw_gap() {
-  return from_s(-std::log(1 - random_.fraction()) / operators_.setpoints_per_s);
+// One operator orders a turbine to run or restart, and any operator stops it a moment later. Later
+// still it is ordered to run again, so that races do not leave every turbine parked.
+void Workload::plan_race(TrueTime after) {
+  last_race_ = after + draw_gap(races_, operators_.races_per_s);
+  const std::vector<TurbineId> one{turbines_[races_.below(turbines_.size())]};
+  const auto plan = [&](Duration delay, const Change& change) -> OperatorRequest& {
+    const auto sender = static_cast<std::uint16_t>(races_.below(std::max<std::size_t>(operators_.count, 1)));
+    const OperatorRequest request{last_race_ + delay, sender, one, change};
+    return racers_.emplace(request.due, request)->second;
+  };
+  const bool restarts = races_.chance(0.2);
+  OperatorRequest& first = plan(0s, restarts ? Change{.release_stop = Cycle{}} : Change{.run = true});
+  first.may_be_held = true;
+  first.keyed = !restarts && races_.chance(0.3);
+  first.plain = !first.keyed && races_.chance(0.5);
+  first.conditional = races_.chance(0.2);
+  first.curtailment = races_.chance(0.1);
+  if (first.curtailment) first.turbines = turbines_;
+  if (races_.chance(0.3)) first.lead_cycles = static_cast<std::int64_t>(1 + races_.below(30));
+  plan(from_s(races_.between(0.0001, races_.chance(0.5) ? 0.005 : 0.1)), {.run = false});
+  plan(from_s(races_.between(0.1, 0.8)), {.run = true});
+}
+
+OperatorRequest Workload::take_racer() {
+  OperatorRequest request = std::move(racers_.extract(racers_.begin()).mapped());
+  if (request.due >= last_race_) plan_race(last_race_);
+  return request;
 }
 
 }  // namespace tidal::lab

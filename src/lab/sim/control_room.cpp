@@ -24,8 +24,11 @@ void ControlRoom::request(const OperatorRequest& request) {
   Call call{request, shift_.submission_for(request), RequestId{stage_.random.next()}, stage_.now()};
   const GatewayProcess* asked = running_gateway(request.sender);
   if (asked == nullptr) return give_up(call, RequestOutcome::refused);
-  if (!request.keyed) {
-    const std::vector<Cycle> cycles = asked->view().cycles(asked->local_now());
+  const std::vector<Cycle> cycles = asked->view().cycles(asked->local_now());
+  if (request.lead_cycles != 0) {
+    call.submission.start = gateway::common_cycle(call.submission, cycles) + request.lead_cycles;
+  }
+  if (!request.keyed && !request.plain) {
     call.submission.label = {call.id, gateway::expiries_for(request.turbines, cycles)};
     call.submission.start = gateway::start_for(call.submission, cycles);
   }
@@ -60,7 +63,10 @@ void ControlRoom::finish() {
 }
 
 void ControlRoom::attempt(Call& call) {
-  GatewayProcess* asked = running_gateway(call.request.sender + call.attempts);
+  GatewayProcess* asked = &gateways_[call.request.sender % gateways_.size()];
+  if (call.attempts > 0 || !call.request.may_be_held || !asked->is_alive()) {
+    asked = running_gateway(call.request.sender + call.attempts);
+  }
   if (asked == nullptr) return;
   call.gateway = asked;
   call.gateway_life = asked->incarnation();
@@ -69,9 +75,12 @@ void ControlRoom::attempt(Call& call) {
     if (open == calls_.end() || open->second.attempts != number) return;
     conclude(calls_.extract(open).mapped(), result);
   };
-  if (call.request.keyed) return ledger_.submit(*asked, key_of(call.id), call.submission, hear);
-  call.submission.label->first_attempt = call.attempts == 1;
-  asked->submit(call.submission, hear);
+  if (call.submission.label) call.submission.label->first_attempt = call.attempts == 1;
+  call.submission.arrived = asked->local_now();
+  asked->when_awake([this, asked, call, hear] {
+    if (call.request.keyed) return ledger_.submit(*asked, key_of(call.id), call.submission, hear);
+    asked->submit(call.submission, hear);
+  });
 }
 
 void ControlRoom::look_around() {
@@ -82,7 +91,7 @@ void ControlRoom::look_around() {
     if (call.sent < too_old) {
       give_up(calls_.extract(open).mapped(), RequestOutcome::unknown);
     } else if (!call.gateway->is_running() || call.gateway->incarnation() != call.gateway_life) {
-      attempt(call);
+      if (!call.request.plain) attempt(call);
     }
   }
 

@@ -71,6 +71,18 @@ void draw_drains(Scenario& scenario, Dice& dice) {
   }
 }
 
+// Orders to run race with stops, and now and then wait for them in a gateway that is paused.
+void draw_races(Scenario& scenario, Dice& dice) {
+  scenario.operators.races_per_s = dice.one_of({1.0, 5.0});
+  if (dice.chance(0.3)) return;
+  for (Duration at = dice.between(0ms, 1000ms); at + 1s < fault_span;) {
+    const Duration lasts = dice.spread(10ms, 1s);
+    scenario.events.push_back(
+        {.at = at, .verb = verb::Pause{}, .target = named({"gateway:any"}), .lasts = lasts});
+    at += lasts + dice.between(50ms, 1500ms);
+  }
+}
+
 // An engineer is called only if more than one disk of some unit may have been destroyed.
 bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
@@ -114,7 +126,10 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
 
   std::vector<Scenario> scenarios{scenario};
   if (!tolerated && dice.chance(0.1)) scenarios.push_back(ambushed(scenario, dice, fault_span));
-  for (Scenario& each : scenarios) add_recovery(each, !tolerated && needs_engineer(each));
+  for (Scenario& each : scenarios) {
+    if (dice.chance(0.4)) draw_races(each, dice);
+    add_recovery(each, !tolerated && needs_engineer(each));
+  }
   return scenarios;
 }
 

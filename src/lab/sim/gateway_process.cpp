@@ -6,6 +6,12 @@ GatewayProcess::GatewayProcess(Stage& stage, NodeId id)
     : Process(stage, id),
       charter_(gateway::gateway_charter_of(id.unit, stage.schedule, site_key)) {}
 
+void GatewayProcess::when_awake(std::function<void()> call) {
+  if (is_running()) return call();
+  held_calls_.push_back(std::move(call));
+  interrupt();
+}
+
 void GatewayProcess::submit(const gateway::Submission& submission, Done done) {
   callers_[gateway_->submit(submission, local_now())] = std::move(done);
   interrupt();
@@ -34,6 +40,12 @@ void GatewayProcess::halt() {
   keys_.reset();
   gateway_.reset();
   callers_.clear();
+  held_calls_.clear();
+}
+
+Wake GatewayProcess::advance(LocalTime now) {
+  for (const auto& call : std::exchange(held_calls_, {})) call();
+  return {gateway_->advance(now), true};
 }
 
 // The answer takes a moment to reach its caller, and is lost if the gateway dies in that moment.

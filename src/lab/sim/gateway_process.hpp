@@ -15,6 +15,9 @@ class GatewayProcess final : public Process {
 
   GatewayProcess(Stage& stage, NodeId id);
 
+  // Does `call` now or, if paused, on waking and after the datagrams that came meanwhile.
+  void when_awake(std::function<void()> call);
+
   // These only while it is running. If it dies first, `done` is never called.
   void submit(const gateway::Submission& submission, Done done);
   void reform(TurbineId turbine, Version seen);
@@ -27,7 +30,7 @@ class GatewayProcess final : public Process {
   void boot(DiskFate /*disk*/) override;
   void halt() override;
   void receive(Bytes bytes, LocalTime arrived) override { gateway_->receive(bytes, arrived); }
-  Wake advance(LocalTime now) override { return {gateway_->advance(now), true}; }
+  Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return gateway_->transmit(now); }
   void write_notes() override;
   [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
@@ -37,6 +40,7 @@ class GatewayProcess final : public Process {
   std::optional<gateway::Gateway> gateway_;
   std::optional<gateway::KeyBook> keys_;
   std::vector<gateway::KeyClaim> claims_on_disk_;
+  std::vector<std::function<void()>> held_calls_;
   std::map<gateway::Ticket, Done> callers_;
 };
 
