@@ -30,6 +30,7 @@ using Revision = Ordinal<struct RevisionTag>;  // counts a turbine's setpoint ch
 enum class Hash : std::uint64_t {};
 enum class Incarnation : std::uint64_t {};  // one life of one node, drawn at random
 enum class RequestId : std::uint64_t {};
+enum class StopId : std::uint32_t {};  // an operator's stop of one turbine; zero for none
 
 using TurbineId = std::uint16_t;
 using HostId = std::uint16_t;

@@ -31,14 +31,6 @@ Duration wall_lead() {
   return lead;
 }
 
-std::optional<Duration> wall_stamp(msghdr& header) {
-  const cmsghdr* control = CMSG_FIRSTHDR(&header);
-  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
-  timespec stamp{};
-  std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
-  return to_duration(stamp);
-}
-
 // Linux numbers every datagram that it might have to fragment, from counters that all cores share.
 // So a socket does without fragments until a path proves too narrow. Routers are asked not to
 // fragment in both of these modes. Any other is an administrator's choice, and stays.
@@ -54,6 +46,14 @@ void change_fragmenting(int socket, int from, int to) {
 }
 
 }  // namespace
+
+std::optional<Duration> wall_stamp(msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
+  timespec stamp{};
+  std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+  return to_duration(stamp);
+}
 
 Inbox::Inbox() {
   for (std::size_t i = 0; i < capacity; ++i) {

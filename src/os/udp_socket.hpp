@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "base/codec.hpp"
@@ -13,6 +14,9 @@
 #include "schedule/schedule.hpp"
 
 namespace tidal::os {
+
+// When the kernel took in what was received with this header, by the wall clock.
+std::optional<Duration> wall_stamp(msghdr& header);
 
 struct Arrival {
   Bytes bytes;  // cut short if it was larger than any frame

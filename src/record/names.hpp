@@ -20,7 +20,7 @@ constexpr std::string_view name_of(ClockState state) {
 
 constexpr std::string_view name_of(Outcome outcome) {
   return name_among(outcome, "on_disk", "disk_failed", "expired", "forgotten", "conflict",
-                    "unchecked");
+                    "unchecked", "stopped_since");
 }
 
 constexpr std::string_view name_of(Mode mode) {

@@ -2,9 +2,10 @@
 #pragma once
 
 #include <optional>
+#include <utility>
 
 #include "base/hash.hpp"
-#include "wire/ground_state.hpp"
+#include "wire/frames.hpp"
 
 namespace tidal {
 
@@ -25,11 +26,15 @@ class BookKeeper {
     const bool just_failed = failed_ == book_.version && cycle_ < retry_at_;
     if (saving_ || saved_ == book_.version || just_failed) return nullptr;
     saving_ = book_.version;
+    saving_stop_ = book_.last_stop;
     return &book_;
   }
 
   void save_finished(bool synced) {
-    if (synced && saving_) saved_ = *saving_;
+    if (synced && saving_) {
+      saved_ = *saving_;
+      if (saved_stop_.stop != saving_stop_) saved_stop_ = {saving_stop_};
+    }
     failed_ = synced ? std::nullopt : saving_;
     retry_at_ = cycle_ + retry_cycles;
     saving_.reset();
@@ -45,6 +50,14 @@ class BookKeeper {
     if (edition.version != Version{book_.version.formation, revision}) return std::nullopt;
     return edition.setpoints;
   }
+
+  [[nodiscard]] SavedStop saved_stop() const { return saved_stop_; }
+  void close_cycle() {
+    if (saved_stop_.age_cycles < UINT8_MAX) ++saved_stop_.age_cycles;
+  }
+
+  // True once for each stop that reaches the disk.
+  bool take_news_of_stop() { return std::exchange(told_stop_, saved_stop_.stop) != saved_stop_.stop; }
 
   [[nodiscard]] Version saved() const { return saved_; }
   [[nodiscard]] bool is_behind() const { return saved_ != book_.version; }
@@ -78,6 +91,9 @@ class BookKeeper {
   Version saved_;
   std::optional<Version> saving_;
   std::optional<Version> failed_;
+  StopId saving_stop_{};
+  SavedStop saved_stop_;
+  StopId told_stop_{};
   Cycle retry_at_;
   std::array<Edition, limits::receipts + 1> editions_{};
 };

@@ -18,6 +18,7 @@ void Replica::close(LocalTime now) {
   if (!round_.spoke_to[turbine_seat]) tell(turbine_seat, TimeOnly{});
 
   answer_requests();
+  keeper_.close_cycle();
 
   // Units and seats take turns, so that neither a gateway nor a cycle gets everything at once.
   const std::uint64_t beat = cycle().value + self_.unit + std::uint64_t{3} * self_.seat;
@@ -33,7 +34,9 @@ void Replica::close(LocalTime now) {
   }
 }
 
+// Whoever is told that a stop is saved may at once ask any gateway to lift it, so all hear first.
 void Replica::answer_requests() {
+  if (keeper_.take_news_of_stop()) outbox_.post(gateways_, keeper_.saved_stop());
   if (is_decided() && agreement_.is_member()) desk_.answer(keeper_, outbox_);
 }
 
@@ -63,6 +66,7 @@ Report Replica::report(LocalTime now) const {
   report.build = build_;
   report.sample = sample_;
   report.newest = keeper_.book().newest_edition();
+  report.saved_stop = keeper_.saved_stop();
   report.recorded = recorded_;
   return report;
 }

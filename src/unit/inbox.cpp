@@ -111,7 +111,7 @@ void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
   if (vote.whole && vote.fit_to_lead) roster_.heard_whole(from, vote.cycle);
   newcomer_wait_.count_vote(vote.hears_newcomer);
   highest_epoch_ = std::max(highest_epoch_, vote.epoch);
-  if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, keeper_.book(), now);
+  if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now);
 }
 
 void Replica::file_claim(const Delivery& frame, const Claim& claim, Cycle now) {
@@ -128,7 +128,7 @@ void Replica::file_claim(const Delivery& frame, const Claim& claim, Cycle now) {
 
 void Replica::file_from_gateway(const Delivery& frame, Cycle now) {
   if (const auto* request = std::get_if<Request>(&frame.message)) {
-    desk_.receive(*request, frame.from, keeper_.book(), now);
+    desk_.receive(*request, frame.from, now);
   }
   if (const auto* order = std::get_if<DrainOrder>(&frame.message)) drain_order_ = *order;
   const auto* word = std::get_if<Override>(&frame.message);

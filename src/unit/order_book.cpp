@@ -39,6 +39,9 @@ void drop_oldest_receipt(OrderBook& book) {
   book.receipts.pop_front();
 }
 
+// Never zero. Two stops of one cycle share a name, and reach each disk together.
+StopId stop_decided_in(Cycle cycle) { return static_cast<StopId>(cycle.value % UINT32_MAX + 1); }
+
 void note_lone_work(LoneWork& lone, std::uint8_t gateway, Cycle cycle) {
   lone = {gateway, cycle, lone.latest_but_for(gateway)};
 }
@@ -66,6 +69,12 @@ bool is_valid(const Change& change) {
 
 bool is_stop(const Change& change) { return !change.run.value_or(true); }
 
+bool is_start(const Change& change) { return change.run.value_or(change.release_stop.has_value()); }
+
+bool would_undo_a_stop(const OrderBook& book, const Request& request) {
+  return is_start(request.change) && book.last_stop != StopId{} && request.known_stop != book.last_stop;
+}
+
 std::optional<Revision> conflict_of(const OrderBook& book, const Request& request) {
   if (!request.seen || is_stop(request.change)) return std::nullopt;
   Revision newest;
@@ -88,7 +97,7 @@ bool is_due(const OrderBook& book, const Request& request, Cycle cycle) {
   return cycle <= request.expiry && is_within_reach(request, cycle) &&
          !enrolment_of(book, request.id) && (!is_early || is_stop(request.change)) &&
          !conflict_of(book, request) && !may_have_conflicted(book, request) &&
-         !may_repeat_a_key(book, request);
+         !may_repeat_a_key(book, request) && !would_undo_a_stop(book, request);
 }
 
 // Its receipt could have been dropped since, or lost with an earlier formation.
@@ -126,6 +135,7 @@ void enrol(OrderBook& book, const Request& request, Cycle cycle) {
   book.version.revision = book.version.revision + 1;
   for_each_named(book.last_set, request.change,
                  [&](Revision& set) { set = book.version.revision; });
+  if (is_stop(request.change)) book.last_stop = stop_decided_in(cycle);
   if (request.key && request.key->alone)
     note_lone_work(book.lone_work, request.key->gateway, cycle);
 }

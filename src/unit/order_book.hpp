@@ -6,6 +6,11 @@
 //
 // Every revision starts start_lead_cycles after its decision. A request for a later cycle is not
 // taken until then, so it waits outside the book and nothing can queue behind it.
+//
+// Requests overtake each other on the way here, so their order says nothing of which was sent first.
+// One that would start the turbine must therefore name the newest stop, which its gateway does only
+// if that stop was saved before the request arrived (gateway/core/stop_times.hpp). A stop is named
+// after its cycle, because lost disks can take revisions back, and cycles never go back.
 #pragma once
 
 #include <optional>
@@ -17,6 +22,10 @@ namespace tidal {
 Orders with(Orders orders, const Change& change);
 bool is_valid(const Change& change);
 bool is_stop(const Change& change);
+bool is_start(const Change& change);  // an order to run, or a restart
+
+// Whether it would start the turbine without knowing of the newest stop.
+bool would_undo_a_stop(const OrderBook& book, const Request& request);
 
 // The newest revision to set a value that the request would overwrite unseen, if there is one.
 // Revisions only grow, so a conflict is for ever, and needs no receipt to refuse a repeat alike.

@@ -18,7 +18,9 @@ std::optional<Outcome> refusal_of(const Request& request, const BookKeeper& keep
   const std::optional<Revision> other = conflict_of(book, request);
   if (certain && other && keeper.has_saved(*other)) return Outcome::conflict;
   if (keeper.cycle() <= request.expiry) return std::nullopt;
-  return certain ? Outcome::expired : Outcome::forgotten;
+  if (!certain) return Outcome::forgotten;
+  // Not before its expiry: another gateway may have sent it too, and have known of the stop.
+  return would_undo_a_stop(book, request) ? Outcome::stopped_since : Outcome::expired;
 }
 
 std::optional<Answer> answer_to(const Request& request, const BookKeeper& keeper) {
@@ -45,17 +47,12 @@ Urgency urgency_of(const Request& request) {
 
 }  // namespace
 
-bool RequestDesk::Waiting::is_due(const OrderBook& book, Cycle cycle) const {
-  return !is_overruled && tidal::is_due(book, request, cycle);
-}
-
-void RequestDesk::receive(const Request& request, NodeId from, const OrderBook& book, Cycle now) {
+void RequestDesk::receive(const Request& request, NodeId from, Cycle now) {
   auto* entry = std::find_if(waiting_.begin(), waiting_.end(),
                              [&](const Waiting& each) { return each.request.id == request.id; });
   if (entry == waiting_.end()) {
     if (!is_valid(request.change) || (waiting_.full() && !is_stop(request.change))) return;
     if (waiting_.full()) waiting_.pop_front();
-    if (is_stop(request.change) && is_due(book, request, now)) overrule_orders_to_run();
     entry = &waiting_.push_back({request, now});
   }
   Recipients& gateways = entry->gateways;
@@ -64,19 +61,13 @@ void RequestDesk::receive(const Request& request, NodeId from, const OrderBook& 
   }
 }
 
-// A stop passes all that waits, so an earlier order to run would be decided after it and undo it.
-// Such an order keeps its place, or its gateway's next repeat would look like a later one.
-void RequestDesk::overrule_orders_to_run() {
-  for (Waiting& each : waiting_) each.is_overruled |= each.request.change.run.value_or(false);
-}
-
 Bounded<Request, limits::requests_per_cycle> RequestDesk::due(const OrderBook& book,
                                                               Cycle cycle) const {
   Bounded<Request, limits::requests_per_cycle> chosen;
   for (const Urgency urgency : {Urgency::stop, Urgency::timed, Urgency::plain}) {
     for (const Waiting& each : waiting_) {
       if (chosen.full() || urgency_of(each.request) != urgency) continue;
-      if (each.is_due(book, cycle)) chosen.push_back(each.request);
+      if (is_due(book, each.request, cycle)) chosen.push_back(each.request);
     }
   }
   return chosen;
@@ -84,7 +75,7 @@ Bounded<Request, limits::requests_per_cycle> RequestDesk::due(const OrderBook& b
 
 std::optional<Request> RequestDesk::overlooked(const OrderBook& book, Cycle cycle) const {
   for (const Waiting& each : waiting_) {
-    if (each.since < cycle && each.is_due(book, cycle + 1)) return each.request;
+    if (each.since < cycle && is_due(book, each.request, cycle + 1)) return each.request;
   }
   return std::nullopt;
 }

@@ -15,9 +15,8 @@ namespace tidal {
 class RequestDesk {
  public:
   // Drops what is invalid or finds no room, but a stop pushes out the oldest. The gateway sends
-  // again until it has its answers. A stop that is new to `book` leaves every order to run that
-  // came before it to expire.
-  void receive(const Request& request, NodeId from, const OrderBook& book, Cycle now);
+  // again until it has its answers.
+  void receive(const Request& request, NodeId from, Cycle now);
 
   // For a proposal that builds on `book`. Stops go first, and then those that name their cycle.
   [[nodiscard]] Bounded<Request, limits::requests_per_cycle> due(const OrderBook& book,
@@ -47,12 +46,7 @@ class RequestDesk {
     Request request;
     Cycle since;
     Recipients gateways;
-    bool is_overruled = false;
-
-    [[nodiscard]] bool is_due(const OrderBook& book, Cycle cycle) const;
   };
-
-  void overrule_orders_to_run();
 
   Bounded<Waiting, limits::waiting_requests> waiting_;
 };

@@ -162,7 +162,8 @@ enum class Outcome : std::uint8_t {
   forgotten,    // too old for the sender to tell
   conflict,     // overtaken by a revision that is on the sender's disk. Two make a refusal
   unchecked,    // not taken, since a gateway that was alone may have served the same key
-  last = unchecked,
+  stopped_since,  // expired, and a stop that it did not know of stands in its way
+  last = stopped_since,
 };
 
 struct Answer {
@@ -172,6 +173,13 @@ struct Answer {
   Cycle start;
   Edition newest;                   // so that a gateway never shows less than it has acknowledged
   std::optional<Setpoints> before;  // as the revision found them, if the sender saw that
+};
+
+// The newest operator's stop on the sender's disk. It goes to every gateway as soon as it is there,
+// and again in each report.
+struct SavedStop {
+  StopId stop{};
+  std::uint8_t age_cycles = 0;  // the sender has closed at least so many since
 };
 
 enum class Role : std::uint8_t { joining, following, leading, last = leading };
@@ -208,12 +216,13 @@ struct Report {
   Membership membership;
   Actuation actuation;
   Edition newest;  // in force or about to be; what the sender would offer to form from
+  SavedStop saved_stop;
   // What samples have brought since the last report.
   Bounded<Moment, limits::report_period_cycles> recorded;
 };
 
 using Message =
     std::variant<Greeting, TimeOnly, Sample, Command, Reserve, SafeStop, Proposal, Vote, Claim,
-                 Promise, Offer, Standing, Request, Override, Answer, Report, DrainOrder>;
+                 Promise, Offer, Standing, Request, Override, Answer, Report, DrainOrder, SavedStop>;
 
 }  // namespace tidal

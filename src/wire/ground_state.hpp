@@ -46,6 +46,7 @@ struct Request {
   Cycle start;                   // it is in force no earlier; zero for as soon as may be
   std::optional<Revision> seen;  // it is refused if a value that it names has been set since
   std::optional<KeyCheck> key;
+  StopId known_stop{};  // saved before the request reached a gateway. It can undo no other
 };
 
 // Orders the saved copies of one unit's setpoints.
@@ -98,6 +99,7 @@ struct OrderBook {
   Cycle newest_start;   // of the newest revision
   Cycle dropped_start;  // of the newest whose receipt is gone
   LastSet last_set;
+  StopId last_stop{};  // the newest, even if it found the turbine stopped or has been lifted
   LoneWork lone_work;
   Hash vocabulary{};  // of the law that the tunings are meant for
 

@@ -42,12 +42,12 @@ class ModbusDevice : public testing::Test, protected ScriptedArray {
 
   void ask(const Frame& request, Device& whom) {
     reply.clear();
-    whom.handle(request, "10.0.0.9", now, [this](Frame given) { reply = std::move(given); });
+    whom.handle(request, "10.0.0.9", now, now, [this](Frame given) { reply = std::move(given); });
   }
 
   Words read(std::uint16_t address, std::uint16_t count) {
     Words words;
-    device.handle(frame_of(read_input, {address, count}), "", now, [&](Frame given) {
+    device.handle(frame_of(read_input, {address, count}), "", now, now, [&](Frame given) {
       for (std::size_t at = 9; at < given.size(); at += 2) {
         words.push_back(static_cast<std::uint16_t>(given[at] << 8U | given[at + 1]));
       }
@@ -188,7 +188,7 @@ class ModbusServer : public testing::Test {
   asio::io_context clients;
   asio::io_context io;
   Server server{io, test_address, 0,
-                [](const Frame& frame, auto&&, auto&& reply) { reply(frame); }};
+                [](const Frame& frame, auto&&, auto&&, auto&& reply) { reply(frame); }};
   std::jthread thread{[this] { io.run(); }};
 };
 

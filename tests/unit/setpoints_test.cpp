@@ -56,7 +56,7 @@ TEST(OrderBook, KeepsRoomForAStopWhenFull) {
 
 class Desk : public testing::Test {
  protected:
-  Desk() { desk.receive(request, NodeId::gateway(0), book, Cycle{1000}); }
+  Desk() { desk.receive(request, NodeId::gateway(0), Cycle{1000}); }
 
   std::optional<Outcome> outcome_at(std::uint64_t cycle) {
     keeper.keep(book, Cycle{cycle});

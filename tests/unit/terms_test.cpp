@@ -25,7 +25,7 @@ class Terms : public testing::Test {
 
   // One cycle, with these requests newly at the desk.
   void step(std::initializer_list<Request> arrivals = {}) {
-    for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), book, cycle);
+    for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), cycle);
     cycle = cycle + 1;
     const auto due = desk.due(book, cycle);
     turn_to(book, cycle);
@@ -159,7 +159,7 @@ TEST_F(Terms, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
 TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
   int stops = 0;
   for (int round = 0; round < 200; ++round) {
-    for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, book, cycle);
+    for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, cycle);
     Request urgent = if_unchanged(stop, 0);
     urgent.start = cycle + 20;
     const bool runs = book.newest().setpoints.run;
@@ -192,7 +192,7 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullDesk) {
   for (std::size_t count = 1; count < limits::waiting_requests; ++count) {
     Request later = request(power);
     later.start = cycle + 30;
-    desk.receive(later, {}, book, cycle);
+    desk.receive(later, {}, cycle);
   }
   const Request halt = request(stop);
   step({halt});

@@ -19,7 +19,7 @@ class OrderRoutes {
   [[nodiscard]] const OutcomeCounts& outcomes() const { return outcomes_; }
 
  private:
-  void post_order(const std::string& action, const Submission& submission, const Call& call);
+  void post_order(const std::string& action, Submission submission, const Call& call);
   void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
                  const Respond& respond, const AuditTrail::Conclude& conclude);
   void post_reform(const Call& call);

@@ -211,6 +211,10 @@ std::vector<Cycle> ArrayView::cycles(LocalTime now) const {
   return all;
 }
 
+LocalTime ArrayView::time_of(Cycle past, Cycle current, LocalTime now) const {
+  return now - cycle_length_ * std::clamp<std::int64_t>(current - past, 0, INT32_MAX);
+}
+
 bool ArrayView::surely_lacks_majority(TurbineId turbine, LocalTime now) const {
   const Unit& unit = units_[turbine];
   return is_heard(unit, now) && unit.undecided_since && now - *unit.undecided_since > stale_after();

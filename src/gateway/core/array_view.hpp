@@ -117,6 +117,7 @@ class ArrayView {
   [[nodiscard]] const std::optional<Heard>& replica(TurbineId turbine, Seat seat) const {
     return units_[turbine].replicas[seat];
   }
+  [[nodiscard]] const Sample& sample(TurbineId turbine) const { return units_[turbine].sample; }
   [[nodiscard]] bool is_fresh(const std::optional<Heard>& heard, LocalTime now) const;
 
   // Whether it stays out of its unit because a replica there computes by another control law.
@@ -127,6 +128,9 @@ class ArrayView {
 
   // Each turbine's cycle. The median stands in for any that is not known, and is zero if none is.
   [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
+
+  // When cycle `past` was, given that it is `current` now. No later than now.
+  [[nodiscard]] LocalTime time_of(Cycle past, Cycle current, LocalTime now) const;
 
   // True only after listening for long enough that a working majority would have been heard.
   [[nodiscard]] bool surely_lacks_majority(TurbineId turbine, LocalTime now) const;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::int64_t resend_cycles = 3;
 constexpr std::int64_t news_wait_cycles = 100;  // for a first report, which takes two periods
+constexpr std::int64_t stop_wait_cycles = 25;   // for two replicas to name the same stop
 constexpr std::int64_t least_wait_cycles = 15;  // for answers, however late a retry comes
 constexpr std::int64_t most_wait_cycles = 90;   // outlasts the receipt of a prompt decision
 
@@ -22,11 +23,12 @@ bool is_first_attempt(const Submission& submission) {
   return !submission.label || submission.label->first_attempt;
 }
 
-Reason objection_to_restart(Cycle named, const TurbineView& view) {
+Reason objection_to_restart(Cycle named, const TurbineView& view, bool was_latched_before) {
   if (!view.is_measured()) return Reason::unheard;
   const Latch& latch = view.sample.echo.latch;
   if (!latch.is_set()) return Reason::not_stopped;
-  return named == the_latched_stop || named == latch.since ? Reason::none : Reason::other_stop;
+  const bool is_meant = named == the_latched_stop ? was_latched_before : named == latch.since;
+  return is_meant ? Reason::none : Reason::other_stop;
 }
 
 }  // namespace
@@ -44,13 +46,22 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
       view_(charter.turbines, charter.cycle_length),
+      stops_(charter.turbines, StopTimes{charter.cycle_length}),
       ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {}
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
   if (delivery == nullptr || !delivery->from.is_replica()) return;
-  if (const auto* report = std::get_if<Report>(&delivery->message)) {
+  StopTimes& stops = stops_[delivery->from.unit];
+  const auto hear_stop = [&](SavedStop saved) {
+    if (!delivery->overtaken) stops.hear(delivery->from.seat, saved, arrived);
+  };
+  if (const auto* saved = std::get_if<SavedStop>(&delivery->message)) {
+    hear_stop(*saved);
+  } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
     view_.hear(delivery->from, *report, arrived);
+    hear_stop(report->saved_stop);
+    stops.hear(view_.sample(delivery->from.unit), arrived);
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
     view_.hear(delivery->from.unit, answer->newest, arrived);
@@ -159,9 +170,10 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   // A gateway that has just started can name no cycle until it has heard of one.
   if (!job.is_timed && view.cycle != Cycle{}) settle_start(job, now);
   const Reason reason = objection(turbine, job, errand.expiry, now);
-  if (reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles)) {
-    return postpone(entry, now + cycles(1));
-  }
+  const bool awaits_news = reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles);
+  const bool awaits_stop = reason == Reason::none && is_start(job.submission.change) &&
+                           !stops_[turbine].saved_by(now) && now < job.submitted + cycles(stop_wait_cycles);
+  if (awaits_news || awaits_stop) return postpone(entry, now + cycles(1));
   if (reason != Reason::none) {
     // This gateway has sent nothing, but on a retry another may have.
     const bool certain = is_first_attempt(job.submission) || reason == Reason::out_of_range;
@@ -171,11 +183,24 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
 
   if (!job.submission.label) errand.expiry = view.cycle + lifetime_cycles;
   errand.request = request_for(job, errand, view);
+  const LocalTime arrived = first_arrival(job, errand.expiry, view.cycle, now);
+  errand.request->known_stop = stops_[turbine].saved_by(arrived).value_or(StopId{});
   // A slow disk can answer for as long as its replica has the receipt.
   const Cycle last_answer = errand.expiry + limits::start_lead_cycles + limits::receipt_kept_cycles;
   errand.deadline =
       now + cycles(std::clamp(last_answer - view.cycle, least_wait_cycles, most_wait_cycles));
   ask(entry, now);
+}
+
+// No attempt at the job reached any gateway before this. A retry is as old as its expiry allows,
+// unless it has a key, whose book knows better.
+LocalTime Gateway::first_arrival(const Job& job, Cycle expiry, Cycle cycle, LocalTime now) const {
+  const Submission& submission = job.submission;
+  const LocalTime arrived = submission.arrived.value_or(job.submitted);
+  if (is_first_attempt(submission) || !submission.label->checks.empty() || names_what_it_saw(submission)) {
+    return arrived;
+  }
+  return std::min(arrived, view_.time_of(expiry - limits::request_lifetime_cycles, cycle, now));
 }
 
 Request Gateway::request_for(const Job& job, const Errand& errand, const TurbineView& view) {
@@ -253,7 +278,9 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, Cycle expiry, Local
   }
   if (job.starts_too_far) return Reason::start_too_far;
   if (!is_stop(change) && is_crowded(turbine)) return Reason::busy;
-  return change.release_stop ? objection_to_restart(*change.release_stop, view) : Reason::none;
+  if (!change.release_stop) return Reason::none;
+  const LocalTime arrived = first_arrival(job, expiry, view.cycle, now);
+  return objection_to_restart(*change.release_stop, view, stops_[turbine].latched_by() <= arrived);
 }
 
 bool Gateway::is_crowded(TurbineId turbine) const {

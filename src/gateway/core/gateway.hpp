@@ -21,6 +21,7 @@
 #include "control/fingerprint.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/drainer.hpp"
+#include "gateway/core/stop_times.hpp"
 #include "gateway/core/tally.hpp"
 
 namespace tidal::gateway {
@@ -107,6 +108,7 @@ class Gateway {
   void count(NodeId replica, const Answer& answer);
   void settle_start(Job& job, LocalTime now) const;
   void begin(Errands::iterator entry, LocalTime now);
+  [[nodiscard]] LocalTime first_arrival(const Job& job, Cycle expiry, Cycle cycle, LocalTime now) const;
   static Request request_for(const Job& job, const Errand& errand, const TurbineView& view);
   void ask(Errands::iterator entry, LocalTime now);
   void postpone(Errands::iterator entry, LocalTime until);
@@ -118,6 +120,7 @@ class Gateway {
 
   Endpoint endpoint_;
   ArrayView view_;
+  std::vector<StopTimes> stops_;  // by turbine
   Drainer drainer_;
   Listener listener_;
   Random ids_;

@@ -9,6 +9,7 @@ namespace tidal::gateway {
 namespace {
 
 constexpr Duration snapshot_period = 50ms;
+constexpr std::int64_t estimate_margin_cycles = 3;  // between two gateways' guesses of a cycle
 constexpr std::size_t most_bytes = std::size_t{256} << 20U;
 
 std::size_t bytes_of(const KeyClaim& claim) {
@@ -40,7 +41,11 @@ bool KeyBook::is_misused(Hash key, Hash body) const {
 }
 
 const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission, LocalTime now) {
-  if (const Entry* entry = find(key)) return &entry->claim;
+  const LocalTime arrived = submission.arrived.value_or(now);
+  if (const auto found = entries_.find(key); found != entries_.end()) {
+    found->second.arrived = std::min(found->second.arrived, arrived);
+    return &found->second.claim;
+  }
   const std::vector<Cycle> cycles = array_.cycles(now);
   if (!shared_ || cycles.front() == Cycle{} || bytes_ > most_bytes) return nullptr;
   KeyClaim claim{key, body, self_, start_for(submission, cycles),
@@ -52,7 +57,10 @@ const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission
       claim.expiries[place] = passed_over;
     }
   }
-  return &add({claim}, now);
+  const auto waited = static_cast<std::uint64_t>((now - arrived) / array_.cycle_length() + estimate_margin_cycles);
+  const Cycle current = common_cycle(submission, cycles);
+  claim.arrived = {current.value - std::min(waited, current.value)};
+  return &add({.claim = claim, .arrived = arrived}, now);
 }
 
 void KeyBook::mark_shared(Hash key) {
@@ -69,15 +77,17 @@ bool KeyBook::is_shared(Hash key) const {
 void KeyBook::hear(const KeyClaim& claim, LocalTime now) {
   if (const auto found = entries_.find(claim.key); found != entries_.end()) {
     Entry& entry = found->second;
-    entry.has_rival |= entry.claim != claim;
+    if (entry.claim == claim) return;
+    entry.has_rival = true;
+    entry.arrived_elsewhere = std::min(entry.arrived_elsewhere.value_or(claim.arrived), claim.arrived);
     entry.is_disputed |= entry.claim.body != claim.body;
   } else {
     const std::size_t holders = claim.gateway == self_ ? 1 : 2;
-    add({.claim = claim, .is_shared = holders == gateways_}, now);
+    add({.claim = claim, .is_shared = holders == gateways_, .arrived_elsewhere = claim.arrived}, now);
   }
 }
 
-std::optional<Submission> KeyBook::labelled(Submission submission, Hash key) const {
+std::optional<Submission> KeyBook::labelled(Submission submission, Hash key, LocalTime now) {
   const Entry* entry = find(key);
   if (entry == nullptr || entry->is_disputed) return std::nullopt;
   const KeyClaim& claim = entry->claim;
@@ -90,7 +100,22 @@ std::optional<Submission> KeyBook::labelled(Submission submission, Hash key) con
   }
   submission.label = std::move(label);
   submission.start = claim.start;
+  if (is_start(submission.change) && !names_what_it_saw(submission)) {
+    date_back(submission, entries_.at(key), now);
+  }
   return submission;
+}
+
+void KeyBook::date_back(Submission& submission, Entry& entry, LocalTime now) const {
+  if (!entry.is_shared) {
+    entry.arrived = std::min(entry.arrived, shared_ ? shared_->taken : LocalTime::min());
+  }
+  LocalTime arrived = entry.arrived;
+  if (entry.arrived_elsewhere) {
+    const Cycle current = common_cycle(submission, array_.cycles(now));
+    arrived = current == Cycle{} ? LocalTime::min() : std::min(arrived, array_.time_of(*entry.arrived_elsewhere, current, now));
+  }
+  submission.arrived = arrived;
 }
 
 void KeyBook::allow_for_rivals(Result& result, Hash key) const {

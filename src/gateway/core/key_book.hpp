@@ -14,6 +14,10 @@
 // last took a key from a gateway that was alone, and takes none from another gateway that has not
 // read the ledger up to then. So two gateways that are cut off from each other never both apply a
 // key, and the one that comes second says that it cannot know.
+//
+// A repeat must not undo a stop that the first attempt could not, so it counts as having arrived
+// when the key first reached any gateway. One that is alone cannot tell when that was: the first
+// attempt may have been waiting at another ever since the two last met.
 #pragma once
 
 #include <deque>
@@ -33,6 +37,7 @@ struct KeyClaim {
   Cycle start;
   std::vector<Cycle> expiries;      // these two by the submission's turbines
   std::vector<Cycle> shared_until;  // see KeyCheck
+  Cycle arrived;  // the request reached its gateway after this, by its turbines' common cycle
 
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
@@ -61,7 +66,7 @@ class KeyBook {
 
   // The submission under its key's label, to be sent once a disk holds the claim. None if the key
   // has no claim, or claims for different requests.
-  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key) const;
+  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key, LocalTime now);
 
   // Takes back what the same key under another gateway's label could belie.
   void allow_for_rivals(Result& result, Hash key) const;
@@ -72,6 +77,8 @@ class KeyBook {
     bool is_shared = false;
     bool has_rival = false;    // another gateway claimed the key too
     bool is_disputed = false;  // and for another request
+    LocalTime arrived = LocalTime::max();    // the first attempt that this gateway knows the time of
+    std::optional<Cycle> arrived_elsewhere;  // the first among the claims that it has only read
   };
 
   // Each unit had decided its cycle by then.
@@ -81,6 +88,7 @@ class KeyBook {
   };
 
   [[nodiscard]] const Entry* find(Hash key) const;
+  void date_back(Submission& submission, Entry& entry, LocalTime now) const;
   const KeyClaim& add(const Entry& entry, LocalTime now);
   [[nodiscard]] Snapshot snapshot(LocalTime now) const;
 

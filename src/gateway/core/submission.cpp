@@ -27,7 +27,7 @@ constexpr auto wordings = std::to_array<Wording>({
     {"unheard", "this gateway has no news of the turbine"},
     {"no_majority", "its controllers are not deciding cycles"},
     {"not_stopped", "no safe stop is latched"},
-    {"other_stop", "the stop that is latched is not the one named"},
+    {"other_stop", "the stop that is latched is not the one named, or may be newer than the restart"},
     {"expired", "its controllers did not decide it before it expired"},
     {"one_disk", "it was decided, but only one disk is known to hold it"},
     {"disk_failed", "it was decided, but a controller's disk could not save it"},
@@ -41,6 +41,7 @@ constexpr auto wordings = std::to_array<Wording>({
      "it was not applied now, but this gateway cannot tell whether another has served that "
      "Idempotency-Key"},
     {"other_law", "its controllers were built with another control law than this gateway"},
+    {"stopped_since", "it may have been sent before the last stop; look at the turbine, and send it anew if it should run"},
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 
@@ -60,6 +61,10 @@ bool Result::succeeded() const {
   return std::ranges::all_of(turbines, [](const TurbineResult& one) {
     return one.outcome == RequestOutcome::saved || one.is_passed_over();
   });
+}
+
+bool names_what_it_saw(const Submission& submission) {
+  return submission.change.run && !submission.seen.empty();
 }
 
 std::vector<TurbineId> every_turbine(std::size_t turbines) {

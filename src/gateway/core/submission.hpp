@@ -72,7 +72,8 @@ enum class Reason : std::uint8_t {
   start_too_far,
   key_unchecked,
   other_law,
-  last = other_law,
+  stopped_since,
+  last = stopped_since,
 };
 
 struct TurbineResult {
@@ -107,6 +108,10 @@ struct Result {
   // Saved everywhere, except that a restart may pass over turbines that were running.
   [[nodiscard]] bool succeeded() const;
 };
+
+// Whether it is an order to run with the revisions that its sender saw. Any later stop is then a
+// conflict, so it does not matter how long ago its first attempt was.
+bool names_what_it_saw(const Submission& submission);
 
 std::vector<TurbineId> every_turbine(std::size_t turbines);
 

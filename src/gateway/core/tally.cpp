@@ -31,6 +31,9 @@ TurbineResult Tally::result() const {
   if (said(Outcome::conflict) >= 2) {
     return {.outcome = RequestOutcome::refused, .reason = Reason::conflict, .current = newest()};
   }
+  if (said(Outcome::stopped_since) > 0) {
+    return {.outcome = RequestOutcome::refused, .reason = Reason::stopped_since};
+  }
   if (said(Outcome::expired) > 0) {
     return {.outcome = RequestOutcome::refused, .reason = Reason::expired};
   }

@@ -26,7 +26,7 @@ Cycle last_start(const Result& result) {
 
 }  // namespace
 
-void Device::handle(const Frame& request, const std::string& from, LocalTime now,
+void Device::handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
                     const Reply& reply) {
   const auto decoded = codec_.decode(request);
   if (const auto* refusal = std::get_if<Refusal>(&decoded)) {
@@ -34,7 +34,7 @@ void Device::handle(const Frame& request, const std::string& from, LocalTime now
   }
   const auto& query = std::get<Query>(decoded);
   if (query.written.empty()) return reply(read(request, query, now));
-  write(request, query, from, reply);
+  write(request, query, from, arrived, reply);
 }
 
 Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
@@ -49,8 +49,8 @@ Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
   return codec_.answer(request, query.address, std::move(words));
 }
 
-void Device::write(const Frame& request, const Query& query, const std::string& from,
-                   const Reply& reply) {
+void Device::write(const Frame& request, const Query& query, const std::string& from, LocalTime arrived,
+ const Reply& reply) {
   if (writer_.empty()) return reply(codec_.refuse(request, Refusal::illegal_function));
   const auto place = place_of(query.unit, query.address, array_.turbines());
   if (!place || !is_writable(*place, query.count)) {
@@ -67,7 +67,8 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
                          .target = change->release_stop ? "/api/v1/restart" : "/api/v1/setpoints",
                          .body = to_json(submission),
                          .from = from,
-                         .caller = Caller{writer_ + " (Modbus)", Right::operate}};
+                         .caller = Caller{writer_ + " (Modbus)", Right::operate},
+ .arrived = arrived};
   api_(call, [=, this, &last, number = last.number](const HttpResponse& response) {
     const Result result = result_from(*response.body).value_or(Result{});
     const WriteOutcome outcome = outcome_of(response, result);

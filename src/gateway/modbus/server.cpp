@@ -9,6 +9,9 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 
+#include "gateway/storage/loop.hpp"
+#include "os/tcp_arrival.hpp"
+
 namespace tidal::gateway::modbus {
 namespace {
 
@@ -22,12 +25,13 @@ constexpr Duration turn_length = 250us;
 auto noting(error_code& error) { return asio::redirect_error(asio::use_awaitable, error); }
 
 // Empty if the client left, or does not speak Modbus.
-asio::awaitable<Frame> read_frame(tcp::socket& socket) {
+asio::awaitable<Frame> read_frame(tcp::socket& socket, os::TcpArrival& arrival) {
   error_code error;
   Frame frame(prefix_bytes);
   co_await async_read(socket, asio::buffer(frame), noting(error));
   frame.resize(error ? 0 : frame_bytes(std::span{frame}.first<prefix_bytes>()));
   if (!frame.empty()) {
+    arrival.note_waiting_bytes(socket.native_handle());
     co_await async_read(socket, asio::buffer(frame) + prefix_bytes, noting(error));
   }
   if (error) frame.clear();
@@ -70,14 +74,16 @@ asio::awaitable<void> Server::accept() {
 asio::awaitable<void> Server::converse(std::shared_ptr<Socket> socket) {
   error_code error;
   const std::string from = socket->remote_endpoint(error).address().to_string();
+  os::TcpArrival arrival{socket->native_handle()};
   while (!error) {
-    const Frame request = co_await read_frame(*socket);
+    const Frame request = co_await read_frame(*socket, arrival);
     if (request.empty() || !socket->is_open()) break;
+    const LocalTime arrived = local(arrival.of_request(socket->native_handle(), false));
     connections_[socket] = {true, Clock::now()};
     ++unanswered_;
     co_await take_turn();
     if (socket->is_open()) {
-      const Frame reply = co_await answer(request, from);
+      const Frame reply = co_await answer(request, from, arrived);
       co_await async_write(*socket, asio::buffer(reply), noting(error));
     }
     --unanswered_;
@@ -86,10 +92,10 @@ asio::awaitable<void> Server::converse(std::shared_ptr<Socket> socket) {
   connections_.erase(socket);
 }
 
-asio::awaitable<Frame> Server::answer(Frame request, std::string from) {
+asio::awaitable<Frame> Server::answer(Frame request, std::string from, LocalTime arrived) {
   Frame reply;
   asio::steady_timer answered{acceptor_.get_executor(), Clock::time_point::max()};
-  handler_(request, from, [&](Frame given) {
+  handler_(request, from, arrived, [&](Frame given) {
     reply = std::move(given);
     answered.expires_at({});
   });

@@ -14,7 +14,7 @@ namespace tidal::gateway::modbus {
 
 class Server {
  public:
-  using Handler = std::function<void(const Frame&, const std::string& from, const Device::Reply&)>;
+  using Handler = std::function<void(const Frame&, const std::string& from, LocalTime arrived, const Device::Reply&)>;
 
   static constexpr std::size_t most_connections = 32;
 
@@ -38,7 +38,7 @@ class Server {
 
   boost::asio::awaitable<void> accept();
   boost::asio::awaitable<void> converse(std::shared_ptr<Socket> socket);
-  boost::asio::awaitable<Frame> answer(Frame request, std::string from);
+  boost::asio::awaitable<Frame> answer(Frame request, std::string from, LocalTime arrived);
   boost::asio::awaitable<void> take_turn();
 
   boost::asio::ip::tcp::acceptor acceptor_;

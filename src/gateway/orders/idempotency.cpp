@@ -27,7 +27,8 @@ Json json_of(const KeyClaim& claim) {
   Json body{{"key", claim.key},
             {"body", claim.body},
             {"gateway", claim.gateway},
-            {"start", claim.start.value}};
+            {"start", claim.start.value},
+ {"arrived", claim.arrived.value}};
   for (std::size_t place = 0; place < claim.expiries.size(); ++place) {
     body["turbines"].push_back({claim.expiries[place].value, claim.shared_until[place].value});
   }
@@ -36,6 +37,7 @@ Json json_of(const KeyClaim& claim) {
 
 KeyClaim claim_from(const Json& body) {
   KeyClaim claim{body.at("key"), body.at("body"), body.at("gateway"), {body.at("start")}};
+  claim.arrived = {body.value("arrived", std::uint64_t{0})};
   for (const Json& turbine : body.at("turbines")) {
     claim.expiries.push_back({turbine.at(0)});
     claim.shared_until.push_back({turbine.at(1)});
@@ -109,7 +111,7 @@ void Idempotency::submit(const KeyedCall& call, const Submission& submission, co
 
 // What is unknown is not kept, so that a repeat asks the units again.
 void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {
-  const std::optional<Submission> labelled = book_.labelled(submission, call.key);
+  const std::optional<Submission> labelled = book_.labelled(submission, call.key, loop_.now());
   if (!labelled && !is_stop(submission.change)) return done(unchecked(submission));
   dispatcher_.submit(labelled.value_or(submission), [this, call, done](Result result) {
     book_.allow_for_rivals(result, call.key);

@@ -7,10 +7,14 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
+#include <boost/beast/core/buffers_prefix.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
+
+#include "gateway/storage/loop.hpp"
+#include "os/tcp_arrival.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -23,6 +27,35 @@ using boost::beast::tcp_stream;
 using boost::system::error_code;
 
 constexpr auto without_throwing = asio::as_tuple(asio::use_awaitable);
+
+// Notes when the bytes that it reads came to the socket.
+class StampedStream : public tcp_stream {
+ public:
+  explicit StampedStream(tcp::socket accepted) : tcp_stream(std::move(accepted)), arrival_(descriptor()) {}
+
+  template <typename Buffers, typename Token>
+  auto async_read_some(const Buffers& buffers, Token&& token) {
+    const std::size_t most = arrival_.note_waiting_bytes(descriptor()) ? SIZE_MAX : 1;
+    return tcp_stream::async_read_some(boost::beast::buffers_prefix(most, buffers), std::forward<Token>(token));
+  }
+
+  LocalTime arrival_of_request(bool has_read_more) {
+    return local(arrival_.of_request(descriptor(), has_read_more));
+  }
+
+ private:
+  int descriptor() { return socket().native_handle(); }
+
+  os::TcpArrival arrival_;
+};
+
+using SecureStream = boost::beast::ssl_stream<StampedStream&>;
+
+// Whether it has read bytes from the socket that it has not handed on.
+bool holds_bytes(StampedStream& /*stream*/) { return false; }
+bool holds_bytes(SecureStream& stream) {
+  return SSL_has_pending(stream.native_handle()) != 0 || BIO_ctrl_pending(SSL_get_rbio(stream.native_handle())) > 0;
+}
 
 asio::ssl::context tls_context(const std::filesystem::path& certificate) try {
   asio::ssl::context context{asio::ssl::context::tlsv13_server};
@@ -48,9 +81,9 @@ HttpResponse complaint(error_code error, const HttpLimits& limits) {
                                 fmt::format("this is not HTTP/1.1: {}", error.message()));
 }
 
-HttpRequest request_of(http::request<http::string_body>& message, const std::string& from) {
+HttpRequest request_of(http::request<http::string_body>& message, const std::string& from, LocalTime arrived) {
   HttpRequest request{
-      message.method_string(), message.target(), {}, std::move(message.body()), from};
+      message.method_string(), message.target(), {}, std::move(message.body()), from, {}, arrived};
   for (const auto& field : message) {
     request.headers.emplace_back(field.name_string(), field.value());
   }
@@ -104,7 +137,7 @@ asio::awaitable<void> take_leave(tcp_stream& stream) {
   }
 }
 
-asio::awaitable<void> take_leave(boost::beast::ssl_stream<tcp_stream&>& stream) {
+asio::awaitable<void> take_leave(SecureStream& stream) {
   stream.next_layer().expires_after(1s);
   co_await stream.async_shutdown(without_throwing);
   co_await take_leave(stream.next_layer());
@@ -122,11 +155,11 @@ HttpServer::HttpServer(asio::io_context& io, const std::string& address, std::ui
 }
 
 asio::awaitable<void> HttpServer::attend(tcp::socket socket) {
-  tcp_stream plain{std::move(socket)};
+  StampedStream plain{std::move(socket)};
   Crowd::Member member{crowd_, plain.socket()};
   if (!tls_) co_return co_await converse(plain, member);
 
-  boost::beast::ssl_stream<tcp_stream&> secure{plain, *tls_};
+  SecureStream secure{plain, *tls_};
   plain.expires_after(limits_.patience);
   const auto [error] =
       co_await secure.async_handshake(asio::ssl::stream_base::server, without_throwing);
@@ -149,7 +182,8 @@ asio::awaitable<void> HttpServer::converse(Stream& stream, Crowd::Member& member
     if (error) {
       response = complaint(error, limits_);
     } else {
-      response = co_await answer(request_of(message, member.address()));
+      const LocalTime arrived = get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
+      response = co_await answer(request_of(message, member.address(), arrived));
     }
     member.take_turn(response.caller);
 

@@ -32,9 +32,6 @@ constexpr Duration totals_period = 100ms;  // short, as a gateway is ended witho
 constexpr Duration shortest_farewell = 20ms;
 constexpr Duration longest_farewell = 2s;
 
-// A gateway keeps no synchronized clock, and needs only to measure short spans.
-LocalTime local(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
-
 GatewayCharter charter_from(const os::GatewayBrief& brief) {
   const Schedule& schedule = brief.schedule;
   return {NodeId::gateway(brief.index), schedule.fingerprint, schedule.config.timing.cycle,
@@ -58,7 +55,7 @@ class Shell : public Loop {
             io_, brief.schedule.config.gateways.at(brief.index).http_address,
             brief.schedule.config.gateways.at(brief.index).http_port,
             [this](const HttpRequest& request, const Respond& respond) {
-              api_.handle(request, respond);
+              serve_call(request, respond);
               act();
             },
             {}, brief.certificate) {
@@ -84,15 +81,20 @@ class Shell : public Loop {
  private:
   void serve_modbus(const ModbusConfig& config) {
     if (config.port == 0) return;
-    device_.emplace(gateway_.view(), std::bind_front(&Api::handle, &api_), config.writes_as);
+    device_.emplace(gateway_.view(), std::bind_front(&Shell::serve_call, this), config.writes_as);
     modbus_.emplace(io_, config.address, config.port,
-                    [this](const auto& request, const auto& from, const auto& reply) {
-                      device_->handle(request, from, now(), reply);
+                    [this](const auto& request, const auto& from, LocalTime arrived, const auto& reply) {
+                      device_->handle(request, from, arrived, now(), reply);
                     });
   }
 
-  void on_beat() {
-    keys_.update(gateway_);
+  // An order may follow at once on a stop, the news of which must not be left for the next beat.
+  void serve_call(const HttpRequest& request, const Respond& respond) {
+    if (request.method == "POST") read_port();
+    api_.handle(request, respond);
+  }
+
+  void read_port() {
     for (int round = 0; round < inboxes_per_beat; ++round) {
       const std::span<const os::Arrival> arrivals = port_.receive(inbox_);
       for (const os::Arrival& arrival : arrivals) {
@@ -100,6 +102,11 @@ class Shell : public Loop {
       }
       if (arrivals.size() < os::Inbox::capacity) break;
     }
+  }
+
+  void on_beat() {
+    keys_.update(gateway_);
+    read_port();
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
     if (os::termination_requested()) wind_down();
     const LocalTime wake = act();

@@ -8,6 +8,9 @@
 
 namespace tidal::gateway {
 
+// A gateway keeps no synchronized clock, and needs only to measure short spans.
+inline LocalTime local(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
+
 class Loop {
  public:
   virtual ~Loop() = default;

@@ -12,7 +12,7 @@ constexpr Duration write_time = 3ms;
 
 void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
           const GatewayProcess::Done& done) {
-  const auto labelled = asked.keys().labelled(submission, key);
+  const auto labelled = asked.keys().labelled(submission, key, asked.local_now());
   if (!labelled) return done(gateway::unchecked(submission));
   asked.submit(*labelled, [&asked, key, done](gateway::Result result) {
     asked.keys().allow_for_rivals(result, key);

@@ -1,0 +1,74 @@
+#include "os/tcp_arrival.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+
+#include "os/true_clock.hpp"
+#include "os/udp_socket.hpp"
+
+namespace tidal::os {
+namespace {
+
+constexpr Duration longest_tick = 10ms;  // of the kernel, which TCP_INFO counts in
+
+// Within a tick of the event whose age this field gives. The distant past if the socket has gone.
+TrueTime time_of(int socket, std::uint32_t tcp_info::*age_ms) {
+  const TrueTime now = true_now();
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return now - std::chrono::milliseconds{info.*age_ms};
+}
+
+bool has_unread_bytes(int socket) {
+  int count = 0;
+  return ::ioctl(socket, FIONREAD, &count) != 0 || count > 0;
+}
+
+bool has_peer_closed(int socket) {
+  pollfd closed{.fd = socket, .events = POLLRDHUP};
+  return ::poll(&closed, 1, 0) != 0;
+}
+
+}  // namespace
+
+// Until something is sent, the kernel counts the time since the last send from the handshake.
+TcpArrival::TcpArrival(int socket)
+    : earliest_(time_of(socket, &tcp_info::tcpi_last_data_sent) - longest_tick) {
+  const int on = 1;
+  ::setsockopt(socket, SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
+}
+
+bool TcpArrival::note_waiting_bytes(int socket) {
+  std::byte first{};
+  iovec vector{&first, 1};
+  alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control{};
+  msghdr header{.msg_iov = &vector,
+                .msg_iovlen = 1,
+                .msg_control = control.data(),
+                .msg_controllen = control.size()};
+  if (::recvmsg(socket, &header, MSG_PEEK | MSG_DONTWAIT) <= 0) return false;
+  if (const std::optional<Duration> stamp = wall_stamp(header)) {
+    // In this order, a pause between the two readings makes the result earlier.
+    const TrueTime now = true_now();
+    stamp_ = now - (std::chrono::system_clock::now().time_since_epoch() - *stamp);
+  }
+  return true;
+}
+
+TrueTime TcpArrival::of_request(int socket, bool has_read_more) {
+  const TrueTime last_bytes = time_of(socket, &tcp_info::tcpi_last_data_recv);
+  if (has_read_more || has_unread_bytes(socket)) return earliest_;
+  // Stamps are by the wall clock, so one that the coarser time belies has seen that clock set.
+  const bool is_believed = stamp_ && *stamp_ < last_bytes + longest_tick && !has_peer_closed(socket);
+  earliest_ = std::max(last_bytes - longest_tick, is_believed ? *stamp_ : TrueTime{});
+  return earliest_;
+}
+
+}  // namespace tidal::os
