@@ -66,7 +66,8 @@ TrueTime TcpArrival::of_request(int socket, bool has_read_more) {
   const TrueTime last_bytes = time_of(socket, &tcp_info::tcpi_last_data_recv);
   if (has_read_more || has_unread_bytes(socket)) return earliest_;
   // Stamps are by the wall clock, so one that the coarser time belies has seen that clock set.
-  const bool is_believed = stamp_ && *stamp_ < last_bytes + longest_tick && !has_peer_closed(socket);
+  const bool is_believed =
+      stamp_ && *stamp_ < last_bytes + longest_tick && !has_peer_closed(socket);
   earliest_ = std::max(last_bytes - longest_tick, is_believed ? *stamp_ : TrueTime{});
   return earliest_;
 }

@@ -1,4 +1,5 @@
-// When a request reached a TCP socket, which for a process that was paused is long before it is read.
+// When a request reached a TCP socket, which for a process that was paused is long before it is
+// read.
 //
 // The kernel stamps each segment as it comes. But segments that wait in one socket are merged, and
 // take the stamp of the newest, even of the one that ends the connection. So a stamp is believed
@@ -19,7 +20,8 @@ class TcpArrival {
   // Call before each read. False if nothing is waiting; then read one byte only, and call again.
   bool note_waiting_bytes(int socket);
 
-  // Of the request that has just been read to its end. `has_read_more` if bytes beyond it were read.
+  // Of the request that has just been read to its end. `has_read_more` if bytes beyond it were
+  // read.
   TrueTime of_request(int socket, bool has_read_more);
 
  private:

@@ -57,7 +57,9 @@ class BookKeeper {
   }
 
   // True once for each stop that reaches the disk.
-  bool take_news_of_stop() { return std::exchange(told_stop_, saved_stop_.stop) != saved_stop_.stop; }
+  bool take_news_of_stop() {
+    return std::exchange(told_stop_, saved_stop_.stop) != saved_stop_.stop;
+  }
 
   [[nodiscard]] Version saved() const { return saved_; }
   [[nodiscard]] bool is_behind() const { return saved_ != book_.version; }

@@ -72,7 +72,8 @@ bool is_stop(const Change& change) { return !change.run.value_or(true); }
 bool is_start(const Change& change) { return change.run.value_or(change.release_stop.has_value()); }
 
 bool would_undo_a_stop(const OrderBook& book, const Request& request) {
-  return is_start(request.change) && book.last_stop != StopId{} && request.known_stop != book.last_stop;
+  return is_start(request.change) && book.last_stop != StopId{} &&
+         request.known_stop != book.last_stop;
 }
 
 std::optional<Revision> conflict_of(const OrderBook& book, const Request& request) {

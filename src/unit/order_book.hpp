@@ -7,10 +7,10 @@
 // Every revision starts start_lead_cycles after its decision. A request for a later cycle is not
 // taken until then, so it waits outside the book and nothing can queue behind it.
 //
-// Requests overtake each other on the way here, so their order says nothing of which was sent first.
-// One that would start the turbine must therefore name the newest stop, which its gateway does only
-// if that stop was saved before the request arrived (gateway/core/stop_times.hpp). A stop is named
-// after its cycle, because lost disks can take revisions back, and cycles never go back.
+// Requests overtake each other on the way here, so their order says nothing of which was sent
+// first. One that would start the turbine must therefore name the newest stop, which its gateway
+// does only if that stop was saved before the request arrived (gateway/core/stop_times.hpp). A stop
+// is named after its cycle, because lost disks can take revisions back, and cycles never go back.
 #pragma once
 
 #include <optional>

@@ -157,11 +157,11 @@ struct Standing {
 
 enum class Outcome : std::uint8_t {
   on_disk,  // decided, and on the sender's disk. Two of these that match make an acknowledgement
-  disk_failed,  // decided, so it takes effect, but the sender could not save it
-  expired,      // never applied, and never will be
-  forgotten,    // too old for the sender to tell
-  conflict,     // overtaken by a revision that is on the sender's disk. Two make a refusal
-  unchecked,    // not taken, since a gateway that was alone may have served the same key
+  disk_failed,    // decided, so it takes effect, but the sender could not save it
+  expired,        // never applied, and never will be
+  forgotten,      // too old for the sender to tell
+  conflict,       // overtaken by a revision that is on the sender's disk. Two make a refusal
+  unchecked,      // not taken, since a gateway that was alone may have served the same key
   stopped_since,  // expired, and a stop that it did not know of stands in its way
   last = stopped_since,
 };
@@ -221,8 +221,8 @@ struct Report {
   Bounded<Moment, limits::report_period_cycles> recorded;
 };
 
-using Message =
-    std::variant<Greeting, TimeOnly, Sample, Command, Reserve, SafeStop, Proposal, Vote, Claim,
-                 Promise, Offer, Standing, Request, Override, Answer, Report, DrainOrder, SavedStop>;
+using Message = std::variant<Greeting, TimeOnly, Sample, Command, Reserve, SafeStop, Proposal, Vote,
+                             Claim, Promise, Offer, Standing, Request, Override, Answer, Report,
+                             DrainOrder, SavedStop>;
 
 }  // namespace tidal

@@ -231,6 +231,62 @@ TEST_F(Requests, ForACrowdedTurbineAreRefusedUnlessTheyStopIt) {
               testing::Contains(testing::Field(&Request::change, Change{.run = false})));
 }
 
+class OrdersToRun : public Requests {
+ protected:
+  static constexpr StopId stop{77};
+
+  // Reports leave at once, and every 100 ms from then.
+  OrdersToRun() { now += 50ms; }
+
+  void save_stop(Seat seat, std::uint8_t age_cycles = 0) {
+    replica(0, seat).report.saved_stop = {stop, age_cycles};
+  }
+
+  StopId known_stop(LocalTime arrived, std::optional<Label> label = std::nullopt) {
+    gateway.submit(
+        {.turbines = {0}, .change = {.run = true}, .label = std::move(label), .arrived = arrived},
+        now);
+    run(1ms);
+    return replica(0, 0).requests.back().known_stop;
+  }
+};
+
+TEST_F(OrdersToRun, NameOnlyAStopThatTwoDisksHeldWhenTheyArrived) {
+  save_stop(0);
+  run(100ms);
+  const LocalTime on_one_disk = now - 1ms;
+  save_stop(1);
+  run(1ms);
+  EXPECT_EQ(known_stop(now), stop);
+  EXPECT_EQ(known_stop(on_one_disk), StopId{});
+}
+
+TEST_F(OrdersToRun, NameAStopThatIsHeardOfLaterIfItIsOldEnough) {
+  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat, 20);
+  run(1ms);
+  EXPECT_EQ(known_stop(now - 100ms), stop);
+  EXPECT_EQ(known_stop(now - 200ms), StopId{});
+}
+
+TEST_F(OrdersToRun, ThatAreRetriesNameNoStopSinceTheirLabelCanHaveBeenMade) {
+  const Label before{RequestId{42}, {cycle() + lifetime_cycles}};
+  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  run(100ms);
+  EXPECT_EQ(known_stop(now, before), StopId{});
+  EXPECT_EQ(known_stop(now, Label{RequestId{43}, {cycle() + lifetime_cycles}}), stop);
+}
+
+TEST_F(Requests, ToRestartDoNotNameAStopThatLatchedAfterTheyArrived) {
+  const LocalTime arrived = now;
+  for_unit(0, [&](Replica& one) {
+    one.report.sample.echo.latch = {cycle() + 2, StopCause::watchdog};
+  });
+  run(100ms);
+  gateway.submit({.turbines = {0}, .change = restart, .arrived = arrived}, now);
+  run(1ms);
+  EXPECT_THAT(results(), Ended(refused, Reason::other_stop));
+}
+
 TEST_F(Requests, ToRestartNameTheLatchedStopAndNoOther) {
   for_unit(0, [](Replica& one) { one.report.sample.echo.latch = {{990}, StopCause::watchdog}; });
   run(100ms);

@@ -13,10 +13,13 @@
 #include "gateway/client/client.hpp"
 #include "gateway/server/gateway_link.hpp"
 #include "gateway/server/http_server.hpp"
+#include "gateway/storage/loop.hpp"
 #include "gateway/test_address.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/socket_address.hpp"
+#include "os/true_clock.hpp"
+#include "os/udp_socket.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -87,6 +90,44 @@ TEST(AClient, AsksTheNextGatewayForWhatOneLacks) {
   Client client{{{url_of(first), url_of(second)}, "token"}};
   EXPECT_EQ(client.get(fmt::format("/at/{}", second.port())).status, 200);
   EXPECT_EQ(client.get("/at/neither").status, 404);
+}
+
+// A server that is paused while a request comes, and while its client does `afterwards`.
+void expect_arrival_before(const std::function<void(tcp::socket&)>& afterwards, bool is_exact) {
+  asio::io_context io;
+  std::optional<LocalTime> arrived;
+  const HttpServer server{io, test_address, 0,
+                          [&](const HttpRequest& request, const Respond& respond) {
+                            if (!arrived) arrived = request.arrived;
+                            respond(json_response("{}"));
+                          }};
+  const os::UdpSocket stamped{{}};  // as a gateway's, it makes the kernel stamp all that arrives
+  std::this_thread::sleep_for(50ms);
+  tcp::socket client{io};
+  client.connect({test_ip, server.port()});
+  const LocalTime before = local(os::true_now());
+  asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
+  std::this_thread::sleep_for(5ms);
+  const LocalTime after = local(os::true_now());
+  std::this_thread::sleep_for(5ms);
+  afterwards(client);
+  std::this_thread::sleep_for(30ms);
+  while (!arrived) io.run_one();
+  EXPECT_LT(*arrived, after);
+  if (is_exact) {
+    EXPECT_GT(*arrived, before - 1ms);
+  }
+}
+
+TEST(ARequest, ArrivedWhenItReachedTheSocketAndNotWhenItWasRead) {
+  expect_arrival_before([](tcp::socket&) {}, true);
+}
+
+TEST(ARequest, IsNotMadeNewerByWhatFollowsIt) {
+  expect_arrival_before([](tcp::socket& client) { client.shutdown(tcp::socket::shutdown_send); },
+                        false);
+  expect_arrival_before([](tcp::socket& client) { asio::write(client, asio::buffer("GET /")); },
+                        false);
 }
 
 TEST(AStream, SkipsFramesForASlowReaderAndDelaysNoOther) {

@@ -65,6 +65,7 @@ Request drawn_request(const GroundState& state, Random& random) {
   if (random.chance(0.1)) request.change.release_stop = state.cycle;
   if (random.chance(0.2)) request.start = state.cycle + static_cast<int>(random.below(30));
   if (random.chance(0.3)) request.seen = state.book.version.revision - 1;
+  if (random.chance(0.8)) request.known_stop = state.book.last_stop;
   return request;
 }
 

@@ -50,8 +50,9 @@ void play_races(std::string_view events) {
   scenario.operators.races_per_s = 5;
   const auto run = play(scenario);
   const auto orders_to_run = [&](RequestOutcome outcome) {
-    return count_requests(
-        run, [&](const Requested& one) { return one.change.run == true && one.outcome == outcome; });
+    return count_requests(run, [&](const Requested& one) {
+      return one.change.run == true && one.outcome == outcome;
+    });
   };
   EXPECT_GT(orders_to_run(RequestOutcome::refused), 10);
   EXPECT_GT(orders_to_run(RequestOutcome::saved), 50);

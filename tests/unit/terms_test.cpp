@@ -15,7 +15,13 @@ constexpr Change stop{.run = false};
 
 class Terms : public testing::Test {
  protected:
-  Request request(const Change& change) { return {RequestId{++requests}, cycle + 45, change}; }
+  // As from a gateway that has heard of every stop so far.
+  Request request(const Change& change) {
+    return {.id = RequestId{++requests},
+            .expiry = cycle + 45,
+            .change = change,
+            .known_stop = book.last_stop};
+  }
 
   Request if_unchanged(const Change& change, std::uint64_t seen) {
     Request conditional = request(change);
@@ -182,7 +188,7 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPassed) {
   step({queued, request(stop)});
   while (cycle <= queued.expiry) step({timed, queued});  // as their gateway repeats them
   EXPECT_FALSE(book.newest().setpoints.run);
-  EXPECT_EQ(answer_to(timed).value().outcome, Outcome::expired);
+  EXPECT_EQ(answer_to(timed).value().outcome, Outcome::stopped_since);
 }
 
 TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullDesk) {
@@ -200,6 +206,31 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullDesk) {
   ASSERT_EQ(answer_to(halt).value().outcome, Outcome::on_disk);
   while (cycle <= timed.expiry) step({timed});
   EXPECT_FALSE(book.newest().setpoints.run);
+}
+
+TEST_F(Terms, ASecondStopOutdatesOrdersAndRestartsThatKnewOnlyTheFirst) {
+  step({request(stop)});
+  const Request run = request({.run = true});
+  const Request restart = request({.release_stop = Cycle{900}});
+  step({request(stop)});
+  step({run, restart});
+  EXPECT_EQ(book.version.revision, Revision{2});
+}
+
+TEST_F(Terms, AStopThatWasLostWithItsDisksIsNotTakenForALaterOneOfTheSameRevision) {
+  step({request(stop)});
+  const Request run = request({.run = true});
+  book = {.version = {.formation = cycle}};
+  step({request(stop)});
+  step({run});
+  EXPECT_FALSE(book.newest().setpoints.run);
+}
+
+TEST_F(Terms, AnOrderToRunIsNotRefusedWhileABetterInformedAttemptCouldBeTaken) {
+  const Request run = request({.run = true});
+  step({request(stop), run});
+  for (save(); cycle <= run.expiry; step()) ASSERT_FALSE(answer_to(run));
+  EXPECT_EQ(answer_to(run).value().outcome, Outcome::stopped_since);
 }
 
 TEST_F(Terms, ARepeatOfAStopDoesNotCancelALaterOrderToRun) {

@@ -46,7 +46,8 @@ std::int64_t head_start_of(const Submission& submission, Cycle now) {
 void doubt_refusals(Result& result) {
   for (TurbineResult& one : result.turbines) {
     if (one.outcome == RequestOutcome::refused && one.reason != Reason::expired &&
-        one.reason != Reason::stopped_since && one.reason != Reason::conflict && one.reason != Reason::out_of_range) {
+        one.reason != Reason::stopped_since && one.reason != Reason::conflict &&
+        one.reason != Reason::out_of_range) {
       one.outcome = RequestOutcome::unknown;
     }
   }

@@ -170,9 +170,11 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   // A gateway that has just started can name no cycle until it has heard of one.
   if (!job.is_timed && view.cycle != Cycle{}) settle_start(job, now);
   const Reason reason = objection(turbine, job, errand.expiry, now);
-  const bool awaits_news = reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles);
+  const bool awaits_news =
+      reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles);
   const bool awaits_stop = reason == Reason::none && is_start(job.submission.change) &&
-                           !stops_[turbine].saved_by(now) && now < job.submitted + cycles(stop_wait_cycles);
+                           !stops_[turbine].saved_by(now) &&
+                           now < job.submitted + cycles(stop_wait_cycles);
   if (awaits_news || awaits_stop) return postpone(entry, now + cycles(1));
   if (reason != Reason::none) {
     // This gateway has sent nothing, but on a retry another may have.
@@ -197,7 +199,8 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
 LocalTime Gateway::first_arrival(const Job& job, Cycle expiry, Cycle cycle, LocalTime now) const {
   const Submission& submission = job.submission;
   const LocalTime arrived = submission.arrived.value_or(job.submitted);
-  if (is_first_attempt(submission) || !submission.label->checks.empty() || names_what_it_saw(submission)) {
+  if (is_first_attempt(submission) || !submission.label->checks.empty() ||
+      names_what_it_saw(submission)) {
     return arrived;
   }
   return std::min(arrived, view_.time_of(expiry - limits::request_lifetime_cycles, cycle, now));

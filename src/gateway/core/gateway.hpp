@@ -108,7 +108,8 @@ class Gateway {
   void count(NodeId replica, const Answer& answer);
   void settle_start(Job& job, LocalTime now) const;
   void begin(Errands::iterator entry, LocalTime now);
-  [[nodiscard]] LocalTime first_arrival(const Job& job, Cycle expiry, Cycle cycle, LocalTime now) const;
+  [[nodiscard]] LocalTime first_arrival(const Job& job, Cycle expiry, Cycle cycle,
+                                        LocalTime now) const;
   static Request request_for(const Job& job, const Errand& errand, const TurbineView& view);
   void ask(Errands::iterator entry, LocalTime now);
   void postpone(Errands::iterator entry, LocalTime until);

@@ -33,6 +33,10 @@ void KeyBook::advance(std::optional<LocalTime> caught_up_at, LocalTime now) {
   for (; !by_age_.empty() && now - by_age_.front().first > key_lifetime; by_age_.pop_front()) {
     bytes_ -= bytes_of(entries_.extract(by_age_.front().second).mapped().claim);
   }
+  while (!turned_away_by_age_.empty() && now - turned_away_by_age_.front().first > key_lifetime) {
+    turned_away_.erase(turned_away_by_age_.front().second);
+    turned_away_by_age_.pop_front();
+  }
 }
 
 bool KeyBook::is_misused(Hash key, Hash body) const {
@@ -57,10 +61,21 @@ const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission
       claim.expiries[place] = passed_over;
     }
   }
-  const auto waited = static_cast<std::uint64_t>((now - arrived) / array_.cycle_length() + estimate_margin_cycles);
-  const Cycle current = common_cycle(submission, cycles);
-  claim.arrived = {current.value - std::min(waited, current.value)};
+  claim.arrived = cycle_of_arrival(submission, now);
   return &add({.claim = claim, .arrived = arrived}, now);
+}
+
+KeyClaim KeyBook::turn_away(Hash key, const Submission& submission, LocalTime now) const {
+  return {.key = key, .gateway = self_, .arrived = cycle_of_arrival(submission, now)};
+}
+
+// Zero if this gateway has yet to hear of any cycle.
+Cycle KeyBook::cycle_of_arrival(const Submission& submission, LocalTime now) const {
+  const Duration waited = now - submission.arrived.value_or(now);
+  const auto back =
+      static_cast<std::uint64_t>(waited / array_.cycle_length() + estimate_margin_cycles);
+  const Cycle current = common_cycle(submission, array_.cycles(now));
+  return {current.value - std::min(back, current.value)};
 }
 
 void KeyBook::mark_shared(Hash key) {
@@ -75,15 +90,21 @@ bool KeyBook::is_shared(Hash key) const {
 }
 
 void KeyBook::hear(const KeyClaim& claim, LocalTime now) {
-  if (const auto found = entries_.find(claim.key); found != entries_.end()) {
+  if (claim.expiries.empty()) {
+    const auto [noted, is_new] = turned_away_.emplace(claim.key, claim.arrived);
+    noted->second = std::min(noted->second, claim.arrived);
+    if (is_new) turned_away_by_age_.emplace_back(now, claim.key);
+  } else if (const auto found = entries_.find(claim.key); found != entries_.end()) {
     Entry& entry = found->second;
     if (entry.claim == claim) return;
     entry.has_rival = true;
-    entry.arrived_elsewhere = std::min(entry.arrived_elsewhere.value_or(claim.arrived), claim.arrived);
+    entry.arrived_elsewhere =
+        std::min(entry.arrived_elsewhere.value_or(claim.arrived), claim.arrived);
     entry.is_disputed |= entry.claim.body != claim.body;
   } else {
     const std::size_t holders = claim.gateway == self_ ? 1 : 2;
-    add({.claim = claim, .is_shared = holders == gateways_, .arrived_elsewhere = claim.arrived}, now);
+    add({.claim = claim, .is_shared = holders == gateways_, .arrived_elsewhere = claim.arrived},
+        now);
   }
 }
 
@@ -110,12 +131,17 @@ void KeyBook::date_back(Submission& submission, Entry& entry, LocalTime now) con
   if (!entry.is_shared) {
     entry.arrived = std::min(entry.arrived, shared_ ? shared_->taken : LocalTime::min());
   }
-  LocalTime arrived = entry.arrived;
-  if (entry.arrived_elsewhere) {
-    const Cycle current = common_cycle(submission, array_.cycles(now));
-    arrived = current == Cycle{} ? LocalTime::min() : std::min(arrived, array_.time_of(*entry.arrived_elsewhere, current, now));
-  }
-  submission.arrived = arrived;
+  submission.arrived = entry.arrived;
+  const Cycle current = common_cycle(submission, array_.cycles(now));
+  const auto date_to = [&](Cycle cycle) {
+    const LocalTime then = current == Cycle{} || cycle == Cycle{}
+                               ? LocalTime::min()
+                               : array_.time_of(cycle, current, now);
+    submission.arrived = std::min(*submission.arrived, then);
+  };
+  if (entry.arrived_elsewhere) date_to(*entry.arrived_elsewhere);
+  if (const auto noted = turned_away_.find(entry.claim.key); noted != turned_away_.end())
+    date_to(noted->second);
 }
 
 void KeyBook::allow_for_rivals(Result& result, Hash key) const {

@@ -57,6 +57,10 @@ class KeyBook {
   // not caught up since it started: its disk may be old without its knowing.
   const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
 
+  // For the ledger, when an order to start could not be claimed: a claim with no turbines, which
+  // only dates the key's repeats.
+  [[nodiscard]] KeyClaim turn_away(Hash key, const Submission& submission, LocalTime now) const;
+
   // Shared means that every gateway has heard the claim, and this one has heard any rival.
   void mark_shared(Hash key);
   [[nodiscard]] bool is_shared(Hash key) const;
@@ -75,9 +79,9 @@ class KeyBook {
   struct Entry {
     KeyClaim claim;
     bool is_shared = false;
-    bool has_rival = false;    // another gateway claimed the key too
-    bool is_disputed = false;  // and for another request
-    LocalTime arrived = LocalTime::max();    // the first attempt that this gateway knows the time of
+    bool has_rival = false;                // another gateway claimed the key too
+    bool is_disputed = false;              // and for another request
+    LocalTime arrived = LocalTime::max();  // the first attempt that this gateway knows the time of
     std::optional<Cycle> arrived_elsewhere;  // the first among the claims that it has only read
   };
 
@@ -88,6 +92,7 @@ class KeyBook {
   };
 
   [[nodiscard]] const Entry* find(Hash key) const;
+  [[nodiscard]] Cycle cycle_of_arrival(const Submission& submission, LocalTime now) const;
   void date_back(Submission& submission, Entry& entry, LocalTime now) const;
   const KeyClaim& add(const Entry& entry, LocalTime now);
   [[nodiscard]] Snapshot snapshot(LocalTime now) const;
@@ -99,6 +104,8 @@ class KeyBook {
   std::optional<Snapshot> next_shared_;
   std::map<Hash, Entry> entries_;
   std::deque<std::pair<LocalTime, Hash>> by_age_;
+  std::map<Hash, Cycle> turned_away_;  // as KeyClaim::arrived
+  std::deque<std::pair<LocalTime, Hash>> turned_away_by_age_;
   std::size_t bytes_ = 0;
 };
 

@@ -1,5 +1,6 @@
-// By when one turbine's newest stops had surely happened, on this gateway's clock. An order may undo
-// only a stop from before it arrived, however much the gateway has heard by the time it reads it.
+// By when one turbine's newest stops had surely happened, on this gateway's clock. An order may
+// undo only a stop from before it arrived, however much the gateway has heard by the time it reads
+// it.
 //
 // Each time is that of a datagram's arrival, less the age that the datagram gives. The age is what
 // lets a gateway that has just started, or has lost datagrams, tell an old stop from a new one.

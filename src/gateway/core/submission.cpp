@@ -27,7 +27,8 @@ constexpr auto wordings = std::to_array<Wording>({
     {"unheard", "this gateway has no news of the turbine"},
     {"no_majority", "its controllers are not deciding cycles"},
     {"not_stopped", "no safe stop is latched"},
-    {"other_stop", "the stop that is latched is not the one named, or may be newer than the restart"},
+    {"other_stop",
+     "the stop that is latched is not the one named, or may be newer than the restart"},
     {"expired", "its controllers did not decide it before it expired"},
     {"one_disk", "it was decided, but only one disk is known to hold it"},
     {"disk_failed", "it was decided, but a controller's disk could not save it"},
@@ -41,7 +42,9 @@ constexpr auto wordings = std::to_array<Wording>({
      "it was not applied now, but this gateway cannot tell whether another has served that "
      "Idempotency-Key"},
     {"other_law", "its controllers were built with another control law than this gateway"},
-    {"stopped_since", "it may have been sent before the last stop; look at the turbine, and send it anew if it should run"},
+    {"stopped_since",
+     "it may have been sent before the last stop; look at the turbine, and send it anew if it "
+     "should run"},
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 

@@ -25,8 +25,8 @@ struct HttpRequest {
   std::string target;
   Headers headers;
   std::string body;
-  std::string from;              // the client's address
-  std::optional<Caller> caller;  // only in a call that the gateway makes itself, for Modbus
+  std::string from;                  // the client's address
+  std::optional<Caller> caller;      // only in a call that the gateway makes itself, for Modbus
   std::optional<LocalTime> arrived;  // at the socket, or earlier; none if it came through no socket
 };
 

@@ -49,8 +49,8 @@ Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
   return codec_.answer(request, query.address, std::move(words));
 }
 
-void Device::write(const Frame& request, const Query& query, const std::string& from, LocalTime arrived,
- const Reply& reply) {
+void Device::write(const Frame& request, const Query& query, const std::string& from,
+                   LocalTime arrived, const Reply& reply) {
   if (writer_.empty()) return reply(codec_.refuse(request, Refusal::illegal_function));
   const auto place = place_of(query.unit, query.address, array_.turbines());
   if (!place || !is_writable(*place, query.count)) {
@@ -68,7 +68,7 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
                          .body = to_json(submission),
                          .from = from,
                          .caller = Caller{writer_ + " (Modbus)", Right::operate},
- .arrived = arrived};
+                         .arrived = arrived};
   api_(call, [=, this, &last, number = last.number](const HttpResponse& response) {
     const Result result = result_from(*response.body).value_or(Result{});
     const WriteOutcome outcome = outcome_of(response, result);

@@ -24,11 +24,13 @@ class Device {
       : array_(array), api_(std::move(api)), writer_(std::move(writer)) {}
 
   // `request` is as long as its prefix says. It reached the socket no earlier than `arrived`.
-  void handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now, const Reply& reply);
+  void handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
+              const Reply& reply);
 
  private:
   Frame read(const Frame& request, const Query& query, LocalTime now);
-  void write(const Frame& request, const Query& query, const std::string& from, LocalTime arrived, const Reply& reply);
+  void write(const Frame& request, const Query& query, const std::string& from, LocalTime arrived,
+             const Reply& reply);
   Block block_of(Owner owner, LocalTime now);
 
   const ArrayView& array_;

@@ -14,7 +14,8 @@ namespace tidal::gateway::modbus {
 
 class Server {
  public:
-  using Handler = std::function<void(const Frame&, const std::string& from, LocalTime arrived, const Device::Reply&)>;
+  using Handler = std::function<void(const Frame&, const std::string& from, LocalTime arrived,
+                                     const Device::Reply&)>;
 
   static constexpr std::size_t most_connections = 32;
 

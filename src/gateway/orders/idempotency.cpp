@@ -28,7 +28,8 @@ Json json_of(const KeyClaim& claim) {
             {"body", claim.body},
             {"gateway", claim.gateway},
             {"start", claim.start.value},
- {"arrived", claim.arrived.value}};
+            {"arrived", claim.arrived.value},
+            {"turbines", Json::array()}};
   for (std::size_t place = 0; place < claim.expiries.size(); ++place) {
     body["turbines"].push_back({claim.expiries[place].value, claim.shared_until[place].value});
   }
@@ -93,7 +94,13 @@ std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) c
 void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
   const KeyClaim* claim = book_.claim(call.key, call.body, submission, loop_.now());
   const auto go_on = [=, this] { send(call, submission, done); };
-  if (claim == nullptr) return go_on();
+  if (claim == nullptr) {
+    if (is_start(submission.change)) {
+      ledger_.append("claim", json_of(book_.turn_away(call.key, submission, loop_.now())),
+                     key_lifetime);
+    }
+    return go_on();
+  }
 
   // A stop waits for no ledger. To stop a turbine twice is the lesser harm.
   if (is_stop(submission.change)) {

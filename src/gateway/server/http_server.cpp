@@ -7,7 +7,6 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
-#include <boost/beast/core/buffers_prefix.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
@@ -31,12 +30,14 @@ constexpr auto without_throwing = asio::as_tuple(asio::use_awaitable);
 // Notes when the bytes that it reads came to the socket.
 class StampedStream : public tcp_stream {
  public:
-  explicit StampedStream(tcp::socket accepted) : tcp_stream(std::move(accepted)), arrival_(descriptor()) {}
+  explicit StampedStream(tcp::socket accepted)
+      : tcp_stream(std::move(accepted)), arrival_(descriptor()) {}
 
   template <typename Buffers, typename Token>
   auto async_read_some(const Buffers& buffers, Token&& token) {
     const std::size_t most = arrival_.note_waiting_bytes(descriptor()) ? SIZE_MAX : 1;
-    return tcp_stream::async_read_some(boost::beast::buffers_prefix(most, buffers), std::forward<Token>(token));
+    const asio::mutable_buffer first = *asio::buffer_sequence_begin(buffers);
+    return tcp_stream::async_read_some(asio::buffer(first, most), std::forward<Token>(token));
   }
 
   LocalTime arrival_of_request(bool has_read_more) {
@@ -54,7 +55,8 @@ using SecureStream = boost::beast::ssl_stream<StampedStream&>;
 // Whether it has read bytes from the socket that it has not handed on.
 bool holds_bytes(StampedStream& /*stream*/) { return false; }
 bool holds_bytes(SecureStream& stream) {
-  return SSL_has_pending(stream.native_handle()) != 0 || BIO_ctrl_pending(SSL_get_rbio(stream.native_handle())) > 0;
+  return SSL_has_pending(stream.native_handle()) != 0 ||
+         BIO_ctrl_pending(SSL_get_rbio(stream.native_handle())) > 0;
 }
 
 asio::ssl::context tls_context(const std::filesystem::path& certificate) try {
@@ -81,7 +83,8 @@ HttpResponse complaint(error_code error, const HttpLimits& limits) {
                                 fmt::format("this is not HTTP/1.1: {}", error.message()));
 }
 
-HttpRequest request_of(http::request<http::string_body>& message, const std::string& from, LocalTime arrived) {
+HttpRequest request_of(http::request<http::string_body>& message, const std::string& from,
+                       LocalTime arrived) {
   HttpRequest request{
       message.method_string(), message.target(), {}, std::move(message.body()), from, {}, arrived};
   for (const auto& field : message) {
@@ -182,7 +185,8 @@ asio::awaitable<void> HttpServer::converse(Stream& stream, Crowd::Member& member
     if (error) {
       response = complaint(error, limits_);
     } else {
-      const LocalTime arrived = get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
+      const LocalTime arrived =
+          get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
       response = co_await answer(request_of(message, member.address(), arrived));
     }
     member.take_turn(response.caller);

@@ -82,10 +82,11 @@ class Shell : public Loop {
   void serve_modbus(const ModbusConfig& config) {
     if (config.port == 0) return;
     device_.emplace(gateway_.view(), std::bind_front(&Shell::serve_call, this), config.writes_as);
-    modbus_.emplace(io_, config.address, config.port,
-                    [this](const auto& request, const auto& from, LocalTime arrived, const auto& reply) {
-                      device_->handle(request, from, arrived, now(), reply);
-                    });
+    modbus_.emplace(
+        io_, config.address, config.port,
+        [this](const auto& request, const auto& from, LocalTime arrived, const auto& reply) {
+          device_->handle(request, from, arrived, now(), reply);
+        });
   }
 
   // An order may follow at once on a stop, the news of which must not be left for the next beat.

@@ -97,9 +97,10 @@ void check_starts(const UnitRun& run, std::span<const Book> books, Findings& fin
         unsaved_at = std::max(unsaved_at, surely_unsaved_at(run, request));
       } else if (change->run || change->release_stop) {
         const bool named_it = change->run && request.seen >= stop;
-        findings.expect(named_it || request.sent >= unsaved_at, p3, enrolled.start,
-                        "the stop of revision {} was undone by revision {}, which was sent before it",
-                        stop.value, enrolled.revision.value);
+        findings.expect(
+            named_it || request.sent >= unsaved_at, p3, enrolled.start,
+            "the stop of revision {} was undone by revision {}, which was sent before it",
+            stop.value, enrolled.revision.value);
         check_restart(run, request, enrolled.start, findings);
       }
     }

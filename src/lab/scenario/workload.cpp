@@ -54,7 +54,8 @@ Workload::Workload(const Scenario& scenario, TrueTime start)
 }
 
 TrueTime Workload::next_due() const {
-  return std::min({next_setpoint_, next_dispatch_, racers_.empty() ? TrueTime::max() : racers_.begin()->first});
+  return std::min(
+      {next_setpoint_, next_dispatch_, racers_.empty() ? TrueTime::max() : racers_.begin()->first});
 }
 
 OperatorRequest Workload::take() {
@@ -112,12 +113,14 @@ void Workload::plan_race(TrueTime after) {
   last_race_ = after + draw_gap(races_, operators_.races_per_s);
   const std::vector<TurbineId> one{turbines_[races_.below(turbines_.size())]};
   const auto plan = [&](Duration delay, const Change& change) -> OperatorRequest& {
-    const auto sender = static_cast<std::uint16_t>(races_.below(std::max<std::size_t>(operators_.count, 1)));
+    const auto sender =
+        static_cast<std::uint16_t>(races_.below(std::max<std::size_t>(operators_.count, 1)));
     const OperatorRequest request{last_race_ + delay, sender, one, change};
     return racers_.emplace(request.due, request)->second;
   };
   const bool restarts = races_.chance(0.2);
-  OperatorRequest& first = plan(0s, restarts ? Change{.release_stop = Cycle{}} : Change{.run = true});
+  OperatorRequest& first =
+      plan(0s, restarts ? Change{.release_stop = Cycle{}} : Change{.run = true});
   first.may_be_held = true;
   first.keyed = !restarts && races_.chance(0.3);
   first.plain = !first.keyed && races_.chance(0.5);

@@ -51,7 +51,7 @@ class Workload {
   TrueTime next_setpoint_ = TrueTime::max();
   TrueTime next_dispatch_ = TrueTime::max();
   std::multimap<TrueTime, OperatorRequest> racers_;  // by when they are due
-  TrueTime last_race_;  // when the newest that is planned begins
+  TrueTime last_race_;                               // when the newest that is planned begins
 };
 
 }  // namespace tidal::lab

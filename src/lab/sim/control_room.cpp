@@ -91,6 +91,7 @@ void ControlRoom::look_around() {
     if (call.sent < too_old) {
       give_up(calls_.extract(open).mapped(), RequestOutcome::unknown);
     } else if (!call.gateway->is_running() || call.gateway->incarnation() != call.gateway_life) {
+      if (is_lost_without_trace(call)) call.sent = stage_.now();
       if (!call.request.plain) attempt(call);
     }
   }
@@ -99,6 +100,15 @@ void ControlRoom::look_around() {
   for (TurbineId turbine = 0; turbine < stage_.scenario.array.turbines; ++turbine) {
     if (auto_restart_.is_due(turbine, latch_of(turbine), stage_.now())) restart_turbine(turbine);
   }
+}
+
+// A key says nothing of its age, so a repeat is then the first that any gateway can know of.
+bool ControlRoom::is_lost_without_trace(const Call& call) const {
+  const auto knows = [&](const GatewayProcess& each) {
+    return each.has_written_down(key_of(call.id));
+  };
+  return call.request.keyed && call.gateway->incarnation() != call.gateway_life &&
+         std::ranges::none_of(gateways_, knows);
 }
 
 // A client with a key may repeat its request at any time, as if the answer had been lost.

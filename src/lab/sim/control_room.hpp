@@ -37,6 +37,7 @@ class ControlRoom {
 
   void attempt(Call& call);
   void look_around();
+  [[nodiscard]] bool is_lost_without_trace(const Call& call) const;
   void conclude(const Call& call, const gateway::Result& result);
   void record(const Call& call, const gateway::Result& result);
   void give_up(const Call& call, RequestOutcome outcome);

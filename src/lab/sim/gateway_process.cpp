@@ -30,6 +30,10 @@ void GatewayProcess::write_down(const gateway::KeyClaim& claim) {
   keys_->hear(claims_on_disk_.emplace_back(claim), local_now());
 }
 
+bool GatewayProcess::has_written_down(Hash key) const {
+  return std::ranges::count(claims_on_disk_, key, &gateway::KeyClaim::key) > 0;
+}
+
 void GatewayProcess::boot(DiskFate /*disk*/) {
   gateway_.emplace(charter_, incarnation());
   keys_.emplace(static_cast<std::uint8_t>(id().unit), stage().schedule.gateways.size(), view());

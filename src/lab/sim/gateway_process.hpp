@@ -25,6 +25,7 @@ class GatewayProcess final : public Process {
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
   gateway::KeyBook& keys() { return *keys_; }
   void write_down(const gateway::KeyClaim& claim);
+  [[nodiscard]] bool has_written_down(Hash key) const;
 
  private:
   void boot(DiskFate /*disk*/) override;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "unit/order_book.hpp"
+
 namespace tidal::lab::sim {
 namespace {
 
@@ -33,16 +35,23 @@ KeyLedger::KeyLedger(Stage& stage, std::deque<GatewayProcess>& gateways)
 void KeyLedger::submit(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
                        const GatewayProcess::Done& done) {
   const gateway::KeyClaim* made = asked.keys().claim(key, {}, submission, asked.local_now());
-  if (made == nullptr) return done(gateway::unchecked(submission));
+  if (made == nullptr) {
+    if (is_start(submission.change)) {
+      asked.write_down(
+          unshared_.emplace_back(asked.keys().turn_away(key, submission, asked.local_now())));
+    }
+    return done(gateway::unchecked(submission));
+  }
 
-  const auto settle = [=, this, &asked, claim = *made, life = asked.incarnation()] {
-    if (!asked.is_running() || asked.incarnation() != life) return;
+  const auto settle = [=, this, &asked, claim = *made] {
     asked.write_down(claim);
     unshared_.push_back(claim);
     if (exchange()) asked.keys().mark_shared(key);
     send(asked, key, submission, done);
   };
-  stage_.agenda.after(write_time, settle);
+  stage_.agenda.after(write_time, [&asked, settle, life = asked.incarnation()] {
+    if (asked.incarnation() == life) asked.when_awake(settle);
+  });
 }
 
 bool KeyLedger::exchange() {
