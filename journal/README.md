@@ -21,6 +21,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [control-law](control-law.md): a law that never stops a healthy turbine
 - [setpoint-gateway](setpoint-gateway.md): how a gateway can truthfully say saved, refused or unknown
 - [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram
+- [stops-and-starts](stops-and-starts.md): why an order to run must name the stop that it lifts
 - [acknowledgement](acknowledgement.md): three reasons why an operator waited
 - [watching](watching.md): alarms that no one gateway owns, and recording a stop that no replica saw
 - [ledger](ledger.md): accounts and an audit trail on two gateways, with no majority

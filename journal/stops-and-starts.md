@@ -1,0 +1,61 @@
+# A stop that an earlier order undid
+
+A stop was answered as saved, and the turbine then ran, on an order that had been sent before the
+stop. A stop passes every queue, so it overtakes whatever waits: for its key, for its start cycle, or
+in a paused gateway. The only defence was a mark on the orders that one replica held at that moment.
+
+Real processes, `tidal up --turbines 24 --hosts 6`, on a shared machine with 32 cores. A script sent
+the calls over HTTP and paused gateway 0 with SIGSTOP; each column is one run.
+
+| The turbine ran after its stop | de00389 | Now |
+|---|---|---|
+| run with a key, stop 3 ms later | 24 of 24 | 0 of 24 |
+| run 26 cycles ahead, 63 limits, stop | 10 of 10 | 0 of 10 |
+| run held by a paused gateway: new connection; kept alive; then closed; then pipelined | 12 of 12 | 0 of 12 |
+| the same, and repeated at the other gateway: by id; by key | 6 of 6 | 0 of 6 |
+| the same, by Modbus | not run | 0 of 3 |
+
+An order sent straight after the stop's answer was still saved: 400 of 400 times over both gateways,
+24 of 24 by Modbus, 10 of 10 with `tidal set`, and 3 of 3 through a gateway that had just started.
+
+## The rule
+
+The book names its newest stop. An order to run or restart is taken only if it names the same one,
+and a gateway names a stop only if two disks held it before the order reached the socket.
+
+| How to name a stop | Bytes in a full proposal | |
+|---|---|---|
+| its revision | 24 | lost disks give the same revision to another stop |
+| formation and revision | 48 | sound |
+| 32 bits of its cycle, compared for equality | 12 | chosen: cycles never go back |
+
+**Refusal waits for the expiry.** The first plan was to refuse at once, as for a conflict. But two
+gateways can send one id, and only one of them know of the stop, so "never" would have been untrue.
+Waiting costs the client half a second, and needs no new argument about cold starts.
+
+**When did it arrive?** The last time that the event loop saw the socket empty is up to a beat of 1 ms
+too early, and `TCP_INFO` is right only to a kernel tick. Either would refuse the order that follows
+a stop's answer at once. `SO_TIMESTAMPNS` is exact, but segments that wait in a socket are merged
+under the newest stamp. So it is believed only if nothing followed the request, and the coarser times
+stand in otherwise.
+
+**Who knows of the stop?** Each replica tells every gateway as soon as its disk has one, before it
+answers the gateway that asked. Reports repeat that with an age, for gateways that missed it.
+
+## Siblings
+
+- A restart that named no stop was given whichever had latched when the gateway got round to it.
+- A client's repeat at the other gateway arrives after the stop, and looked like a new order.
+- We thought that a key's claim dated all its repeats. The campaign found otherwise in 19 of 1,500
+  seeds. Of 16 failures that we looked at, 13 began with a gateway that had just started, answered
+  `key_unchecked` and claimed nothing. It now notes in the ledger that it turned the key away.
+
+## What is left
+
+A gateway that is killed before it writes a key down leaves no trace of the first attempt, and a key
+has no age. Its repeat is a new order, and the simulator's operators record it as one. `if_revision`
+closes that gap. A gateway that is alone must assume the worst, so while another is down a keyed
+order lifts no newer stop without `if_revision`.
+
+The checker holds every start against the stops that its client's record shows it to have been sent
+before (`check_starts`). Four drawn scenarios in ten have races, most with paused gateways.
