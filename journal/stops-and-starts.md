@@ -47,7 +47,7 @@ answers the gateway that asked. Reports repeat that with an age, for gateways th
 - A restart that named no stop was given whichever had latched when the gateway got round to it.
 - A client's repeat at the other gateway arrives after the stop, and looked like a new order.
 - We thought that a key's claim dated all its repeats. The campaign found otherwise in 19 of 1,500
-  seeds. Of 16 failures that we looked at, 13 began with a gateway that had just started, answered
+  seeds. Of 16 failures that we looked at, 14 began with a gateway that had just started, answered
   `key_unchecked` and claimed nothing. It now notes in the ledger that it turned the key away.
 
 ## What is left
