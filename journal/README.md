@@ -21,6 +21,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [control-law](control-law.md): a law that never stops a healthy turbine
 - [setpoint-gateway](setpoint-gateway.md): how a gateway can truthfully say saved, refused or unknown
 - [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram
+- [stops-and-starts](stops-and-starts.md): why an order to run must name the stop that it lifts
 - [acknowledgement](acknowledgement.md): three reasons why an operator waited
 - [watching](watching.md): alarms that no one gateway owns, and recording a stop that no replica saw
 - [ledger](ledger.md): accounts and an audit trail on two gateways, with no majority
@@ -44,6 +45,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [model-check](model-check.md): a model of the protocol, and the flaw that it found
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
 - [drills](drills.md): faults on real processes, without the harness spoiling the result
+- [degraded-links](degraded-links.md): why lossy links stopped turbines only in a drill; and noisy hosts from a seed
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
 - [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each
 - [rare-branches](rare-branches.md): ambushes for what random faults never reach

@@ -14,6 +14,10 @@
 // last took a key from a gateway that was alone, and takes none from another gateway that has not
 // read the ledger up to then. So two gateways that are cut off from each other never both apply a
 // key, and the one that comes second says that it cannot know.
+//
+// A repeat must not undo a stop that the first attempt could not, so it counts as having arrived
+// when the key first reached any gateway. One that is alone cannot tell when that was: the first
+// attempt may have been waiting at another ever since the two last met.
 #pragma once
 
 #include <deque>
@@ -33,6 +37,7 @@ struct KeyClaim {
   Cycle start;
   std::vector<Cycle> expiries;      // these two by the submission's turbines
   std::vector<Cycle> shared_until;  // see KeyCheck
+  Cycle arrived;  // the request reached its gateway after this, by its turbines' common cycle
 
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
@@ -52,6 +57,10 @@ class KeyBook {
   // not caught up since it started: its disk may be old without its knowing.
   const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
 
+  // For the ledger, when an order to start could not be claimed: a claim with no turbines, which
+  // only dates the key's repeats.
+  [[nodiscard]] KeyClaim turn_away(Hash key, const Submission& submission, LocalTime now) const;
+
   // Shared means that every gateway has heard the claim, and this one has heard any rival.
   void mark_shared(Hash key);
   [[nodiscard]] bool is_shared(Hash key) const;
@@ -61,7 +70,7 @@ class KeyBook {
 
   // The submission under its key's label, to be sent once a disk holds the claim. None if the key
   // has no claim, or claims for different requests.
-  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key) const;
+  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key, LocalTime now);
 
   // Takes back what the same key under another gateway's label could belie.
   void allow_for_rivals(Result& result, Hash key) const;
@@ -70,8 +79,10 @@ class KeyBook {
   struct Entry {
     KeyClaim claim;
     bool is_shared = false;
-    bool has_rival = false;    // another gateway claimed the key too
-    bool is_disputed = false;  // and for another request
+    bool has_rival = false;                // another gateway claimed the key too
+    bool is_disputed = false;              // and for another request
+    LocalTime arrived = LocalTime::max();  // the first attempt that this gateway knows the time of
+    std::optional<Cycle> arrived_elsewhere;  // the first among the claims that it has only read
   };
 
   // Each unit had decided its cycle by then.
@@ -81,6 +92,8 @@ class KeyBook {
   };
 
   [[nodiscard]] const Entry* find(Hash key) const;
+  [[nodiscard]] Cycle cycle_of_arrival(const Submission& submission, LocalTime now) const;
+  void date_back(Submission& submission, Entry& entry, LocalTime now) const;
   const KeyClaim& add(const Entry& entry, LocalTime now);
   [[nodiscard]] Snapshot snapshot(LocalTime now) const;
 
@@ -91,6 +104,8 @@ class KeyBook {
   std::optional<Snapshot> next_shared_;
   std::map<Hash, Entry> entries_;
   std::deque<std::pair<LocalTime, Hash>> by_age_;
+  std::map<Hash, Cycle> turned_away_;  // as KeyClaim::arrived
+  std::deque<std::pair<LocalTime, Hash>> turned_away_by_age_;
   std::size_t bytes_ = 0;
 };
 
