@@ -7,8 +7,17 @@
  */
 
 /* The bounds come from spec/check: EPOCHS (up to 6), CYCLES (up to 4) and RESTARTS. */
+#ifndef HORIZON
+#define HORIZON 0
+#endif
+#ifndef LEAD /* an order is in force this many cycles after the step that takes it */
+#define LEAD HORIZON
+#endif
+#ifndef FORCED /* an engineer lets a unit be founded from two offers */
+#define FORCED 0
+#endif
 #ifndef FOUNDING
-#define FOUNDING 0
+#define FOUNDING FORCED
 #endif
 #ifndef ACTUATOR
 #define ACTUATOR 0
@@ -18,17 +27,22 @@
 #define after(seat, n) (((seat) + (n)) % SEATS)
 
 /* A value stands for a ground state, and its history for the hash chain: an octal digit for each
- * cycle, which is 0 if the cycle was skipped, and else one more than the epoch that stepped it. */
+ * cycle, which is 0 if no step ended there, and else one more than the epoch that took the step.
+ * Every step takes a new order, so a digit stands for that order too. */
 typedef Value {
   byte epoch;
   byte cycle;
   byte lives; /* two bits a seat: the incarnation that may vote */
+  byte samples; /* the law's memory: a bit for each cycle that it ran in, and bit 0 if founded anew */
   short history
 }
 #define NOBODY 63 /* as lives */
 #define FORGOTTEN 7 /* the digit of a cycle before the unit was last founded */
 #define digit(value, cycle) ((value.history >> 3 * (cycle)) & 7)
 #define with_life(lives, seat, life) ((lives) & ~(3 << 2 * (seat)) | (life) << 2 * (seat))
+#define through(cycle) ((1 << (cycle) + 1) - 1)
+#define digits_through(value, cycle) (value.history % (1 << 3 * ((cycle) + 1)))
+#define is_founded(value) (digit(value, value.cycle) == FORGOTTEN)
 #define outranks(a, b) (a.epoch > b.epoch || a.epoch == b.epoch && a.cycle > b.cycle)
 #define same(a, b) (a.history == b.history && a.lives == b.lives)
 
@@ -38,6 +52,7 @@ typedef Replica {
   byte promised;
   byte floor; /* no earlier life promised more: epochs count cycles, and it knows the cycle */
   byte admitted; /* the lives in the last value that it knew decided, or that it founded */
+  byte horizon; /* HORIZON past the newest cycle that it knows decided, or 0 if it knows none */
   Value accepted
 }
 typedef Proposal {
@@ -46,26 +61,31 @@ typedef Proposal {
   byte base_lives;
   Value value
 }
-typedef Promise { /* or an Offer, of whose value only the cycle counts */
+typedef Promise { /* or an Offer, of which only `latest` counts */
   bool sent;
   bool joining; /* it has no value */
   bool may_found;
   byte life;
+  byte latest;
   Value accepted
 }
 
-Replica replicas[SEATS]; /* all members at first, with seat 0 leading under epoch 0 */
+Replica replicas[SEATS]; /* all members at first, with cycle 0 decided and seat 0 leading */
 Proposal proposals[EPOCHS * CYCLES];
 Promise promises[EPOCHS * SEATS];
-bool commands[EPOCHS * CYCLES];
-Value obeyed; /* last, by the actuator; its epoch is the fence */
+bool votes[EPOCHS * CYCLES];
+bool commands[EPOCHS * CYCLES]; /* with two backers */
+bool deputy_commands[EPOCHS * CYCLES];
+byte fence, obeyed_cycle;
+Value obeyed; /* the last that had two backers */
 
 /* Known to no replica. */
 Value decided[5];
-byte latest_cycle; /* that has been proposed */
+int computed[5]; /* each cycle's command, by a deputy or in a decided history */
+byte latest_cycle; /* whose sample a replica has used */
 byte restarts;
 
-hidden Value blank;
+hidden Value blank, scratch;
 hidden byte i, j;
 
 /* ---- The rules that a variant leaves out, to show that each is needed ---- */
@@ -103,7 +123,62 @@ hidden byte i, j;
 #ifdef WITHOUT_FENCE
 #define passes_fence(its_epoch, its_cycle) true
 #else
-#define passes_fence(its_epoch, its_cycle) (its_cycle > obeyed.cycle && its_epoch >= obeyed.epoch)
+#define passes_fence(its_epoch, its_cycle) (its_cycle > obeyed_cycle && its_epoch >= fence)
+#endif
+
+#ifdef WITHOUT_FULL_REACH
+#define is_jump(from, to) ((to) >= from + LEAD)
+#else
+#define is_jump(from, to) ((to) > from + LEAD)
+#endif
+
+#ifdef WITHOUT_OLDEST_SAMPLE
+#define in_sample(n) (through(n) & ~(through(n) >> LEAD - 1))
+#else
+#define in_sample(n) (through(n) & ~(through(n) >> LEAD))
+#endif
+
+#ifdef WITHOUT_DECISION
+#define is_within_horizon(n) (n <= me.accepted.cycle + HORIZON && me.horizon)
+#else
+#define is_within_horizon(n) (n <= me.horizon && n + HORIZON > me.horizon)
+#endif
+
+#ifdef WITHOUT_ACCEPTED_EPOCH
+#define deputy_epoch me.promised
+#else
+#define deputy_epoch me.accepted.epoch
+#endif
+
+#ifdef WITHOUT_FORGETTING
+#define forget_decision() skip
+#else
+#define forget_decision() me.horizon = (is_founded(me.accepted) -> 0 : me.horizon)
+#endif
+
+#ifdef WITHOUT_WITHDRAWAL
+#define withdraws false
+#else
+#define withdraws FORCED /* a founding from three offers is safe without it */
+#endif
+
+/* Without a wait, it still offers the newest sample that anyone has had. */
+#ifdef WITHOUT_WAIT_AFTER_VALUE
+#define after_value max(me.accepted.cycle, latest_cycle)
+#else
+#define after_value (me.accepted.cycle + HORIZON)
+#endif
+
+#ifdef WITHOUT_WAIT_AFTER_RESTART
+#define after_first_sample latest_cycle
+#else
+#define after_first_sample (me.accepted.cycle + HORIZON)
+#endif
+
+#ifdef WITHOUT_WAIT_AFTER_FOUNDING
+#define after_founding latest_cycle
+#else
+#define after_founding me.accepted.cycle
 #endif
 
 /* ---- What must hold ---- */
@@ -114,6 +189,16 @@ inline assert_descends(later, earlier) {
   }
 }
 
+/* A command depends on the samples that the law has run through, and on the orders in force. */
+#define command_of(value, n) (value.samples & through(n) | \
+                              (n > LEAD -> digits_through(value, n - LEAD) : 0) << 5)
+
+/* Deputies agree with each other, and with the decided history wherever it runs the law. */
+inline compute(value, n) {
+  assert(!computed[n] || computed[n] == command_of(value, n));
+  computed[n] = command_of(value, n)
+}
+
 /* P2 and P7: a cycle has one decided value at most, and all lie on one history. */
 inline decide(value) {
   for (i : 1 .. CYCLES) {
@@ -121,6 +206,10 @@ inline decide(value) {
     :: decided[i].cycle && i < value.cycle -> assert_descends(value, decided[i])
     :: decided[i].cycle && i > value.cycle -> assert_descends(decided[i], value)
     :: decided[i].cycle && i == value.cycle -> assert(same(decided[i], value))
+    :: else
+    fi;
+    if
+    :: HORIZON && value.samples >> i & 1 -> compute(value, i)
     :: else
     fi
   }
@@ -136,18 +225,26 @@ inline decide(value) {
 /* Likewise for NEVER_LEADING: it adopts another's founding, and vouches for a newcomer at once. */
 #define is_named_newcomer(other) (replicas[other].joining && \
                                   names(me.accepted.lives, other, replicas[other].life))
-#define vouches_on_a_founding (digit(me.accepted, me.accepted.cycle) == FORGOTTEN && \
+#define vouches_on_a_founding (is_founded(me.accepted) && \
                                has_firm_members && me.accepted.epoch % SEATS != seat && \
                                (is_named_newcomer(after(seat, 1)) || \
                                 is_named_newcomer(after(seat, 2))))
 
+/* Likewise for NEVER_DEPUTY. */
+#define steps_from_an_adopted_value (me.accepted.epoch % SEATS != seat && n > me.accepted.cycle && \
+                                     me.accepted.cycle + HORIZON > me.horizon)
+#define serves_a_unit_formed_without_it (decided[CYCLES].samples & 1 && \
+                                         !names(decided[CYCLES].lives, seat, me.life))
+
 /* ---- Housekeeping ---- */
 
 inline copy(to, from) {
-  to.epoch = from.epoch; to.cycle = from.cycle; to.lives = from.lives; to.history = from.history
+  to.epoch = from.epoch; to.cycle = from.cycle; to.lives = from.lives;
+  to.samples = from.samples; to.history = from.history
 }
 
-#define raise(number, to) number = ((to) > number -> (to) : number)
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define raise(number, to) number = max(number, to)
 #define is_past(replica, value) (has_promised_above(replica, value.epoch) || \
                                  !replica.joining && !outranks(value, replica.accepted))
 
@@ -160,13 +257,15 @@ inline drop_dead_frames() {
        proposals[i].sent = false; proposals[i].members_are_firm = false;
        proposals[i].base_lives = 0; copy(proposals[i].value, blank)
     :: else
-    fi
+    fi;
+    votes[i] = votes[i] && replicas[i / CYCLES % SEATS].accepted.epoch <= i / CYCLES &&
+               replicas[i / CYCLES % SEATS].horizon <= i % CYCLES + HORIZON
   }
   for (i : 0 .. EPOCHS * SEATS - 1) {
     if
     :: promises[i].sent && replicas[i / SEATS % SEATS].promised >= i / SEATS ->
        promises[i].sent = false; promises[i].joining = false; promises[i].may_found = false;
-       promises[i].life = 0; copy(promises[i].accepted, blank)
+       promises[i].life = 0; promises[i].latest = 0; copy(promises[i].accepted, blank)
     :: else
     fi
   }
@@ -177,20 +276,39 @@ inline drop_dead_frames() {
 
 #define me replicas[seat]
 #define proposal(n) proposals[reign * CYCLES + n - 1]
+#define vote(n) votes[reign * CYCLES + n - 1]
 #define command(n) commands[reign * CYCLES + n - 1]
+#define deputy_command(epoch, n) deputy_commands[epoch * CYCLES + n - 1]
 #define promise(from) promises[reign * SEATS + from]
-#define is_founding (me.accepted.cycle == 0 || digit(me.accepted, me.accepted.cycle) == FORGOTTEN)
+#define is_founding (me.accepted.cycle == 0 || is_founded(me.accepted))
 
 #define has_firm_members (me.accepted.lives == me.admitted)
 
 /* A vote tells it that a decided value had these members. It may never come. */
 #define keeps_members_of(n) (decided[n].cycle && decided[n].lives == me.accepted.lives && \
-                             decided[n].history == me.accepted.history % (1 << 3 * (n + 1)))
+                             decided[n].history == digits_through(me.accepted, n))
 inline count_vote(n) {
   d_step {
     !me.joining && !has_firm_members && keeps_members_of(n) ->
     printf("%d learns that cycle %d is decided\n", seat, n);
     me.admitted = me.accepted.lives
+  }
+}
+
+/* It may have proposed later cycles since, so it cannot check the hash. */
+inline extend_horizon(n) {
+  d_step {
+    n <= CYCLES && vote(n) && !me.joining && me.accepted.epoch == reign ->
+    printf("%d counts a vote for cycle %d\n", seat, n);
+    raise(me.horizon, n + HORIZON);
+    drop_dead_frames()
+  }
+}
+
+/* A replica that takes part in a decision gives up its claim to found the unit. */
+inline withdraw_founding_claim() {
+  for (i : 0 .. EPOCHS * SEATS - 1) {
+    promises[i].may_found = promises[i].may_found && !(withdraws && i / SEATS % SEATS == seat)
   }
 }
 
@@ -206,13 +324,20 @@ inline consider(n) {
     copy(me.accepted, proposal(n).value);
     me.admitted = me.accepted.lives;
     decide(me.accepted);
-    command(n) = ACTUATOR;
+    me.horizon = (HORIZON -> n + HORIZON : 0);
+    vote(n) = HORIZON > 0;
+    command(n) = ACTUATOR && passes_fence(fence, n);
+    withdraw_founding_claim();
 #ifdef NEVER
     assert(!NEVER);
 #endif
     drop_dead_frames()
   }
 }
+
+/* A new formation begins after every cycle that a deputy of the old one may still command. */
+#define latest_to_offer (me.joining -> after_first_sample : \
+                         (is_founded(me.accepted) -> after_founding : after_value))
 
 /* A claim binds nobody, so every epoch is taken as claimed, and as vouching for any newcomer. */
 inline grant() {
@@ -224,6 +349,7 @@ inline grant() {
     promise(seat).joining = me.joining;
     promise(seat).may_found = FOUNDING && (!me.joining || is_above_floor);
     promise(seat).life = me.life;
+    promise(seat).latest = FOUNDING * latest_to_offer;
     copy(promise(seat).accepted, me.accepted);
     drop_dead_frames()
   }
@@ -241,7 +367,7 @@ inline take_lead(from) {
     printf("%d leads epoch %d, on the promise of %d\n", seat, reign, from);
     me.promised = reign;
     if
-    :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted)
+    :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted); forget_decision()
     :: else
     fi;
 #ifdef NEVER_LEADING
@@ -251,21 +377,33 @@ inline take_lead(from) {
   }
 }
 
+/* From the offers of a and b. They are the same seat if the third is left out. */
 inline found(a, b) {
   d_step {
-    reign > me.promised && promise(a).may_found && promise(b).may_found && is_above_floor ->
-    printf("%d founds the unit anew in epoch %d\n", seat, reign);
+    reign > me.promised && promise(a).may_found && promise(b).may_found && is_above_floor &&
+    latest_to_offer <= CYCLES && promise(a).latest <= CYCLES && promise(b).latest <= CYCLES ->
+    me.accepted.cycle = latest_to_offer;
+    raise(me.accepted.cycle, promise(a).latest);
+    raise(me.accepted.cycle, promise(b).latest);
+    printf("%d founds the unit anew in epoch %d after cycle %d, with %d and %d\n", seat, reign,
+           me.accepted.cycle, a, b);
     me.promised = reign;
     me.joining = false;
     me.accepted.epoch = reign;
-    raise(me.accepted.cycle, promise(a).accepted.cycle);
-    raise(me.accepted.cycle, promise(b).accepted.cycle);
-    me.accepted.lives = me.life << 2 * seat | promise(a).life << 2 * a | promise(b).life << 2 * b;
+    me.accepted.lives = with_life(NOBODY, seat, me.life);
+    me.accepted.lives = with_life(me.accepted.lives, a, promise(a).life);
+    me.accepted.lives = with_life(me.accepted.lives, b, promise(b).life);
     me.admitted = me.accepted.lives;
+    me.accepted.samples = HORIZON > 0;
     me.accepted.history = (1 << 3 * me.accepted.cycle) - 1 << 3;
+    forget_decision();
     drop_dead_frames()
   }
 }
+
+/* The law runs through every sample since the value's own, or jumps and runs in cycle n alone. */
+#define run_law(value, n) value.samples = value.samples | \
+    (is_jump(value.cycle, n) -> 1 << n : in_sample(n) & ~through(value.cycle))
 
 /* Any life that ever asked to join, even one that has died since. */
 #define may_admit(other, n) :: has_firm_members && replicas[other].life >= n -> \
@@ -286,6 +424,7 @@ inline lead(n) {
        may_admit(after(seat, 2), 1) may_admit(after(seat, 2), 2)
        :: true
        fi;
+       run_law(me.accepted, n);
        me.accepted.history = me.accepted.history | reign + 1 << 3 * n
     :: else
     fi;
@@ -298,12 +437,30 @@ inline lead(n) {
       proposal(n).sent = true;
       copy(proposal(n).value, me.accepted);
       raise(latest_cycle, FOUNDING * n);
+      withdraw_founding_claim();
       drop_dead_frames()
     }
   }
 }
 
-/* It forgets all, but will hear a sample, which is no older than any cycle proposed so far. */
+/* It commands alone, from a copy of the value that it has accepted, decided or not. */
+inline act_as_deputy(n) {
+  d_step {
+    n <= CYCLES && is_within_horizon(n) && me.accepted.cycle <= n ->
+    printf("%d is deputy in cycle %d, from cycle %d of epoch %d\n", seat, n, me.accepted.cycle,
+           me.accepted.epoch);
+    copy(scratch, me.accepted);
+    run_law(scratch, n);
+    compute(scratch, n);
+#ifdef NEVER_DEPUTY
+    assert(!NEVER_DEPUTY);
+#endif
+    deputy_command(deputy_epoch, n) = ACTUATOR && passes_fence(deputy_epoch, n);
+    raise(latest_cycle, FOUNDING * n)
+  }
+}
+
+/* It forgets all, but will hear a sample, which is no older than any that was used so far. */
 inline restart() {
   d_step {
     restarts < RESTARTS && me.life < 2 ->
@@ -314,6 +471,7 @@ inline restart() {
     raise(me.floor, FOUNDING * me.promised);
     me.promised = 0;
     me.admitted = NOBODY;
+    me.horizon = 0;
     copy(me.accepted, blank);
     me.accepted.cycle = latest_cycle
   }
@@ -321,14 +479,42 @@ inline restart() {
 
 /* ---- The actuator. P1: one command a cycle, and none from a deposed leader. ---- */
 
+inline obey(n) {
+  assert(n > obeyed_cycle && reign >= fence);
+  obeyed_cycle = n;
+  fence = reign;
+  for (i : 0 .. EPOCHS * CYCLES - 1) { /* dead frames again */
+    commands[i] = commands[i] && passes_fence(fence, i % CYCLES + 1);
+    deputy_commands[i] = deputy_commands[i] && passes_fence(i / CYCLES, i % CYCLES + 1)
+  }
+  skip
+}
+
 inline judge(n) {
   d_step {
     n <= CYCLES && command(n) && passes_fence(reign, n) ->
     printf("the actuator obeys cycle %d of epoch %d\n", n, reign);
-    assert(n > obeyed.cycle && reign >= obeyed.epoch);
     assert_descends(decided[n], obeyed);
     copy(obeyed, decided[n]);
-    obeyed.epoch = reign
+    obey(n)
+  }
+}
+
+/* A deputy deposes nobody: the fence never bars what is decided for a cycle still to come. */
+inline bar(n) {
+  d_step {
+    n <= CYCLES && command(n) && n > obeyed_cycle && reign < fence ->
+    printf("the fence bars cycle %d of epoch %d\n", n, reign);
+    assert(false)
+  }
+}
+
+/* It may take any deputy's command, which covers whichever the code prefers. */
+inline judge_deputy(n) {
+  d_step {
+    n <= CYCLES && deputy_command(reign, n) && passes_fence(reign, n) ->
+    printf("the actuator obeys a deputy in cycle %d, of epoch %d\n", n, reign);
+    obey(n)
   }
 }
 
@@ -341,9 +527,18 @@ proctype as_owner(byte seat, reign) {
   :: take_lead(after(seat, 1))
   :: take_lead(after(seat, 2))
   :: found(after(seat, 1), after(seat, 2))
+#if FORCED
+  :: found(after(seat, 1), after(seat, 1))
+  :: found(after(seat, 2), after(seat, 2))
+#endif
   in_any_cycle(lead)
   in_any_cycle(count_vote)
   in_any_cycle(judge)
+#if HORIZON
+  in_any_cycle(extend_horizon)
+  in_any_cycle(judge_deputy)
+  in_any_cycle(bar)
+#endif
   od
 }
 
@@ -354,9 +549,10 @@ proctype as_follower(byte seat, reign) {
   od
 }
 
-proctype crashing(byte seat) {
+proctype in_any_epoch(byte seat) {
   do
   :: restart()
+  in_any_cycle(act_as_deputy)
   od
 }
 
@@ -368,6 +564,9 @@ init {
       run as_follower(after(n, 1), n);
       run as_follower(after(n, 2), n)
     }
-    for (n : 0 .. SEATS - 1) { run crashing(n) }
+    for (n : 0 .. SEATS - 1) {
+      replicas[n].horizon = HORIZON;
+      run in_any_epoch(n)
+    }
   }
 }

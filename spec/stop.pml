@@ -1,0 +1,166 @@
+/* When the actuator stops its turbine, and when it releases that stop by itself.
+ *
+ * Unlike unit.pml this counts cycles. It takes from that model that the unit has one decided
+ * history, and that a deputy commands only within HORIZON cycles of a decision. In any cycle the
+ * unit may decide or not, the law may trip, and any command may come in time, late or never.
+ * No replica asks for a stop here, so the watchdog alone must bring it.
+ */
+
+#define WATCHDOG 4
+#define RELEASE 3 /* cycles in a row with two backers */
+#define LONG_AGO 8
+#define count_up(cycles) cycles = (cycles < LONG_AGO -> cycles + 1 : cycles)
+
+mtype = { running, recoverable, held, tripped }; /* only an operator releases the last two */
+
+/* The actuator. */
+mtype latch = running;
+byte empty_cycles;    /* since the last command that it accepted */
+byte unbacked_cycles; /* since the newest cycle with two backers, in time or late */
+byte backed_in_a_row;
+bool knows_formation = true; /* the unit has not been founded anew since it accepted a command */
+
+/* The unit. */
+bool trip;     /* in the ground state */
+bool restart;  /* an operator's order names the stop that is latched now */
+byte decisions = 1; /* a bit for this cycle and each of the last few */
+
+/* Known to neither. */
+bool trip_needs_operator;
+byte since_decision, since_command;
+
+/* ---- The rules that a variant leaves out, to show that each is needed ---- */
+
+#ifdef WITHOUT_EMPTY_COUNT
+#define lacks_commands false
+#else
+#define lacks_commands (empty_cycles >= WATCHDOG)
+#endif
+
+#ifdef WITHOUT_UNBACKED_COUNT
+#define lacks_majority false
+#else
+#define lacks_majority (unbacked_cycles >= WATCHDOG)
+#endif
+
+#ifdef WITHOUT_KEPT_TRIP
+#define keeps_trip false
+#else
+#define keeps_trip (trip && latch != tripped)
+#endif
+
+#ifdef WITHOUT_FORMATION
+#define is_same_formation true
+#else
+#define is_same_formation knows_formation
+#endif
+
+/* ---- The actuator ---- */
+
+/* An order to restart names one stop, so it is void for the next. */
+inline set_latch(to) {
+  printf("  the turbine is %e\n", to);
+  latch = to;
+  restart = false;
+  backed_in_a_row = 0
+}
+
+inline accept(has_trip) {
+  empty_cycles = 0;
+  since_command = 0;
+  trip_needs_operator = trip_needs_operator && knows_formation; /* see README.md */
+  knows_formation = true;
+  if
+  :: has_trip -> set_latch(tripped)
+  :: else
+  fi
+}
+
+inline judge_two_backers() {
+  printf("  a command with two backers comes\n");
+  unbacked_cycles = 0;
+  count_up(backed_in_a_row);
+  if
+  :: latch == recoverable && trip -> set_latch(tripped)
+  :: latch == recoverable && !trip && !is_same_formation -> set_latch(held)
+  :: else
+  fi;
+  if
+  :: latch == running -> accept(trip)
+  :: latch != running && restart ->
+     trip_needs_operator = trip;
+     set_latch(running);
+     accept(trip)
+  :: latch == recoverable && !restart && backed_in_a_row >= RELEASE ->
+     printf("  the stop is released with no operator\n");
+     assert(!trip_needs_operator);
+#ifdef NEVER_RELEASED
+     assert(false);
+#endif
+     set_latch(running);
+     accept(trip)
+  :: else
+  fi
+}
+
+#define may_come_late(age) :: decisions >> age & 1 && age < unbacked_cycles -> \
+                              printf("  a command with two backers comes %d late\n", age); \
+                              unbacked_cycles = age
+
+inline close() {
+  if
+  :: latch == running && (lacks_commands || lacks_majority) -> set_latch(recoverable)
+  :: else
+  fi;
+  /* P6, and no turbine runs on with a stale command. */
+  assert(latch != running || since_decision < WATCHDOG && since_command < WATCHDOG)
+}
+
+/* ---- The unit ---- */
+
+inline decide() {
+  printf("  it is decided\n");
+  decisions = decisions | 1;
+  since_decision = 0;
+  trip = keeps_trip;
+  if
+  :: printf("  the law trips\n"); trip = true; trip_needs_operator = true
+  :: true
+  fi
+}
+
+/* ---- One cycle after another ---- */
+
+active proctype cycles() {
+  do
+  :: atomic {
+       printf("a cycle opens\n");
+       count_up(empty_cycles); count_up(unbacked_cycles);
+       count_up(since_command); count_up(since_decision);
+       decisions = decisions << 1 & 15;
+       if
+       :: decide()
+       :: true
+       fi;
+       if
+       :: decisions & 1 -> judge_two_backers()
+       :: backed_in_a_row = 0;
+          if
+          :: HORIZON && since_decision <= HORIZON && latch == running ->
+             printf("  a deputy commands\n");
+             accept(trip)
+          :: true
+          fi
+       fi;
+       if
+       may_come_late(1) may_come_late(2) may_come_late(3)
+       :: true
+       fi;
+       close()
+     }
+  :: d_step { latch != running -> printf("an operator orders a restart\n"); restart = true }
+  :: d_step { latch == recoverable -> set_latch(held) } /* the window, the budget or the plant */
+  :: d_step { set_latch(tripped) }                      /* its own trip, or a deputy's */
+  :: d_step { printf("the unit is founded anew\n"); trip = false; knows_formation = false }
+  od
+}
