@@ -33,7 +33,7 @@ typedef Value {
   byte epoch;
   byte cycle;
   byte lives; /* two bits a seat: the incarnation that may vote */
-  byte samples; /* the law's memory: a bit for each cycle that it ran in, and bit 0 if founded anew */
+  byte samples; /* the law's memory: a bit for each cycle that it ran in; bit 0 is a founding */
   short history
 }
 #define NOBODY 63 /* as lives */

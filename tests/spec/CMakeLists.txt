@@ -1,4 +1,4 @@
-# model_check(NAME holds|breaks SETTING...): one search of spec/unit.pml. See spec/README.md.
+# model_check(NAME holds|breaks SETTING...): one search of a model. See spec/README.md.
 function(model_check name)
   add_test(NAME spec.${name} COMMAND ${PROJECT_SOURCE_DIR}/spec/check ${ARGN})
   set_tests_properties(spec.${name} PROPERTIES LABELS model TIMEOUT 600)
@@ -23,3 +23,38 @@ model_check(TheSearchReachesANewcomerLeading breaks ${small} NEVER=newcomer_lead
 model_check(TheSearchReachesANewFormation breaks ${founding} NEVER=unit_forms_anew)
 model_check(TheSearchReachesVouchingOnAFounding breaks ${adopting}
             NEVER_LEADING=vouches_on_a_founding)
+
+set(lead_of_three EPOCHS=3 CYCLES=4 RESTARTS=0 HORIZON=3)
+set(obeying EPOCHS=2 CYCLES=3 RESTARTS=0 HORIZON=2 ACTUATOR)
+set(forced EPOCHS=2 CYCLES=3 RESTARTS=1 HORIZON=1 FORCED)
+set(forced_twice EPOCHS=3 CYCLES=3 RESTARTS=0 HORIZON=1 FORCED)
+set(forced_while_admitting EPOCHS=3 CYCLES=2 RESTARTS=1 FORCED)
+model_check(DeputiesAgreeWithTheMajority holds ${lead_of_three})
+model_check(DeputiesAgreeAcrossARestart holds ${small} HORIZON=2)
+model_check(ADeputyDeposesNobody holds ${obeying})
+model_check(AForcedFoundingWaitsForDeputies holds ${forced})
+model_check(ASecondForcedFoundingWaitsToo holds ${forced_twice})
+model_check(AForcedFoundingIsSafeDuringAnAdmission holds ${forced_while_admitting})
+
+model_check(TheHorizonMustNotExceedTheLead breaks EPOCHS=3 CYCLES=4 RESTARTS=0 HORIZON=4 LEAD=3)
+model_check(TheHorizonMustStartAtADecision breaks ${lead_of_three} WITHOUT_DECISION)
+model_check(AStepMustNotJumpWithinTheLead breaks ${lead_of_three} WITHOUT_FULL_REACH)
+model_check(AStepMustNotSkipASample breaks ${lead_of_three} WITHOUT_OLDEST_SAMPLE)
+model_check(ADeputyMustNameItsAcceptedEpoch breaks ${obeying} WITHOUT_ACCEPTED_EPOCH)
+model_check(AFoundingStateMustEndTheHorizon breaks ${forced} WITHOUT_FORGETTING)
+model_check(FoundingMustWaitAfterAValue breaks ${forced} WITHOUT_WAIT_AFTER_VALUE)
+model_check(FoundingMustWaitAfterARestart breaks ${forced} WITHOUT_WAIT_AFTER_RESTART)
+model_check(FoundingMustWaitAfterAFounding breaks ${forced_twice} WITHOUT_WAIT_AFTER_FOUNDING)
+model_check(AFoundingClaimMustBeWithdrawn breaks ${forced_while_admitting} WITHOUT_WITHDRAWAL)
+model_check(TheSearchReachesADeputyWithAnAdoptedValue breaks ${lead_of_three}
+            NEVER_DEPUTY=steps_from_an_adopted_value)
+model_check(TheSearchReachesADeputyLeftOutOfAFounding breaks ${forced}
+            NEVER_DEPUTY=serves_a_unit_formed_without_it)
+
+model_check(StopsAreSafeWithoutDeputies holds stop.pml HORIZON=0)
+model_check(StopsAreSafeWithDeputies holds stop.pml HORIZON=3)
+model_check(LateCommandsMustNotSatisfyTheWatchdog breaks stop.pml HORIZON=0 WITHOUT_EMPTY_COUNT)
+model_check(DeputiesMustNotSatisfyTheWatchdog breaks stop.pml HORIZON=3 WITHOUT_UNBACKED_COUNT)
+model_check(ATripMustStayInTheState breaks stop.pml HORIZON=3 WITHOUT_KEPT_TRIP)
+model_check(ANewFormationMustNotReleaseAStop breaks stop.pml HORIZON=3 WITHOUT_FORMATION)
+model_check(TheSearchReachesARelease breaks stop.pml HORIZON=3 NEVER_RELEASED)
