@@ -40,3 +40,56 @@ and a vote that may never come. No search finds anything, and three of the four 
 
 That alone proved nothing, for a search showed that three epochs never reach the case: one admits the newcomer, one founds,
 and the adopter's own next epoch is the fourth. So there is now a search with four epochs and founding, and one that must reach the case.
+
+## Deputies
+
+Deputies were modelled while their code was being written, so here the model came from the design.
+
+A command is a function of the samples that the law has run through and the orders in force. So a value carries a bit
+for each sample, and every step is taken to bring a new order. Frames from deputies would have multiplied the states, so
+most searches keep only the first command that anyone computed for each cycle, and compare every later one with it.
+With the actuator the frames are needed, and 3 epochs with 3 cycles then take 9.0 million states against 130,940. The
+four older searches without the actuator have exactly as many states as before, which shows that they lost nothing.
+
+The rules for deputies held as designed. Three other things came out.
+
+**Late commands fed the watchdog for ever.** The design counted cycles since the newest one with two backers, whether
+that command came in time or late. If every command is one cycle late, none is accepted, the count stays at one, and
+the turbine runs on with a stale command. Counting only accepted commands is wrong too, for deputies then put off the
+stop by three cycles. The watchdog needs both counts. This was found on paper, and `stop.pml` keeps both failures.
+
+**A forced founding rests on a line that looked like tidying.** It had never been modelled, and broke at once, with no
+deputies at all:
+
+1. B claims a founding. C offers, and restarts.
+2. A and B admit C's new life.
+3. B founds the unit on the dead life's offer. A and the new C go on deciding in the old formation.
+
+The code cannot do this, since `Agreement::consider` drops an open claim, and a leader makes none. The model had taken
+every epoch as claimed for ever, which is safe with three offers. It now has the rule, and a search that fails without it.
+That matters more now that a late proposal is accepted, since one would like to keep this cycle's claim open meanwhile.
+
+**A new life needs to wait only its first sample plus the horizon,** and only when the founding is forced. The design's
+one cycle more is margin. With three offers, `WITHOUT_WAIT_AFTER_RESTART` holds (2 epochs, 3 cycles, 1 restart, horizon 1).
+
+### Larger searches
+
+Each was run once, as in `MEMORY_MB=18000 spec/check holds EPOCHS=3 CYCLES=4 RESTARTS=1 HORIZON=3`. None found a
+counterexample, but the last ran out of memory, and so proves nothing.
+
+| Epochs | Cycles | Restarts | Horizon | With | States |
+|---|---|---|---|---|---|
+| 3 | 4 | 1 | 3 | | 45,059,093 |
+| 4 | 3 | 1 | 2 | | 35,263,268 |
+| 3 | 3 | 2 | 2 | | 23,077,080 |
+| 4 | 4 | 0 | 2 | | 7,355,911 |
+| 3 | 3 | 0 | 1 | `LEAD=2` | 99,714 |
+| 3 | 3 | 0 | 2 | `ACTUATOR` | 9,049,754 |
+| 3 | 2 | 3 | 0 | `FORCED` | 10,561,112 |
+| 4 | 2 | 1 | 0 | `FORCED` | 2,371,122 |
+| 3 | 3 | 1 | 1 | `FORCED` | 6,412,201 |
+| 2 | 3 | 2 | 1 | `FORCED` | 2,826,710 |
+| 2 | 4 | 1 | 2 | `FORCED` | 4,345,717 |
+| 3 | 3 | 2 | 1 | `FOUNDING` | unfinished at 49,264,102 |
+
+Four cycles are too few for a founding at a horizon of 3 to follow a decision, so founding was searched at 0, 1 and 2.
