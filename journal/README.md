@@ -42,7 +42,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [checker](checker.md): what the judge of a run believes, and what it excuses
 - [planted-bugs](planted-bugs.md): showing that the judge can fail
 - [simulator](simulator.md): faults in virtual time, and the bugs that they found
-- [model-check](model-check.md): a model of the protocol, and the flaw that it found
+- [model-check](model-check.md): models of the protocol, and the flaws that they found
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
 - [drills](drills.md): faults on real processes, without the harness spoiling the result
 - [degraded-links](degraded-links.md): why lossy links stopped turbines only in a drill; and noisy hosts from a seed
