@@ -45,10 +45,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunKind, {{RunKind::simulation, "simulation"},
                                        {RunKind::service, "service"},
                                        {RunKind::site, "site"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_delay, drift_ppm)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ResourceUse, controller_cores, plant_cores, gateway_cores,
-                                   controller_pss_kib)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, seed, kind, hosts, timing, phases, sync_off, law,
-                                   judged_from, judged_until, records_dropped, resources)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResourceUse, controller_cores, plant_cores,
+                                                gateway_cores, controller_pss_kib, steal_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, timing, phases,
+                                   sync_off, law, judged_from, judged_until, records_dropped,
+                                   resources)
 
 namespace {
 
@@ -59,8 +60,8 @@ nlohmann::json parse_without_stray_fractions(std::istream& file) {
   std::string key;
   return Json::parse(file, [&key](int /*depth*/, Json::parse_event_t event, Json& value) {
     if (event == Json::parse_event_t::key) key = value;
-    const bool takes_fractions =
-        key.ends_with("_ppm") || key.ends_with("_cores") || key.ends_with("_kib");
+    const bool takes_fractions = key.ends_with("_ppm") || key.ends_with("_cores") ||
+                                 key.ends_with("_kib") || key == "steal_s";
     if (value.is_number_float() && !takes_fractions) value = "a fraction";
     return true;
   });
@@ -80,8 +81,11 @@ bool is_possible(const RunInfo& info) {
 
 }  // namespace
 
+[[gnu::weak]] const char* this_commit() { return "unknown"; }
+
 RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule) {
   RunInfo info{.name = std::move(name),
+               .commit = this_commit(),
                .kind = kind,
                .hosts = static_cast<HostId>(schedule.config.hosts.size()),
                .timing = schedule.config.timing};
@@ -102,7 +106,9 @@ RunInfo read_run_info(const std::filesystem::path& run) {
   std::ifstream file{path};
   if (!file) throw refuse("cannot be read");
   try {
-    auto info = parse_without_stray_fractions(file).get<RunInfo>();
+    nlohmann::json written = parse_without_stray_fractions(file);
+    written.emplace("commit", RunInfo{}.commit);  // older builds wrote none
+    auto info = written.get<RunInfo>();
     if (!is_possible(info)) throw refuse("describes no possible array");
     return info;
   } catch (const nlohmann::json::exception& error) {

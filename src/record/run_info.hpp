@@ -26,10 +26,12 @@ struct ResourceUse {
   double plant_cores = 0;
   double gateway_cores = 0;
   double controller_pss_kib = 0;  // the mean per process
+  std::optional<double> steal_s;  // withheld by the hypervisor, summed over the machine's cores
 };
 
 struct RunInfo {
   std::string name;
+  std::string commit = "unknown";  // of the program that made the run
   std::uint64_t seed = 0;
   RunKind kind = RunKind::service;
   HostId hosts = 0;
@@ -57,7 +59,10 @@ struct RunInfo {
 // For true times and spans: 18 years, which leaves whoever reads a run room to sum several.
 constexpr bool is_within_a_run(Duration span) { return -horizon / 4 < span && span < horizon / 4; }
 
-// With hosts, timing and phases filled in.
+// With "-dirty" after it if the tree had changes. Only `tidal` knows: see cmake/commit.cmake.
+const char* this_commit();
+
+// With commit, hosts, timing and phases filled in.
 RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule);
 
 // Both throw InputError.

@@ -29,8 +29,8 @@ REPORT_KEYS = """turbines controller_processes cycle_us first_cycle last_cycle m
     worst_gap plant_late_cycles machine_stall_gaps leader_faults missed_per_leader_fault safe_stops
     needless_stops safe_stop_cycles_max rejoin_ms_p99 skew_unit_us_p999 skew_array_us_p999
     setpoint_ack_ms_p99 setpoint_effect_ms_p99 setpoints_refused curtail_effect_ms_max
-    datagrams_per_turbine_cycle sync_datagrams_per_node_s""".split()
-DRILL_KEYS = ["controller_cores", "plant_cores", "gateway_cores", "controller_pss_kib"]
+    datagrams_per_turbine_cycle sync_datagrams_per_node_s unserved_per_million latched_stops""".split()
+DRILL_KEYS = ["controller_cores", "plant_cores", "gateway_cores", "controller_pss_kib", "steal_s"]
 ROW_CHECKS = [promises.one_command, promises.agreement, promises.silence, promises.rejoining]
 
 ARRAY = "[array]\nturbines = 4\nhosts = 3\n"

@@ -60,6 +60,26 @@ TEST_F(Measuring, ChargesALeaderFaultWithTheMissesOfTenCycles) {
   EXPECT_DOUBLE_EQ(figures.missed_per_million, 2e6 / 40);
 }
 
+TEST_F(Measuring, CountsTheCyclesOfARightfulStopAsUnservedThoughNotAsMissed) {
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(28);
+  const Figures figures = report().figures;
+  EXPECT_DOUBLE_EQ(figures.missed_per_million, 2e6 / 40);
+  EXPECT_DOUBLE_EQ(figures.unserved_per_million, 31e6 / 40);
+  EXPECT_EQ(figures.latched_stops, 1);
+}
+
+TEST_F(Measuring, CountsAStopThatWasLatchedBeforeTheWindowOpened) {
+  flow_mm_s = -1;
+  serve(5);
+  info.judged_from = now();
+  serve(10);
+  EXPECT_EQ(report().figures.unserved_per_million, 1e6);
+  EXPECT_EQ(report().figures.latched_stops, 1);
+}
+
 TEST_F(Measuring, TimesARequestFromWhenItWasDueUntilItsCommandArrived) {
   request({});
   serve(5);
@@ -259,7 +279,7 @@ TEST_F(RunFolder, GetsAReportWithThePublishedKeys) {
       "safe_stop_cycles_max rejoin_ms_p99 skew_unit_us_p999 skew_array_us_p999 setpoint_ack_ms_p99 "
       "setpoint_effect_ms_p99 setpoints_refused curtail_effect_ms_max datagrams_per_turbine_cycle "
       "sync_datagrams_per_node_s controller_cores plant_cores gateway_cores controller_pss_kib "
-      "machine_stall_gaps"};
+      "machine_stall_gaps unserved_per_million latched_stops commit steal_s"};
   for (std::string key; keys >> key;) EXPECT_TRUE(json.contains(key)) << key;
   // These commands are not the real law's.
   EXPECT_GT(json["promises"]["P1"]["broken"], 0);

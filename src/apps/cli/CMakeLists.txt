@@ -6,6 +6,14 @@ add_executable(tidal ${sources})
 set_target_properties(tidal PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 0)
 add_library(tidal_cli_for_lint OBJECT EXCLUDE_FROM_ALL ${sources})
 
+set(commit ${CMAKE_CURRENT_BINARY_DIR}/commit.cpp)
+add_custom_target(tidal_commit BYPRODUCTS ${commit} COMMENT "Naming the commit"
+                  COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -DOUT=${commit}
+                          -P ${PROJECT_SOURCE_DIR}/cmake/commit.cmake)
+set_source_files_properties(${commit} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+target_sources(tidal PRIVATE ${commit})
+add_dependencies(tidal tidal_commit)
+
 foreach(target tidal tidal_cli_for_lint)
   target_compile_definitions(${target} PRIVATE TIDAL_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${target} PRIVATE CLI11::CLI11 tidal_check tidal_config tidal_drill

@@ -42,6 +42,8 @@ std::optional<TrueTime> took_effect(const UnitRun& run, std::span<const Judged* 
 
 void Measures::add_service(const UnitRun& run, const Service& service) {
   counts_.turbine_cycles += count(service.cycles);
+  counts_.unserved += count(service.unserved);
+  counts_.latched_stops += service.stops.size() + (service.stopped_at_start ? 1 : 0);
   counts_.missed += count(service.missed);
   counts_.plant_late_cycles += count(service.plant_late);
   for (const CycleRun& gap : service.missed) {
@@ -146,10 +148,10 @@ void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
 
 void Measures::merge(const Measures& other) {
   for (const auto sum :
-       {&Figures::turbine_cycles, &Figures::missed, &Figures::plant_late_cycles,
-        &Figures::reserve_commands, &Figures::machine_stall_gaps, &Figures::leader_faults,
-        &Figures::safe_stops, &Figures::needless_stops, &Figures::setpoints_saved,
-        &Figures::setpoints_refused, &Figures::setpoints_unknown}) {
+       {&Figures::turbine_cycles, &Figures::unserved, &Figures::latched_stops, &Figures::missed,
+        &Figures::plant_late_cycles, &Figures::reserve_commands, &Figures::machine_stall_gaps,
+        &Figures::leader_faults, &Figures::safe_stops, &Figures::needless_stops,
+        &Figures::setpoints_saved, &Figures::setpoints_refused, &Figures::setpoints_unknown}) {
     counts_.*sum += other.counts_.*sum;
   }
   for (const auto most : {&Figures::worst_gap, &Figures::safe_stop_cycles_max}) {
@@ -176,6 +178,7 @@ Figures Measures::figures(const RunInfo& run) const {
   const double turbine_s = run.turbines() * in_s(*run.judged_until - *run.judged_from);
 
   Figures figures = counts_;
+  figures.unserved_per_million = 1e6 * ratio(counts_.unserved, counts_.turbine_cycles);
   figures.missed_per_million = 1e6 * ratio(counts_.missed, counts_.turbine_cycles);
   figures.missed_per_leader_fault = ratio(missed_at_leader_faults_, counts_.leader_faults);
   figures.rejoins = rejoin_waits_.size();

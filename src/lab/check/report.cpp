@@ -16,6 +16,9 @@ json figures_json(const Figures& figures) {
   return {{"first_cycle", figures.first_cycle.value},
           {"last_cycle", figures.last_cycle.value},
           {"turbine_cycles", figures.turbine_cycles},
+          {"unserved", figures.unserved},
+          {"unserved_per_million", figures.unserved_per_million},
+          {"latched_stops", figures.latched_stops},
           {"missed", figures.missed},
           {"missed_per_million", figures.missed_per_million},
           {"worst_gap", figures.worst_gap},
@@ -45,7 +48,9 @@ json run_json(const RunInfo& run) {
   const auto used = [&](double ResourceUse::*figure) {
     return run.resources ? json((*run.resources).*figure) : json(nullptr);
   };
+  const std::optional<double> steal_s = run.resources.value_or(ResourceUse{}).steal_s;
   return {{"name", run.name},
+          {"commit", run.commit},
           {"seed", run.seed},
           {"simulated", run.kind == RunKind::simulation},
           {"turbines", run.turbines()},
@@ -55,7 +60,8 @@ json run_json(const RunInfo& run) {
           {"controller_cores", used(&ResourceUse::controller_cores)},
           {"plant_cores", used(&ResourceUse::plant_cores)},
           {"gateway_cores", used(&ResourceUse::gateway_cores)},
-          {"controller_pss_kib", used(&ResourceUse::controller_pss_kib)}};
+          {"controller_pss_kib", used(&ResourceUse::controller_pss_kib)},
+          {"steal_s", steal_s ? json(*steal_s) : json(nullptr)}};
 }
 
 std::string summarize_figures(const Report& report) {

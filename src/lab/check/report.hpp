@@ -39,6 +39,9 @@ struct Figures {
   Cycle first_cycle;
   Cycle last_cycle;
   std::uint64_t turbine_cycles = 0;
+  std::uint64_t unserved = 0;
+  double unserved_per_million = 0;
+  std::uint64_t latched_stops = 0;
   std::uint64_t missed = 0;
   double missed_per_million = 0;
   std::uint64_t worst_gap = 0;

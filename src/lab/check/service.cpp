@@ -110,7 +110,11 @@ Service measure_service(const UnitRun& run, const CycleSet& served,
     }
   }
   const Held held = find_held(run, service.stops);
-  service.missed = service.cycles - served - held.rightfully;
+  service.unserved = service.cycles - served;
+  service.missed = service.unserved - held.rightfully;
+  const auto first = std::ranges::find_if(
+      run.evidence.samples, [&](const Sampled& sample) { return run.in_window(sample.cycle); });
+  service.stopped_at_start = first != run.evidence.samples.end() && first->latched_stop != Cycle{};
   service.stopped_at_end = holds(held.rightfully + held.needlessly - served, last_of(run.window));
   for (const CycleRun& gap : service.missed) {
     if (count(gap) > longest_promised_gap) service.long_gaps.push_back({gap, excuses.of(gap)});

@@ -29,11 +29,13 @@ struct Stop {
 };
 
 struct Service {
-  CycleSet cycles;  // of the window
-  CycleSet missed;
+  CycleSet cycles;             // of the window
+  CycleSet unserved;           // whatever the reason
+  CycleSet missed;             // those that were owed
   CycleSet plant_late;         // slept through, or sampled too late to be answered
   std::vector<Gap> long_gaps;  // of more than P4 allows
   std::vector<Stop> stops;
+  bool stopped_at_start = false;  // by a stop from before the window
   bool stopped_at_end = false;
   Excuse excuse_at_end = Excuse::none;  // for the stop or long gap that lasts to the end, if any
 };

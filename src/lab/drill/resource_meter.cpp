@@ -1,6 +1,7 @@
 #include "lab/drill/resource_meter.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -18,6 +19,17 @@ std::optional<double> pss_kib(pid_t process) {
   return std::nullopt;
 }
 
+// Since the machine started. The first line sums all cores, and its eighth number is the steal.
+std::optional<double> steal_so_far_s() {
+  std::ifstream totals{"/proc/stat"};
+  std::string name;
+  double ticks = 0;
+  totals >> name;
+  for (int column = 0; column < 8; ++column) totals >> ticks;
+  if (!totals) return std::nullopt;
+  return ticks / static_cast<double>(::sysconf(_SC_CLK_TCK));
+}
+
 }  // namespace
 
 ResourceMeter::ResourceMeter(const os::Supervisor& supervisor)
@@ -29,11 +41,14 @@ ResourceUse ResourceMeter::read() const {
   return {.controller_cores = in_s(now.controllers - at_start_.controllers) / elapsed_s,
           .plant_cores = in_s(now.plants - at_start_.plants) / elapsed_s,
           .gateway_cores = in_s(now.gateways - at_start_.gateways) / elapsed_s,
-          .controller_pss_kib = mean_controller_pss_kib()};
+          .controller_pss_kib = mean_controller_pss_kib(),
+          .steal_s = now.steal_s && at_start_.steal_s
+                         ? std::optional{*now.steal_s - *at_start_.steal_s}
+                         : std::nullopt};
 }
 
 ResourceMeter::Spent ResourceMeter::spent() const {
-  Spent total{.by = os::true_now()};
+  Spent total{.by = os::true_now(), .steal_s = steal_so_far_s()};
   for (const NodeId node : supervisor_.processes()) {
     const Duration time = supervisor_.cpu_time(node);
     if (node.is_replica()) total.controllers += time;

@@ -21,6 +21,7 @@ class ResourceMeter {
     Duration controllers{};
     Duration plants{};
     Duration gateways{};
+    std::optional<double> steal_s;
   };
 
   [[nodiscard]] Spent spent() const;
