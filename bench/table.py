@@ -115,6 +115,16 @@ def targets(results):
     return markdown(["Tidal", "Target", "Median (worst)", "Met", "Baseline"], rows)
 
 
+def service(results):
+    """Every run that the checker judged, with no stop left out."""
+    rows = []
+    for subject, part in dict.fromkeys((run["subject"], run["part"]) for run in results.runs):
+        figures = ["unserved_per_million", "latched_stops", "steal_s"]
+        cells = (median_and_worst(results.values(subject, part, figure)) for figure in figures)
+        rows.append([f"{subject} {part}", *cells])
+    return markdown(["Median (worst)", "Unserved/million", "Latched stops", "Steal, s"], rows)
+
+
 def rivals(results, columns=median_of):
     """What the same job costs the floor, Tidal and etcd."""
     rows = []
@@ -156,12 +166,14 @@ def verdict(results):
     ours = [run for run in results.runs if run["subject"] != "baseline"]
     failed = [run for run in ours if "error" in run]
     broken = [run for run in ours if run["figures"].get("passed") is False]
+    stopped = [run for run in ours if run["figures"].get("kept_running") is False]
     last = results.runs[-1]
     return (
         f"{last['setting']['turbines']} turbines, {last['cores']} cores, "
         f"{len(results.rounds())} round(s)."
         + listed("DID NOT RUN", failed)
         + listed("CHECK FAILED", broken)
+        + listed("DID NOT KEEP RUNNING", stopped)
     )
 
 
@@ -170,4 +182,5 @@ def details(results):
 
 
 def summary(results):
-    return "\n\n".join(filter(None, [rivals(results), targets(results), verdict(results)]))
+    parts = [service(results), rivals(results), targets(results), verdict(results)]
+    return "\n\n".join(filter(None, parts))

@@ -108,7 +108,7 @@ def check_views(log, acknowledged, p3):
 
 
 def service(summaries, commanded, stops):
-    """Over the time that the operators watched. Cycles held by a stop count as missed."""
+    """Over the time that the operators watched."""
     first, end = summaries[0]["cycle"], summaries[-1]["cycle"]
     gaps, served = [], 0
     for turbine in range(summaries[0]["turbines"]):
@@ -117,11 +117,11 @@ def service(summaries, commanded, stops):
         gaps += [b - a - 1 for a, b in itertools.pairwise([first - 1, *cycles, end]) if b > a + 1]
     gaps = [gap for gap in gaps if gap * summaries[0]["cycle_us"] < SHORTEST_LEAP_US]
     return {
+        "unserved_per_million": round(1e6 * sum(gaps) / max(served + sum(gaps), 1)),
+        "latched_stops": sum(first <= cycle < end for cycle in stops),
         "turbine_cycles": served + sum(gaps),
-        "missed_per_million": round(1e6 * sum(gaps) / max(served + sum(gaps), 1)),
         "worst_gap": max(gaps, default=0),
         "gaps_over_two": sum(gap > PROMISED_GAP for gap in gaps),
-        "stops": sum(first <= cycle < end for cycle in stops),
         "commanded_at_end": summaries[-1]["commanded"],
         "whole_replicas_at_end": summaries[-1]["whole_replicas"],
     }
@@ -151,7 +151,7 @@ def main():
     check_decisions(run / "hashes.csv", acknowledged, summaries[-1]["cycle"], p3)
     check_views(log, acknowledged, p3)
 
-    print(json.dumps({"P3": p3.figures()} | service(summaries, commanded, stops) | setpoints(log)))
+    print(json.dumps(service(summaries, commanded, stops) | {"P3": p3.figures()} | setpoints(log)))
     sys.exit(0 if acknowledged.by_revision and not p3.breaches else 1)
 
 

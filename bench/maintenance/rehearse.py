@@ -55,7 +55,7 @@ class Rehearsal:
         self.busy_machine = busy_machine
         self.figures = {}
         self.work = []
-        self.killed = None  # the cycle in which a host was, and lost its last records
+        self.killed_s = None  # when a host was, and lost its last records
         self.replacement = None
 
     def hosts(self):
@@ -157,7 +157,7 @@ class Rehearsal:
 
     def replace_host(self, programs):
         site, began = self.site, self.cycle()
-        self.killed = began
+        self.killed_s = time.monotonic()
         site.kill("host", REPLACED_HOST)
         require(site.ask("drain", REPLACED_HOST)[0] == 0, "the dead host drained")
         await_that(lambda: not self.hosts()[REPLACED_HOST]["builds"], "the dead host unheard")
@@ -227,15 +227,21 @@ def rehearse(flags, folder):
     if rehearsal.replacement:
         rehearsal.figures["admissions"] = verdict.admissions(rehearsal.replacement, setpoints)
     turbine_cycles = flags.turbines * (end - first)
-    return gaps, rehearsal.figures | {
+    missed = turbine_cycles - verdict.commanded(first, end)
+    return gaps, {
+        "unserved_per_million": round(1e6 * missed / max(turbine_cycles, 1), 1),
+        "latched_stops": verdict.report["safe_stops"],
+        **rehearsal.figures,
         "setpoints": setpoints.figures(last_status),
         "turbine_cycles": turbine_cycles,
-        "missed": turbine_cycles - verdict.commanded(first, end),
+        "missed": missed,
         "missed_during_own_hosts_work": sum(gap["missed"] for gap in gaps if gap["on_its_hosts"]),
         "missed_with_no_stall_seen": sum(gap["missed"] for gap in gaps if not gap["stalls_ms"]),
         "stalls_seen": sum(map(len, stalls.values())),
         "safe_stops": verdict.report["safe_stops"],
-        "promises_broken": verdict.promises_broken(rehearsal.killed or end),
+        **verdict.promises(rehearsal.killed_s),
+        "skipped": ["another law"] * (not flags.other_law)
+        + ["misses during work, and leaders away"] * flags.busy_machine,
     }
 
 
@@ -261,6 +267,7 @@ def main():
     require(figures["setpoints"].get("saved") and not figures["setpoints"]["lost"], "setpoints")
     require(len(set(figures["admissions"].values())) == 1, "every new replica properly admitted")
     require(not figures["promises_broken"], "promises")
+    require(not figures["missing_evidence"], "complete records")
     require(figures["missed"] == sum(gap["missed"] for gap in gaps), "samples until the end")
     require(flags.busy_machine or not figures["missed_during_own_hosts_work"], "no missed cycle")
 

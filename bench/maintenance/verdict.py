@@ -11,7 +11,7 @@ import typing
 
 from machines import cores_for
 
-CYCLES_LOST_BY_A_KILL = 100  # of records, at most
+RECORDS_LOST_BY_A_KILL_S = 1  # at most
 CYCLES_COMPARED = 100  # after an admission
 CYCLES_AROUND_A_GAP = 10  # whose events are shown with it
 
@@ -97,18 +97,31 @@ class Verdict:
         subprocess.run([self.tidal, "check", self.run], stdout=sys.stderr)
         return json.loads((self.run / "report.json").read_text())
 
-    def promises_broken(self, killed):
+    def check_as_one_machine(self, killed_s):
         """A site is excused its clocks and its restarts. These machines share a clock and lose no
-        record until the kill, so they must also pass as `tidal up` would: P5 always, and the rest
-        until then."""
-        whole_until = killed - CYCLES_LOST_BY_A_KILL
+        record until the kill, so up to then they must also pass as `tidal up` would. After it the
+        checker still judges what needs no complete record, such as P5."""
         info = json.loads((self.run / "run.json").read_text())
-        (self.run / "run.json").write_text(json.dumps(info | {"kind": "service"}))
-        print(f"As one machine, P5 and all before {whole_until}:", file=sys.stderr)
-        return sum(each["broken"] for each in self.report["promises"].values()) + sum(
-            violation["promise"] == "P5" or violation["cycle"] < whole_until
-            for violation in self.check()["violations"]
-        )
+        until_ns = round(1e9 * (killed_s - RECORDS_LOST_BY_A_KILL_S)) if killed_s else None
+        as_one = info | {"kind": "service", "judged_until": until_ns}
+        (self.run / "run.json").write_text(json.dumps(as_one))
+        print("As one machine, until a host was killed:", file=sys.stderr)
+        try:
+            return self.check()
+        finally:
+            (self.run / "run.json").write_text(json.dumps(info))
+
+    def promises(self, killed_s):
+        reports = self.report, self.check_as_one_machine(killed_s)
+        tallies = [tally for report in reports for tally in report["promises"].values()]
+        return {
+            "promises_broken": sum(tally["broken"] for tally in tallies),
+            "promises_not_judged_in_full": [
+                name for name, tally in self.report["promises"].items()
+                if tally.get("verdict") not in ("held", "broken")
+            ],
+            "missing_evidence": self.report["missing_evidence"],
+        }
 
     def commanded(self, first, end):
         """How many turbine-cycles had a command. Unlike a gap, this needs no later sample."""

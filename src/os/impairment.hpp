@@ -25,6 +25,9 @@ struct Impairment {
 
   static constexpr Impairment cut() { return {.loss_percent = 100}; }
   [[nodiscard]] bool is_cut() const { return loss_percent >= 100; }
+  [[nodiscard]] bool is_light_loss() const {
+    return loss_percent <= 1 && delay == 0ns && jitter == 0ns && reorder_percent == 0;
+  }
   friend bool operator==(const Impairment&, const Impairment&) = default;
 };
 

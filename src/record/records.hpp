@@ -77,8 +77,9 @@ struct Fault {
   DiskFate disk = DiskFate::keep;
   bool was_leader = false;
   std::optional<TrueTime> until;  // none if it lasted to the end
-  bool deferred = false;  // a pause that waits for a command to be sent, so it may never begin
-  bool silenced = false;  // a cut, past which it reaches only replicas that the same cut silences
+  bool deferred = false;    // a pause that waits for a command to be sent, so it may never begin
+  bool silenced = false;    // a cut, past which it reaches only replicas that the same cut silences
+  bool light_loss = false;  // a degrade that loses 1% or less at random, and delays nothing
 };
 
 // The simulator's word that a slow disk has only now let a save finish. Its fault may be long over.

@@ -7,9 +7,10 @@
 namespace tidal {
 namespace {
 
-constexpr std::array files_of_a_run = {
-    "records",       "data",       "report.json", "report.html",      "commands.csv", "hashes.csv",
-    "setpoints.csv", "events.csv", "faults.csv",  "plant_faults.csv", "gaps.csv"};
+constexpr std::array files_of_a_run = {"records",          "data",         "report.json",
+                                       "report.html",      "commands.csv", "hashes.csv",
+                                       "setpoints.csv",    "events.csv",   "faults.csv",
+                                       "plant_faults.csv", "gaps.csv",     "late_samples.csv"};
 
 void clear_earlier_run(const std::filesystem::path& run) {
   const bool is_an_experiments = exists(run / "run.json") && read_run_info(run).is_experiment();

@@ -174,8 +174,13 @@ def judge(tidal, folder):
     findings = announce(record, [*record["findings"], *unbidden_deaths(record, folder)], jobs)
     if not findings:
         forgeries = len(verdict.CHECKS) + len(bookkeeping.CHECKS) + len(probe_checks.CHECKS)
-        print(f"No findings. All {forgeries} doctored records were noticed.")
+        print(f"{no_findings(record)} All {forgeries} doctored records were noticed.")
     return not findings
+
+
+def no_findings(record):
+    skipped = len(record["skipped"])
+    return f"No findings in what ran, but {skipped} SKIPPED." if skipped else "No findings."
 
 
 def shares(turbines):
@@ -189,7 +194,11 @@ def announce(record, findings, jobs):
     for found, counted in side_by_side(jobs):
         findings += found
         figures += counted
-    print(f"{record['turbines']} turbines, {len(record['faults'])} episodes of faults")
+    per_million = 1e6 * figures["unserved cycles"] / max(figures["cycles"], 1)
+    print(
+        f"{per_million:.1f} unserved per million, {figures.pop('latched stops', 0)} latched stops:",
+        f"{record['turbines']} turbines, {len(record['faults'])} episodes of faults",
+    )
     for name, count in sorted(figures.items()):
         print(f"{count:>10} {name}")
     for text in record["skipped"]:

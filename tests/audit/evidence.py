@@ -3,6 +3,7 @@
 import bisect
 import csv
 import json
+import math
 import sys
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
@@ -39,6 +40,8 @@ class Turbine:
     faults: list = field(default_factory=list)
     plant_faults: list = field(default_factory=list)
     stalls: list = field(default_factory=list)
+    late: list = field(default_factory=list)  # runs of cycles whose sample was late or absent
+    gap_ends: list = field(default_factory=list)  # (time, cycle) for both ends of each gap
     lives: list = field(default_factory=list)  # the first and last cycle on record, for each `up`
 
 
@@ -60,6 +63,11 @@ def add_exports(turbines, folder):
         turbines[int(number)].hashes.append(Hash(int(cycle), int(replica), digest, int(revision)))
     for number, cycle, replica, name in csv_rows(folder / "events.csv", turbines):
         turbines[int(number)].events.append(Event(int(cycle), int(replica), name))
+    for number, first, last in csv_rows(folder / "late_samples.csv", turbines):
+        turbines[int(number)].late.append((int(first), int(last)))
+    for row in csv_rows(folder / "gaps.csv", turbines):
+        number, first, last, from_us, until_us = map(int, row[:5])
+        turbines[number].gap_ends += [(from_us / 1e6, first), (until_us / 1e6, last + 1)]
     for turbine, first in zip(turbines.values(), firsts):
         if first < len(turbine.commands):
             turbine.lives.append((turbine.commands[first].arrival, turbine.commands[-1].arrival))
@@ -170,6 +178,12 @@ def add_reading(turbines, calendar, reading, life):
             turbine.readings.append(Reading(*times, row, life, reading["sent"], reading["got"]))
 
 
+def place_stall(turbine, who, begin, end):
+    """A stall matters only beside a gap, and there the plant's log dates the cycles exactly."""
+    time, cycle = min(turbine.gap_ends, key=lambda at: abs(at[0] - begin), default=(0, -math.inf))
+    return Stall(who, cycle + (begin - time) / CYCLE_S, cycle + (end - time) / CYCLE_S)
+
+
 def add_faults(turbine, calendar, record):
     number = turbine.number
     for fault in record["faults"]:
@@ -184,8 +198,7 @@ def add_faults(turbine, calendar, record):
         if node[0] == "plant" or node[:2] == ["turbine", number]:
             who = "plant" if node[0] == "plant" else node[2]
             for begin, end in stalls_of(stays, record["stalls"]):
-                first = calendar.cycle(number, begin)
-                turbine.stalls.append(Stall(who, first, first + (end - begin) / CYCLE_S))
+                turbine.stalls.append(place_stall(turbine, who, begin, end))
 
 
 def answered_readings(record):

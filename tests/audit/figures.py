@@ -72,19 +72,50 @@ def recomputed(folder, report, scenario, turbines):
     ]
     figures = {f"setpoints_{name}": outcomes[name] for name in ("saved", "refused", "unknown")}
     figures |= {"controller_processes": 3 * len(turbines), "safe_stops": len(stops)}
+    figures["latched_stops"] = len(stops)
     verbs = {event["do"] for event in scenario.get("event", [])}
     if requests and not verbs & {"curtail", "restart_turbine"}:  # whose rows look like setpoints
         waits = sorted(int(row["answered_us"]) - int(row["sent_us"]) for row in requests)
         figures["setpoint_ack_ms_p99"] = waits[math.ceil(0.99 * len(waits)) - 1] / 1000
-    if report["last_cycle"] - report["first_cycle"] < LEAP_CYCLES and not report["needless_stops"]:
-        figures |= service_figures(folder, report, turbines)
+    window = range(report["first_cycle"], report["last_cycle"] + 1)
+    if len(window) <= LEAP_CYCLES:
+        commands = (row for turbine in turbines for row in promises.accepted(turbine, "control"))
+        served = sum(row.cycle in window for row in commands)
+        figures["unserved_per_million"] = 1e6 * (1 - served / (len(turbines) * len(window)))
+        if not report["needless_stops"]:
+            figures |= service_figures(folder, report, turbines)
     return figures
+
+
+def is_light_loss(event):
+    slows = any(event.get(key) for key in ("delay_ms", "jitter_ms", "reorder_percent"))
+    return event["do"] == "degrade" and event.get("loss_percent", 0) <= 1 and not slows
+
+
+def stops_without_two_faults(folder, report, scenario, turbines):
+    """These are needless for certain. Random loss of 1% or less is no fault of a replica."""
+    faults = [
+        (int(row["turbine"]), row.get("replica"), int(row["from_cycle"]), int(row["to_cycle"]))
+        for row in table(folder, "faults.csv") + table(folder, "plant_faults.csv")
+        if row["do"] == "machine_stall" or not is_light_loss(scenario["event"][int(row["event"])])
+    ]
+    for turbine in turbines:
+        own = [fault[1:] for fault in faults if fault[0] == turbine.number]
+        for stop in promises.accepted(turbine, "safe_stop", "watchdog"):
+            since = stop.cycle - promises.LOST_LIMIT - promises.WATCHDOG_CYCLES
+            earlier = [(seat, last) for seat, first, last in own if first <= stop.cycle]
+            seats = {seat for seat, last in earlier if seat is None or last >= since}
+            if stop.cycle <= report["last_cycle"] and None not in seats and len(seats) < 2:
+                yield stop
 
 
 def wrong_figures(folder, report, scenario, turbines):
     for key, value in recomputed(folder, report, scenario, turbines).items():
         if not math.isclose(report[key], value, rel_tol=1e-3, abs_tol=2e-3):
             yield f"{key} is {report[key]}, but the CSV files give {value}"
+    needless = len(list(stops_without_two_faults(folder, report, scenario, turbines)))
+    if report["needless_stops"] < needless:
+        yield f"needless_stops is {report['needless_stops']}, but the CSV files show {needless}"
 
 
 def named_replicas(selector, plan):

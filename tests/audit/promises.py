@@ -1,5 +1,6 @@
 """P1, P2 and P4 to P7, for one turbine. Each check yields a sentence for each breach."""
 
+import math
 from collections import defaultdict, namedtuple
 from itertools import pairwise
 
@@ -39,19 +40,50 @@ def plant_lost(turbine, cycle):
 
 
 def stalled(turbine, first, last):
-    """The nodes whose cores the machine withheld in these cycles, give or take one."""
-    return {node for node, begin, end in turbine.stalls if begin < last + 2 and first - 1 < end}
+    """The nodes that a stall of the machine excuses in any of these cycles. It excuses those that
+    it overlaps and one after, but the plant only where its sample was late or absent."""
+    nodes = set()
+    for node, begin, end in turbine.stalls:
+        if begin < last + 1 and first - 1 < end:
+            low, high = max(first, math.floor(begin)), min(last, math.ceil(end))
+            if node != "plant" or any(low <= b and a <= high for a, b in turbine.late):
+                nodes.add(node)
+    return nodes
+
+
+def is_down(turbine, cycle, stalls):
+    nodes = lost_seats(turbine, cycle, cycle) | stalls
+    return "plant" in nodes or len(nodes) >= 2
+
+
+def three_in_a_row(cycles):
+    return any(later == cycle + 2 for cycle, later in zip(cycles, cycles[2:]))
 
 
 def blame(turbine, outage):
-    """Who answers for an outage: "faults", "machine" or "tidal". None if it is short."""
+    """Who answers for an outage: "faults", "machine" or "tidal". None if it is short.
+
+    Each cycle is judged by itself. Two in a row may be left without an excuse, but stalls excuse a
+    stop only if they leave none.
+    """
     if outage.last - outage.first < 2 and not outage.stop:
         return None
-    span = outage.first, outage.first + 2
-    lost, stalls = lost_seats(turbine, *span), stalled(turbine, *span)
-    if len(lost) >= 2 or plant_lost(turbine, outage.first):
+    cycles = range(outage.first, outage.last + 1)
+    owed = [n for n in cycles if not plant_lost(turbine, n) and not is_down(turbine, n, set())]
+    if len(owed) < len(cycles) and not three_in_a_row(owed):
         return "faults"
-    return "machine" if "plant" in stalls or len(lost | stalls) >= 2 else "tidal"
+    owed = [n for n in owed if not is_down(turbine, n, stalled(turbine, n, n))]
+    return "tidal" if three_in_a_row(owed) or (owed and outage.stop) else "machine"
+
+
+def unserved(turbine):
+    """The cycles without a command, and all cycles, from the turbine's first command on."""
+    commanded = [row.cycle for row in accepted(turbine, "control")]
+    if not commanded:
+        return 0, 0
+    gaps = zip(turbine.gap_ends[::2], turbine.gap_ends[1::2])
+    missing = sum(end - first for (_, first), (_, end) in gaps if first > commanded[0])
+    return missing, missing + len(commanded)
 
 
 def one_command(turbine):
@@ -85,7 +117,7 @@ def service(turbine):
     for outage in outages(turbine):
         if blame(turbine, outage) == "tidal":
             lost = lost_seats(turbine, outage.first, outage.last)
-            yield f"{outage}, with seats {sorted(lost)} lost and no stall to explain it"
+            yield f"{outage}, with seats {sorted(lost)} lost and no stall to explain it all"
 
 
 def spells(turbine, openers, closers):
@@ -121,7 +153,8 @@ def safe_stop(turbine):
     for outage in (one for one in outages(turbine) if not plant_lost(turbine, one.first)):
         stalls = stalled(turbine, outage.first, outage.last)
         lost = lost_seats(turbine, outage.first, outage.last)
-        if outage.last - outage.first >= WATCHDOG_CYCLES and "plant" not in stalls:
+        cycles = range(outage.first, outage.last + 1)
+        if sum("plant" not in stalled(turbine, n, n) for n in cycles) > WATCHDOG_CYCLES:
             yield f"ran on without commands: {outage}"
         if outage.stop == "watchdog" and len(lost) < 3 and stalls <= lost:
             yield f"a survivor left the stop to the watchdog: {outage}"

@@ -21,7 +21,7 @@ import doors
 import evidence
 import planned
 import verdict
-from audit import announce, ask_tidal, dismiss, shares, succeeds
+from audit import announce, ask_tidal, dismiss, no_findings, shares, succeeds
 from chores import Engineer
 from clerks import Clerks, closing_books
 from clients import Clients
@@ -177,7 +177,7 @@ def main():
     (folder / "audit.json").write_text(json.dumps(record | {"stalls": stalls, "cores": cores}))
     if not judge(tidal, life, json.loads((folder / "audit.json").read_text()), backup):
         sys.exit(f"The evidence is in {folder}")
-    print("No findings.")
+    print(no_findings(record))
     if not arguments.out:
         shutil.rmtree(folder)
 

@@ -7,7 +7,7 @@ from collections import Counter
 import edits
 import ledger
 import promises
-from evidence import Answer, Claim, Event, Fault
+from evidence import Answer, Claim, Event, Fault, Stall
 
 
 def twice(turbine, row):
@@ -22,6 +22,32 @@ def drop(turbine, row, cycles):
     gap = range(row.cycle, row.cycle + cycles)
     turbine.commands = [one for one in turbine.commands if one.cycle not in gap]
     turbine.faults, turbine.plant_faults, turbine.stalls = [], [], []
+
+
+def excuse_in_part(turbine, row, cycles, nodes, stalled_cycles):
+    drop(turbine, row, cycles)
+    turbine.stalls = [Stall(node, row.cycle, row.cycle + stalled_cycles - 0.5) for node in nodes]
+
+
+def gap_outlasts_stall(turbine, row):
+    excuse_in_part(turbine, row, 5, [0, 1], 1)
+
+
+def gap_outlasts_faults(turbine, row):
+    drop(turbine, row, 4)
+    turbine.faults = [Fault("doctored", {0, 1}, False, *[row.cycle] * 5)]
+
+
+def stall_of_a_punctual_plant(turbine, row):
+    excuse_in_part(turbine, row, 3, ["plant"], 3)
+    turbine.late = []
+
+
+def stop_outlasts_stall(turbine, row):
+    place = turbine.commands.index(row)
+    excuse_in_part(turbine, row, 3, [0, 1], 1)
+    stop = row._replace(cycle=row.cycle + 2, arrival=row.cycle + 2, kind="safe_stop")
+    turbine.commands.insert(place, stop)
 
 
 def note(turbine, row, event):
@@ -84,6 +110,10 @@ CHECKS = [
     ("P3", ledger.nothing_else_is_applied, refused_yet_applied),
     ("P3", ledger.values_follow_requests, lambda turbine, row: shown(turbine, row, run=None)),
     ("P4", promises.service, lambda turbine, row: drop(turbine, row, 3)),
+    ("P4", promises.service, gap_outlasts_stall),
+    ("P4", promises.service, gap_outlasts_faults),
+    ("P4", promises.service, stall_of_a_punctual_plant),
+    ("P4", promises.service, stop_outlasts_stall),
     ("P5", promises.silence, lambda turbine, row: note(turbine, row, "unsure")),
     ("P6", promises.safe_stop, lambda turbine, row: drop(turbine, row, 6)),
     ("P6", promises.safe_stop, lone_commander),
@@ -125,6 +155,8 @@ def unnoticed_forgeries(turbine):
 def figures(turbines):
     counts = Counter()
     for turbine in turbines:
+        counts.update(dict(zip(["unserved cycles", "cycles"], promises.unserved(turbine))))
+        counts["latched stops"] += len(promises.accepted(turbine, "safe_stop", "watchdog"))
         counts["commands"] += len(turbine.commands)
         counts["hashes"] += len(turbine.hashes)
         counts["status readings"] += len(turbine.readings)

@@ -48,7 +48,7 @@ TEST_F(Endings, AStopIsNotPutDownToAStallOfOneReplica) {
 
 TEST_F(Endings, ASilenceAtTheEndIsPutDownToAStallOfThePlant) {
   fault(turbine_seat, FaultKind::machine_stall, 80ms);
-  idle(8);
+  sleep(8);
   expect_blamed_on_stalls(true);
 }
 

@@ -41,6 +41,19 @@ TEST_F(P4, ExcusesNothingForDisksOrGarbage) {
   EXPECT_EQ(broken(), "P4");
 }
 
+TEST_F(P4, CallsAStopThatLightLossCausedNeedless) {
+  fault(1, FaultKind::kill);
+  for (Seat seat = 0; seat <= turbine_seat; ++seat)
+    fault(seat, FaultKind::degrade).light_loss = true;
+  miss(2);
+  EXPECT_EQ(broken(), "");
+  idle(2);
+  stop(CommandKind::safe_stop);
+  serve(10);
+  EXPECT_EQ(broken(), "P4");
+  EXPECT_EQ(report().figures.needless_stops, 1);
+}
+
 TEST_F(P4, CountsAReplicaAsLostOnlyUntilItIsWholeAgain) {
   fault(1, FaultKind::pause, 20ms);
   serve(10);
@@ -148,6 +161,77 @@ TEST_F(P4, LetsAShortStallExcuseNoLongGap) {
   info.kind = RunKind::drill;
   fault(turbine_seat, FaultKind::machine_stall, 1ms);
   sleep(8);
+  serve(10);
+  EXPECT_EQ(broken(), "P4");
+}
+
+// One replica is dead, so any stall of another is a second failure.
+class P4InADrill : public P4 {
+ protected:
+  P4InADrill() {
+    info.kind = RunKind::drill;
+    fault(1, FaultKind::kill);
+    serve(5);
+  }
+
+  void stop_after(int empty_cycles) {
+    idle(empty_cycles);
+    stop(CommandKind::safe_stop);
+    serve(10);
+  }
+
+  void idle_late(int cycles) {
+    idle(cycles);
+    for (int back = 1; back <= cycles; ++back) {
+      note<Sampled>((cycle - back).value, turbine_seat).on_time = false;
+    }
+  }
+};
+
+TEST_F(P4InADrill, AStallExcusesTheCyclesThatItOverlapsAndOneAfter) {
+  for (const int cycles : {7, 8}) {  // four overlapped, one after, and the two that P4 allows
+    fault(2, FaultKind::machine_stall, 39ms);
+    miss(cycles);
+    EXPECT_EQ(report().tally(PromiseId::p4).broken, cycles - 7);
+  }
+}
+
+TEST_F(P4InADrill, AStallExcusesAStopIfItExcusesEachEmptyCycle) {
+  fault(2, FaultKind::machine_stall, 11ms);
+  stop_after(2);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(report().figures.machine_stall_gaps, 1);
+}
+
+TEST_F(P4InADrill, AStallThatEndsTooEarlyExcusesNoStop) {
+  fault(2, FaultKind::machine_stall, 3ms);
+  stop_after(2);
+  EXPECT_EQ(broken(), "P4");
+  EXPECT_EQ(report().figures.needless_stops, 1);
+}
+
+TEST_F(P4InADrill, AStallThatBeginsTooLateExcusesNoStop) {
+  idle(1);
+  fault(2, FaultKind::machine_stall, 50ms);
+  stop_after(1);
+  EXPECT_EQ(broken(), "P4");
+  EXPECT_EQ(report().figures.needless_stops, 1);
+}
+
+TEST_F(P4InADrill, AStalledPlantIsDownOnlyWhereItsSampleWasLateOrAbsent) {
+  fault(turbine_seat, FaultKind::machine_stall, 59ms);
+  sleep(3);
+  idle_late(3);
+  serve(10);
+  EXPECT_EQ(broken(), "");
+  fault(turbine_seat, FaultKind::machine_stall, 39ms);
+  idle_late(1);
+  miss(3);
+  EXPECT_EQ(broken(), "P4");
+}
+
+TEST_F(P4InADrill, ALatePlantIsNoExcuseWithoutAStall) {
+  idle_late(3);
   serve(10);
   EXPECT_EQ(broken(), "P4");
 }

@@ -87,6 +87,30 @@ TEST_F(P6, TakesAFollowersDecisionAsTheMajorityOnlyForAReserve) {
   EXPECT_EQ(broken(), "P6");
 }
 
+// A drill took 8 ms to wake 1,200 processes, and the first of them had long been at work.
+TEST_F(P6, BelievesAMajorityThatWokeBeforeItsPauseEndsOnRecord) {
+  info.kind = RunKind::drill;
+  for (const int cycles : {2, 3, 10}) {
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      fault(seat, FaultKind::pause, 10ms * cycles + 13ms);
+    }
+    idle(2);
+    sleep(cycles - 2);
+    voting = {true, true, true};
+    serve(10);
+    EXPECT_EQ(report().tally(PromiseId::p6).broken, 0) << cycles;
+  }
+}
+
+TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForMoreThanThreeCycles) {
+  info.kind = RunKind::drill;
+  for (const Duration lasts : {41ms, 51ms}) {  // three whole cycles, and four
+    for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::cut, lasts).silenced = true;
+    serve(10);
+    EXPECT_EQ(broken(), lasts == 41ms ? "" : "P6");
+  }
+}
+
 TEST_F(P6, BreaksOnACommandWhileTwoAreCutOffWhateverTheyNoted) {
   fault(1, FaultKind::cut).silenced = true;
   Fault& second = fault(2, FaultKind::cut);

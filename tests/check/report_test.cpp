@@ -19,6 +19,7 @@ using testing::HasSubstr;
 
 using Measuring = Story;
 using MissingEvidence = Story;
+using Summary = Story;
 
 TEST_F(Measuring, ACalmRunChecksEveryPromiseAndMissesNothing) {
   request({});
@@ -125,6 +126,36 @@ TEST_F(Measuring, OwesNothingForTheNumbersThatABlackStartLeapsOver) {
   EXPECT_NEAR(static_cast<double>(report().figures.missed), 5, 1);
 }
 
+TEST_F(Summary, SaysBothWhetherThePromisesHeldAndWhetherTheFarmKeptRunning) {
+  EXPECT_THAT(summarize(report()), HasSubstr(": 0.0 unserved per million, 0 latched stops: every "
+                                             "promise held; the farm kept running\n"));
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(28);
+  EXPECT_THAT(summarize(report()),
+              HasSubstr(": 775000.0 unserved per million, 1 latched stop: every promise held; the "
+                        "farm did NOT keep running (1 of 1 "));
+}
+
+TEST_F(Summary, TakesALongGapWithoutAStopForAFarmThatDidNotKeepRunning) {
+  for (const int cycles : {50, 51}) {
+    fault(turbine_seat, FaultKind::pause, 10ms * cycles);
+    sleep(cycles);
+    serve(10);
+    EXPECT_EQ(report().kept_running(), cycles == 50);
+  }
+}
+
+TEST_F(Summary, CallsNoPromiseHeldThatWasNotJudgedInFull) {
+  info.kind = RunKind::service;
+  EXPECT_THAT(summarize(report()), HasSubstr("no promise broke, but 4 not judged in full"));
+  EXPECT_THAT(summarize(report()), HasSubstr("P2 held, P3 partly judged, P4 not judged, P5 held"));
+  EXPECT_EQ(report_json(report())["promises"]["P4"]["verdict"], "not judged");
+  info.records_dropped = 1;
+  EXPECT_THAT(summarize(report()), testing::Not(HasSubstr("held")));
+}
+
 TEST_F(MissingEvidence, FailsARunWithNoRecords) {
   entries.clear();
   EXPECT_FALSE(report().passed());
@@ -156,7 +187,7 @@ TEST_F(MissingEvidence, FailsADrillWhoseClientsLeftNoRecordsButNotAService) {
   EXPECT_THAT(report().missing_evidence, ElementsAre(HasSubstr("no client")));
   info.kind = RunKind::service;
   EXPECT_TRUE(report().passed());
-  EXPECT_THAT(report().not_judged, Contains(HasSubstr("P3")));
+  EXPECT_THAT(summarize(report()), HasSubstr("Not judged: P3"));
 }
 
 TEST_F(MissingEvidence, IsExpectedOnlyAtTheVeryEndOfAKilledService) {
@@ -196,7 +227,7 @@ TEST_F(MissingEvidence, LeavesWhatACapKeptToBeJudged) {
   const Report verdict = check(info, evidence, summing_law);
   ASSERT_EQ(verdict.violations.size(), 1);
   EXPECT_EQ(verdict.violations[0].cycle.value, 300);
-  EXPECT_THAT(verdict.not_judged, Contains(HasSubstr("cap")));
+  EXPECT_THAT(verdict.not_judged, Contains(testing::Field(&NotJudged::what, HasSubstr("cap"))));
 }
 
 class RunFolder : public Story {
@@ -260,6 +291,7 @@ TEST_F(RunFolder, IsExportedWithEachGapAndWhetherThePlantWasLate) {
               ElementsAre("turbine,from_cycle,to_cycle,from_us,until_us,plant_late",
                           "0,115,116,1150000,1170000,0", "0,118,118,1180000,1190000,1",
                           "0,120,121,1200000,1220000,0"));
+  EXPECT_THAT(lines("late_samples.csv"), ElementsAre("turbine,from_cycle,to_cycle", "0,118,118"));
 }
 
 TEST_F(RunFolder, IsExportedWithTheReplicaThatAnEventIsAbout) {

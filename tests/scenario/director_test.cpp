@@ -217,6 +217,16 @@ TEST(Director, ADegradedTargetsLinksAreAllDegradedOnce) {
   EXPECT_EQ(play.links.between(turbine, follower).delay, 3ms);
 }
 
+TEST(Director, RecordsWhetherADegradeIsNothingButLightLoss) {
+  const auto is_light = [](const std::string& keys) {
+    Play play{"{ at_s = 1, do = 'degrade', target = 'unit:2', for_ms = 10, " + keys + " }"};
+    return play.until(2s).fault(0).light_loss;
+  };
+  EXPECT_TRUE(is_light("loss_percent = 1"));
+  EXPECT_FALSE(is_light("loss_percent = 1.1"));
+  EXPECT_FALSE(is_light("loss_percent = 1, delay_ms = 3"));
+}
+
 TEST(Director, ATurbineCutFromAnyLeaderLosesItsOwnWhichIsCharged) {
   Play play{"{ at_s = 1, do = 'cut', target = 'turbine:any', from = 'leader:any' }"};
   EXPECT_THAT(play.until(10s).faults, IsEmpty());

@@ -75,10 +75,14 @@ bool replay(const CampaignFlags& flags, std::uint64_t seed) {
 }
 
 nlohmann::json json_of(const sim::CampaignTotals& totals) {
-  nlohmann::json out{{"seeds", totals.seeds}, {"unit_hours", in_s(totals.unit_time) / 3600}};
+  nlohmann::json out{{"seeds", totals.seeds},
+                     {"unit_hours", in_s(totals.unit_time) / 3600},
+                     {"unserved_per_million", totals.unserved_per_million()},
+                     {"latched_stops", totals.latched_stops},
+                     {"commit", this_commit()}};
   for (int number = 1; const lab::Tally& tally : totals.promises) {
-    out["promises"][fmt::format("P{}", number++)] = {{"checked", tally.checked},
-                                                     {"broken", tally.broken}};
+    out["promises"][fmt::format("P{}", number++)] = {
+        {"checked", tally.checked}, {"broken", tally.broken}, {"verdict", verdict_on(tally)}};
   }
   for (const auto& [branch, reached] : totals.coverage) {
     out["reached"][branch] = {{"times", reached.times}, {"seeds", reached.seeds}};

@@ -115,24 +115,29 @@ Report open_report(const RunInfo& run, const Evidence& evidence) {
     report.missing_evidence.push_back(fmt::format("the run had {} turbines, and the records {}",
                                                   run.turbines(), evidence.units.size()));
   }
+  using enum PromiseId;
+  const auto skip = [&](std::vector<PromiseId> promises, std::string what) {
+    report.not_judged.push_back({std::move(promises), std::move(what)});
+  };
   if (!run.is_experiment()) {
-    report.not_judged.emplace_back("P3 against what clients were told: they kept no records");
-    report.not_judged.emplace_back("P4, needless stops and P7's timing: no faults are on record");
+    skip({p3}, "P3 against what clients were told: they kept no records");
+    skip({p4, p6, p7},
+         "P4, needless stops, P6 against the faults, and P7's timing: no faults are on record");
   } else if (run.sync_off) {
-    report.not_judged.emplace_back("P4, needless stops and P7's timing: clock sync was off");
+    skip({p4, p7}, "P4, needless stops and P7's timing: clock sync was off");
   }
   if (!run.has_one_clock()) {
-    report.not_judged.emplace_back(
-        "skew, and the parts of P5 and P7 that compare two nodes' times: machines share no clock");
-    report.not_judged.emplace_back(
-        "the history while a node was down, and the replay from any record that a power cut took "
-        "until its unit next formed");
+    skip({p5, p7},
+         "skew, and the parts of P5 and P7 that compare two nodes' times: machines share no clock");
+    skip({p1, p2, p6},
+         "the history while a node was down, and the replay from any record that a power cut took "
+         "until its unit next formed");
   }
   if (evidence.losses.complete_from) {
-    report.not_judged.push_back(
-        fmt::format("the run's start, and the replay until each unit next formed: a cap dropped "
-                    "the oldest {} files",
-                    evidence.losses.files_capped));
+    skip({all_promises.begin(), all_promises.end()},
+         fmt::format("the run's start, and the replay until each unit next formed: a cap dropped "
+                     "the oldest {} files",
+                     evidence.losses.files_capped));
   }
   return report;
 }

@@ -54,6 +54,7 @@ class Exporter {
         faults_(run / "faults.csv", "event,do,turbine,replica,was_leader,from_cycle,to_cycle"),
         plant_faults_(run / "plant_faults.csv", "event,do,turbine,from_cycle,to_cycle"),
         gaps_(run / "gaps.csv", "turbine,from_cycle,to_cycle,from_us,until_us,plant_late"),
+        late_samples_(run / "late_samples.csv", "turbine,from_cycle,to_cycle"),
         clocks_(run / "clocks.csv", "turbine,replica,machine_us,array_us"),
         commanded_(samples.units.size()) {
     for (const UnitEvidence& unit : samples.units) {
@@ -62,6 +63,10 @@ class Exporter {
       if (unit.samples.empty()) continue;
       sampled = through(unit.samples.front().cycle, unit.samples.back().cycle - 1);
       end_ = std::max(end_, unit.samples.back().at);
+      const CycleSet on_time = cycles_where(unit.samples, &Sampled::on_time);
+      for (const CycleRun& late : timelines_.back().lived(sampled) - on_time) {
+        late_samples_.add(timelines_.size() - 1, first_of(late).value, last_of(late).value);
+      }
     }
     end_ = std::max(end_, info.judged_until.value_or(end_));
   }
@@ -75,7 +80,7 @@ class Exporter {
   void finish() {
     for (std::size_t turbine = 0; turbine < commanded_.size(); ++turbine) add_gaps(turbine);
     for (Table* table : {&commands_, &hashes_, &setpoints_, &events_, &faults_, &plant_faults_,
-                         &gaps_, &clocks_}) {
+                         &gaps_, &late_samples_, &clocks_}) {
       table->finish();
     }
   }
@@ -153,6 +158,7 @@ class Exporter {
   Table faults_;
   Table plant_faults_;
   Table gaps_;
+  Table late_samples_;
   Table clocks_;
   std::vector<CycleGatherer> commanded_;  // by turbine
 };

@@ -69,6 +69,7 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const FaultsByStart& faul
     if (fault.at > ready + recovery_allowance) break;
     const TrueTime until = fault.until.value_or(*run.info.judged_until);
     if (until + recovery_allowance < killed || !disables(fault, RunKind::simulation)) continue;
+    if (fault.light_loss) continue;
     hit.at(fault.seat) = true;
     wiped.at(fault.seat) |= destroys(fault.disk);
     calm = std::max(calm, until);
@@ -80,10 +81,6 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const FaultsByStart& faul
 // The last moment at which the node can count as lost.
 std::optional<TrueTime> deadline(const UnitRun& run, const FaultsByStart& faults,
                                  const Noted<Fault>& fault, TrueTime ended) {
-  // A stall is seen, not chosen, so a busy machine must not add up to a standing excuse.
-  if (fault.kind == FaultKind::machine_stall) {
-    return ended + std::clamp(ended - fault.at, 0ns, recovery_allowance);
-  }
   if (fault.seat != turbine_seat || fault.kind != FaultKind::kill) {
     return ended + recovery_allowance;
   }
@@ -93,6 +90,14 @@ std::optional<TrueTime> deadline(const UnitRun& run, const FaultsByStart& faults
     if (decision.cycle > restart) resumed = std::min(decision.at, resumed.value_or(decision.at));
   }
   return resumed ? std::optional{*resumed + recovery_allowance} : std::nullopt;
+}
+
+// A stall is seen, not chosen, so a busy machine must not add up to a standing excuse. It costs the
+// cycles that it overlaps and one after, and a plant only those of them that it did not sample on
+// time.
+CycleSet lost_to_stall(const Noted<Fault>& stall, CycleRun active, const CycleSet& on_time) {
+  const CycleSet cycles{CycleRun{active.lower(), active.upper() + 1}};
+  return stall.seat == turbine_seat ? cycles - on_time : cycles;
 }
 
 }  // namespace
@@ -137,11 +142,18 @@ std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
                                  const CycleSet& served) {
   FaultsByStart by_start{run.evidence.faults.begin(), run.evidence.faults.end()};
   std::ranges::sort(by_start, {}, &Noted<Fault>::at);
+  const CycleSet on_time = cycles_where(run.evidence.samples, &Sampled::on_time);
   std::vector<Outage> outages;
   for (const auto& fault : run.evidence.faults) {
     const auto first = first_lost(run, fault);
     if (!first || !disables(fault, run.info.kind)) continue;
     const CycleRun active = cycles_of(fault, run.timeline);
+    if (fault.kind == FaultKind::machine_stall) {
+      for (const CycleRun& lost : lost_to_stall(fault, active, on_time)) {
+        outages.push_back({&fault, active, {}, lost});
+      }
+      continue;
+    }
     Outage& outage =
         outages.emplace_back(Outage{&fault, active, {}, {number_of(*first), end_of_time}});
     if (!fault.until) continue;
@@ -158,7 +170,7 @@ CycleSet beyond_promise(const std::vector<Outage>& outages, bool (*counts)(const
   std::array<CycleSet, replicas_per_unit> replicas;
   CycleSet turbine;
   for (const Outage& outage : outages) {
-    if (!counts(outage)) continue;
+    if (!counts(outage) || outage.fault->light_loss) continue;
     (outage.seat() == turbine_seat ? turbine : replicas.at(outage.seat())) += outage.lost;
   }
   return in_any_two(replicas) + turbine;

@@ -1,5 +1,6 @@
 // When each node of a unit counts as lost: from a fault's start until it is back, but for no longer
-// than the recovery allowance after the fault ends. This decides what a unit is excused.
+// than the recovery allowance after the fault ends. A stall of the machine gets no
+// such allowance. This decides what a unit is excused.
 #pragma once
 
 #include <optional>
@@ -61,7 +62,8 @@ class PlantRestarts {
 // Where it lasted to the end, the end of time.
 CycleRun cycles_of(const Noted<Fault>& fault, const Timeline& timeline);
 
-// The cycles in which two replicas, or the turbine, were lost to the outages that count.
+// The cycles in which two replicas, or the turbine, were lost to the outages that count. Light loss
+// never counts: it may explain one missing datagram, but it fails no node.
 CycleSet beyond_promise(const std::vector<Outage>& outages, bool (*counts)(const Outage&));
 
 }  // namespace tidal::lab

@@ -7,24 +7,33 @@ namespace tidal::lab {
 namespace {
 
 constexpr PromiseId p6 = PromiseId::p6;
+constexpr std::uint64_t most_undecided_cycles = 3;  // after more, a unit has lost two replicas
 constexpr int most_cycles_to_stop = 5;
 constexpr int most_late_cycles_to_stop = 20;
 constexpr Duration time_to_save = 500ms;
 
-// The cycles in which two replicas were dead, paused or silenced. That is more than lost: a replica
-// that is lost to a wrong clock or a bad link may still vote.
+// The whole cycles in which two replicas were dead, paused or silenced. That is more than lost: a
+// replica that is lost to a wrong clock or a bad link may still vote.
 CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
-  // A real signal takes a moment to land, and a frame sent just before is still on its way.
-  const std::int64_t onset_cycles = run.info.kind == RunKind::simulation ? 1 : 2;
   std::array<CycleSet, replicas_per_unit> down;
   for (const Outage& outage : outages) {
     if (outage.seat() == turbine_seat || outage.fault->deferred) continue;
     if (outage.is(FaultKind::kill) || outage.is(FaultKind::pause) || outage.fault->silenced) {
-      down.at(outage.seat()) +=
-          CycleRun{outage.active.lower() + onset_cycles, outage.active.upper() - 1};
+      down.at(outage.seat()) += CycleRun{outage.active.lower() + 1, outage.active.upper() - 1};
     }
   }
-  return in_any_two(down);
+  const CycleSet recorded = in_any_two(down);
+  if (run.info.kind == RunKind::simulation) return recorded;
+
+  // A drill's record runs from before its first signal until after its last, which may take most of
+  // a cycle at either end. So it is believed against the replicas' own notes only where it is long
+  // enough for the unit to have lost them, and not in its first or last cycle.
+  CycleSet certain;
+  for (const CycleRun& cycles : recorded) {
+    if (count(cycles) > most_undecided_cycles)
+      certain += CycleRun{cycles.lower() + 1, cycles.upper() - 1};
+  }
+  return certain;
 }
 
 void check_no_guess(const UnitRun& run, const CycleSet& down, Findings& findings) {

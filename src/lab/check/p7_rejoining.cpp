@@ -90,6 +90,10 @@ void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,
   CycleSet explained =
       service.plant_late + beyond_promise(outages, [](const Outage&) { return true; });
   for (const Outage& outage : outages) {
+    if (outage.is(FaultKind::machine_stall)) {
+      explained += outage.lost;
+      continue;
+    }
     // A death costs its cycles at once. What follows is the rejoin.
     const bool dead_replica = outage.is(FaultKind::kill) && outage.seat() != turbine_seat;
     explained +=

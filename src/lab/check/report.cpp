@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 
 namespace tidal::lab {
@@ -11,6 +12,34 @@ namespace {
 using nlohmann::json;
 
 constexpr std::size_t gaps_in_evidence_shown = 5;
+constexpr Duration longest_gap_while_running = 500ms;
+
+std::string_view verdict_on(const Report& report, PromiseId promise) {
+  const bool skipped = std::ranges::any_of(report.not_judged, [&](const NotJudged& part) {
+    return std::ranges::count(part.promises, promise) > 0;
+  });
+  return verdict_on(report.tally(promise), !skipped && report.missing_evidence.empty());
+}
+
+std::string verdict_on_promises(const Report& report) {
+  std::map<std::string_view, std::vector<std::string>> names;
+  for (const PromiseId promise : all_promises) {
+    names[verdict_on(report, promise)].push_back(name_of(promise));
+  }
+  if (names.contains("broken"))
+    return fmt::format("FAILED, {} broken", fmt::join(names["broken"], " "));
+  if (!report.passed()) return "FAILED, evidence is missing";
+  const std::size_t in_doubt = all_promises.size() - names["held"].size();
+  return in_doubt == 0 ? "every promise held"
+                       : fmt::format("no promise broke, but {} not judged in full", in_doubt);
+}
+
+std::string verdict_on_farm(const Report& report) {
+  if (report.figures.turbine_cycles == 0) return "the farm was NOT seen running";
+  if (report.kept_running()) return "the farm kept running";
+  return fmt::format("the farm did NOT keep running ({} of {} turbines out at the end)",
+                     report.uncommanded_turbines.size(), report.run.turbines());
+}
 
 json figures_json(const Figures& figures) {
   return {{"first_cycle", figures.first_cycle.value},
@@ -89,8 +118,9 @@ std::string summarize_figures(const Report& report) {
   if (const auto& used = report.run.resources) {
     text += fmt::format(
         "  cost       controllers {:.2f} cores and {:.0f} KiB each, plant {:.2f}, gateways "
-        "{:.2f}\n",
-        used->controller_cores, used->controller_pss_kib, used->plant_cores, used->gateway_cores);
+        "{:.2f}; steal time {}\n",
+        used->controller_cores, used->controller_pss_kib, used->plant_cores, used->gateway_cores,
+        used->steal_s ? fmt::format("{:.2f} s", *used->steal_s) : "unknown");
   }
   return text;
 }
@@ -111,24 +141,45 @@ bool Report::passed() const {
          std::ranges::all_of(promises, [](const Tally& tally) { return tally.broken == 0; });
 }
 
+bool Report::kept_running() const {
+  return figures.turbine_cycles > 0 && figures.latched_stops == 0 && uncommanded_turbines.empty() &&
+         std::cmp_less_equal(figures.worst_gap, longest_gap_while_running / run.timing.cycle);
+}
+
 bool Report::recovered_but_for_stalls() const {
   return std::ranges::includes(stalled_turbines, uncommanded_turbines) &&
          std::ranges::includes(stalled_turbines, unwhole_turbines);
 }
 
+std::string_view verdict_on(const Tally& tally, bool judged_in_full) {
+  if (tally.broken > 0) return "broken";
+  if (tally.checked == 0) return "not judged";
+  return judged_in_full ? "held" : "partly judged";
+}
+
+std::string describe_service(double unserved_per_million, std::uint64_t latched_stops) {
+  return fmt::format("{:.1f} unserved per million, {} latched stop{}", unserved_per_million,
+                     latched_stops, latched_stops == 1 ? "" : "s");
+}
+
 json report_json(const Report& report) {
-  json out = {{"passed", report.passed()},
-              {"violations", json::array()},
-              {"missing_evidence", report.missing_evidence},
-              {"not_judged", report.not_judged},
-              {"stopped_turbines", report.stopped_turbines},
-              {"uncommanded_turbines", report.uncommanded_turbines},
-              {"unwhole_turbines", report.unwhole_turbines},
-              {"stalled_turbines", report.stalled_turbines}};
+  json out = {
+      {"passed", report.passed()},
+      {"kept_running", report.kept_running()},
+      {"verdict", {{"promises", verdict_on_promises(report)}, {"farm", verdict_on_farm(report)}}},
+      {"violations", json::array()},
+      {"missing_evidence", report.missing_evidence},
+      {"not_judged", json::array()},
+      {"stopped_turbines", report.stopped_turbines},
+      {"uncommanded_turbines", report.uncommanded_turbines},
+      {"unwhole_turbines", report.unwhole_turbines},
+      {"stalled_turbines", report.stalled_turbines}};
   for (const PromiseId promise : all_promises) {
     const auto [checked, broken] = report.tally(promise);
-    out["promises"][name_of(promise)] = {{"checked", checked}, {"broken", broken}};
+    out["promises"][name_of(promise)] = {
+        {"checked", checked}, {"broken", broken}, {"verdict", verdict_on(report, promise)}};
   }
+  for (const NotJudged& part : report.not_judged) out["not_judged"].push_back(part.what);
   for (const Violation& violation : report.violations) {
     out["violations"].push_back({{"promise", name_of(violation.promise)},
                                  {"turbine", violation.turbine},
@@ -146,17 +197,19 @@ void write_report(const std::filesystem::path& run, const Report& report) {
 }
 
 std::string summarize(const Report& report) {
+  const RunInfo& run = report.run;
   std::string text = fmt::format(
-      "{}: {} turbines, cycles {} to {}{}: {}\n  promises  ", report.run.name,
-      report.run.turbines(), report.figures.first_cycle.value, report.figures.last_cycle.value,
-      report.run.kind == RunKind::simulation ? ", simulated in virtual time" : "",
-      report.passed() ? "passed" : "FAILED");
+      "{}{}: {}: {}; {}\n  run        {} turbines, cycles {} to {}, commit {}\n  promises  ",
+      run.name, run.kind == RunKind::simulation ? ", simulated in virtual time" : "",
+      describe_service(report.figures.unserved_per_million, report.figures.latched_stops),
+      verdict_on_promises(report), verdict_on_farm(report), run.turbines(),
+      report.figures.first_cycle.value, report.figures.last_cycle.value, run.commit);
   for (const PromiseId promise : all_promises) {
-    const auto [checked, broken] = report.tally(promise);
-    const std::string held = checked > 0 ? "held" : "not judged";
-    text += fmt::format(" {} {}{}", name_of(promise),
-                        broken > 0 ? fmt::format("BROKEN x{}", broken) : held,
-                        promise == all_promises.back() ? '\n' : ',');
+    const std::uint64_t broken = report.tally(promise).broken;
+    text += fmt::format(
+        " {} {}{}", name_of(promise),
+        broken > 0 ? fmt::format("BROKEN x{}", broken) : std::string{verdict_on(report, promise)},
+        promise == all_promises.back() ? '\n' : ',');
   }
   text += summarize_figures(report);
   for (const Violation& violation : report.violations) {
@@ -167,7 +220,9 @@ std::string summarize(const Report& report) {
   for (const std::string& lack : lacks.first(std::min(lacks.size(), gaps_in_evidence_shown))) {
     text += fmt::format("Missing evidence: {}\n", lack);
   }
-  for (const std::string& what : report.not_judged) text += fmt::format("Not judged: {}\n", what);
+  for (const NotJudged& part : report.not_judged) {
+    text += fmt::format("Not judged: {}\n", part.what);
+  }
   return text;
 }
 

@@ -34,6 +34,12 @@ struct Violation {
   std::string what;
 };
 
+// What a run of this kind cannot show, and the promises that are therefore judged only in part.
+struct NotJudged {
+  std::vector<PromiseId> promises;
+  std::string what;
+};
+
 // A percentile or a ratio of nothing is zero.
 struct Figures {
   Cycle first_cycle;
@@ -72,7 +78,7 @@ struct Report {
   Tallies promises{};
   std::vector<Violation> violations;          // the earliest few of each promise, oldest first
   std::vector<std::string> missing_evidence;  // a run with any has not passed
-  std::vector<std::string> not_judged;        // what a run of this kind cannot show
+  std::vector<NotJudged> not_judged;
   Figures figures;
 
   // As the window closes.
@@ -85,11 +91,21 @@ struct Report {
     return promises.at(static_cast<std::size_t>(promise));
   }
   [[nodiscard]] bool passed() const;
+
+  // Every turbine is commanded at the end, and none had a latched stop or a gap of over 0.5 s.
+  [[nodiscard]] bool kept_running() const;
+
   [[nodiscard]] bool recovered() const {
     return uncommanded_turbines.empty() && unwhole_turbines.empty();
   }
   [[nodiscard]] bool recovered_but_for_stalls() const;
 };
+
+// "held", "broken", "partly judged" or "not judged".
+std::string_view verdict_on(const Tally& tally, bool judged_in_full = true);
+
+// With which every summary of a run, or of many, begins.
+std::string describe_service(double unserved_per_million, std::uint64_t latched_stops);
 
 nlohmann::json report_json(const Report& report);
 

@@ -20,6 +20,14 @@ class Excuses {
     return covers(with_stalls_, gap) ? Excuse::machine_stalls : Excuse::none;
   }
 
+  // Stalls excuse a stop only if they leave none of the empty cycles that led to it unexplained.
+  [[nodiscard]] Excuse of_stop_after(CycleRun empty) const {
+    const Excuse excuse = of(empty);
+    const bool in_part =
+        excuse == Excuse::machine_stalls && count(with_stalls_ & empty) < count(empty);
+    return in_part ? Excuse::none : excuse;
+  }
+
   // When the unit went beyond its promise, if it was so at some point of the gap.
   [[nodiscard]] Cycle onset(CycleRun gap) const {
     const auto run = with_stalls_.find(gap);
@@ -50,7 +58,8 @@ Stop judge_stop(Latch latch, const CycleSet& served, const Excuses& excuses) {
   const auto after = served.lower_bound(only(latch.since));
   const Cycle last_command = after == served.begin() ? latch.since - 1 : last_of(*std::prev(after));
   const CycleRun gap = through(last_command + 1, latch.since);
-  return {latch, excuses.of(gap), latch.since - std::max(last_command, excuses.onset(gap))};
+  return {latch, excuses.of_stop_after(gap),
+          latch.since - std::max(last_command, excuses.onset(gap))};
 }
 
 // The cycles that stops held, each from the one in which it was latched.

@@ -54,15 +54,19 @@ function canvas(id, width, height) {
 function showVerdict() {
   document.title = `${report.name} · Tidal`;
   $("name").append(report.name);
-  $("verdict").append(report.passed ? "✓ Passed" : "✕ Failed");
-  $("verdict").classList.toggle("bad", !report.passed);
+  const allHeld = Object.values(report.promises).every((promise) => promise.verdict === "held");
+  $("verdict").append(report.verdict.promises);
+  $("verdict").className = allHeld ? "" : report.passed ? "idle" : "bad";
+  $("farm").append(report.verdict.farm);
+  $("farm").className = report.kept_running ? "" : "bad";
   $("what-ran").append(
     `${plural(report.turbines, "turbine")} and ${number(report.controller_processes)} controllers on ` +
       `${report.hosts} hosts, for ${data.seconds.toFixed(1)} s of ${cycleMs} ms cycles, ` +
-      `${report.simulated ? "simulated in virtual time" : "on real processes"}. Seed ${report.seed}.`,
+      `${report.simulated ? "simulated in virtual time" : "on real processes"}. Seed ${report.seed}, ` +
+      `commit ${report.commit.replace(/(?<=^\w{10})\w+/, "")}.`,
   );
-  for (const [id, { checked, broken }] of Object.entries(report.promises)) {
-    const [style, state] = broken ? ["bad", `✕ broken ${plural(broken, "time")}`] : checked ? ["", "held"] : ["idle", "not judged"];
+  for (const [id, { checked, broken, verdict }] of Object.entries(report.promises)) {
+    const [style, state] = broken ? ["bad", `✕ broken ${plural(broken, "time")}`] : [verdict === "held" ? "" : "idle", verdict];
     const title = html("b", "", `${id} ${state}`);
     $("promises").append(html("div", style, title, html("span", "", promiseNames[id]), html("small", "", plural(checked, "check"))));
   }
@@ -76,6 +80,8 @@ function showVerdict() {
 function showFigures() {
   const unlessNone = (count, text) => (count > 0 ? text : "–");
   const headlines = [
+    [number(report.unserved_per_million), "turbine-cycles unserved per million, whatever the reason"],
+    [number(report.latched_stops), "latched stops, which need a person"],
     [unlessNone(report.leader_faults, number(report.missed_per_leader_fault)), `missed per leader fault, in ${plural(report.leader_faults, "fault")}`],
     [number(report.missed), `missed of ${number(report.turbine_cycles)} turbine-cycles`],
     [number(report.safe_stops), `safe stops, ${number(report.needless_stops)} of them needless`],

@@ -167,7 +167,8 @@ std::vector<Entry> Director::faults_of(std::uint32_t index, const Firing& firing
         .disk = kill != nullptr ? kill->disk : DiskFate::keep,
         .was_leader = node.is_replica() && executor_.leader_of(node.unit) == node.seat,
         .deferred = pause != nullptr && pause->before_send,
-        .silenced = firing.links && silences(*firing.links, node)};
+        .silenced = firing.links && silences(*firing.links, node),
+        .light_loss = firing.links && firing.links->impairment.is_light_loss()};
     faults.push_back({.node = node, .record = fault});
   }
   return faults;

@@ -41,6 +41,9 @@ void add(CampaignTotals& totals, const std::vector<Run>& runs, const Coverage& c
   ++totals.seeds;
   for (const Run& run : runs) {
     totals.unit_time += run.simulated * run.report.run.turbines();
+    totals.turbine_cycles += run.report.figures.turbine_cycles;
+    totals.unserved += run.report.figures.unserved;
+    totals.latched_stops += run.report.figures.latched_stops;
     add_tallies(totals.promises, run.report.promises);
   }
   for (const auto& [branch, reached] : coverage) {
@@ -50,6 +53,10 @@ void add(CampaignTotals& totals, const std::vector<Run>& runs, const Coverage& c
 }
 
 }  // namespace
+
+double CampaignTotals::unserved_per_million() const {
+  return 1e6 * static_cast<double>(unserved) / std::max(static_cast<double>(turbine_cycles), 1.0);
+}
 
 std::vector<Run> run_seed(std::uint64_t seed, const Trace& trace) {
   replay_of_this_thread = replay_command(seed);
@@ -109,10 +116,14 @@ std::string summarize(const CampaignTotals& totals) {
   text += fmt::format("{:<44}{:>14}{:>10}\n", "Promises", "checked", "broken");
   for (const PromiseId promise : all_promises) {
     const Tally& tally = totals.promises.at(static_cast<std::size_t>(promise));
-    text += fmt::format("  {:<42}{:>14}{:>10}\n", name_of(promise), tally.checked, tally.broken);
+    text += fmt::format("  {:<42}{:>14}{:>10}  {}\n", name_of(promise), tally.checked, tally.broken,
+                        verdict_on(tally));
   }
-  return text + fmt::format("{} seeds, {:.1f} unit-hours of virtual time, {} failed\n",
-                            totals.seeds, in_s(totals.unit_time) / 3600, totals.failed);
+  return text + fmt::format(
+                    "{}, under faults that are meant to stop turbines: {} seeds, {:.1f} unit-hours "
+                    "of virtual time, {} failed\n",
+                    describe_service(totals.unserved_per_million(), totals.latched_stops),
+                    totals.seeds, in_s(totals.unit_time) / 3600, totals.failed);
 }
 
 }  // namespace tidal::lab::sim

@@ -16,8 +16,13 @@ struct CampaignTotals {
   std::uint64_t seeds = 0;
   std::uint64_t failed = 0;
   Duration unit_time{};
+  std::uint64_t turbine_cycles = 0;
+  std::uint64_t unserved = 0;
+  std::uint64_t latched_stops = 0;
   Tallies promises{};
   Coverage coverage;
+
+  [[nodiscard]] double unserved_per_million() const;
 };
 
 // Calls back from one thread at a time, with the first run of a seed that failed. The totals do not
