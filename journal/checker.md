@@ -14,7 +14,8 @@ seats, whatever the fault records say.
 **Excuses.** Faults become sets of cycles (Boost.ICL), so "two replicas lost" is an intersection. A gap is
 excused only if no more than two of its cycles in a row lie outside that set. A machine stall does not
 get the 2 s that an injected fault gets: a unit that has stopped deciding never shows its replicas whole,
-so any two brief stalls would have excused the very hang that followed them.
+so any two brief stalls would have excused the very hang that followed them. It has since got
+[less still](#what-a-stall-excuses).
 
 **What failed.** All 70 hand-built cases passed at once, and then 300 of the simulator's first 300 seeds
 failed, because a founder proposes before it is admitted. With that mended, 48 of 1,000 failed. Among the
@@ -57,3 +58,48 @@ so long. Now the simulator records each long hold, and only that is excused. Dri
 
 In seed 1711890646360059 a replica was halted for 3.4 s, handed on from one waiting pause to the next. A plain pause also hit it near
 the end, and the checker dated the whole outage from that. It now takes the earlier start, unless the replica decided anything between the two.
+
+## A verdict that flattered
+
+**Problem.** `missed_per_million` leaves out rightful stops, and the verdict was one word. We paused every host of 400 turbines
+for 25, 40 and 70 ms in a drill of 4 s. All 400 stopped for good, and the report gave 16,985 missed per million. The same
+records have 678,417 unserved per million.
+
+**Choice.** Every summary now begins with the unserved cycles and the latched stops, and says separately whether the promises
+held and whether the farm kept running. We did not make a stopped farm fail the run: P6 demands those stops, and a scenario
+that wants none can say so under `[expect]`. A promise with a skipped rule, or with evidence missing, is "partly judged". It used to be "held".
+
+`commit` goes into run.json, because the program that checks a run need not be the one that made it. A definition given at
+configure time goes stale with the next commit, and a generated header would link every test again. So one generated file is
+linked into `tidal` alone. A build after a commit takes 1.2 s.
+
+## What a stall excuses
+
+A stall used to count for up to twice its length, a stall of the plant's core counted even if every sample left on time, and
+one excused cycle of three excused a stop, with all the cycles that the stop then held. The audit looked only at a gap's first three
+cycles. Both now apply [the narrower rule](../docs/records.md#the-rules), each in its own code. Four hand-built cases that the
+checker had passed now break P4, and the audit notices four doctored records that it had not.
+
+We feared false alarms. So in a drill of 400 turbines we held cores at random for 8 to 40 ms, at a priority above the witness's:
+134 stalls, 109 long gaps and 8 stops. The old rule and the new both excuse them all. That is one run.
+
+The audit's own clock is right only to about a cycle, which is too coarse for this rule. It now dates a stall from the nearest
+gap in the plant's log. And its doctored gaps had proved nothing: doctoring removed every fault, so the run's real gaps were
+noticed in their place. We found that out when the old rule seemed to notice the four new ones.
+
+A `degrade` of 1% loss on every link used to make every replica lost, and so excused anything. Now it excuses nothing. We expected
+that to uncover stops, and it did not: with one host of three dead and 1% loss, 16 seeds of 200 turbines for 40 s of virtual time missed
+907 to 1,027 cycles per million, and never three in a row. Only a hand-built case shows the rule at work.
+
+## Two false alarms
+
+**Every host paused for 25 ms** broke P6 44 times in a drill of four such pauses, and never in the simulator. In the two cases
+that we traced, all three replicas had decided the cycle. A fault's record ends after the last of 1,200 signals has been sent, and
+the first replicas had been at work since the cycle before. Recording each signal's time would still not say when it landed. But
+a unit has lost two replicas only after more than three cycles without a decision. So in a drill the record now overrules the
+replicas' notes only where it is that long, and not in its first or last cycle. The same records now break nothing. Every command still needs
+the notes of a majority, and the simulator is judged as before.
+
+**The rehearsal of an upgrade** checked its records a second time as if none could be lost, although it kills a host. One small run
+gives P1 broken 10 times, P2 22 times and P7 20 times that way. The script dropped those that came after the kill, from a list that holds
+only five for each promise. It now closes that check's window a second before the kill, and counts whatever is broken.

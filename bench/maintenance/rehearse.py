@@ -222,7 +222,7 @@ def rehearse(flags, folder):
         site.stop_all()
         stalls = witness.finish()
 
-    verdict, setpoints = Verdict(site, folder / "run"), Setpoints(log)
+    verdict, setpoints = Verdict(site, folder / "run", rehearsal.killed_s), Setpoints(log)
     gaps = list(verdict.gaps(first, end, rehearsal.work, stalls))
     if rehearsal.replacement:
         rehearsal.figures["admissions"] = verdict.admissions(rehearsal.replacement, setpoints)
@@ -239,7 +239,7 @@ def rehearse(flags, folder):
         "missed_with_no_stall_seen": sum(gap["missed"] for gap in gaps if not gap["stalls_ms"]),
         "stalls_seen": sum(map(len, stalls.values())),
         "safe_stops": verdict.report["safe_stops"],
-        **verdict.promises(rehearsal.killed_s),
+        **verdict.promises(),
         "skipped": ["another law"] * (not flags.other_law)
         + ["misses during work, and leaders away"] * flags.busy_machine,
     }

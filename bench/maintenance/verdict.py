@@ -83,9 +83,11 @@ class Setpoints:
 
 
 class Verdict:
-    def __init__(self, site, run):
+    def __init__(self, site, run, killed_s):
         self.tidal, self.units, self.run = site.tidal, site.units(), run
         site.gather_records(run)
+        self.early_report = self.check_as_one_machine(killed_s)
+        print("As a site, to the end:", file=sys.stderr)
         self.report = self.check()
         subprocess.run([self.tidal, "export", run], check=True, stdout=sys.stderr)
         self.events = collections.defaultdict(list)
@@ -111,13 +113,14 @@ class Verdict:
         finally:
             (self.run / "run.json").write_text(json.dumps(info))
 
-    def promises(self, killed_s):
-        reports = self.report, self.check_as_one_machine(killed_s)
+    def promises(self):
+        reports = self.early_report, self.report
         tallies = [tally for report in reports for tally in report["promises"].values()]
         return {
             "promises_broken": sum(tally["broken"] for tally in tallies),
             "promises_not_judged_in_full": [
-                name for name, tally in self.report["promises"].items()
+                name
+                for name, tally in self.report["promises"].items()
                 if tally.get("verdict") not in ("held", "broken")
             ],
             "missing_evidence": self.report["missing_evidence"],

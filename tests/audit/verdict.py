@@ -24,8 +24,14 @@ def drop(turbine, row, cycles):
     turbine.faults, turbine.plant_faults, turbine.stalls = [], [], []
 
 
-def excuse_in_part(turbine, row, cycles, nodes, stalled_cycles):
+def only_gap(turbine, row, cycles):
+    """The real gaps go too, or they would be noticed in its place, having lost their faults."""
+    turbine.commands = [one for one in turbine.commands if abs(one.cycle - row.cycle) < 20]
     drop(turbine, row, cycles)
+
+
+def excuse_in_part(turbine, row, cycles, nodes, stalled_cycles):
+    only_gap(turbine, row, cycles)
     turbine.stalls = [Stall(node, row.cycle, row.cycle + stalled_cycles - 0.5) for node in nodes]
 
 
@@ -34,7 +40,7 @@ def gap_outlasts_stall(turbine, row):
 
 
 def gap_outlasts_faults(turbine, row):
-    drop(turbine, row, 4)
+    only_gap(turbine, row, 4)
     turbine.faults = [Fault("doctored", {0, 1}, False, *[row.cycle] * 5)]
 
 
@@ -44,10 +50,9 @@ def stall_of_a_punctual_plant(turbine, row):
 
 
 def stop_outlasts_stall(turbine, row):
-    place = turbine.commands.index(row)
     excuse_in_part(turbine, row, 3, [0, 1], 1)
     stop = row._replace(cycle=row.cycle + 2, arrival=row.cycle + 2, kind="safe_stop")
-    turbine.commands.insert(place, stop)
+    turbine.commands = sorted([*turbine.commands, stop], key=lambda one: one.arrival)
 
 
 def note(turbine, row, event):
@@ -109,13 +114,13 @@ CHECKS = [
     ("P3", ledger.saved_is_in_force, forget_at_power_cut),
     ("P3", ledger.nothing_else_is_applied, refused_yet_applied),
     ("P3", ledger.values_follow_requests, lambda turbine, row: shown(turbine, row, run=None)),
-    ("P4", promises.service, lambda turbine, row: drop(turbine, row, 3)),
+    ("P4", promises.service, lambda turbine, row: only_gap(turbine, row, 3)),
     ("P4", promises.service, gap_outlasts_stall),
     ("P4", promises.service, gap_outlasts_faults),
     ("P4", promises.service, stall_of_a_punctual_plant),
     ("P4", promises.service, stop_outlasts_stall),
     ("P5", promises.silence, lambda turbine, row: note(turbine, row, "unsure")),
-    ("P6", promises.safe_stop, lambda turbine, row: drop(turbine, row, 6)),
+    ("P6", promises.safe_stop, lambda turbine, row: only_gap(turbine, row, 6)),
     ("P6", promises.safe_stop, lone_commander),
     ("P6", promises.safe_stop, nobody_restarted),
     ("P7", promises.rejoining, lambda turbine, row: note(turbine, row, "started")),

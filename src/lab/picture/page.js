@@ -84,7 +84,7 @@ function showFigures() {
     [number(report.latched_stops), "latched stops, which need a person"],
     [unlessNone(report.leader_faults, number(report.missed_per_leader_fault)), `missed per leader fault, in ${plural(report.leader_faults, "fault")}`],
     [number(report.missed), `missed of ${number(report.turbine_cycles)} turbine-cycles`],
-    [number(report.safe_stops), `safe stops, ${number(report.needless_stops)} of them needless`],
+    [number(report.safe_stops), `safe stops${report.promises.P4.checked ? `, ${number(report.needless_stops)} of them needless` : ""}`],
     [unlessNone(report.rejoins, `${number(report.rejoin_ms_p99)} ms`), "for a replica to be whole again (p99)"],
     [unlessNone(report.setpoints_saved, `${number(report.setpoint_ack_ms_p99)} ms`), "to acknowledge a setpoint (p99)"],
     [`${number(report.skew_unit_us_p999)} µs`, "between a unit's clocks (p99.9)"],
