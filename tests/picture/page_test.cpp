@@ -67,7 +67,7 @@ TEST_F(ThePage, DrawsItselfInABrowserWhateverTheRunIsCalled) {
   report.promises[0].broken = 1;
   write_page(run.path(), report);
   EXPECT_THAT(in_a_browser(),
-              AllOf(HasSubstr("&lt;/script&gt;&lt;b&gt;</h1>"), HasSubstr("Failed"),
+              AllOf(HasSubstr("&lt;/script&gt;&lt;b&gt;</h1>"), HasSubstr("FAILED, P1 broken"),
                     HasSubstr("cycle 7: made up"), HasSubstr("P2 held"),
                     HasSubstr("Replica 1 took the lead"), HasSubstr("rejected: for cycle"),
                     HasSubstr("No cycle was missed")));

@@ -22,7 +22,7 @@ CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
       down.at(outage.seat()) += CycleRun{outage.active.lower() + 1, outage.active.upper() - 1};
     }
   }
-  const CycleSet recorded = in_any_two(down);
+  CycleSet recorded = in_any_two(down);
   if (run.info.kind == RunKind::simulation) return recorded;
 
   // A drill's record runs from before its first signal until after its last, which may take most of
