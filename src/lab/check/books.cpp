@@ -41,7 +41,23 @@ Book open_book(std::span<const Step> steps, const UnitEvidence& evidence,
   return book;
 }
 
+// A client that did not record which stop it named is taken to have named the right one.
+bool may_release(const Amendment& amendment, Cycle stop, Cycle cycle) {
+  if (amendment.enrolled.start <= stop || amendment.enrolled.start > cycle) return false;
+  if (!amendment.change) return true;
+  return amendment.change->release_stop == stop || amendment.change->release_stop == Cycle{};
+}
+
 }  // namespace
+
+bool is_restarted(std::span<const Book> books, Cycle stop, Cycle cycle) {
+  return std::ranges::any_of(books, [&](const Book& book) {
+    if (cycle < book.first_cycle() || cycle > book.last_cycle()) return false;
+    return !book.origin_known || std::ranges::any_of(book.amendments, [&](const Amendment& order) {
+      return may_release(order, stop, cycle);
+    });
+  });
+}
 
 std::vector<Book> rebuild_books(const UnitEvidence& evidence, const History& history) {
   std::map<RequestId, Change> changes;
@@ -74,9 +90,25 @@ std::vector<Book> rebuild_books(const UnitEvidence& evidence, const History& his
 InForce::InForce(const Book& book) : book_(book), known_(book.origin_known) {}
 
 void InForce::advance_to(const Stepped& step) {
+  apply_through(step.cycle);
+  if (!known_) setpoints_ = step.setpoints;
+  known_ = true;
+}
+
+bool InForce::advance_to(Cycle cycle) {
+  apply_through(cycle);
+  if (known_) return true;
+  const auto witness = std::ranges::lower_bound(
+      book_.steps, revision(), {}, [](const Step& step) { return step.note->revision; });
+  known_ = witness != book_.steps.end() && witness->note->revision == revision();
+  if (known_) setpoints_ = witness->note->setpoints;
+  return known_;
+}
+
+void InForce::apply_through(Cycle cycle) {
   for (; applied_ < book_.amendments.size(); ++applied_) {
     const auto& [enrolled, change] = book_.amendments[applied_];
-    if (enrolled.start > step.cycle) break;
+    if (enrolled.start > cycle) break;
     known_ = known_ && change;
     if (!change) continue;
     setpoints_ = {change->power_limit_w.value_or(setpoints_.power_limit_w),
@@ -85,8 +117,6 @@ void InForce::advance_to(const Stepped& step) {
     std::ranges::transform(change->tuning, setpoints_.tuning, setpoints_.tuning.begin(),
                            [](auto asked, auto old) { return asked != 0 ? asked : old; });
   }
-  if (!known_) setpoints_ = step.setpoints;
-  known_ = true;
 }
 
 }  // namespace tidal::lab

@@ -29,6 +29,9 @@ struct Book {
 // Oldest first. They point into the history.
 std::vector<Book> rebuild_books(const UnitEvidence& evidence, const History& history);
 
+// Whether an operator's restart of the stop that began in `stop` was in force in `cycle`.
+bool is_restarted(std::span<const Book> books, Cycle stop, Cycle cycle);
+
 // What is due in each cycle of a formation, asked in rising order.
 class InForce {
  public:
@@ -37,12 +40,18 @@ class InForce {
   // Where a change is not on record, the step's own setpoints are believed, that once.
   void advance_to(const Stepped& step);
 
+  // For a cycle without a step, it believes any step that has the same revision in force. Returns
+  // whether the setpoints are known.
+  bool advance_to(Cycle cycle);
+
   [[nodiscard]] Revision revision() const {
     return book_.base + static_cast<std::int64_t>(applied_);
   }
   [[nodiscard]] const Setpoints& setpoints() const { return setpoints_; }
 
  private:
+  void apply_through(Cycle cycle);
+
   const Book& book_;
   std::size_t applied_ = 0;
   Setpoints setpoints_;

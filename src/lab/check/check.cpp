@@ -47,16 +47,19 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   const Wholeness wholeness{run.evidence};
   const History history{run.evidence};
   const std::vector<Book> books = rebuild_books(run.evidence, history);
-  const CycleSet served = replay(run, books, law, findings);
+  const Replay replayed = replay(run, books, law, findings);
+  const CycleSet& served = replayed.served;
   const std::vector<Outage> outages = find_outages(run, wholeness, served);
-  const Service service = measure_service(run, served, outages);
+  const Votes votes{run};
+  const std::vector<Stop> stops = follow_stops(run, books, replayed, votes, outages);
+  const Service service = measure_service(run, replayed, stops, outages);
 
-  check_fence(run, books, findings);
+  check_fence(run, books, stops, findings);
   check_agreement(run, history, findings);
   check_setpoints(run, books, findings);
   check_secured(run, books, wholeness, outages, findings);
   check_silence(run, outages, findings);
-  check_safe_stops(run, outages, findings);
+  check_safe_stops(run, outages, votes, stops, findings);
   check_admission(run, history, wholeness, findings);
   if (can_judge_gaps(run.info)) {
     check_continuity(service, findings);
@@ -65,8 +68,9 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   }
 
   verdict.measures.add_service(run, service);
+  verdict.measures.add_stops(run, stops);
   verdict.measures.add_returns(run, outages);
-  verdict.measures.add_requests(run);
+  verdict.measures.add_requests(run, stops);
   if (run.info.has_one_clock()) {
     verdict.measures.add_skew(run);
     verdict.measures.add_traffic(run.info, run.evidence);

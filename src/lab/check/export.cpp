@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "lab/check/timeline.hpp"
+#include "lab/check/unit_run.hpp"
 #include "record/names.hpp"
 #include "record/run_info.hpp"
 
@@ -90,7 +90,7 @@ class Exporter {
     const bool accepted = command.verdict == Verdict::accepted;
     commands_.add(node.unit, command.cycle.value, command.arrival_cycle.value, command.epoch.value,
                   command.replica, name_of(command.kind), digit(accepted),
-                  accepted && command.is_solo() ? "deputy" : name_of(command.verdict),
+                  is_obeyed_deputy(command) ? "deputy" : name_of(command.verdict),
                   command.actuation.pitch_mdeg / 1e3, digit(command.actuation.brake),
                   command.revision.value);
     if (accepted && command.kind == CommandKind::control) commanded_[node.unit].add(command.cycle);

@@ -1,6 +1,6 @@
-// What a unit decided: one step for each cycle, found by following hashes back from the last
-// decision to a founding, and from the last decision before that founding to the one before it.
-// Whatever was decided and is not on this line is a disagreement, which P2 reports.
+// What a unit decided: at most one step for each cycle, found by following hashes back from the
+// last decision to a founding, and from the last decision before that founding to the one before
+// it. Whatever was decided and is not on this line is a disagreement, which P2 reports.
 #pragma once
 
 #include <span>

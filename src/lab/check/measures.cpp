@@ -26,15 +26,15 @@ void append(std::vector<Duration>& to, const std::vector<Duration>& more) {
   to.insert(to.end(), more.begin(), more.end());
 }
 
-// When the first command under a saved request arrived. A stopped turbine is sent none.
+// When the first command under a saved request arrived. The wait for an operator's restart does not
+// count, but that for a ride-through does.
 std::optional<TrueTime> took_effect(const UnitRun& run, std::span<const Judged* const> commands,
-                                    const Requested& request) {
+                                    std::span<const Stop> stops, const Requested& request) {
   const auto first = std::ranges::lower_bound(commands, request.start, {}, &Judged::cycle);
   if (first == commands.end()) return std::nullopt;
-  const Sampled* sample = run.timeline.sample_of((*first)->cycle);
-  if (sample != nullptr && sample->latched_stop != Cycle{} && !request.change.release_stop) {
-    return std::nullopt;
-  }
+  const bool was_latched = std::ranges::any_of(
+      stops, [&](const Stop& stop) { return stop.latched && stop.released == (*first)->cycle; });
+  if (was_latched && !request.change.release_stop) return std::nullopt;
   return run.timeline.arrival_of(**first);
 }
 
@@ -43,26 +43,27 @@ std::optional<TrueTime> took_effect(const UnitRun& run, std::span<const Judged* 
 void Measures::add_service(const UnitRun& run, const Service& service) {
   counts_.turbine_cycles += count(service.cycles);
   counts_.unserved += count(service.unserved);
-  counts_.latched_stops += service.stops.size() + (service.stopped_at_start ? 1 : 0);
   counts_.missed += count(service.missed);
   counts_.plant_late_cycles += count(service.plant_late);
   for (const CycleRun& gap : service.missed) {
     counts_.worst_gap = std::max(counts_.worst_gap, count(gap));
   }
+  for (const CycleRun& gap : service.unserved) {
+    counts_.longest_unserved = std::max(counts_.longest_unserved, count(gap));
+  }
   for (const Judged& command : run.evidence.commands) {
-    if (command.is_solo() && is_accepted(command) && run.in_window(command.cycle))
-      ++counts_.reserve_commands;
+    if (is_obeyed_deputy(command) && run.in_window(command.cycle)) ++counts_.deputy_commands;
   }
   CycleSet stalled;
   for (const Gap& gap : service.long_gaps) {
     if (gap.excuse == Excuse::machine_stalls) stalled += gap.cycles;
   }
-  for (const Stop& stop : service.stops) {
+  for (const auto& [stop, excuse, delay_cycles] : service.stops) {
     ++counts_.safe_stops;
-    if (stop.excuse == Excuse::none) ++counts_.needless_stops;
-    if (stop.excuse == Excuse::machine_stalls) stalled += only(stop.latch.since);
+    if (excuse == Excuse::none) ++counts_.needless_stops;
+    if (excuse == Excuse::machine_stalls) stalled += only(stop.latch.since);
     counts_.safe_stop_cycles_max =
-        std::max(counts_.safe_stop_cycles_max, static_cast<std::uint64_t>(stop.delay_cycles));
+        std::max(counts_.safe_stop_cycles_max, static_cast<std::uint64_t>(delay_cycles));
   }
   counts_.machine_stall_gaps += stalled.iterative_size();
 
@@ -72,6 +73,19 @@ void Measures::add_service(const UnitRun& run, const Service& service) {
     ++counts_.leader_faults;
     missed_at_leader_faults_ +=
         count(service.missed & through(hit, hit + (cycles_charged_to_leader_fault - 1)));
+  }
+}
+
+// Those from before the window count too, if they reach into it. Where a trip takes the place of a
+// latched stop, the turbine still needs a person only once.
+void Measures::add_stops(const UnitRun& run, std::span<const Stop> stops) {
+  bool is_counted = false;
+  for (const Stop& stop : stops) {
+    is_counted &= stop.takes_over;
+    if (!boost::icl::is_empty(stop.cycles & run.window)) {
+      if (stop.latched && !std::exchange(is_counted, true)) ++counts_.latched_stops;
+      if (!stop.latched && stop.released) ++counts_.released_stops;
+    }
   }
 }
 
@@ -105,7 +119,7 @@ void Measures::add_skew(const UnitRun& run) {
   }
 }
 
-void Measures::add_requests(const UnitRun& run) {
+void Measures::add_requests(const UnitRun& run, std::span<const Stop> stops) {
   if (run.evidence.requests.empty()) return;
   std::vector<const Judged*> commands;
   for (const Judged& command : run.evidence.commands) {
@@ -117,7 +131,7 @@ void Measures::add_requests(const UnitRun& run) {
     if (request.outcome == RequestOutcome::unknown) ++counts_.setpoints_unknown;
     if (request.outcome != RequestOutcome::saved) continue;
     ++counts_.setpoints_saved;
-    if (const auto effect = took_effect(run, commands, request)) {
+    if (const auto effect = took_effect(run, commands, stops, request)) {
       (request.curtailment ? curtailment_waits_ : effect_waits_).push_back(*effect - request.due);
     }
   }
@@ -150,12 +164,14 @@ void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
 void Measures::merge(const Measures& other) {
   for (const auto sum :
        {&Figures::turbine_cycles, &Figures::unserved, &Figures::latched_stops, &Figures::missed,
-        &Figures::plant_late_cycles, &Figures::reserve_commands, &Figures::machine_stall_gaps,
-        &Figures::leader_faults, &Figures::safe_stops, &Figures::needless_stops,
-        &Figures::setpoints_saved, &Figures::setpoints_refused, &Figures::setpoints_unknown}) {
+        &Figures::plant_late_cycles, &Figures::deputy_commands, &Figures::released_stops,
+        &Figures::machine_stall_gaps, &Figures::leader_faults, &Figures::safe_stops,
+        &Figures::needless_stops, &Figures::setpoints_saved, &Figures::setpoints_refused,
+        &Figures::setpoints_unknown}) {
     counts_.*sum += other.counts_.*sum;
   }
-  for (const auto most : {&Figures::worst_gap, &Figures::safe_stop_cycles_max}) {
+  for (const auto most :
+       {&Figures::worst_gap, &Figures::longest_unserved, &Figures::safe_stop_cycles_max}) {
     counts_.*most = std::max(counts_.*most, other.counts_.*most);
   }
   for (const auto list :

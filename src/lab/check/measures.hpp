@@ -22,10 +22,11 @@ struct Spread {
 class Measures {
  public:
   void add_service(const UnitRun& run, const Service& service);
+  void add_stops(const UnitRun& run, std::span<const Stop> stops);
   void add_returns(const UnitRun& run, const std::vector<Outage>& outages);
   void add_rejoin(Duration wait) { rejoin_waits_.push_back(wait); }
   void add_skew(const UnitRun& run);
-  void add_requests(const UnitRun& run);
+  void add_requests(const UnitRun& run, std::span<const Stop> stops);
   void add_traffic(const RunInfo& run, const UnitEvidence& evidence);
 
   void merge(const Measures& other);

@@ -6,18 +6,19 @@
 namespace tidal::lab {
 namespace {
 
-// A pause that waits for a command begins when its replica has one to send. Or else when a kill or
-// a plain pause halts that replica, which is then let go only when the last of them ends.
+// A pause that waits for a command begins when its replica has one to send alone: with a proposal,
+// or as a deputy. Or else when a kill or a plain pause halts that replica, which is then let go
+// only when the last of them ends.
 std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault) {
   const TrueTime until = fault.until.value_or(TrueTime::max());
   std::optional<TrueTime> start;
   const auto halted_at = [&](TrueTime at) { start = std::min(at, start.value_or(at)); };
-  for (const auto& note : run.evidence.decisions) {
-    const bool meanwhile = note.at + run.info.timing.cycle >= fault.at && note.at <= until;
-    if (meanwhile && note.seat == fault.seat && owner_of(note.epoch) == fault.seat) {
-      halted_at(note.at);
-      break;
-    }
+  const auto commands = [&](Seat seat, TrueTime at) {
+    if (seat == fault.seat && at + run.info.timing.cycle >= fault.at && at <= until) halted_at(at);
+  };
+  for (const auto& step : run.evidence.steps) commands(step.seat, step.at);
+  for (const Judged& command : run.evidence.commands) {
+    if (command.is_solo()) commands(command.replica, run.timeline.start_of(command.cycle));
   }
   for (const auto& other : run.evidence.faults) {
     const bool halts =

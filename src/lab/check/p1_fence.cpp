@@ -8,44 +8,37 @@ namespace {
 
 constexpr PromiseId p1 = PromiseId::p1;
 
-// A client that did not record which stop it named is taken to have named the right one.
-bool may_release(const Amendment& amendment, Cycle stop, Cycle cycle) {
-  if (amendment.enrolled.start <= stop || amendment.enrolled.start > cycle) return false;
-  if (!amendment.change) return true;
-  return amendment.change->release_stop == stop || amendment.change->release_stop == Cycle{};
+// Only a majority's command ends a stop: on an operator's restart, or by ride-through.
+void check_release(std::span<const Book> books, std::span<const Stop> stops, const Judged& command,
+                   Cycle since, Findings& findings) {
+  const Cycle cycle = command.cycle;
+  findings.expect(!command.is_solo(), p1, cycle, "a deputy released the stop of cycle {}",
+                  since.value);
+  const auto stop = std::ranges::find_if(
+      stops, [&](const Stop& each) { return each.latch.since == since && each.released == cycle; });
+  const std::string_view objection = stop == stops.end() ? "no release is noted" : stop->objection;
+  findings.expect(objection.empty() || is_restarted(books, since, cycle), p1, cycle,
+                  "accepted a command though nobody had released the stop of cycle {}, and {}",
+                  since.value, objection);
 }
 
-bool is_released(std::span<const Book> books, Cycle stop, Cycle cycle) {
-  return std::ranges::any_of(books, [&](const Book& book) {
-    if (cycle < book.first_cycle() || cycle > book.last_cycle()) return false;
-    return !book.origin_known || std::ranges::any_of(book.amendments, [&](const Amendment& order) {
-      return may_release(order, stop, cycle);
-    });
-  });
-}
-
-void check_control(const UnitRun& run, std::span<const Book> books, const Judged& command,
-                   Epoch fence, Findings& findings) {
+void check_epoch(const Judged& command, Epoch fence, Findings& findings) {
   const Cycle cycle = command.cycle;
   findings.expect(command.epoch >= fence, p1, cycle, "accepted epoch {} after epoch {}",
                   command.epoch.value, fence.value);
-  findings.expect(owner_of(command.epoch) == command.replica, p1, cycle,
+  // A deputy commands under the epoch of the last value that it accepted. P6 judges its right to.
+  findings.expect(owner_of(command.epoch) == command.replica || command.is_solo(), p1, cycle,
                   "accepted epoch {} from replica {}, which does not own it", command.epoch.value,
                   command.replica);
   // Nobody claims an epoch more than a cycle ahead. One that is would shut out every other leader.
   findings.expect(claimed_in(command.epoch) <= cycle + 1, p1, cycle,
                   "accepted epoch {}, which is ahead of its cycle", command.epoch.value);
-  const Sampled* sample = run.timeline.sample_of(cycle);
-  if (sample != nullptr && sample->latched_stop != Cycle{} && run.is_on_record(cycle)) {
-    findings.expect(is_released(books, sample->latched_stop, cycle), p1, cycle,
-                    "accepted a command though nobody had released the stop of cycle {}",
-                    sample->latched_stop.value);
-  }
 }
 
 }  // namespace
 
-void check_fence(const UnitRun& run, std::span<const Book> books, Findings& findings) {
+void check_fence(const UnitRun& run, std::span<const Book> books, std::span<const Stop> stops,
+                 Findings& findings) {
   Cycle sampled;
   for (const Sampled& sample : run.evidence.samples) {
     findings.expect(sample.cycle > sampled, p1, sample.cycle, "sampled after cycle {}",
@@ -65,8 +58,12 @@ void check_fence(const UnitRun& run, std::span<const Book> books, Findings& find
         in_us(command.arrival), command.arrival_cycle.value);
     accepted = command.cycle;
     if (command.kind != CommandKind::control) continue;
-    check_control(run, books, command, fence, findings);
+    check_epoch(command, fence, findings);
     fence = std::max(fence, command.epoch);
+    const Sampled* sample = run.timeline.sample_of(command.cycle);
+    if (sample != nullptr && sample->latched_stop != Cycle{} && run.is_on_record(command.cycle)) {
+      check_release(books, stops, command, sample->latched_stop, findings);
+    }
   }
 }
 

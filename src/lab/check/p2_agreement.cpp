@@ -5,6 +5,29 @@
 #include "lab/check/promises.hpp"
 
 namespace tidal::lab {
+namespace {
+
+// Deputies must all compute the same, so a new formation, which starts its law afresh, must wait
+// until the old one can have none.
+void check_deputies_agree(const UnitRun& run, const History& history, Findings& findings) {
+  for (const Judged& command : run.evidence.commands) {
+    if (command.verdict != Verdict::contradicted) continue;
+    findings.expect(false, PromiseId::p2, command.cycle,
+                    "replica {}, as a deputy, computed another command than its peer",
+                    command.replica);
+  }
+  std::optional<Cycle> last;
+  for (const Step& step : history.steps()) {
+    const Cycle cycle = step.note->cycle;
+    if (step.founding != nullptr && last) {
+      findings.expect(cycle - *last > run.info.timing.horizon_cycles, PromiseId::p2, cycle,
+                      "formed anew within the horizon of cycle {}", last->value);
+    }
+    last = cycle;
+  }
+}
+
+}  // namespace
 
 void check_agreement(const UnitRun& run, const History& history, Findings& findings) {
   for (const Step& step : history.steps()) {
@@ -13,6 +36,7 @@ void check_agreement(const UnitRun& run, const History& history, Findings& findi
                     "built on {:016x}, which is not in the history",
                     static_cast<std::uint64_t>(step.note->parent));
   }
+  check_deputies_agree(run, history, findings);
   std::map<Cycle, Hash> off_record;  // where steps may be missing, replicas can still be compared
   for (const auto& decision : run.evidence.decisions) {
     if (!run.is_on_record(decision.cycle)) {

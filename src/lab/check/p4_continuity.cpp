@@ -9,9 +9,11 @@ void check_continuity(const Service& service, Findings& findings) {
     findings.expect(excuse != Excuse::none, PromiseId::p4, first_of(cycles),
                     "missed {} cycles in a row, with at most one replica lost", count(cycles));
   }
-  for (const Stop& stop : service.stops) {
-    findings.expect(stop.excuse != Excuse::none, PromiseId::p4, stop.latch.since,
-                    "stopped, with at most one replica lost");
+  for (const StopVerdict& each : service.stops) {
+    findings.expect(each.excuse != Excuse::none, PromiseId::p4, each.stop.latch.since, "{}",
+                    is_trip(each.stop.latch.cause) ? "tripped, with no cause in the samples"
+                    : each.stop.held_needlessly    ? "stayed stopped, though it could ride through"
+                                                   : "stopped, with at most one replica lost");
   }
 }
 

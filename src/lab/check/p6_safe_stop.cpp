@@ -36,21 +36,25 @@ CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
   return certain;
 }
 
-void check_no_guess(const UnitRun& run, const CycleSet& down, Findings& findings) {
-  const auto decided_by = [&](Seat seat) {
-    return cycles_where(run.evidence.decisions,
-                        [=](const auto& note) { return note.seat == seat; });
-  };
-  const std::array decided{decided_by(0), decided_by(1), decided_by(2)};
-  const std::array seconded{decided[1] + decided[2], decided[0] + decided[2],
-                            decided[0] + decided[1]};
-
+void check_no_guess(const UnitRun& run, const Votes& votes, const CycleSet& down,
+                    Findings& findings) {
+  const int horizon = run.info.timing.horizon_cycles;
   for (const Judged& command : run.evidence.commands) {
-    if (!is_accepted_control(command) || !run.is_on_record(command.cycle)) continue;
-    // A leader signs its reserve before the vote, and may never learn that it had one.
-    const CycleSet& majority = seconded.at(command.replica);
-    findings.expect(holds(majority, command.cycle) && !holds(down, command.cycle), p6,
-                    command.cycle, "replica {} commanded without a majority", command.replica);
+    if (!is_accepted_control(command)) continue;
+    const Cycle cycle = command.cycle;
+    if (command.is_solo()) {
+      const Cycle decided = command.decided;
+      findings.expect(decided < cycle && cycle - decided <= horizon, p6, cycle,
+                      "replica {} commanded alone, {} cycles after its last decision; the horizon "
+                      "is {}",
+                      command.replica, cycle - decided, horizon);
+      findings.expect(votes.is_decided(decided), p6, cycle,
+                      "replica {} commanded alone on cycle {}, for which nobody had voted",
+                      command.replica, decided.value);
+    } else if (run.is_on_record(cycle)) {
+      findings.expect(votes.bear_out(command) && !holds(down, cycle), p6, cycle,
+                      "replica {} commanded without a majority", command.replica);
+    }
   }
 }
 
@@ -72,35 +76,72 @@ void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
   }
 }
 
-// Whatever the cause, a turbine does not run on without commands, nor leave a stop by itself. It
-// may take longer if its samples leave late, and a new plant waits for its first command.
+// The cycles in a row that a running turbine has gone without something. It may take longer to stop
+// if its samples leave late.
+class Lack {
+ public:
+  explicit Lack(std::string_view what) : what_(what) {}
+
+  void end() { on_time_ = opened_ = 0; }
+  void extend(const Sampled& sample, Findings& findings) {
+    ++opened_;
+    findings.expect(opened_ != most_late_cycles_to_stop, p6, sample.cycle,
+                    "still running after {} cycles, some late, without {}", opened_, what_);
+    if (!sample.on_time) return;
+    ++on_time_;
+    findings.expect(on_time_ != most_cycles_to_stop, p6, sample.cycle,
+                    "still running after {} cycles without {}", on_time_, what_);
+  }
+
+ private:
+  std::string_view what_;
+  int on_time_ = 0;
+  int opened_ = 0;
+};
+
+// Only a trip takes the place of a stop that is in force.
+bool is_still_stopped(const Sampled& last, const Sampled& next) {
+  if (next.latched_stop == last.latched_stop) return next.stop_cause == last.stop_cause;
+  return next.latched_stop >= last.cycle && is_trip(next.stop_cause) && !is_trip(last.stop_cause);
+}
+
+// Whatever the cause, a turbine does not run on without commands, or on deputies' alone, or after a
+// trip. Nor does it leave a stop by itself. A new plant waits for its first command.
 void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages,
-                          Findings& findings) {
+                          const Votes& votes, Findings& findings) {
   const PlantRestarts restarts{run, outages};
-  const CycleSet commanded = cycles_where(run.evidence.commands, is_accepted_control);
+  const Notes<Judged>& commands = run.evidence.commands;
+  const CycleSet commanded = cycles_where(commands, is_accepted_control);
+  const CycleSet seconded =
+      cycles_where(commands, [&](const Judged& command) { return votes.bear_out(command); });
+  const CycleSet tripped = cycles_where(commands, [](const Judged& command) {
+    return is_accepted_control(command) && command.actuation.trip != Trip::none;
+  });
 
   bool running = false;
-  int empty_cycles = 0;
-  int opened_cycles = 0;
+  Lack of_commands{"a command"};
+  Lack of_majority{"a majority"};
   const Notes<Sampled>& samples = run.evidence.samples;
   for (std::size_t index = 1; index < samples.size(); ++index) {
     const Sampled& last = samples[index - 1];
     const Sampled& next = samples[index];
     const bool may_be_new_plant = restarts.may_lie_between(last.cycle, next.cycle);
+    if (!running || holds(seconded, last.cycle)) of_majority.end();
+    if (!may_be_new_plant && holds(tripped, last.cycle)) {
+      findings.expect(is_trip(next.stop_cause), p6, last.cycle, "a trip did not latch");
+    }
     if (may_be_new_plant || (last.latched_stop == Cycle{} && next.latched_stop != Cycle{})) {
       running = false;
     } else if (holds(commanded, last.cycle)) {
       running = true;
-      empty_cycles = opened_cycles = 0;
+      of_commands.end();
+      if (!holds(seconded, last.cycle)) of_majority.extend(last, findings);
     } else if (last.latched_stop != Cycle{}) {
-      findings.expect(next.latched_stop == last.latched_stop, p6, next.cycle,
+      findings.expect(is_still_stopped(last, next), p6, next.cycle,
                       "the stop of cycle {} came loose", last.latched_stop.value);
     } else if (running) {
-      findings.expect(++opened_cycles != most_late_cycles_to_stop, p6, last.cycle,
-                      "still running after {} cycles without a command", most_late_cycles_to_stop);
-      if (!last.on_time) continue;
-      findings.expect(++empty_cycles != most_cycles_to_stop, p6, last.cycle,
-                      "still running after {} empty cycles", most_cycles_to_stop);
+      of_commands.extend(last, findings);
+      if (!holds(seconded, last.cycle)) of_majority.extend(last, findings);
     }
   }
 }
@@ -120,8 +161,9 @@ void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& ou
       return sample.latched_stop != Cycle{} && sample.latched_stop == last.latched_stop;
     });
     const bool released =
-        std::ranges::any_of(run.evidence.latches,
-                            [&](const LatchChanged& change) { return change.cycle == last.cycle; });
+        std::ranges::any_of(run.evidence.latches, [&](const LatchChanged& change) {
+          return change.cycle == last.cycle && change.latch.since != last.latched_stop;
+        });
     if (released || held < run.cycles_in(time_to_save)) continue;
     findings.expect(next->latched_stop == last.latched_stop, p6, next->cycle,
                     "the stop of cycle {} did not outlive its plant", last.latched_stop.value);
@@ -130,11 +172,16 @@ void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& ou
 
 }  // namespace
 
-void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
+void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, const Votes& votes,
+                      std::span<const Stop> stops, Findings& findings) {
   const CycleSet down = two_down(run, outages);
-  check_no_guess(run, down, findings);
+  check_no_guess(run, votes, down, findings);
   check_survivor_asks(run, outages, down, findings);
-  check_actuator_stops(run, outages, findings);
+  check_actuator_stops(run, outages, votes, findings);
+  for (const Stop& stop : stops) {
+    findings.expect(!stop.latched_late, p6, stop.latch.since,
+                    "the stop was left recoverable when it should have latched");
+  }
   check_stops_outlive_plant(run, outages, findings);
 }
 

@@ -46,6 +46,23 @@ void check_taking_part(const UnitRun& run, const History& history, Findings& fin
   }
 }
 
+// A founder that has heard only late votes may be a deputy before it notes any decision.
+void check_deputies_admitted(const UnitRun& run, Findings& findings) {
+  const Spells admitted{run, EventKind::admitted, {EventKind::started, EventKind::corrupt}};
+  for (const auto& command : run.evidence.commands) {
+    if (!is_obeyed_deputy(command) || command.replica >= replicas_per_unit) continue;
+    const auto is_founders_step = [&](const Noted<Stepped>& step) {
+      return step.seat == command.replica && step.cycle >= command.decided &&
+             step.cycle <= command.cycle && founded_in_this_life(run.evidence, step);
+    };
+    findings.expect(admitted.held_sometime(command.replica, run.timeline.start_of(command.cycle),
+                                           latest_sending(run, command)) ||
+                        std::ranges::any_of(run.evidence.steps, is_founders_step),
+                    p7, command.cycle, "replica {} was a deputy before it was admitted",
+                    command.replica);
+  }
+}
+
 template <typename T>
 bool took_part(const Notes<T>& notes, Seat seat, TrueTime since, Cycle before) {
   return std::ranges::any_of(notes, [&](const Noted<T>& note) {
@@ -112,7 +129,10 @@ void check_wholeness(const UnitRun& run, const Wholeness& wholeness, Findings& f
 void check_admission(const UnitRun& run, const History& history, const Wholeness& wholeness,
                      Findings& findings) {
   check_taking_part(run, history, findings);
-  if (run.info.has_one_clock()) check_sponsors(run, findings);
+  if (run.info.has_one_clock()) {
+    check_sponsors(run, findings);
+    check_deputies_admitted(run, findings);
+  }
   check_wholeness(run, wholeness, findings);
 }
 

@@ -18,7 +18,11 @@ struct Rejoin {
 // Those that began in the window.
 std::vector<Rejoin> find_rejoins(const UnitRun& run, const Wholeness& wholeness);
 
-void check_fence(const UnitRun& run, std::span<const Book> books, Findings& findings);
+// The latest moment at which a command can have left its sender.
+TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command);
+
+void check_fence(const UnitRun& run, std::span<const Book> books, std::span<const Stop> stops,
+                 Findings& findings);
 void check_agreement(const UnitRun& run, const History& history, Findings& findings);
 void check_setpoints(const UnitRun& run, std::span<const Book> books, Findings& findings);
 void check_secured(const UnitRun& run, std::span<const Book> books, const Wholeness& wholeness,
@@ -35,7 +39,8 @@ void check_starts(const UnitRun& run, std::span<const Book> books, Findings& fin
 
 void check_continuity(const Service& service, Findings& findings);
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);
-void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);
+void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, const Votes& votes,
+                      std::span<const Stop> stops, Findings& findings);
 void check_admission(const UnitRun& run, const History& history, const Wholeness& wholeness,
                      Findings& findings);
 void check_recovery(const UnitRun& run, const History& history, const Wholeness& wholeness,

@@ -1,76 +1,170 @@
 #include "lab/check/replay.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace tidal::lab {
 namespace {
 
+// A step of no more cycles runs the law on every sample on its way. A longer one jumps.
+constexpr std::int64_t longest_full_step = 3;
+
 struct Expected {
   Cycle cycle;
-  Revision revision;
+  std::optional<Revision> revision;
   std::optional<Actuation> actuation;  // unless the law's memory cannot be known
 };
 
-void replay_formation(const UnitRun& run, const Book& book, Law law,
-                      std::vector<Expected>& expected, Findings& findings) {
-  InForce in_force{book};
-  LawMemory memory{};
-  bool memory_known = book.founding() != nullptr;
-  Cycle previous = book.first_cycle();
-  for (const Step& step : book.steps) {
-    const Cycle cycle = step.note->cycle;
-    const Sampled* sample = run.timeline.sample_of(cycle);
-    // The records of a unit and of its plant do not end at quite the same moment.
-    if (run.is_on_record(cycle) && cycle <= last_of(run.window)) {
-      findings.expect(sample != nullptr, PromiseId::p1, cycle, "decided without a sample");
-    }
-    memory_known = memory_known && sample != nullptr;
-    Expected& next = expected.emplace_back(Expected{cycle, step.note->revision});
-    if (!memory_known) continue;
-    in_force.advance_to(*step.note);
-    next.actuation = law(memory, {.sensors = sample->sensors,
-                                  .setpoints = in_force.setpoints(),
-                                  .stop_latched = sample->latched_stop != Cycle{},
-                                  .elapsed = run.info.timing.cycle * (cycle - previous)});
-    previous = cycle;
+// The law of one formation, as it stands after some cycle.
+class LawState {
+ public:
+  LawState(const UnitRun& run, const Book& book, Law law)
+      : run_(run),
+        law_(law),
+        in_force_(book),
+        has_founding_(book.founding() != nullptr),
+        known_(has_founding_),
+        cycle_(book.first_cycle()) {}
+
+  Expected step_to(const Stepped& step) {
+    pass_cycles_before(step.cycle);
+    in_force_.advance_to(step);
+    return {step.cycle, step.revision, run_law(step.cycle)};
   }
-}
+
+  // What any majority would reach from here.
+  [[nodiscard]] Expected predict(Cycle cycle) const {
+    LawState copy = *this;
+    copy.pass_cycles_before(cycle);
+    copy.known_ &= copy.in_force_.advance_to(cycle);
+    if (!has_founding_) return {cycle};
+    return {cycle, copy.in_force_.revision(), copy.run_law(cycle)};
+  }
+
+ private:
+  void pass_cycles_before(Cycle cycle) {
+    if (cycle - cycle_ > longest_full_step) return;
+    for (Cycle passed = cycle_ + 1; passed < cycle; passed = passed + 1) {
+      if (run_.timeline.sample_of(passed) == nullptr) {
+        known_ &= !holds(run_.holes, passed);  // or else the plant slept through it
+        continue;
+      }
+      known_ &= in_force_.advance_to(passed);
+      run_law(passed);
+    }
+  }
+
+  // A trip stays until a sample shows that the turbine has latched one.
+  std::optional<Actuation> run_law(Cycle cycle) {
+    const Sampled* sample = run_.timeline.sample_of(cycle);
+    const Duration elapsed = run_.info.timing.cycle * (cycle - std::exchange(cycle_, cycle));
+    known_ &= sample != nullptr;
+    if (!known_ || sample == nullptr) return std::nullopt;
+    Actuation actuation = law_(memory_, {.sensors = sample->sensors,
+                                         .setpoints = in_force_.setpoints(),
+                                         .stop_latched = sample->latched_stop != Cycle{},
+                                         .elapsed = elapsed});
+    if (trip_ != Trip::none && !is_trip(sample->stop_cause)) actuation.trip = trip_;
+    trip_ = actuation.trip;
+    return actuation;
+  }
+
+  const UnitRun& run_;
+  Law law_;
+  InForce in_force_;
+  bool has_founding_;
+  bool known_;
+  Cycle cycle_;
+  LawMemory memory_{};
+  Trip trip_ = Trip::none;
+};
+
+class Expectations {
+ public:
+  Expectations(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings) {
+    std::multimap<Cycle, const Judged*> deputies;  // by the decision that each names
+    for (const Judged& command : run.evidence.commands) {
+      if (is_obeyed_deputy(command)) deputies.emplace(command.decided, &command);
+    }
+    decided_.reserve(run.evidence.steps.size());
+    for (const Book& book : books) {
+      LawState state{run, book, law};
+      for (const Step& step : book.steps) {
+        const Cycle cycle = step.note->cycle;
+        // The records of a unit and of its plant do not end at quite the same moment.
+        if (run.is_on_record(cycle) && cycle <= last_of(run.window)) {
+          findings.expect(run.timeline.sample_of(cycle) != nullptr, PromiseId::p1, cycle,
+                          "decided without a sample");
+        }
+        decided_.push_back(state.step_to(*step.note));
+        for (auto [each, end] = deputies.equal_range(cycle); each != end; ++each) {
+          const Judged* deputy = each->second;
+          if (deputy->cycle > cycle) predicted_[deputy] = state.predict(deputy->cycle);
+        }
+      }
+    }
+  }
+
+  [[nodiscard]] const std::vector<Expected>& decided() const { return decided_; }
+
+  // Null if it rests on nothing in the history.
+  [[nodiscard]] const Expected* of(const Judged& command) const {
+    if (command.is_solo()) {
+      const auto found = predicted_.find(&command);
+      return found == predicted_.end() ? nullptr : &found->second;
+    }
+    const auto found = std::ranges::lower_bound(decided_, command.cycle, {}, &Expected::cycle);
+    return found != decided_.end() && found->cycle == command.cycle ? &*found : nullptr;
+  }
+
+ private:
+  std::vector<Expected> decided_;
+  std::map<const Judged*, Expected> predicted_;
+};
 
 bool is_correct(const Judged& command, const Expected& expected, Findings& findings) {
   const Actuation& got = command.actuation;
   const Actuation wanted = expected.actuation.value_or(got);
-  findings.expect(command.revision == expected.revision, PromiseId::p3, command.cycle,
+  const Revision due = expected.revision.value_or(command.revision);
+  findings.expect(command.revision == due, PromiseId::p3, command.cycle,
                   "commanded under revision {}, but {} was decided", command.revision.value,
-                  expected.revision.value);
-  return findings.expect(got == wanted, PromiseId::p1, command.cycle,
-                         "accepted {} mdeg, {} Nm, brake {}; the replay gives {}, {}, {}",
-                         got.pitch_mdeg, got.torque_nm, got.brake, wanted.pitch_mdeg,
-                         wanted.torque_nm, wanted.brake);
+                  due.value);
+  return findings.expect(
+      got == wanted, PromiseId::p1, command.cycle,
+      "accepted {} mdeg, {} Nm, brake {}, trip {}; the replay gives {}, {}, {}, {}", got.pitch_mdeg,
+      got.torque_nm, got.brake, got.trip != Trip::none, wanted.pitch_mdeg, wanted.torque_nm,
+      wanted.brake, wanted.trip != Trip::none);
+}
+
+bool serves(const UnitRun& run, const Judged& command, const Expected* expected,
+            Findings& findings) {
+  const Cycle decision = command.is_solo() ? command.decided : command.cycle;
+  const bool in_hole = holds(run.holes, command.cycle) || holds(run.holes, decision);
+  if (in_hole && expected == nullptr) return true;
+  if (!in_hole && !run.is_on_record(command.cycle)) return false;
+  return findings.expect(expected != nullptr, PromiseId::p1, command.cycle,
+                         "accepted a command from replica {} that was never decided",
+                         command.replica) &&
+         is_correct(command, *expected, findings) && command.cycle == command.arrival_cycle;
 }
 
 }  // namespace
 
-CycleSet replay(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings) {
-  std::vector<Expected> expected;
-  expected.reserve(run.evidence.steps.size());
-  for (const Book& book : books) replay_formation(run, book, law, expected, findings);
-
+Replay replay(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings) {
+  const Expectations expectations{run, books, law, findings};
+  CycleSet tripped = cycles_where(expectations.decided(), [](const Expected& each) {
+    return each.actuation && each.actuation->trip != Trip::none;
+  });
   CycleGatherer served;
   for (const Judged& command : run.evidence.commands) {
-    if (!is_accepted_control(command)) continue;
-    const auto found = std::ranges::lower_bound(expected, command.cycle, {}, &Expected::cycle);
-    const bool decided = found != expected.end() && found->cycle == command.cycle;
-    const bool in_hole = holds(run.holes, command.cycle);
-    if (in_hole && !decided) served.add(command.cycle);
-    if (in_hole ? !decided : !run.is_on_record(command.cycle)) continue;
-    if (findings.expect(decided, PromiseId::p1, command.cycle,
-                        "accepted a command from replica {} that was never decided",
-                        command.replica) &&
-        is_correct(command, *found, findings) && command.cycle == command.arrival_cycle) {
-      served.add(command.cycle);
-    }
+    if (!is_accepted_control(command) && !is_timely_majority(command)) continue;
+    const Expected* expected = expectations.of(command);
+    if (is_accepted(command) && serves(run, command, expected, findings)) served.add(command.cycle);
+    const Actuation wanted =
+        expected == nullptr ? command.actuation : expected->actuation.value_or(command.actuation);
+    if (wanted.trip != Trip::none) tripped += only(command.cycle);
   }
-  return served.finish();
+  return {served.finish(), std::move(tripped)};
 }
 
 }  // namespace tidal::lab

@@ -1,5 +1,6 @@
 // Runs the control law along the history, on the plant's own samples and the rebuilt setpoints.
-// A command is correct if it is what comes out.
+// A command is correct if it is what comes out. A deputy's is worked out from the decision that it
+// names, since the history may never reach its cycle.
 #pragma once
 
 #include "control/law.hpp"
@@ -9,8 +10,13 @@
 
 namespace tidal::lab {
 
-// The cycles in which the actuator accepted a correct command. Any other that it accepted breaks
-// P1. One whose decision fell in a hole in the records is taken to be correct.
-CycleSet replay(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings);
+struct Replay {
+  CycleSet served;   // the actuator accepted a correct command
+  CycleSet tripped;  // the law asked for a trip, whether or not the turbine heard of it
+};
+
+// Any other command that the actuator accepted breaks P1. One whose decision fell in a hole in the
+// records is taken to be correct.
+Replay replay(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings);
 
 }  // namespace tidal::lab

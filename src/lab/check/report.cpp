@@ -47,12 +47,14 @@ json figures_json(const Figures& figures) {
           {"turbine_cycles", figures.turbine_cycles},
           {"unserved", figures.unserved},
           {"unserved_per_million", figures.unserved_per_million},
+          {"longest_unserved", figures.longest_unserved},
           {"latched_stops", figures.latched_stops},
+          {"released_stops", figures.released_stops},
+          {"deputy_commands", figures.deputy_commands},
           {"missed", figures.missed},
           {"missed_per_million", figures.missed_per_million},
           {"worst_gap", figures.worst_gap},
           {"plant_late_cycles", figures.plant_late_cycles},
-          {"reserve_commands", figures.reserve_commands},
           {"machine_stall_gaps", figures.machine_stall_gaps},
           {"leader_faults", figures.leader_faults},
           {"missed_per_leader_fault", figures.missed_per_leader_fault},
@@ -86,6 +88,8 @@ json run_json(const RunInfo& run) {
           {"hosts", run.hosts},
           {"controller_processes", run.turbines() * replicas_per_unit},
           {"cycle_us", run.timing.cycle / 1us},
+          {"horizon_cycles", run.timing.horizon_cycles},
+          {"ride_through_ms", run.timing.ride_through / 1ms},
           {"controller_cores", used(&ResourceUse::controller_cores)},
           {"plant_cores", used(&ResourceUse::plant_cores)},
           {"gateway_cores", used(&ResourceUse::gateway_cores)},
@@ -98,9 +102,9 @@ std::string summarize_figures(const Report& report) {
   std::string text = fmt::format(
       "  missed     {} of {} cycles ({:.1f} per million), worst gap {}; plant late {}, "
       "machine stall gaps {}\n"
-      "  faults     {} hit a leader, {:.3f} missed for each; {} reserves used; "
+      "  faults     {} hit a leader, {:.3f} missed for each; {} commands from deputies; "
       "{} rejoins, {:.0f} ms (p99)\n"
-      "  stops      {}, {} needless; at most {} cycles to stop\n"
+      "  stops      {}, {} released, {} needless; at most {} cycles to stop\n"
       "  skew       {:.0f} us in a unit, {:.0f} us across the array (p99.9)\n"
       "  setpoints  {} saved, {} refused, {} unknown; answered in {:.1f} ms, "
       "in effect in {:.1f} ms (p99)\n"
@@ -108,8 +112,8 @@ std::string summarize_figures(const Report& report) {
       "stalls\n",
       figures.missed, figures.turbine_cycles, figures.missed_per_million, figures.worst_gap,
       figures.plant_late_cycles, figures.machine_stall_gaps, figures.leader_faults,
-      figures.missed_per_leader_fault, figures.reserve_commands, figures.rejoins,
-      figures.rejoin_ms_p99, figures.safe_stops, figures.needless_stops,
+      figures.missed_per_leader_fault, figures.deputy_commands, figures.rejoins,
+      figures.rejoin_ms_p99, figures.safe_stops, figures.released_stops, figures.needless_stops,
       figures.safe_stop_cycles_max, figures.skew_unit_us_p999, figures.skew_array_us_p999,
       figures.setpoints_saved, figures.setpoints_refused, figures.setpoints_unknown,
       figures.setpoint_ack_ms_p99, figures.setpoint_effect_ms_p99,
@@ -143,7 +147,8 @@ bool Report::passed() const {
 
 bool Report::kept_running() const {
   return figures.turbine_cycles > 0 && figures.latched_stops == 0 && uncommanded_turbines.empty() &&
-         std::cmp_less_equal(figures.worst_gap, longest_gap_while_running / run.timing.cycle);
+         std::cmp_less_equal(figures.longest_unserved,
+                             longest_gap_while_running / run.timing.cycle);
 }
 
 bool Report::recovered_but_for_stalls() const {

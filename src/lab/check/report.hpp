@@ -47,13 +47,15 @@ struct Figures {
   std::uint64_t turbine_cycles = 0;
   std::uint64_t unserved = 0;
   double unserved_per_million = 0;
+  std::uint64_t longest_unserved = 0;
   std::uint64_t latched_stops = 0;
+  std::uint64_t released_stops = 0;
+  std::uint64_t deputy_commands = 0;
   std::uint64_t missed = 0;
   double missed_per_million = 0;
   std::uint64_t worst_gap = 0;
   std::uint64_t plant_late_cycles = 0;
   std::uint64_t machine_stall_gaps = 0;
-  std::uint64_t reserve_commands = 0;
   std::uint64_t leader_faults = 0;
   double missed_per_leader_fault = 0;
   std::uint64_t safe_stops = 0;
@@ -82,7 +84,7 @@ struct Report {
   Figures figures;
 
   // As the window closes.
-  std::vector<TurbineId> stopped_turbines;      // held by a latched stop
+  std::vector<TurbineId> stopped_turbines;      // held by a safe stop
   std::vector<TurbineId> uncommanded_turbines;  // those, and any other with no recent command
   std::vector<TurbineId> unwhole_turbines;      // with fewer than three whole replicas
   std::vector<TurbineId> stalled_turbines;      // of all those, left so by witnessed stalls alone
@@ -92,7 +94,7 @@ struct Report {
   }
   [[nodiscard]] bool passed() const;
 
-  // Every turbine is commanded at the end, and none had a latched stop or a gap of over 0.5 s.
+  // Every turbine is commanded at the end, and none had a latched stop or over 0.5 s unserved.
   [[nodiscard]] bool kept_running() const;
 
   [[nodiscard]] bool recovered() const {

@@ -2,10 +2,15 @@
 
 #include <algorithm>
 
+#include "control/ratings.hpp"
+
 namespace tidal::lab {
 namespace {
 
 constexpr std::uint64_t longest_promised_gap = 2;
+
+// A unit that is within its promise for this many cycles in a row has had time to release a stop.
+constexpr std::uint64_t ample_cycles_to_release = 20;
 
 class Excuses {
  public:
@@ -26,6 +31,13 @@ class Excuses {
     const bool in_part =
         excuse == Excuse::machine_stalls && count(with_stalls_ & empty) < count(empty);
     return in_part ? Excuse::none : excuse;
+  }
+
+  [[nodiscard]] bool leave_time_to_release(CycleRun recoverable) const {
+    const CycleSet calm = CycleSet{recoverable} - with_stalls_;
+    return judged_ && std::any_of(calm.begin(), calm.end(), [](const CycleRun& run) {
+             return count(run) >= ample_cycles_to_release;
+           });
   }
 
   // When the unit went beyond its promise, if it was so at some point of the gap.
@@ -49,17 +61,50 @@ class Excuses {
   CycleSet with_stalls_;
 };
 
-Stop judge_stop(Latch latch, const CycleSet& served, const Excuses& excuses) {
-  if (holds(served, latch.since)) {
-    const bool tripped =
-        latch.cause == StopCause::overspeed || latch.cause == StopCause::bad_sensor;
-    return {latch, tripped ? Excuse::law : Excuse::none};
+// The turbine's own switch acts just before a sample. After a sleep the rotor may have slowed a
+// little since, and a stuck sensor shows nothing.
+bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
+  const Sampled* sample = run.timeline.sample_of(cycle);
+  const bool slept = run.timeline.sample_of(cycle - 1) == nullptr;
+  const double limit_rad_s = slept ? ratings::overspeed_rad_s : ratings::trip_speed_rad_s;
+  if (sample != nullptr && sample->sensors.rotor_speed_urad_s + 1 > limit_rad_s * 1e6) return true;
+  return std::ranges::any_of(run.evidence.faults, [&](const Noted<Fault>& fault) {
+    return fault.kind == FaultKind::sensor &&
+           holds(CycleSet{cycles_of(fault, run.timeline)}, cycle);
+  });
+}
+
+// Deputies put off no stop, so the cycles that led to one include those that they served.
+Cycle last_majority(const UnitRun& run, const CycleSet& served, Cycle stop) {
+  const auto after = served.lower_bound(only(stop));
+  if (after == served.begin()) return stop - 1;
+  const Cycle last_served = last_of(*std::prev(after));
+  Cycle last;
+  for (const Judged& command : run.evidence.commands) {
+    if (command.arrival_cycle > stop || command.cycle > last_served) continue;
+    if (command.seconder) last = std::max(last, command.cycle);
+    if (is_obeyed_deputy(command) && last == Cycle{}) last = command.decided;
   }
-  const auto after = served.lower_bound(only(latch.since));
-  const Cycle last_command = after == served.begin() ? latch.since - 1 : last_of(*std::prev(after));
-  const CycleRun gap = through(last_command + 1, latch.since);
-  return {latch, excuses.of_stop_after(gap),
-          latch.since - std::max(last_command, excuses.onset(gap))};
+  return last;
+}
+
+StopVerdict judge_stop(const UnitRun& run, const Stop& stop, const Replay& replay,
+                       const Excuses& excuses) {
+  const Cycle since = stop.latch.since;
+  if (is_trip(stop.latch.cause)) {
+    const bool is_true =
+        holds(replay.tripped, since) ||
+        (stop.latch.cause == StopCause::overspeed && rotor_was_too_fast(run, since));
+    return {stop, is_true ? Excuse::trip : Excuse::none};
+  }
+  if (holds(replay.served, since)) return {stop};
+  const Cycle last = last_majority(run, replay.served, since);
+  const CycleRun gap = through(last + 1, since);
+  StopVerdict verdict{stop, excuses.of_stop_after(gap), since - std::max(last, excuses.onset(gap))};
+  verdict.stop.held_needlessly |=
+      stop.timed_out && excuses.leave_time_to_release(through(since + 1, *stop.latched - 1));
+  if (verdict.stop.held_needlessly) verdict.excuse = Excuse::none;
+  return verdict;
 }
 
 // The cycles that stops held, each from the one in which it was latched.
@@ -68,15 +113,15 @@ struct Held {
   CycleSet needlessly;
 };
 
-Held find_held(const UnitRun& run, const std::vector<Stop>& stops) {
+Held find_held(const UnitRun& run, const std::vector<StopVerdict>& stops) {
   Held held;
   const auto hold = [&](Cycle stop, CycleRun cycles) {
-    const bool needless = std::ranges::any_of(stops, [&](const Stop& known) {
-      return known.latch.since == stop && known.excuse == Excuse::none;
+    const bool needless = std::ranges::any_of(stops, [&](const StopVerdict& known) {
+      return known.stop.latch.since == stop && known.excuse == Excuse::none;
     });
     (needless ? held.needlessly : held.rightfully) += cycles;
   };
-  for (const Stop& stop : stops) hold(stop.latch.since, only(stop.latch.since));
+  for (const StopVerdict& each : stops) hold(each.stop.latch.since, only(each.stop.latch.since));
 
   const Notes<Sampled>& samples = run.evidence.samples;
   for (auto first = samples.begin(); first != samples.end();) {
@@ -93,14 +138,14 @@ Held find_held(const UnitRun& run, const std::vector<Stop>& stops) {
 }
 
 // The stop that stands at the end may have been latched before the window opened.
-Excuse excuse_at_end(const UnitRun& run, const CycleSet& served, const Excuses& excuses,
-                     const Service& service) {
+Excuse excuse_at_end(const UnitRun& run, const Replay& replay, std::span<const Stop> stops,
+                     const Excuses& excuses, const Service& service) {
   if (service.stopped_at_end) {
-    Latch standing;
-    for (const LatchChanged& change : run.evidence.latches) {
-      if (change.latch.is_set() && change.cycle <= last_of(run.window)) standing = change.latch;
+    const Stop* standing = nullptr;
+    for (const Stop& stop : stops) {
+      if (!stop.inherited && stop.latch.since <= last_of(run.window)) standing = &stop;
     }
-    return standing.is_set() ? judge_stop(standing, served, excuses).excuse : Excuse::none;
+    return standing != nullptr ? judge_stop(run, *standing, replay, excuses).excuse : Excuse::none;
   }
   const bool in_gap =
       !service.long_gaps.empty() && service.long_gaps.back().cycles.upper() == run.window.upper();
@@ -109,26 +154,24 @@ Excuse excuse_at_end(const UnitRun& run, const CycleSet& served, const Excuses& 
 
 }  // namespace
 
-Service measure_service(const UnitRun& run, const CycleSet& served,
+Service measure_service(const UnitRun& run, const Replay& replay, std::span<const Stop> stops,
                         const std::vector<Outage>& outages) {
+  const CycleSet& served = replay.served;
   Service service{.cycles = run.timeline.lived(run.window)};
   const Excuses excuses{run, outages};
-  for (const LatchChanged& change : run.evidence.latches) {
-    if (change.latch.is_set() && run.in_window(change.cycle)) {
-      service.stops.push_back(judge_stop(change.latch, served, excuses));
+  for (const Stop& stop : stops) {
+    if (!stop.inherited && run.in_window(stop.latch.since)) {
+      service.stops.push_back(judge_stop(run, stop, replay, excuses));
     }
   }
   const Held held = find_held(run, service.stops);
   service.unserved = service.cycles - served;
   service.missed = service.unserved - held.rightfully;
-  const auto first = std::ranges::find_if(
-      run.evidence.samples, [&](const Sampled& sample) { return run.in_window(sample.cycle); });
-  service.stopped_at_start = first != run.evidence.samples.end() && first->latched_stop != Cycle{};
   service.stopped_at_end = holds(held.rightfully + held.needlessly - served, last_of(run.window));
   for (const CycleRun& gap : service.missed) {
     if (count(gap) > longest_promised_gap) service.long_gaps.push_back({gap, excuses.of(gap)});
   }
-  service.excuse_at_end = excuse_at_end(run, served, excuses, service);
+  service.excuse_at_end = excuse_at_end(run, replay, stops, excuses, service);
   service.plant_late = service.missed - cycles_where(run.evidence.samples, &Sampled::on_time);
   return service;
 }

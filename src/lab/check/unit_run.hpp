@@ -42,5 +42,13 @@ inline bool is_accepted(const Judged& command) { return command.verdict == Verdi
 inline bool is_accepted_control(const Judged& command) {
   return is_accepted(command) && command.kind == CommandKind::control;
 }
+inline bool is_obeyed_deputy(const Judged& command) {
+  return is_accepted(command) && command.is_solo();
+}
+
+// It came in time with two replicas behind it, so only a stop can have kept it from being obeyed.
+inline bool is_timely_majority(const Judged& command) {
+  return command.seconder && (is_accepted(command) || command.verdict == Verdict::latched);
+}
 
 }  // namespace tidal::lab

@@ -1,0 +1,232 @@
+#include "lab/check/stops.hpp"
+
+#include <algorithm>
+
+namespace tidal::lab {
+namespace {
+
+// As docs/promises.md gives them. They are not taken from the turbine's code, on purpose.
+constexpr int cycles_to_release = 3;
+constexpr Duration whole_budget = 10s;
+constexpr Duration cost_of_reversal = 200ms;
+constexpr int refill_ratio = 6;  // a minute earns the whole budget
+
+constexpr std::int64_t end_of_time = INT64_MAX / 2;
+constexpr std::string_view too_old = "it was too old to ride through";
+
+// What is left for ride-throughs. The records do not always show whether a person had a hand in a
+// release, or whether a plant is new, so there are two bounds.
+struct Budget {
+  Duration least = whole_budget;
+  Duration most = whole_budget;
+
+  void earn(Duration passed) {
+    for (Duration* left : {&least, &most}) {
+      *left = std::min(*left + passed / refill_ratio, whole_budget);
+    }
+  }
+};
+
+class StopFollower {
+ public:
+  StopFollower(const UnitRun& run, std::span<const Book> books, const Replay& replay,
+               const Votes& votes, const std::vector<Outage>& outages)
+      : run_(run),
+        books_(books),
+        tripped_(replay.tripped),
+        restarts_(run, outages),
+        majority_(cycles_where(run.evidence.commands, [&](const Judged& command) {
+          return is_timely_majority(command) && votes.bear_out(command);
+        })) {}
+
+  // Comes before the changes that were noted as the sample's cycle opened.
+  void turn_to(Cycle cycle) {
+    if (open_ == Cycle{} || cycle <= open_) return;
+    if (is_recoverable() && objection_to_release(open_, budget_.least - slack()).empty()) {
+      current().held_needlessly = true;
+    }
+    majority_streak_ = streak_through(open_);
+    if (!in_force_ && holds(majority_, open_)) last_majority_ = open_;
+    budget_.earn(run_.info.timing.cycle * std::min(cycle - open_, run_.cycles_in(1min)));
+    if (cycle - open_ == 1 || !restarts_.may_lie_between(open_, cycle)) return;
+    budget_.most = whole_budget;
+    if (!run_.info.is_experiment()) return;  // it may as well have slept
+    budget_.least = whole_budget;
+    last_majority_.reset();
+    is_new_plant_ = true;
+  }
+
+  void take(const Sampled& sample) {
+    open_ = std::max(open_, sample.cycle);
+    if (sample.latched_stop != (in_force_ ? current().latch.since : Cycle{})) {
+      const bool was_in_force = end(sample.cycle - 1);
+      if (sample.latched_stop != Cycle{}) {
+        begin(sample.cycle, {sample.latched_stop, sample.stop_cause}, was_in_force);
+        current().inherited = true;
+      }
+    }
+    if (is_recoverable() && (is_new_plant_ || is_too_old(sample.cycle))) {
+      current().latched = sample.cycle;
+      current().latched_late |= !is_new_plant_ && run_.info.is_experiment();
+    }
+    is_new_plant_ = false;
+  }
+
+  void take(const LatchChanged& change) {
+    if (!change.latch.is_set()) return release(change.cycle);
+    if (!in_force_ || change.latch.since != current().latch.since) {
+      begin(change.cycle, change.latch, end(change.cycle));
+    } else if (is_recoverable() && !change.latch.recoverable) {
+      current().latched = change.cycle;
+    } else {
+      return;
+    }
+    Stop& stop = current();
+    if (!stop.latched) {
+      stop.latched_late = is_trip(stop.latch.cause) || run_.info.timing.ride_through == 0ns;
+      return;
+    }
+    const std::string_view reason = obstacle(change.cycle, budget_.least - slack());
+    stop.held_needlessly |= reason.empty() && run_.info.is_experiment();
+    stop.timed_out = reason == too_old;
+  }
+
+  std::vector<Stop> finish() { return std::move(stops_); }
+
+ private:
+  Stop& current() { return stops_.back(); }
+  [[nodiscard]] const Stop& current() const { return stops_.back(); }
+  [[nodiscard]] bool is_recoverable() const { return in_force_ && !current().latched; }
+  [[nodiscard]] Duration slack() const { return run_.info.timing.cycle; }  // for rounding
+  [[nodiscard]] Duration age(Cycle cycle) const {
+    return run_.info.timing.cycle *
+           std::clamp<std::int64_t>(cycle - current().latch.since, 0, run_.cycles_in(1min));
+  }
+  [[nodiscard]] bool is_too_old(Cycle cycle) const {
+    return age(cycle) > run_.info.timing.ride_through;
+  }
+
+  // The sampled cycles in a row, in this stop and up to the open one, that had a majority.
+  [[nodiscard]] int streak_through(Cycle cycle) const {
+    return in_force_ && holds(majority_, cycle) ? majority_streak_ + 1 : 0;
+  }
+
+  // Why the stop in force cannot be ridden through in this cycle. Empty if it can.
+  [[nodiscard]] std::string_view obstacle(Cycle cycle, Duration left) const {
+    const Latch& latch = current().latch;
+    if (run_.info.timing.ride_through == 0ns) return "ride-through is off";
+    if (is_trip(latch.cause) || intersects(tripped_, through(latch.since, cycle))) {
+      return "there was a trip";
+    }
+    if (!last_majority_) return "no majority had commanded this plant";
+    const auto is_new = [&](const Book& book) {
+      return book.founding() != nullptr && *last_majority_ < book.first_cycle() &&
+             book.first_cycle() <= cycle;
+    };
+    if (std::ranges::any_of(books_, is_new)) return "the unit had formed anew";
+    if (cost_of_reversal + age(cycle) > left) return "the budget was spent";
+    return is_too_old(cycle) ? too_old : "";
+  }
+
+  [[nodiscard]] std::string_view objection_to_release(Cycle cycle, Duration left) const {
+    if (const std::string_view found = obstacle(cycle, left); !found.empty()) return found;
+    if (current().latched) return "it had latched";
+    return streak_through(cycle) < cycles_to_release ? "the majority was not yet back" : "";
+  }
+
+  void begin(Cycle cycle, Latch latch, bool takes_over) {
+    stops_.push_back(
+        {.latch = latch, .cycles = {number_of(cycle), end_of_time}, .takes_over = takes_over});
+    if (!latch.recoverable) current().latched = cycle;
+    in_force_ = true;
+    majority_streak_ = 0;
+  }
+
+  // Returns whether a stop was in force.
+  bool end(Cycle last) {
+    if (in_force_) current().cycles = through(first_of(current().cycles), last);
+    return std::exchange(in_force_, false);
+  }
+
+  void release(Cycle cycle) {
+    if (!in_force_) return;
+    Stop& stop = current();
+    stop.released = cycle;
+    stop.objection = objection_to_release(cycle, budget_.most + slack());
+    if (!stop.latched) {
+      const Duration cost = cost_of_reversal + age(cycle);
+      budget_.least -= cost;
+      if (!is_restarted(books_, stop.latch.since, cycle)) budget_.most -= cost;
+    }
+    end(cycle);
+  }
+
+  const UnitRun& run_;
+  std::span<const Book> books_;
+  const CycleSet& tripped_;
+  PlantRestarts restarts_;
+  CycleSet majority_;  // its command reached the turbine in time
+
+  std::vector<Stop> stops_;
+  bool in_force_ = false;  // the last of them
+  Cycle open_;
+  int majority_streak_ = 0;             // before the open cycle
+  std::optional<Cycle> last_majority_;  // that this plant obeyed
+  bool is_new_plant_ = false;
+  Budget budget_;
+};
+
+}  // namespace
+
+// One that takes over and proposes the last leader's value again notes no step.
+Votes::Votes(const UnitRun& run) : run_(run) {
+  const UnitEvidence& evidence = run.evidence;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const auto is_own = [=](const auto& note) { return note.seat == seat; };
+    const auto takes_over = [=](const Noted<Event>& event) {
+      return event.seat == seat && event.kind == EventKind::leading;
+    };
+    proposed_.at(seat) =
+        cycles_where(evidence.steps, is_own) + cycles_where(evidence.events, takes_over);
+    decided_.at(seat) = cycles_where(evidence.decisions, is_own);
+    seconded_ += cycles_where(evidence.decisions, [&](const Noted<Decided>& decision) {
+      return is_own(decision) && owner_of(decision.epoch) != seat;
+    });
+  }
+}
+
+bool Votes::is_decided(Cycle cycle) const {
+  return holds(seconded_, cycle) || !run_.is_on_record(cycle);
+}
+
+bool Votes::bear_out(const Judged& command) const {
+  const Seat leader = command.replica;
+  const Seat follower = command.seconder.value_or(leader);
+  if (leader == follower || std::max(leader, follower) >= replicas_per_unit) return false;
+  return !run_.is_on_record(command.cycle) ||
+         (holds(proposed_.at(leader), command.cycle) &&
+          holds(decided_.at(follower), command.cycle) && holds(seconded_, command.cycle));
+}
+
+std::vector<Stop> follow_stops(const UnitRun& run, std::span<const Book> books,
+                               const Replay& replay, const Votes& votes,
+                               const std::vector<Outage>& outages) {
+  StopFollower follower{run, books, replay, votes, outages};
+  const Notes<LatchChanged>& changes = run.evidence.latches;
+  auto change = changes.begin();
+  const auto take_changes = [&](std::uint32_t before, Cycle last) {
+    for (; change != changes.end() && change->order < before && change->cycle <= last; ++change) {
+      follower.take(*change);
+    }
+  };
+  for (const auto& sample : run.evidence.samples) {
+    take_changes(sample.order, sample.cycle - 1);
+    follower.turn_to(sample.cycle);
+    take_changes(sample.order, sample.cycle);
+    follower.take(sample);
+  }
+  take_changes(UINT32_MAX, Cycle{UINT64_MAX});
+  return follower.finish();
+}
+
+}  // namespace tidal::lab
