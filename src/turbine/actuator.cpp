@@ -9,6 +9,14 @@ namespace {
 constexpr Actuation stop_actuation{
     .pitch_mdeg = rounded(ratings::feathered_deg * 1e3), .brake = true, .mode = Mode::stopping};
 
+// The least torque during a stop, whose last command may have had none. It rises from nothing at a
+// speed that no healthy stop reaches to the generator's peak at the law's limit.
+double overspeed_torque_nm(double speed_rad_s) {
+  constexpr double from_rad_s = 1.1 * ratings::speed_rad_s;
+  const double share = (speed_rad_s - from_rad_s) / (ratings::overspeed_rad_s - from_rad_s);
+  return std::clamp(share, 0.0, 1.0) * ratings::peak_torque_nm;
+}
+
 Judged command_row(const Command& command, const Arrival& arrival, Verdict verdict) {
   return {command.cycle,        arrival.cycle, arrival.into_cycle, command.epoch,   arrival.from,
           CommandKind::control, verdict,       command.actuation,  command.revision};
@@ -112,7 +120,7 @@ Demand Actuator::demand(double speed_rad_s) const {
   const auto torque_nm = static_cast<double>(last.torque_nm);
   if (is_armed()) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
   if (speed_rad_s < ratings::braking_speed_rad_s) return Demand{};
-  return {ratings::feathered_deg, torque_nm, false};
+  return {ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(speed_rad_s)), false};
 }
 
 std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {
