@@ -41,7 +41,8 @@ class Actuator {
   void close(TurbineNotes& notes);
 
   // The caller has checked the cosigner's signature. Each call leads to one Judged note, perhaps
-  // only at the close, except for a copy of a command that the cycle already has.
+  // only at the close. But three have none: a second majority command of
+  // one epoch, a timely solo command beside a majority's, and one that its sender has replaced.
   void judge(const MajorityCommand& frame, const Arrival& arrival, TurbineNotes& notes);
   void judge(const SoloCommand& frame, const Arrival& arrival, TurbineNotes& notes);
   void judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes& notes);
