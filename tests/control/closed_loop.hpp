@@ -9,17 +9,20 @@ namespace tidal {
 
 class ClosedLoop {
  public:
-  explicit ClosedLoop(const SeaState& sea, Duration cycle = 10ms)
-      : machine(sea, 0), cycle_length_(cycle), actuator_(cycle, {}, {}) {}
+  explicit ClosedLoop(const SeaState& sea, Duration cycle = 10ms, Duration ride_through = 0ns)
+      : machine(sea, 0),
+        cycle_length_(cycle),
+        actuator_({.cycle = cycle, .ride_through = ride_through}, {}, {}) {}
 
   // One cycle with its command. While a stop is latched the law runs on, unheard.
   void step() {
     const Sensors sensors = open();
     const bool latched = latch().is_set();
-    actuation = pitch_and_brake_law(memory, {sensors, setpoints, latched, elapsed_});
+    actuation = law(memory, {sensors, setpoints, latched, elapsed_});
     elapsed_ = 0ns;
-    actuator_.judge(Command{.cycle = cycle_, .actuation = actuation, .released_stop = released_},
-                    {.cycle = cycle_}, notes_);
+    const Command command{
+        .cycle = cycle_, .actuation = actuation, .formation = Cycle{1}, .released_stop = released_};
+    actuator_.judge(MajorityCommand{.command = command, .cosigner = 1}, {.cycle = cycle_}, notes_);
     close();
   }
 
@@ -44,10 +47,11 @@ class ClosedLoop {
   }
   void release_stop() { released_ = latch().since; }
 
-  [[nodiscard]] const Latch& latch() const { return actuator_.echo().latch; }
+  [[nodiscard]] Latch latch() const { return actuator_.echo().latch; }
   [[nodiscard]] const Rotor& rotor() const { return machine.rotor(); }
 
   Machine machine;
+  Law law = pitch_and_brake_law;
   Setpoints setpoints;
   LawMemory memory{};
   Actuation actuation;
@@ -56,7 +60,7 @@ class ClosedLoop {
  private:
   Sensors open() {
     cycle_ = cycle_ + 1;
-    actuator_.open(cycle_, true);
+    actuator_.open(cycle_, true, notes_);
     return machine.read_sensors();
   }
 
@@ -68,6 +72,7 @@ class ClosedLoop {
 
   void move() {
     machine.advance(cycle_length_, actuator_.demand(rotor().speed_rad_s()));
+    actuator_.watch_speed(rotor().speed_rad_s(), cycle_ + 1, notes_);
     elapsed_ += cycle_length_;
     top_speed_rad_s = std::max(top_speed_rad_s, rotor().speed_rad_s());
   }

@@ -45,8 +45,13 @@ class TurbineTest : public testing::Test {
     turbine->receive(sealed.bytes, local());
   }
 
+  MajorityCommand signed_by(Seat cosigner, const Command& sent) {
+    return {sent, cosigner, replicas[cosigner].sign(charter.self, sent)};
+  }
+
   Verdict command(Cycle cycle, Epoch epoch = Epoch{3}) {
-    send(owner_of(epoch), Command{.cycle = cycle, .epoch = epoch, .secured = secured});
+    const Command sent{.cycle = cycle, .epoch = epoch, .formation = Cycle{2}, .secured = secured};
+    send(owner_of(epoch + 1), signed_by(owner_of(epoch), sent));
     return notes_of<Judged>(turbine->notes()).back().verdict;
   }
 
@@ -126,20 +131,87 @@ TEST_F(TurbineTest, JudgesACommandByItsArrivalThoughItsCycleIsStillOpen) {
   EXPECT_EQ(row.arrival, 1us);
 }
 
-TEST_F(TurbineTest, TakesAReserveOnlyIfTheLeaderSignedThatVeryCommand) {
+TEST_F(TurbineTest, TakesACommandOnlyIfAnotherReplicaSignedThatVeryCommand) {
   run(10);
-  const auto is_taken = [&](Seat signer, std::int32_t carried_pitch_mdeg) {
-    Reserve reserve{{.cycle = sampled(), .epoch = Epoch{3}, .actuation = {.pitch_mdeg = 5}}};
-    reserve.signature = replicas[signer].sign(charter.self, reserve.command);
-    reserve.command.actuation.pitch_mdeg = carried_pitch_mdeg;
-    send(1, reserve);
-    tick();
-    return samples.back().echo.accepted_cycle == reserve.command.cycle;
+  const Command genuine{.cycle = sampled(), .epoch = Epoch{3}, .actuation = {.pitch_mdeg = 5}};
+  const auto send_altered = [&](auto alter) {
+    MajorityCommand frame = signed_by(0, genuine);
+    alter(frame);
+    send(1, frame);
   };
-  EXPECT_FALSE(is_taken(1, 5));
-  EXPECT_FALSE(is_taken(0, 6));
-  EXPECT_TRUE(is_taken(0, 5));
-  EXPECT_EQ(notes_of<Judged>(turbine->notes()).back().replica, 0);
+  send_altered([&](auto& frame) { frame.signature = signed_by(1, genuine).signature; });
+  send_altered([&](auto& frame) { frame.signature = signed_by(2, genuine).signature; });
+  send_altered([](auto& frame) { frame.signature = {}; });
+  send_altered([](auto& frame) { frame.command.cycle = frame.command.cycle - 1; });
+  send_altered([](auto& frame) { frame.command.epoch = Epoch{6}; });
+  send_altered([](auto& frame) { frame.command.actuation.pitch_mdeg = 6; });
+  send_altered([](auto& frame) { frame.command.formation = Cycle{1}; });
+  send_altered([](auto& frame) { frame.command.secured = secured; });
+  send_altered([](auto& frame) { frame.command.released_stop = Cycle{1}; });
+  for (const Seat nobody : {turbine_seat, gateway_seat, Seat{255}}) {
+    send_altered([&](auto& frame) { frame.cosigner = nobody; });
+  }
+  EXPECT_TRUE(notes_of<Judged>(turbine->notes()).empty());
+
+  send(0, signed_by(0, genuine));
+  send(1, signed_by(1, genuine));
+  send(1, signed_by(2, genuine));
+  send(0, signed_by(2, genuine));
+  const auto rows = notes_of<Judged>(turbine->notes());
+  EXPECT_EQ(std::ranges::count(rows, Verdict::wrong_owner, &Judged::verdict), 3);
+  EXPECT_EQ(rows.back().verdict, Verdict::accepted);
+}
+
+TEST_F(TurbineTest, ObeysADeputyOnlyIfItsCharterGivesAHorizon) {
+  for (const int horizon_cycles : {0, 3}) {
+    charter.timetable.timing.horizon_cycles = horizon_cycles;
+    boot({});
+    run(10);
+    command(sampled());
+    tick();
+    send(1, SoloCommand{{.cycle = sampled(), .epoch = Epoch{3}}, sampled() - 1});
+    tick();
+    EXPECT_EQ(samples.back().echo.accepted_cycle, sampled() - (horizon_cycles > 0 ? 1 : 2));
+  }
+}
+
+TEST_F(TurbineTest, RepeatsWhatItSampledInTheTwoCyclesBeforeAndInThisLife) {
+  const auto repeated = [&] {
+    std::vector<std::int64_t> ages;
+    for (const PlantInput& earlier : samples.back().earlier) {
+      const auto sent = std::ranges::find(samples, earlier.cycle, &Sample::cycle);
+      EXPECT_TRUE(sent != samples.end() && sent->sensors == earlier.sensors &&
+                  sent->echo.latch.cause == earlier.stop);
+      ages.push_back(sampled() - earlier.cycle);
+    }
+    return ages;
+  };
+  run(10);
+  command(sampled());
+  for (int cycle = 0; cycle < 10; ++cycle) {  // the watchdog bites meanwhile
+    tick();
+    EXPECT_THAT(repeated(), ElementsAre(2, 1));
+  }
+  tick(10ms);
+  EXPECT_THAT(repeated(), ElementsAre(2));
+  tick();
+  EXPECT_THAT(repeated(), ElementsAre(1));
+  tick(20ms);
+  EXPECT_THAT(repeated(), ElementsAre());
+  boot({});
+  while (samples.empty()) tick();
+  EXPECT_THAT(repeated(), ElementsAre());
+}
+
+TEST_F(TurbineTest, TripsOnOverspeedThoughItsSpeedSensorIsStuckAndCommandsKeepComing) {
+  run(10);
+  turbine->set_sensor_fault(SensorFault::stuck);
+  for (int cycle = 0; cycle < 2'000 && !samples.back().echo.latch.is_set(); ++cycle) {
+    ASSERT_EQ(command(sampled()), Verdict::accepted);  // fine pitch and no load
+    tick();
+  }
+  EXPECT_EQ(samples.back().echo.latch, (Latch{sampled(), StopCause::overspeed}));
+  EXPECT_EQ(command(sampled()), Verdict::latched);
 }
 
 TEST_F(TurbineTest, AStalledPlantSamplesLateAndStopsNothing) {
@@ -247,15 +319,16 @@ TEST_F(TurbineTest, RunsOnWithoutItsDiskButLeapsOnlyOnceThatIsSaved) {
   EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
 }
 
-TEST_F(TurbineTest, StaysLatchedAcrossARestart) {
+TEST_F(TurbineTest, StaysLatchedAcrossARestartAndThenNeedsAPerson) {
   run(10);
   command(sampled());
   run(10);
   const TurbineMemory memory = turbine->memory();
   ASSERT_EQ(memory.latch.cause, StopCause::watchdog);
+  ASSERT_TRUE(memory.latch.recoverable);
   boot({.memory = memory});
   run(160);
-  EXPECT_EQ(samples.at(0).echo.latch, memory.latch);
+  EXPECT_EQ(samples.at(0).echo.latch, (Latch{memory.latch.since, StopCause::watchdog}));
 }
 
 TEST_F(TurbineTest, GuessesItsSavedCeilingAndHasAHigherOneToSave) {
