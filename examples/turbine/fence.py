@@ -1,86 +1,120 @@
 """The fence: at most one command a cycle, none from a deposed leader, and a stop if none come."""
 
-from collections import namedtuple
+from stop import CAUSE_OF_TRIP, NO_MAJORITY, WATCHDOG
 
-NO_MAJORITY, WATCHDOG, OVERSPEED, BAD_SENSOR = range(1, 5)
-CAUSE_OF_TRIP = {1: OVERSPEED, 2: BAD_SENSOR}
 WATCHDOG_CYCLES = 4
 LATE_WATCHDOG_CYCLES = 16
 
-Latch = namedtuple("Latch", "since cause")
-UNLATCHED = Latch(0, 0)
+
+class Count:
+    """Cycles in a row that lacked something: those sampled on time, and all of them."""
+
+    def __init__(self):
+        self.on_time = self.all = 0
+
+    def add(self, sampled_on_time):
+        if not self.has_run_out():
+            self.on_time, self.all = self.on_time + sampled_on_time, self.all + 1
+
+    def lower_to(self, cycles):
+        self.on_time, self.all = min(self.on_time, cycles), min(self.all, cycles)
+
+    def has_run_out(self):
+        return self.on_time >= WATCHDOG_CYCLES or self.all >= LATE_WATCHDOG_CYCLES
 
 
 class Fence:
-    """Is offered only what arrived within the open cycle. Tells `log` what it decides."""
+    """Of what arrives late, it is offered only majority commands. Tells `log` what it decides."""
 
-    def __init__(self, log, latch=UNLATCHED, secured=(0, 0)):
+    def __init__(self, log, charter, stop, secured=(0, 0)):
         self.log = log
-        self.latch = latch
+        self.horizon_cycles = charter["horizon_cycles"]
+        self.stop = stop
         self.secured = secured  # formation, revision
         self.epoch = 0
-        self.cycle = None  # the open one
         self.command = None  # the one to obey
         self.accepted_cycle = 0
-        self.empty_cycles = 0
-        self.uncommanded_cycles = 0  # late ones too
-        self.used_reserve = False
-        self.reserve = None
+        self.last_majority = 0
+        self.empty, self.without_majority = Count(), Count()
+        self.deputy_commands = 0
+        self.cycle = None  # the open one, which the next three belong to
+        self.has_majority = False
+        self.solos = {}  # by seat
         self.holds_safe_stop = False
 
+    def is_running(self):
+        return self.command is not None and not self.stop.is_latched()
+
+    def watchdog_counts(self):
+        return (self.empty.on_time, self.without_majority.on_time) if self.is_running() else (0, 0)
+
     def open(self, cycle):
-        self.cycle, self.reserve, self.holds_safe_stop = cycle, None, False
+        self.cycle, self.has_majority, self.solos, self.holds_safe_stop = cycle, False, {}, False
+        self.stop.open(cycle)
 
-    def offer_command(self, command, seat):
-        if command.epoch % 3 == seat and self._judge(command):
-            self._accept(command, used_reserve=False)
+    def offer_majority(self, command, cosigner, sender, timely):
+        if cosigner == sender or command.epoch % 3 not in (cosigner, sender):
+            return
+        if command.cycle <= self.cycle:
+            self.last_majority = max(self.last_majority, command.cycle)
+        if not timely or self.has_majority or not self._passes(command):
+            return
+        self.has_majority = True
+        self.secured = max(self.secured, (command.secured_formation, command.secured_revision))
+        if self.stop.lets_pass(command):
+            self._accept(command, from_deputy=False)
 
-    def offer_reserve(self, command):
-        if self._judge(command) and (not self.reserve or command.epoch > self.reserve.epoch):
-            self.reserve = command
+    def offer_solo(self, command, decided, sender):
+        if self._passes(command):
+            self.solos[sender] = command, decided
 
     def offer_safe_stop(self, cycle):
-        if cycle == self.cycle and self.latch == UNLATCHED:
+        if cycle == self.cycle and not self.stop.is_latched():
             self.holds_safe_stop = True
 
     def close(self, sampled_on_time):
-        if self.cycle not in (None, self.accepted_cycle):
+        if self.cycle is None:
+            return
+        self.without_majority.add(sampled_on_time)
+        self.without_majority.lower_to(self.cycle - self.last_majority)
+        if not self.has_majority:
+            self.stop.majority_cycles = 0
+            self._choose_deputy()
+        if self.accepted_cycle != self.cycle:
             self._close_without_command(sampled_on_time)
         self.cycle = None
 
+    def _choose_deputy(self):
+        if self.stop.is_latched() or self.without_majority.has_run_out():
+            return
+        best_first = sorted(
+            (self.cycle - decided, seat, command)
+            for seat, (command, decided) in self.solos.items()
+            if 1 <= self.cycle - decided <= self.horizon_cycles
+        )
+        commands = [command for _, _, command in best_first]
+        opinions = {
+            (each.pitch_mdeg, each.torque_nm, each.brake, each.mode, each.trip, each.revision)
+            for each in commands
+        }
+        if len(opinions) == 1:
+            self.deputy_commands += 1
+            self._accept(commands[0], from_deputy=True)
+
     def _close_without_command(self, sampled_on_time):
-        if self.reserve:
-            self._accept(self.reserve, used_reserve=True)
-        elif self.holds_safe_stop:
-            self._stop(NO_MAJORITY)
-        elif self.latch == UNLATCHED and self.command:
-            self.empty_cycles += sampled_on_time
-            self.uncommanded_cycles += 1
-            if (
-                self.empty_cycles == WATCHDOG_CYCLES
-                or self.uncommanded_cycles == LATE_WATCHDOG_CYCLES
-            ):
-                self._stop(WATCHDOG)
+        if self.holds_safe_stop:
+            self.stop.begin(self.cycle, NO_MAJORITY)
+        elif self.is_running():
+            self.empty.add(sampled_on_time)
+            if self.empty.has_run_out() or self.without_majority.has_run_out():
+                self.stop.begin(self.cycle, WATCHDOG)
 
-    def _judge(self, command):
-        """Whether it passes. One that fails only for the latch still says what is secured."""
-        if not (
-            command.cycle == self.cycle
-            and self.epoch <= command.epoch < 10 * (self.cycle + 2)
-            and self.accepted_cycle != self.cycle
-        ):
-            return False
-        self.secured = max(self.secured, (command.secured_formation, command.secured_revision))
-        return self.latch == UNLATCHED or command.released_stop == self.latch.since
+    def _passes(self, command):
+        return command.cycle == self.cycle and self.epoch <= command.epoch < 10 * (self.cycle + 2)
 
-    def _accept(self, command, used_reserve):
-        self.command, self.used_reserve = command, used_reserve
+    def _accept(self, command, from_deputy):
+        self.command, self.empty = command, Count()
         self.accepted_cycle, self.epoch = command.cycle, command.epoch
-        self.empty_cycles, self.uncommanded_cycles, self.latch = 0, 0, UNLATCHED
-        self.log("accepted", used_reserve=used_reserve, **command._asdict())
+        self.log("accepted", from_deputy=from_deputy, **command._asdict())
         if command.trip:
-            self._stop(CAUSE_OF_TRIP[command.trip])
-
-    def _stop(self, cause):
-        self.latch, self.empty_cycles = Latch(self.cycle, cause), 0
-        self.log("latched", cycle=self.cycle, cause=cause)
+            self.stop.trip(self.cycle, CAUSE_OF_TRIP[command.trip])

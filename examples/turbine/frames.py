@@ -9,7 +9,7 @@ from collections import namedtuple
 FORMAT = b"\x54\x06"
 TURBINE_SEAT = 3
 TAG_BYTES = 16
-GREETING, TIME_ONLY, SAMPLE, COMMAND, RESERVE, SAFE_STOP = range(6)
+GREETING, TIME_ONLY, SAMPLE, MAJORITY_COMMAND, SOLO_COMMAND, SAFE_STOP = range(6)
 COLD, UNSURE, SURE = range(3)
 
 HEADER = struct.Struct("<2sQHBHBIHQQQQqqB")
@@ -19,20 +19,21 @@ Header = namedtuple(
     "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state",
 )
 
-COMMAND_FIELDS = struct.Struct("<QQii?BBQQQQ")
+COMMAND_FIELDS = struct.Struct("<QQii?BBQQQQQ")
 Command = namedtuple(
     "Command",
     "cycle epoch pitch_mdeg torque_nm brake mode trip "
-    "revision secured_formation secured_revision released_stop",
+    "revision formation secured_formation secured_revision released_stop",
 )
 
 SAFE_STOP_FIELDS = struct.Struct("<QQ")
-SAMPLE_FIELDS = struct.Struct("<Q5iQQB?QBQQ3??IQ?")
+SAMPLE_FIELDS = struct.Struct("<Q5iQQBBQB?QQ3??IIIQB")
+EARLIER_SAMPLE = struct.Struct("<Q5iB")
 RECEIVED_BYTES = {
     GREETING: 0,
     TIME_ONLY: 0,
-    COMMAND: COMMAND_FIELDS.size,
-    RESERVE: COMMAND_FIELDS.size + TAG_BYTES,
+    MAJORITY_COMMAND: COMMAND_FIELDS.size + 1 + TAG_BYTES,
+    SOLO_COMMAND: COMMAND_FIELDS.size + 8,
     SAFE_STOP: SAFE_STOP_FIELDS.size,
 }
 
@@ -83,24 +84,37 @@ def unseal(datagram, schedule, unit, keys_by_seat):
     return Frame(header, kind, fields) if RECEIVED_BYTES.get(kind) == len(fields) else None
 
 
-def parse_command(fields):
-    return Command(*COMMAND_FIELDS.unpack_from(fields))
+def parse_majority_command(fields, keys_by_seat):
+    """Returns the command and its cosigner, or None if the signature is not the cosigner's."""
+    size = COMMAND_FIELDS.size
+    signed, cosigner, signature = fields[:size], fields[size], fields[size + 1 :]
+    if cosigner >= TURBINE_SEAT or not untag(signed + signature, keys_by_seat[cosigner]):
+        return None
+    return Command(*COMMAND_FIELDS.unpack(signed)), cosigner
 
 
-def pack_sample(cycle, measurements, fence, hears):
-    """The last four fields are those that may always be 0."""
-    return SAMPLE_FIELDS.pack(
+def parse_solo_command(fields):
+    """Returns the command, and the last cycle that its sender knows was decided."""
+    decided = int.from_bytes(fields[COMMAND_FIELDS.size :], "little")
+    return Command(*COMMAND_FIELDS.unpack_from(fields)), decided
+
+
+def pack_sample(cycle, measurements, fence, hears, earlier):
+    fixed = SAMPLE_FIELDS.pack(
         cycle,
         *measurements,
         fence.accepted_cycle,
         fence.epoch,
-        fence.empty_cycles,
-        fence.used_reserve,
-        *fence.latch,
+        *fence.watchdog_counts(),
+        *fence.stop.latch,
         *fence.secured,
         *hears,
-        False,
-        0,
-        0,
-        False
+        False,  # losing records
+        0,  # missed cycles
+        fence.deputy_commands,
+        fence.stop.ride_throughs,
+        0,  # last missed
+        len(earlier),
     )
+    no_recording = b"\0"
+    return fixed + b"".join(EARLIER_SAMPLE.pack(*each) for each in earlier) + no_recording

@@ -6,7 +6,7 @@ from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
 
 Saved = namedtuple("Saved", "cycle ceiling latch secured")
-NOTHING = Saved(0, 0, (0, 0), (0, 0))
+NOTHING = Saved(0, 0, (0, 0, False), (0, 0))
 
 
 class Memory:

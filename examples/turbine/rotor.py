@@ -10,6 +10,8 @@ RUNAWAY_RAD_S = 3.0
 GEARING = 50  # the rotor's load for each N·m at the generator
 INERTIA_KG_M2 = 2_000_000
 BRAKE_BELOW_RAD_S = 0.1
+RATED_RAD_S = 1.204
+PEAK_TORQUE_NM = 10_790
 
 
 class Rotor:
@@ -17,13 +19,21 @@ class Rotor:
         self.speed_rad_s = 0.0
         self.pitch_mdeg = FEATHERED_MDEG
         self.torque_nm = 0
+        self.commanded_torque_nm = 0
 
     def obey(self, command, seconds):
+        self.commanded_torque_nm = command.torque_nm
         self._turn(command.pitch_mdeg, command.torque_nm, command.brake, seconds)
 
     def stop(self, seconds):
         slow = self.speed_rad_s < BRAKE_BELOW_RAD_S
-        self._turn(FEATHERED_MDEG, 0 if slow else self.torque_nm, slow, seconds)
+        excess = min((self.speed_rad_s / RATED_RAD_S - 1.1) / 0.1, 1)
+        torque_nm = max(self.commanded_torque_nm, round(excess * PEAK_TORQUE_NM))
+        self._turn(FEATHERED_MDEG, 0 if slow else torque_nm, slow, seconds)
+
+    def is_overspeeding(self):
+        """On a real turbine this is a switch of its own, apart from the speed sensor."""
+        return self.speed_rad_s > 1.25 * RATED_RAD_S
 
     def measure(self):
         speed_urad_s = round(self.speed_rad_s * 1e6) + random.randrange(200)

@@ -8,12 +8,14 @@ from pathlib import Path
 
 import frames
 from clock import Clock
-from fence import UNLATCHED, Fence, Latch
+from fence import Fence
 from memory import Memory, Saved
 from port import Port
 from rotor import Rotor
+from stop import OVERSPEED, Stop
 
 SECOND_NS = 1_000_000_000
+REPEATED_CYCLES = 2
 
 # How a turbine keeps from using a cycle twice, though it saves only once a second.
 LONGEST_UNSAVED_NS = 1.25 * SECOND_NS
@@ -36,8 +38,9 @@ class Turbine:
         self.sampled_on_time = False
         self.clock = Clock(charter, self.start_of(saved.ceiling + 1) - time.monotonic_ns())
         self.port = Port(charter, self.clock)
-        self.fence = Fence(log, Latch(*saved.latch), tuple(saved.secured))
+        self.fence = Fence(log, charter, Stop(log, charter, saved.latch), tuple(saved.secured))
         self.rotor = Rotor()
+        self.earlier = []  # what the last samples said
 
     def start_of(self, cycle):
         return self.phase_ns + cycle * self.cycle_ns
@@ -62,17 +65,17 @@ class Turbine:
         # Stepping back from the ceiling puts the cycle's end as much as an hour away.
         deadline_ns = min(array_ns - self.clock.correction_ns, time.monotonic_ns() + self.cycle_ns)
         for frame, arrived_ns in self.port.receive_until(deadline_ns):
-            if self.cycle_at(arrived_ns) == self.fence.cycle:
-                self.offer(frame)
+            if self.fence.cycle:
+                self.offer(frame, timely=self.cycle_at(arrived_ns) == self.fence.cycle)
 
-    def offer(self, frame):
-        if frame.kind == frames.COMMAND:
-            self.fence.offer_command(frames.parse_command(frame.fields), frame.header.from_seat)
-        elif frame.kind == frames.RESERVE:
-            command = frames.parse_command(frame.fields)
-            if frames.untag(frame.fields, self.port.keys[command.epoch % 3]):
-                self.fence.offer_reserve(command)
-        elif frame.kind == frames.SAFE_STOP:
+    def offer(self, frame, timely):
+        sender = frame.header.from_seat
+        if frame.kind == frames.MAJORITY_COMMAND:
+            if signed := frames.parse_majority_command(frame.fields, self.port.keys):
+                self.fence.offer_majority(*signed, sender, timely)
+        elif frame.kind == frames.SOLO_COMMAND and timely:
+            self.fence.offer_solo(*frames.parse_solo_command(frame.fields), sender)
+        elif frame.kind == frames.SAFE_STOP and timely:
             self.fence.offer_safe_stop(frames.SAFE_STOP_FIELDS.unpack(frame.fields)[0])
 
     def may_open(self, cycle):
@@ -91,28 +94,35 @@ class Turbine:
             self.fence.epoch, self.restarting = 10 * cycle, False  # above every earlier epoch
         self.last_opened = cycle
         self.fence.open(cycle)
-        now_ns = time.monotonic_ns()
-        hears = [link.heard_within(2 * self.cycle_ns, now_ns) for link in self.port.links]
-        sample = frames.pack_sample(cycle, self.rotor.measure(), self.fence, hears)
-        self.port.send_to_all(frames.SAMPLE, sample)
+        if self.rotor.is_overspeeding():
+            self.fence.stop.trip(cycle, OVERSPEED)
+        self.port.send_to_all(frames.SAMPLE, self.sample(cycle))
         late_ns = self.clock.at(time.monotonic_ns()) - self.start_of(cycle)
         self.sampled_on_time = late_ns <= 2 * self.slot_ns
         log("opened", cycle=cycle, late_us=late_ns // 1000, sure=self.clock.state == frames.SURE)
 
+    def sample(self, cycle):
+        now_ns = time.monotonic_ns()
+        hears = [link.heard_within(2 * self.cycle_ns, now_ns) for link in self.port.links]
+        measurements = self.rotor.measure()
+        earlier = [each for each in self.earlier if cycle - each[0] <= REPEATED_CYCLES]
+        self.earlier = [*earlier, (cycle, *measurements, self.fence.stop.latch.cause)]
+        return frames.pack_sample(cycle, measurements, self.fence, hears, earlier)
+
     def close(self):
         self.fence.close(self.sampled_on_time)
-        if self.fence.command and self.fence.latch == UNLATCHED:
+        if self.fence.is_running():
             self.rotor.obey(self.fence.command, self.cycle_ns / SECOND_NS)
         else:
             self.rotor.stop(self.cycle_ns / SECOND_NS)
         asked = self.memory.asked
         due = (self.last_opened - asked.cycle) * self.cycle_ns >= SECOND_NS
-        if due or self.fence.latch != tuple(asked.latch):
+        if due or self.fence.stop.latch != tuple(asked.latch):
             self.save(self.last_opened)
 
     def save(self, cycle):
         ceiling = cycle + CEILING_AHEAD_NS // self.cycle_ns
-        return self.memory.save(Saved(cycle, ceiling, self.fence.latch, self.fence.secured))
+        return self.memory.save(Saved(cycle, ceiling, self.fence.stop.latch, self.fence.secured))
 
 
 def main():

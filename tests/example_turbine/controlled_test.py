@@ -12,12 +12,20 @@ import time
 from pathlib import Path
 
 EXAMPLE = Path(__file__).resolve().parents[2] / "examples/turbine"
-DEAF_TO_THE_LEADER = f"""
+ALTERED = f"""
 import sys
 sys.path.insert(0, {str(EXAMPLE)!r})
 import fence, turbine
-fence.Fence.offer_command = lambda *_: None
+{{}}
 turbine.main()
+"""
+WITHOUT_WHAT_DEPUTIES_NEED = """
+turbine.REPEATED_CYCLES = 0
+fence.Fence.offer_solo = lambda *_: None
+"""
+EVERY_MAJORITY_IS_LATE = """
+offer = fence.Fence.offer_majority
+fence.Fence.offer_majority = lambda *arguments: offer(*arguments[:-1], False)
 """
 HOSTS = ["127.0.78.1", "127.0.78.2", "127.0.78.3"]
 GATEWAY, PLANT = "127.0.78.8", "127.0.78.9"
@@ -28,14 +36,17 @@ STARTING = 1
 class Site:
     """One turbine, three hosts and a gateway on loopback addresses, with no plant simulator."""
 
-    def __init__(self, tidal, folder, cycle_ms):
+    def __init__(self, tidal, folder, cycle_ms, horizon):
         self.program, self.folder, self.processes = tidal, folder, {}
+        self.horizon = horizon
         machines = "--hosts", *HOSTS, "--plants", PLANT, "--gateways", GATEWAY
         self.tidal("init", "site", "--turbines", 1, *machines, "--data", folder / "data")
         config = folder / "site/array.toml"
         text = config.read_text()
         text = re.sub(r"(?<=_us = )\d+", lambda us: str(int(us[0]) * cycle_ms // 10), text)
-        config.write_text(text)
+        text = re.sub(r"(?m)^(horizon_cycles|ride_through_ms) = .*\n", "", text)
+        settings = f"horizon_cycles = {horizon}\nride_through_ms = 1000\n"
+        config.write_text(text.replace("[timing]\n", "[timing]\n" + settings))
         self.tidal("init", "site")
         charter = self.tidal("keys", "turbine", "--site", "site", "--turbine", 0)
         (folder / "charter.json").write_text(charter)
@@ -61,12 +72,16 @@ class Site:
         for host in hosts:
             self.start_machine(HOSTS[host], "--host", str(host))
 
-    def start_turbine(self, program=(EXAMPLE / "turbine.py",)):
+    def start_turbine(self, alteration=None):
+        program = ["-c", ALTERED.format(alteration)] if alteration else [EXAMPLE / "turbine.py"]
         self.start("turbine", sys.executable, *program, "charter.json", "memory.json")
 
-    def kill(self, *names):
+    def signal(self, number, *names):
         for name in names:
-            os.killpg(self.processes[name].pid, signal.SIGKILL)
+            os.killpg(self.processes[name].pid, number)
+
+    def kill(self, *names):
+        self.signal(signal.SIGKILL, *names)
         for name in names:
             self.processes.pop(name).wait()
 
@@ -85,7 +100,7 @@ class Site:
         return self.logged("accepted")[-1]["epoch"] % len(HOSTS)
 
     def latched_since(self):
-        return self.logged("latched")[0]["cycle"]
+        return self.logged("latched")[-1]["cycle"]
 
     def wait_for(self, what, condition):
         deadline = time.monotonic() + PATIENCE_S
@@ -130,18 +145,32 @@ def it_survives_its_leaders_death(site):
     site.wait_for_status(condition="commanded", whole_replicas=3)
 
 
-def it_restarts_and_runs_on_reserves_alone(site):
+def it_restarts_and_runs_on_one_kind_of_command_alone(site):
     site.kill("turbine")
     last_cycle = site.cycle()
-    site.start_turbine(["-c", DEAF_TO_THE_LEADER])
-    site.wait_for_commands(last_cycle, count=10, used_reserve=True)
+    site.start_turbine(EVERY_MAJORITY_IS_LATE if site.horizon else WITHOUT_WHAT_DEPUTIES_NEED)
+    site.wait_for_commands(last_cycle, count=10, from_deputy=site.horizon > 0)
     assert site.logged("accepted", last_cycle)[0]["epoch"] >= 10 * last_cycle
+    if site.horizon:  # Only a timely majority can release the stops that follow.
+        site.kill("turbine")
+        last_cycle = site.cycle()
+        site.start_turbine()
+        site.wait_for_commands(last_cycle, count=10, from_deputy=False)
+
+
+def it_rides_through_a_pause_of_every_host(site):
+    assert not site.logged("latched")
+    site.signal(signal.SIGSTOP, *HOSTS)
+    site.wait_for("a stop", lambda: site.logged("latched"))
+    site.signal(signal.SIGCONT, *HOSTS)
+    site.wait_for_commands(site.latched_since(), count=10, released_stop=0)
+    site.wait_for_status(condition="commanded", whole_replicas=3)
 
 
 def losing_two_replicas_latches_a_stop(site):
-    assert not site.logged("latched")
+    assert len(site.logged("latched")) == 1
     site.kill(HOSTS[0], HOSTS[1])
-    site.wait_for("a latch", lambda: site.logged("latched"))
+    site.wait_for("a stop that needs a person", lambda: site.logged("unrecoverable"))
     site.wait_for_status(stop={"since": site.latched_since(), "cause": "no_majority"})
 
 
@@ -185,15 +214,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tidal", type=Path, required=True)
     parser.add_argument("--cycle-ms", type=int, required=True, help="scales all default timing")
+    parser.add_argument("--horizon", type=int, required=True)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
-        site = Site(arguments.tidal.resolve(), Path(folder), arguments.cycle_ms)
+        site = Site(arguments.tidal.resolve(), Path(folder), arguments.cycle_ms, arguments.horizon)
         try:
             for step in (
                 it_is_commanded,
                 a_setpoint_reaches_it,
                 it_survives_its_leaders_death,
-                it_restarts_and_runs_on_reserves_alone,
+                it_restarts_and_runs_on_one_kind_of_command_alone,
+                it_rides_through_a_pause_of_every_host,
                 losing_two_replicas_latches_a_stop,
                 the_stop_outlives_a_restart_of_everything,
                 an_operators_restart_lifts_the_stop,

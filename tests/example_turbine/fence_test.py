@@ -2,21 +2,42 @@
 
 import unittest
 
-from fence import NO_MAJORITY, OVERSPEED, UNLATCHED, WATCHDOG, Fence, Latch
-from frames import Command
+import frames
+from fence import Fence
+from rotor import PEAK_TORQUE_NM, RATED_RAD_S, Rotor
+from stop import BAD_SENSOR, NO_MAJORITY, OVERSPEED, UNLATCHED, WATCHDOG, Latch, Stop
 
 CYCLE = 100
 EPOCH = 30  # seat 0's
 
 
-def command(cycle=CYCLE, epoch=EPOCH, **fields):
-    return Command(cycle, epoch, *[0] * 9)._replace(**fields)
-
-
-class FenceTest(unittest.TestCase):
+class FenceCase(unittest.TestCase):
     def setUp(self):
-        self.fence = Fence(lambda event, **details: None)
+        self.start()
+
+    def start(self, horizon=3, ride_through_ms=500, saved=UNLATCHED):
+        def log(_event, **_details):
+            pass
+
+        charter = {
+            "cycle_ns": 10**7,
+            "horizon_cycles": horizon,
+            "ride_through_ns": ride_through_ms * 10**6,
+        }
+        self.stop = Stop(log, charter, saved)
+        self.fence = Fence(log, charter, self.stop)
         self.fence.open(CYCLE)
+
+    def command(self, **fields):
+        blank = frames.Command(self.fence.cycle, EPOCH, *[0] * 10)
+        return blank._replace(**{"formation": 50, **fields})
+
+    def offer(self, timely=True, **fields):
+        command = self.command(**fields)
+        self.fence.offer_majority(command, command.epoch % 3, (command.epoch + 1) % 3, timely)
+
+    def offer_solo(self, seat=1, lead=1, **fields):
+        self.fence.offer_solo(self.command(**fields), self.fence.cycle - lead, seat)
 
     def pass_cycles(self, count=1, sampled_on_time=True):
         for _ in range(count):
@@ -24,76 +45,185 @@ class FenceTest(unittest.TestCase):
             self.fence.close(sampled_on_time)
             self.fence.open(following)
 
-    def test_only_the_first_command_of_a_cycle_is_obeyed(self):
-        self.fence.offer_command(command(), 0)
-        self.fence.offer_command(command(epoch=EPOCH + 1), 1)
-        self.fence.offer_reserve(command(epoch=EPOCH + 2))
-        self.pass_cycles()
-        self.assertEqual(self.fence.command, command())
+    def serve(self, count=1, **fields):
+        for _ in range(count):
+            self.offer(**fields)
+            self.pass_cycles()
 
-    def test_a_command_for_another_cycle_or_from_another_seat_is_refused(self):
-        self.fence.offer_command(command(cycle=CYCLE - 1), 0)
-        self.fence.offer_command(command(cycle=CYCLE + 1), 0)
-        self.fence.offer_command(command(), 1)
+    def lose_majority(self):
+        self.fence.offer_safe_stop(self.fence.cycle)
+        self.pass_cycles()
+
+
+class FenceTest(FenceCase):
+    def test_only_the_first_command_of_a_cycle_is_obeyed(self):
+        first = self.command()
+        self.offer()
+        self.offer(epoch=EPOCH + 1)
+        self.offer_solo(epoch=EPOCH + 2)
+        self.pass_cycles()
+        self.assertEqual(self.fence.command, first)
+
+    def test_a_command_for_another_cycle_or_without_the_leader_and_one_more_is_refused(self):
+        self.offer(cycle=CYCLE - 1)
+        self.offer(cycle=CYCLE + 1)
+        self.offer(timely=False)
+        for cosigner, sender in (1, 2), (0, 0), (1, 1):
+            self.fence.offer_majority(self.command(), cosigner, sender, True)
         self.assertIsNone(self.fence.command)
+
+    def test_a_signature_must_be_the_cosigners_on_that_very_command(self):
+        keys = [[bytes([seat] * 16)] for seat in range(3)]
+        signed, other = (frames.COMMAND_FIELDS.pack(*self.command(trip=n)) for n in (0, 1))
+        signature = frames.tag(signed, keys[2][0])
+
+        def parse(fields, cosigner):
+            return frames.parse_majority_command(fields + bytes([cosigner]) + signature, keys)
+
+        self.assertEqual(parse(signed, 2), (self.command(), 2))
+        self.assertEqual([parse(signed, 1), parse(signed, 3), parse(other, 2)], [None] * 3)
 
     def test_a_deposed_leader_is_refused(self):
-        self.fence.offer_command(command(epoch=EPOCH + 1), 1)
-        self.pass_cycles()
-        self.fence.offer_command(command(cycle=CYCLE + 1), 0)
+        self.serve(epoch=EPOCH + 1)
+        self.offer_solo()
+        self.serve()
         self.assertEqual(self.fence.accepted_cycle, CYCLE)
 
-    def test_a_reserve_waits_for_the_close_and_then_beats_a_safe_stop(self):
-        self.fence.offer_safe_stop(CYCLE)
-        self.fence.offer_reserve(command())
-        self.assertIsNone(self.fence.command)
-        self.pass_cycles()
-        self.assertEqual(
-            (self.fence.command, self.fence.used_reserve, self.fence.latch),
-            (command(), True, UNLATCHED),
-        )
-
-    def test_the_watchdog_counts_four_empty_cycles_that_were_sampled_on_time(self):
-        self.fence.offer_command(command(), 0)
-        self.pass_cycles(4)
-        self.pass_cycles(5, sampled_on_time=False)
-        self.assertEqual(self.fence.latch, UNLATCHED)
-        self.pass_cycles()
-        self.assertEqual(self.fence.latch, Latch(CYCLE + 9, WATCHDOG))
-
-    def test_the_watchdog_counts_sixteen_cycles_however_late_they_were_sampled(self):
-        self.fence.offer_command(command(), 0)
-        self.pass_cycles(20, sampled_on_time=False)
-        self.assertEqual(self.fence.latch, Latch(CYCLE + 16, WATCHDOG))
-
     def test_an_epoch_from_beyond_the_next_cycle_is_refused(self):
-        self.fence.offer_command(command(epoch=1020), 0)
+        self.offer(epoch=1020)
         self.assertEqual(self.fence.epoch, 0)
-        self.fence.offer_command(command(epoch=1019), 2)
+        self.offer(epoch=1019)
         self.assertEqual(self.fence.epoch, 1019)
 
-    def test_secured_rises_during_a_stop_and_never_falls(self):
-        self.fence.offer_safe_stop(CYCLE)
+    def test_the_watchdog_counts_four_empty_cycles_that_were_sampled_on_time(self):
+        self.offer()
+        self.pass_cycles(4)
+        self.pass_cycles(5, sampled_on_time=False)
+        self.assertEqual(self.fence.watchdog_counts(), (3, 3))
         self.pass_cycles()
-        self.fence.offer_command(command(CYCLE + 1, secured_formation=50, secured_revision=7), 0)
-        self.fence.offer_command(command(CYCLE + 1, released_stop=CYCLE), 0)
-        self.assertEqual((self.fence.secured, self.fence.latch), ((50, 7), UNLATCHED))
+        self.assertEqual(self.stop.latch, Latch(CYCLE + 9, WATCHDOG, True))
+        self.assertEqual(self.fence.watchdog_counts(), (0, 0))
+
+    def test_the_watchdog_counts_sixteen_cycles_however_late_they_were_sampled(self):
+        self.offer()
+        self.pass_cycles(20, sampled_on_time=False)
+        self.assertEqual(self.stop.latch, Latch(CYCLE + 16, WATCHDOG, True))
+
+    def test_a_late_majority_is_seen_but_leaves_its_cycle_empty(self):
+        self.serve()
+        self.serve(3, timely=False)
+        self.assertEqual(self.fence.watchdog_counts(), (3, 0))
+        self.serve(timely=False)
+        self.assertEqual(self.stop.latch.cause, WATCHDOG)
 
     def test_the_watchdog_sleeps_until_the_first_command(self):
         self.pass_cycles(10)
-        self.assertEqual(self.fence.latch, UNLATCHED)
+        self.assertEqual(self.stop.latch, UNLATCHED)
+
+    def test_secured_rises_during_a_stop_and_never_falls(self):
+        self.lose_majority()
+        self.serve(secured_formation=50, secured_revision=7)
+        self.serve(released_stop=CYCLE)
+        self.assertEqual((self.fence.secured, self.stop.latch), ((50, 7), UNLATCHED))
 
     def test_only_a_command_that_names_the_stop_lifts_it(self):
-        self.fence.offer_safe_stop(CYCLE)
-        self.pass_cycles()
-        self.fence.offer_command(command(cycle=CYCLE + 1, released_stop=CYCLE - 1), 0)
-        self.assertEqual(self.fence.latch, Latch(CYCLE, NO_MAJORITY))
-        self.fence.offer_command(command(cycle=CYCLE + 1, released_stop=CYCLE), 0)
-        self.assertEqual(self.fence.latch, UNLATCHED)
+        self.lose_majority()
+        self.serve(5, released_stop=CYCLE - 1)
+        self.assertEqual(self.stop.latch, Latch(CYCLE, NO_MAJORITY, False))
+        self.serve(released_stop=CYCLE)
+        self.assertEqual(self.stop.latch, UNLATCHED)
 
     def test_a_trip_latches_a_stop(self):
-        self.fence.offer_command(command(trip=1), 0)
-        self.assertEqual(self.fence.latch, Latch(CYCLE, OVERSPEED))
+        self.serve(5, trip=1)
+        self.assertEqual(self.stop.latch, Latch(CYCLE, OVERSPEED, False))
+
+
+class DeputyTest(FenceCase):
+    def test_a_deputy_waits_for_the_close_and_then_beats_a_safe_stop(self):
+        self.fence.offer_safe_stop(CYCLE)
+        self.offer_solo()
+        self.assertIsNone(self.fence.command)
+        self.pass_cycles()
+        self.assertEqual((self.fence.accepted_cycle, self.stop.latch), (CYCLE, UNLATCHED))
+
+    def test_a_deputy_is_obeyed_only_within_the_horizon(self):
+        for horizon in range(4):
+            for lead in range(-1, 5):
+                self.start(horizon)
+                self.offer_solo(lead=lead)
+                self.pass_cycles()
+                self.assertEqual(self.fence.deputy_commands, 1 <= lead <= horizon)
+
+    def test_the_newest_decision_wins_unless_two_deputies_differ(self):
+        self.offer_solo(seat=0, lead=2)
+        self.offer_solo(seat=1, lead=1, epoch=EPOCH + 1)
+        self.pass_cycles()
+        self.assertEqual(self.fence.epoch, EPOCH + 1)
+        for difference in {"pitch_mdeg": 1}, {"revision": 1}:
+            self.offer_solo(seat=0, epoch=EPOCH + 1)
+            self.offer_solo(seat=1, epoch=EPOCH + 1, **difference)
+            self.pass_cycles()
+        self.assertEqual(self.fence.accepted_cycle, CYCLE)
+
+    def test_deputies_neither_put_off_a_stop_nor_release_it(self):
+        self.serve()
+        for _ in range(10):
+            self.offer_solo(released_stop=CYCLE + 4)
+            self.pass_cycles()
+        self.assertEqual(self.fence.accepted_cycle, CYCLE + 3)
+        self.assertEqual(self.stop.latch, Latch(CYCLE + 4, WATCHDOG, True))
+
+
+class RideThroughTest(FenceCase):
+    def rides_through(self, cycles, **fields):
+        self.lose_majority()
+        self.pass_cycles(cycles - 3)
+        self.serve(3, **fields)
+        return not self.stop.is_latched()
+
+    def test_it_takes_three_cycles_in_a_row_with_a_majority(self):
+        self.serve()
+        self.lose_majority()
+        self.serve(2)
+        self.pass_cycles()
+        self.serve(2)
+        self.assertTrue(self.stop.is_latched())
+        self.serve()
+        self.assertEqual((self.stop.latch, self.stop.ride_throughs), (UNLATCHED, 1))
+
+    def test_it_ends_with_age(self):
+        self.serve()
+        self.assertTrue(self.rides_through(50))
+        self.assertFalse(self.rides_through(51))
+
+    def test_it_ends_with_a_trip_or_a_new_formation(self):
+        for fields, cause in ({"trip": 2}, BAD_SENSOR), ({"formation": 99}, NO_MAJORITY):
+            self.start()
+            self.serve()
+            self.assertFalse(self.rides_through(3, **fields))
+            self.assertEqual(self.stop.latch[1:], (cause, False))
+
+    def test_it_ends_with_the_budget(self):
+        self.serve()
+        self.assertEqual([self.rides_through(50) for _ in range(17)], [True] * 16 + [False])
+
+    def test_it_ends_with_a_restart(self):
+        self.start(saved=Latch(CYCLE - 1, WATCHDOG, True))
+        self.assertEqual(self.stop.latch, Latch(CYCLE - 1, WATCHDOG, False))
+
+    def test_it_can_be_switched_off(self):
+        self.start(ride_through_ms=0)
+        self.serve()
+        self.assertFalse(self.rides_through(3))
+
+
+class RotorTest(unittest.TestCase):
+    def test_a_stop_loads_a_rotor_that_overspeeds(self):
+        rotor = Rotor()
+        rotor.speed_rad_s = 1.26 * RATED_RAD_S
+        self.assertTrue(rotor.is_overspeeding())
+        rotor.stop(0.01)
+        self.assertEqual(rotor.torque_nm, PEAK_TORQUE_NM)
 
 
 if __name__ == "__main__":

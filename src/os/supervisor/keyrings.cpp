@@ -147,7 +147,9 @@ std::string turbine_charter_json(TurbineId turbine, const Schedule& schedule,
       {"phase_ns", charter.timetable.phase.count()},
       {"slot_ns", timing.slot.count()},
       {"clock_bound_ns", timing.clock_bound.count()},
-      {"drift_ppm", timing.drift_ppm}};
+      {"drift_ppm", timing.drift_ppm},
+      {"horizon_cycles", timing.horizon_cycles},
+      {"ride_through_ns", timing.ride_through.count()}};
   for (const Peer& peer : charter.peers) {
     auto& replica = json["replicas"].emplace_back();
     replica = {{"address", to_string(peer.address)}, {"key", hex(peer.key)}};
