@@ -15,7 +15,13 @@ constexpr Change stop{.run = false};
 
 class Terms : public testing::Test {
  protected:
-  Request request(const Change& change) { return {RequestId{++requests}, cycle + 45, change}; }
+  // As from a gateway that has heard of every stop so far.
+  Request request(const Change& change) {
+    return {.id = RequestId{++requests},
+            .expiry = cycle + 45,
+            .change = change,
+            .known_stop = book.last_stop};
+  }
 
   Request if_unchanged(const Change& change, std::uint64_t seen) {
     Request conditional = request(change);
@@ -25,7 +31,7 @@ class Terms : public testing::Test {
 
   // One cycle, with these requests newly at the desk.
   void step(std::initializer_list<Request> arrivals = {}) {
-    for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), book, cycle);
+    for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), cycle);
     cycle = cycle + 1;
     const auto due = desk.due(book, cycle);
     turn_to(book, cycle);
@@ -159,7 +165,7 @@ TEST_F(Terms, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
 TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
   int stops = 0;
   for (int round = 0; round < 200; ++round) {
-    for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, book, cycle);
+    for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, cycle);
     Request urgent = if_unchanged(stop, 0);
     urgent.start = cycle + 20;
     const bool runs = book.newest().setpoints.run;
@@ -182,7 +188,49 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPassed) {
   step({queued, request(stop)});
   while (cycle <= queued.expiry) step({timed, queued});  // as their gateway repeats them
   EXPECT_FALSE(book.newest().setpoints.run);
-  EXPECT_EQ(answer_to(timed).value().outcome, Outcome::expired);
+  EXPECT_EQ(answer_to(timed).value().outcome, Outcome::stopped_since);
+}
+
+TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullDesk) {
+  Request timed = request({.run = true});
+  timed.start = cycle + 26;
+  step({timed});
+  for (std::size_t count = 1; count < limits::waiting_requests; ++count) {
+    Request later = request(power);
+    later.start = cycle + 30;
+    desk.receive(later, {}, cycle);
+  }
+  const Request halt = request(stop);
+  step({halt});
+  save();
+  ASSERT_EQ(answer_to(halt).value().outcome, Outcome::on_disk);
+  while (cycle <= timed.expiry) step({timed});
+  EXPECT_FALSE(book.newest().setpoints.run);
+}
+
+TEST_F(Terms, ASecondStopOutdatesOrdersAndRestartsThatKnewOnlyTheFirst) {
+  step({request(stop)});
+  const Request run = request({.run = true});
+  const Request restart = request({.release_stop = Cycle{900}});
+  step({request(stop)});
+  step({run, restart});
+  EXPECT_EQ(book.version.revision, Revision{2});
+}
+
+TEST_F(Terms, AStopThatWasLostWithItsDisksIsNotTakenForALaterOneOfTheSameRevision) {
+  step({request(stop)});
+  const Request run = request({.run = true});
+  book = {.version = {.formation = cycle}};
+  step({request(stop)});
+  step({run});
+  EXPECT_FALSE(book.newest().setpoints.run);
+}
+
+TEST_F(Terms, AnOrderToRunIsNotRefusedWhileABetterInformedAttemptCouldBeTaken) {
+  const Request run = request({.run = true});
+  step({request(stop), run});
+  for (save(); cycle <= run.expiry; step()) ASSERT_FALSE(answer_to(run));
+  EXPECT_EQ(answer_to(run).value().outcome, Outcome::stopped_since);
 }
 
 TEST_F(Terms, ARepeatOfAStopDoesNotCancelALaterOrderToRun) {
