@@ -19,6 +19,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 
 **Around it**
 - [control-law](control-law.md): a law that never stops a healthy turbine
+- [ride-through](ride-through.md): what a released stop does to the rotor, and an overspeed trip that needed torque
 - [setpoint-gateway](setpoint-gateway.md): how a gateway can truthfully say saved, refused or unknown
 - [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram
 - [stops-and-starts](stops-and-starts.md): why an order to run must name the stop that it lifts

@@ -28,3 +28,7 @@ it at the default 10 ms, alone on that machine, passed too. It fails if the turb
 A key rotation was tried by hand, three times. Two (at 10 and 50 ms) kept the turbine commanded through all three steps.
 The other, at 10 ms beside three more sites on an overloaded machine, latched a stop at the first step; a stall is the
 likely cause, but that was not shown.
+
+**Since then.** Majority commands, deputies and ride-through were added to the page and to the example by one author,
+who had read `src/turbine`. So for those parts the example shows that the page agrees with a real unit, at horizons 0
+and 3, but not that a stranger could build from it.

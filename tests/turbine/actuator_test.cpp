@@ -499,6 +499,12 @@ TEST_F(DeputyTest, CannotPutOffTheStopOfALatePlantEither) {
   EXPECT_EQ(latch().cause, StopCause::watchdog);
 }
 
+TEST_F(DeputyTest, CannotStartATurbineThatHasLongSeenNoMajority) {
+  boot({.horizon_cycles = 3});
+  pass(3);
+  for (int served = 0; served < 1'000; ++served) ASSERT_EQ(serve_alone(), Verdict::no_majority);
+}
+
 TEST_F(DeputyTest, GoesOnForAsLongAsTheMajorityIsSeenHoweverLate) {
   std::vector<Command> under_way;
   for (std::size_t served = 0; served < 100; ++served) {
@@ -738,6 +744,13 @@ TEST_F(RideThroughTest, TheBudgetPaysForSixteenLongOnesInARowHoweverLongItWasSav
 TEST_F(RideThroughTest, TheBudgetPaysForFortyFourShortOnesInARow) {
   EXPECT_EQ(count_ride_throughs(30ms, 0, 100), 44);
   expect_to_need_a_person();
+}
+
+TEST_F(RideThroughTest, TheBudgetGrowsWhileThePlantSleeps) {
+  EXPECT_EQ(count_ride_throughs(500ms, 0, 16), 16);
+  send(command());
+  skip(1min / 10ms);
+  EXPECT_EQ(count_ride_throughs(500ms, 0, 100), 16);
 }
 
 TEST_F(RideThroughTest, TheBudgetEarnsOneLongStopInFourSecondsAndABit) {
