@@ -76,12 +76,16 @@ class Site:
         program = ["-c", ALTERED.format(alteration)] if alteration else [EXAMPLE / "turbine.py"]
         self.start("turbine", sys.executable, *program, "charter.json", "memory.json")
 
-    def signal(self, number, *names):
-        for name in names:
-            os.killpg(self.processes[name].pid, number)
+    def signal_controllers(self, number):
+        """They are children of their hosts, in process groups of their own."""
+        for host in HOSTS:
+            for children in Path(f"/proc/{self.processes[host].pid}/task").glob("*/children"):
+                for pid in children.read_text().split():
+                    os.kill(int(pid), number)
 
     def kill(self, *names):
-        self.signal(signal.SIGKILL, *names)
+        for name in names:
+            os.killpg(self.processes[name].pid, signal.SIGKILL)
         for name in names:
             self.processes.pop(name).wait()
 
@@ -158,11 +162,11 @@ def it_restarts_and_runs_on_one_kind_of_command_alone(site):
         site.wait_for_commands(last_cycle, count=10, from_deputy=False)
 
 
-def it_rides_through_a_pause_of_every_host(site):
+def it_rides_through_a_pause_of_every_controller(site):
     assert not site.logged("latched")
-    site.signal(signal.SIGSTOP, *HOSTS)
+    site.signal_controllers(signal.SIGSTOP)
     site.wait_for("a stop", lambda: site.logged("latched"))
-    site.signal(signal.SIGCONT, *HOSTS)
+    site.signal_controllers(signal.SIGCONT)
     site.wait_for_commands(site.latched_since(), count=10, released_stop=0)
     site.wait_for_status(condition="commanded", whole_replicas=3)
 
@@ -224,7 +228,7 @@ def main():
                 a_setpoint_reaches_it,
                 it_survives_its_leaders_death,
                 it_restarts_and_runs_on_one_kind_of_command_alone,
-                it_rides_through_a_pause_of_every_host,
+                it_rides_through_a_pause_of_every_controller,
                 losing_two_replicas_latches_a_stop,
                 the_stop_outlives_a_restart_of_everything,
                 an_operators_restart_lifts_the_stop,
