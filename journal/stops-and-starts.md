@@ -48,12 +48,15 @@ answers the gateway that asked. Reports repeat that with an age, for gateways th
 - A client's repeat at the other gateway arrives after the stop, and looked like a new order.
 - We thought that a key's claim dated all its repeats. The campaign found otherwise in 19 of 1,500
   seeds. Of 16 failures that we looked at, 14 began with a gateway that had just started, answered
-  `key_unchecked` and claimed nothing. It now notes in the ledger that it turned the key away.
+  `key_unchecked` and claimed nothing. Later, seed 10836 had a gateway wake and confirm another's
+  claim before it had made its own. A gateway now notes a key in the ledger as soon as it reads it.
+- Over TLS, a paused gateway holds up the handshake, so the request itself arrives late. One that
+  follows a slow handshake at once is dated by its connection.
 
 ## What is left
 
 A gateway that is killed before it writes a key down leaves no trace of the first attempt, and a key
-has no age. Its repeat is a new order, and the simulator's operators record it as one. `if_revision`
+has no age. Nor does one that answers the other gateway before it reads its own socket. The repeat is a new order, and the simulator's operators record it as one. `if_revision`
 closes that gap. A gateway that is alone must assume the worst, so while another is down a keyed
 order lifts no newer stop without `if_revision`.
 

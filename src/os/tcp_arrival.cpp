@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "os/true_clock.hpp"
 #include "os/udp_socket.hpp"
@@ -16,6 +17,8 @@ namespace tidal::os {
 namespace {
 
 constexpr Duration longest_tick = 10ms;  // of the kernel, which TCP_INFO counts in
+constexpr Duration slow_handshake = 20ms;
+constexpr Duration request_after_handshake = 100ms;
 
 // Within a tick of the event whose age this field gives. The distant past if the socket has gone.
 TrueTime time_of(int socket, std::uint32_t tcp_info::*age_ms) {
@@ -62,9 +65,16 @@ bool TcpArrival::note_waiting_bytes(int socket) {
   return true;
 }
 
+void TcpArrival::note_handshake() {
+  const TrueTime now = true_now();
+  if (now - earliest_ > longest_tick + slow_handshake)
+    held_up_until_ = now + request_after_handshake;
+}
+
 TrueTime TcpArrival::of_request(int socket, bool has_read_more) {
   const TrueTime last_bytes = time_of(socket, &tcp_info::tcpi_last_data_recv);
-  if (has_read_more || has_unread_bytes(socket)) return earliest_;
+  const bool was_held_up = last_bytes < std::exchange(held_up_until_, {});
+  if (was_held_up || has_read_more || has_unread_bytes(socket)) return earliest_;
   // Stamps are by the wall clock, so one that the coarser time belies has seen that clock set.
   const bool is_believed =
       stamp_ && *stamp_ < last_bytes + longest_tick && !has_peer_closed(socket);

@@ -20,12 +20,17 @@ class TcpArrival {
   // Call before each read. False if nothing is waiting; then read one byte only, and call again.
   bool note_waiting_bytes(int socket);
 
+  // Call once a TLS handshake is over. A client sends nothing before that, so if the handshake was
+  // held up, a request that comes straight after it is as old as the connection.
+  void note_handshake();
+
   // Of the request that has just been read to its end. `has_read_more` if bytes beyond it were
   // read.
   TrueTime of_request(int socket, bool has_read_more);
 
  private:
   std::optional<TrueTime> stamp_;
+  TrueTime held_up_until_;
   TrueTime earliest_;  // no request that is still to come arrived before this
 };
 

@@ -5,6 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/use_future.hpp>
 #include <boost/asio/write.hpp>
 #include <future>
@@ -152,6 +153,36 @@ TEST(AStream, OutlastsAFloodOfIdlers) {
   watchers.push_back(gateway.watch());
   gateway.publish("1");
   for (tcp::socket& watcher : watchers) EXPECT_NO_THROW(Streamer::read_through(watcher, "data: 1"));
+}
+
+TEST(Tls, ARequestThatWaitedForItsHandshakeIsAsOldAsItsConnectionAndTheNextIsNot) {
+  const ScratchFolder site;
+  issue_certificate(site.path(), {"127.0.0.1"}, site.path());
+  asio::io_context io;
+  std::vector<LocalTime> arrivals;
+  const auto note = [&](const HttpRequest& request, const Respond& respond) {
+    arrivals.push_back(request.arrived.value());
+    respond(json_response("{}"));
+  };
+  const HttpServer server{io, "127.0.0.1", 0, note, {}, site / "gateway.pem"};
+  asio::ssl::context tls{asio::ssl::context::tlsv13_client};
+  asio::ssl::stream<tcp::socket> client{io, tls};
+  client.next_layer().connect({asio::ip::address_v4::loopback(), server.port()});
+  std::this_thread::sleep_for(50ms);
+  const LocalTime woken = local(os::true_now());
+  std::jthread serving{[&] { io.run(); }};
+  client.handshake(asio::ssl::stream_base::client);
+  const auto ask = [&] {
+    std::string answer;
+    asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
+    asio::read_until(client, asio::dynamic_buffer(answer), "{}");
+  };
+  ask();
+  ask();
+  io.stop();
+  serving.join();
+  EXPECT_LT(arrivals.at(0), woken - 30ms);
+  EXPECT_GT(arrivals.at(1), woken - 20ms);
 }
 
 TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {

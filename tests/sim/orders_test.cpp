@@ -67,10 +67,11 @@ TEST(Stops, AreNotUndoneByOrdersThatAPausedGatewayHeldOrByTheirRetries) {
 
 TEST(SafeStops, AreNotReleasedByRestartsThatAPausedGatewayHeld) {
   Scenario scenario = scenario_with(R"(
-      {at_s = 0.5, do = "pause", target = "gateway:0", for_ms = 900, every_s = 2, times = 10},
-      {at_s = 1.1, do = "pause", target = "hosts-of:0:2", for_ms = 60, every_s = 2, times = 10},
-      {at_s = 2, do = "restart_turbine", target = "turbine:0", every_s = 2, times = 10})",
-                                    {.duration_s = 21});
+      {at_s = 0.5, do = "pause", target = "gateway:0", for_ms = 900, every_s = 2, times = 50},
+      {at_s = 1.1, do = "pause", target = "hosts-of:0:2", for_ms = 60, every_s = 2, times = 50},
+      {at_s = 2, do = "restart_turbine", target = "turbine:all", every_s = 2, times = 50})",
+                                    {.turbines = 4, .duration_s = 101});
+  scenario.operators.count = 1;
   scenario.operators.races_per_s = 8;
   EXPECT_GT(count(play(scenario), StopCause::no_majority), 5);
 }

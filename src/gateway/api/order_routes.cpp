@@ -34,6 +34,7 @@ void OrderRoutes::advance() {
 void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
   submission.arrived = call.request.arrived.value_or(call.now);
   const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);
+  if (keyed) idempotency_.note_arrival(*keyed, submission);
   call.audit(deed_of(action, submission, gateway_.view(), call.now),
              std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, call.respond));
 }

@@ -33,9 +33,9 @@ void KeyBook::advance(std::optional<LocalTime> caught_up_at, LocalTime now) {
   for (; !by_age_.empty() && now - by_age_.front().first > key_lifetime; by_age_.pop_front()) {
     bytes_ -= bytes_of(entries_.extract(by_age_.front().second).mapped().claim);
   }
-  while (!turned_away_by_age_.empty() && now - turned_away_by_age_.front().first > key_lifetime) {
-    turned_away_.erase(turned_away_by_age_.front().second);
-    turned_away_by_age_.pop_front();
+  while (!arrivals_by_age_.empty() && now - arrivals_by_age_.front().first > key_lifetime) {
+    arrivals_.erase(arrivals_by_age_.front().second);
+    arrivals_by_age_.pop_front();
   }
 }
 
@@ -45,11 +45,7 @@ bool KeyBook::is_misused(Hash key, Hash body) const {
 }
 
 const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission, LocalTime now) {
-  const LocalTime arrived = submission.arrived.value_or(now);
-  if (const auto found = entries_.find(key); found != entries_.end()) {
-    found->second.arrived = std::min(found->second.arrived, arrived);
-    return &found->second.claim;
-  }
+  if (const Entry* entry = find(key)) return &entry->claim;
   const std::vector<Cycle> cycles = array_.cycles(now);
   if (!shared_ || cycles.front() == Cycle{} || bytes_ > most_bytes) return nullptr;
   KeyClaim claim{key, body, self_, start_for(submission, cycles),
@@ -61,12 +57,23 @@ const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission
       claim.expiries[place] = passed_over;
     }
   }
-  claim.arrived = cycle_of_arrival(submission, now);
-  return &add({.claim = claim, .arrived = arrived}, now);
+  return &add({claim}, now);
 }
 
-KeyClaim KeyBook::turn_away(Hash key, const Submission& submission, LocalTime now) const {
-  return {.key = key, .gateway = self_, .arrived = cycle_of_arrival(submission, now)};
+std::optional<KeyClaim> KeyBook::note_arrival(Hash key, const Submission& submission,
+                                              LocalTime now) {
+  if (!is_start(submission.change)) return std::nullopt;
+  const LocalTime arrived = submission.arrived.value_or(now);
+  std::optional<LocalTime>& here = arrival_of(key, now).here;
+  if (here && *here <= arrived) return std::nullopt;
+  here = arrived;
+  return KeyClaim{.key = key, .gateway = self_, .arrived = cycle_of_arrival(submission, now)};
+}
+
+KeyBook::Arrival& KeyBook::arrival_of(Hash key, LocalTime now) {
+  const auto [place, is_new] = arrivals_.try_emplace(key);
+  if (is_new) arrivals_by_age_.emplace_back(now, key);
+  return place->second;
 }
 
 // Zero if this gateway has yet to hear of any cycle.
@@ -91,20 +98,16 @@ bool KeyBook::is_shared(Hash key) const {
 
 void KeyBook::hear(const KeyClaim& claim, LocalTime now) {
   if (claim.expiries.empty()) {
-    const auto [noted, is_new] = turned_away_.emplace(claim.key, claim.arrived);
-    noted->second = std::min(noted->second, claim.arrived);
-    if (is_new) turned_away_by_age_.emplace_back(now, claim.key);
+    Arrival& arrival = arrival_of(claim.key, now);
+    if (claim.gateway == self_ && arrival.here) return;
+    arrival.elsewhere = std::min(arrival.elsewhere.value_or(claim.arrived), claim.arrived);
   } else if (const auto found = entries_.find(claim.key); found != entries_.end()) {
     Entry& entry = found->second;
-    if (entry.claim == claim) return;
-    entry.has_rival = true;
-    entry.arrived_elsewhere =
-        std::min(entry.arrived_elsewhere.value_or(claim.arrived), claim.arrived);
+    entry.has_rival |= entry.claim != claim;
     entry.is_disputed |= entry.claim.body != claim.body;
   } else {
     const std::size_t holders = claim.gateway == self_ ? 1 : 2;
-    add({.claim = claim, .is_shared = holders == gateways_, .arrived_elsewhere = claim.arrived},
-        now);
+    add({.claim = claim, .is_shared = holders == gateways_}, now);
   }
 }
 
@@ -122,26 +125,20 @@ std::optional<Submission> KeyBook::labelled(Submission submission, Hash key, Loc
   submission.label = std::move(label);
   submission.start = claim.start;
   if (is_start(submission.change) && !names_what_it_saw(submission)) {
-    date_back(submission, entries_.at(key), now);
+    submission.arrived = first_arrival(submission, *entry, now);
   }
   return submission;
 }
 
-void KeyBook::date_back(Submission& submission, Entry& entry, LocalTime now) const {
-  if (!entry.is_shared) {
-    entry.arrived = std::min(entry.arrived, shared_ ? shared_->taken : LocalTime::min());
-  }
-  submission.arrived = entry.arrived;
+LocalTime KeyBook::first_arrival(const Submission& submission, const Entry& entry, LocalTime now) {
+  Arrival& arrival = arrival_of(entry.claim.key, now);
+  LocalTime first = arrival.here.value_or(LocalTime::min());
+  if (!entry.is_shared) first = std::min(first, shared_ ? shared_->taken : LocalTime::min());
+  arrival.here = first;
+  if (!arrival.elsewhere) return first;
   const Cycle current = common_cycle(submission, array_.cycles(now));
-  const auto date_to = [&](Cycle cycle) {
-    const LocalTime then = current == Cycle{} || cycle == Cycle{}
-                               ? LocalTime::min()
-                               : array_.time_of(cycle, current, now);
-    submission.arrived = std::min(*submission.arrived, then);
-  };
-  if (entry.arrived_elsewhere) date_to(*entry.arrived_elsewhere);
-  if (const auto noted = turned_away_.find(entry.claim.key); noted != turned_away_.end())
-    date_to(noted->second);
+  if (current == Cycle{} || arrival.elsewhere == Cycle{}) return LocalTime::min();
+  return std::min(first, array_.time_of(*arrival.elsewhere, current, now));
 }
 
 void KeyBook::allow_for_rivals(Result& result, Hash key) const {

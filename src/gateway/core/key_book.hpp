@@ -37,7 +37,7 @@ struct KeyClaim {
   Cycle start;
   std::vector<Cycle> expiries;      // these two by the submission's turbines
   std::vector<Cycle> shared_until;  // see KeyCheck
-  Cycle arrived;  // the request reached its gateway after this, by its turbines' common cycle
+  Cycle arrived;  // only without turbines: the request came after this, by their common cycle
 
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
@@ -57,9 +57,9 @@ class KeyBook {
   // not caught up since it started: its disk may be old without its knowing.
   const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
 
-  // For the ledger, when an order to start could not be claimed: a claim with no turbines, which
-  // only dates the key's repeats.
-  [[nodiscard]] KeyClaim turn_away(Hash key, const Submission& submission, LocalTime now) const;
+  // Call as soon as a request is read, for its claim may come late or never. For an order to start
+  // with a new key it gives a claim with no turbines, for the ledger, which only dates the repeats.
+  std::optional<KeyClaim> note_arrival(Hash key, const Submission& submission, LocalTime now);
 
   // Shared means that every gateway has heard the claim, and this one has heard any rival.
   void mark_shared(Hash key);
@@ -79,10 +79,14 @@ class KeyBook {
   struct Entry {
     KeyClaim claim;
     bool is_shared = false;
-    bool has_rival = false;                // another gateway claimed the key too
-    bool is_disputed = false;              // and for another request
-    LocalTime arrived = LocalTime::max();  // the first attempt that this gateway knows the time of
-    std::optional<Cycle> arrived_elsewhere;  // the first among the claims that it has only read
+    bool has_rival = false;    // another gateway claimed the key too
+    bool is_disputed = false;  // and for another request
+  };
+
+  // When a key's first attempts came.
+  struct Arrival {
+    std::optional<LocalTime> here;   // in this life of this gateway
+    std::optional<Cycle> elsewhere;  // as KeyClaim::arrived
   };
 
   // Each unit had decided its cycle by then.
@@ -93,7 +97,8 @@ class KeyBook {
 
   [[nodiscard]] const Entry* find(Hash key) const;
   [[nodiscard]] Cycle cycle_of_arrival(const Submission& submission, LocalTime now) const;
-  void date_back(Submission& submission, Entry& entry, LocalTime now) const;
+  Arrival& arrival_of(Hash key, LocalTime now);
+  LocalTime first_arrival(const Submission& submission, const Entry& entry, LocalTime now);
   const KeyClaim& add(const Entry& entry, LocalTime now);
   [[nodiscard]] Snapshot snapshot(LocalTime now) const;
 
@@ -104,8 +109,8 @@ class KeyBook {
   std::optional<Snapshot> next_shared_;
   std::map<Hash, Entry> entries_;
   std::deque<std::pair<LocalTime, Hash>> by_age_;
-  std::map<Hash, Cycle> turned_away_;  // as KeyClaim::arrived
-  std::deque<std::pair<LocalTime, Hash>> turned_away_by_age_;
+  std::map<Hash, Arrival> arrivals_;
+  std::deque<std::pair<LocalTime, Hash>> arrivals_by_age_;
   std::size_t bytes_ = 0;
 };
 

@@ -51,9 +51,9 @@ class StopTimes {
     LocalTime by;
   };
 
-  // The first cycle may have been nearly over, and the sender's clock may run fast.
+  // The first cycle may have closed late and the last early, and the sender's clock may run fast.
   [[nodiscard]] LocalTime before(LocalTime arrived, std::int64_t age_cycles) const {
-    return arrived - cycle_length_ * std::clamp<std::int64_t>(age_cycles - 1, 0, UINT8_MAX) * 7 / 8;
+    return arrived - cycle_length_ * std::clamp<std::int64_t>(age_cycles - 2, 0, UINT8_MAX) * 7 / 8;
   }
 
   Duration cycle_length_;

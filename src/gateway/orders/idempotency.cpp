@@ -90,17 +90,17 @@ std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) c
   return found == answers_.end() ? std::nullopt : std::optional{found->second};
 }
 
+void Idempotency::note_arrival(const KeyedCall& call, const Submission& submission) {
+  if (const auto note = book_.note_arrival(call.key, submission, loop_.now())) {
+    ledger_.append("claim", json_of(*note), key_lifetime);
+  }
+}
+
 // A repeat writes the claim again, because it too may be sent only once a disk holds the claim.
 void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
   const KeyClaim* claim = book_.claim(call.key, call.body, submission, loop_.now());
   const auto go_on = [=, this] { send(call, submission, done); };
-  if (claim == nullptr) {
-    if (is_start(submission.change)) {
-      ledger_.append("claim", json_of(book_.turn_away(call.key, submission, loop_.now())),
-                     key_lifetime);
-    }
-    return go_on();
-  }
+  if (claim == nullptr) return go_on();
 
   // A stop waits for no ledger. To stop a turbine twice is the lesser harm.
   if (is_stop(submission.change)) {

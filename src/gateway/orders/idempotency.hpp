@@ -35,6 +35,9 @@ class Idempotency {
   // later.
   void submit(const KeyedCall& call, const Submission& submission, const Done& done);
 
+  // Call as soon as the request is read: see KeyBook::note_arrival.
+  void note_arrival(const KeyedCall& call, const Submission& submission);
+
  private:
   // A call whose claim has reached every gateway, and that waits to hear of any claims of theirs.
   struct Listener {

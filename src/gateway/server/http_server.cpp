@@ -40,6 +40,8 @@ class StampedStream : public tcp_stream {
     return tcp_stream::async_read_some(asio::buffer(first, most), std::forward<Token>(token));
   }
 
+  void note_handshake() { arrival_.note_handshake(); }
+
   LocalTime arrival_of_request(bool has_read_more) {
     return local(arrival_.of_request(descriptor(), has_read_more));
   }
@@ -166,6 +168,7 @@ asio::awaitable<void> HttpServer::attend(tcp::socket socket) {
   plain.expires_after(limits_.patience);
   const auto [error] =
       co_await secure.async_handshake(asio::ssl::stream_base::server, without_throwing);
+  plain.note_handshake();
   if (!error) co_await converse(secure, member);
 }
 

@@ -18,6 +18,8 @@ class GatewayProcess final : public Process {
   // Does `call` now or, if paused, on waking and after the datagrams that came meanwhile.
   void when_awake(std::function<void()> call);
 
+  [[nodiscard]] bool has_read_its_calls() const { return is_running() && held_calls_.empty(); }
+
   // These only while it is running. If it dies first, `done` is never called.
   void submit(const gateway::Submission& submission, Done done);
   void reform(TurbineId turbine, Version seen);

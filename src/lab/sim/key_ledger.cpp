@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "unit/order_book.hpp"
-
 namespace tidal::lab::sim {
 namespace {
 
@@ -34,14 +32,11 @@ KeyLedger::KeyLedger(Stage& stage, std::deque<GatewayProcess>& gateways)
 
 void KeyLedger::submit(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
                        const GatewayProcess::Done& done) {
-  const gateway::KeyClaim* made = asked.keys().claim(key, {}, submission, asked.local_now());
-  if (made == nullptr) {
-    if (is_start(submission.change)) {
-      asked.write_down(
-          unshared_.emplace_back(asked.keys().turn_away(key, submission, asked.local_now())));
-    }
-    return done(gateway::unchecked(submission));
+  if (const auto note = asked.keys().note_arrival(key, submission, asked.local_now())) {
+    asked.write_down(unshared_.emplace_back(*note));
   }
+  const gateway::KeyClaim* made = asked.keys().claim(key, {}, submission, asked.local_now());
+  if (made == nullptr) return done(gateway::unchecked(submission));
 
   const auto settle = [=, this, &asked, claim = *made] {
     asked.write_down(claim);
@@ -56,7 +51,7 @@ void KeyLedger::submit(GatewayProcess& asked, Hash key, const gateway::Submissio
 
 bool KeyLedger::exchange() {
   if (!linked_ && gateways_.size() > 1) return false;
-  if (!std::ranges::all_of(gateways_, &GatewayProcess::is_running)) return false;
+  if (!std::ranges::all_of(gateways_, &GatewayProcess::has_read_its_calls)) return false;
   for (std::size_t index = 0; index < gateways_.size(); ++index) {
     GatewayProcess& each = gateways_[index];
     for (const gateway::KeyClaim& claim : unshared_) {
