@@ -5,7 +5,8 @@ stop. A stop passes every queue, so it overtakes whatever waits: for its key, fo
 in a paused gateway. The only defence was a mark on the orders that one replica held at that moment.
 
 Real processes, `tidal up --turbines 24 --hosts 6`, on a shared machine with 32 cores. A script sent
-the calls over HTTP and paused gateway 0 with SIGSTOP; each column is one run.
+the calls over HTTP and paused gateway 0 with SIGSTOP; the second
+column was the same in two runs.
 
 | The turbine ran after its stop | de00389 | Now |
 |---|---|---|
@@ -16,7 +17,9 @@ the calls over HTTP and paused gateway 0 with SIGSTOP; each column is one run.
 | the same, by Modbus | not run | 0 of 3 |
 
 An order sent straight after the stop's answer was still saved: 400 of 400 times over both gateways,
-24 of 24 by Modbus, 10 of 10 with `tidal set`, and 3 of 3 through a gateway that had just started.
+24 of 24 by Modbus, 10 of 10 with `tidal set`. Through a gateway that was killed just after the
+stop, and asked as soon as it listened again, 3 of 3 were saved in one run and 2 of 3 in the last. We
+did not note why. Such a gateway dates the stop from its age, and errs late by some tens of ms.
 
 ## The rule
 
