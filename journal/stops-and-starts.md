@@ -5,7 +5,8 @@ stop. A stop passes every queue, so it overtakes whatever waits: for its key, fo
 in a paused gateway. The only defence was a mark on the orders that one replica held at that moment.
 
 Real processes, `tidal up --turbines 24 --hosts 6`, on a shared machine with 32 cores. A script sent
-the calls over HTTP and paused gateway 0 with SIGSTOP; each column is one run.
+the calls over HTTP and paused gateway 0 with SIGSTOP; the second
+column was the same in two runs.
 
 | The turbine ran after its stop | de00389 | Now |
 |---|---|---|
@@ -16,7 +17,9 @@ the calls over HTTP and paused gateway 0 with SIGSTOP; each column is one run.
 | the same, by Modbus | not run | 0 of 3 |
 
 An order sent straight after the stop's answer was still saved: 400 of 400 times over both gateways,
-24 of 24 by Modbus, 10 of 10 with `tidal set`, and 3 of 3 through a gateway that had just started.
+24 of 24 by Modbus, 10 of 10 with `tidal set`. Through a gateway that was killed just after the
+stop, and asked as soon as it listened again, 3 of 3 were saved in one run and 2 of 3 in the last. We
+did not note why. Such a gateway dates the stop from its age, and errs late by some tens of ms.
 
 ## The rule
 
@@ -48,12 +51,15 @@ answers the gateway that asked. Reports repeat that with an age, for gateways th
 - A client's repeat at the other gateway arrives after the stop, and looked like a new order.
 - We thought that a key's claim dated all its repeats. The campaign found otherwise in 19 of 1,500
   seeds. Of 16 failures that we looked at, 14 began with a gateway that had just started, answered
-  `key_unchecked` and claimed nothing. It now notes in the ledger that it turned the key away.
+  `key_unchecked` and claimed nothing. Later, seed 10836 had a gateway wake and confirm another's
+  claim before it had made its own. A gateway now notes a key in the ledger as soon as it reads it.
+- Over TLS, a paused gateway holds up the handshake, so the request itself arrives late. One that
+  follows a slow handshake at once is dated by its connection.
 
 ## What is left
 
 A gateway that is killed before it writes a key down leaves no trace of the first attempt, and a key
-has no age. Its repeat is a new order, and the simulator's operators record it as one. `if_revision`
+has no age. Nor does one that answers the other gateway before it reads its own socket. The repeat is a new order, and the simulator's operators record it as one. `if_revision`
 closes that gap. A gateway that is alone must assume the worst, so while another is down a keyed
 order lifts no newer stop without `if_revision`.
 
