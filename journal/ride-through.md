@@ -22,9 +22,12 @@ The order was not built, so there are no figures for it.
 ## The rotor
 
 All figures are simulated: the shipped law, the real actuator and the machine's model, at 10 ms a
-cycle. They come from `build/tests/turbine_tests --gtest_filter='Rotor/*:Overspeed*'`, with `seeds`
-raised from 40 to 1,000. Each run lasts five minutes and begins parked, so stops meet the start-up
-too. There are seven conditions: flood at turbulence 0.1; flood, storm and a low flow at 0.2; and
+cycle. The first and last tables come from
+`build/tests/turbine_tests --gtest_filter='Rotor/*:Overspeed*'`, with `seeds` raised from 40 to 1,000.
+The picture and the other figures come from variants of that test, which were not kept.
+
+Each run lasts five minutes and begins parked, so stops meet the start-up too.
+There are seven conditions: flood at turbulence 0.1; flood, storm and a low flow at 0.2; and
 that storm with power limited to a fifth, to nothing, or with the lowest speed limit.
 
 | Stops | A minute | Top speed, in any condition | Pitch travel, ° a minute: flood; storm | Reversals a minute | Mean kW |
@@ -93,6 +96,6 @@ of 10,000 runs, in flood and storm at turbulence 0.2 (the picture's right side s
 | a law that asks for fine pitch and keeps its torque | 164% | 141% |
 
 In the last row even the peak torque cannot hold the rotor in a gust, and only feathering ends it.
-An earlier sweep, which gave that law 30 s and not 10, saw 147%. The price of the ramp is up to 190%
+An earlier sweep, which gave that law 30 s and not 10, saw 147%. The price of the ramp is up to 191%
 of rated power, with torque above rated for 1.5 s at most. It also takes a working generator and
 grid: the model has no brake for a fast rotor, which a real turbine needs.

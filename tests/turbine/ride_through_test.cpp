@@ -23,6 +23,8 @@ struct Conditions {
   Duration parked_for{};  // while the tide rises
 };
 
+void PrintTo(const Conditions& conditions, std::ostream* out) { *out << conditions.name; }
+
 // Each run begins parked, so its first stops meet the start-up.
 constexpr auto all_conditions = std::to_array<Conditions>({
     {"flood", SeaProfile::flood, 0.1},
@@ -187,8 +189,7 @@ TEST_P(RideThrough, KeepsTheRotorInItsLimitsWhateverTheBudgetAllows) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Rotor, RideThrough, testing::ValuesIn(all_conditions),
-                         [](const auto& each) { return std::string{each.param.name}; });
+INSTANTIATE_TEST_SUITE_P(Rotor, RideThrough, testing::ValuesIn(all_conditions));
 
 TEST(RideThroughInASteadyFlood, IsBackAtFullPowerSoonAndDoesNotOvershoot) {
   for (const auto& [length, recovery] : {std::pair<Duration, Duration>{usual_stop, 1500ms},
