@@ -5,7 +5,8 @@ Three clocks cannot outvote one that tells each peer something different, and a 
 be a way to stop the whole array.
 
 **Design.** Two tiers. A unit's turbine is its fourth clock, which is enough for the fault-tolerant
-average. Across the array each replica *leans* towards four distant ones: it runs faster or slower, by at most 500 ppm. The first
+average. Across the array each replica *leans* towards four distant ones: it runs faster or slower, by at most 500 ppm, and
+its unit goes along. The first
 gains came from a rough numeric model, and gave 37 µs in a unit at the first try, both simulated and
 real (p99.9, 400 turbines).
 
@@ -201,3 +202,72 @@ Two seeds in 320,000 came of trusting a silent clock for too long.
 - 504599385858216: the turbine had been deaf for 2.4 s and drifted by 800 µs. One replica, cut off from everyone, stayed sure for 15 cycles on
   the word of its two peers, who meanwhile stepped to the turbine. It sent nothing, but its claim was false. Going over to the turbine takes
   five cycles, so a replica that its turbine does not bear out must now have heard both peers within four.
+
+## No replica to spare
+
+With one replica of every unit dead for long, skew across the array grew without limit, and 2,794 µs was seen. In the simulator
+(400 turbines, 40 hosts, ±200 ppm, trips of 15 to 20 µs, 20 s, seeds 1 to 3) it was 363, 972 and 469 µs with a follower of
+each unit dead, and 390, 1,435 and 300 with a zone dead. A print of every reading, and some arithmetic, gave two causes.
+
+- **A unit held back its one leaning replica.** In the worst run two slow units had drifted 1 ms off together. In each, one replica
+  leaned back in full, and the other's only living peer was in the other unit, so it was content. The turbine went along with half
+  of their mean, which made 125 ppm against a drift of 200.
+- **The graph could fall apart.** A unit's two survivors lose all eight peers once in 6,561 times, which is one array in 17.
+
+We compared cures in a throwaway loop around the real `ArrayClock` and planner, fifteen times as fast as the simulator. Each cell is the
+worst skew across the array in µs, in 15 s and over 6 to 12 seeds (2 if calm). One replica of each unit, drawn at random, is dead.
+"Alike" gives a unit's four clocks the same drift, which makes rare cases common. "Noisy" has 130 µs of jitter in place of 5.
+
+| Cure | Calm | Dead | Dead, alike | Dead, noisy |
+|---|---|---|---|---|
+| none | 208 | 1,766 | 3,708 | 1,253 |
+| one of the two tours goes through whole units (kept in the rows below) | 284 | 1,405 | 2,770 | |
+| gains doubled for the unit's pull, and tripled for the lean | 108 | 457 | 1,033 | 413 |
+| that, and every replica is pulled by its unit too | 102 | 237 | 289 | 1,034 |
+| that, but only by the share of its distant peers that it has lost | 108 | 192 | 270 | 442 |
+| **the unit's pull is smoothed, and replaces the rate term** (lean of 12 ppm for each µs) | 131 | 290 | 340 | 407 |
+| the same with a lean of 8 | 188 | 421 | 564 | 499 |
+
+Neither half is enough alone: with the old graph and gains like the fourth row's, one seed in ten still reached 1,182 µs. Two tours through units
+gave 468 µs when calm. We had guessed that the median of distant clocks was to blame, but their mean changed nothing (983 µs for 972).
+
+The cure that we kept has one mechanism fewer. Every clock's rate follows the median of the *other* clocks of its unit, smoothed over 33 cycles. A
+replica adds its lean, now 10 ppm for each µs, and only the sum is limited, to 500 ppm. So the ageing of a reading now covers all of another clock's
+rate, where it used to leave out up to 450 ppm. To keep a clock that is pulled harder than that as close to its unit as before, the offset gain
+went from 0.2 to 0.22. We first raised the limit to 550 ppm instead. That aged readings faster, and on the slowest network a replica that was deaf to its
+turbine for 100 ms, with another dead, missed a cycle in 102 runs of 600. It had been 65, and is now 77; of 1,800 turbines, 6 stopped where 3 had.
+
+The new graph has longer paths (6 links for 5, at 4,000 turbines), and that showed a third fault. In a cold start each clock stepped only as far as was
+certain, and so fell one trip behind at each link. Those first cycles had been the worst skew of every calm run. A long step now goes to the reading's middle.
+
+`tidal sim`, 400 turbines on 40 hosts, seed 2, trips of 15 to 20 µs, 61 s after the deaths. Skew across the array in µs, and in a unit in brackets:
+
+| Dead | `extremes` | `uniform` | `wander` |
+|---|---|---|---|
+| `follower:all` | 220 (18) | 143 (9) | 156 (9) |
+| `leader:all` | 211 (11) | 129 (9) | 175 (8) |
+| `zone:0` | 240 (12) | 156 (9) | 158 (9) |
+
+| Calm, `extremes`, seeds 1 and 2 | Before, 10 s | After, 5 s |
+|---|---|---|
+| trips of 15 to 20 µs | 201 (27), 191 (26) | 132 (14), 116 (15) |
+| 30 to 70 µs, the default | 262 (32), 223 (32) | 160 (26), 154 (26) |
+| 60 to 150 µs, the slowest allowed | 453 (50), 417 (50) | 303 (54), 231 (54) |
+
+So a unit's own skew is 4 µs worse on the slowest network, which is the price of the stronger lean. One real drill, of 30 s with `follower:all`
+killed and 40 operators, gave 224 µs across the array and 14 in a unit, and missed no cycle.
+
+## After an outage
+
+A turbine that was cut off went on steering by the noise in its last readings for 25 cycles, and a paused clock kept whatever rate that noise
+had last given it. Now a clock that hears nobody does not slew, and its rate is smooth. The table gives the milliseconds from the end of an outage of
+450 ms until the last replica, and the last turbine, was sure: 20 turbines, the default network, two seeds, probes each millisecond, and the limit
+of 550 ppm. `Outage.*` holds the final code to 30 ms.
+
+| | Before | After | Before, a follower dead | After |
+|---|---|---|---|---|
+| every host paused | 21, 14 | 21, 9 | 22, 18 | 21, 9 |
+| the plant cut off | 0, 47 | 0, 19 | 38, 35 | 20, 26 |
+| the plant paused | 0, 57 | 0, 10 | 32, 35 | 2, 10 |
+
+On the slowest network it took up to 97 ms before, because readings there are nearly as wide as the bound. We have not measured that again.

@@ -5,18 +5,17 @@
 namespace tidal {
 namespace {
 
-// Tier one, each cycle. Any bias in the readings would run the rate up for ever without the leak.
-// A clock that drifts or leans stands off from its unit by one cycle's gain over `offset_gain`, and
-// that comes out of the bound which its readings must fit in.
-constexpr double offset_gain = 0.2;
-constexpr double rate_gain = 0.002;
-constexpr double rate_leak = 0.01;
+// The share of its distance from its unit that a clock slews by in each cycle. What its rate cannot
+// keep up with, it stands off by, and that comes out of the bound which its readings must fit in.
+constexpr double offset_gain = 0.22;
 
-// Tier two: shares of an offset, each cycle. Distant clocks are read seldom, and may lie ten times
-// as far off as those of the unit.
-constexpr double distant_lean_gain = 0.05;
-constexpr double near_lean_gain = 0.4;
-constexpr double lean_limit_ppm = 500;
+// Other clocks pull on its rate, by these shares of their offsets in each cycle. Distant clocks are
+// read seldom, and may lie ten times as far off as those of the unit.
+constexpr double unit_pull_gain = 1;
+constexpr double distant_pull_gain = 0.1;
+// The unit's pull is mostly the noise of its readings, so only this share of it is new each cycle.
+constexpr double unit_pull_smoothing = 0.03;
+constexpr double rate_limit_ppm = 500;
 
 constexpr int reading_lifetime_cycles = 25;
 constexpr int vouching_cycles = 15;        // a clock that is silent for longer may be anything
@@ -38,7 +37,7 @@ ArrayClock::ArrayClock(const Charter& charter, LocalTime now, ArrayTime guess, A
       timing_(charter.timetable.timing),
       floor_(floor),
       sync_(sync),
-      ageing_ppm_(2 * timing_.drift_ppm + lean_limit_ppm),
+      ageing_ppm_(2 * timing_.drift_ppm + rate_limit_ppm),
       line_(now, guess, timing_.cycle) {
   for (const Peer& peer : charter.peers) {
     if (!peer.id.is_gateway()) remotes_.push_back({.node = peer.id});
@@ -152,7 +151,9 @@ void ArrayClock::follow_latest(LocalTime now) {
   bool hears_everyone = true;
   for (const RemoteClock& remote : remotes_) {
     if (is_usable(remote, now)) {
-      ahead = std::max(ahead, remote.reading->offset - remote.reading->error);
+      // Going only as far as is certain ends the search, but would fall a trip behind at each link.
+      const Duration certain = remote.reading->offset - remote.reading->error;
+      ahead = std::max(ahead, certain > timing_.clock_bound ? remote.reading->offset : certain);
     } else {
       hears_everyone = false;
     }
@@ -182,7 +183,7 @@ void ArrayClock::recover(LocalTime now) {
   if (to_unit && !is_near(*to_unit)) {
     if (unsure_cycles_ < listening_cycles) return;
     step(now, *to_unit);
-    rate_ppm_ = 0;
+    unit_pull_ppm_ = 0;
     // Any clock looks right just after a step, even one whose oscillator is wildly off.
     probation_cycles_ = step_probation_cycles;
   } else if (to_turbine && is_near(*to_turbine)) {
@@ -193,42 +194,41 @@ void ArrayClock::recover(LocalTime now) {
 
 void ArrayClock::steer(LocalTime now) {
   const Duration bound = timing_.clock_bound;
-  // The last reading of a dead clock would hold this one back for as long as it was kept.
+  // The last reading of a dead clock would hold this one back for as long as it was kept. And a
+  // clock that hears nobody must not go on slewing by the noise in its last readings.
   Offsets near = offsets(Tier::unit, ClockState::unsure, now, Heard::recently);
-  if (near.size() < 2) near = offsets(Tier::unit, ClockState::unsure, now);
+  if (near.size() == 1) near = offsets(Tier::unit, ClockState::unsure, now);
   const Duration behind_unit = std::clamp(fault_tolerant_average(near), -bound, bound);
-  // The offset term carries the rest. More would only wind up under an oscillator that is at fault.
-  const double rate_limit_ppm = timing_.drift_ppm + lean_limit_ppm / 2;
-  rate_ppm_ += rate_gain * as_ppm(behind_unit, timing_.cycle) - rate_leak * rate_ppm_;
-  rate_ppm_ = std::clamp(rate_ppm_, -rate_limit_ppm, rate_limit_ppm);
-
   const Duration slew = gain_over(behind_unit, offset_gain * 1e6);
-  line_.steer(now, rate_ppm_ + lean_ppm(now), slew);
+
+  // The average leaves the middle clock of three alone, so by itself it would outvote a replica
+  // that leans towards the array. The pull is by the others only, and takes every clock along.
+  const Offsets unit = offsets(Tier::unit, ClockState::sure, now, Heard::recently);
+  unit_pull_ppm_ += unit_pull_smoothing * (pull_ppm(unit, unit_pull_gain) - unit_pull_ppm_);
+  unit_pull_ppm_ = std::clamp(unit_pull_ppm_, -rate_limit_ppm, rate_limit_ppm);
+  // Only the sum is limited, so that a replica that is far from the array leans in full, however
+  // its unit holds it back. Even one distant clock counts: if it is wrong, the others outweigh it.
+  const double lean_ppm = pull_ppm(offsets(Tier::array, ClockState::sure, now), distant_pull_gain);
+  line_.steer(now, std::clamp(unit_pull_ppm_ + lean_ppm, -rate_limit_ppm, rate_limit_ppm), slew);
 
   // On a jittery network a narrow reading is kept for many cycles, and must be acted on only once.
-  // But as much of a slew as a lean comes to may only be keeping pace, and closes no gap.
-  const Duration pace = gain_over(timing_.cycle, lean_limit_ppm);
+  // But as much of a slew as a rate comes to may only be keeping pace, and closes no gap.
+  const Duration pace = gain_over(timing_.cycle, rate_limit_ppm);
   for (RemoteClock& remote : remotes_) {
     if (remote.reading) remote.reading->made_up += slew - std::clamp(slew, -pace, pace);
   }
 }
 
-// Even one distant clock is worth leaning to: if it is wrong, the unit outvotes whoever does. A
-// clock that reads none, as a turbine never does, goes along with its unit. If it kept its own
-// rate, it could outvote the only replica that knows better, and take the unit away from the array.
-double ArrayClock::lean_ppm(LocalTime now) const {
-  const Offsets distant = offsets(Tier::array, ClockState::sure, now);
-  const Offsets guides = distant.empty() ? offsets(Tier::unit, ClockState::sure, now) : distant;
+// Towards the median of `guides`. Of two in the middle, either is enough to reach the limit of the
+// rate against a pull the other way, but cannot draw this clock far from the other.
+double ArrayClock::pull_ppm(const Offsets& guides, double gain) const {
   if (guides.empty()) return 0;
-
-  const double gain = distant.empty() ? near_lean_gain : distant_lean_gain;
-  // One of two is enough for a full lean, but cannot draw this clock far from the other.
-  constexpr double pull_limit_ppm = 2 * lean_limit_ppm;
-  const auto pull_ppm = [&](Duration offset) {
+  constexpr double pull_limit_ppm = 4 * rate_limit_ppm;
+  const auto towards = [&](Duration offset) {
     return std::clamp(gain * as_ppm(offset, timing_.cycle), -pull_limit_ppm, pull_limit_ppm);
   };
   const auto [lower, upper] = middle_two(guides);
-  return std::clamp((pull_ppm(lower) + pull_ppm(upper)) / 2, -lean_limit_ppm, lean_limit_ppm);
+  return (towards(lower) + towards(upper)) / 2;
 }
 
 void ArrayClock::step(LocalTime now, Duration by) {

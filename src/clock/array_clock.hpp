@@ -4,7 +4,7 @@
 // average of the four. A node is sure while two of the other three are provably within the bound,
 // so no single clock can silence a good node or vouch for a bad one. Tier two holds the array
 // together: each replica leans, by a clamped rate, towards a few replicas of distant units, and
-// its turbine goes along. No promise of a unit depends on it.
+// the rest of its unit goes along. No promise of a unit depends on it.
 //
 // A sure clock only slews. A cold one steps to whatever is already running; if nothing is, to the
 // latest clock that it can hear, which spreads through the array until all agree.
@@ -61,7 +61,7 @@ class ArrayClock {
   void steer(LocalTime now);
   void step(LocalTime now, Duration by);
 
-  [[nodiscard]] double lean_ppm(LocalTime now) const;
+  [[nodiscard]] double pull_ppm(const Offsets& guides, double gain) const;
   [[nodiscard]] bool is_usable(const RemoteClock& remote, LocalTime now) const;
   [[nodiscard]] bool is_recent(const RemoteClock& remote, LocalTime now) const;
   [[nodiscard]] Offsets offsets(Tier tier, ClockState at_least, LocalTime now,
@@ -73,13 +73,13 @@ class ArrayClock {
   Timing timing_;
   ArrayTime floor_;
   Sync sync_;
-  // How fast another clock may leave this oscillator: both drift, and the other may lean.
+  // How fast another clock may leave this oscillator: both drift, and the other steers its rate.
   double ageing_ppm_;
   SteeredClock line_;
   Bounded<RemoteClock, limits::links> remotes_;
 
   bool cold_ = true;
-  double rate_ppm_ = 0;
+  double unit_pull_ppm_ = 0;
   int probation_cycles_ = 0;  // still to pass before it may be sure
   // Counts of corrections in a row.
   int cold_cycles_ = 0;

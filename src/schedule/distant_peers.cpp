@@ -1,5 +1,7 @@
-// The graph is the union of two tours through all replicas in random order. One tour makes it
-// connected, and two make it an expander with four links at each replica.
+// The graph is the union of two tours in random order, each of which gives a replica two peers. The
+// first goes through units, and links every seat of one to the same seat of the next. Two units
+// that have each lost a replica still have one of those three links, so the graph stays connected.
+// The second goes through replicas, and makes the graph an expander.
 #include "schedule/distant_peers.hpp"
 
 #include <algorithm>
@@ -7,14 +9,18 @@
 namespace tidal {
 namespace {
 
-static_assert(limits::distant_peers % 2 == 0, "a tour gives each replica two peers");
+static_assert(limits::distant_peers == 4, "each of the two tours gives a replica two peers");
+
+// What a tour visits.
+enum class Stop : std::uint8_t { unit, replica };
 
 class Tour {
  public:
-  Tour(std::vector<UnitPlan>& units, Random& random) : units_(units) {
+  Tour(std::vector<UnitPlan>& units, Stop stop, Random& random)
+      : units_(units), seats_per_stop_(stop == Stop::unit ? replicas_per_unit : 1) {
     // Not std::shuffle, whose draws differ between standard libraries.
     for (std::size_t unit = 0; unit < units.size(); ++unit) {
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      for (Seat seat = 0; seat < replicas_per_unit; seat += seats_per_stop_) {
         stops_.push_back(NodeId::replica(static_cast<TurbineId>(unit), seat));
         std::swap(stops_.back(), stops_[random.below(stops_.size())]);
       }
@@ -35,11 +41,13 @@ class Tour {
 
   void link_neighbours() {
     for (std::size_t here = 0; here < stops_.size(); ++here) {
-      const NodeId a = stops_[here];
-      const NodeId b = stops_[after(here)];
-      if (!may_link(a, b)) continue;  // their units are connected without it
-      replica(a).distant_peers.push_back(b);
-      replica(b).distant_peers.push_back(a);
+      for (Seat nth = 0; nth < seats_per_stop_; ++nth) {
+        const NodeId a = node_at(here, nth);
+        const NodeId b = node_at(after(here), nth);
+        if (!may_link(a, b)) continue;  // their units are connected without it
+        replica(a).distant_peers.push_back(b);
+        replica(b).distant_peers.push_back(a);
+      }
     }
   }
 
@@ -47,6 +55,9 @@ class Tour {
   [[nodiscard]] std::size_t after(std::size_t stop) const { return (stop + 1) % stops_.size(); }
   [[nodiscard]] std::size_t before(std::size_t stop) const {
     return (stop == 0 ? stops_.size() : stop) - 1;
+  }
+  [[nodiscard]] NodeId node_at(std::size_t stop, Seat nth) const {
+    return NodeId::replica(stops_[stop].unit, static_cast<Seat>(stops_[stop].seat + nth));
   }
   [[nodiscard]] ReplicaPlan& replica(NodeId id) const { return units_[id.unit].replicas[id.seat]; }
 
@@ -57,12 +68,12 @@ class Tour {
 
   // A replica's average masks one bad clock, so no host or unit should supply two of its readings.
   // A link that cannot be made at all is worse than any number of those.
-  [[nodiscard]] int flaws_at(std::size_t stop) const {
+  [[nodiscard]] int flaws_at(std::size_t stop, Seat nth) const {
     constexpr int missing_link = 100;
-    const NodeId self = stops_[stop];
+    const NodeId self = node_at(stop, nth);
     auto peers = replica(self).distant_peers;
     int flaws = 0;
-    for (const NodeId next : {stops_[before(stop)], stops_[after(stop)]}) {
+    for (const NodeId next : {node_at(before(stop), nth), node_at(after(stop), nth)}) {
       const auto fails_with_next = [&](NodeId other) {
         return other.unit == next.unit || replica(other).host == replica(next).host;
       };
@@ -71,6 +82,12 @@ class Tour {
       flaws += static_cast<int>(std::count_if(peers.begin(), peers.end(), fails_with_next));
       peers.push_back(next);
     }
+    return flaws;
+  }
+
+  [[nodiscard]] int flaws_at(std::size_t stop) const {
+    int flaws = 0;
+    for (Seat nth = 0; nth < seats_per_stop_; ++nth) flaws += flaws_at(stop, nth);
     return flaws;
   }
 
@@ -85,15 +102,16 @@ class Tour {
   }
 
   std::vector<UnitPlan>& units_;
-  std::vector<NodeId> stops_;
+  Seat seats_per_stop_;
+  std::vector<NodeId> stops_;  // the first replica of each
 };
 
 }  // namespace
 
 void link_distant_peers(std::vector<UnitPlan>& units, Random random) {
   if (units.size() == 1) return;
-  for (std::size_t peers = 0; peers < limits::distant_peers; peers += 2) {
-    Tour tour{units, random};
+  for (const Stop stop : {Stop::unit, Stop::replica}) {
+    Tour tour{units, stop, random};
     tour.untangle(random);
     tour.link_neighbours();
   }

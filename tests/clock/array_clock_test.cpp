@@ -49,6 +49,7 @@ class UnitClocks : public testing::Test {
       for (Seat other = 0; other <= turbine_seat; ++other) {
         if (other != seat) charter.peers.push_back({.id = {0, other}});
       }
+      if (distant_peer) charter.peers.push_back({.id = *distant_peer});
       const LocalTime local{offsets[seat]};
       members.push_back({offsets[seat], drifts[seat],
                          ArrayClock{charter, local, ArrayTime{offsets[seat]}, ArrayTime{}, sync}});
@@ -114,6 +115,7 @@ class UnitClocks : public testing::Test {
 
   Duration now{};
   Random random{1};
+  std::optional<NodeId> distant_peer;
   std::vector<Member> members;
   std::function<Duration(Seat, Seat)> lie = [](Seat, Seat) { return 0ns; };
   std::function<bool(Seat, Seat)> hears = [](Seat, Seat) { return true; };
@@ -251,6 +253,25 @@ TEST_F(UnitClocks, OneThatIsPulledAsHardAsAnyLeanStandsCloseToItsUnit) {
   EXPECT_LT(run_with_seat_0_gaining(500, 3s), 65us);
   // The others lean after it, so only a harder pull shows how far it stands off.
   EXPECT_LT(run_with_seat_0_gaining(1500, 3s), 52us);
+}
+
+// Two such units, whose other replicas read only each other, must not drift away together.
+TEST_F(UnitClocks, OneThatIsFarBehindTheArrayMakesASlowUnitGainThoughItsOnlyPeerIsContent) {
+  distant_peer = NodeId::replica(1, 0);
+  start(Sync::on);
+  members[0].alive = false;
+  members[2].drift_ppm = -200;
+  run(4s);
+  const Duration lead_before = time(turbine_seat).time_since_epoch() - now;
+  for (int cycle = 0; cycle < 300; ++cycle) {
+    for (const auto& [seat, behind] : {std::pair{Seat{1}, 1000us}, {Seat{2}, 0us}}) {
+      const Stamp stamp{time(seat) + behind, ClockState::sure};
+      members[seat].clock.observe({.from = *distant_peer, .stamp = stamp, .round_trip = 0us},
+                                  local(seat));
+    }
+    run(10ms);
+  }
+  EXPECT_GT(time(turbine_seat).time_since_epoch() - now - lead_before, 0us);
 }
 
 TEST_F(UnitClocks, OneWithAWildOscillatorIsNotSureJustBecauseItHasStepped) {

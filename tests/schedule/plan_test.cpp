@@ -113,12 +113,12 @@ TEST(Plan, GivesEachReplicaFourTimePeersOnFourOtherHosts) {
 }
 
 TEST(Plan, KeepsEveryUnitOfALargeArrayAFewTimeLinksAway) {
-  EXPECT_LE(links_to_furthest_unit(plan(loopback_config(4000, 400))), 5);
+  EXPECT_LE(links_to_furthest_unit(plan(loopback_config(4000, 400))), 6);
 }
 
 // Hosts plan for themselves, so a build that planned differently could not join a running array.
 TEST(Plan, IsTheSameWithEveryCompiler) {
-  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0xbdf622f2caaf74a1});
+  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0x664ac59afbdc665f});
 }
 
 TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {

@@ -1,17 +1,54 @@
 // How closely clocks keep together, where that once went wrong.
+#include <map>
+
+#include "schedule/loopback.hpp"
+#include "schedule/plan.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
 namespace {
 
-// Some replicas lose all their distant peers. On a quiet network no noise hides what follows.
-TEST(Skew, AReplicaThatReadsNoDistantClockDoesNotTakeItsUnitAway) {
+// On a quiet network no noise hides what follows.
+TEST(Skew, NoUnitLeavesTheArrayWhileEveryLeaderIsDead) {
   Scenario scenario =
       scenario_with(R"({at_s = 0.5, do = "kill", target = "leader:all"})",
                     {.turbines = 60, .hosts = 10, .duration_s = 8, .setpoints_per_s = 0});
   scenario.network = {.delay = 15us, .jitter = 5us};
-  scenario.seed = 7;  // has such replicas
+  scenario.seed = 7;
   EXPECT_LT(play(scenario).report.figures.skew_array_us_p999, 500);
+}
+
+// As many of the replicas that `unit` reads as can die without any unit losing two. Each has a host
+// to itself. Seat 1 is left with no distant peer at all.
+std::string deaths_around(TurbineId unit, const Schedule& schedule) {
+  std::map<TurbineId, Seat> dead{{unit, 0}};
+  for (const Seat survivor : {Seat{1}, Seat{2}}) {
+    for (const NodeId peer : schedule.units[unit].replicas[survivor].distant_peers) {
+      dead.try_emplace(peer.unit, peer.seat);
+    }
+  }
+  std::string hosts;
+  for (const auto& [turbine, seat] : dead) {
+    hosts += fmt::format(R"("host:{}",)", schedule.units[turbine].replicas[seat].host);
+  }
+  return fmt::format(R"({{at_s = 0.1, do = "kill", target = [{}]}})", hosts);
+}
+
+TEST(Skew, NoChoiceOfOneDeadReplicaInEachUnitCutsAUnitOffFromArrayTime) {
+  const Setting setting{.turbines = 24, .hosts = 72, .duration_s = 6, .setpoints_per_s = 0};
+  const Schedule schedule = plan(loopback_config(setting.turbines, setting.hosts));
+  for (TurbineId unit = 0; unit < 4; ++unit) {
+    Scenario scenario = scenario_with(deaths_around(unit, schedule), setting);
+    scenario.network = {.delay = 15us, .jitter = 5us};
+    EXPECT_LT(play(scenario).report.figures.skew_array_us_p999, 500) << unit;
+  }
+}
+
+TEST(Skew, AColdStartDoesNotLoseATripAtEachLink) {
+  Scenario scenario =
+      scenario_with("", {.turbines = 100, .hosts = 10, .duration_s = 0.5, .setpoints_per_s = 0});
+  scenario.network = {.delay = 60us, .jitter = 90us};
+  EXPECT_LT(play(scenario).report.figures.skew_array_us_p999, 270);
 }
 
 TEST(Skew, AReadingThatIsKeptForLongOnAJitteryNetworkDoesNotSwingTheClock) {
@@ -23,6 +60,39 @@ TEST(Skew, AReadingThatIsKeptForLongOnAJitteryNetworkDoesNotSwingTheClock) {
   scenario.timing.network_delay = 600us;
   scenario.network = {.delay = 500us, .jitter = 600us};
   EXPECT_LT(play(scenario).report.figures.skew_unit_us_p999, 350);
+}
+
+// Of every clock, at every probe from `after` past the end of the last fault that ends.
+std::int64_t unsure_probes(const Run& run, Duration after) {
+  TrueTime end;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    for (const Fault& fault : unit.faults) end = std::max(end, fault.until.value_or(end));
+  }
+  return count(run, &UnitEvidence::probes, [&](const Noted<ClockProbe>& probe) {
+    return probe.at >= end + after && probe.state != ClockState::sure;
+  });
+}
+
+// Clocks are probed every 50 ms, so the last five lengths end at each distance from a probe.
+TEST(Outage, EveryClockIsSureWithinThreeCyclesOfItsEnd) {
+  const Setting setting{.turbines = 10, .hosts = 5, .duration_s = 1.2, .setpoints_per_s = 0};
+  for (const auto* outage :
+       {R"(do = "pause", target = "host:all")", R"(do = "cut", target = "plant")"}) {
+    for (const auto* death : {"", R"({at_s = 0.1, do = "kill", target = "follower:all"})"}) {
+      for (const int length_ms : {25, 150, 410, 420, 430, 440, 450}) {
+        const auto events =
+            fmt::format("{{at_s = 0.6, {}, for_ms = {}}}, {}", outage, length_ms, death);
+        EXPECT_EQ(unsure_probes(play(events, setting), 30ms), 0) << events;
+      }
+    }
+  }
+}
+
+TEST(Outage, AReplicaStaysSureWhileItsOnlyLivingPeerIsPausedForSixCycles) {
+  const sim::Run run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
+      {at_s = 0.5, do = "pause", target = "host:1", for_ms = 60, every_s = 0.2013, times = 10})",
+                            {.turbines = 10, .setpoints_per_s = 0});
+  EXPECT_EQ(count(run, EventKind::unsure), 0);
 }
 
 }  // namespace
