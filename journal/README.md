@@ -6,6 +6,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 **The protocol**
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left
 - [agreement](agreement.md): consensus without a log or elections, among replicas that forget
+- [deputies](deputies.md): one replica commanding alone, within what the majority has already agreed
 - [last-gap](last-gap.md): a leader that fails between proposal and command; two cures, both built
 - [who-computes-first](who-computes-first.md): whether the leader should compute first, or all three at once
 - [takeover-under-load](takeover-under-load.md): why 400 takeovers at once stopped turbines

@@ -5,7 +5,7 @@ import argparse
 
 
 def timing(cycle_ms):
-    """A takeover's seven slots hold five trips and two clock bounds."""
+    """A takeover's seven slots hold four trips and two clock bounds."""
     slot_us = cycle_ms * 100
     return (
         f"[timing]\ncycle_us = {10 * slot_us}\nslot_us = {slot_us}\n"
