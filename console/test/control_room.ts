@@ -14,18 +14,6 @@ export let array: LiveArray;
 let browser: Browser;
 let misdeeds: string[] = [];
 
-/** Turbines that a test stops on purpose, and that must therefore not be restarted for it. */
-export const leftAlone = new Set<number>();
-
-// A shared machine may stall two replicas at once, and their turbine then rightly stops. These
-// tests are about the page, so they restart it, as an operator would.
-async function attend() {
-  const status: Got<"/api/v1/status"> = await array.call("/status");
-  const stopped = status.turbines.filter((one) => one.stop && !leftAlone.has(one.turbine));
-  if (stopped.length > 0)
-    await array.call("/restart", { turbines: stopped.map((one) => one.turbine) });
-}
-
 async function isWhole(gateway: number) {
   const summary: Frame["summary"] = await array.call("/summary", undefined, gateway);
   const { ledger }: Got<"/api/v1/gateways"> = await array.call("/gateways", undefined, gateway);
@@ -43,19 +31,16 @@ const untilWhole = () =>
   );
 
 export function useControlRoom() {
-  let attendant: NodeJS.Timeout;
   before(async () => {
     [array, browser] = await Promise.all([
       startArray("--turbines", `${turbines}`, "--hosts", "6"),
       launch(),
     ]);
-    attendant = setInterval(() => attend().catch(() => {}), 500);
     await untilWhole();
     for (const [name, role] of Object.entries(people))
       await array.call("/accounts", { name, role, password });
   });
   beforeEach(async () => {
-    leftAlone.clear();
     misdeeds = [];
     await untilWhole();
     await array.call("/setpoints", { turbines: "all", run: true, power_limit_w: 500_000 });
@@ -66,7 +51,6 @@ export function useControlRoom() {
     assert.deepEqual(misdeeds, []);
   });
   after(async () => {
-    clearInterval(attendant);
     await Promise.all([browser.close(), array.stop()]);
   });
 }

@@ -5,7 +5,7 @@ import { describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually } from "./array";
 import { button, cell, panel, setPowerLimit } from "./browser";
-import { array, deskOf, leftAlone, statusOf, useControlRoom } from "./control_room";
+import { array, deskOf, statusOf, useControlRoom } from "./control_room";
 
 const demoIsOver = () =>
   eventually("the last fault to end", async () => !(await array.call("/demo")).playing);
@@ -30,7 +30,6 @@ describe("when controllers fail", () => {
 
   it("leads from a safe stop's alarm to its recording, and on to a restart", async () => {
     const page = await deskOf("olga", "turbine/3");
-    leftAlone.add(3);
     await demoIsOver();
     await button(page, "Lose two replicas").click();
     await page.getByTestId("state").getByText("Safe stop").waitFor();

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
-#include "service/attendant.hpp"
+#include "service/running_tidal.hpp"
 
 namespace tidal {
 
@@ -21,7 +21,7 @@ class DemoArray : public ::testing::Test {
     array_.emplace(flags, program_);
     ASSERT_TRUE(eventually([&] { return exists(run / "access.json"); })) << array_->output();
     access_ = gateway::read_access(run / "access.json");
-    ASSERT_TRUE(attendant_.sees_health(access_));
+    ASSERT_TRUE(becomes_healthy(access_));
   }
 
   // What an operator's command prints. It must succeed.
@@ -62,7 +62,6 @@ class DemoArray : public ::testing::Test {
   }
 
   std::string program_ = "tidal";
-  Attendant attendant_;
   const ScratchFolder folder_;
   std::filesystem::path run_;
   std::optional<RunningTidal> array_;

@@ -26,12 +26,12 @@ TEST_F(Demo, KillsTheLeaderAndBringsItBackByItself) {
       json::parse(tidal({"demo", "kill-leader", "--turbine", "1", "--for-ms", "1500", "--json"}));
   const int seat = fault["seats"][0];
   const json& replica = replicas[seat];
-  EXPECT_TRUE(replica["role"] == "leading" || attendant_.saw_a_core_lose_a_cycle());
+  EXPECT_EQ(replica["role"], "leading");
   const std::string title = fmt::format("turbine 1 seat {} host {}", seat, int{replica["host"]});
   EXPECT_TRUE(
       eventually([&] { return !is_alive(before.at(title)) && turbine()["whole_replicas"] == 2; }));
 
-  EXPECT_TRUE(attendant_.sees_health(access_));
+  EXPECT_TRUE(becomes_healthy(access_));
   auto after = array_->children();
   EXPECT_NE(std::exchange(after.at(title), before.at(title)), before.at(title));
   EXPECT_EQ(after, before);
@@ -47,7 +47,7 @@ TEST_F(Demo, StallsAHostWithoutKillingItAndPlaysOneFaultAtATime) {
   EXPECT_TRUE(eventually([&] { return get(gateway::summary_path)["whole_replicas"] == 4; }));
 
   EXPECT_TRUE(sees_the_fault_end());
-  EXPECT_TRUE(attendant_.sees_health(access_));
+  EXPECT_TRUE(becomes_healthy(access_));
   EXPECT_EQ(array_->children(), before);
 }
 
@@ -56,7 +56,7 @@ TEST_F(Demo, LosingTwoReplicasStopsTheTurbineUntilItIsRestarted) {
   EXPECT_TRUE(sees_the_fault_end());
   EXPECT_TRUE(eventually([&] { return turbine()["condition"] == "stopped"; }));
   tidal({"restart", "--turbine", "1"});
-  EXPECT_TRUE(attendant_.sees_health(access_));
+  EXPECT_TRUE(becomes_healthy(access_));
 }
 
 TEST_F(Demo, IsNotForViewers) {

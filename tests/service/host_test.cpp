@@ -15,7 +15,7 @@
 #include "schedule/config/toml_table.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
-#include "service/attendant.hpp"
+#include "service/running_tidal.hpp"
 
 namespace tidal {
 namespace {
@@ -47,12 +47,11 @@ class Host : public ::testing::Test {
 };
 
 TEST_F(Host, SeparateSharesFormAnArrayAndAKilledControllerComesBack) {
-  Attendant attendant;
   std::deque<RunningTidal> hosts;
   for (const char* index : {"0", "1", "2"}) hosts.emplace_back(share("--host", index));
   const RunningTidal gateway{share("--gateway", "0")};
   const RunningTidal plant{share("--plant", "0")};
-  ASSERT_TRUE(attendant.sees_health(access_)) << hosts[0].output();
+  ASSERT_TRUE(becomes_healthy(access_)) << hosts[0].output();
 
   const auto before = hosts[1].children();
   ASSERT_EQ(before.size(), 2U);
@@ -66,12 +65,12 @@ TEST_F(Host, SeparateSharesFormAnArrayAndAKilledControllerComesBack) {
   EXPECT_THAT(hosts[1].output(), HasSubstr(title + " died of signal 9"));
 
   // With another host gone, a setpoint can be saved only if the new controller takes part.
-  ASSERT_TRUE(attendant.sees_health(access_));
+  ASSERT_TRUE(becomes_healthy(access_));
   const auto is_saved = [&] {
     return gateway::Client{access_}.submit({{0, 1}, gateway::curtailment(50)}).succeeded();
   };
   const Cycle restarted = gateway::Client{access_}.summary().value().cycle;
-  ASSERT_TRUE(attendant.tends_until(access_, [&] {
+  ASSERT_TRUE(eventually([&] {
     return gateway::Client{access_}.summary().value().cycle > restarted + 100 &&
            is_healthy(access_);
   }));
@@ -92,12 +91,11 @@ TEST_F(Host, PlaysNoDemoFaultEvenForTheTokenThatHasEveryRight) {
 }
 
 TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
-  Attendant attendant;
   std::deque<RunningTidal> machines;
   for (const char* index : {"0", "1", "2"}) machines.emplace_back(share("--host", index));
   machines.emplace_back(share("--gateway", "0"));
   machines.emplace_back(share("--plant", "0"));
-  ASSERT_TRUE(attendant.sees_health(access_)) << machines[0].output();
+  ASSERT_TRUE(becomes_healthy(access_)) << machines[0].output();
 
   const auto reload = [](const RunningTidal& machine) {
     const std::size_t said = machine.output().size();
@@ -120,7 +118,7 @@ TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
   const Cycle rotated = gateway::Client{access_}.summary().value().cycle;
   ASSERT_EQ(machines.front().end_with(SIGTERM), 0);
   const RunningTidal newcomer{share("--host", "0")};
-  EXPECT_TRUE(attendant.tends_until(access_, [&] {
+  EXPECT_TRUE(eventually([&] {
     return gateway::Client{access_}.summary().value().cycle > rotated + 100 && is_healthy(access_);
   }));
 
@@ -130,12 +128,11 @@ TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
 }
 
 TEST_F(Host, ABackupOfUnitsThatAreHeldDoesNotReplaceAWholeOne) {
-  Attendant attendant;
   const RunningTidal plant{share("--plant", "0")};
   const RunningTidal door{share("--gateway", "0")};
   std::deque<RunningTidal> hosts;
   for (const char* index : {"0", "1", "2"}) hosts.emplace_back(share("--host", index));
-  ASSERT_TRUE(attendant.sees_health(access_)) << hosts[0].output();
+  ASSERT_TRUE(becomes_healthy(access_)) << hosts[0].output();
   const std::filesystem::path backup = folder_ / "backup";
   const auto back_up = [&] {
     return RunningTidal{{"backup", backup, "--gateway", access_.gateways[0], "--token-file",

@@ -71,7 +71,7 @@ TEST_F(Modbus, WritesAreSavedAndAuditedWhereTheyAreAllowed) {
   EXPECT_THAT(mbpoll("-r 140", "1000"), HasSubstr("failed"));
   ASSERT_TRUE(eventually([&] { return read(127) == 3; }));
   ASSERT_TRUE(writes(143, "1"));
-  EXPECT_TRUE(attendant_.sees_health(access_));
+  EXPECT_TRUE(becomes_healthy(access_));
   EXPECT_EQ(read(140), 3000);
 }
 
@@ -97,7 +97,7 @@ TEST_F(Modbus, AnswersAmidMoreHalfSentFramesThanLibmodbusCouldHoldSockets) {
     ::send(socket.number(), "\0\1\0\0\0\6\1\3", 8, MSG_NOSIGNAL);
   }
   EXPECT_EQ(read(1), 2);
-  EXPECT_TRUE(attendant_.sees_health({{access_.gateways[0]}, access_.token}));
+  EXPECT_TRUE(becomes_healthy({{access_.gateways[0]}, access_.token}));
   EXPECT_EQ(array_->children().at("gateway 0"), gateway);
 }
 

@@ -1,5 +1,4 @@
 // The operators' subcommands, against a small array of real processes.
-#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string.hpp>
@@ -17,15 +16,6 @@ using ::testing::HasSubstr;
 class Operator : public DemoArray {
  protected:
   void SetUp() override { start(folder_.path()); }
-
-  // The revision that the test's own first change to turbine 1 gets.
-  int first_revision() { return attendant_.restarts_of(1) + 1; }
-
-  bool status_comes_to_say(std::string_view text) {
-    return attendant_.tends_until(access_, [&] {
-      return status_of("status") == 0 && output.find(text) != std::string::npos;
-    });
-  }
 
   // Runs `tidal LINE` and gives its exit status.
   int status_of(const std::string& line) {
@@ -57,27 +47,27 @@ class Operator : public DemoArray {
 
 TEST_F(Operator, SetsAndCurtailsAndSeesItInForce) {
   EXPECT_EQ(status_of("set --turbine 1 --power-kw 123.4 --stop"), 0) << output;
-  EXPECT_THAT(output, HasSubstr(fmt::format("turbine 1: saved as revision {}, in force from cycle",
-                                            first_revision())));
+  EXPECT_THAT(output, HasSubstr("turbine 1: saved as revision 1, in force from cycle"));
   EXPECT_TRUE(turbine_shows("/power_limit_w", 123'400));
 
   EXPECT_EQ(status_of("curtail 60 --json"), 0) << output;
   EXPECT_EQ(Json::parse(output)["results"].size(), 2);
   EXPECT_TRUE(turbine_shows("/power_limit_w", 300'000));
   EXPECT_TRUE(turbine_shows("/run", false));
-  EXPECT_TRUE(status_comes_to_say("2 of 2 turbines commanded")) << output;
+  EXPECT_EQ(status_of("status"), 0);
+  EXPECT_THAT(output, HasSubstr("2 of 2 turbines commanded"));
 }
 
 TEST_F(Operator, ChangesNothingWithBadInputOrANeedlessRestart) {
-  EXPECT_EQ(status_of("restart --turbine 1"), 0);
-  EXPECT_THAT(output, HasSubstr("needs no restart: no safe stop is latched"));
   for (const char* line : {"set --turbine 1", "set --power-kw 1", "set --turbine 2 --run",
                            "set --turbine 1 --power-kw 501", "set --turbine 1 --power-kw nan",
                            "curtail 101", "restart", "status --turbine 2"}) {
     EXPECT_EQ(status_of(line), 2) << line;
   }
+  EXPECT_EQ(status_of("restart --turbine 1"), 0);
+  EXPECT_THAT(output, HasSubstr("needs no restart: no safe stop is latched"));
   EXPECT_EQ(status_of("set --turbine 1 --run"), 0);
-  EXPECT_THAT(output, HasSubstr(fmt::format("revision {},", first_revision())));
+  EXPECT_THAT(output, HasSubstr("revision 1,"));
 }
 
 TEST_F(Operator, IsServedWithAGatewayAndAReplicaDown) {
@@ -93,14 +83,14 @@ TEST_F(Operator, BringsBackAUnitThatLostItsMemoryAndAReplica) {
   signal("turbine 1 seat 0", SIGKILL);
   signal("turbine 1 seat 1", SIGKILL);
   ASSERT_TRUE(turbine_shows("/hold/reason", "replica_missing")) << output;
-  ASSERT_TRUE(turbine_shows("/hold/revision", first_revision())) << output;
+  ASSERT_TRUE(turbine_shows("/hold/revision", 1)) << output;
   EXPECT_EQ(Json::parse(output)["hold"]["power_limit_w"], 77'000) << "saved while still pending";
-  const std::string reform = "reform --turbine 1 --formation " +
-                             Json::parse(output)["hold"]["formation"].dump() + " --revision ";
+  const std::string reform =
+      "reform --turbine 1 --formation " + Json::parse(output)["hold"]["formation"].dump();
   EXPECT_EQ(status_of("set --turbine 1 --power-kw 1"), 1) << output;
 
-  EXPECT_EQ(status_of(reform + std::to_string(first_revision() + 1)), 1) << output;
-  EXPECT_EQ(status_of(reform + std::to_string(first_revision())), 0) << output;
+  EXPECT_EQ(status_of(reform + " --revision 2"), 1) << output;
+  EXPECT_EQ(status_of(reform + " --revision 1"), 0) << output;
   ASSERT_TRUE(turbine_shows("/condition", "stopped")) << output;
   EXPECT_EQ(status_of("restart --all"), 0) << output;
   EXPECT_TRUE(turbine_shows("/condition", "commanded")) << output;

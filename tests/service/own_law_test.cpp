@@ -20,8 +20,8 @@ TEST_F(OwnLaw, RunsAUnitAndTakesItsOwnParameters) {
   EXPECT_THAT(tidal({"parameters", "set", "pitch_gain=80", "--all"}), HasSubstr("saved"));
   EXPECT_TRUE(eventually(
       [&] { return tidal({"parameters"}).find("pitch_gain = 80\n") != std::string::npos; }));
-  EXPECT_TRUE(attendant_.tends_until(
-      access_, [&] { return get("/api/v1/turbines/0").value("pitch_mdeg", 90'000) < 80'000; }));
+  EXPECT_TRUE(
+      eventually([&] { return get("/api/v1/turbines/0").value("pitch_mdeg", 90'000) < 80'000; }));
 }
 
 TEST_F(OwnLaw, IsReplayedByItsOwnCheckerAndByNoOther) {

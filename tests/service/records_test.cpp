@@ -47,7 +47,7 @@ class Records : public DemoArray {
       return gateway::Client{access_}.summary().value_or(gateway::Summary{}).cycle;
     };
     const Cycle end = now() + cycles;
-    return attendant_.tends_until(access_, [&] { return now() > end && is_healthy(access_); });
+    return eventually([&] { return now() > end && is_healthy(access_); });
   }
 };
 

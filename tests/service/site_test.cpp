@@ -23,7 +23,7 @@
 #include "schedule/config/toml_table.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
-#include "service/attendant.hpp"
+#include "service/running_tidal.hpp"
 
 namespace tidal {
 namespace {
@@ -97,14 +97,14 @@ class Site : public ::testing::Test {
     machines_.emplace_back(host(2));
     machines_.emplace_back(run(folder_of(config_.gateways[0].ports), "--gateway", 0));
     machines_.emplace_back(run(folder_of(config_.plants[0].ports), "--plant", 0));
-    ASSERT_TRUE(attendant_.sees_health(access())) << first.output();
+    ASSERT_TRUE(becomes_healthy(access())) << first.output();
     for (const RunningTidal& machine : machines_) children_.push_back(machine.children());
   }
 
   void expect_no_harm() {
     const RunningTidal back{host(0)};
     const Cycle now = gateway::Client{access()}.summary().value().cycle;
-    EXPECT_TRUE(attendant_.tends_until(access(), [&] {
+    EXPECT_TRUE(eventually([&] {
       return gateway::Client{access()}.summary().value().cycle > now + 50 && is_healthy(access());
     }));
     for (std::size_t index = 0; index < machines_.size(); ++index) {
@@ -138,7 +138,6 @@ class Site : public ::testing::Test {
   const ScratchFolder folder_;
   const os::LoopbackLease lease_{loopback_config(2, 3, 0, 1)};
   const ArrayConfig& config_ = lease_.config();
-  Attendant attendant_;
   std::deque<RunningTidal> machines_;
   std::vector<std::map<std::string, pid_t>> children_;
 };

@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "record/record_reader.hpp"
-#include "service/attendant.hpp"
+#include "service/running_tidal.hpp"
 
 namespace tidal {
 namespace {
@@ -39,11 +39,10 @@ std::vector<T> recorded(const fs::path& folder, TurbineId turbine) {
 }
 
 TEST(Up, CommandsEveryTurbineAndStopsWithoutLatchingAStop) {
-  Attendant attendant;
   const ScratchFolder folder;
   RunningTidal array = up(folder.path());
   const gateway::Access access = await_access(folder.path());
-  EXPECT_TRUE(attendant.sees_health(access));
+  EXPECT_TRUE(becomes_healthy(access));
   for (const char* secret : {"access.json", "site.key", "gateway.token"}) {
     EXPECT_EQ(fs::status(folder / secret).permissions(), fs::perms{0600}) << secret;
   }
@@ -54,8 +53,7 @@ TEST(Up, CommandsEveryTurbineAndStopsWithoutLatchingAStop) {
   EXPECT_TRUE(all_gone(children));
   EXPECT_FALSE(fs::exists(folder / "access.json"));
   EXPECT_FALSE(recorded<Judged>(folder.path(), 1).empty());
-  EXPECT_TRUE(recorded<LatchChanged>(folder.path(), 1).empty() ||
-              attendant.saw_a_core_lose_a_cycle());
+  EXPECT_TRUE(recorded<LatchChanged>(folder.path(), 1).empty());
 }
 
 TEST(Up, LeavesNoOrphanWhenKilledNotEvenAStoppedOne) {
@@ -70,13 +68,12 @@ TEST(Up, LeavesNoOrphanWhenKilledNotEvenAStoppedOne) {
 }
 
 TEST(Up, TwoArraysRunSideBySide) {
-  std::array<Attendant, 2> attendants;
   const ScratchFolder folder;
   const RunningTidal first = up(folder / "first");
   const RunningTidal second = up(folder / "second");
   const std::array access{await_access(folder / "first"), await_access(folder / "second")};
   EXPECT_NE(access[0].token, access[1].token);
-  EXPECT_TRUE(attendants[0].sees_health(access[0]) && attendants[1].sees_health(access[1]));
+  EXPECT_TRUE(eventually([&] { return is_healthy(access[0]) && is_healthy(access[1]); }));
 }
 
 TEST(Up, ASecondArrayInTheSameFolderIsRefusedAndHarmsNothing) {

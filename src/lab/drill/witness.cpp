@@ -37,16 +37,8 @@ void Witness::watch(const std::stop_token& stop, Duration slot, Post& post) {
     const TrueTime due = woke + slot;
     os::sleep_until(due);
     woke = os::true_now();
-    if (woke - due < stall_slots * slot) continue;
-    post.stalls.push_back({due, woke});
-    post.longest = std::max(post.longest.load(), woke - due);
+    if (woke - due >= stall_slots * slot) post.stalls.push_back({due, woke});
   }
-}
-
-Duration Witness::longest() const {
-  Duration longest{};
-  for (const auto& [core, post] : posts_) longest = std::max(longest, post.longest.load());
-  return longest;
 }
 
 Stalls Witness::testify(Logbook& logbook, const RunInfo& run, const std::deque<os::Move>& moves) {

@@ -7,7 +7,6 @@
 // stall of three slots is seen, and none is made out to be longer than it was.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <map>
 #include <thread>
@@ -45,9 +44,6 @@ class Witness {
   // Watches each of these cores on behalf of the nodes that begin there.
   Witness(const std::map<os::Core, Nodes>& tenants, Duration slot);
 
-  // Of the stalls so far, on any core.
-  [[nodiscard]] Duration longest() const;
-
   // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
   // long as they were. Sums up the stalls in the run's judged window.
   Stalls testify(Logbook& logbook, const RunInfo& run, const std::deque<os::Move>& moves = {});
@@ -57,7 +53,6 @@ class Witness {
     Nodes residents;                     // whose home it is
     std::map<NodeId, TrueTime> tenants;  // and since when
     std::vector<Span> stalls;
-    std::atomic<Duration> longest{};
     std::jthread thread;
   };
 
