@@ -28,6 +28,21 @@ describe("when controllers fail", () => {
       .waitFor();
   });
 
+  it("shows a stop that was ridden through, and the limits in force", async () => {
+    const page = await deskOf("vic", "turbine/5");
+    await demoIsOver();
+    array.signal("STOP", "turbine 5 seat");
+    await sleep(100);
+    array.signal("CONT", "turbine 5 seat");
+    await panel(page, "Events").getByText("1 stop ridden through").first().waitFor();
+    await page.getByText(/^[1-9]\d* stops? ridden through · 0 deputy commands/).waitFor();
+    assert.equal((await statusOf(5)).stop, undefined);
+
+    await page.getByRole("link", { name: "Cluster", exact: true }).click();
+    await panel(page, "Horizon").getByText("0 cycles").waitFor();
+    await panel(page, "Ride-through").getByText("500 ms").waitFor();
+  });
+
   it("leads from a safe stop's alarm to its recording, and on to a restart", async () => {
     const page = await deskOf("olga", "turbine/3");
     await demoIsOver();

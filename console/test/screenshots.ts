@@ -34,7 +34,7 @@ await cell(page, 120).click();
 await cell(page, 199).click({ modifiers: ["Shift"] });
 await setPowerLimit(page, 250);
 await sleep(12_000);
-await play({ fault: "lose_two_replicas", turbine: 287, for_ms: 1000 });
+await play({ fault: "lose_two_replicas", turbine: 287, for_ms: 2000 });
 await sleep(8000);
 await play({ fault: "stall_host", host: 7, for_ms: 20_000 });
 await cell(page, 146).click();

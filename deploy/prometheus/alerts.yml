@@ -31,6 +31,16 @@ groups:
           summary: "Over 100 cycles in a million go without a command"
           action: "Run `tidal doctor` on the hosts; they may be overloaded."
 
+      # One alert for all turbines, since the same stalls usually reach many.
+      - alert: TidalFrequentStops
+        expr: >-
+          count by (job) (max by (job, turbine)
+          (increase(tidal_turbine_released_stops_total[10m])) >= 3)
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} turbines have ridden through three stops in ten minutes"
+          action: "`tidal status` names them. Run `tidal doctor` on their hosts, before the stops latch."
+
   - name: tidal-redundancy
     rules:
       - alert: TidalHostDown

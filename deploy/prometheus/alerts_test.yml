@@ -54,6 +54,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidalMissingCycles"}', value: 1}
 
+  - name: two stops ridden through are no trouble, and three at many turbines are one alert
+    interval: 1m
+    input_series:
+      - series: 'tidal_turbine_released_stops_total{job="tidal", instance="a", turbine="7"}'
+        values: 40x10 41 42x20 43 44 45x20
+      - series: 'tidal_turbine_released_stops_total{job="tidal", instance="a", turbine="8"}'
+        values: 0x10 1 2x20 5x22
+      - *up
+    promql_expr_test:
+      - {expr: *firing, eval_time: 15m, exp_samples: []}
+      - expr: *firing
+        eval_time: 36m
+        exp_samples:
+          - {labels: '{alertname="TidalFrequentStops"}', value: 1}
+      - {expr: *firing, eval_time: 50m, exp_samples: []}
+
   - name: a host that is down pages unless it is drained
     interval: 1m
     input_series:

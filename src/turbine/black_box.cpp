@@ -9,21 +9,21 @@ constexpr std::int64_t rounds_after_restart = 3;
 
 }  // namespace
 
-BlackBox::BlackBox() { kept_.reserve(most_kept); }
+BlackBox::BlackBox(const Timing& timing)
+    : recent_(limits::recorded_cycles + 1 + timing.ride_through / timing.cycle) {
+  kept_.reserve(most_kept);
+}
 
 void BlackBox::record(const Moment& moment) {
   const Cycle cycle = moment.cycle;
-  if (moment.latch.since == cycle) {
-    for (std::int64_t back = limits::recorded_cycles; back > 0; --back) {
-      const Moment& earlier = recent_[(cycle - back).value % recent_.size()];
-      if (cycle - earlier.cycle == back && earlier.cycle > keep_until_) keep(earlier);
-    }
-    keep_until_ = cycle + limits::recorded_cycles;
+  const Latch& latch = moment.latch;
+  if (latch.needs_restart() && latch.since + limits::recorded_cycles > keep_until_) {
+    begin_recording(latch.since);
   }
   if (cycle <= keep_until_) keep(moment);
   recent_[cycle.value % recent_.size()] = moment;
 
-  if (moment.latch.is_set()) repeat_until_ = cycle + rounds_after_restart * most_kept;
+  if (latch.needs_restart()) repeat_until_ = cycle + rounds_after_restart * most_kept;
   if (cycle > repeat_until_) kept_.clear();
 }
 
@@ -31,6 +31,14 @@ std::optional<Moment> BlackBox::next() {
   if (next_ >= kept_.size()) next_ = 0;
   if (kept_.empty()) return std::nullopt;
   return kept_[next_++];
+}
+
+void BlackBox::begin_recording(Cycle since) {
+  for (auto offset = -limits::recorded_cycles; offset <= limits::recorded_cycles; ++offset) {
+    const Moment& earlier = recent_[(since + offset).value % recent_.size()];
+    if (earlier.cycle - since == offset && earlier.cycle > keep_until_) keep(earlier);
+  }
+  keep_until_ = since + limits::recorded_cycles;
 }
 
 void BlackBox::keep(const Moment& moment) {

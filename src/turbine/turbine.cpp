@@ -47,6 +47,7 @@ Turbine::Turbine(const Charter& charter, const TurbineStart& start, const Turbin
              start.sync),
       machine_(start.sea, id_),
       actuator_(timetable_.timing, memory.latch, memory.secured),
+      black_box_(timetable_.timing),
       fence_forgotten_(start.memory.has_value()),
       lease_(timetable_.timing.cycle, timetable_.if_possible(memory.used),
              start.memory.has_value()),

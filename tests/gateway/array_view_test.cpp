@@ -22,6 +22,22 @@ class TheView : public testing::Test, protected ScriptedArray {
   std::string detail() { return turbine_json(gateway.view(), 0, schedule.units[0], now); }
 };
 
+TEST_F(TheView, CountsNoStopTwiceThatAReplicaWithAnOldSampleLeavesOut) {
+  replica(0, 0).hears_samples = false;
+  const auto let_others_report = [&](bool reports) {
+    for (const Seat seat : {1, 2}) {
+      replica(0, seat).report.sample.echo.released_stops = 2;
+      replica(0, seat).reports = reports;
+    }
+    run(1s);
+  };
+  for (const bool reports : {true, false, true}) let_others_report(reports);
+  EXPECT_FALSE(view(0).stops_often);
+  replica(0, 1).report.sample.echo.released_stops = 3;
+  run(100ms);
+  EXPECT_TRUE(view(0).stops_often);
+}
+
 TEST_F(TheView, FollowsTheMajorityWhenOneReplicaIsCutOff) {
   Replica& lost = replica(0, 0);
   lost.decides = lost.hears_samples = false;

@@ -253,6 +253,14 @@ TEST_F(Requests, ToRestartAreNotToldAStopThatAnEarlierAttemptMayNotHaveNamed) {
   EXPECT_EQ(stop_told(retry()), Cycle{});
 }
 
+TEST_F(Requests, ToRestartDuringARideThroughNameItsStopInCaseItLatches) {
+  const Latch riding{{990}, StopCause::watchdog, true};
+  for_unit(0, [&](Replica& one) { one.report.sample.echo.latch = riding; });
+  run(100ms);
+  submit(restart);
+  EXPECT_EQ(replica(0, 0).requests.at(0).change.release_stop, riding.since);
+}
+
 TEST_F(Requests, ToRestartLeaveARunningTurbineAlone) {
   submit(restart);
   EXPECT_THAT(results(), Ended(refused, Reason::not_stopped));

@@ -24,7 +24,7 @@ using testing::HasSubstr;
 // In the order of docs/modbus.md. Turbine N is put in state N.
 const std::vector<std::string> states{"unheard",       "no_samples",   "held",   "safe_stop",
                                       "not_commanded", "switched_off", "parked", "starting",
-                                      "generating",    "stopping"};
+                                      "generating",    "stopping", "riding_through"};
 const std::vector<std::string> modes{"parked", "starting", "generating", "stopping"};
 
 class EveryScreen : public testing::Test, protected ScriptedArray {
@@ -46,6 +46,9 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
     one.decides = state != "held" && state != "not_commanded";
     if (state == "held") report.hold = Hold::replica_missing;
     if (state == "safe_stop") report.sample.echo.latch = {{1000}, StopCause::watchdog};
+    if (state == "riding_through") report.sample.echo.latch = {{1000}, StopCause::watchdog, true};
+    report.sample.echo.released_stops = state == "generating" ? 2 : 1;
+    report.sample.echo.deputy_commands = state == "generating" ? 70 : 0;
     // The law knows nothing of a safe stop, and goes on trying to start the rotor.
     if (state == "starting" || state == "safe_stop") report.actuation.mode = Mode::starting;
     if (state == "generating") report.actuation.mode = Mode::generating;
@@ -96,18 +99,42 @@ TEST_F(EveryScreen, GivesAModeOnlyToATurbineThatObeysItsUnit) {
   }
 }
 
-// Eight turbines are measured, and one of them is switched off.
+TEST_F(EveryScreen, ShowsAStopOnlyIfItNeedsARestart) {
+  EXPECT_FALSE(status()["turbines"][10].contains("stop"));
+  EXPECT_EQ(status()["turbines"][10]["condition"], "waiting");
+  EXPECT_EQ(modbus::turbine_block(view(10))[9], 0);
+  EXPECT_EQ(metric(R"(turbine_safe_stop{turbine="10"})"), 0);
+  EXPECT_EQ(metric(R"(turbine_safe_stop{turbine="3"})"), 1);
+  EXPECT_EQ(status()["summary"]["stopped"], 1);
+  EXPECT_EQ(frame()["stops"].size(), 1U);
+  EXPECT_EQ(totals()[3], 1);
+}
+
+TEST_F(EveryScreen, CountsTheSameReleasedStopsAndDeputyCommands) {
+  EXPECT_EQ(status()["turbines"][8]["released_stops"], 2);
+  EXPECT_EQ(status()["turbines"][8]["deputy_commands"], 70);
+  EXPECT_EQ(metric(R"(turbine_released_stops_total{turbine="8"})"), 2);
+  EXPECT_EQ(metric(R"(turbine_deputy_commands_total{turbine="8"})"), 70);
+  EXPECT_EQ(modbus::turbine_block(view(8))[19], 2);
+  EXPECT_EQ(modbus::turbine_block(view(8))[24], 70);
+  EXPECT_EQ(frame()["summary"]["released_stops"], 10);
+  EXPECT_EQ(totals()[19], 10);
+  EXPECT_EQ(totals()[24], 70);
+  EXPECT_THAT(page(), HasSubstr("10 stops ridden through   70 deputy commands"));
+}
+
+// Nine turbines are measured, and one of them is switched off.
 TEST_F(EveryScreen, GivesTheSamePowerAndLimit) {
-  EXPECT_EQ(status()["summary"]["power_limit_w"], 2'100'000);
-  EXPECT_EQ(frame()["power_limit_w"], 2'100'000);
-  EXPECT_EQ(metric("power_limit_watts"), 2'100'000);
-  EXPECT_EQ(totals()[7], 2100);
+  EXPECT_EQ(status()["summary"]["power_limit_w"], 2'400'000);
+  EXPECT_EQ(frame()["power_limit_w"], 2'400'000);
+  EXPECT_EQ(metric("power_limit_watts"), 2'400'000);
+  EXPECT_EQ(totals()[7], 2400);
   EXPECT_EQ(totals()[15], 6000) << "a writable register reads back what was set";
 
   EXPECT_EQ(frame()["summary"]["power_w"], 211'000);
   EXPECT_EQ(metric("power_watts"), 211'000);
   EXPECT_EQ(totals()[5], 211);
-  EXPECT_THAT(page(), HasSubstr("0.21 MW, limit 2.10"));
+  EXPECT_THAT(page(), HasSubstr("0.21 MW, limit 2.40"));
 }
 
 TEST_F(EveryScreen, CountsTheSameWholeReplicas) {
@@ -126,7 +153,7 @@ TEST_F(EveryScreen, CountsTheSameWholeReplicas) {
   }
 }
 
-// Seven units decide. One of their leaders is heard of only through its followers.
+// Eight units decide. One of their leaders is heard of only through its followers.
 TEST_F(EveryScreen, CountsTheSameLeaders) {
   replica(8, 0).reports = false;
   run(1s);
@@ -136,7 +163,7 @@ TEST_F(EveryScreen, CountsTheSameLeaders) {
     EXPECT_EQ(metric(fmt::format(R"(host_leaders{{host="{}"}})", host.host)), host.leading);
     leaders += host.leading;
   }
-  EXPECT_EQ(leaders, 7);
+  EXPECT_EQ(leaders, 8);
 }
 
 TEST_F(EveryScreen, SaysSoWhenTheWholeFarmIsSwitchedOff) {
@@ -152,7 +179,7 @@ TEST_F(EveryScreen, SaysSoWhenTheWholeFarmIsSwitchedOff) {
   EXPECT_EQ(metric(R"(turbine_states{state="switched_off"})"), states.size());
   EXPECT_EQ(totals()[11], states.size());
   EXPECT_EQ(totals()[14], 0);
-  EXPECT_THAT(page(), ContainsRegex("0 generating +10 switched off"));
+  EXPECT_THAT(page(), ContainsRegex("0 generating +11 switched off"));
 }
 
 }  // namespace

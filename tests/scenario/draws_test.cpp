@@ -28,6 +28,12 @@ TEST(Workload, HasTheRateAndSkewAskedFor) {
   EXPECT_NEAR(per_s[1], 18.3, 1.5);
 }
 
+TEST(AutoRestart, NeitherRestartsNorCountsAStopThatIsRiddenThrough) {
+  AutoRestart restart{{.auto_restarts = 1, .auto_restart_after = 0ms}};
+  EXPECT_FALSE(restart.is_due(0, {{100}, StopCause::watchdog, true}, TrueTime{1s}));
+  EXPECT_TRUE(restart.is_due(0, {{200}, StopCause::watchdog}, TrueTime{2s}));
+}
+
 TEST(AutoRestart, WaitsRetriesAndGivesUpAfterItsLimit) {
   AutoRestart restart{{.auto_restarts = 1}};
   const Latch first{.since = Cycle{10}};

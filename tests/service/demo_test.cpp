@@ -52,7 +52,7 @@ TEST_F(Demo, StallsAHostWithoutKillingItAndPlaysOneFaultAtATime) {
 }
 
 TEST_F(Demo, LosingTwoReplicasStopsTheTurbineUntilItIsRestarted) {
-  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "500"});
+  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "2000"});
   EXPECT_TRUE(sees_the_fault_end());
   EXPECT_TRUE(eventually([&] { return turbine()["condition"] == "stopped"; }));
   tidal({"restart", "--turbine", "1"});

@@ -274,6 +274,7 @@ TEST_F(Site, TheDoctorIsHarmlessBesideARunningArrayAndAStartingHost) {
   const nlohmann::json findings = findings_of(beside_running);
   EXPECT_THAT(findings.at("peers").at("seen"), HasSubstr("4 of 4 answer"));
   EXPECT_FALSE(findings.at("ports").contains("remedy"));
+  EXPECT_THAT(findings.at("horizon").at("seen"), HasSubstr("horizon_cycles is 0"));
 }
 
 TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade) {

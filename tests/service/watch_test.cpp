@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "os/true_clock.hpp"
 #include "service/demo_array.hpp"
 
 namespace tidal {
@@ -55,8 +56,44 @@ TEST_F(Watching, AnAlarmAndItsAcknowledgementOutliveEitherGateway) {
   signal_gateway(1, SIGCONT);
 }
 
+TEST_F(Watching, APauseOfEveryHostIsRiddenThroughAndCountedWithoutAnAlarm) {
+  const auto children = array_->children();
+  const auto signal_hosts = [&](int number) {
+    for (const auto& [title, pid] : children) {
+      if (title.starts_with("turbine ")) ::kill(pid, number);
+    }
+  };
+  const json before = get(gateway::status_path)["turbines"];
+  signal_hosts(SIGSTOP);
+  os::sleep_until(os::true_now() + 100ms);
+  signal_hosts(SIGCONT);
+
+  for (const TurbineId id : {0, 1}) {
+    EXPECT_TRUE(eventually([&] {
+      return get(gateway::turbine_path(id))["released_stops"] > before[id]["released_stops"];
+    }));
+  }
+  EXPECT_TRUE(becomes_healthy(access_));
+  EXPECT_TRUE(shows("tidal_turbine_released_stops_total{turbine=\"1\"} [1-9]"));
+  EXPECT_TRUE(eventually([&] {
+    return tidal({"history", "--turbine", "1", "--minutes", "1"}).find("1 ridden through") != std::string::npos;
+  }));
+  EXPECT_THAT(tidal({"status"}), testing::ContainsRegex("[2-9] stops ridden through"));
+  EXPECT_THAT(tidal({"alarms", "--show", "all"}), testing::Not(HasSubstr("safe stop")));
+  EXPECT_THAT(tidal({"stops"}), HasSubstr("no safe stop"));
+}
+
+TEST_F(DemoArray, RunsWithTheHorizonAndRideThroughThatItWasGiven) {
+  start(folder_.path(), {"--turbines", "2", "--hosts", "3", "--horizon-cycles", "3",
+                         "--ride-through-ms", "0"});
+  EXPECT_THAT(tidal({"status", "--cluster"}),
+              testing::AllOf(HasSubstr("horizon_cycles 3"), HasSubstr("ride_through_ms 0")));
+  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "100"});
+  EXPECT_TRUE(eventually([&] { return get(gateway::turbine_path(1))["state"] == "safe_stop"; }));
+}
+
 TEST_F(Watching, AStopIsAlarmedRecordedAndKeptThroughARestart) {
-  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "1000"});
+  tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "2000"});
   const json alarm = alarm_at(0, "safe_stop-1-");
   const std::string stop = alarm["stops"][0];
   const auto is_recorded = [&] { return !get_from(0, "/api/v1/stops/" + stop)["cycles"].empty(); };

@@ -11,6 +11,7 @@ namespace tidal {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 class Doctor : public ::testing::Test {
@@ -31,7 +32,14 @@ class Doctor : public ::testing::Test {
     return subjects;
   }
 
-  const Schedule schedule_ = plan(loopback_config(3, 3));
+  // What it saw, if it advises a longer horizon.
+  [[nodiscard]] std::string reason_for_deputies() const {
+    const auto findings = diagnosis().findings;
+    const Finding& found = *std::ranges::find(findings, "horizon", &Finding::subject);
+    return found.advice.empty() ? "" : found.seen;
+  }
+
+  Schedule schedule_ = plan(loopback_config(3, 3));
   Vitals vitals_{.real_time = true, .lateness = {50us, 200us, 5ms}, .disk_sync = {1ms, 3ms, 9ms}};
 };
 
@@ -39,6 +47,36 @@ TEST_F(Doctor, AFitMachineIsToldToChangeNothingHoweverFarItsGateway) {
   vitals_.hearings.back().round_trips.assign(1000, 20ms);
   EXPECT_THAT(troubles(), IsEmpty());
   EXPECT_FALSE(diagnosis().timing);
+  EXPECT_THAT(reason_for_deputies(), IsEmpty());
+}
+
+TEST_F(Doctor, AStallLossOrASlowRoundTripCallsForDeputiesUnlessTheSiteHasThem) {
+  vitals_.lateness.worst = 30ms;
+  EXPECT_THAT(reason_for_deputies(), HasSubstr("30000 us late"));
+  vitals_.hearings[0].round_trips.back() = 12ms;
+  EXPECT_THAT(reason_for_deputies(), HasSubstr("took 12000 us"));
+  vitals_.hearings[1].lost_calls = 20;
+  EXPECT_THAT(reason_for_deputies(), HasSubstr("20 of 2020 calls"));
+  EXPECT_THAT(diagnosis().in_words(), HasSubstr("checked by no second replica"));
+  EXPECT_TRUE(diagnosis().is_healthy());
+
+  schedule_.config.timing.horizon_cycles = 3;
+  EXPECT_THAT(reason_for_deputies(), IsEmpty());
+}
+
+TEST_F(Doctor, OnlyWhatARunningArrayMissesMeanwhileCallsForDeputies) {
+  gateway::Summary array{.cycle = {5000}, .turbines = 400, .missed_cycles = 9000, .released_stops = 400};
+  vitals_.array_before = array;
+  array.cycle = {6000};
+  array.missed_cycles += 10;
+  vitals_.array_after = array;
+  EXPECT_THAT(reason_for_deputies(), IsEmpty());
+
+  array.missed_cycles += 90;
+  array.released_stops += 2;
+  vitals_.array_after = array;
+  EXPECT_THAT(reason_for_deputies(), testing::AllOf(HasSubstr("2 stops were ridden through"),
+                                                    HasSubstr("missed 100 of 400000 cycles")));
 }
 
 TEST_F(Doctor, EachTroubleIsNamed) {

@@ -27,7 +27,7 @@ class BlackBoxTest : public testing::Test {
     return all;
   }
 
-  BlackBox box;
+  BlackBox box{{.ride_through = limits::longest_ride_through}};
   Cycle cycle{1000};
   Latch latch;
 };
@@ -41,6 +41,30 @@ TEST_F(BlackBoxTest, RepeatsTheCyclesAroundAStopUntilSoonAfterTheRestart) {
   latch = {};
   EXPECT_EQ(run(1300), span(1400, 1600));
   EXPECT_TRUE(run(500).empty());
+}
+
+TEST_F(BlackBoxTest, KeepsNothingOfAStopThatIsRiddenThrough) {
+  run(500);
+  latch = {cycle, StopCause::watchdog, true};
+  EXPECT_TRUE(run(100).empty());
+  latch = {};
+  EXPECT_TRUE(run(500).empty());
+}
+
+TEST_F(BlackBoxTest, HasTheCyclesBeforeAStopThatLatchesAfterTheLongestRideThrough) {
+  run(500);
+  latch = {cycle, StopCause::watchdog, true};
+  run(101);
+  latch.recoverable = false;
+  EXPECT_EQ(run(500), span(1400, 1600));
+}
+
+TEST_F(BlackBoxTest, RecordsATripDuringARideThroughAroundItsOwnCycle) {
+  run(500);
+  latch = {cycle, StopCause::watchdog, true};
+  run(30);
+  latch = {cycle, StopCause::overspeed};
+  EXPECT_EQ(run(500), span(1430, 1630));
 }
 
 TEST_F(BlackBoxTest, LeavesOutCyclesThatTheTurbineSleptThrough) {

@@ -57,6 +57,7 @@ class Alarms : public testing::Test {
     }
     report.sample.cycle = report.sample.echo.accepted_cycle = plant_died.value_or(cycle());
     report.sample.echo.latch = latches[turbine];
+    report.sample.echo.released_stops = released[turbine];
     report.whole = alive >= 2 && !plant_died;
     if (report.whole) report.decided = cycle();
     return report;
@@ -106,6 +107,7 @@ class Alarms : public testing::Test {
   std::optional<HostId> drained;
   std::optional<Cycle> plant_died;
   std::vector<Latch> latches{400};
+  std::array<std::uint32_t, 400> released{};
 };
 
 TEST_F(Alarms, ALostHostIsOneAlarmThatStaysUntilAcknowledged) {
@@ -184,6 +186,21 @@ TEST_F(Alarms, EachStopIsAnAlarmButAllAtOnceAreOne) {
                                    "Turbine 12: a replica is down, unacknowledged"));
   EXPECT_THAT(shown("replica 1"), IsEmpty());
   EXPECT_EQ(shown("stop 399").size(), 1U);
+}
+
+TEST_F(Alarms, FrequentStopsAreOneAlarmHoweverTheyAreSpread) {
+  released.fill(2);
+  run(10s);
+  EXPECT_THAT(shown(), IsEmpty());
+  for (std::size_t turbine = 0; turbine < 5; ++turbine) {
+    ++released.at(turbine);
+    run(3s);
+  }
+  EXPECT_THAT(shown(), ElementsAre("Array: turbines keep riding through stops, unacknowledged"));
+  EXPECT_EQ(Json::parse(frame_json(survey(), "0"))["stops_often"], Json({0, 1, 2, 3, 4}));
+  now += 10min;
+  run(6s);
+  EXPECT_THAT(shown(), ElementsAre("Array: turbines keep riding through stops, returned"));
 }
 
 TEST_F(Alarms, AFrameShowsNoValueThatIsHalfASecondOld) {

@@ -33,6 +33,7 @@ class TheChronicle : public testing::Test {
         if (frame.to == NodeId::gateway(0)) gateway.receive(frame.bytes, now());
         return takes_commands || !frame.to.is_turbine();
       });
+      gateway.advance(now());
       while (const auto datagram = gateway.transmit(now())) {
         rig.deliver(datagram->to.seat, datagram->bytes);
       }
@@ -81,6 +82,35 @@ TEST_F(TheChronicle, DatesATakeoverToItsCycle) {
   EXPECT_GT(events("leader")[0]["cycle"], before.cycle.value);
   EXPECT_LE(events("leader")[0]["cycle"], after.cycle.value);
   EXPECT_TRUE(events("missed").empty());
+}
+
+TEST_F(TheChronicle, TellsOfAStopThatWasRiddenThroughButKeepsNoRecording) {
+  takes_commands = false;
+  run(300ms);
+  takes_commands = true;
+  run(5s);
+  ASSERT_EQ(events("ride_through").size(), 1U);
+  EXPECT_EQ(events("ride_through")[0]["count"], 1);
+  EXPECT_TRUE(events("stop").empty());
+  EXPECT_TRUE(events("restart").empty());
+}
+
+TEST_F(TheChronicle, TakesNoStopThatLatchesForARestart) {
+  takes_commands = false;
+  run(300ms);
+  const Latch riding = gateway.view().turbine(Rig::unit, now()).sample.echo.latch;
+  ASSERT_TRUE(riding.recoverable);
+  run(3s);
+  ASSERT_EQ(events("stop").size(), 1U);
+  EXPECT_EQ(events("stop")[0]["cycle"], riding.since.value);
+  EXPECT_TRUE(events("restart").empty());
+  EXPECT_TRUE(events("ride_through").empty());
+
+  takes_commands = true;
+  run(1s);
+  gateway.submit({{Rig::unit}, {.release_stop = the_latched_stop}}, now());
+  run(3s);
+  EXPECT_EQ(events("restart").size(), 1U);
 }
 
 TEST_F(TheChronicle, HasEveryCycleAroundAStopThatNoReplicaLivedToSee) {

@@ -45,6 +45,7 @@ const states: Record<Schema<"TurbineState">, State> = {
   no_samples: { label: "No samples", severity: "unknown" },
   held: { label: "Held for an engineer", severity: "high" },
   safe_stop: { label: "Safe stop", severity: "high" },
+  riding_through: { label: "Riding through", severity: "medium" },
   not_commanded: { label: "Not commanded", severity: "high" },
   switched_off: { label: "Switched off", severity: "low" },
   parked: { label: "Parked" },

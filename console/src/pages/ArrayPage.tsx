@@ -91,6 +91,11 @@ function Totals() {
           </small>
         </Figure>
       </Panel>
+      <Panel title="Ridden through">
+        <Figure value={number(summary?.released_stops)} unit="stops">
+          <small>{number(summary?.deputy_commands)} deputy commands</small>
+        </Figure>
+      </Panel>
     </div>
   );
 }
@@ -147,7 +152,7 @@ function TurbineGrid() {
         <Mark severity="low" /> switched off
       </li>
       <li>
-        <Mark severity="medium" /> replica lost
+        <Mark severity="medium" /> replica lost or riding through
       </li>
       <li>
         <Mark severity="high" /> safe stop or not commanded
@@ -203,6 +208,10 @@ function Selected() {
   );
 }
 
+/** The alarm for frequent stops is the whole array's, and its turbines come and go. */
+const turbinesOf = (alarm: Schema<"Alarm">) =>
+  alarm.kind === "frequent_stops" ? frame.value?.stops_often : alarm.turbines;
+
 function Attention() {
   const source = useAlarms({});
   // An order to stop raises no alarm, but must not be forgotten.
@@ -222,7 +231,7 @@ function Attention() {
           <li key={alarm.id}>
             <button
               title="Select its turbines"
-              onClick={() => (selection.value = new Set(alarm.turbines))}
+              onClick={() => (selection.value = new Set(turbinesOf(alarm)))}
             >
               <span class={`marked ${alarm.state}`}>
                 <Mark severity={alarm.priority} hollow={alarm.state !== "unacknowledged"} />

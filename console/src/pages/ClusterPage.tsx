@@ -55,6 +55,8 @@ function Totals({ cluster, schedule }: Sources) {
     unit_skew_us,
     array_skew_us,
     clock_bound_us,
+    horizon_cycles,
+    ride_through_ms,
   } = cluster.value ?? {};
   const [none = 0, one, two, three] = units_by_whole_replicas;
   const fewer = one === undefined ? undefined : none + one;
@@ -71,6 +73,16 @@ function Totals({ cluster, schedule }: Sources) {
       <Panel title="If two hosts fail">
         <Figure value={number(schedule?.worst_pair)} unit="turbines stop">
           <small>{two ? "at most; now one may stop some" : "at most; one alone stops none"}</small>
+        </Figure>
+      </Panel>
+      <Panel title="Horizon" source={cluster}>
+        <Figure value={number(horizon_cycles)} unit="cycles">
+          <small>{horizon_cycles === 0 ? "no replica commands alone" : "a deputy may command alone"}</small>
+        </Figure>
+      </Panel>
+      <Panel title="Ride-through" source={cluster}>
+        <Figure value={number(ride_through_ms)} unit="ms">
+          <small>{ride_through_ms === 0 ? "every stop latches" : "a longer stop latches"}</small>
         </Figure>
       </Panel>
       <Panel title="Skew in a unit" source={cluster}>

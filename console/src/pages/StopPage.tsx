@@ -90,7 +90,8 @@ function Recorded({ recording }: { recording: Recording }) {
         ...upTo(3).map((seat) =>
           strip(`Replica ${seat} heard`, (one) => one.replicas_heard.includes(seat)),
         ),
-        strip("Commanded", (one) => one.outcome === "commanded" || one.outcome === "reserve"),
+        strip("Commanded", (one) => one.outcome === "commanded"),
+        strip("By a deputy", (one) => one.outcome === "deputy"),
         strip("Missed", (one) => one.outcome === "missed", "medium"),
         strip("Stopped", (one) => one.outcome === "stopped", "high"),
       ]}

@@ -34,9 +34,12 @@ const eventTexts: Record<Event["kind"], (event: Event) => string> = {
   setpoint: (event) => `Setpoints: ${describeValues(event)}`,
   stop: (event) => `Safe stop: ${stopCauses[event.cause!]}`,
   restart: () => "Restarted",
+  ride_through: (event) => `${count(event.count ?? 1, "stop")} ridden through`,
+  deputy: (event) => `${count(event.count ?? 1, "command")} from a deputy`,
 };
 const eventSeverities: Partial<Record<Event["kind"], Severity>> = {
   missed: "medium",
+  ride_through: "medium",
   stop: "high",
 };
 
@@ -46,7 +49,7 @@ export function TurbinePage({ id }: { id: number }) {
   const unit = useResource<Unit>(`/turbines/${id}`, live_ms);
   return (
     <div class="page turbine">
-      <Heading id={id} />
+      <Heading id={id} unit={unit.stale ? undefined : unit.value} />
       <Panel
         title="Trends"
         class="history"
@@ -65,7 +68,7 @@ export function TurbinePage({ id }: { id: number }) {
   );
 }
 
-function Heading({ id }: { id: number }) {
+function Heading({ id, unit }: { id: number; unit?: Unit }) {
   const turbine = turbines.value[id]!;
   const { label, severity } = stateOf(turbine);
   const neighbour = (step: number) => () =>
@@ -87,6 +90,13 @@ function Heading({ id }: { id: number }) {
         {turbine.stop && `: ${stopCauses[turbine.stop.cause]}`}
       </span>
       {turbine.stop && <a href={linkTo("stop", `${id}-${turbine.stop.since}`)}>Recording</a>}
+      {unit?.released_stops !== undefined && (
+        <span class="marked muted" title="Since the turbine's interface started">
+          {unit.stops_often && <Mark severity="medium" />}
+          {count(unit.released_stops, "stop")} ridden through ·{" "}
+          {count(unit.deputy_commands ?? 0, "deputy command")}
+        </span>
+      )}
       <Demo
         faults={{
           "Kill the leader": { fault: "kill_leader", turbine: id },
@@ -118,10 +128,11 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
       measured={history}
       ordered={{ power_w: { name: "limit", values: history.power_limit_w } }}
       readings={turbines.value[props.id]!}
-      rules={events.filter((event) => event.kind !== "setpoint").map((event) => event.utc_ms)}
+      rules={events.filter(({ kind }) => kind !== "setpoint" && kind !== "deputy").map((event) => event.utc_ms)}
       strips={[
         strip("Leader changes", "leader"),
-        strip("Missed cycles, stops", "missed", "stop"),
+        strip("Missed cycles, stops", "missed", "ride_through", "stop"),
+        strip("Deputy commands", "deputy"),
         strip("Setpoints", "setpoint", "restart"),
       ]}
       ticks={upTo(most_ticks + 1, Math.ceil(span[0] / tick_ms)).map((n) => n * tick_ms)}

@@ -28,6 +28,7 @@ void add_doctor_command(CLI::App& app) {
   command->footer(
       "Example: tidal doctor --seconds 60\n\n"
       "It is harmless beside a running array. Before one runs, start it on all machines at once.\n"
+      "On a gateway's machine it also counts the array's missed cycles and stops.\n"
       "Exits with 0 if all is well, 1 if something should change, 2 for an unusable file.");
   command->callback([flags] {
     (void)std::fputs(fmt::format("Measuring for {} s.\n", flags->seconds).c_str(), stderr);

@@ -19,6 +19,10 @@ void add_up_command(CLI::App& app) {
   command->add_option("--hosts", options->hosts, "on this many hosts")
       ->check(count_of_hosts())
       ->excludes(config);
+  command->add_option("--horizon-cycles", options->horizon_cycles,
+                      "How long one replica may command alone, 0 to 3; by default, 0");
+  command->add_option("--ride-through-ms", options->ride_through_ms,
+                      "How long a stop may be released without a restart; by default, 500");
   command
       ->add_option("--records-cap-mib", options->records_cap_mib,
                    "The oldest records go beyond this; by default, 1024")

@@ -24,6 +24,7 @@
 #include "schedule/config/config.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
+#include "schedule/verify.hpp"
 
 namespace tidal {
 namespace {
@@ -47,6 +48,9 @@ ArrayConfig fitted_config(const UpOptions& options) {
 
 SiteConfig with_options(SiteConfig site, const UpOptions& options) {
   if (options.records_cap_mib) site.files.records_cap_mib = *options.records_cap_mib;
+  Timing& timing = site.array.timing;
+  timing.horizon_cycles = options.horizon_cycles.value_or(timing.horizon_cycles);
+  if (options.ride_through_ms) timing.ride_through = 1ms * *options.ride_through_ms;
   for (GatewayConfig& gateway : site.array.gateways) {
     gateway.modbus.writes_as = options.modbus_writes_as.value_or(gateway.modbus.writes_as);
   }
@@ -140,6 +144,7 @@ void run_array(const UpOptions& options) {
                    options);
   const ArrayConfig& config = site.array;
   if (config.gateways.empty()) throw InputError("the config has no gateway; add a [[gateway]]");
+  verify(config.timing);  // before the last run's records make way
 
   const fs::path& folder = options.folder;
   const os::Descriptor lock = os::lock_folder(folder);

@@ -14,6 +14,8 @@ struct UpOptions {
   std::optional<std::filesystem::path> config;
   std::optional<double> records_cap_mib;
   std::optional<std::string> modbus_writes_as;
+  std::optional<int> horizon_cycles;
+  std::optional<int> ride_through_ms;
   // Without a config. What is left out is fitted to the machine.
   std::optional<TurbineId> turbines;
   std::optional<HostId> hosts;

@@ -20,9 +20,11 @@ void print(std::string_view text, std::string_view ending) {
 }
 
 std::string counts_of(const gateway::Summary& summary) {
-  return fmt::format("commanded {}/{}  stopped {}{}  switched off {}  whole replicas {}/{}",
+  const std::string ridden =
+      summary.released_stops > 0 ? fmt::format("  ridden through {}", summary.released_stops) : "";
+  return fmt::format("commanded {}/{}  stopped {}{}{}  switched off {}  whole replicas {}/{}",
                      summary.commanded, summary.turbines, summary.stopped,
-                     summary.stopped > 0 ? " (tidal restart)" : "",
+                     summary.stopped > 0 ? " (tidal restart)" : "", ridden,
                      summary.count(gateway::TurbineState::switched_off), summary.whole_replicas,
                      summary.turbines * replicas_per_unit);
 }

@@ -1,6 +1,7 @@
 #include "apps/site/diagnosis.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -14,6 +15,8 @@ namespace {
 
 using Steps = std::chrono::duration<std::int64_t, std::ratio<50, 1'000'000>>;  // of 50 us
 constexpr std::chrono::days time_to_renew{90};
+constexpr double tolerable_loss = 1e-3;      // of calls
+constexpr double tolerable_misses = 100e-6;  // of cycles, as in deploy/prometheus/alerts.yml
 constexpr std::string_view see_timing = "or use the timing below";
 
 std::int64_t whole_us(Duration span) {
@@ -94,6 +97,69 @@ void judge_timekeeping(const Vitals& vitals, const Timing& timing, Diagnosis& di
   }
 }
 
+// Whatever makes a replica miss a whole cycle. That costs the cycle if another is late or down.
+std::vector<std::string> delays_in(const Vitals& vitals, const Timing& timing) {
+  std::vector<std::string> signs;
+  if (vitals.lateness.worst >= timing.cycle) {
+    signs.push_back(fmt::format("a wake-up was {} us late", whole_us(vitals.lateness.worst)));
+  }
+  if (const Duration trip = 2 * one_way_delay(vitals.hearings).worst; trip >= timing.cycle) {
+    signs.push_back(fmt::format("a round trip took {} us", whole_us(trip)));
+  }
+  std::size_t lost = 0;
+  std::size_t calls = 0;
+  for (const os::Hearing& hearing : vitals.hearings) {
+    if (hearing.peer.nodes.front().is_gateway()) continue;
+    lost += hearing.lost_calls;
+    calls += hearing.lost_calls + hearing.round_trips.size();
+  }
+  if (static_cast<double>(lost) > tolerable_loss * static_cast<double>(calls)) {
+    signs.push_back(fmt::format("{} of {} calls were lost", lost, calls));
+  }
+  return signs;
+}
+
+// The counts go back to each turbine's start, so only what they gained meanwhile is news.
+std::vector<std::string> outages_between(const gateway::Summary& before,
+                                         const gateway::Summary& after) {
+  std::vector<std::string> signs;
+  if (after.stops_often > 0) {
+    signs.push_back(fmt::format("{} turbines often ride through stops", after.stops_often));
+  }
+  if (after.stale != before.stale) return signs;  // the sums are over different turbines
+  if (after.released_stops > before.released_stops) {
+    signs.push_back(
+        fmt::format("{} stops were ridden through", after.released_stops - before.released_stops));
+  }
+  const std::int64_t cycles = (after.cycle - before.cycle) * static_cast<int>(after.turbines);
+  const auto missed = static_cast<std::int64_t>(after.missed_cycles - before.missed_cycles);
+  if (cycles > 0 && static_cast<double>(missed) > tolerable_misses * static_cast<double>(cycles)) {
+    signs.push_back(fmt::format("the array missed {} of {} cycles", missed, cycles));
+  }
+  return signs;
+}
+
+Finding judge_horizon(const Vitals& vitals, const Timing& timing, const os::Share& share) {
+  const std::string chosen = fmt::format("horizon_cycles is {}", timing.horizon_cycles);
+  if (timing.horizon_cycles == limits::start_lead_cycles) return {"horizon", chosen};
+  std::vector<std::string> signs;
+  if (share.keeps_a_timetable()) signs = delays_in(vitals, timing);
+  if (vitals.array_before && vitals.array_after) {
+    std::ranges::copy(outages_between(*vitals.array_before, *vitals.array_after),
+                      std::back_inserter(signs));
+  }
+  if (signs.empty()) {
+    return {"horizon", fmt::format("{}; nothing seen {} calls for more", chosen,
+                                   vitals.array_after ? "here or in the array" : "here")};
+  }
+  return {.subject = "horizon",
+          .seen = fmt::format("{}, and {}", chosen, fmt::join(signs, "; ")),
+          .advice = fmt::format(
+              "choose horizon_cycles = {}, so that one punctual replica is enough for a cycle. The "
+              "price: a deputy's command is checked by no second replica",
+              limits::start_lead_cycles)};
+}
+
 bool is_sound(const Timing& timing) {
   try {
     verify(timing);
@@ -108,7 +174,9 @@ nlohmann::ordered_json config_keys_of(const Timing& timing) {
           {"slot_us", whole_us(timing.slot)},
           {"network_delay_us", whole_us(timing.network_delay)},
           {"clock_bound_us", whole_us(timing.clock_bound)},
-          {"drift_ppm", timing.drift_ppm}};
+          {"drift_ppm", timing.drift_ppm},
+          {"horizon_cycles", timing.horizon_cycles},
+          {"ride_through_ms", timing.ride_through / 1ms}};
 }
 
 }  // namespace
@@ -123,6 +191,12 @@ Timing timing_for(Timing timing, Duration network_delay, Duration lateness) {
     raise(timing.cycle, timing.slot * static_cast<int>(Slot::count));
     // Clocks on real networks kept losing a bound near the least that the planner takes.
     raise(timing.clock_bound, least_clock_bound(timing) + timing.network_delay / 2);
+    // With a long cycle, a ride-through must last longer too, or be given up.
+    const Duration shortest = timing.cycle * limits::cycles_to_release;
+    if (timing.ride_through > 0ns && timing.ride_through < shortest) {
+      timing.ride_through =
+          shortest <= limits::longest_ride_through ? limits::longest_ride_through : 0ms;
+    }
     if (is_sound(timing)) return timing;
   }
 }
@@ -136,6 +210,7 @@ Diagnosis diagnose(const Vitals& vitals, const Schedule& schedule, const os::Sha
                        judge_peers(vitals.hearings)}};
   const auto add = [&](Finding next) { diagnosis.findings.push_back(std::move(next)); };
   if (share.keeps_a_timetable()) judge_timekeeping(vitals, timing, diagnosis);
+  if (share.keeps_a_timetable() || vitals.array_after) add(judge_horizon(vitals, timing, share));
   if (const auto left = vitals.certificate_left) {
     add(finding("tls", fmt::format("the certificate lasts {} more days", left->count()),
                 *left >= time_to_renew,
@@ -155,9 +230,11 @@ bool Diagnosis::is_healthy() const {
 std::string Diagnosis::in_words() const {
   std::string text;
   for (const Finding& found : findings) {
-    text += fmt::format("{:7}{:9}{}\n", found.remedy.empty() ? "ok" : "CHANGE", found.subject,
+    const char* mark = found.advice.empty() ? "ok" : "ADVICE";
+    text += fmt::format("{:7}{:9}{}\n", found.remedy.empty() ? mark : "CHANGE", found.subject,
                         found.seen);
-    if (!found.remedy.empty()) text += fmt::format("{:16}{}\n", "", found.remedy);
+    const std::string more = found.remedy + found.advice;
+    if (!more.empty()) text += fmt::format("{:16}{}\n", "", more);
   }
   if (!timing) return text;
   text +=
@@ -174,6 +251,7 @@ std::string Diagnosis::in_json() const {
   for (const Finding& found : findings) {
     json["findings"][found.subject] = {{"seen", found.seen}};
     if (!found.remedy.empty()) json["findings"][found.subject]["remedy"] = found.remedy;
+    if (!found.advice.empty()) json["findings"][found.subject]["advice"] = found.advice;
   }
   if (timing) json["timing"] = config_keys_of(*timing);
   return json.dump(2) + '\n';

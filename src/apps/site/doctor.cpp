@@ -1,7 +1,9 @@
 #include "apps/site/doctor.hpp"
 
 #include <algorithm>
+#include <future>
 
+#include "gateway/client/client.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -26,6 +28,13 @@ os::Share share_opened_by(const std::filesystem::path& file, const Schedule& sch
                    " opens no link of this config; copy this machine's from the site's folder");
 }
 
+// A gateway needs no copy of the authority's certificate itself, so that may be missing.
+std::optional<gateway::Summary> summary_at(const gateway::Access& access) {
+  if (access.gateways.empty()) return std::nullopt;
+  if (!access.authority.empty() && !exists(access.authority)) return std::nullopt;
+  return gateway::Client{access}.summary();
+}
+
 }  // namespace
 
 Diagnosis examine(const std::filesystem::path& config, Duration span) {
@@ -34,13 +43,20 @@ Diagnosis examine(const std::filesystem::path& config, Duration span) {
   const os::Share share = share_opened_by(site.files.keyring, schedule);
   const Keyring keyring = os::read_keyring(site.files.keyring, share, schedule);
   std::optional<std::chrono::days> certificate_left;
+  gateway::Access access;
   for (const std::uint16_t index : share.gateways) {
-    os::read_secret(site.files.gateway_token);
+    access.token = os::read_secret(site.files.gateway_token);
+    access.gateways.push_back(url_of(site.array.gateways[index]));
     if (!needs_tls(site.array.gateways[index])) continue;
     certificate_left = gateway::validity_left(site.files.certificate);
+    access.authority = site.files.certificate.parent_path() / gateway::authority_file_name;
   }
+  // Not waited for, since the doctors of all machines must call each other at the same time.
+  auto before = std::async(std::launch::async, summary_at, access);
   Vitals vitals = take_vitals(schedule, share, keyring, site.files.data, span);
   vitals.certificate_left = certificate_left;
+  vitals.array_before = before.get();
+  if (vitals.array_before) vitals.array_after = summary_at(access);
   return diagnose(vitals, schedule, share);
 }
 

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "gateway/core/array_view.hpp"
 #include "os/roll_call/caller.hpp"
 
 namespace tidal {
@@ -24,6 +25,9 @@ struct Vitals {
   std::vector<os::Hearing> hearings;
   std::optional<std::chrono::days> certificate_left;  // of a gateway that has one
   std::vector<Address> taken_ports;                   // by something other than Tidal
+  // As a gateway on this machine showed the array when the measuring began, and when it ended.
+  std::optional<gateway::Summary> array_before;
+  std::optional<gateway::Summary> array_after;
 };
 
 // Takes `span`, and answers its peers' doctors meanwhile. Throws InputError if the machine lacks

@@ -16,7 +16,7 @@ std::string_view name_of(Priority priority) {
 }
 
 std::string_view name_of(Subject subject) {
-  return name_among(subject, "Turbine", "Plant", "Host", "Zone", "Gateway");
+  return name_among(subject, "Turbine", "Plant", "Host", "Zone", "Gateway", "Array");
 }
 
 std::string_view state_of(const Alarm& alarm) {
@@ -119,6 +119,8 @@ std::string AlarmList::name_of_subject(const AlarmPoint& point) const {
 
 std::string AlarmList::message_of(const Alarm& alarm) const {
   const AlarmTraits& traits = alarm.traits();
+  const std::string noun{name_of(traits.subject)};
+  if (traits.subject == Subject::array) return fmt::format("{}: {}", noun, traits.trouble);
   std::set<std::uint16_t> subjects;
   std::set<std::string> causes;
   for (const Occurrence& one : alarm.occurrences) {
@@ -126,7 +128,6 @@ std::string AlarmList::message_of(const Alarm& alarm) const {
     const std::string& cause = one.raised().note;
     if (!cause.empty()) causes.insert(boost::replace_all_copy(cause, "_", " "));
   }
-  const std::string noun{name_of(traits.subject)};
   const std::string who = subjects.size() == 1
                               ? fmt::format("{} {}", noun, name_of_subject(alarm.raised().point))
                               : fmt::format("{} {}s", subjects.size(), boost::to_lower_copy(noun));

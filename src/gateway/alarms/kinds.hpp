@@ -27,10 +27,11 @@ enum class AlarmKind : std::uint8_t {
   history_failing,
   host_records_lost,
   plant_records_lost,
+  frequent_stops,
 };
 
 enum class Priority : std::uint8_t { high, medium, low, last = low };
-enum class Subject : std::uint8_t { turbine, plant, host, zone, gateway, last = gateway };
+enum class Subject : std::uint8_t { turbine, plant, host, zone, gateway, array, last = array };
 
 struct AlarmTraits {
   AlarmKind kind;
@@ -79,6 +80,9 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "losing records", "Free or replace the host's disk. Control is not affected."},
     {AlarmKind::plant_records_lost, "plant_records_lost", Subject::plant, Priority::low, 1s,
      "losing its log of commands", "Free or replace the plant's disk. Control is not affected."},
+    {AlarmKind::frequent_stops, "frequent_stops", Subject::array, Priority::medium, 0s,
+     "turbines keep riding through stops",
+     "Find what stalls their hosts or links; `tidal doctor` helps. If it goes on, the stops latch."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {

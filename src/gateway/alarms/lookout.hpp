@@ -15,7 +15,7 @@ class Lookout {
  public:
   Lookout(const Schedule& schedule, const AlarmBook& book) : schedule_(schedule), book_(book) {}
 
-  // Every safe stop raises an alarm, however briefly it was latched.
+  // Every stop that needs a restart raises an alarm, however briefly it was latched.
   void hear_of_stop(TurbineId turbine, const Latch& latch);
 
   // The marks that the book lacks.

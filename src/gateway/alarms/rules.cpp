@@ -52,7 +52,7 @@ AlarmRules::AlarmRules(const Schedule& schedule, const Survey& survey,
 
 std::size_t AlarmRules::count(Subject subject) const {
   return std::array{survey_.turbines.size(), silent_plants_.size(), survey_.hosts.size(),
-                    zones_.size(), gateways_.is_up.size()}
+                    zones_.size(), gateways_.is_up.size(), std::size_t{1}}
       .at(static_cast<std::size_t>(subject));
 }
 
@@ -63,6 +63,7 @@ Opinion AlarmRules::opinion_on(const AlarmPoint& point) const {
       return (point.kind == AlarmKind::plant_lost ? silent_plants_ : plant_records_)[point.subject];
     case Subject::host: return on_host(point.kind, point.subject);
     case Subject::zone: return on_zone(zones_[point.subject]);
+    case Subject::array: return abnormal_if(survey_.summary.stops_often > 0);
     case Subject::gateway: break;
   }
   return on_gateway(point.kind, point.subject);
@@ -81,7 +82,7 @@ Opinion AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
   if (!turbine.is_measured()) return Opinion::unknown;
   const bool is_held = turbine.hold != Hold::none;
   if (kind == AlarmKind::unit_held) return abnormal_if(is_held);
-  return unless(is_held || turbine.sample.echo.latch.is_set(),
+  return unless(is_held || turbine.sample.echo.latch.needs_restart(),
                 abnormal_if(turbine.condition != Condition::commanded));
 }
 

@@ -3,7 +3,8 @@
 // A rule may answer that it cannot tell, which neither raises nor clears. That is how one cause
 // stays one alarm: the replicas of a lost host, the hosts of a lost zone, the turbines of a lost
 // plant, and everything behind a gateway that is cut off, are unknown. So is a drained host
-// that is down: that was planned.
+// that is down: that was planned. Frequent stops are one alarm for the whole array, since the same
+// stalls bring each turbine to the threshold at another time.
 #pragma once
 
 #include <string>

@@ -23,7 +23,7 @@ bool is_deciding(const Report& report) {
 
 bool is_obeyed(const Sample& sample) {
   const Cycle accepted = sample.echo.accepted_cycle;
-  return accepted != Cycle{} && accepted + lag_cycles >= sample.cycle;
+  return !sample.echo.latch.is_set() && accepted != Cycle{} && accepted + lag_cycles >= sample.cycle;
 }
 
 // The first that applies.
@@ -32,7 +32,8 @@ TurbineState state_of(const TurbineView& view) {
   if (view.condition == Condition::stale) return unheard;
   if (view.hold != Hold::none) return held;
   if (view.condition == Condition::silent) return no_samples;
-  if (view.sample.echo.latch.is_set()) return safe_stop;
+  if (view.sample.echo.latch.needs_restart()) return safe_stop;
+  if (view.sample.echo.latch.is_set()) return riding_through;
   if (!view.mode) return not_commanded;
   if (!view.newest.setpoints.run) return view.mode == Mode::parked ? switched_off : stopping;
   switch (*view.mode) {
@@ -91,6 +92,18 @@ void ArrayView::note_sample(Unit& unit, const Report& report, LocalTime arrived)
   unit.sample = report.sample;
   const auto waited = std::clamp<std::int64_t>(report.cycle - report.sample.cycle, 0, stale_cycles);
   unit.sample_taken = arrived - cycle_length_ * waited;
+  if (report.sample.cycle != Cycle{} && waited < stale_cycles) note_releases(unit, arrived);
+}
+
+// Those before the first sample that this gateway heard may be of any age, and are left out.
+void ArrayView::note_releases(Unit& unit, LocalTime arrived) {
+  const std::uint32_t count = unit.sample.echo.released_stops;
+  const std::size_t added = growth(unit.released_stops.value_or(count), count);
+  unit.released_stops = count;
+  for (std::size_t left = std::min(added, frequent_stops); left > 0; --left) {
+    std::shift_left(unit.releases_heard.begin(), unit.releases_heard.end(), 1);
+    unit.releases_heard.back() = arrived;
+  }
 }
 
 void ArrayView::note_decisions(Unit& unit, const Report& report, LocalTime arrived) const {
@@ -139,6 +152,8 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   // The law knows nothing of a safe stop, and goes on trying to start a rotor that is braked.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);
+  const std::optional<LocalTime>& oldest = unit.releases_heard.front();
+  view.stops_often = oldest && now - *oldest < frequent_stops_window;
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
   return view;
 }
@@ -156,7 +171,7 @@ Condition ArrayView::condition_of(TurbineId turbine, LocalTime now) const {
     return Condition::silent;
   }
   if (!is_heard_deciding(unit, now)) return Condition::no_majority;
-  if (sample.echo.latch.is_set()) return Condition::stopped;
+  if (sample.echo.latch.needs_restart()) return Condition::stopped;
   return is_obeyed(sample) ? Condition::commanded : Condition::waiting;
 }
 
@@ -169,12 +184,17 @@ Summary ArrayView::summary(LocalTime now) const {
     ++summary.units_by_whole_replicas.at(view.whole_replicas);
     summary.whole_replicas += view.whole_replicas;
     if (view.drain.seat) ++summary.drained_replicas;
+    if (view.stops_often) ++summary.stops_often;
     if (!view.is_measured()) {
       ++summary.stale;
       continue;
     }
     if (view.condition == Condition::commanded) ++summary.commanded;
-    if (view.sample.echo.latch.is_set()) ++summary.stopped;
+    const Echo& echo = view.sample.echo;
+    if (echo.latch.needs_restart()) ++summary.stopped;
+    summary.missed_cycles += echo.missed_cycles;
+    summary.released_stops += echo.released_stops;
+    summary.deputy_commands += echo.deputy_commands;
     summary.power_w += view.sample.sensors.power_w;
     summary.power_limit_w += power_limit_of(view);
   }

@@ -48,10 +48,21 @@ enum class TurbineState : std::uint8_t {
   starting,
   generating,
   stopping,
-  last = stopping,
+  riding_through,  // in a safe stop that its unit may yet release by itself
+  last = riding_through,
 };
 
 inline constexpr std::size_t turbine_states = static_cast<std::size_t>(TurbineState::last) + 1;
+
+// A turbine stops often if it has ridden through this many stops in this time. Even the longest
+// ride-throughs have by then spent only about a third of its budget.
+inline constexpr std::size_t frequent_stops = 3;
+inline constexpr Duration frequent_stops_window = 10min;
+
+// What one of a turbine's counts has gained. They start again with the turbine's interface.
+constexpr std::uint32_t growth(std::uint32_t before, std::uint32_t after) {
+  return after < before ? after : after - before;
+}
 
 struct TurbineView {
   Condition condition = Condition::stale;
@@ -62,6 +73,7 @@ struct TurbineView {
   Sample sample;                // likewise
   std::optional<Mode> mode;     // the control law's, while the actuator obeys it
   std::uint8_t whole_replicas = 0;
+  bool stops_often = false;  // as far as this gateway has seen
   Hold hold = Hold::none;
   Edition at_hand;  // the newest among the replicas heard lately: what a held unit would form from
   Drain drain;      // as last decided. It stays while the drained replica is down
@@ -85,12 +97,16 @@ struct Summary {
   Duration cycle_length{};
   std::size_t turbines = 0;
   std::size_t commanded = 0;
-  std::size_t stopped = 0;  // latched, whether or not their units have a majority
+  std::size_t stopped = 0;  // until a restart, whether or not their units have a majority
   std::size_t stale = 0;    // or silent
   std::size_t whole_replicas = 0;
   std::size_t drained_replicas = 0;
   std::int64_t power_w = 0;        // of those that are not stale
   std::int64_t power_limit_w = 0;  // likewise
+  std::uint64_t missed_cycles = 0;  // likewise; these three sum the counts in their echoes
+  std::uint64_t released_stops = 0;
+  std::uint64_t deputy_commands = 0;
+  std::size_t stops_often = 0;
   std::array<std::size_t, turbine_states> turbines_by_state{};
   std::array<std::size_t, replicas_per_unit + 1> units_by_whole_replicas{};
 
@@ -149,10 +165,13 @@ class ArrayView {
     LocalTime formation_told;  // when a replica last named that of `newest`
     Sample sample;
     LocalTime sample_taken;
+    std::optional<std::uint32_t> released_stops;  // in the last sample that was current
+    std::array<std::optional<LocalTime>, frequent_stops> releases_heard;  // the latest, oldest first
   };
 
   void note_majority(Unit& unit, const Report& report, LocalTime arrived) const;
   void note_sample(Unit& unit, const Report& report, LocalTime arrived) const;
+  static void note_releases(Unit& unit, LocalTime arrived);
   void note_decisions(Unit& unit, const Report& report, LocalTime arrived) const;
 
   [[nodiscard]] Condition condition_of(TurbineId turbine, LocalTime now) const;

@@ -22,6 +22,8 @@ bool is_first_attempt(const Submission& submission) {
   return !submission.label || submission.label->first_attempt;
 }
 
+// A stop that is being ridden through keeps its `since` if it latches. So a restart names it like
+// any other, and releases it whichever way it goes.
 Reason objection_to_restart(Cycle named, const TurbineView& view) {
   if (!view.is_measured()) return Reason::unheard;
   const Latch& latch = view.sample.echo.latch;

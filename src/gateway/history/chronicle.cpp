@@ -45,7 +45,7 @@ void Chronicle::hear(TurbineId turbine, const Report& report) {
 }
 
 void Chronicle::hear_of(TurbineId turbine, const Latch& latch) {
-  if (latch.is_set() && stops_heard_.emplace(turbine, latch.since).second) {
+  if (latch.needs_restart() && stops_heard_.emplace(turbine, latch.since).second) {
     next_.stops.emplace_back(turbine, latch);
   }
 }
@@ -82,7 +82,14 @@ void Chronicle::compare(TurbineId id, const TurbineView& before, const TurbineVi
   if (const std::uint32_t missed = missed_between(was, is); missed > 0) {
     note("missed", is.last_missed, {{"count", missed}});
   }
-  if (was.latch.is_set() && is.latch != was.latch) {
+  if (const std::uint32_t released = growth(was.released_stops, is.released_stops); released > 0) {
+    note("ride_through", is.last_missed, {{"count", released}});
+  }
+  if (const std::uint32_t alone = growth(was.deputy_commands, is.deputy_commands); alone > 0) {
+    note("deputy", after.sample.cycle, {{"count", alone}});
+  }
+  // A trip during a stop changes the latch too, but only a restart lets a command through.
+  if (was.latch.needs_restart() && is.accepted_cycle > was.accepted_cycle) {
     note("restart", after.sample.cycle, nlohmann::json::object());
   }
   const auto& [version, setpoints, start] = after.newest;

@@ -18,7 +18,7 @@ struct Chapter {
   Calendar calendar;
   std::vector<Readings> readings;  // the array's, and then each turbine's
   std::vector<TurbineEvent> events;
-  std::vector<std::pair<TurbineId, Latch>> stops;  // however briefly they were latched
+  std::vector<std::pair<TurbineId, Latch>> stops;  // that needed a restart, however briefly
   std::vector<std::pair<TurbineId, Moment>> moments;
 };
 

@@ -1,4 +1,5 @@
-// What happened to each turbine: changes of leader and of setpoints, missed cycles, and restarts.
+// What happened to each turbine: changes of leader and of setpoints, missed cycles, deputies'
+// commands, stops that were ridden through, and restarts.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -29,7 +29,10 @@ void put_measurements(std::string& text, const Sample& sample) {
   const Sensors& sensors = sample.sensors;
   put(text, R"(,"flow_mm_s":{},"speed_urad_s":{},"pitch_mdeg":{},"power_w":{})", sensors.flow_mm_s,
       sensors.rotor_speed_urad_s, sensors.pitch_mdeg, sensors.power_w);
-  if (const Latch& latch = sample.echo.latch; latch.is_set()) {
+  const Echo& echo = sample.echo;
+  put(text, R"(,"missed_cycles":{},"released_stops":{},"deputy_commands":{})", echo.missed_cycles,
+      echo.released_stops, echo.deputy_commands);
+  if (const Latch& latch = echo.latch; latch.needs_restart()) {
     put(text, R"(,"stop":{{"since":{},"cause":"{}"}})", latch.since.value, name_of(latch.cause));
   }
 }
@@ -45,6 +48,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) 
 
   put_edition(text, view.newest);
   if (view.is_measured()) put_measurements(text, view.sample);
+  if (view.stops_often) text += R"(,"stops_often":true)";
   if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
   if (view.hold != Hold::none) {
     put(text, R"(,"hold":{{"reason":"{}")", name_of(view.hold));
@@ -75,10 +79,13 @@ std::string to_json(const Cycles& cycles) {
 std::string to_json(const Summary& summary) {
   std::string text = fmt::format(
       R"({{"cycle":{},"cycle_us":{},"turbines":{},"commanded":{},"stopped":{},"stale":{},)"
-      R"("whole_replicas":{},"drained_replicas":{},"power_w":{},"power_limit_w":{},"states":{{)",
+      R"("whole_replicas":{},"drained_replicas":{},"power_w":{},"power_limit_w":{},)",
       summary.cycle.value, summary.cycle_length / 1us, summary.turbines, summary.commanded,
       summary.stopped, summary.stale, summary.whole_replicas, summary.drained_replicas,
       summary.power_w, summary.power_limit_w);
+  put(text,
+      R"("missed_cycles":{},"released_stops":{},"deputy_commands":{},"stops_often":{},"states":{{)",
+      summary.missed_cycles, summary.released_stops, summary.deputy_commands, summary.stops_often);
   for (std::size_t number = 0; number < turbine_states; ++number) {
     const auto state = static_cast<TurbineState>(number);
     put(text, R"("{}":{},)", name_of(state), summary.count(state));
@@ -143,7 +150,11 @@ std::optional<Summary> summary_from(std::string_view json) try {
                   .whole_replicas = body.at("whole_replicas"),
                   .drained_replicas = body.at("drained_replicas"),
                   .power_w = body.at("power_w"),
-                  .power_limit_w = body.value("power_limit_w", std::int64_t{0})};
+                  .power_limit_w = body.value("power_limit_w", std::int64_t{0}),
+                  .missed_cycles = body.value("missed_cycles", std::uint64_t{0}),
+                  .released_stops = body.value("released_stops", std::uint64_t{0}),
+                  .deputy_commands = body.value("deputy_commands", std::uint64_t{0}),
+                  .stops_often = body.value("stops_often", std::size_t{0})};
   const auto states = body.value("states", nlohmann::json::object());
   for (std::size_t number = 0; number < turbine_states; ++number) {
     summary.turbines_by_state.at(number) =

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration leaders_patience = 5s;
 constexpr Duration hiccup_patience = 2s;
-constexpr Duration drain_retry_period = 200ms;
+constexpr Duration retry_period = 200ms;
 
 struct Trouble : std::runtime_error {
   using runtime_error::runtime_error;
@@ -139,7 +139,7 @@ class Rollout {
       set_drained(host, true);
       const HostFacts facts = fleet_from(client_).hosts.at(host);
       if (facts.drained == facts.replicas && facts.leading == 0) return;
-      os::sleep_until(os::true_now() + drain_retry_period);
+      os::sleep_until(os::true_now() + retry_period);
     }
     throw Trouble(fmt::format(
         "host {} was not restarted, as it keeps taking the lead; see its units' other hosts",
@@ -189,7 +189,15 @@ class Rollout {
     }
   }
 
-  std::size_t stopped_turbines() { return client_.summary().value_or(Summary{}).stopped; }
+  // A stop that is being ridden through may yet latch, so this waits to see which way it goes.
+  std::size_t stopped_turbines() {
+    const TrueTime deadline = os::true_now() + hiccup_patience;
+    for (;; os::sleep_until(os::true_now() + retry_period)) {
+      const Summary summary = client_.summary().value_or(Summary{});
+      const bool is_settled = summary.count(TurbineState::riding_through) == 0;
+      if (is_settled || os::true_now() >= deadline) return summary.stopped;
+    }
+  }
 
   void tell(std::string_view event, const std::string& detail) const {
     if (output_ == Output::json) {

@@ -18,8 +18,12 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
   };
   each("turbine_missed_cycles_total", "Cycles with no command, as the actuator counts them.",
        [](const Sample& it) { return it.echo.missed_cycles; });
-  each("turbine_safe_stop", "Whether a safe stop is latched.",
-       [](const Sample& it) { return it.echo.latch.is_set(); });
+  each("turbine_safe_stop", "Whether a safe stop is latched, and needs a restart.",
+       [](const Sample& it) { return it.echo.latch.needs_restart(); });
+  each("turbine_released_stops_total", "Safe stops that were ridden through.",
+       [](const Sample& it) { return it.echo.released_stops; });
+  each("turbine_deputy_commands_total", "Commands obeyed with only one replica behind them.",
+       [](const Sample& it) { return it.echo.deputy_commands; });
   each("turbine_power_watts", "Electrical power.",
        [](const Sample& it) { return it.sensors.power_w; });
 

@@ -16,9 +16,11 @@ constexpr std::size_t power_limit = 15;
 constexpr std::size_t speed_limit = 16;
 constexpr std::size_t run = 17;
 constexpr std::size_t restart = 18;
+constexpr std::size_t released_stops = 19;
 constexpr std::size_t write_number = 20;
 constexpr std::size_t write_outcome = 21;
 constexpr std::size_t write_start_32 = 22;
+constexpr std::size_t deputy_commands = 24;
 
 // In a turbine's.
 constexpr std::size_t age = 1;
@@ -55,7 +57,7 @@ constexpr std::int32_t pitch_step_mdeg = 10;
 
 // Enumerators go out as their numbers.
 static_assert(static_cast<int>(Condition::commanded) == 5 &&
-              static_cast<int>(TurbineState::stopping) == 9 &&
+              static_cast<int>(TurbineState::riding_through) == 10 &&
               static_cast<int>(Mode::stopping) == 3 &&
               static_cast<int>(StopCause::bad_sensor) == 4);
 
@@ -113,7 +115,10 @@ Block turbine_block(const TurbineView& turbine) {
   block[at::speed] = saturated(sensors.rotor_speed_urad_s / speed_step_urad_s);
   block[at::pitch] = saturated(sensors.pitch_mdeg / pitch_step_mdeg);
   block[at::torque] = saturated(sensors.torque_nm);
-  block[at::stop_cause] = word(turbine.sample.echo.latch.cause);
+  const Echo& echo = turbine.sample.echo;
+  block[at::stop_cause] = word(echo.latch.needs_restart() ? echo.latch.cause : StopCause::none);
+  block[at::released_stops] = word(echo.released_stops % no_value);
+  block[at::deputy_commands] = word(echo.deputy_commands % no_value);
   block[at::revision] = word(turbine.newest.version.revision.value % no_value);
   put_32(block, at::cycle_32, turbine.sample.cycle.value);
   block[at::power_limit] = word(setpoints.power_limit_w / power_step_w);
@@ -146,6 +151,8 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   put_32(block, at::total_power_32, summary.power_w / total_power_step_w);
   put_32(block, at::total_limit_32, summary.power_limit_w / total_power_step_w);
   put_32(block, at::cycle_32, summary.cycle.value);
+  block[at::released_stops] = word(summary.released_stops % no_value);
+  block[at::deputy_commands] = word(summary.deputy_commands % no_value);
   block[at::power_limit] = word(setpoints_w / measured / array_limit_step_w);
   return block;
 }

@@ -74,6 +74,8 @@ std::string Cluster::json(const Survey& survey, const GatewayStates& gateways) c
   const HostSurvey& widest = *std::ranges::max_element(survey.hosts, {}, &HostSurvey::clock_bound);
   Json json{{"cycle", survey.calendar.cycle.value},
             {"units_by_whole_replicas", survey.summary.units_by_whole_replicas},
+            {"horizon_cycles", timing.horizon_cycles},
+            {"ride_through_ms", timing.ride_through / 1ms},
             {"clock_bound_us", timing.clock_bound / 1us},
             {"unit_skew_us", in_whole_us(widest.clock_bound)},
             {"array_skew_us", in_whole_us(spread(medians(by_unit)))}};

@@ -70,20 +70,23 @@ std::vector<std::string> columns_of(const Survey& survey) {
 std::string frame_json(const Survey& survey, std::string_view alarm_counts_json) {
   std::vector<std::string> stops;
   std::vector<std::size_t> held;
+  std::vector<std::size_t> stops_often;
   for (std::size_t id = 0; id < survey.turbines.size(); ++id) {
     View turbine = survey.turbines[id];
-    if (const Latch& latch = turbine.sample.echo.latch; turbine.is_measured() && latch.is_set()) {
+    const Latch& latch = turbine.sample.echo.latch;
+    if (turbine.is_measured() && latch.needs_restart()) {
       stops.push_back(fmt::format(R"({{"turbine":{},"since":{},"cause":"{}"}})", id,
                                   latch.since.value, name_of(latch.cause)));
     }
     if (turbine.hold != Hold::none) held.push_back(id);
+    if (turbine.stops_often) stops_often.push_back(id);
   }
   return fmt::format(
       R"({{"utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
-      R"("stops":[{}],"held":[{}],"turbines":{{{}}}}})",
+      R"("stops":[{}],"held":[{}],"stops_often":[{}],"turbines":{{{}}}}})",
       milliseconds_of(survey.calendar.utc), to_json(survey.summary), survey.summary.power_limit_w,
       survey.flow_mm_s ? std::to_string(*survey.flow_mm_s) : "null", alarm_counts_json,
-      fmt::join(stops, ","), fmt::join(held, ","), fmt::join(columns_of(survey), ","));
+      fmt::join(stops, ","), fmt::join(held, ","), fmt::join(stops_often, ","), fmt::join(columns_of(survey), ","));
 }
 
 }  // namespace tidal::gateway

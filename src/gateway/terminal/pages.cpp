@@ -32,13 +32,23 @@ std::string remark_on(const Json& turbine) {
                ? fmt::format("last heard {} s ago", scaled(turbine, "age_ms", 1e3, 1))
                : "never heard";
   }
-  return turbine.value("run", true) ? "" : "ordered to stop";
+  if (!turbine.value("run", true)) return "ordered to stop";
+  if (turbine.value("released_stops", 0U) == 0) return "";
+  return plain(turbine, "released_stops") + " ridden through" +
+         (turbine.contains("stops_often") ? ", often lately" : "");
+}
+
+// Of one turbine, or of the summary.
+std::string counts_line(const Json& counts) {
+  return fmt::format("so far: {} stops ridden through   {} deputy commands   {} cycles missed\n",
+                     plain(counts, "released_stops"), plain(counts, "deputy_commands"),
+                     plain(counts, "missed_cycles"));
 }
 
 template <typename... Cells>
 std::string row(const Cells&... cells) {
   std::string line =
-      fmt::format("{:>7}  {:<14}{:>8}{:>10}{:>7}{:>7}{:>7}{:>10}{:>10}  {}", cells...);
+      fmt::format("{:>7}  {:<15}{:>8}{:>10}{:>7}{:>7}{:>7}{:>10}{:>10}  {}", cells...);
   line.erase(line.find_last_not_of(' ') + 1);
   return line + '\n';
 }
@@ -63,6 +73,7 @@ char mark_of(const Json& turbine) {
     case unheard:
     case no_samples: return '?';
     case safe_stop: return 'S';
+    case riding_through: return 'R';
     case held:
     case not_commanded: return '!';
     case switched_off: return is_short ? 'o' : '-';
@@ -71,6 +82,7 @@ char mark_of(const Json& turbine) {
     case generating:
     case stopping: break;
   }
+  if (turbine.contains("stops_often")) return 'r';
   return is_short ? 'o' : '.';
 }
 
@@ -83,7 +95,7 @@ std::string map_of(const Json& turbines) {
   }
   return text +
          "\n\n. well   - switched off   o a replica short   S safe stop   ! not commanded   ? no "
-         "news\n";
+         "news\nR riding through a stop   r has often done so lately\n";
 }
 
 std::string replica_row(const Json& replica) {
@@ -161,12 +173,13 @@ std::string array_page(std::string_view array_json) {
   const Json states = summary.value("states", Json::object());
   std::string text = fmt::format(
       "cycle {}   {} of {} turbines commanded   {} stopped   {} of {} replicas whole\n"
-      "{} generating   {} switched off   {} MW, limit {}\n",
+      "{} generating   {} switched off   {} riding through   {} MW, limit {}\n",
       plain(summary, "cycle"), plain(summary, "commanded"), turbines.size(),
       plain(summary, "stopped"), plain(summary, "whole_replicas"),
       turbines.size() * replicas_per_unit, plain(states, "generating"),
-      plain(states, "switched_off"), scaled(summary, "power_w", 1e6, 2),
+      plain(states, "switched_off"), plain(states, "riding_through"), scaled(summary, "power_w", 1e6, 2),
       scaled(summary, "power_limit_w", 1e6, 2));
+  text += counts_line(summary);
   if (summary.at("drained_replicas") != 0) {
     text +=
         plain(summary, "drained_replicas") + " replicas are drained; `tidal hosts` shows where\n";
@@ -178,7 +191,7 @@ std::string array_page(std::string_view array_json) {
   for (const Json& turbine : turbines) order.push_back(&turbine);
   if (order.size() > most_rows) {
     std::ranges::stable_sort(order, {}, [](const Json* turbine) {
-      return std::string_view{"S!?o-."}.find(mark_of(*turbine));
+      return std::string_view{"S!?Rro-."}.find(mark_of(*turbine));
     });
     order.resize(most_rows / 2);
   }
@@ -193,8 +206,8 @@ std::string array_page(std::string_view array_json) {
 std::string turbine_page(std::string_view turbine_json) {
   const Json turbine = Json::parse(turbine_json);
   std::string text = fmt::format(
-      "cycle {}   speed limit {} rad/s\n\n{}{}\n", plain(turbine, "cycle"),
-      scaled(turbine, "speed_limit_urad_s", 1e6, 3), table_heading(), table_row(turbine));
+      "cycle {}   speed limit {} rad/s\n{}\n{}{}\n", plain(turbine, "cycle"),
+      scaled(turbine, "speed_limit_urad_s", 1e6, 3), counts_line(turbine), table_heading(), table_row(turbine));
   text += "replica  host  role            epoch   decided  hash              clock us  build\n";
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);
   return turbine.contains("hold") ? text + '\n' + advice_on_hold(turbine) : text;

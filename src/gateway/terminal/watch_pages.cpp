@@ -33,6 +33,8 @@ std::string event_text(const Json& event) {
   const Json& kind = event.at("kind");
   if (kind == "leader") return fmt::format("replica {} leads", plain(event, "replica"));
   if (kind == "missed") return fmt::format("{} missed", plain(event, "count"));
+  if (kind == "ride_through") return fmt::format("{} ridden through", plain(event, "count"));
+  if (kind == "deputy") return fmt::format("{} commanded by a deputy", plain(event, "count"));
   if (kind == "stop") return "safe stop: " + plain(event, "cause");
   if (kind != "setpoint") return plain(event, "kind");
   return fmt::format("revision {}: {} kW, {} rad/s, {}", plain(event, "revision"),
@@ -129,6 +131,15 @@ std::string cluster_page(std::string_view json) {
       "skew: at most {} us in a unit (silent past {}), about {} us across the array\n",
       units[3], units[2], units[1] + units[0], plain(cluster, "unit_skew_us"),
       plain(cluster, "clock_bound_us"), plain(cluster, "array_skew_us"));
+  text += fmt::format("horizon_cycles {}: {}\nride_through_ms {}: {}\n",
+                      plain(cluster, "horizon_cycles"),
+                      cluster.value("horizon_cycles", 0) == 0
+                          ? "every command has two replicas behind it"
+                          : "one replica may command alone for that long, as a deputy",
+                      plain(cluster, "ride_through_ms"),
+                      cluster.value("ride_through_ms", 0) == 0
+                          ? "every stop needs a restart"
+                          : "a majority that is back that soon releases its stop");
   for (const Json& gateway : cluster.at("gateways")) {
     const char* state = gateway.at("up") == true ? "in touch" : "out of touch";
     text += fmt::format("gateway {}: {}\n", plain(gateway, "gateway"),

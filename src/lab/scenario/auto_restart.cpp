@@ -8,7 +8,7 @@ constexpr Duration restart_retry_period = 500ms;
 }  // namespace
 
 bool AutoRestart::is_due(TurbineId turbine, const Latch& latch, TrueTime now) {
-  if (!latch.is_set()) return false;
+  if (!latch.needs_restart()) return false;
   Stops& stops = stops_[turbine];
   if (latch.since > stops.latest) {
     stops = {.latest = latch.since,

@@ -12,7 +12,8 @@ class AutoRestart {
   explicit AutoRestart(const Operators& operators) : operators_(operators) {}
 
   // Show it each turbine's latch whenever they look. While the same stop stays latched it says yes
-  // again from time to time, since a unit without a majority cannot take the request.
+  // again from time to time, since a unit without a majority cannot take the request. A stop
+  // that may yet be ridden through is left alone, and not counted.
   bool is_due(TurbineId turbine, const Latch& latch, TrueTime now);
 
  private:

@@ -59,7 +59,16 @@ class Caller {
     }
   }
 
-  [[nodiscard]] const std::vector<Hearing>& hearings() const { return hearings_; }
+  [[nodiscard]] std::vector<Hearing> hearings() const {
+    std::vector<Hearing> hearings = hearings_;
+    for (const auto& [nonce, sent] : unanswered_) {
+      const auto answered = answered_.find(sent.peer);
+      if (answered == answered_.end()) continue;
+      const auto [first, last] = answered->second;
+      if (first < sent.at && sent.at < last) ++hearings[sent.peer].lost_calls;
+    }
+    return hearings;
+  }
 
  private:
   struct Sent {
@@ -87,6 +96,8 @@ class Caller {
       return;
     }
     unanswered_.erase(found);
+    auto& last = answered_.try_emplace(sent.peer, sent.at, sent.at).first->second.second;
+    last = std::max(last, sent.at);
     hearing.stance = std::max(hearing.stance, stance_of(answer));
     const Duration waited = std::max(arrival.at - sent.at, 0ns);
     hearing.round_trips.push_back(waited - std::clamp(answer.held, 0ns, waited));
@@ -99,6 +110,7 @@ class Caller {
   std::vector<LinkKeys> links_;  // one for each hearing
   std::vector<Hearing> hearings_;
   std::map<Nonce, Sent> unanswered_;
+  std::map<std::size_t, std::pair<TrueTime, TrueTime>> answered_;  // each peer's first and last call
 };
 
 // Parts that share a machine share its files, so they are one voice.

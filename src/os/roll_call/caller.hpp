@@ -15,6 +15,7 @@ struct Hearing {
   Part peer;
   Stance stance = Stance::silent;
   std::vector<Duration> round_trips;  // less the time that the peer took to answer
+  std::size_t lost_calls = 0;         // between two that were answered, so the peer was running
 };
 
 // Calls every peer of the share 25 times a second for `span`, or until the program is asked to end.
