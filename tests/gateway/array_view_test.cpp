@@ -25,7 +25,7 @@ class TheView : public testing::Test, protected ScriptedArray {
 TEST_F(TheView, CountsNoStopTwiceThatAReplicaWithAnOldSampleLeavesOut) {
   replica(0, 0).hears_samples = false;
   const auto let_others_report = [&](bool reports) {
-    for (const Seat seat : {1, 2}) {
+    for (Seat seat = 1; seat < replicas_per_unit; ++seat) {
       replica(0, seat).report.sample.echo.released_stops = 2;
       replica(0, seat).reports = reports;
     }

@@ -22,9 +22,9 @@ using testing::ContainsRegex;
 using testing::HasSubstr;
 
 // In the order of docs/modbus.md. Turbine N is put in state N.
-const std::vector<std::string> states{"unheard",       "no_samples",   "held",   "safe_stop",
-                                      "not_commanded", "switched_off", "parked", "starting",
-                                      "generating",    "stopping", "riding_through"};
+const std::vector<std::string> states{"unheard",       "no_samples",   "held",          "safe_stop",
+                                      "not_commanded", "switched_off", "parked",        "starting",
+                                      "generating",    "stopping",     "riding_through"};
 const std::vector<std::string> modes{"parked", "starting", "generating", "stopping"};
 
 class EveryScreen : public testing::Test, protected ScriptedArray {

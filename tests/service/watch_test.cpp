@@ -68,7 +68,7 @@ TEST_F(Watching, APauseOfEveryHostIsRiddenThroughAndCountedWithoutAnAlarm) {
   os::sleep_until(os::true_now() + 100ms);
   signal_hosts(SIGCONT);
 
-  for (const TurbineId id : {0, 1}) {
+  for (TurbineId id = 0; id < 2; ++id) {
     EXPECT_TRUE(eventually([&] {
       return get(gateway::turbine_path(id))["released_stops"] > before[id]["released_stops"];
     }));
@@ -76,7 +76,8 @@ TEST_F(Watching, APauseOfEveryHostIsRiddenThroughAndCountedWithoutAnAlarm) {
   EXPECT_TRUE(becomes_healthy(access_));
   EXPECT_TRUE(shows("tidal_turbine_released_stops_total{turbine=\"1\"} [1-9]"));
   EXPECT_TRUE(eventually([&] {
-    return tidal({"history", "--turbine", "1", "--minutes", "1"}).find("1 ridden through") != std::string::npos;
+    return tidal({"history", "--turbine", "1", "--minutes", "1"}).find("1 ridden through") !=
+           std::string::npos;
   }));
   EXPECT_THAT(tidal({"status"}), testing::ContainsRegex("[2-9] stops ridden through"));
   EXPECT_THAT(tidal({"alarms", "--show", "all"}), testing::Not(HasSubstr("safe stop")));
@@ -84,8 +85,8 @@ TEST_F(Watching, APauseOfEveryHostIsRiddenThroughAndCountedWithoutAnAlarm) {
 }
 
 TEST_F(DemoArray, RunsWithTheHorizonAndRideThroughThatItWasGiven) {
-  start(folder_.path(), {"--turbines", "2", "--hosts", "3", "--horizon-cycles", "3",
-                         "--ride-through-ms", "0"});
+  start(folder_.path(),
+        {"--turbines", "2", "--hosts", "3", "--horizon-cycles", "3", "--ride-through-ms", "0"});
   EXPECT_THAT(tidal({"status", "--cluster"}),
               testing::AllOf(HasSubstr("horizon_cycles 3"), HasSubstr("ride_through_ms 0")));
   tidal({"demo", "lose-two-replicas", "--turbine", "1", "--for-ms", "100"});

@@ -65,7 +65,8 @@ TEST_F(Doctor, AStallLossOrASlowRoundTripCallsForDeputiesUnlessTheSiteHasThem) {
 }
 
 TEST_F(Doctor, OnlyWhatARunningArrayMissesMeanwhileCallsForDeputies) {
-  gateway::Summary array{.cycle = {5000}, .turbines = 400, .missed_cycles = 9000, .released_stops = 400};
+  gateway::Summary array{
+      .cycle = {5000}, .turbines = 400, .missed_cycles = 9000, .released_stops = 400};
   vitals_.array_before = array;
   array.cycle = {6000};
   array.missed_cycles += 10;

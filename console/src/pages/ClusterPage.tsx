@@ -77,7 +77,9 @@ function Totals({ cluster, schedule }: Sources) {
       </Panel>
       <Panel title="Horizon" source={cluster}>
         <Figure value={number(horizon_cycles)} unit="cycles">
-          <small>{horizon_cycles === 0 ? "no replica commands alone" : "a deputy may command alone"}</small>
+          <small>
+            {horizon_cycles === 0 ? "no replica commands alone" : "a deputy may command alone"}
+          </small>
         </Figure>
       </Panel>
       <Panel title="Ride-through" source={cluster}>

@@ -128,7 +128,9 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
       measured={history}
       ordered={{ power_w: { name: "limit", values: history.power_limit_w } }}
       readings={turbines.value[props.id]!}
-      rules={events.filter(({ kind }) => kind !== "setpoint" && kind !== "deputy").map((event) => event.utc_ms)}
+      rules={events
+        .filter(({ kind }) => kind !== "setpoint" && kind !== "deputy")
+        .map((event) => event.utc_ms)}
       strips={[
         strip("Leader changes", "leader"),
         strip("Missed cycles, stops", "missed", "ride_through", "stop"),

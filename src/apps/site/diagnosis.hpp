@@ -12,7 +12,8 @@ struct Finding {
   std::string subject;
   std::string seen;
   std::string remedy;  // empty if all is well
-  std::string advice;  // on a choice that is the site's to make, so the machine is healthy either way
+  std::string
+      advice;  // on a choice that is the site's to make, so the machine is healthy either way
 };
 
 struct Diagnosis {

@@ -82,7 +82,8 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "losing its log of commands", "Free or replace the plant's disk. Control is not affected."},
     {AlarmKind::frequent_stops, "frequent_stops", Subject::array, Priority::medium, 0s,
      "turbines keep riding through stops",
-     "Find what stalls their hosts or links; `tidal doctor` helps. If it goes on, the stops latch."},
+     "Find what stalls their hosts or links; `tidal doctor` helps. If it goes on, the stops "
+     "latch."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {

@@ -51,8 +51,8 @@ AlarmRules::AlarmRules(const Schedule& schedule, const Survey& survey,
 }
 
 std::size_t AlarmRules::count(Subject subject) const {
-  return std::array{survey_.turbines.size(), silent_plants_.size(), survey_.hosts.size(),
-                    zones_.size(), gateways_.is_up.size(), std::size_t{1}}
+  return std::array{survey_.turbines.size(), silent_plants_.size(),  survey_.hosts.size(),
+                    zones_.size(),           gateways_.is_up.size(), std::size_t{1}}
       .at(static_cast<std::size_t>(subject));
 }
 

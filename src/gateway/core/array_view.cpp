@@ -23,7 +23,8 @@ bool is_deciding(const Report& report) {
 
 bool is_obeyed(const Sample& sample) {
   const Cycle accepted = sample.echo.accepted_cycle;
-  return !sample.echo.latch.is_set() && accepted != Cycle{} && accepted + lag_cycles >= sample.cycle;
+  return !sample.echo.latch.is_set() && accepted != Cycle{} &&
+         accepted + lag_cycles >= sample.cycle;
 }
 
 // The first that applies.
@@ -100,7 +101,7 @@ void ArrayView::note_releases(Unit& unit, LocalTime arrived) {
   const std::uint32_t count = unit.sample.echo.released_stops;
   const std::size_t added = growth(unit.released_stops.value_or(count), count);
   unit.released_stops = count;
-  for (std::size_t left = std::min(added, frequent_stops); left > 0; --left) {
+  for (std::size_t left = std::min(added, frequent_stops_count); left > 0; --left) {
     std::shift_left(unit.releases_heard.begin(), unit.releases_heard.end(), 1);
     unit.releases_heard.back() = arrived;
   }

@@ -56,7 +56,7 @@ inline constexpr std::size_t turbine_states = static_cast<std::size_t>(TurbineSt
 
 // A turbine stops often if it has ridden through this many stops in this time. Even the longest
 // ride-throughs have by then spent only about a third of its budget.
-inline constexpr std::size_t frequent_stops = 3;
+inline constexpr std::size_t frequent_stops_count = 3;
 inline constexpr Duration frequent_stops_window = 10min;
 
 // What one of a turbine's counts has gained. They start again with the turbine's interface.
@@ -101,8 +101,8 @@ struct Summary {
   std::size_t stale = 0;    // or silent
   std::size_t whole_replicas = 0;
   std::size_t drained_replicas = 0;
-  std::int64_t power_w = 0;        // of those that are not stale
-  std::int64_t power_limit_w = 0;  // likewise
+  std::int64_t power_w = 0;         // of those that are not stale
+  std::int64_t power_limit_w = 0;   // likewise
   std::uint64_t missed_cycles = 0;  // likewise; these three sum the counts in their echoes
   std::uint64_t released_stops = 0;
   std::uint64_t deputy_commands = 0;
@@ -166,7 +166,8 @@ class ArrayView {
     Sample sample;
     LocalTime sample_taken;
     std::optional<std::uint32_t> released_stops;  // in the last sample that was current
-    std::array<std::optional<LocalTime>, frequent_stops> releases_heard;  // the latest, oldest first
+    std::array<std::optional<LocalTime>, frequent_stops_count>
+        releases_heard;  // the latest, oldest first
   };
 
   void note_majority(Unit& unit, const Report& report, LocalTime arrived) const;

@@ -15,7 +15,8 @@ constexpr std::string_view name_of(Condition condition) {
 
 constexpr std::string_view name_of(TurbineState state) {
   return name_among(state, "unheard", "no_samples", "held", "safe_stop", "not_commanded",
-                    "switched_off", "parked", "starting", "generating", "stopping", "riding_through");
+                    "switched_off", "parked", "starting", "generating", "stopping",
+                    "riding_through");
 }
 
 // A name from a newer gateway is taken for `otherwise`.

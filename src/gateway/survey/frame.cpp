@@ -81,12 +81,13 @@ std::string frame_json(const Survey& survey, std::string_view alarm_counts_json)
     if (turbine.hold != Hold::none) held.push_back(id);
     if (turbine.stops_often) stops_often.push_back(id);
   }
-  return fmt::format(
-      R"({{"utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
-      R"("stops":[{}],"held":[{}],"stops_often":[{}],"turbines":{{{}}}}})",
-      milliseconds_of(survey.calendar.utc), to_json(survey.summary), survey.summary.power_limit_w,
-      survey.flow_mm_s ? std::to_string(*survey.flow_mm_s) : "null", alarm_counts_json,
-      fmt::join(stops, ","), fmt::join(held, ","), fmt::join(stops_often, ","), fmt::join(columns_of(survey), ","));
+  return fmt::format(R"({{"utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
+                     R"("stops":[{}],"held":[{}],"stops_often":[{}],"turbines":{{{}}}}})",
+                     milliseconds_of(survey.calendar.utc), to_json(survey.summary),
+                     survey.summary.power_limit_w,
+                     survey.flow_mm_s ? std::to_string(*survey.flow_mm_s) : "null",
+                     alarm_counts_json, fmt::join(stops, ","), fmt::join(held, ","),
+                     fmt::join(stops_often, ","), fmt::join(columns_of(survey), ","));
 }
 
 }  // namespace tidal::gateway

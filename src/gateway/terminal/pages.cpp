@@ -177,8 +177,8 @@ std::string array_page(std::string_view array_json) {
       plain(summary, "cycle"), plain(summary, "commanded"), turbines.size(),
       plain(summary, "stopped"), plain(summary, "whole_replicas"),
       turbines.size() * replicas_per_unit, plain(states, "generating"),
-      plain(states, "switched_off"), plain(states, "riding_through"), scaled(summary, "power_w", 1e6, 2),
-      scaled(summary, "power_limit_w", 1e6, 2));
+      plain(states, "switched_off"), plain(states, "riding_through"),
+      scaled(summary, "power_w", 1e6, 2), scaled(summary, "power_limit_w", 1e6, 2));
   text += counts_line(summary);
   if (summary.at("drained_replicas") != 0) {
     text +=
@@ -205,9 +205,10 @@ std::string array_page(std::string_view array_json) {
 
 std::string turbine_page(std::string_view turbine_json) {
   const Json turbine = Json::parse(turbine_json);
-  std::string text = fmt::format(
-      "cycle {}   speed limit {} rad/s\n{}\n{}{}\n", plain(turbine, "cycle"),
-      scaled(turbine, "speed_limit_urad_s", 1e6, 3), counts_line(turbine), table_heading(), table_row(turbine));
+  std::string text =
+      fmt::format("cycle {}   speed limit {} rad/s\n{}\n{}{}\n", plain(turbine, "cycle"),
+                  scaled(turbine, "speed_limit_urad_s", 1e6, 3), counts_line(turbine),
+                  table_heading(), table_row(turbine));
   text += "replica  host  role            epoch   decided  hash              clock us  build\n";
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);
   return turbine.contains("hold") ? text + '\n' + advice_on_hold(turbine) : text;

@@ -110,7 +110,8 @@ class Caller {
   std::vector<LinkKeys> links_;  // one for each hearing
   std::vector<Hearing> hearings_;
   std::map<Nonce, Sent> unanswered_;
-  std::map<std::size_t, std::pair<TrueTime, TrueTime>> answered_;  // each peer's first and last call
+  std::map<std::size_t, std::pair<TrueTime, TrueTime>>
+      answered_;  // each peer's first and last call
 };
 
 // Parts that share a machine share its files, so they are one voice.
