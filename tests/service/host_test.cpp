@@ -169,7 +169,7 @@ TEST_F(Host, KeysRotateWithoutRestartingAnyProcess) {
   }));
   EXPECT_EQ(cores_of(saving_thread_of(controller)), saving_cores);
   const Cycle flipped = gateway::Client{access_}.summary().value().cycle;
-  ASSERT_TRUE(attendant.tends_until(access_, [&] {
+  ASSERT_TRUE(eventually([&] {
     return gateway::Client{access_}.summary().value().cycle > flipped + 100 && is_healthy(access_);
   }));
 

@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/time.hpp"
 #include "record/names.hpp"
 
 namespace tidal::gateway {
@@ -47,6 +48,8 @@ struct Submission {
   std::optional<Label> label;  // if none, the gateway makes one
   std::vector<Revision> seen;  // none, or Request::seen for each turbine
   Cycle start;                 // if zero, the gateway takes it from `start_for`
+  // It reached no gateway before this. If none is given, it arrives as it is submitted.
+  std::optional<LocalTime> arrived;
 };
 
 enum class Reason : std::uint8_t {
@@ -69,7 +72,8 @@ enum class Reason : std::uint8_t {
   start_too_far,
   key_unchecked,
   other_law,
-  last = other_law,
+  stopped_since,
+  last = stopped_since,
 };
 
 struct TurbineResult {
@@ -104,6 +108,10 @@ struct Result {
   // Saved everywhere, except that a restart may pass over turbines that were running.
   [[nodiscard]] bool succeeded() const;
 };
+
+// Whether it is an order to run with the revisions that its sender saw. Any later stop is then a
+// conflict, so it does not matter how long ago its first attempt was.
+bool names_what_it_saw(const Submission& submission);
 
 std::vector<TurbineId> every_turbine(std::size_t turbines);
 

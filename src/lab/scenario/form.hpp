@@ -65,6 +65,7 @@ void describe(Form& form, Operators& operators) {
   form.number("watch_hz", operators.watch_hz, 0, 1000);
   form.number("dispatch_hz", operators.dispatch_hz, 0, 100);
   form.number("variety", operators.variety, 0, 1);
+  form.number("races_per_s", operators.races_per_s, 0, 1000);
   form.whole("auto_restarts", operators.auto_restarts, 0, 1'000'000);
   form.span("auto_restart_after_ms", operators.auto_restart_after, 1ms, 0s, longest);
 }
@@ -85,6 +86,13 @@ void describe(Form& form, Verb& any_verb) {
         form.choice("disk", kill.disk, {"keep", "unsynced_lost", "empty", "stale", "corrupt"});
       },
       [&](verb::Pause& pause) { form.flag("before_send", pause.before_send); },
+      [&](verb::Stall& stall) {
+        form.require("share_percent");
+        form.require("median_ms");
+        form.number("share_percent", stall.share_percent, 0, 100);
+        form.span("median_ms", stall.median, 1ms, 10us, 1h);
+        form.span("max_ms", stall.max, 1ms, 10us, 1h);
+      },
       [&](verb::Cut& cut) {
         form.selectors("from", cut.from);
         form.flag("one_way", cut.one_way);
