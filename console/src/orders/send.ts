@@ -18,7 +18,12 @@ const head_start_cycles = 15;
 const timed_head_start_cycles = start_lead_cycles + 8;
 
 /** The replicas' own verdicts. Other refusals are one gateway's word, and another may differ. */
-const finalReasons: readonly Outcome["reason"][] = ["conflict", "expired", "out_of_range", "stopped_since"];
+const finalReasons: readonly Outcome["reason"][] = [
+  "conflict",
+  "expired",
+  "out_of_range",
+  "stopped_since",
+];
 
 const randomId = () =>
   Array.from(crypto.getRandomValues(new Uint8Array(8)), (byte) =>

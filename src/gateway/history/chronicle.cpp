@@ -89,7 +89,8 @@ void Chronicle::compare(TurbineId id, const TurbineView& before, const TurbineVi
     note("deputy", after.sample.cycle, {{"count", alone}});
   }
   // A trip during a stop changes the latch too, but only a restart lets a command through.
-  if (was.latch.needs_restart() && is.latch != was.latch && is.accepted_cycle > was.accepted_cycle) {
+  if (was.latch.needs_restart() && is.latch != was.latch &&
+      is.accepted_cycle > was.accepted_cycle) {
     note("restart", after.sample.cycle, nlohmann::json::object());
   }
   const auto& [version, setpoints, start] = after.newest;
