@@ -39,8 +39,8 @@ describe("when controllers fail", () => {
     assert.equal((await statusOf(5)).stop, undefined);
 
     await page.getByRole("link", { name: "Cluster", exact: true }).click();
-    await panel(page, "Horizon").getByText("0 cycles").waitFor();
-    await panel(page, "Ride-through").getByText("500 ms").waitFor();
+    await panel(page, "Without a majority").getByText("0 cycles").waitFor();
+    await panel(page, "Without a majority").getByText("500 ms").waitFor();
   });
 
   it("leads from a safe stop's alarm to its recording, and on to a restart", async () => {

@@ -8,11 +8,13 @@
 
 #include <csignal>
 #include <deque>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "apps/site/init.hpp"
 #include "gateway/client/access.hpp"
-#include "os/roll_call/calls.hpp"
+#include "os/roll_call/caller.hpp"
+#include "os/roll_call/responder.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -275,6 +277,40 @@ TEST_F(Site, TheDoctorIsHarmlessBesideARunningArrayAndAStartingHost) {
   EXPECT_THAT(findings.at("peers").at("seen"), HasSubstr("4 of 4 answer"));
   EXPECT_FALSE(findings.at("ports").contains("remedy"));
   EXPECT_THAT(findings.at("horizon").at("seen"), HasSubstr("horizon_cycles is 0"));
+}
+
+TEST_F(Site, TheDoctorOfAGatewayAdvisesDeputiesForAnArrayThatStalls) {
+  ASSERT_NO_FATAL_FAILURE(run_all_but_host_0());
+  const fs::path config = folder_of(config_.gateways[0].ports) / "array.toml";
+  RunningTidal beside_gateway{{"doctor", "--config", config, "--seconds", "2", "--json"}};
+  ASSERT_TRUE(says(beside_gateway, "Measuring"));
+  os::sleep_until(os::true_now() + 700ms);
+  for (const int signal : {SIGSTOP, SIGCONT}) {
+    for (const auto& [title, pid] : children_[0]) ::kill(pid, signal);
+    os::sleep_until(os::true_now() + 100ms);
+  }
+  const nlohmann::json horizon = findings_of(beside_gateway).at("horizon");
+  EXPECT_THAT(horizon.at("seen"), HasSubstr("stops were ridden through"));
+  EXPECT_THAT(horizon.at("advice"), HasSubstr("horizon_cycles = 3"));
+}
+
+TEST_F(Site, CallsCountAsLostOnlyBetweenTwoThatWereAnswered) {
+  const Schedule schedule = plan(config_);
+  const os::SiteKeys keys = os::SiteKeys::drawn();
+  const os::Share caller{.hosts = {0}};
+  auto hearings = std::async(std::launch::async, [&] {
+    return os::call_roll(schedule, caller, keys.keyring_for(caller, schedule), 2s);
+  });
+  const os::Share peers{.hosts = {1, 2}};
+  for (const os::Share& running : {peers, os::Share{.hosts = {2}}}) {
+    os::sleep_until(os::true_now() + 300ms);
+    const os::Responder responder{schedule, running, keys.keyring_for(running, schedule)};
+    os::sleep_until(os::true_now() + 300ms);
+  }
+  const std::vector<os::Hearing> heard = hearings.get();
+  EXPECT_EQ(heard.at(0).stance, os::Stance::agrees);
+  EXPECT_EQ(heard.at(0).lost_calls, 0U) << "host 1 began late and ended early";
+  EXPECT_GT(heard.at(1).lost_calls, 0U) << "host 2 came back";
 }
 
 TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade) {

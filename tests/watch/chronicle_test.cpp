@@ -91,6 +91,7 @@ TEST_F(TheChronicle, TellsOfAStopThatWasRiddenThroughButKeepsNoRecording) {
   run(5s);
   ASSERT_EQ(events("ride_through").size(), 1U);
   EXPECT_EQ(events("ride_through")[0]["count"], 1);
+  EXPECT_EQ(events("missed").size(), 1U);
   EXPECT_TRUE(events("stop").empty());
   EXPECT_TRUE(events("restart").empty());
 }

@@ -4,7 +4,7 @@ import type { Schema } from "../api/types";
 import { number } from "../format";
 import { Grid } from "../parts/Grid";
 import { Mark } from "../parts/Mark";
-import { Figure, Panel } from "../parts/Panel";
+import { Facts, Figure, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
 import { go } from "../route";
 import { cellOf, HostPanel, type Host } from "./Host";
@@ -38,6 +38,7 @@ export function ClusterPage({ host }: { host: number }) {
       {schedule && <Timetable schedule={schedule} host={host} />}
       <aside>
         {hosts[host] && <HostPanel host={hosts[host]} source={cluster} />}
+        <WithoutMajority cluster={cluster} />
         <Gateways cluster={cluster} schedule={schedule} />
       </aside>
     </div>
@@ -55,8 +56,6 @@ function Totals({ cluster, schedule }: Sources) {
     unit_skew_us,
     array_skew_us,
     clock_bound_us,
-    horizon_cycles,
-    ride_through_ms,
   } = cluster.value ?? {};
   const [none = 0, one, two, three] = units_by_whole_replicas;
   const fewer = one === undefined ? undefined : none + one;
@@ -75,18 +74,6 @@ function Totals({ cluster, schedule }: Sources) {
           <small>{two ? "at most; now one may stop some" : "at most; one alone stops none"}</small>
         </Figure>
       </Panel>
-      <Panel title="Horizon" source={cluster}>
-        <Figure value={number(horizon_cycles)} unit="cycles">
-          <small>
-            {horizon_cycles === 0 ? "no replica commands alone" : "a deputy may command alone"}
-          </small>
-        </Figure>
-      </Panel>
-      <Panel title="Ride-through" source={cluster}>
-        <Figure value={number(ride_through_ms)} unit="ms">
-          <small>{ride_through_ms === 0 ? "every stop latches" : "a longer stop latches"}</small>
-        </Figure>
-      </Panel>
       <Panel title="Skew in a unit" source={cluster}>
         <Figure value={number(unit_skew_us ?? undefined)} unit="µs at most">
           <small>a replica is silent past {number(clock_bound_us)} µs</small>
@@ -98,6 +85,27 @@ function Totals({ cluster, schedule }: Sources) {
         </Figure>
       </Panel>
     </div>
+  );
+}
+
+function WithoutMajority({ cluster }: Sources) {
+  const { horizon_cycles, ride_through_ms } = cluster.value ?? {};
+  const facts = {
+    Horizon:
+      horizon_cycles === 0
+        ? "0 cycles: no deputies"
+        : `${number(horizon_cycles)} cycles, by a deputy alone`,
+    "Ride-through":
+      ride_through_ms === 0
+        ? "0 ms: every stop latches"
+        : `${number(ride_through_ms)} ms, then a stop latches`,
+  };
+  return (
+    <Panel title="Without a majority" source={cluster}>
+      <div class="operate">
+        <Facts of={facts} />
+      </div>
+    </Panel>
   );
 }
 

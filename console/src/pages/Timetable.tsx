@@ -50,7 +50,7 @@ export function Timetable({ schedule, host }: { schedule: Schedule; host: number
                 style={{ gridColumn: `${column(from_us)} / ${column(to_us)}` }}
                 title={`${words(task)}; to ${receivers}`}
               >
-                {message.replace(/^\w+ report/, "report")}
+                {message.replace(/^\w+ report/, "report").replace("repeated command", "repeat")}
               </span>
             ))}
           </div>

@@ -90,7 +90,7 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
         {turbine.stop && `: ${stopCauses[turbine.stop.cause]}`}
       </span>
       {turbine.stop && <a href={linkTo("stop", `${id}-${turbine.stop.since}`)}>Recording</a>}
-      {unit?.released_stops !== undefined && (
+      {!turbine.stop && unit?.released_stops !== undefined && (
         <span class="marked muted" title="Since the turbine's interface started">
           {unit.stops_often && <Mark severity="medium" />}
           {count(unit.released_stops, "stop")} ridden through ·{" "}

@@ -82,7 +82,7 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "losing its log of commands", "Free or replace the plant's disk. Control is not affected."},
     {AlarmKind::frequent_stops, "frequent_stops", Subject::array, Priority::medium, 0s,
      "turbines keep riding through stops",
-     "Find what stalls their hosts or links; `tidal doctor` helps. If it goes on, the stops "
+     "Find what stalls their hosts or links. If it goes on, the stops will "
      "latch."},
 });
 

@@ -58,6 +58,8 @@ Chapter Chronicle::take(const Survey& survey) {
     const TurbineView& turbine = survey.turbines[id];
     next_.readings.push_back(readings_of(turbine));
     if (!turbine.is_measured() || turbine.sample.echo.accepted_cycle == Cycle{}) continue;
+    // A ride-through is told once it is over, so that its missed cycles are one event.
+    if (turbine.sample.echo.latch.recoverable) continue;
     if (last_measured_[id].is_measured()) compare(id, last_measured_[id], turbine);
     last_measured_[id] = turbine;
   }
