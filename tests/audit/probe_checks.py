@@ -57,7 +57,7 @@ def history_shows_its_gaps(notes):
 def a_recording_is_true(notes):
     commanded = set(notes["commanded"])
     for moment in notes["recording"]["cycles"]:
-        if (moment["outcome"] in ("commanded", "reserve")) != (moment["cycle"] in commanded):
+        if (moment["outcome"] in ("commanded", "deputy")) != (moment["cycle"] in commanded):
             yield f"the actuator's log contradicts {moment}"
 
 
