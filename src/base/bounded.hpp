@@ -38,7 +38,6 @@ class Bounded {
     std::move(begin() + 1, end(), begin());
     --size_;
   }
-  constexpr void truncate(std::size_t most) { size_ = std::min(size_, most); }
   constexpr void clear() { size_ = 0; }
   constexpr void erase_if(auto&& unwanted) {
     size_ = static_cast<std::size_t>(std::remove_if(begin(), end(), unwanted) - begin());

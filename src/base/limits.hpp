@@ -29,21 +29,19 @@ inline constexpr int cycles_to_release = 3;
 inline constexpr std::chrono::milliseconds longest_ride_through{1'000};
 
 // Setpoints. A unit keeps a receipt for each request that it takes, so that it knows a repeat.
-inline constexpr std::size_t requests_per_cycle = 2;
-inline constexpr std::int64_t start_lead_cycles = 3;  // from a request's decision to its effect
+inline constexpr std::size_t requests_per_cycle = 12;  // or as many as fit the proposal
+inline constexpr std::int64_t start_lead_cycles = 3;   // from a request's decision to its effect
 // So no deputy's horizon is longer, and each sample repeats those that a deputy may have missed.
 inline constexpr std::size_t repeated_samples = start_lead_cycles - 1;
 static_assert(start_lead_cycles < watchdog_cycles);
-inline constexpr std::size_t pending_revisions = requests_per_cycle * start_lead_cycles;
 inline constexpr std::int64_t request_lifetime_cycles = 50;  // the furthest expiry that is taken
 inline constexpr std::int64_t receipt_grace_cycles = 30;     // answerable this long past expiry
 inline constexpr std::int64_t receipt_kept_cycles = request_lifetime_cycles + receipt_grace_cycles;
-// A crowded book keeps its receipts for less long, but still until their requests have expired.
-inline constexpr std::int64_t crowded_receipt_cycles = request_lifetime_cycles + 5;
 static_assert(receipt_kept_cycles + start_lead_cycles <= UINT8_MAX);  // see Receipt
-inline constexpr std::size_t receipts = 68;
-inline constexpr std::size_t receipts_kept_for_stops = 2;  // a busy turbine can still be stopped
-inline constexpr std::size_t waiting_requests = 64;        // at one replica, not yet answered
+// Only the newest receipts are replicated. Each replica keeps the others in its RevisionLog.
+inline constexpr std::size_t receipts = 32;
+static_assert(receipts >= 2 * requests_per_cycle);
+inline constexpr std::size_t waiting_requests = 256;  // at one replica, not yet answered
 // Replicas that share a disk take turns, over this many cycles, to save a change to many turbines.
 inline constexpr std::size_t disk_turns = 24;
 

@@ -5,21 +5,22 @@
 #include <utility>
 
 #include "base/hash.hpp"
-#include "wire/frames.hpp"
+#include "unit/revision_log.hpp"
 
 namespace tidal {
 
 class BookKeeper {
  public:
   // What was read may never have been synced, so it counts as saved only once it is saved again.
-  explicit BookKeeper(const std::optional<OrderBook>& disk) : book_(disk.value_or(OrderBook{})) {}
+  explicit BookKeeper(const std::optional<OrderBook>& disk)
+      : book_(disk.value_or(OrderBook{})), log_(book_) {}
 
   // Only decided books: an undecided one could outrank, on disk, what was acknowledged instead.
-  void keep(const OrderBook& decided, Cycle cycle) {
-    const bool is_new = decided.version != book_.version;
+  void keep(const OrderBook& decided, Cycle cycle, const Requests& requests = {}) {
     book_ = decided;
     cycle_ = cycle;
-    if (is_new) remember_editions();
+    log_.extend(decided, requests);
+    log_.forget_old(cycle);
   }
 
   const OrderBook* next_save() {
@@ -43,13 +44,7 @@ class BookKeeper {
   // The newest book known to be decided, and when; until the first, the one from the disk.
   [[nodiscard]] const OrderBook& book() const { return book_; }
   [[nodiscard]] Cycle cycle() const { return cycle_; }
-
-  // Those of a recent revision, unless it came and went while this replica was away.
-  [[nodiscard]] std::optional<Setpoints> setpoints_of(Revision revision) const {
-    const Edition& edition = editions_[revision.value % editions_.size()];
-    if (edition.version != Version{book_.version.formation, revision}) return std::nullopt;
-    return edition.setpoints;
-  }
+  [[nodiscard]] const RevisionLog& log() const { return log_; }
 
   [[nodiscard]] SavedStop saved_stop() const { return saved_stop_; }
   void close_cycle() {
@@ -69,23 +64,16 @@ class BookKeeper {
     return failed_ && covers(*failed_, revision);
   }
 
-  void add_regions(Regions& regions) { add_region(regions, book_, retry_at_); }
+  void add_regions(Regions& regions) {
+    add_region(regions, book_, retry_at_);
+    log_.add_regions(regions);
+  }
 
  private:
   static constexpr std::int64_t retry_cycles = 10;
 
   [[nodiscard]] bool covers(Version version, Revision revision) const {
     return version.formation == book_.version.formation && version.revision >= revision;
-  }
-
-  void remember_editions() {
-    Version version{book_.version.formation, book_.revision_in_force()};
-    const auto remember = [&](const Orders& orders) {
-      editions_[version.revision.value % editions_.size()] = {version, orders.setpoints};
-      version.revision = version.revision + 1;
-    };
-    remember(book_.in_force);
-    for (const Orders& orders : book_.pending) remember(orders);
   }
 
   OrderBook book_;
@@ -97,7 +85,7 @@ class BookKeeper {
   SavedStop saved_stop_;
   StopId told_stop_{};
   Cycle retry_at_;
-  std::array<Edition, limits::receipts + 1> editions_{};
+  RevisionLog log_;
 };
 
 }  // namespace tidal

@@ -39,7 +39,7 @@ void Replica::close(LocalTime now) {
 // Whoever is told that a stop is saved may at once ask any gateway to lift it, so all hear first.
 void Replica::answer_requests() {
   if (keeper_.take_news_of_stop()) outbox_.post(gateways_, keeper_.saved_stop());
-  if (is_decided() && agreement_.is_member()) desk_.answer(keeper_, outbox_);
+  has_more_answers_ = is_decided() && agreement_.is_member() && desk_.answer(keeper_, outbox_);
 }
 
 // A change for the whole array is decided everywhere in the same cycle. Replicas that share a disk

@@ -27,7 +27,7 @@ GroundState Founding::state(Seat founder, Hash vocabulary) const {
   state.book.version.formation = latest_;
   if (std::exchange(state.book.vocabulary, vocabulary) != vocabulary) {
     state.book.in_force.setpoints.tuning = {};
-    for (Orders& orders : state.book.pending) orders.setpoints.tuning = {};
+    for (PendingOrders& each : state.book.pending) each.orders.setpoints.tuning = {};
   }
   state.membership.leader = founder;
   state.membership.drain = {drain_.seat, latest_};

@@ -15,12 +15,6 @@ void for_each_named(auto& last_set, const Change& change, auto visit) {
   if (change.tuning != Tuning{}) visit(last_set.tuning);
 }
 
-// Only a stop may take the last places, so there is room for one whenever the turbine may run.
-bool has_room(const OrderBook& book, const Change& change) {
-  const std::size_t kept_back = is_stop(change) ? 0 : limits::receipts_kept_for_stops;
-  return !book.pending.full() && book.receipts.size() + kept_back < limits::receipts;
-}
-
 // Another gateway, working alone, may have used its key in an earlier formation, whose note of that
 // could be lost.
 bool key_may_predate_formation(const OrderBook& book, const Request& request) {
@@ -101,38 +95,39 @@ bool is_due(const OrderBook& book, const Request& request, Cycle cycle) {
          !may_repeat_a_key(book, request) && !would_undo_a_stop(book, request);
 }
 
-// Its receipt could have been dropped since, or lost with an earlier formation.
-bool would_remember(const OrderBook& book, const Request& request) {
-  if (key_may_predate_formation(book, request)) return false;
-  const Cycle lost =
-      std::max(book.dropped_start, book.version.formation + limits::start_lead_cycles);
-  return request.expiry - lost > limits::request_lifetime_cycles - limits::start_lead_cycles;
+bool starts_after(const Request& request, Cycle start) {
+  return request.expiry - start > limits::request_lifetime_cycles - limits::start_lead_cycles;
+}
+
+bool postdates_formation(const OrderBook& book, const Request& request) {
+  return !key_may_predate_formation(book, request) &&
+         starts_after(request, book.version.formation + limits::start_lead_cycles);
 }
 
 void turn_to(OrderBook& book, Cycle cycle) {
-  const auto still_pending = static_cast<std::size_t>(
-      std::count_if(book.receipts.begin(), book.receipts.end(),
-                    [&](const Receipt& receipt) { return book.start_of(receipt) > cycle; }));
-  while (book.pending.size() > still_pending) {
-    book.in_force = book.pending.front();
-    book.pending.pop_front();
+  for (; !book.pending.empty() && book.pending.front().start <= cycle; book.pending.pop_front()) {
+    book.in_force = book.pending.front().orders;
   }
-  while (!book.receipts.empty()) {
-    const bool is_crowded =
-        book.receipts.size() + limits::requests_per_cycle + limits::receipts_kept_for_stops >
-        limits::receipts;
-    const std::int64_t age = cycle - book.start_of(book.receipts.front());
-    if (age <= (is_crowded ? limits::crowded_receipt_cycles : limits::receipt_kept_cycles)) break;
+  while (!book.receipts.empty() &&
+         cycle - book.start_of(book.receipts.front()) > limits::receipt_kept_cycles) {
     drop_oldest_receipt(book);
   }
 }
 
 void enrol(OrderBook& book, const Request& request, Cycle cycle) {
   if (!is_valid(request.change) || !is_due(book, request, cycle)) return;
-  if (!has_room(book, request.change)) return;
-  book.pending.push_back(with(book.newest(), request.change));
-  book.newest_start = cycle + limits::start_lead_cycles;
-  book.receipts.push_back({request.id, static_cast<std::uint8_t>(book.newest_start.value)});
+  const Cycle start = cycle + limits::start_lead_cycles;
+  if (book.pending.empty() || book.pending.back().start != start) {
+    if (book.pending.full()) return;
+    book.pending.push_back({book.newest(), start});
+  }
+  PendingOrders& pending = *(book.pending.end() - 1);
+  pending.orders = with(pending.orders, request.change);
+  ++pending.revisions;
+
+  if (book.receipts.full()) drop_oldest_receipt(book);
+  book.newest_start = start;
+  book.receipts.push_back({request.id, static_cast<std::uint8_t>(start.value)});
   book.version.revision = book.version.revision + 1;
   for_each_named(book.last_set, request.change,
                  [&](Revision& set) { set = book.version.revision; });

@@ -2,7 +2,9 @@
 //
 // A request is taken only in the last request_lifetime_cycles before its expiry, and its receipt is
 // kept until after that. So a repeat always finds either its receipt or its expiry passed, and
-// applies once however many gateways send it.
+// applies once however many gateways send it. The book has room for only the newest receipts. For
+// a busy turbine the leader must find the rest in its own log (unit/revision_log.hpp), and proposes
+// no request that it cannot rule out.
 //
 // Every revision starts start_lead_cycles after its decision. A request for a later cycle is not
 // taken until then, so it waits outside the book and nothing can queue behind it.
@@ -41,13 +43,16 @@ bool is_within_reach(const Request& request, Cycle cycle);
 // Whether the request is new to this book, its time has come, and nothing stands against it.
 bool is_due(const OrderBook& book, const Request& request, Cycle cycle);
 
-// Whether a request with no receipt was surely never taken.
-bool would_remember(const OrderBook& book, const Request& request);
+// Whether the request, if it was ever taken, starts later than this. It goes by the expiry.
+bool starts_after(const Request& request, Cycle start);
+
+// Whether no earlier formation can have taken it.
+bool postdates_formation(const OrderBook& book, const Request& request);
 
 // Puts in force what starts by `cycle`, and drops the receipts that nobody may ask about any more.
 void turn_to(OrderBook& book, Cycle cycle);
 
-// Makes the request the next revision, if it is valid and due and there is room.
+// Makes the request the next revision, if it is valid and due.
 void enrol(OrderBook& book, const Request& request, Cycle cycle);
 
 struct Enrolment {

@@ -70,7 +70,7 @@ Wake Replica::advance(LocalTime now) {
     count(Branch::found_state_corrupt);
     rejoin();
   }
-  learn();
+  learn(own_proposal_);
 
   if (sure && !round_.closed) {
     follow(reached(Slot::vote) ? cycle() : cycle() - 1);
@@ -115,6 +115,7 @@ bool Replica::leaves_cycle_to_followers() const {
 
 std::optional<Datagram> Replica::transmit(LocalTime now) {
   const Stamp stamp = clock_.stamp(now);
+  if (has_more_answers_ && outbox_.next() == nullptr) answer_requests();
   while (Outbox::Letter* letter = outbox_.next()) {
     const NodeId to = letter->to.front();
     letter->to.pop_front();
@@ -200,6 +201,7 @@ void Replica::follow(Cycle latest) {
   const Seat proposer = owner_of(proposal_->epoch);
   const Version secured = proposal_->secured;
   const Tag signature = proposal_->signature;
+  if (acceptance == Acceptance::accepted) learn(*proposal_);
   proposal_.reset();
   switch (acceptance) {
     case Acceptance::accepted: break;
@@ -212,7 +214,6 @@ void Replica::follow(Cycle latest) {
   }
   stood_down_ = false;
   drain_order_.reset();
-  learn();
 
   const Value& value = agreement_.accepted();
   const Command command = command_of(value.epoch, value.state, secured);
@@ -230,7 +231,7 @@ void Replica::vote_for(const Value& value, const Tag& signature) {
                   .fit_to_lead = has_sample() && sample_.echo.hears[self_.seat],
                   .whole = is_sound(),
                   .saved = keeper_.saved(),
-                  .overlooked = desk_.overlooked(value.state.book, cycle())};
+                  .overlooked = desk_.overlooked(keeper_, cycle())};
   if (vote.overlooked) count(Branch::forwarded_request);
   if (!may_skip_other_follower()) return tell_replicas(vote);
   tell(owner_of(value.epoch), vote);
@@ -300,17 +301,19 @@ Inputs Replica::gather_inputs() const {
   Inputs inputs{.sample = sample_.input(),
                 .earlier = sample_.earlier,
                 .proposer = self_.seat,
-                .present = roster_.present(base.cycle),
-                .requests = desk_.due(base.book, cycle())};
+                .present = roster_.present(base.cycle)};
   inputs.earlier.erase_if([&](const PlantInput& each) { return each.cycle <= base.cycle; });
-  // There is not room in a datagram for the most of both.
-  if (!inputs.earlier.empty()) inputs.requests.truncate(limits::requests_per_cycle - 1);
   // One change of members at a time, each decided before the next.
   if (agreement_.has_firm_members()) inputs.admission = roster_.applicant(base.membership, cycle());
   if (drain_order_ &&
       may_obey(base.membership, *drain_order_, roster_.whole(base.cycle, is_sound()))) {
     inputs.drain = drain_order_;
   }
+  if (desk_.is_empty()) return inputs;
+  const std::size_t used =
+      Encoded<Message>{Proposal{.base = base, .inputs = inputs}}.bytes().size();
+  inputs.requests =
+      desk_.due(base.book, keeper_.log(), cycle(), limits::datagram_bytes - envelope_bytes - used);
   return inputs;
 }
 
@@ -336,12 +339,14 @@ void Replica::note_step(const GroundState& base) {
   }
 }
 
-// Takes in the accepted value once it is known to be decided.
-void Replica::learn() {
+// Takes in the accepted value once it is known to be decided. `proposal` probably led to it.
+void Replica::learn(const Proposal& proposal) {
   if (!agreement_.is_decided()) return;
   const auto& [epoch, state, hash] = agreement_.accepted();
   if (state.cycle <= keeper_.cycle()) return;
-  keeper_.keep(state.book, state.cycle);
+  static constexpr Requests unknown;
+  const bool has_inputs = proposal.hash == hash && proposal.inputs;
+  keeper_.keep(state.book, state.cycle, has_inputs ? proposal.inputs->requests : unknown);
   setpoints_lost_ = false;
   consent_.reset();
 

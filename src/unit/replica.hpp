@@ -104,7 +104,7 @@ class Replica {
   void stand_in();
   void command_alone(const Command& command);
   void note_step(const GroundState& base);
-  void learn();
+  void learn(const Proposal& proposal);
   [[nodiscard]] Command own_command() const;
   void repeat_command();
   void ask_for_safe_stop();
@@ -182,6 +182,7 @@ class Replica {
   int calm_cycles_ = 0;                 // likewise, with both votes and the command in time
   bool stood_down_ = false;
   bool losing_records_ = false;
+  bool has_more_answers_ = false;  // than the outbox could take
   NewcomerWait newcomer_wait_;
   Epoch highest_epoch_;  // that anyone is known to have promised or used
 
@@ -203,7 +204,7 @@ class Replica {
 
   Endpoint endpoint_;
   RequestDesk desk_;
-  Bounded<ReplicaNote, 32> notes_;
+  Bounded<ReplicaNote, 32 + limits::requests_per_cycle> notes_;
   BranchCounts branches_{};
   Outbox outbox_;
 };

@@ -1,19 +1,20 @@
 #include "unit/request_desk.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "unit/order_book.hpp"
 
 namespace tidal {
 namespace {
 
-constexpr int answers_per_cycle = 8;
+constexpr int answers_per_call = 8;  // the outbox has no room for more
 
 std::optional<Outcome> refusal_of(const Request& request, const BookKeeper& keeper) {
   const OrderBook& book = keeper.book();
   if (may_repeat_a_key(book, request)) return Outcome::unchecked;
   if (!is_within_reach(request, keeper.cycle())) return std::nullopt;
-  const bool certain = would_remember(book, request);
+  const bool certain = postdates_formation(book, request) && keeper.log().covers(request);
   // Were the other revision lost in a power cut, the conflict would go with it.
   const std::optional<Revision> other = conflict_of(book, request);
   if (certain && other && keeper.has_saved(*other)) return Outcome::conflict;
@@ -25,13 +26,12 @@ std::optional<Outcome> refusal_of(const Request& request, const BookKeeper& keep
 
 std::optional<Answer> answer_to(const Request& request, const BookKeeper& keeper) {
   const Edition newest = keeper.book().newest_edition();
-  if (const auto enrolment = enrolment_of(keeper.book(), request.id)) {
+  if (const auto enrolment = keeper.log().enrolment_of(request)) {
     const auto [revision, start] = *enrolment;
     const bool saved = keeper.has_saved(revision);
     if (!saved && !keeper.failed_to_save(revision)) return std::nullopt;
-    return Answer{request.id, saved ? Outcome::on_disk : Outcome::disk_failed,
-                  revision,   start,
-                  newest,     keeper.setpoints_of(revision - 1)};
+    return Answer{request.id, saved ? Outcome::on_disk : Outcome::disk_failed, revision, start,
+                  newest,     keeper.log().setpoints_of(revision - 1)};
   }
   const std::optional<Outcome> refusal = refusal_of(request, keeper);
   if (!refusal) return std::nullopt;
@@ -45,15 +45,21 @@ Urgency urgency_of(const Request& request) {
   return request.start != Cycle{} ? Urgency::timed : Urgency::plain;
 }
 
+bool may_be_taken(const Request& request, const OrderBook& book, const RevisionLog& log,
+                  Cycle cycle) {
+  return is_due(book, request, cycle) && log.rules_out(request, book);
+}
+
 }  // namespace
 
 void RequestDesk::receive(const Request& request, NodeId from, Cycle now) {
-  auto* entry = std::find_if(waiting_.begin(), waiting_.end(),
-                             [&](const Waiting& each) { return each.request.id == request.id; });
+  auto entry = std::find_if(waiting_.begin(), waiting_.end(),
+                            [&](const Waiting& each) { return each.request.id == request.id; });
   if (entry == waiting_.end()) {
-    if (!is_valid(request.change) || (waiting_.full() && !is_stop(request.change))) return;
-    if (waiting_.full()) waiting_.pop_front();
-    entry = &waiting_.push_back({request, now});
+    const bool full = waiting_.size() == limits::waiting_requests;
+    if (!is_valid(request.change) || (full && !is_stop(request.change))) return;
+    if (full) waiting_.erase(waiting_.begin());
+    entry = waiting_.insert(waiting_.end(), {request, now});
   }
   Recipients& gateways = entry->gateways;
   if (from.is_gateway() && std::find(gateways.begin(), gateways.end(), from) == gateways.end()) {
@@ -61,21 +67,35 @@ void RequestDesk::receive(const Request& request, NodeId from, Cycle now) {
   }
 }
 
-Bounded<Request, limits::requests_per_cycle> RequestDesk::due(const OrderBook& book,
-                                                              Cycle cycle) const {
-  Bounded<Request, limits::requests_per_cycle> chosen;
+// Receipts must not leave the book before they are decided, or every replica's log would have a
+// gap. So a leader that hears no vote soon takes nothing but stops.
+Requests RequestDesk::due(const OrderBook& book, const RevisionLog& log, Cycle cycle,
+                          std::size_t room_bytes) const {
+  const bool same_formation = book.version.formation == log.version().formation;
+  const std::int64_t undecided =
+      same_formation ? book.version.revision - log.version().revision : 0;
+  Requests chosen;
   for (const Urgency urgency : {Urgency::stop, Urgency::timed, Urgency::plain}) {
     for (const Waiting& each : waiting_) {
-      if (chosen.full() || urgency_of(each.request) != urgency) continue;
-      if (is_due(book, each.request, cycle)) chosen.push_back(each.request);
+      const bool crowded = std::cmp_greater_equal(undecided + std::ssize(chosen), limits::receipts);
+      if (chosen.full() || (crowded && urgency != Urgency::stop)) return chosen;
+      if (urgency_of(each.request) != urgency || !may_be_taken(each.request, book, log, cycle)) {
+        continue;
+      }
+      const std::size_t bytes = Encoded{each.request}.bytes().size();
+      if (bytes > room_bytes) return chosen;
+      room_bytes -= bytes;
+      chosen.push_back(each.request);
     }
   }
   return chosen;
 }
 
-std::optional<Request> RequestDesk::overlooked(const OrderBook& book, Cycle cycle) const {
+std::optional<Request> RequestDesk::overlooked(const BookKeeper& keeper, Cycle cycle) const {
   for (const Waiting& each : waiting_) {
-    if (each.since < cycle && is_due(book, each.request, cycle + 1)) return each.request;
+    if (each.since < cycle && may_be_taken(each.request, keeper.book(), keeper.log(), cycle + 1)) {
+      return each.request;
+    }
   }
   return std::nullopt;
 }
@@ -89,22 +109,24 @@ std::optional<Cycle> RequestDesk::earliest_named_start() const {
   return earliest;
 }
 
-void RequestDesk::answer(const BookKeeper& keeper, Outbox& outbox) {
+bool RequestDesk::answer(const BookKeeper& keeper, Outbox& outbox) {
   int answered = 0;
-  waiting_.erase_if([&](const Waiting& each) {
-    if (answered == answers_per_cycle) return false;
+  std::erase_if(waiting_, [&](const Waiting& each) {
+    if (answered == answers_per_call) return false;
     const auto answer = answer_to(each.request, keeper);
     if (!answer) return false;
     outbox.post(each.gateways, *answer);
     ++answered;
     return true;
   });
+  return answered == answers_per_call;
 }
 
 void RequestDesk::discard_stale(Cycle now) {
   constexpr std::int64_t patience = limits::request_lifetime_cycles + limits::receipt_grace_cycles;
-  waiting_.erase_if(
-      [&](const Waiting& each) { return now < each.since || each.since + patience < now; });
+  std::erase_if(waiting_, [&](const Waiting& each) {
+    return now < each.since || each.since + patience < now;
+  });
 }
 
 }  // namespace tidal

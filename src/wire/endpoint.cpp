@@ -13,9 +13,9 @@ constexpr Duration greeting_spacing = 2ms;
 // A seat that is heard from is not given to a second machine that claims it.
 constexpr Duration silence_before_move = 500ms;
 
-// A proposal is the longest message, and one that repeats earlier samples carries a request fewer.
-static_assert(max_encoded_bytes<EarlierSamples>() <= max_encoded_bytes<Request>());
-static_assert(max_frame_bytes - max_encoded_bytes<EarlierSamples>() + 1 <= limits::datagram_bytes);
+// A proposal is the longest message. It takes only the requests that fit, and some always do.
+static_assert(max_frame_bytes - (limits::requests_per_cycle - 2) * max_encoded_bytes<Request>() <=
+              limits::datagram_bytes);
 
 // Too short to be a frame, so a command's signature can never pass for a frame's tag.
 static_assert(max_encoded_bytes<Command>() < max_encoded_bytes<Header>());

@@ -52,8 +52,8 @@ struct Header {
   Stamp stamp;
 };
 
-inline constexpr std::size_t max_frame_bytes =
-    max_encoded_bytes<Header>() + max_encoded_bytes<Message>() + sizeof(Tag);
+inline constexpr std::size_t envelope_bytes = max_encoded_bytes<Header>() + sizeof(Tag);
+inline constexpr std::size_t max_frame_bytes = envelope_bytes + max_encoded_bytes<Message>();
 
 struct Delivery {
   NodeId from;

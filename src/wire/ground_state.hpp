@@ -64,10 +64,17 @@ struct Edition {
   Cycle start;
 };
 
-// Proof that a request became a revision. Receipts are most of a full datagram, so they are small.
+// Proof that a request became a revision. Every proposal carries some, so they are small.
 struct Receipt {
   RequestId request{};
   std::uint8_t start_low_byte = 0;  // OrderBook::start_of knows the rest
+};
+
+// The revisions that were decided in one cycle. They start together, so only their result is kept.
+struct PendingOrders {
+  Orders orders;
+  Cycle start;
+  std::uint8_t revisions = 0;
 };
 
 // The revisions that last set each value. Parameters are tuned together, so they count as one.
@@ -94,7 +101,7 @@ struct OrderBook {
   Version version;  // of the newest revision, in force or not
   Orders in_force;
   // Both lists end at the newest revision and run oldest first, so entries need no number.
-  Bounded<Orders, limits::pending_revisions> pending;
+  Bounded<PendingOrders, limits::start_lead_cycles> pending;
   Bounded<Receipt, limits::receipts> receipts;
   Cycle newest_start;   // of the newest revision
   Cycle dropped_start;  // of the newest whose receipt is gone
@@ -107,9 +114,16 @@ struct OrderBook {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
   }
   [[nodiscard]] Revision revision_in_force() const {
-    return version.revision - static_cast<std::int64_t>(pending.size());
+    Revision revision = version.revision;
+    for (const PendingOrders& each : pending) revision = revision - each.revisions;
+    return revision;
   }
-  [[nodiscard]] const Orders& newest() const { return pending.empty() ? in_force : pending.back(); }
+  [[nodiscard]] Revision last_without_receipt() const {
+    return version.revision - std::ssize(receipts);
+  }
+  [[nodiscard]] const Orders& newest() const {
+    return pending.empty() ? in_force : pending.back().orders;
+  }
   [[nodiscard]] Edition newest_edition() const {
     return {version, newest().setpoints, newest_start};
   }
@@ -183,6 +197,8 @@ struct PlantInput {
 // All that the turbine sampled in the cycles just before some other, oldest first.
 using EarlierSamples = Bounded<PlantInput, limits::repeated_samples>;
 
+using Requests = Bounded<Request, limits::requests_per_cycle>;
+
 // All that one step of the ground state depends on. Agreeing on a cycle is agreeing on this.
 struct Inputs {
   PlantInput sample;
@@ -191,7 +207,7 @@ struct Inputs {
   std::array<bool, replicas_per_unit> present{};
   std::optional<Admission> admission;
   std::optional<DrainOrder> drain;
-  Bounded<Request, limits::requests_per_cycle> requests;
+  Requests requests;
 };
 
 }  // namespace tidal

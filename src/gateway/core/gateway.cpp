@@ -292,7 +292,7 @@ bool Gateway::is_crowded(TurbineId turbine) const {
   const auto sent = std::count_if(
       errands_.lower_bound({turbine, Ticket{}}), errands_.upper_bound({turbine, last_ticket_}),
       [](const auto& entry) { return entry.second.request.has_value(); });
-  return std::cmp_greater_equal(sent, limits::waiting_requests);
+  return std::cmp_greater_equal(sent, limits::waiting_requests / 2);
 }
 
 }  // namespace tidal::gateway
