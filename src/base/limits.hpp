@@ -46,6 +46,11 @@ inline constexpr std::size_t waiting_requests = 256;  // at one replica, not yet
 inline constexpr std::size_t disk_turns = 24;
 
 inline constexpr std::int64_t report_period_cycles = 10;   // each replica to each gateway
-inline constexpr std::int64_t distant_period_cycles = 10;  // each replica to each distant peer
+inline constexpr std::int64_t distant_period_cycles = 12;  // each replica to each distant peer
+
+// In a calm unit these frames carry no news, and are sent only so that clocks can be read.
+inline constexpr std::int64_t calm_command_period_cycles = 2;  // the leader's own, to the turbine
+inline constexpr std::int64_t calm_vote_period_cycles = 4;     // a follower's, to the leader
+inline constexpr std::int64_t calm_copy_period_cycles = 8;     // the same, to the other follower
 
 }  // namespace tidal::limits

@@ -71,11 +71,16 @@ void Actuator::judge(const MajorityCommand& frame, const Arrival& arrival, Turbi
   }
 
   if (row.verdict == Verdict::accepted && open_->majority) {
-    if (command.epoch == open_->majority) return;
+    if (command.epoch == open_->majority) {
+      echo_.seconded.by.at(*row.seconder) = true;
+      return;
+    }
     row.verdict = Verdict::duplicate;
   }
   if (row.verdict == Verdict::accepted) {
     open_->majority = command.epoch;
+    echo_.seconded = {command.cycle, command.epoch};
+    echo_.seconded.by.at(*row.seconder) = true;
     // Operators go on changing setpoints while the turbine is stopped, and those need guarding too.
     echo_.secured = std::max(echo_.secured, command.secured);
     if (!stop_.lets_pass(command, notes)) row.verdict = Verdict::latched;

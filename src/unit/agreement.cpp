@@ -96,7 +96,7 @@ void Agreement::found(const GroundState& founding_state) {
 // hash come from separate steps: if a bit flips during either, this replica is no longer intact.
 Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
   ensure(leading_ && accepted_, "only a leader proposes");
-  Proposal proposal{promised_, has_firm_members(), accepted_->state, inputs};
+  Proposal proposal{promised_, has_firm_members(), false, accepted_->state, inputs};
   if (inputs) {
     accepted_->state = machine_.step(proposal.base, hash_of(proposal.base), *inputs);
     accepted_->hash = hash_of(machine_.step(proposal.base, accepted_->hash, *inputs));
@@ -113,6 +113,12 @@ void Agreement::count(const Vote& vote) {
   if (!accepted_ || owner_of(vote.epoch) != seat_ || vote.epoch != accepted_->epoch) return;
   if (vote.hash == accepted_->hash) know_decided();
   if (vote.cycle < accepted_->state.cycle) decided_cycle_ = std::max(decided_cycle_, vote.cycle);
+}
+
+// The turbine has seen this replica's signature in a follower's hands, which names the value.
+void Agreement::count(const Seconded& seconded) {
+  if (!accepted_ || seconded.cycle != accepted_->state.cycle) return;
+  count(Vote{.epoch = seconded.epoch, .cycle = seconded.cycle, .hash = accepted_->hash});
 }
 
 std::optional<GroundState> Agreement::predict(const Sample& sample, int horizon_cycles) const {

@@ -83,6 +83,7 @@ class Agreement {
   // Without inputs, proposes the accepted value again under this epoch.
   Proposal propose(const std::optional<Inputs>& inputs);
   void count(const Vote& vote);
+  void count(const Seconded& seconded);
   void resign() { leading_ = false; }
 
   // ---- As a deputy ----

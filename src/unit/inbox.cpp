@@ -61,6 +61,18 @@ void Replica::file_from_turbine(const Delivery& frame, LocalTime arrived) {
   sample_arrived_ = arrived;
   if (sample->recorded && !recorded_.full()) recorded_.push_back(*sample->recorded);
   highest_epoch_ = std::max(highest_epoch_, sample->echo.fence);
+  count_seconds(sample->echo.seconded);
+}
+
+// Followers that had no news for a calm leader have sent it no vote.
+void Replica::count_seconds(const Seconded& seconded) {
+  const bool was_calm = own_proposal_.calm && own_proposal_.epoch == seconded.epoch &&
+                        cycle_of(own_proposal_) == seconded.cycle;
+  if (!was_calm) return;
+  agreement_.count(seconded);
+  for (const NodeId other : other_replicas_) {
+    if (seconded.by[other.seat]) roster_.assume_unchanged(other.seat, seconded.cycle);
+  }
 }
 
 void Replica::file_from_replica(const Delivery& frame, Cycle now) {
@@ -109,9 +121,7 @@ void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
   if (agreement_.is_member() && vote.hash == agreement_.accepted().hash) {
     endorsement_ = Endorsement{vote.epoch, vote.hash, from, vote.signature};
   }
-  roster_.heard_taking_part(from, vote.cycle, vote.fit_to_lead);
-  roster_.heard_saved(from, vote.saved);
-  if (vote.whole && vote.fit_to_lead) roster_.heard_whole(from, vote.cycle);
+  roster_.heard_vote(from, vote);
   newcomer_wait_.count_vote(vote.hears_newcomer);
   highest_epoch_ = std::max(highest_epoch_, vote.epoch);
   if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now);

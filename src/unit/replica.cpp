@@ -1,7 +1,7 @@
 #include "unit/replica.hpp"
 
 #include <algorithm>
-#include <functional>
+#include <utility>
 
 #include "base/hash.hpp"
 #include "unit/order_book.hpp"
@@ -103,14 +103,15 @@ void Replica::seek_decision(ArrayTime time) {
 
 bool Replica::is_done(ArrayTime time) const {
   if (!round_.proposed) return is_decided();
-  return is_decided() ? time >= round_.start_of(Slot::repeat) : leaves_cycle_to_followers();
+  return is_decided() ? time >= round_.start_of(Slot::repeat) : own_proposal_.calm;
 }
 
-// Either follower can finish the cycle, so the leader saves itself a wake and reads their votes in
-// the next. It stays up if frames have lately been lost or late, since it can then repeat its
-// proposal and the command. It also stays up to answer operators sooner.
+// Either follower can finish the cycle, so the leader saves itself a wake and learns of the
+// decision from the next sample. It stays up if frames have lately been lost or late, since it can
+// then repeat its proposal and the command. It also stays up to answer operators sooner.
 bool Replica::leaves_cycle_to_followers() const {
-  return calm_cycles_ >= calm_cycles_to_sleep && agreement_.is_leading() && desk_.is_empty();
+  return calm_cycles_ >= calm_cycles_to_sleep && membership().leader == self_.seat &&
+         desk_.is_empty();
 }
 
 std::optional<Datagram> Replica::transmit(LocalTime now) {
@@ -201,6 +202,7 @@ void Replica::follow(Cycle latest) {
   const Seat proposer = owner_of(proposal_->epoch);
   const Version secured = proposal_->secured;
   const Tag signature = proposal_->signature;
+  const bool calm = proposal_->calm;
   if (acceptance == Acceptance::accepted) learn(*proposal_);
   proposal_.reset();
   switch (acceptance) {
@@ -219,34 +221,36 @@ void Replica::follow(Cycle latest) {
   const Command command = command_of(value.epoch, value.state, secured);
   tell(turbine_seat, MajorityCommand{command, proposer, signature});
   if (value.state.cycle < cycle()) count(Branch::accepted_late);
-  vote_for(value, sign(command));
+  vote_for(value, command, calm);
 }
 
-void Replica::vote_for(const Value& value, const Tag& signature) {
-  const Vote vote{.epoch = value.epoch,
-                  .cycle = value.state.cycle,
-                  .hash = value.hash,
-                  .signature = signature,
-                  .hears_newcomer = roster_.joining(cycle()) > 0,
-                  .fit_to_lead = has_sample() && sample_.echo.hears[self_.seat],
-                  .whole = is_sound(),
-                  .saved = keeper_.saved(),
-                  .overlooked = desk_.overlooked(keeper_, cycle())};
+// Datagrams are most of what a controller costs. A calm leader hears of this vote from the turbine,
+// and the other follower needs it only to be ready for a takeover. So a vote that says nothing new
+// goes to each only now and then, and the followers take turns.
+void Replica::vote_for(const Value& value, const Command& command, bool calm) {
+  Vote vote{.epoch = value.epoch,
+            .cycle = value.state.cycle,
+            .hash = value.hash,
+            .hears_newcomer = roster_.joining(cycle()) > 0,
+            .fit_to_lead = has_sample() && sample_.echo.hears[self_.seat],
+            .whole = is_sound(),
+            .saved = keeper_.saved(),
+            .overlooked = desk_.overlooked(keeper_, cycle())};
   if (vote.overlooked) count(Branch::forwarded_request);
-  if (!may_skip_other_follower()) return tell_replicas(vote);
-  tell(owner_of(value.epoch), vote);
-  for (const NodeId other : other_replicas_) round_.spoke_to[other.seat] = true;
-}
+  const bool saved_more = std::exchange(voted_saved_, vote.saved) != vote.saved;
+  const bool is_news = !calm || saved_more || vote.cycle != cycle() || !vote.fit_to_lead ||
+                       !vote.whole || vote.hears_newcomer || vote.overlooked;
+  if (!calm) vote.signature = sign(command);
 
-// Followers hear each other only to be ready for a takeover, and datagrams are most of what a
-// controller costs. So while all are present they take turns. Every other cycle is as seldom as
-// Roster::present allows: a new leader must not find the other follower absent. A handover
-// changes the turns, and its new leader is the other follower, so then nobody is skipped.
-bool Replica::may_skip_other_follower() const {
-  if (membership().leader != owner_of(agreement_.accepted().epoch)) return false;
-  const auto& members = membership().members;
-  const bool its_turn = (cycle().value + place_in_line(membership(), self_.seat)) % 2 == 0;
-  return !its_turn && std::all_of(members.begin(), members.end(), std::mem_fn(&Member::present));
+  const Seat leader = owner_of(value.epoch);
+  const bool is_second = (self_.seat + 1) % replicas_per_unit == leader;
+  for (const NodeId other : other_replicas_) {
+    const auto period = static_cast<std::uint64_t>(
+        other.seat == leader ? limits::calm_vote_period_cycles : limits::calm_copy_period_cycles);
+    if (is_news || cycle().value % period == (is_second ? period / 2 : 0)) tell(other.seat, vote);
+    round_.spoke_to[other.seat] = true;
+    if (calm && other.seat != leader) roster_.assume_unchanged(other.seat, vote.cycle - 1);
+  }
 }
 
 void Replica::lead() {
@@ -269,6 +273,7 @@ void Replica::lead() {
 // accepted it, the turbine gets that command whatever becomes of this replica.
 void Replica::propose(const std::optional<Inputs>& inputs) {
   own_proposal_ = agreement_.propose(inputs);
+  own_proposal_.calm = leaves_cycle_to_followers();
   own_proposal_.secured = roster_.secured(keeper_.saved());
   const Command command = own_command();
   own_proposal_.signature = sign(command);
@@ -277,7 +282,10 @@ void Replica::propose(const std::optional<Inputs>& inputs) {
   round_.proposed = true;
   if (inputs) note_step(own_proposal_.base);
   tell_replicas(own_proposal_);
-  if (agreement_.is_intact()) command_alone(command);
+  const bool is_needed = !own_proposal_.calm || timetable_.timing.horizon_cycles > 0 ||
+                         cycle().value % limits::calm_command_period_cycles == 0;
+  if (is_needed && agreement_.is_intact()) command_alone(command);
+  round_.spoke_to[turbine_seat] = true;
 }
 
 // A replica that has no decision for this cycle works out the command alone, if the horizon allows.
@@ -373,7 +381,7 @@ Command Replica::own_command() const {
 
 // A leader that has stayed up for a vote passes it on, in case the voter's own frame was lost.
 void Replica::repeat_command() {
-  if (!round_.proposed || !agreement_.is_member() || !endorsement_) return;
+  if (!round_.proposed || own_proposal_.calm || !agreement_.is_member() || !endorsement_) return;
   const Value& value = agreement_.accepted();
   if (endorsement_->epoch != value.epoch || endorsement_->hash != value.hash) return;
   tell(turbine_seat, MajorityCommand{own_command(), endorsement_->seat, endorsement_->signature});

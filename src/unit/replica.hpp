@@ -82,6 +82,7 @@ class Replica {
   // inbox.cpp
   [[nodiscard]] bool is_possible(Epoch epoch, Cycle now) const;
   void file_from_turbine(const Delivery& frame, LocalTime arrived);
+  void count_seconds(const Seconded& seconded);
   void file_from_replica(const Delivery& frame, Cycle now);
   void file_vote(const Delivery& frame, const Vote& vote, Cycle now);
   void file_claim(const Delivery& frame, const Claim& claim, Cycle now);
@@ -96,8 +97,7 @@ class Replica {
   [[nodiscard]] bool is_done(ArrayTime time) const;
   [[nodiscard]] bool leaves_cycle_to_followers() const;
   void follow(Cycle latest);
-  void vote_for(const Value& value, const Tag& signature);
-  [[nodiscard]] bool may_skip_other_follower() const;
+  void vote_for(const Value& value, const Command& command, bool calm);
   void lead();
   [[nodiscard]] Inputs gather_inputs() const;
   void propose(const std::optional<Inputs>& inputs);
@@ -180,6 +180,7 @@ class Replica {
   std::optional<Version> to_be_whole_;  // what its disk must hold, once admitted
   int troubled_cycles_ = 0;             // in a row, as leader
   int calm_cycles_ = 0;                 // likewise, with both votes and the command in time
+  Version voted_saved_;                 // as its last vote gave it
   bool stood_down_ = false;
   bool losing_records_ = false;
   bool has_more_answers_ = false;  // than the outbox could take

@@ -29,8 +29,21 @@ class Roster {
     peers_[seat].applied_at = peers_[seat].joining_at = {};
     if (fit_to_lead) peers_[seat].fit = std::max(peers_[seat].fit, cycle);
   }
-  void heard_saved(Seat seat, Version version) { peers_[seat].saved = version; }
-  void heard_whole(Seat seat, Cycle cycle) { peers_[seat].whole = cycle; }
+  void heard_vote(Seat seat, const Vote& vote) {
+    Peer& peer = peers_[seat];
+    heard_taking_part(seat, vote.cycle, vote.fit_to_lead);
+    peer.saved = vote.saved;
+    peer.voted = vote.cycle;
+    if (vote.whole && vote.fit_to_lead) peer.whole = vote.cycle;
+  }
+  // In a calm unit, one that took part and has said nothing else is still fit and whole.
+  void assume_unchanged(Seat seat, Cycle cycle) {
+    Peer& peer = peers_[seat];
+    if (peer.voted < cycle) peer.fit = peer.whole = cycle;
+  }
+  [[nodiscard]] bool have_both_voted_since(Cycle cycle) const {
+    return count([&](const Peer& peer) { return peer.voted >= cycle; }) == 2;
+  }
 
   // Who took part in the cycle `last` or the one before: one lost frame makes nobody absent.
   [[nodiscard]] std::array<bool, replicas_per_unit> present(Cycle last) const {
@@ -83,6 +96,7 @@ class Roster {
  private:
   struct Peer {
     Cycle heard;
+    Cycle voted;
     Cycle fit;
     Cycle whole;
     Cycle applied_at;

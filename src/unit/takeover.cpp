@@ -21,7 +21,8 @@ void Replica::review_leadership() {
   const bool unanswered = !agreement_.is_firm() && cycle() - agreement_.decided_cycle() > 2;
   const bool bars_newcomer = newcomer_wait_.is_overdue();
   troubled_cycles_ = unheard || unanswered || bars_newcomer ? troubled_cycles_ + 1 : 0;
-  const bool all_voted = roster_.whole(cycle() - 1, true) == std::array{true, true, true};
+  const bool all_voted = roster_.whole(cycle() - 1, true) == std::array{true, true, true} &&
+                         roster_.have_both_voted_since(cycle() - limits::calm_vote_period_cycles);
   calm_cycles_ = all_voted && !unheard ? std::min(calm_cycles_, INT_MAX - 1) + 1 : 0;
 
   if (troubled_cycles_ == patience_cycles) {

@@ -33,6 +33,14 @@ struct Latch {
   friend bool operator==(const Latch&, const Latch&) = default;
 };
 
+// Which followers took the leader's command to the turbine in time. Each had accepted its value, so
+// this is as good as their votes.
+struct Seconded {
+  Cycle cycle;
+  Epoch epoch;
+  std::array<bool, replicas_per_unit> by{};
+};
+
 // What the actuator has seen. It is how a unit learns that its commands go nowhere.
 struct Echo {
   Cycle accepted_cycle;
@@ -40,6 +48,7 @@ struct Echo {
   // These two count the latest cycles in a row. They are zero if stopped or never yet commanded.
   std::uint8_t empty_cycles = 0;
   std::uint8_t cycles_without_majority = 0;
+  Seconded seconded;  // in the last cycle that had a majority
   Latch latch;
   Version secured;                              // the newest that any command has named
   std::array<bool, replicas_per_unit> hears{};  // whose frames arrived in the last two cycles
@@ -113,6 +122,7 @@ struct SafeStop {
 struct Proposal {
   Epoch epoch;
   bool members_are_firm = false;  // those of `base` are decided, so a newcomer among them is in
+  bool calm = false;  // all has long been well, so only news need be told; see Replica::vote_for
   GroundState base;
   std::optional<Inputs> inputs;  // none if `base` is this cycle's value, proposed again
   Hash hash{};                   // of the state that results
