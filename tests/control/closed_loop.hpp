@@ -10,7 +10,9 @@ namespace tidal {
 class ClosedLoop {
  public:
   explicit ClosedLoop(const SeaState& sea, Duration cycle = 10ms)
-      : machine(sea, 0), cycle_length_(cycle), actuator_(cycle, {}, {}) {}
+      : machine(sea, 0),
+        cycle_length_(cycle),
+        actuator_({.cycle = cycle, .ride_through = 0ns}, {}, {}) {}
 
   // One cycle with its command. While a stop is latched the law runs on, unheard.
   void step() {
@@ -18,8 +20,8 @@ class ClosedLoop {
     const bool latched = latch().is_set();
     actuation = pitch_and_brake_law(memory, {sensors, setpoints, latched, elapsed_});
     elapsed_ = 0ns;
-    actuator_.judge(Command{.cycle = cycle_, .actuation = actuation, .released_stop = released_},
-                    {.cycle = cycle_}, notes_);
+    const Command command{.cycle = cycle_, .actuation = actuation, .released_stop = released_};
+    actuator_.judge(MajorityCommand{.command = command, .cosigner = 1}, {.cycle = cycle_}, notes_);
     close();
   }
 
@@ -44,7 +46,7 @@ class ClosedLoop {
   }
   void release_stop() { released_ = latch().since; }
 
-  [[nodiscard]] const Latch& latch() const { return actuator_.echo().latch; }
+  [[nodiscard]] Latch latch() const { return actuator_.echo().latch; }
   [[nodiscard]] const Rotor& rotor() const { return machine.rotor(); }
 
   Machine machine;
@@ -56,7 +58,7 @@ class ClosedLoop {
  private:
   Sensors open() {
     cycle_ = cycle_ + 1;
-    actuator_.open(cycle_, true);
+    actuator_.open(cycle_, true, notes_);
     return machine.read_sensors();
   }
 

@@ -25,17 +25,19 @@ Duration wrapping_sum(Duration a, Duration b) {
   return Duration{static_cast<Duration::rep>(static_cast<std::uint64_t>(a.count()) + b.count())};
 }
 
-void mend_hash(Proposal& proposal) {
-  proposal.hash = hash_of(proposal.base);
-  if (!proposal.inputs || proposal.base.membership.leader >= replicas_per_unit) return;
+GroundState result_of(const Proposal& proposal) {
+  if (!proposal.inputs || proposal.base.membership.leader >= replicas_per_unit) {
+    return proposal.base;
+  }
   const StateMachine machine{pitch_and_brake_law, cycle};
-  proposal.hash = hash_of(machine.step(proposal.base, proposal.hash, *proposal.inputs));
+  return machine.step(proposal.base, hash_of(proposal.base), *proposal.inputs);
 }
 
 }  // namespace
 
-Insider::Insider()
-    : gateway_(gateway::gateway_charter_of(gateway_id.unit, Rig::schedule(), Rig::site_key),
+Insider::Insider(int horizon_cycles)
+    : rig_({}, horizon_cycles),
+      gateway_(gateway::gateway_charter_of(gateway_id.unit, Rig::schedule(), Rig::site_key),
                Incarnation{1}) {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const NodeId replica = NodeId::replica(Rig::unit, seat);
@@ -45,18 +47,25 @@ Insider::Insider()
   }
 }
 
+Insider Insider::started(int horizon_cycles) {
+  Insider insider{horizon_cycles};
+  insider.run(5s);
+  insider.make(Change{.power_limit_w = 400'000});
+  insider.run(10 * cycle);
+  const Judged before = insider.rig_.last_obeyed();
+  ensure(before.revision == Revision{1}, "the unit did not start");
+  while (insider.rig_.last_obeyed().cycle == before.cycle) insider.run(Rig::trip);
+  return insider;
+}
+
 const Insider& Insider::running() {
-  static const Insider started = [] {
-    Insider insider;
-    insider.run(5s);
-    insider.make(Change{.power_limit_w = 400'000});
-    insider.run(10 * cycle);
-    const Judged before = insider.rig_.last_obeyed();
-    ensure(before.revision == Revision{1}, "the unit did not start");
-    while (insider.rig_.last_obeyed().cycle == before.cycle) insider.run(Rig::trip);
-    return insider;
-  }();
-  return started;
+  static const Insider insider = started(0);
+  return insider;
+}
+
+const Insider& Insider::running_with_deputies() {
+  static const Insider insider = started(limits::start_lead_cycles);
+  return insider;
 }
 
 void Insider::make(const Move& move, const Witness& witness) {
@@ -139,19 +148,23 @@ void Insider::forge(const Forge& forgery) {
   header.stamp = {ArrayTime{wrapping_sum(true_time, forgery.clock_ahead)}, forgery.clock_state};
 
   Message message = forgery.message;
-  auto* proposal = std::get_if<Proposal>(&message);
-  if (proposal != nullptr && forgery.mends_proof) mend_hash(*proposal);
-  if (auto* reserve = std::get_if<Reserve>(&message); reserve != nullptr && forgery.mends_proof) {
-    const NodeId leader = NodeId::replica(Rig::unit, owner_of(reserve->command.epoch));
-    const LinkKey& key = links_.at({leader, NodeId::turbine(Rig::unit)}).key;
-    reserve->signature = authenticate(key, Encoded{reserve->command}.bytes());
-  }
+  if (forgery.mends_proof) mend_proof(message);
   deliver(to.seat, seal(header, Encoded<Message>{message}.bytes(), link.key));
   ++forged_;
 }
 
+void Insider::mend_proof(Message& message) const {
+  if (auto* proposal = std::get_if<Proposal>(&message))
+    proposal->hash = hash_of(result_of(*proposal));
+  auto* majority = std::get_if<MajorityCommand>(&message);
+  if (majority == nullptr || majority->cosigner >= replicas_per_unit) return;
+  const NodeId cosigner = NodeId::replica(Rig::unit, majority->cosigner);
+  const LinkKey& key = links_.at({cosigner, NodeId::turbine(Rig::unit)}).key;
+  majority->signature = authenticate(key, Encoded{majority->command}.bytes());
+}
+
 std::size_t play(const std::vector<Move>& moves) {
-  Insider insider = Insider::running();
+  Insider insider = Insider::running_with_deputies();
   const LocalTime end = insider.now() + longest_play;
   for (const Move& move : moves) {
     if (insider.now() < end) insider.make(move);
@@ -171,6 +184,7 @@ std::vector<std::vector<Move>> stories() {
       {Change{.speed_limit_urad_s = 900'000, .run = false}, a_while, a_while},
       {Mute{0}, Change{.power_limit_w = 1}, Wait{30'000}, Mute{0}, Wait{20'000}},
       {Mute{0}, Mute{1}, a_while, Mute{0}, Mute{1}, a_while, Change{.release_stop = Cycle{}}},
+      {Mute{1}, Mute{2}, Wait{20'000}, Mute{1}, Wait{30'000}},
       {Restart{0}, a_while, a_while},
       {Restart{0}, Restart{1, false}, Restart{2}, a_while, a_while},
       {Restart{turbine_seat}, a_while, a_while},

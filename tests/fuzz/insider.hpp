@@ -16,7 +16,7 @@ namespace tidal::fuzz {
 struct Forge {
   NodeId from;
   Seat to = 0;
-  bool mends_proof = true;  // a proposal's hash or a reserve's signature: no fuzzer could guess it
+  bool mends_proof = true;  // a hash or a command's signature: no fuzzer could guess them
   ClockState clock_state = ClockState::sure;
   Duration clock_ahead{};
   Duration held_longer{};
@@ -50,10 +50,11 @@ class Insider {
   static constexpr NodeId gateway_id = NodeId::gateway(0);
 
   // Starts cold. Most callers would rather copy `running()`.
-  Insider();
+  explicit Insider(int horizon_cycles = 0);
 
   // Has just begun a cycle, with the turbine commanded and a setpoint saved.
   static const Insider& running();
+  static const Insider& running_with_deputies();
 
   void make(const Move& move, const Witness& witness = {});
   void run(Duration span, const Witness& witness = {});
@@ -74,6 +75,8 @@ class Insider {
     std::uint64_t forged = 0;  // since then
   };
 
+  static Insider started(int horizon_cycles);
+  void mend_proof(Message& message) const;
   bool pass_on(Rig::Frame& frame, const Witness& witness);
   void serve_gateway(const Witness& witness);
   void forge(const Forge& forgery);
@@ -85,8 +88,8 @@ class Insider {
   std::size_t forged_ = 0;
 };
 
-// Makes the moves on a running unit, lets their effects play out, and reads the gateway's status.
-// Returns how many frames were forged.
+// Makes the moves on a unit with deputies, lets their effects play out, and reads the gateway's
+// status. Returns how many frames were forged.
 std::size_t play(const std::vector<Move>& moves);
 
 // Between them, these short stories make the nodes send every kind of message.

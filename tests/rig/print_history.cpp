@@ -13,7 +13,8 @@ constexpr double loss = 0.002;
 
 class Trial {
  public:
-  explicit Trial(SeaProfile profile) : rig_({.profile = profile, .seed = 1}) {}
+  Trial(SeaProfile profile, int horizon_cycles)
+      : rig_({.profile = profile, .seed = 1}, horizon_cycles) {}
 
   void run_a_second() {
     const auto seat = static_cast<Seat>(random_.below(replicas_per_unit));
@@ -60,8 +61,8 @@ class Trial {
                     peers_of(gateway, Rig::schedule(), Rig::site_key)};
 };
 
-void print_history(SeaProfile profile) {
-  Trial trial{profile};
+void print_history(SeaProfile profile, int horizon_cycles) {
+  Trial trial{profile, horizon_cycles};
   const Judged& obeyed = trial.rig().last_obeyed();
   bool generated = false;
   for (int second = 0; second < seconds_per_sea; ++second) {
@@ -79,6 +80,6 @@ void print_history(SeaProfile profile) {
 }  // namespace tidal
 
 int main() {
-  tidal::print_history(tidal::SeaProfile::flood);
-  tidal::print_history(tidal::SeaProfile::storm);
+  tidal::print_history(tidal::SeaProfile::flood, 0);
+  tidal::print_history(tidal::SeaProfile::storm, tidal::limits::start_lead_cycles);
 }

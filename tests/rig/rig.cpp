@@ -16,7 +16,7 @@ const Schedule& Rig::schedule() {
   return planned;
 }
 
-Rig::Rig(const SeaState& sea) : sea_(sea) {
+Rig::Rig(const SeaState& sea, int horizon_cycles) : sea_(sea), horizon_cycles_(horizon_cycles) {
   for (Seat seat = 0; seat <= turbine_seat; ++seat) restart(seat, false);
 }
 
@@ -27,15 +27,15 @@ void Rig::run(Duration span, const Network& network) {
     for (Seat seat = 1; seat <= turbine_seat; ++seat) {
       if (due(seat) < due(first)) first = seat;
     }
-    const TrueTime arrival = in_flight_.empty() ? TrueTime::max() : in_flight_.front().first;
+    const TrueTime arrival = in_flight_.empty() ? TrueTime::max() : in_flight_.begin()->first;
     now_ = std::clamp(std::min(arrival, due(first)), now_, end);
     if (now_ == end) return;
     if (arrival > now_) {
       wake(first, network);
     } else {
-      const Frame& frame = in_flight_.front().second;
+      const Frame& frame = in_flight_.begin()->second;
       deliver(frame.to.seat, frame.bytes);
-      in_flight_.pop_front();
+      in_flight_.erase(in_flight_.begin());
     }
   }
 }
@@ -52,7 +52,8 @@ void Rig::deliver(Seat to, Bytes bytes) {
 void Rig::restart(Seat seat, bool keeps_disk, const Build& build) {
   Shell& shell = shells_.at(seat);
   shell = {.born = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
-  const Charter charter = charter_of({unit, seat}, schedule(), site_key);
+  Charter charter = charter_of({unit, seat}, schedule(), site_key);
+  charter.timetable.timing.horizon_cycles = horizon_cycles_;
   const Incarnation life{++lives_};
   if (seat == turbine_seat) {
     const auto memory = keeps_disk ? std::optional{turbine_->memory()} : std::nullopt;
@@ -88,11 +89,13 @@ void Rig::serve(Node auto& node, Seat seat, const Network& network) {
   ensure(sleep < 3 * schedule().config.timing.cycle, "a node would oversleep");
   shells_[seat].due = now_ + sleep + gain_over(sleep, -drift_ppm[seat]) + 1us;
   shells_[seat].wakes_on_datagram = wake.on_datagram;
+  ++shells_[seat].wakes;
 
   while (const auto datagram = node.transmit(now)) {
     Frame frame{{unit, seat}, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}};
     if (network(frame) && !frame.to.is_gateway() && frame.to.unit == unit) {
-      in_flight_.emplace_back(now_ + trip, std::move(frame));
+      const TrueTime arrival = now_ + frame.delay;
+      in_flight_.emplace(arrival, std::move(frame));
     }
   }
   for (const auto& note : node.notes()) {

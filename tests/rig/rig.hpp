@@ -4,8 +4,8 @@
 // fuzzer can copy a running unit for each input, and it compiles in seconds.
 #pragma once
 
-#include <deque>
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "turbine/turbine.hpp"
@@ -17,23 +17,25 @@ using Packet = std::vector<std::byte>;
 
 class Rig {
  public:
+  static constexpr Duration trip = 50us;
+
   struct Frame {
     NodeId from;
     NodeId to;
     Packet bytes;
+    Duration delay = trip;
   };
 
-  // Shown each frame as it leaves. It may alter the frame, and says whether it arrives.
+  // Shown each frame as it leaves. It may alter or delay the frame, and says whether it arrives.
   using Network = std::function<bool(Frame&)>;
 
   static constexpr TurbineId unit = 0;
   static constexpr SiteKey site_key{7};
-  static constexpr Duration trip = 50us;
 
   // Of a few units, so that the replicas have distant peers. Only `unit` runs.
   static const Schedule& schedule();
 
-  explicit Rig(const SeaState& sea = {});
+  explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0);
 
   void run(Duration span, const Network& network);
   void deliver(Seat to, Bytes bytes);
@@ -43,6 +45,10 @@ class Rig {
 
   [[nodiscard]] TrueTime now() const { return now_; }
   [[nodiscard]] const Traffic& traffic(Seat seat) const;
+  [[nodiscard]] int wakes(Seat seat) const { return shells_.at(seat).wakes; }
+  [[nodiscard]] std::uint64_t count(Seat seat, Branch branch) const {
+    return replicas_.at(seat)->branches()[static_cast<std::size_t>(branch)];
+  }
 
   // Of every note that any node has made: each sample, decision and verdict.
   [[nodiscard]] Hash history() const { return history_; }
@@ -54,6 +60,7 @@ class Rig {
     TrueTime due;
     bool wakes_on_datagram = false;
     TrueTime stalled_until;
+    int wakes = 0;
     std::optional<OrderBook> disk;
   };
 
@@ -63,12 +70,13 @@ class Rig {
   [[nodiscard]] TrueTime due(Seat seat) const;
 
   SeaState sea_;
+  int horizon_cycles_;
   TrueTime now_;
   std::uint64_t lives_ = 0;
   std::array<Shell, turbine_seat + 1> shells_;
   std::array<std::optional<Replica>, replicas_per_unit> replicas_;
   std::optional<Turbine> turbine_;
-  std::deque<std::pair<TrueTime, Frame>> in_flight_;  // by arrival
+  std::multimap<TrueTime, Frame> in_flight_;  // by arrival
   Hash history_{};
   Judged last_obeyed_;
 };

@@ -45,9 +45,10 @@ TEST(Config, ExamplePlansAndShowsTheTrueDefaults) {
 
 TEST(Config, ReadsBackWhatItWrote) {
   SiteConfig written{loopback_config(600, 9, 3), {.data = "/var/a \"b\""}};
-  written.array.timing = {40ms, 4ms, 3ms, 1500us, 12.5};
+  written.array.timing = {40ms, 4ms, 3ms, 1500us, 12.5, 2, 120ms};
   const SiteConfig read = parse_config(to_toml(written));
   EXPECT_EQ(plan(read.array).fingerprint, plan(written.array).fingerprint);
+  EXPECT_EQ(read.array.timing, written.array.timing);
   EXPECT_EQ(read.files.data, written.files.data);
   EXPECT_EQ(to_toml(read), to_toml(written));
 }

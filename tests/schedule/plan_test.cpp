@@ -118,7 +118,7 @@ TEST(Plan, KeepsEveryUnitOfALargeArrayAFewTimeLinksAway) {
 
 // Hosts plan for themselves, so a build that planned differently could not join a running array.
 TEST(Plan, IsTheSameWithEveryCompiler) {
-  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0xbdf622f2caaf74a1});
+  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0xec6a5f7a2a90ed9c});
 }
 
 TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {

@@ -83,18 +83,18 @@ TEST_F(Verifier, RefusesAPhaseOutsideTheCycle) {
 }
 
 TEST_F(Verifier, RefusesAWindowTooShortForItsTrips) {
-  timing.slot = 250us;
+  timing.slot = 200us;
   EXPECT_EQ(complaint(), "");
-  timing.slot = 249us;
-  EXPECT_THAT(complaint(), HasSubstr("the third takeover needs 750 us"));
+  timing.slot = 199us;
+  EXPECT_THAT(complaint(), HasSubstr("the third takeover needs 600 us"));
   timing.slot = 149us;
   EXPECT_THAT(complaint(), HasSubstr("the sample needs 150 us"));
 }
 
 TEST_F(Verifier, RefusesATakeoverWithNoRoomForTwoClockErrors) {
-  timing.clock_bound = 3125us;
+  timing.clock_bound = 3200us;
   EXPECT_EQ(complaint(), "");
-  timing.clock_bound = 3126us;
+  timing.clock_bound = 3201us;
   EXPECT_THAT(complaint(), HasSubstr("the first takeover needs 7002 us"));
 }
 
@@ -111,6 +111,24 @@ TEST_F(Verifier, RefusesAClockBoundThatTheNetworkCannotGive) {
 TEST_F(Verifier, RefusesAClockBoundThatDriftWouldOutrun) {
   timing.drift_ppm = 2000;
   EXPECT_THAT(complaint(), HasSubstr("raise clock_bound_us to 385"));
+}
+
+TEST_F(Verifier, RefusesAHorizonBeyondTheStartLead) {
+  for (const int cycles : {-1, 0, 3, 4}) {
+    timing.horizon_cycles = cycles;
+    EXPECT_EQ(complaint().ends_with("choose 0 to 3"), cycles == -1 || cycles == 4) << cycles;
+  }
+}
+
+TEST_F(Verifier, RefusesARideThroughTooShortToReleaseAStopOrTooLongForTheRotor) {
+  for (const Duration span : {0ms, 30ms, 1000ms}) {
+    timing.ride_through = span;
+    EXPECT_EQ(complaint(), "");
+  }
+  for (const Duration span : {-1ms, 29ms, 1001ms}) {
+    timing.ride_through = span;
+    EXPECT_THAT(complaint(), HasSubstr("choose 0, which latches every stop, or 30 to 1000"));
+  }
 }
 
 TEST_F(Verifier, RefusesAOneSidedTimeLink) {

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <thread>
 
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
@@ -79,20 +80,23 @@ TEST_F(Supervised, ALeaderKilledJustBeforeItsCommandHasAlreadyRecordedTheCycle) 
     }
     return leader.has_value();
   }));
+  std::this_thread::sleep_for(50ms);  // its proposal has left, and its followers second that
   supervisor_.signal(*leader, SIGKILL);
   supervisor_.stop();
 
+  Cycle stepped;
   Cycle decided;
   Cycle commanded;
   read_records(folder_.path(), [&](const Entry& entry) {
+    const auto* step = std::get_if<Stepped>(&entry.record);
     const auto* decision = std::get_if<Decided>(&entry.record);
     const auto* verdict = std::get_if<Judged>(&entry.record);
+    if (step != nullptr && entry.node == leader) stepped = step->cycle;
     if (decision != nullptr && entry.node == leader) decided = decision->cycle;
-    if (verdict != nullptr && verdict->replica == leader->seat && !verdict->from_reserve) {
-      commanded = verdict->cycle;
-    }
+    if (verdict != nullptr && verdict->replica == leader->seat) commanded = verdict->cycle;
   });
-  EXPECT_GT(decided, commanded);
+  EXPECT_GT(stepped, decided);
+  EXPECT_GE(stepped, commanded);
 }
 
 }  // namespace

@@ -39,14 +39,15 @@ class Unit : public testing::Test {
   static Agreement blank(Seat seat, Incarnation life) { return {seat, life, {summing_law, 10ms}}; }
 
   Proposal propose(Seat leader, std::uint64_t cycle, std::optional<Admission> admission = {}) {
-    return replicas[leader].propose(Inputs{
-        .cycle = {cycle}, .sensors = {.flow_mm_s = 1}, .proposer = leader, .admission = admission});
+    return replicas[leader].propose(
+        Inputs{.sample = {{cycle}, {.flow_mm_s = 1}}, .proposer = leader, .admission = admission});
   }
 
   void decide(Seat leader, const Proposal& proposal, std::initializer_list<Seat> followers) {
     for (const Seat seat : followers) {
       ASSERT_EQ(replicas[seat].consider(proposal), Acceptance::accepted);
-      replicas[leader].count(Vote{.epoch = proposal.epoch, .hash = replicas[seat].accepted().hash});
+      replicas[leader].count(
+          Vote{proposal.epoch, cycle_of(proposal), replicas[seat].accepted().hash});
     }
   }
 

@@ -67,7 +67,10 @@ TEST_F(ALeaderToldThatTheOthersHaveRestarted, CommandsNothingFromAFoundingState)
   ASSERT_TRUE(claim.founding);
   hear_from_both(Vote{.epoch = last.epoch, .cycle = handover, .hash = last.hash});
   hear_from_both(Offer{.epoch = claim.epoch});
-  EXPECT_FALSE(await<Command>(2ms));
+  const Insider told = unit;
+  EXPECT_FALSE(await<SoloCommand>(2ms));
+  unit = told;
+  EXPECT_FALSE(await<MajorityCommand>(2ms));
 }
 
 }  // namespace

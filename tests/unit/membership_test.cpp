@@ -10,7 +10,7 @@ class Leadership : public testing::Test {
   void step(Seat proposer, std::array<bool, 3> present = {true, true, true}) {
     cycle = cycle + 1;
     membership =
-        next_membership(membership, {.cycle = cycle, .proposer = proposer, .present = present});
+        next_membership(membership, {.sample = {cycle}, .proposer = proposer, .present = present});
   }
 
   void lead_for(int cycles, std::array<bool, 3> present = {true, true, true}) {
@@ -20,7 +20,7 @@ class Leadership : public testing::Test {
   bool order(std::optional<Seat> seat, Cycle seen, std::array<bool, 3> sound = {true, true, true}) {
     if (!may_obey(membership, {seat, seen}, sound)) return false;
     cycle = cycle + 1;
-    membership = next_membership(membership, {.cycle = cycle,
+    membership = next_membership(membership, {.sample = {cycle},
                                               .proposer = membership.leader,
                                               .present = {true, true, true},
                                               .drain = DrainOrder{seat, seen}});

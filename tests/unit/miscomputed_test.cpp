@@ -40,7 +40,7 @@ TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
   unit.run(10ms);  // the rig reads the turbine's verdicts only as the next cycle opens
 
   EXPECT_LT(unit.rig().last_obeyed().arrival, deadline);
-  EXPECT_FALSE(unit.rig().last_obeyed().from_reserve) << "a reserve waits for the cycle's end";
+  EXPECT_FALSE(unit.rig().last_obeyed().is_solo()) << "a deputy's waits for the cycle's end";
   EXPECT_EQ(unit.rig().last_obeyed().cycle, wrong.cycle);
   EXPECT_EQ(unit.rig().last_obeyed().actuation, sound.rig().last_obeyed().actuation);
 }

@@ -141,7 +141,7 @@ TEST(Replica, ANewcomerThatNeverJoinsSoonStopsMovingTheLead) {
   Rig rig = running_unit();
   std::set<Epoch> reigns;
   const auto hears_no_proposal = [&](Rig::Frame& frame) {
-    if (carries<Command>(frame)) reigns.insert(std::get<Command>(message_in(frame)).epoch);
+    if (carries<Proposal>(frame)) reigns.insert(std::get<Proposal>(message_in(frame)).epoch);
     return frame.to.seat != 2 || !carries<Proposal>(frame);
   };
   rig.restart(2, true);

@@ -61,7 +61,7 @@ TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
       end->rekey(step);
       EXPECT_TRUE(bob_takes(to_bob()));
       EXPECT_NE(alice.open(from(bob, alice_id), now), nullptr);
-      EXPECT_TRUE(bob.is_signed_by(alice_id, {{}, alice.sign(bob_id, {})}));
+      EXPECT_TRUE(bob.is_signed_by(alice_id, {}, alice.sign(bob_id, {})));
     }
   }
   EXPECT_FALSE(bob_takes(under_old_key));

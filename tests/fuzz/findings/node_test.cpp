@@ -44,9 +44,14 @@ std::int64_t worst_gap_when_told_of(Epoch epoch, Seat liar) {
       }
     }
     if (round > 0) continue;
-    insider.make(Forge{.from = from, .to = turbine_seat, .message = Command{cycle, epoch}});
+    const Command command{cycle, epoch};
+    const Seat other = owner_of(owner_of(epoch) == liar ? epoch + 1 : epoch);
+    for (const Message& message :
+         {Message{MajorityCommand{command, other}}, Message{SoloCommand{command, cycle - 1}}}) {
+      insider.make(Forge{.from = from, .to = turbine_seat, .message = message});
+    }
   }
-  EXPECT_EQ(insider.forged(), 6U * 10 + 1);
+  EXPECT_EQ(insider.forged(), 6U * 10 + 2);
   return worst;
 }
 

@@ -18,7 +18,7 @@ void round_trip(Bytes bytes) {
 std::vector<Input> seeds() {
   std::array<Input, std::variant_size_v<Message>> kinds;
   for (const auto& story : stories()) {
-    Insider insider = Insider::running();
+    Insider insider = Insider::running_with_deputies();
     for (const Move& move : story) {
       insider.make(move, [&](const Rig::Frame& /*frame*/, const Message& message) {
         kinds.at(message.index()) = input_of(Encoded<Message>{message}.bytes());

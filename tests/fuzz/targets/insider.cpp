@@ -19,7 +19,7 @@ Input input_of(const std::vector<Move>& moves) {
 // each link. The copy is right in every field, so a mutation of one field gets deep.
 void add_echoes(const std::vector<Move>& story, std::vector<Input>& inputs) {
   std::set<std::tuple<NodeId, NodeId, std::size_t>> kinds;
-  Insider insider = Insider::running();
+  Insider insider = Insider::running_with_deputies();
   for (std::size_t place = 0; place < story.size(); ++place) {
     const LocalTime began = insider.now();
     insider.make(story[place], [&](const Rig::Frame& frame, const Message& message) {
