@@ -35,7 +35,8 @@ class Rig {
   // Of a few units, so that the replicas have distant peers. Only `unit` runs.
   static const Schedule& schedule();
 
-  explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0);
+  explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0,
+ const ControlLaw& law = installed_law());
 
   void run(Duration span, const Network& network);
   void deliver(Seat to, Bytes bytes);
@@ -71,6 +72,7 @@ class Rig {
 
   SeaState sea_;
   int horizon_cycles_;
+  ControlLaw law_;
   TrueTime now_;
   std::uint64_t lives_ = 0;
   std::array<Shell, turbine_seat + 1> shells_;

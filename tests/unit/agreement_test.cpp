@@ -3,6 +3,10 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
+#include "base/hash.hpp"
+#include "base/random.hpp"
 #include "unit/founding.hpp"
 
 namespace tidal {
@@ -201,6 +205,189 @@ TEST_F(Unit, ALeaderSeesABitThatFlippedWhileItStepped) {
     propose(a, 2);
     EXPECT_FALSE(replicas[a].is_intact()) << step;
   }
+}
+
+// With those before it, all of which the summing law counts.
+Sample sample_of(std::uint64_t cycle) {
+  Sample sample{.cycle = {cycle}, .sensors = {.flow_mm_s = 1}};
+  for (int back = limits::repeated_samples; back > 0; --back) {
+    sample.earlier.push_back({sample.cycle - back, sample.sensors});
+  }
+  return sample;
+}
+
+TEST_F(Unit, ADeputyPredictsUpToItsHorizonAndNoFurther) {
+  decide(a, propose(a, 10), {b});
+  for (int horizon = 0; horizon <= limits::start_lead_cycles; ++horizon) {
+    EXPECT_FALSE(replicas[b].predict(sample_of(9), horizon));
+    for (int ahead = 1; ahead < 6; ++ahead) {
+      const auto state = replicas[b].predict(sample_of(10 + ahead), horizon);
+      ASSERT_EQ(state.has_value(), ahead <= horizon) << ahead << " of " << horizon;
+      EXPECT_TRUE(!state || state->actuation.pitch_mdeg == 2 + ahead);
+    }
+  }
+}
+
+TEST_F(Unit, ALeadersOwnUndecidedValuesDoNotMoveItsHorizon) {
+  for (const std::uint64_t cycle : {2, 3, 4}) propose(a, cycle);
+  EXPECT_EQ(replicas[a].predict(sample_of(4), 3).value().actuation.pitch_mdeg, 4);
+  EXPECT_FALSE(replicas[a].predict(sample_of(5), 3));
+}
+
+TEST_F(Unit, AnAdoptedValueDoesNotMoveTheHorizon) {
+  propose(a, 4);
+  ASSERT_TRUE(take_over(b, a));
+  EXPECT_FALSE(replicas[b].predict(sample_of(5), 3));
+}
+
+TEST_F(Unit, NobodyPredictsFromNothingOrFromAFormationWithNoDecision) {
+  restart(c);
+  EXPECT_FALSE(replicas[c].predict(sample_of(2), 3));
+
+  replicas[a].claim(now, {}, true).value();
+  Founding founding;
+  for (const Seat seat : {a, b, c}) founding.add(seat, lives[seat], {});
+  replicas[a].found(founding.state(a, {}));
+  EXPECT_FALSE(replicas[a].predict(sample_of(2), 3));
+  Agreement founder = replicas[a];
+  founder.propose(Inputs{.sample = {Cycle{2}}});
+  EXPECT_FALSE(founder.predict(sample_of(2), 3));
+  ASSERT_TRUE(take_over(b, a));
+  EXPECT_FALSE(replicas[b].predict(sample_of(2), 3));
+}
+
+TEST_F(Unit, ADeputySeesABitThatFlippedWhileItPredicted) {
+  constexpr int steps = 2 * 3;
+  for (int step = 1; step <= steps + 1; ++step) {
+    steps_until_flip = step;
+    EXPECT_EQ(replicas[b].predict(sample_of(4), 3).has_value(), step > steps) << step;
+  }
+  steps_until_flip = 0;
+}
+
+TEST_F(Unit, ALateVoteMovesTheHorizonButDecidesNoLaterValue) {
+  const Proposal second = propose(a, 2);
+  const Proposal third = propose(a, 3);
+  propose(a, 4);
+  for (const Proposal& voted : {third, second}) {
+    replicas[a].count(Vote{voted.epoch, cycle_of(voted), voted.hash});
+    EXPECT_EQ(replicas[a].decided_cycle(), Cycle{3});
+    EXPECT_FALSE(replicas[a].is_decided());
+  }
+}
+
+TEST_F(Unit, AVoteOfAnotherEpochOrForAnotherValueMovesNoHorizon) {
+  propose(a, 2);
+  const Proposal third = propose(a, 3);
+  replicas[a].count(Vote{third.epoch - replicas_per_unit, Cycle{2}, Hash{7}});
+  replicas[a].count(Vote{third.epoch, Cycle{3}, Hash{7}});
+  replicas[a].count(Vote{third.epoch, Cycle{4}, Hash{7}});
+  EXPECT_EQ(replicas[a].decided_cycle(), Cycle{1});
+}
+
+TEST_F(Unit, AProposalOfAnEarlierCycleLeavesAClaimOpenAndIsBuiltOn) {
+  const Proposal late = propose(a, 2);
+  const Claim claim = replicas[b].claim(Cycle{3}, {}, false).value();
+  ASSERT_TRUE(replicas[c].promise(claim));
+  ASSERT_EQ(replicas[b].consider(late), Acceptance::accepted);
+  ASSERT_TRUE(replicas[b].count(c, lives[c], replicas[c].last_promise()));
+  EXPECT_EQ(hash_of(propose(b, 3).base), late.hash);
+}
+
+TEST_F(Unit, AnOfferCoversTheHorizonOfEveryLife) {
+  decide(a, propose(a, 10), {b});
+  EXPECT_EQ(replicas[b].end_of_horizon(0), Cycle{10});
+  EXPECT_EQ(replicas[b].end_of_horizon(3), Cycle{13});
+  propose(a, 11);  // a follower may have decided it
+  EXPECT_EQ(replicas[a].end_of_horizon(3), Cycle{14});
+  restart(b);
+  replicas[b].hear_sample(Cycle{11});
+  replicas[b].hear_sample(Cycle{12});
+  EXPECT_EQ(replicas[b].end_of_horizon(3), Cycle{14});
+}
+
+// Any difference in what it has been told, or in the order, shows in its command.
+Actuation hashing_law(LawMemory& memory, const LawInput& input) {
+  memory[0] = static_cast<std::uint64_t>(hash_of(std::array{Hash{memory[0]}, hash_of(input)}));
+  return {.pitch_mdeg = static_cast<std::int32_t>(memory[0]),
+          .trip = input.sensors.flow_mm_s < 100 ? Trip::overspeed : Trip::none};
+}
+
+class Descendants : public testing::Test {
+ protected:
+  // The turbine sleeps through some cycles.
+  Descendants() {
+    for (Cycle cycle{1}; cycle < Cycle{5'000}; cycle = cycle + 1) {
+      if (random.chance(0.15)) continue;
+      samples[cycle] = {cycle,
+                        {.flow_mm_s = static_cast<std::int32_t>(random.below(1'000))},
+                        static_cast<StopCause>(random.chance(0.7) ? 0 : random.below(5))};
+    }
+  }
+
+  EarlierSamples earlier_than(Cycle cycle) {
+    EarlierSamples earlier;
+    for (int back = limits::repeated_samples; back > 0; --back) {
+      if (samples.contains(cycle - back)) earlier.push_back(samples[cycle - back]);
+    }
+    return earlier;
+  }
+
+  GroundState any_step(const GroundState& base, Cycle cycle) {
+    Inputs inputs{.sample = samples.at(cycle),
+                  .earlier = earlier_than(cycle),
+                  .proposer = static_cast<Seat>(random.below(replicas_per_unit))};
+    while (!inputs.requests.full() && random.chance(0.5)) {
+      const Change change{.power_limit_w = static_cast<std::int32_t>(random.below(100'000)),
+                          .run = random.chance(0.5),
+                          .release_stop = cycle};
+      inputs.requests.push_back({RequestId{random.next()}, cycle + 5, change});
+    }
+    return machine.step(base, hash_of(base), inputs);
+  }
+
+  // Tries every choice of cycles that might be proposed after `base`.
+  void expect_agreement(const GroundState& decided, const GroundState& base) {
+    for (Cycle cycle = base.cycle + 1; cycle <= decided.cycle + limits::start_lead_cycles;
+         cycle = cycle + 1) {
+      if (!samples.contains(cycle)) continue;
+      const GroundState alone = machine.control(decided, earlier_than(cycle), samples[cycle]);
+      const GroundState next = any_step(base, cycle);
+      ASSERT_EQ(next.actuation, alone.actuation) << cycle.value;
+      ASSERT_EQ(next.book.revision_in_force(), alone.book.revision_in_force()) << cycle.value;
+      ASSERT_EQ(next.book.in_force, alone.book.in_force) << cycle.value;
+      expect_agreement(decided, next);
+    }
+  }
+
+  const StateMachine machine{hashing_law, 10ms};
+  Random random{1};
+  std::map<Cycle, PlantInput> samples;
+};
+
+TEST_F(Descendants, OfADecidedStateAgreeOnEveryCommandWithinTheStartLead) {
+  GroundState decided;
+  for (const auto& [cycle, sample] : samples) {
+    if (random.chance(0.3)) continue;
+    decided = any_step(decided, cycle);
+    ASSERT_NO_FATAL_FAILURE(expect_agreement(decided, decided));
+  }
+  EXPECT_GT(decided.book.revision_in_force(), Revision{1'000});
+}
+
+TEST(ATrip, StaysInTheStateUntilASampleShowsItLatched) {
+  const StateMachine machine{hashing_law, 10ms};
+  GroundState state{.parent = Hash{1}};
+  const auto trip_after = [&](StopCause stop, const EarlierSamples& earlier = {}) {
+    state = machine.control(state, earlier, {state.cycle + 2, {.flow_mm_s = 500}, stop});
+    return state.actuation.trip;
+  };
+  EarlierSamples tripping;
+  tripping.push_back({Cycle{1}, {.flow_mm_s = 0}});
+  EXPECT_EQ(trip_after(StopCause::none, tripping), Trip::overspeed);
+  EXPECT_EQ(trip_after(StopCause::watchdog), Trip::overspeed);
+  EXPECT_EQ(trip_after(StopCause::no_majority), Trip::overspeed);
+  EXPECT_EQ(trip_after(StopCause::overspeed), Trip::none);
 }
 
 TEST(Founding, TakesTheNewestFormationThenTheNewestRevision) {

@@ -1,14 +1,18 @@
 // Failures written frame by frame, on one running unit.
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
 
+#include "base/hash.hpp"
+#include "base/random.hpp"
 #include "rig/rig.hpp"
 
 namespace tidal {
 namespace {
 
 constexpr Seat leader = 0;
+constexpr int longest_horizon = limits::start_lead_cycles;
 
 Message message_in(const Rig::Frame& frame) {
   Decoder decoder{frame.bytes};
@@ -26,8 +30,8 @@ bool carries(const Rig::Frame& frame) {
 bool delivers(Rig::Frame& /*frame*/) { return true; }
 
 // Stopped just after a sample has left, with leadership at home.
-Rig running_unit() {
-  Rig rig;
+Rig running_unit(int horizon_cycles = 0, const ControlLaw& law = installed_law()) {
+  Rig rig{{}, horizon_cycles, law};
   rig.run(6s, delivers);
   for (bool sampled = false; !sampled;) {
     rig.run(100us, [&](Rig::Frame& frame) {
@@ -63,9 +67,12 @@ int cycles_missed(Rig& rig, int cycles, const Rig::Network& network) {
   return sampled - obeyed;
 }
 
+class AtEitherHorizon : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Replica, AtEitherHorizon, testing::Values(0, longest_horizon));
+
 // A replica has three links in its unit, each with two directions: 64 ways to be cut off.
-TEST(Replica, NoWayOfCuttingOneReplicaOffCostsACycle) {
-  const Rig healthy = running_unit();
+TEST_P(AtEitherHorizon, NoWayOfCuttingOneReplicaOffCostsACycle) {
+  const Rig healthy = running_unit(GetParam());
   for (Seat victim = 0; victim < replicas_per_unit; ++victim) {
     for (unsigned cuts = 0; cuts < 64; ++cuts) {
       const auto network = [&](Rig::Frame& frame) {
@@ -197,6 +204,246 @@ TEST(Replica, ALoneSurvivorAsksForTheStopInTheThirdEmptyCycle) {
   rig.run(100ms, delivers);
   EXPECT_EQ(rig.last_obeyed().kind, CommandKind::safe_stop);
   EXPECT_EQ(rig.last_obeyed().cycle, last_served + 3);
+}
+
+bool joins_replicas(const Rig::Frame& frame) {
+  return frame.from.is_replica() && frame.to.is_replica();
+}
+
+Rig::Network losing_the_next_proposal_to(Seat seat) {
+  return [seat, lost = false](Rig::Frame& frame) mutable {
+    return frame.to.seat != seat || !carries<Proposal>(frame) || std::exchange(lost, true);
+  };
+}
+
+Echo next_echo(Rig& rig) {
+  Echo echo;
+  rig.run(10ms, [&](Rig::Frame& frame) {
+    if (carries<Sample>(frame)) echo = std::get<Sample>(message_in(frame)).echo;
+    return true;
+  });
+  return echo;
+}
+
+TEST_P(AtEitherHorizon, NoStallOfOneReplicaAtAnyMomentCostsACycle) {
+  const Rig healthy = running_unit(GetParam());
+  for (Seat victim = 0; victim < replicas_per_unit; ++victim) {
+    for (Duration span = 500us; span < 25ms; span += 35us) {
+      Rig rig = healthy;
+      rig.stall(victim, span);
+      rig.run(200ms, delivers);
+      ASSERT_EQ(next_echo(rig).missed_cycles, 0) << int{victim} << " for " << span / 1us << " us";
+    }
+  }
+}
+
+TEST(Replica, ALeaderWakesOnceInCalmAndTwiceForAWhileAfterTrouble) {
+  Rig rig = running_unit();
+  const auto wakes_in = [&](int cycles) {
+    const std::array before{rig.wakes(0), rig.wakes(1), rig.wakes(2)};
+    rig.run(10ms * cycles, delivers);
+    return std::array{rig.wakes(0) - before[0], rig.wakes(1) - before[1], rig.wakes(2) - before[2]};
+  };
+  EXPECT_EQ(wakes_in(20), (std::array{20, 20, 20}));
+  rig.run(10ms, losing_the_next_proposal_to(2));
+  EXPECT_EQ(wakes_in(50), (std::array{100, 50, 50}));
+  EXPECT_EQ(wakes_in(20), (std::array{20, 20, 20}));
+}
+
+TEST(Replica, ALeaderThatHasMissedAVoteRepeatsALostProposal) {
+  Rig rig = running_unit();
+  const Epoch epoch = rig.last_obeyed().epoch;
+  rig.stall(2, 1h);
+  rig.run(10ms, delivers);
+  EXPECT_EQ(cycles_missed(rig, 5, losing_the_next_proposal_to(1)), 0);
+  EXPECT_EQ(rig.count(leader, Branch::repeated_proposal), 1);
+  EXPECT_EQ(rig.last_obeyed().epoch, epoch);
+}
+
+// A clock that has only a slow or one-way link to go by is sure for about 20 cycles.
+constexpr int cycles_on_old_readings = 15;
+
+TEST(Replica, ALeaderThatHasMissedAVoteRepeatsALostCommand) {
+  Rig rig = running_unit();
+  rig.stall(2, 1h);
+  rig.run(10ms, delivers);
+  const auto cut = [](Rig::Frame& frame) { return frame.from.seat != 1 || !frame.to.is_turbine(); };
+  EXPECT_EQ(cycles_missed(rig, cycles_on_old_readings, cut), 0);
+}
+
+TEST(Replica, ADeputyServesTheCycleThatASleepingLeaderLoses) {
+  Rig rig = running_unit(1);
+  rig.stall(2, 1h);
+  EXPECT_EQ(cycles_missed(rig, 5, losing_the_next_proposal_to(1)), 0);
+  EXPECT_EQ(next_echo(rig).deputy_commands, 1);
+}
+
+TEST_P(AtEitherHorizon, TheLastTwoKeepTheirEpochOnASlowLink) {
+  const Rig healthy = running_unit(GetParam());
+  for (const Seat dead : {Seat{1}, Seat{2}}) {
+    for (Duration delay = 2ms; delay <= 3ms; delay += 100us) {
+      Rig rig = healthy;
+      rig.stall(dead, 1h);
+      const auto slow = [&](Rig::Frame& frame) {
+        if (joins_replicas(frame)) frame.delay = delay;
+        return true;
+      };
+      for (int spell = 0; spell < 10; ++spell) {
+        rig.run(10ms * cycles_on_old_readings, slow);
+        rig.run(30ms, delivers);
+      }
+      const Echo echo = next_echo(rig);
+      EXPECT_EQ(echo.missed_cycles + echo.deputy_commands, 0) << delay / 1us;
+      EXPECT_EQ(rig.last_obeyed().epoch, healthy.last_obeyed().epoch) << delay / 1us;
+    }
+  }
+}
+
+TEST(Replica, ALoneSurvivorServesItsHorizonAndNoMore) {
+  for (int horizon = 0; horizon <= longest_horizon; ++horizon) {
+    const Rig healthy = running_unit(horizon);
+    for (Seat survivor = 0; survivor < replicas_per_unit; ++survivor) {
+      Rig rig = healthy;
+      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+        if (seat != survivor) rig.stall(seat, 1h);
+      }
+      rig.run(100ms, delivers);
+      const Echo echo = next_echo(rig);
+      const Cycle decided = healthy.last_obeyed().cycle;
+      EXPECT_EQ(echo.deputy_commands, horizon) << int{survivor};
+      EXPECT_EQ(echo.accepted_cycle, decided + horizon) << int{survivor};
+      EXPECT_EQ(echo.latch.since, decided + (horizon == 0 ? 3 : 4)) << int{survivor};
+    }
+  }
+}
+
+// For five cycles no majority is in time, so only the late decisions keep the horizon moving.
+TEST(Replica, ProposalsThatComeACycleLateStillDecide) {
+  Rig rig = running_unit(longest_horizon);
+  rig.stall(2, 1h);
+  const auto late = [](Rig::Frame& frame) {
+    if (frame.from.seat == leader && joins_replicas(frame)) frame.delay = 10ms;
+    return true;
+  };
+  rig.run(50ms, late);
+  rig.run(100ms, delivers);
+  const Echo echo = next_echo(rig);
+  EXPECT_GT(rig.count(1, Branch::accepted_late), 0);
+  EXPECT_GT(echo.deputy_commands, longest_horizon);
+  EXPECT_EQ(echo.missed_cycles, 0);
+}
+
+TEST(Replica, VotesThatComeACycleLateDeposeNobody) {
+  Rig rig = running_unit();
+  const Epoch epoch = rig.last_obeyed().epoch;
+  const auto late = [](Rig::Frame& frame) {
+    if (carries<Vote>(frame)) frame.delay = 10ms;
+    return true;
+  };
+  EXPECT_EQ(cycles_missed(rig, cycles_on_old_readings, late), 0);
+  EXPECT_EQ(rig.last_obeyed().epoch, epoch);
+}
+
+TEST(Replica, AColdStartBeginsBeyondTheHorizonOfEveryEarlierLife) {
+  for (const std::set<Seat>& lost : {std::set<Seat>{0, 1}, {1, 2}, {0, 1, 2}}) {
+    Rig rig = running_unit(longest_horizon);
+    rig.run(5ms, delivers);
+    const Cycle decided = rig.last_obeyed().cycle + 1;
+    for (const Seat seat : lost) rig.restart(seat, true);
+    std::optional<Cycle> first;
+    rig.run(1s, [&](Rig::Frame& frame) {
+      if (!first && carries<Proposal>(frame)) {
+        const Proposal proposal = std::get<Proposal>(message_in(frame));
+        if (is_founding(proposal.base)) first = cycle_of(proposal);
+      }
+      return true;
+    });
+    EXPECT_GT(first.value(), decided + longest_horizon);
+  }
+}
+
+ControlLaw law_with(Law step) {
+  ControlLaw law = installed_law();
+  law.step = step;
+  return law;
+}
+
+TEST_P(AtEitherHorizon, ATripOfOneCycleLatchesThoughItsCommandsAreLost) {
+  const auto trips_once = [](LawMemory& memory, const LawInput& /*input*/) {
+    return Actuation{.trip = ++memory[0] == 650 ? Trip::overspeed : Trip::none};
+  };
+  const Rig healthy = running_unit(GetParam(), law_with(trips_once));
+  for (const Duration cut : {5ms, 100ms}) {
+    Rig rig = healthy;
+    std::optional<TrueTime> tripped;
+    rig.run(1s, [&](Rig::Frame& frame) {
+      const Message message = message_in(frame);
+      const auto* solo = std::get_if<SoloCommand>(&message);
+      if (!tripped && solo != nullptr && solo->command.actuation.trip != Trip::none) {
+        tripped = rig.now();
+      }
+      return !tripped || rig.now() > *tripped + cut || !frame.to.is_turbine();
+    });
+    const Echo echo = next_echo(rig);
+    EXPECT_GT(echo.missed_cycles, 0);
+    EXPECT_EQ(echo.latch.cause, StopCause::overspeed);
+    EXPECT_TRUE(echo.latch.needs_restart());
+  }
+}
+
+// Watches all that the turbine might obey, whether or not it arrives.
+class CommandWatch {
+ public:
+  void see(const Rig::Frame& frame) {
+    const Message message = message_in(frame);
+    if (const auto* majority = std::get_if<MajorityCommand>(&message)) {
+      compare(majority->command);
+    } else if (const auto* solo = std::get_if<SoloCommand>(&message)) {
+      if (solo->command.cycle <= solo->decided + longest_horizon) compare(solo->command);
+    }
+  }
+
+ private:
+  void compare(const Command& command) {
+    const Command& first = commands_.emplace(command.cycle, command).first->second;
+    EXPECT_EQ(command.actuation, first.actuation) << "cycle " << command.cycle.value;
+    EXPECT_EQ(command.formation, first.formation) << "cycle " << command.cycle.value;
+  }
+
+  std::map<Cycle, Command> commands_;
+};
+
+Actuation law_that_forgets_nothing(LawMemory& memory, const LawInput& input) {
+  memory[0] = memory[0] * 31 + static_cast<std::uint64_t>(hash_of(input));
+  return {.pitch_mdeg = static_cast<std::int32_t>(memory[0] % 90'000)};
+}
+
+TEST(Replica, DeputiesAndMajoritiesAgreeUnderLossDelayStallsAndRestarts) {
+  const Rig healthy = running_unit(longest_horizon, law_with(law_that_forgets_nothing));
+  std::uint32_t deputy_commands = 0;
+  for (std::uint64_t seed = 0; seed < (getenv("S") ? strtoul(getenv("S"),0,10) : 100U) && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig = healthy;
+    Random random{seed};
+    CommandWatch watch;
+    const double trouble = 0.01 * static_cast<double>(seed % 20);
+    const auto network = [&](Rig::Frame& frame) {
+      watch.see(frame);
+      if (random.chance(trouble)) frame.delay = 1us * random.below(25'000);
+      return !random.chance(trouble);
+    };
+    for (int step = 0; step < 300; ++step) {
+      const auto seat = static_cast<Seat>(random.below(turbine_seat + 1));
+      if (random.chance(0.2)) rig.stall(seat, 1us * random.below(30'000));
+      if (random.chance(0.005)) rig.restart(seat, true);
+      rig.run(1us * random.below(10'000), network);
+    }
+    rig.run(2s, delivers);
+    const Echo echo = next_echo(rig);
+    EXPECT_EQ(echo.cycles_without_majority, 0);
+    deputy_commands += echo.deputy_commands;
+  }
+  EXPECT_GT(deputy_commands, 500);
 }
 
 }  // namespace

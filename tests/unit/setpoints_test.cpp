@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "fuzz/insider.hpp"
 #include "unit/order_book.hpp"
 #include "unit/request_desk.hpp"
 
@@ -131,6 +132,42 @@ TEST_F(Desk, StillRefusesIfTheDroppedReceiptsAreTooOldToBeItsOwn) {
 TEST_F(Desk, CannotRefuseWhatAnEarlierFormationMightHaveApplied) {
   book.version.formation = {1010};
   EXPECT_EQ(outcome_at(1021), Outcome::forgotten);
+}
+
+// As long as a proposal with these inputs can be, in whatever state its unit is.
+std::size_t longest_frame_with(Inputs inputs) {
+  inputs.admission = Admission{};
+  inputs.drain = DrainOrder{Seat{0}};
+  const std::size_t others = max_encoded_bytes<Proposal>() - max_encoded_bytes<Inputs>();
+  return max_frame_bytes - max_encoded_bytes<Message>() + 1 + others + Encoded{inputs}.bytes().size();
+}
+
+TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
+  using namespace fuzz;
+  for (int gap = 0; gap < 4; ++gap) {
+    Insider unit = Insider::running();
+    unit.run(5ms);
+    unit.make(Mute{turbine_seat});
+    unit.run(10ms * gap);
+    unit.make(Mute{turbine_seat});
+    const Cycle now = unit.rig().last_obeyed().cycle;
+    for (std::uint64_t id = 1; id <= limits::requests_per_cycle; ++id) {
+      const Request request{.id = RequestId{id},
+                            .expiry = now + 20,
+                            .change = {1000, rated_speed_urad_s, false, now},
+                            .seen = Revision{1},
+                            .key = KeyCheck{}};
+      unit.make(Forge{.from = Insider::gateway_id, .message = request});
+    }
+    std::size_t requests = 0;
+    unit.run(20ms, [&](const Rig::Frame& frame, const Message& message) {
+      const auto* proposal = std::get_if<Proposal>(&message);
+      if (proposal == nullptr || frame.to.seat != 1) return;
+      requests += proposal->inputs.value().requests.size();
+      EXPECT_LE(longest_frame_with(*proposal->inputs), limits::datagram_bytes) << gap;
+    });
+    EXPECT_EQ(requests, limits::requests_per_cycle) << gap;
+  }
 }
 
 }  // namespace

@@ -203,5 +203,13 @@ TEST_F(Link, LeavesTheTimeHeldOutOfTheRoundTrip) {
   EXPECT_EQ(alice.open(reply, sent + 5ms + 50us)->round_trip, 80us);
 }
 
+// A proposal fits only as its leader makes it, which tests/unit checks.
+TEST(AMessage, OtherThanAProposalAlwaysFitsADatagram) {
+  const std::size_t room = limits::datagram_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
+  [&]<typename... Each>(const std::variant<Each...>&) {
+    EXPECT_LE(std::max({(std::is_same_v<Each, Proposal> ? 0 : max_encoded_bytes<Each>())...}), room);
+  }(Message{});
+}
+
 }  // namespace
 }  // namespace tidal
