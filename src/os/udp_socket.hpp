@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <optional>
 #include <span>
 
 #include "base/codec.hpp"
@@ -14,6 +15,9 @@
 
 namespace tidal::os {
 
+// When the kernel took in what was received with this header, by the wall clock.
+std::optional<Duration> wall_stamp(msghdr& header);
+
 struct Arrival {
   Bytes bytes;  // cut short if it was larger than any frame
   TrueTime at;
@@ -23,6 +27,8 @@ struct Arrival {
 class Inbox {
  public:
   static constexpr std::size_t capacity = 16;
+  // More than the largest frame, even with the delay that a drill may write in front of it.
+  static constexpr std::size_t datagram_room = limits::datagram_bytes + 17;
 
   Inbox();
   Inbox(const Inbox&) = delete;
@@ -34,7 +40,7 @@ class Inbox {
   struct Pigeonhole {
     iovec vector;
     alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> stamp;
-    std::array<std::byte, limits::datagram_bytes + 1> payload;
+    std::array<std::byte, datagram_room> payload;
   };
 
   std::array<mmsghdr, capacity> headers_{};

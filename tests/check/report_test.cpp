@@ -19,6 +19,7 @@ using testing::HasSubstr;
 
 using Measuring = Story;
 using MissingEvidence = Story;
+using Summary = Story;
 
 TEST_F(Measuring, ACalmRunChecksEveryPromiseAndMissesNothing) {
   request({});
@@ -58,6 +59,26 @@ TEST_F(Measuring, ChargesALeaderFaultWithTheMissesOfTenCycles) {
   EXPECT_EQ(figures.leader_faults, 2);
   EXPECT_EQ(figures.missed_per_leader_fault, 0.5);
   EXPECT_DOUBLE_EQ(figures.missed_per_million, 2e6 / 40);
+}
+
+TEST_F(Measuring, CountsTheCyclesOfARightfulStopAsUnservedThoughNotAsMissed) {
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(28);
+  const Figures figures = report().figures;
+  EXPECT_DOUBLE_EQ(figures.missed_per_million, 2e6 / 40);
+  EXPECT_DOUBLE_EQ(figures.unserved_per_million, 31e6 / 40);
+  EXPECT_EQ(figures.latched_stops, 1);
+}
+
+TEST_F(Measuring, CountsAStopThatWasLatchedBeforeTheWindowOpened) {
+  flow_mm_s = -1;
+  serve(5);
+  info.judged_from = now();
+  serve(10);
+  EXPECT_EQ(report().figures.unserved_per_million, 1e6);
+  EXPECT_EQ(report().figures.latched_stops, 1);
 }
 
 TEST_F(Measuring, TimesARequestFromWhenItWasDueUntilItsCommandArrived) {
@@ -105,6 +126,36 @@ TEST_F(Measuring, OwesNothingForTheNumbersThatABlackStartLeapsOver) {
   EXPECT_NEAR(static_cast<double>(report().figures.missed), 5, 1);
 }
 
+TEST_F(Summary, SaysBothWhetherThePromisesHeldAndWhetherTheFarmKeptRunning) {
+  EXPECT_THAT(summarize(report()), HasSubstr(": 0.0 unserved per million, 0 latched stops: every "
+                                             "promise held; the farm kept running\n"));
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(28);
+  EXPECT_THAT(summarize(report()),
+              HasSubstr(": 775000.0 unserved per million, 1 latched stop: every promise held; the "
+                        "farm did NOT keep running (1 of 1 "));
+}
+
+TEST_F(Summary, TakesALongGapWithoutAStopForAFarmThatDidNotKeepRunning) {
+  for (const int cycles : {50, 51}) {
+    fault(turbine_seat, FaultKind::pause, 10ms * cycles);
+    sleep(cycles);
+    serve(10);
+    EXPECT_EQ(report().kept_running(), cycles == 50);
+  }
+}
+
+TEST_F(Summary, CallsNoPromiseHeldThatWasNotJudgedInFull) {
+  info.kind = RunKind::service;
+  EXPECT_THAT(summarize(report()), HasSubstr("no promise broke, but 4 not judged in full"));
+  EXPECT_THAT(summarize(report()), HasSubstr("P2 held, P3 partly judged, P4 not judged, P5 held"));
+  EXPECT_EQ(report_json(report())["promises"]["P4"]["verdict"], "not judged");
+  info.records_dropped = 1;
+  EXPECT_THAT(summarize(report()), testing::Not(HasSubstr("held")));
+}
+
 TEST_F(MissingEvidence, FailsARunWithNoRecords) {
   entries.clear();
   EXPECT_FALSE(report().passed());
@@ -136,7 +187,7 @@ TEST_F(MissingEvidence, FailsADrillWhoseClientsLeftNoRecordsButNotAService) {
   EXPECT_THAT(report().missing_evidence, ElementsAre(HasSubstr("no client")));
   info.kind = RunKind::service;
   EXPECT_TRUE(report().passed());
-  EXPECT_THAT(report().not_judged, Contains(HasSubstr("P3")));
+  EXPECT_THAT(summarize(report()), HasSubstr("Not judged: P3"));
 }
 
 TEST_F(MissingEvidence, IsExpectedOnlyAtTheVeryEndOfAKilledService) {
@@ -176,7 +227,7 @@ TEST_F(MissingEvidence, LeavesWhatACapKeptToBeJudged) {
   const Report verdict = check(info, evidence, summing_law);
   ASSERT_EQ(verdict.violations.size(), 1);
   EXPECT_EQ(verdict.violations[0].cycle.value, 300);
-  EXPECT_THAT(verdict.not_judged, Contains(HasSubstr("cap")));
+  EXPECT_THAT(verdict.not_judged, Contains(testing::Field(&NotJudged::what, HasSubstr("cap"))));
 }
 
 class RunFolder : public Story {
@@ -240,6 +291,7 @@ TEST_F(RunFolder, IsExportedWithEachGapAndWhetherThePlantWasLate) {
               ElementsAre("turbine,from_cycle,to_cycle,from_us,until_us,plant_late",
                           "0,115,116,1150000,1170000,0", "0,118,118,1180000,1190000,1",
                           "0,120,121,1200000,1220000,0"));
+  EXPECT_THAT(lines("late_samples.csv"), ElementsAre("turbine,from_cycle,to_cycle", "0,118,118"));
 }
 
 TEST_F(RunFolder, IsExportedWithTheReplicaThatAnEventIsAbout) {
@@ -259,7 +311,7 @@ TEST_F(RunFolder, GetsAReportWithThePublishedKeys) {
       "safe_stop_cycles_max rejoin_ms_p99 skew_unit_us_p999 skew_array_us_p999 setpoint_ack_ms_p99 "
       "setpoint_effect_ms_p99 setpoints_refused curtail_effect_ms_max datagrams_per_turbine_cycle "
       "sync_datagrams_per_node_s controller_cores plant_cores gateway_cores controller_pss_kib "
-      "machine_stall_gaps"};
+      "machine_stall_gaps unserved_per_million latched_stops commit steal_s"};
   for (std::string key; keys >> key;) EXPECT_TRUE(json.contains(key)) << key;
   // These commands are not the real law's.
   EXPECT_GT(json["promises"]["P1"]["broken"], 0);
