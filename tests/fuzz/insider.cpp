@@ -26,7 +26,8 @@ Duration wrapping_sum(Duration a, Duration b) {
 }
 
 GroundState result_of(const Proposal& proposal) {
-  if (!proposal.inputs || proposal.base.membership.leader >= replicas_per_unit) {
+  if (!proposal.inputs ||
+      std::max(proposal.base.membership.leader, proposal.inputs->proposer) >= replicas_per_unit) {
     return proposal.base;
   }
   const StateMachine machine{pitch_and_brake_law, cycle};

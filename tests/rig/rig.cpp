@@ -16,7 +16,8 @@ const Schedule& Rig::schedule() {
   return planned;
 }
 
-Rig::Rig(const SeaState& sea, int horizon_cycles, const ControlLaw& law) : sea_(sea), horizon_cycles_(horizon_cycles), law_(law) {
+Rig::Rig(const SeaState& sea, int horizon_cycles, const ControlLaw& law)
+    : sea_(sea), horizon_cycles_(horizon_cycles), law_(law) {
   for (Seat seat = 0; seat <= turbine_seat; ++seat) restart(seat, false);
 }
 
@@ -59,8 +60,9 @@ void Rig::restart(Seat seat, bool keeps_disk, const Build& build) {
     const auto memory = keeps_disk ? std::optional{turbine_->memory()} : std::nullopt;
     turbine_.emplace(charter, TurbineStart{.incarnation = life, .sea = sea_, .memory = memory});
   } else {
-    replicas_[seat].emplace(charter,
-                            ReplicaStart{.incarnation = life, .disk = shell.disk, .law = law_, .build = build});
+    replicas_[seat].emplace(
+        charter,
+        ReplicaStart{.incarnation = life, .disk = shell.disk, .law = law_, .build = build});
   }
 }
 

@@ -36,7 +36,7 @@ class Rig {
   static const Schedule& schedule();
 
   explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0,
- const ControlLaw& law = installed_law());
+               const ControlLaw& law = installed_law());
 
   void run(Duration span, const Network& network);
   void deliver(Seat to, Bytes bytes);

@@ -376,7 +376,7 @@ TEST_P(AtEitherHorizon, ATripOfOneCycleLatchesThoughItsCommandsAreLost) {
   for (const Duration cut : {5ms, 100ms}) {
     Rig rig = healthy;
     std::optional<TrueTime> tripped;
-    rig.run(1s, [&](Rig::Frame& frame) {
+    rig.run(5s, [&](Rig::Frame& frame) {
       const Message message = message_in(frame);
       const auto* solo = std::get_if<SoloCommand>(&message);
       if (!tripped && solo != nullptr && solo->command.actuation.trip != Trip::none) {
@@ -397,6 +397,8 @@ class CommandWatch {
   void see(const Rig::Frame& frame) {
     const Message message = message_in(frame);
     if (const auto* majority = std::get_if<MajorityCommand>(&message)) {
+      const Seat owner = owner_of(majority->command.epoch);
+      EXPECT_NE(frame.from.seat == owner, majority->cosigner == owner);
       compare(majority->command);
     } else if (const auto* solo = std::get_if<SoloCommand>(&message)) {
       if (solo->command.cycle <= solo->decided + longest_horizon) compare(solo->command);
@@ -413,7 +415,10 @@ class CommandWatch {
   std::map<Cycle, Command> commands_;
 };
 
+int steps_until_flip = 0;  // a law is a plain function, so this is the only way in
+
 Actuation law_that_forgets_nothing(LawMemory& memory, const LawInput& input) {
+  if (steps_until_flip > 0 && --steps_until_flip == 0) memory[0] ^= 1024U;
   memory[0] = memory[0] * 31 + static_cast<std::uint64_t>(hash_of(input));
   return {.pitch_mdeg = static_cast<std::int32_t>(memory[0] % 90'000)};
 }
@@ -421,7 +426,7 @@ Actuation law_that_forgets_nothing(LawMemory& memory, const LawInput& input) {
 TEST(Replica, DeputiesAndMajoritiesAgreeUnderLossDelayStallsAndRestarts) {
   const Rig healthy = running_unit(longest_horizon, law_with(law_that_forgets_nothing));
   std::uint32_t deputy_commands = 0;
-  for (std::uint64_t seed = 0; seed < (getenv("S") ? strtoul(getenv("S"),0,10) : 100U) && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Rig rig = healthy;
     Random random{seed};

@@ -139,7 +139,8 @@ std::size_t longest_frame_with(Inputs inputs) {
   inputs.admission = Admission{};
   inputs.drain = DrainOrder{Seat{0}};
   const std::size_t others = max_encoded_bytes<Proposal>() - max_encoded_bytes<Inputs>();
-  return max_frame_bytes - max_encoded_bytes<Message>() + 1 + others + Encoded{inputs}.bytes().size();
+  return max_frame_bytes - max_encoded_bytes<Message>() + 1 + others +
+         Encoded{inputs}.bytes().size();
 }
 
 TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {

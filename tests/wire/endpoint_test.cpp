@@ -207,7 +207,8 @@ TEST_F(Link, LeavesTheTimeHeldOutOfTheRoundTrip) {
 TEST(AMessage, OtherThanAProposalAlwaysFitsADatagram) {
   const std::size_t room = limits::datagram_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
   [&]<typename... Each>(const std::variant<Each...>&) {
-    EXPECT_LE(std::max({(std::is_same_v<Each, Proposal> ? 0 : max_encoded_bytes<Each>())...}), room);
+    EXPECT_LE(std::max({(std::is_same_v<Each, Proposal> ? 0 : max_encoded_bytes<Each>())...}),
+              room);
   }(Message{});
 }
 
