@@ -121,6 +121,7 @@ std::optional<GroundState> Agreement::predict(const Sample& sample, int horizon_
   if (sample.cycle > decided_cycle_ + horizon_cycles || sample.cycle < base.cycle) {
     return std::nullopt;
   }
+  if (!is_intact()) return std::nullopt;  // a bit may have flipped in a step of this very wake
   if (sample.cycle == base.cycle) return base;
   const GroundState first = machine_.control(base, sample.earlier, sample.input());
   const GroundState second = machine_.control(base, sample.earlier, sample.input());

@@ -423,6 +423,17 @@ Actuation law_that_forgets_nothing(LawMemory& memory, const LawInput& input) {
   return {.pitch_mdeg = static_cast<std::int32_t>(memory[0] % 90'000)};
 }
 
+// It proposes so late that it is at once time to stand in, and nobody is there to contradict it.
+TEST(Replica, ALateLeaderWhoseBitFlippedWhileItSteppedIsNoDeputy) {
+  Rig rig = running_unit(longest_horizon, law_with(law_that_forgets_nothing));
+  rig.stall(leader, 2500us);
+  rig.stall(1, 1h);
+  rig.stall(2, 1h);
+  steps_until_flip = 1;
+  rig.run(20ms, delivers);
+  EXPECT_EQ(next_echo(rig).deputy_commands, 0);
+}
+
 TEST(Replica, DeputiesAndMajoritiesAgreeUnderLossDelayStallsAndRestarts) {
   const Rig healthy = running_unit(longest_horizon, law_with(law_that_forgets_nothing));
   std::uint32_t deputy_commands = 0;
