@@ -268,15 +268,17 @@ void Replica::lead() {
 // accepted it, the turbine gets that command whatever becomes of this replica.
 void Replica::propose(const std::optional<Inputs>& inputs) {
   own_proposal_ = agreement_.propose(inputs);
+  claim_.reset();  // a late proposal is a quicker answer to it than a promise
+  // Its hash may still be right. The followers would then accept it, and second a wrong signature.
+  if (!agreement_.is_intact()) return;
   own_proposal_.secured = roster_.secured(keeper_.saved());
   const Command command = own_command();
   own_proposal_.signature = sign(command);
-  claim_.reset();        // a late proposal is a quicker answer to it than a promise
   drain_order_.reset();  // obeyed or not; its gateway repeats it for as long as it wants it
   round_.proposed = true;
   if (inputs) note_step(own_proposal_.base);
   tell_replicas(own_proposal_);
-  if (agreement_.is_intact()) command_alone(command);
+  command_alone(command);
 }
 
 // A replica that has no decision for this cycle works out the command alone, if the horizon allows.

@@ -423,6 +423,17 @@ Actuation law_that_forgets_nothing(LawMemory& memory, const LawInput& input) {
   return {.pitch_mdeg = static_cast<std::int32_t>(memory[0] % 90'000)};
 }
 
+// The first of its two steps gives the command that it signs, and the second the hash.
+TEST_P(AtEitherHorizon, ABitThatFlipsInEitherOfTheLeadersStepsCostsNoCycle) {
+  const Rig healthy = running_unit(GetParam(), law_with(law_that_forgets_nothing));
+  for (const int step : {1, 2}) {
+    Rig rig = healthy;
+    steps_until_flip = step;
+    EXPECT_EQ(cycles_missed(rig, 10, delivers), 0) << step;
+    EXPECT_EQ(rig.count(leader, Branch::found_state_corrupt), 1) << step;
+  }
+}
+
 // It proposes so late that it is at once time to stand in, and nobody is there to contradict it.
 TEST(Replica, ALateLeaderWhoseBitFlippedWhileItSteppedIsNoDeputy) {
   Rig rig = running_unit(longest_horizon, law_with(law_that_forgets_nothing));
