@@ -73,5 +73,21 @@ TEST_F(ALeaderToldThatTheOthersHaveRestarted, CommandsNothingFromAFoundingState)
   EXPECT_FALSE(await<MajorityCommand>(2ms));
 }
 
+// True restarts take longer than any horizon, so here too the others' frames are forged.
+TEST_F(ALeaderToldThatTheOthersHaveRestarted, OffersNoCycleInWhichItsFollowersMayBeDeputies) {
+  unit = Insider::running_with_deputies();
+  ASSERT_TRUE(await<Proposal>(10ms));
+  hear_that_both_restarted();
+  unit.run(5ms);
+  const Cycle proposed = cycle_of(await<Proposal>(10ms).value());
+
+  const Epoch epoch = epoch_floor(proposed) + 9;
+  const Epoch theirs = owner_of(epoch) == leader ? epoch + 1 : epoch;
+  unit.make(Forge{.from = {Rig::unit, owner_of(theirs)},
+                  .to = leader,
+                  .message = Claim{theirs, proposed, true, {}, true}});
+  EXPECT_EQ(await<Offer>(5ms).value().latest, proposed + limits::start_lead_cycles);
+}
+
 }  // namespace
 }  // namespace tidal::fuzz

@@ -344,24 +344,6 @@ TEST(Replica, VotesThatComeACycleLateDeposeNobody) {
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
 }
 
-TEST(Replica, AColdStartBeginsBeyondTheHorizonOfEveryEarlierLife) {
-  for (const std::set<Seat>& lost : {std::set<Seat>{0, 1}, {1, 2}, {0, 1, 2}}) {
-    Rig rig = running_unit(longest_horizon);
-    rig.run(5ms, delivers);
-    const Cycle decided = rig.last_obeyed().cycle + 1;
-    for (const Seat seat : lost) rig.restart(seat, true);
-    std::optional<Cycle> first;
-    rig.run(1s, [&](Rig::Frame& frame) {
-      if (!first && carries<Proposal>(frame)) {
-        const Proposal proposal = std::get<Proposal>(message_in(frame));
-        if (is_founding(proposal.base)) first = cycle_of(proposal);
-      }
-      return true;
-    });
-    EXPECT_GT(first.value(), decided + longest_horizon);
-  }
-}
-
 ControlLaw law_with(Law step) {
   ControlLaw law = installed_law();
   law.step = step;
@@ -443,6 +425,25 @@ TEST(Replica, ALateLeaderWhoseBitFlippedWhileItSteppedIsNoDeputy) {
   steps_until_flip = 1;
   rig.run(20ms, delivers);
   EXPECT_EQ(next_echo(rig).deputy_commands, 0);
+}
+
+// Only one replica has trouble, but of every kind, and it comes and goes at any moment.
+TEST_P(AtEitherHorizon, NoMixOfLossStallsAndRestartsOfOneReplicaCostsACycle) {
+  const Rig healthy = running_unit(GetParam());
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    Rig rig = healthy;
+    Random random{seed};
+    const auto victim = static_cast<Seat>(seed % replicas_per_unit);
+    for (int spell = 0; spell < 5; ++spell) {
+      if (random.chance(0.3)) rig.stall(victim, 1us * random.below(12'000));
+      if (random.chance(0.1)) rig.restart(victim, true);
+      rig.run(1us * random.below(50'000), [&](Rig::Frame& frame) {
+        return (frame.from.seat != victim && frame.to.seat != victim) || random.chance(0.6);
+      });
+      rig.run(1ms * random.below(700), delivers);
+    }
+    EXPECT_EQ(next_echo(rig).missed_cycles, 0) << seed;
+  }
 }
 
 TEST(Replica, DeputiesAndMajoritiesAgreeUnderLossDelayStallsAndRestarts) {
