@@ -372,6 +372,7 @@ Command Replica::own_command() const {
 void Replica::repeat_command() {
   if (!round_.proposed || !agreement_.is_member() || !endorsement_) return;
   const Value& value = agreement_.accepted();
+  if (value.epoch != own_proposal_.epoch) return;
   if (endorsement_->epoch != value.epoch || endorsement_->hash != value.hash) return;
   tell(turbine_seat, MajorityCommand{own_command(), endorsement_->seat, endorsement_->signature});
 }

@@ -1,6 +1,7 @@
 // What once crashed a node or stopped a unit. An overflow fails these only in the sanitized build.
 #include <gtest/gtest.h>
 
+#include "base/hash.hpp"
 #include "fuzz/insider.hpp"
 
 namespace tidal::fuzz {
@@ -73,6 +74,29 @@ TEST(Findings, NoEpochOfTheNextFewCyclesCostsMoreThanTwo) {
       EXPECT_LE(worst_gap_when_told_of(now + ahead, liar), 2) << "seat " << +liar << ", " << ahead;
     }
   }
+}
+
+// Its successor proposes the same value again, and the third replica's vote overtakes that.
+TEST(Findings, ADeposedLeaderPassesOnNoVoteThatWasForItsSuccessor) {
+  Insider insider = Insider::running();
+  for (const Move& move : {Move{Mute{1}}, Move{Mute{2}}, Move{Wait{9'000}}}) insider.make(move);
+  Proposal first;
+  insider.run(3ms, [&](const Rig::Frame&, const Message& message) {
+    if (const auto* proposed = std::get_if<Proposal>(&message)) first = *proposed;
+  });
+  const StateMachine machine{pitch_and_brake_law, Timing{}.cycle};
+  const Proposal again{first.epoch + 1, true,
+                       machine.step(first.base, hash_of(first.base), first.inputs.value())};
+  insider.make(
+      Forge{.from = {Rig::unit, 2}, .message = Vote{again.epoch, again.base.cycle, first.hash}});
+  insider.make(Forge{.from = {Rig::unit, 1}, .message = again});
+
+  std::vector<Seat> cosigners;
+  insider.run(5ms, [&](const Rig::Frame&, const Message& message) {
+    if (const auto* sent = std::get_if<MajorityCommand>(&message))
+      cosigners.push_back(sent->cosigner);
+  });
+  EXPECT_EQ(cosigners, std::vector<Seat>{1});
 }
 
 TEST(Findings, AReplicaTakesNoTimeFromAnImpossibleDisk) {
