@@ -35,7 +35,7 @@ std::size_t try_input(Bytes input) {
     if (bytes == 0 || bytes > rest.size()) break;
     const Frame request{rest.data(), rest.data() + bytes};
     int replies = 0;
-    device.handle(request, "", {}, [&](const Frame& reply) {
+    device.handle(request, "", {}, {}, [&](const Frame& reply) {
       ++replies;
       ensure(reply.size() > prefix_bytes &&
                  frame_bytes(std::span{reply}.first<prefix_bytes>()) == reply.size(),
