@@ -78,10 +78,11 @@ TEST(ScenarioFile, MistakesNameThePlaceAndTheRemedy) {
               ThrowsMessage<InputError>(HasSubstr("`array.turbines` is missing")));
 }
 
-TEST(Expectations, AFigureOverItsLimitOrMisspeltIsAMiss) {
+TEST(Expectations, AFigureOverItsLimitUnmeasuredOrMisspeltIsAMiss) {
   const Scenario scenario = parse("expect = { a = 2, b = 2, c = 2, d = 2 }");
   EXPECT_THAT(missed_expectations(scenario, {{"a", 2}, {"b", 2.5}, {"c", nullptr}}),
-              ElementsAre("b is 2.5, over the expected 2", HasSubstr("names d")));
+              ElementsAre("b is 2.5, over the expected 2", HasSubstr("c was not measured"),
+                          HasSubstr("names d")));
 }
 
 }  // namespace

@@ -14,7 +14,10 @@ std::vector<std::string> missed_expectations(const Scenario& scenario,
     if (figure == report.end() || !(figure->is_number() || figure->is_null())) {
       missed.push_back(
           fmt::format("[expect] names {}, which is no figure of report.json", expected.figure));
-    } else if (figure->is_number() && figure->get<double>() > expected.at_most) {
+    } else if (figure->is_null()) {
+      missed.push_back(fmt::format("{} was not measured in this run, so [expect] cannot limit it",
+                                   expected.figure));
+    } else if (figure->get<double>() > expected.at_most) {
       missed.push_back(fmt::format("{} is {:g}, over the expected {:g}", expected.figure,
                                    figure->get<double>(), expected.at_most));
     }

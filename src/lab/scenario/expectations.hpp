@@ -9,8 +9,8 @@
 
 namespace tidal::lab {
 
-// A sentence for each figure of report.json that is over its limit or absent. A null figure, such
-// as a simulation's CPU time, misses nothing.
+// A sentence for each figure of report.json that is over its limit, absent, or null as a
+// simulation's CPU time is.
 std::vector<std::string> missed_expectations(const Scenario& scenario,
                                              const nlohmann::json& report);
 
