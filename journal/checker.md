@@ -95,9 +95,9 @@ that to uncover stops, and it did not: with one host of three dead and 1% loss, 
 
 **Every host paused for 25 ms** broke P6 44 times in a drill of four such pauses, and never in the simulator. In the two cases
 that we traced, all three replicas had decided the cycle. A fault's record ends after the last of 1,200 signals has been sent, and
-the first replicas had been at work since the cycle before. Recording each signal's time would still not say when it landed. But
-a unit has lost two replicas only after more than three cycles without a decision. So in a drill the record now overrules the
-replicas' notes only where it is that long, and not in its first or last cycle. The same records now break nothing. Every command still needs
+the first replicas had been at work since the cycle before. Recording each signal's time would still not say when it landed.
+So in a drill the record does not overrule the replicas' notes in its first or last whole cycle. (At first it also had to be
+more than three cycles long, which spared one cycle more than the signals need.) The same records now break nothing. Every command still needs
 the notes of a majority, and the simulator is judged as before.
 
 **The rehearsal of an upgrade** checked its records a second time as if none could be lost, although it kills a host. One small run

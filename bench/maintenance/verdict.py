@@ -32,8 +32,9 @@ class Replacement(typing.NamedTuple):
 def rows_of(table):
     with table.open() as file:
         for row in csv.DictReader(file):
-            yield {name: int(cell) if cell.isdigit() else cell for name, cell in row.items()}
-
+            yield {
+name: int(cell) if cell.isdigit() else cell for name, cell in row.items()
+}
 
 def newest_in(store):
     """The revision and the bytes of the newer of a store's two slots; see src/os/store.hpp."""
@@ -123,7 +124,12 @@ class Verdict:
                 for name, tally in self.report["promises"].items()
                 if tally.get("verdict") not in ("held", "broken")
             ],
-            "missing_evidence": self.report["missing_evidence"],
+            "missing_evidence": self.report["missing_evidence"]
+            + [
+                f"{name} before the kill"
+                for name in ("P1", "P2", "P5")
+                if not self.early_report["promises"][name]["checked"]
+            ],
         }
 
     def commanded(self, first, end):
@@ -164,12 +170,13 @@ class Verdict:
     def admissions(self, replacement, setpoints):
         """How many units had a replica on the dead host, and how many of them pass each test."""
         seats = {
-            turbine: hosts.index(replacement.host)
+turbine: hosts.index(replacement.host)
             for turbine, hosts in enumerate(self.units)
             if replacement.host in hosts
         }
         hashes = self.hashes_of(dict.fromkeys(seats, range(replacement.killed, sys.maxsize)))
-        counts = {"units": len(seats), "admitted_by_both": 0, "setpoints_on_disk": 0}
+        counts = {
+  "units" : len(seats), "admitted_by_both" : 0, "setpoints_on_disk" : 0}
         for turbine, seat in seats.items():
             if life := new_life(self.events[turbine], seat, replacement.killed):
                 store = replacement.stores[turbine, seat]
@@ -179,7 +186,8 @@ class Verdict:
 
     def hashes_of(self, cycles_by_turbine):
         """By turbine, seat and cycle. The table has millions of rows, so few are parsed in full."""
-        hashes = {turbine: ({}, {}, {}) for turbine in cycles_by_turbine}
+        hashes = {
+turbine: ({}, {}, {}) for turbine in cycles_by_turbine}
         wanted = set(map(str, cycles_by_turbine))
         with (self.run / "hashes.csv").open() as table:
             rows = csv.reader(line for line in table if line.partition(",")[0] in wanted)
@@ -200,7 +208,8 @@ def events_around(cycle, events, hosts):
 
 def stalls_during(gap, hosts, stalls):
     """The longest that the witness saw on the cores of the plant, and of each of these hosts."""
-    cores = {"plant": cores_for("plant", 0)} | {host: cores_for("host", host) for host in hosts}
+    cores = {"plant": cores_for("plant", 0)} | {
+host: cores_for("host", host) for host in hosts}
     longest = {}
     for machine, own in cores.items():
         for began_s, ended_s in (stall for core in own for stall in stalls[core]):

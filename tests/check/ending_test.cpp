@@ -52,6 +52,12 @@ TEST_F(Endings, ASilenceAtTheEndIsPutDownToAStallOfThePlant) {
   expect_blamed_on_stalls(true);
 }
 
+TEST_F(Endings, ASilenceAtTheEndIsNotPutDownToAPlantThatSampledOnTime) {
+  fault(turbine_seat, FaultKind::machine_stall, 80ms);
+  idle(8);
+  expect_blamed_on_stalls(false);
+}
+
 TEST_F(Endings, AReplicaThatAStallKnockedOutIsPutDownToIt) {
   fault(2, FaultKind::machine_stall, 30ms);
   drop_out(2);

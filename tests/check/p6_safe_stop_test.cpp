@@ -102,12 +102,12 @@ TEST_F(P6, BelievesAMajorityThatWokeBeforeItsPauseEndsOnRecord) {
   }
 }
 
-TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForMoreThanThreeCycles) {
+TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForThreeWholeCycles) {
   info.kind = RunKind::drill;
-  for (const Duration lasts : {41ms, 51ms}) {  // three whole cycles, and four
+  for (const Duration lasts : {31ms, 41ms}) {  // two whole cycles, and three
     for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::cut, lasts).silenced = true;
     serve(10);
-    EXPECT_EQ(broken(), lasts == 41ms ? "" : "P6");
+    EXPECT_EQ(broken(), lasts == 31ms ? "" : "P6");
   }
 }
 

@@ -7,7 +7,6 @@ namespace tidal::lab {
 namespace {
 
 constexpr PromiseId p6 = PromiseId::p6;
-constexpr std::uint64_t most_undecided_cycles = 3;  // after more, a unit has lost two replicas
 constexpr int most_cycles_to_stop = 5;
 constexpr int most_late_cycles_to_stop = 20;
 constexpr Duration time_to_save = 500ms;
@@ -26,12 +25,11 @@ CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
   if (run.info.kind == RunKind::simulation) return recorded;
 
   // A drill's record runs from before its first signal until after its last, which may take most of
-  // a cycle at either end. So it is believed against the replicas' own notes only where it is long
-  // enough for the unit to have lost them, and not in its first or last cycle.
+  // a cycle at either end. So it is not believed against the replicas' own notes in its first or
+  // last cycle.
   CycleSet certain;
   for (const CycleRun& cycles : recorded) {
-    if (count(cycles) > most_undecided_cycles)
-      certain += CycleRun{cycles.lower() + 1, cycles.upper() - 1};
+    if (count(cycles) > 2) certain += CycleRun{cycles.lower() + 1, cycles.upper() - 1};
   }
   return certain;
 }
