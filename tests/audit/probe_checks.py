@@ -31,6 +31,19 @@ def an_early_expiry_is_no_early_start(notes):
             yield f"cycle {named} was named, but the answer has {result}"
 
 
+def no_earlier_order_undoes_a_stop(notes):
+    for race in notes["races"]:
+        earlier, stop = race["earlier"], race["stop"]
+        if earlier["outcome"] == "saved" and earlier["revision"] > stop["revision"]:
+            yield f"the stop {stop} was undone by {earlier}, which was sent before it"
+
+
+def a_later_order_lifts_a_stop(notes):
+    for race in notes["races"]:
+        if race["later"].get("reason") == "stopped_since":
+            yield f"an order to run that followed a stop's answer got {race['later']}"
+
+
 def a_gateway_answers_before_it_ends(notes):
     if notes["farewell"]["status"] not in (200, 409, 504) or notes["farewell"]["modbus"] is None:
         yield f"after SIGTERM, an order that had been taken got {notes['farewell']}"
@@ -78,21 +91,27 @@ def within(name, **fields):
 
 
 def histories_with(**fields):
-    return lambda notes: {"histories": [history | fields for history in notes["histories"]]}
+    return lambda notes: {"histories": [history | fields for history in notes["histories"]]
+}
 
+def races_with(**fields) : return lambda notes : {"races": [race | fields for race in notes["races"]]
+}
 
 def gap_filled(notes):
     return histories_with(utc_ms=[notes["frozen"][0] + SLACK_MS], flow_mm_s=[1])(notes)
 
 
 def started_early(notes):
-    return within("order", results=[it | {"start_cycle": 1} for it in saved_results(notes)])(notes)
+    return within("order", results=[it | {
+  "start_cycle" : 1} for it in saved_results(notes)])(notes)
 
 
 CHECKS = [
     (rights_are_given_their_lifetimes, within("login", asked=0, got=0)),
     (a_partly_saved_order_is_partial, within("order", entries=[{"outcome": "refused"}])),
     (an_early_expiry_is_no_early_start, started_early),
+    (no_earlier_order_undoes_a_stop, races_with(earlier={"outcome": "saved", "revision": 2**40})),
+    (a_later_order_lifts_a_stop, races_with(later={"reason": "stopped_since"})),
     (a_gateway_answers_before_it_ends, within("farewell", status=0)),
     (a_gateway_answers_before_it_ends, within("farewell", modbus=None)),
     (history_has_the_setpoints, histories_with(events=[])),

@@ -7,11 +7,12 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import bookkeeping
 from books import results_of
 from clerks import PASSWORD, body_of
-from clients import PATIENCE_S, Clients, call
+from clients import PATIENCE_S, Clients, call, connection_to
 from evidence import csv_rows
 from farm import Farm, send_signal, wait_until
 from feeds import POWER_LIMIT, modbus_write, open_stream
@@ -20,7 +21,7 @@ from probe_checks import CHECKS
 TURBINES, HOSTS = 6, 5
 FROZEN_TURBINE = 5
 FROZEN_S = 3.5  # long enough to hold a whole step of history
-# Of each turbine in one order: already over, early, and the usual.
+#Of each turbine in one order : already over, early, and the usual.
 LIFETIMES_CYCLES = [-5, 25, 40, 40, 40]
 START_LEAD_CYCLES = 20
 
@@ -73,15 +74,49 @@ class Prober:
             "power_limit_w": 123_456,
             "start_cycle": cycle + START_LEAD_CYCLES,
             "expires_cycle": [max(1, cycle + life) for life in LIFETIMES_CYCLES],
-        }
-        results = results_of(self.post("/setpoints", body))
-        if {result["outcome"] for result in results} != {"saved", "refused"}:
+} results = results_of(self.post("/setpoints", body)) if {result["outcome"] for result in results
+} != {"saved", "refused"}:
             return None
 
         def concluded():
             return [it for it in self.entries(f"text={body['id']}") if it["outcome"] != "begun"]
 
         return {"body": body, "results": results, "entries": eventually(concluded, "an entry")}
+
+    def race(self, turbine, fields=(), headers=(), paused=()):
+        """An order to run is sent to gateway 0, and only then a stop to gateway 1. When both are
+        answered, the turbine is stopped again and at once ordered to run."""
+        access, run = self.farm.access, {"turbines": [turbine], "run": True}
+        headers = dict(headers) | {"Authorization": f"Bearer {access['token']}"}
+
+        def order(gateway, body):
+            return results_of(self.clients.ask(gateway, "/setpoints", body, wait_s=PATIENCE_S))
+
+        with closing(connection_to(access["gateways"][0], PATIENCE_S)) as link:
+            try:
+                send_signal(paused, signal.SIGSTOP)
+                link.request("POST", "/api/v1/setpoints", json.dumps(run | dict(fields)), headers)
+                stop = order(1, run | {"run": False})
+            finally:
+                send_signal(paused, signal.SIGCONT)
+            earlier = results_of({"text": link.getresponse().read()})
+        again, later = order(1, run | {"run": False}), order(0, run)
+        if not all(it and it[0]["outcome"] == "saved" for it in (stop, again)):
+            return None
+        return {"earlier": earlier[0], "stop": stop[0], "later": later[0]}
+
+    def races(self):
+        """The order to run waits for its key, for its start cycle, or in a paused gateway."""
+
+        def start():
+            return {"start_cycle": max(self.get("/cycles")["cycles"]) + START_LEAD_CYCLES}
+
+        ways = [
+            lambda: self.race(0, headers={"Idempotency-Key": secrets.token_hex(8)}),
+            lambda: self.race(1, fields=start()),
+            lambda: self.race(2, paused=self.farm.pids([("gateway", 0)])),
+        ]
+        return [eventually(way, "saved stops") for way in ways]
 
     def end_a_gateway_during_an_order(self):
         """The unit is frozen, so two orders wait. Their entries show that they were taken."""
@@ -154,6 +189,7 @@ class Prober:
         notes |= self.freeze_a_unit()
         notes["recording"] = eventually(self.recording, "the recording of a stop")
         notes["histories"] = [self.get(f"/turbines/{n}/history", 1) for n in range(TURBINES)]
+        notes["races"] = self.races()
         return notes | self.start_a_gateway_alone(notes["login"]["session"]["token"])
 
 
@@ -168,12 +204,9 @@ def probe(tidal, folder):
     folder.mkdir()
     farm = Farm(tidal, folder, TURBINES, HOSTS)
     try:
-        farm.start("--modbus-writes-as", "scada")
-        notes = Prober(farm).notes()
-    except TimeoutError as error:
-        return [("probes", str(error))]
-    finally:
-        farm.stop()
-    notes["commanded"] = commanded_cycles(tidal, folder / "life-1")
-    (folder / "notes.json").write_text(json.dumps(notes))
-    return list(bookkeeping.findings(CHECKS, notes))
+        farm
+.start("--modbus-writes-as", "scada") notes = Prober(farm)
+                                                  .notes() except TimeoutError as error
+    : return [("probes", str(error))] finally : farm.stop() notes["commanded"] =
+    commanded_cycles(tidal, folder / "life-1")(folder / "notes.json")
+        .write_text(json.dumps(notes)) return list(bookkeeping.findings(CHECKS, notes))
