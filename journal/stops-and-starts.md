@@ -18,8 +18,33 @@ column was the same in two runs.
 
 An order sent straight after the stop's answer was still saved: 400 of 400 times over both gateways,
 24 of 24 by Modbus, 10 of 10 with `tidal set`. Through a gateway that was killed just after the
-stop, and asked as soon as it listened again, 3 of 3 were saved in one run and 2 of 3 in the last. We
-did not note why. Such a gateway dates the stop from its age, and errs late by some tens of ms.
+stop, and asked as soon as it listened again, 3 of 3 were saved in one run and 2 of 3 in the last. Such
+a gateway has missed the news of the stop, and dates it from the age in a later report. That errs late
+by some 20 ms and an eighth of the age, so an order that comes sooner than that is refused.
+
+## A second look, by someone else
+
+Another script, on the same size of array, with 300 power limits a second spread over both gateways
+and all turbines unless the row says otherwise.
+
+| The turbine ran after its stop | de00389 | Now | Now, over TLS |
+|---|---|---|---|
+| stop 0 to 30 ms after the run: plain, kept alive, pipelined, keyed, for eight turbines | 42 of 96 | 0 of 96 | 0 of 96 |
+| run held by a paused gateway, in eleven ways (de00389 without the load) | 88 of 88 | 0 of 88 | 5 of 264 |
+| all the load on that turbine, where the run expires in the queue | 0 of 36 | 0 of 36 | not run |
+| keyed run unread behind a slow request, then repeated at the other gateway (no load) | not run | 4 of 4 | not run |
+
+All nine are repeats under a key whose first attempt no gateway had read: see what is left, below. Over
+TLS that attempt was still in its handshake when its gateway woke and answered the other. The
+simulator never does this, because its gateways read their calls before they exchange keys.
+
+A run straight after the stop's answer was saved 384 of 384 times, and 28 of 28 after controllers had
+started again. A gateway that had just started saved 48 of 48 whose stop was half a second old, and
+refused all 96 that came within 25 ms of theirs. Over TLS, with a client that was slow in its many
+handshakes, 40 of 384 were refused on connections opened just before the stop, as the rule intends. In
+another run 2 of 64 were refused on connections opened after it, because a connection was dated up
+to a tick early. It is now dated by the stamp of its first bytes. Believing that stamp only within a
+tick of the connection still left 5 of 128 refused; cutting it back to that tick left none of 128.
 
 ## The rule
 

@@ -61,14 +61,17 @@ bool TcpArrival::note_waiting_bytes(int socket) {
     // In this order, a pause between the two readings makes the result earlier.
     const TrueTime now = true_now();
     stamp_ = now - (std::chrono::system_clock::now().time_since_epoch() - *stamp);
+    if (!first_stamp_) first_stamp_ = stamp_;
   }
   return true;
 }
 
 void TcpArrival::note_handshake() {
   const TrueTime now = true_now();
-  if (now - earliest_ > longest_tick + slow_handshake)
-    held_up_until_ = now + request_after_handshake;
+  if (now - earliest_ <= longest_tick + slow_handshake) return;
+  held_up_until_ = now + request_after_handshake;
+  // The client's first bytes date the connection better than the kernel's ticks do.
+  if (first_stamp_) earliest_ = std::clamp(*first_stamp_, earliest_, earliest_ + 2 * longest_tick);
 }
 
 TrueTime TcpArrival::of_request(int socket, bool has_read_more) {

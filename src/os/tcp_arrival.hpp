@@ -30,6 +30,7 @@ class TcpArrival {
 
  private:
   std::optional<TrueTime> stamp_;
+  std::optional<TrueTime> first_stamp_;
   TrueTime held_up_until_;
   TrueTime earliest_;  // no request that is still to come arrived before this
 };

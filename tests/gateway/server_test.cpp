@@ -185,6 +185,36 @@ TEST(Tls, ARequestThatWaitedForItsHandshakeIsAsOldAsItsConnectionAndTheNextIsNot
   EXPECT_GT(arrivals.at(1), woken - 20ms);
 }
 
+// Or an order to run that follows a stop's answer at once would pass for older than the stop.
+TEST(Tls, ARequestThatWaitedForItsHandshakeIsNoOlderThanItsConnection) {
+  const ScratchFolder site;
+  issue_certificate(site.path(), {"127.0.0.1"}, site.path());
+  asio::io_context io;
+  std::optional<LocalTime> arrived;
+  const auto note = [&](const HttpRequest& request, const Respond& /*respond*/) {
+    arrived = request.arrived;
+  };
+  const HttpServer server{io, "127.0.0.1", 0, note, {}, site / "gateway.pem"};
+  const os::UdpSocket stamped{{}};
+  std::this_thread::sleep_for(50ms);
+
+  asio::io_context clients;
+  asio::ssl::context tls{asio::ssl::context::tlsv13_client};
+  asio::ssl::stream<tcp::socket> client{clients, tls};
+  const LocalTime before = local(os::true_now());
+  client.next_layer().connect({asio::ip::address_v4::loopback(), server.port()});
+  client.async_handshake(asio::ssl::stream_base::client, [&](auto /*error*/) {
+    asio::write(client, asio::buffer(std::string_view{"GET / HTTP/1.1\r\n\r\n"}));
+  });
+  clients.poll();
+  const LocalTime after = local(os::true_now());
+  if (after - before > 5ms) GTEST_SKIP() << "this client was too slow to begin its handshake";
+  std::this_thread::sleep_for(50ms);
+  while (!arrived) io.poll(), clients.poll();
+  EXPECT_GT(*arrived, before - 1ms);
+  EXPECT_LT(*arrived, after + 1ms);
+}
+
 TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {
   const ScratchFolder site;
   const ScratchFolder other;
