@@ -87,8 +87,11 @@ struct HeldSave {
   TrueTime since;
 };
 
+// The simulator's word that a deferred pause has now begun.
+struct HeldCommand {};
+
 using Record = std::variant<Stepped, Enrolled, Founded, Decided, Event, Sampled, Judged,
-                            LatchChanged, ClockProbe, TrafficTotals, Requested, Fault, HeldSave>;
+                            LatchChanged, ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
 
 struct Entry {
   TrueTime at;  // for a node's note, the `now` of the advance after which it was collected

@@ -74,16 +74,29 @@ TEST_F(P6WithTwoDead, BreaksWhenANewPlantForgetsTheStop) {
 
 using P6 = Story;
 
-TEST_F(P6, TakesAFollowersDecisionAsTheMajorityOnlyForAReserve) {
+TEST_F(P6, WantsTheDecisionOfTheFollowerThatACommandNamesButNotTheLeaders) {
   voting = {false, true, false};
   serve();
-  EXPECT_EQ(broken(), "P6");
-  note<Judged>(110, turbine_seat).from_reserve = true;
   EXPECT_EQ(broken(), "");
+  for (const Seat named : {Seat{0}, Seat{2}, turbine_seat}) {
+    note<Judged>(110, turbine_seat).seconder = named;
+    EXPECT_EQ(broken(), "P6");
+  }
+}
 
-  voting = {true, false, false};
+TEST_F(P6, WantsTheLeaderToHaveProposed) {
   serve();
-  note<Judged>(111, turbine_seat).from_reserve = true;
+  for (Entry& entry : entries) {
+    if (std::holds_alternative<Stepped>(entry.record)) entry.node.seat = 1;
+  }
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6, BreaksWhenATripDoesNotLatch) {
+  flow_mm_s = -1;
+  serve(2);
+  EXPECT_EQ(broken(), "");
+  note<Sampled>(111, turbine_seat).stop_cause = StopCause::watchdog;
   EXPECT_EQ(broken(), "P6");
 }
 

@@ -17,6 +17,7 @@ Actuation summing_law(LawMemory& memory, const LawInput& input) {
 }
 
 Story::Story() {
+  info.timing.ride_through = 0ms;
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) start(seat);
   form({});
   info.judged_from = now();
@@ -24,19 +25,32 @@ Story::Story() {
 }
 
 void Story::serve(int cycles) {
+  for (; cycles > 0; --cycles) decide_and_command(false);
+}
+
+void Story::release() { decide_and_command(true); }
+
+void Story::decide_and_command(bool rides_through) {
+  sample();
+  step();
+  const bool passes =
+      !latch_.is_set() || rides_through || state_.in_force.released_stop == latch_.since;
+  if (passes && latch_.is_set()) add(turbine_seat, 10ms, LatchChanged{cycle, latch_ = {}});
+  add(turbine_seat, 10ms,
+      Judged{cycle, cycle, 3ms, epoch, 0, CommandKind::control,
+             passes ? Verdict::accepted : Verdict::latched, state_.actuation, state_.revision,
+             voting[1] ? Seat{1} : Seat{2}});
+  if (state_.actuation.trip != Trip::none && !is_trip(latch_.cause)) latch(StopCause::bad_sensor);
+  sleep(1);
+}
+
+void Story::deputise(int cycles, Seat seat) {
   for (; cycles > 0; --cycles, sleep(1)) {
     sample();
-    step();
-    const Duration elapsed = 10ms * (cycle - last_step_.value_or(cycle));
-    const Actuation actuation = summing_law(
-        memory_, {{.flow_mm_s = flow_mm_s}, in_force_.setpoints, latched_ != Cycle{}, elapsed});
-    last_step_ = cycle;
-    if (latched_ != Cycle{} && in_force_.released_stop != latched_) continue;
+    const LawState scratch = brought_up_to_date(state_);
     add(turbine_seat, 10ms,
-        Judged{cycle, cycle, 3ms, epoch, 0, CommandKind::control, Verdict::accepted, actuation,
-               revision_});
-    latched_ = {};
-    if (actuation.trip != Trip::none) latch(StopCause::bad_sensor);
+        Judged{cycle, cycle, 3ms, epoch, seat, CommandKind::control, Verdict::accepted,
+               scratch.actuation, scratch.revision, std::nullopt, state_.cycle.value()});
   }
 }
 
@@ -70,8 +84,7 @@ void Story::form(Version from, bool overridden) {
   add(0, 0ms, Founded{hash_, cycle, from, overridden});
   version = {cycle, from.revision};
   orders_.resize(from.revision.value);
-  memory_ = {};
-  last_step_.reset();
+  state_ = {};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) admit(seat);
 }
 
@@ -94,36 +107,62 @@ Requested& Story::request(const Change& change) {
 }
 
 void Story::sample() {
-  add(turbine_seat, 0ms, Sampled{cycle, {.flow_mm_s = flow_mm_s}, latched_, 0ms, on_time, secured});
+  const Sensors sensors{.flow_mm_s = flow_mm_s, .rotor_speed_urad_s = speed_urad_s};
+  samples_[cycle] = add(turbine_seat, 0ms,
+                        Sampled{cycle, sensors, latch_.since, 0ms, on_time, secured, latch_.cause});
   for (Seat seat = 0; seat <= turbine_seat && cycle.value % 5 == 0; ++seat) {
     const ArrayTime time{now().time_since_epoch() + clock_errors.at(seat)};
     add(seat, 0ms, ClockProbe{time, ClockState::sure});
   }
 }
 
-void Story::step() {
-  in_force_ = {};
-  revision_ = {};
+void Story::run_law(LawState& state, const Sampled& sample) const {
+  state.in_force = {};
+  state.revision = {};
+  Setpoints& setpoints = state.in_force.setpoints;
   for (const auto& [enrolled, change, noted] : orders_) {
-    if (enrolled.start > cycle) break;
-    revision_ = enrolled.revision;
-    Setpoints& setpoints = in_force_.setpoints;
+    if (enrolled.start > sample.cycle) break;
+    state.revision = enrolled.revision;
     setpoints.power_limit_w = change.power_limit_w.value_or(setpoints.power_limit_w);
-    in_force_.released_stop = change.release_stop.value_or(in_force_.released_stop);
+    state.in_force.released_stop = change.release_stop.value_or(state.in_force.released_stop);
   }
+  const Trip kept = is_trip(sample.stop_cause) ? Trip::none : state.actuation.trip;
+  const Duration elapsed = 10ms * (sample.cycle - state.cycle.value_or(sample.cycle));
+  state.actuation = summing_law(
+      state.memory, {sample.sensors, setpoints, sample.latched_stop != Cycle{}, elapsed});
+  if (kept != Trip::none) state.actuation.trip = kept;
+  state.cycle = sample.cycle;
+}
+
+Story::LawState Story::brought_up_to_date(LawState state) const {
+  const bool jumps = !state.cycle || cycle - *state.cycle > 3;
+  for (auto each = jumps ? samples_.find(cycle) : samples_.upper_bound(*state.cycle);
+       each != samples_.end(); ++each) {
+    run_law(state, each->second);
+  }
+  return state;
+}
+
+void Story::step() {
+  state_ = brought_up_to_date(state_);
   const Hash parent = std::exchange(hash_, hash_of(hash_));
-  add(0, 1ms, Stepped{cycle, parent, hash_, revision_, in_force_.setpoints});
+  add(0, 1ms, Stepped{cycle, parent, hash_, state_.revision, state_.in_force.setpoints});
   for (Order& order : orders_) {
     if (!std::exchange(order.noted, true)) add(0, 1ms, order.enrolled).step = hash_;
   }
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (voting.at(seat)) add(seat, 2ms, Decided{cycle, epoch, hash_, revision_, true});
+    if (voting.at(seat)) add(seat, 2ms, Decided{cycle, epoch, hash_, state_.revision, true});
   }
 }
 
 void Story::latch(StopCause cause) {
-  latched_ = cycle;
-  add(turbine_seat, 10ms, LatchChanged{cycle, {cycle, cause}});
+  latch_ = {cycle, cause, !is_trip(cause) && info.timing.ride_through > 0ms};
+  add(turbine_seat, 10ms, LatchChanged{cycle, latch_});
+}
+
+void Story::cease_to_be_recoverable() {
+  latch_.recoverable = false;
+  add(turbine_seat, 0ms, LatchChanged{cycle, latch_});
 }
 
 Report Story::report() {

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -18,11 +19,14 @@ std::string broken_in(const Report& verdict);  // such as "P1 P3"
 
 class Story : public testing::Test {
  protected:
-  // Starts all three replicas, forms the unit, and serves until cycle 110 is next.
+  // Starts all three replicas, forms the unit, and serves until cycle 110 is next. Ride-through is
+  // off until a test sets it in `info`.
   Story();
 
   // Each of these lives through cycles.
-  void serve(int cycles = 1);  // seat 0 leads; no command is accepted while a stop is latched
+  void serve(int cycles = 1);  // seat 0 leads; no command is accepted while a stop is in force
+  void release();              // the same, but the turbine lifts its stop for this command
+  void deputise(int cycles = 1, Seat seat = 0);  // alone, from the last step
   void idle(int cycles = 1);   // a sample, and nothing else
   void sleep(int cycles) { cycle = cycle + cycles; }
   void stop(CommandKind kind);
@@ -32,6 +36,8 @@ class Story : public testing::Test {
   void start(Seat seat);  // it is sure, but out until it is admitted
   void admit(Seat seat);
   void form(Version from, bool overridden = false);
+  void latch(StopCause cause);  // a new stop
+  void cease_to_be_recoverable();
   Fault& fault(Seat seat, FaultKind kind, std::optional<Duration> lasts = {});
   Requested& request(const Change& change);  // enrolled by the next step, and saved
 
@@ -62,6 +68,7 @@ class Story : public testing::Test {
   std::array<bool, replicas_per_unit> voting{};
   std::array<Duration, turbine_seat + 1> clock_errors{};
   std::int32_t flow_mm_s = 2000;
+  std::int32_t speed_urad_s = 0;
   bool on_time = true;  // of the samples
   Version secured;      // likewise
 
@@ -72,17 +79,25 @@ class Story : public testing::Test {
     bool noted = false;
   };
 
+  struct LawState {
+    std::optional<Cycle> cycle;
+    LawMemory memory{};
+    Actuation actuation;
+    Orders in_force;
+    Revision revision;
+  };
+
   void sample();
   void step();
-  void latch(StopCause cause);
+  void decide_and_command(bool rides_through);
+  void run_law(LawState& state, const Sampled& sample) const;
+  [[nodiscard]] LawState brought_up_to_date(LawState state) const;
 
   Hash hash_{};
-  std::optional<Cycle> last_step_;
-  LawMemory memory_{};
+  LawState state_;
+  std::map<Cycle, Sampled> samples_;
   std::vector<Order> orders_;
-  Orders in_force_;
-  Revision revision_;
-  Cycle latched_;
+  Latch latch_;
   std::uint64_t requests_ = 0;
 };
 

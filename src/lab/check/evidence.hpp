@@ -36,6 +36,7 @@ struct UnitEvidence {
   Notes<Requested> requests;
   Notes<Fault> faults;
   Notes<HeldSave> held_saves;
+  Notes<HeldCommand> held_commands;
   std::uint32_t count = 0;
 };
 

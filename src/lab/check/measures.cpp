@@ -82,10 +82,10 @@ void Measures::add_stops(const UnitRun& run, std::span<const Stop> stops) {
   bool is_counted = false;
   for (const Stop& stop : stops) {
     is_counted &= stop.takes_over;
-    if (!boost::icl::is_empty(stop.cycles & run.window)) {
-      if (stop.latched && !std::exchange(is_counted, true)) ++counts_.latched_stops;
-      if (!stop.latched && stop.released) ++counts_.released_stops;
-    }
+    if (boost::icl::is_empty(stop.cycles & run.window)) continue;
+    if (stop.latched && !std::exchange(is_counted, true)) ++counts_.latched_stops;
+    if (!stop.latched && stop.released) ++counts_.released_stops;
+    if (stop.ended_by) ++counts_.ride_throughs_ended.at(static_cast<std::size_t>(*stop.ended_by));
   }
 }
 
@@ -179,6 +179,8 @@ void Measures::merge(const Measures& other) {
         &Measures::effect_waits_, &Measures::curtailment_waits_}) {
     append(this->*list, other.*list);
   }
+  std::ranges::transform(counts_.ride_throughs_ended, other.counts_.ride_throughs_ended,
+                         counts_.ride_throughs_ended.begin(), std::plus{});
   missed_at_leader_faults_ += other.missed_at_leader_faults_;
   datagrams_ += other.datagrams_;
   time_datagrams_ += other.time_datagrams_;

@@ -7,8 +7,8 @@ namespace tidal::lab {
 namespace {
 
 // A pause that waits for a command begins when its replica has one to send alone: with a proposal,
-// or as a deputy. Or else when a kill or a plain pause halts that replica, which is then let go
-// only when the last of them ends.
+// or as a deputy. The simulator says when. Or else it begins when a kill or a plain pause halts that
+// replica, which is then let go only when the last of them ends.
 std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault) {
   const TrueTime until = fault.until.value_or(TrueTime::max());
   std::optional<TrueTime> start;
@@ -16,9 +16,14 @@ std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault)
   const auto commands = [&](Seat seat, TrueTime at) {
     if (seat == fault.seat && at + run.info.timing.cycle >= fault.at && at <= until) halted_at(at);
   };
-  for (const auto& step : run.evidence.steps) commands(step.seat, step.at);
-  for (const Judged& command : run.evidence.commands) {
-    if (command.is_solo()) commands(command.replica, run.timeline.start_of(command.cycle));
+  for (const auto& held : run.evidence.held_commands) {
+    if (held.at >= fault.at) commands(held.seat, held.at);
+  }
+  if (run.info.kind != RunKind::simulation) {
+    for (const auto& step : run.evidence.steps) commands(step.seat, step.at);
+    for (const Judged& command : run.evidence.commands) {
+      if (command.is_solo()) commands(command.replica, run.timeline.start_of(command.cycle));
+    }
   }
   for (const auto& other : run.evidence.faults) {
     const bool halts =

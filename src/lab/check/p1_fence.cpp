@@ -16,7 +16,7 @@ void check_release(std::span<const Book> books, std::span<const Stop> stops, con
                   since.value);
   const auto stop = std::ranges::find_if(
       stops, [&](const Stop& each) { return each.latch.since == since && each.released == cycle; });
-  const std::string_view objection = stop == stops.end() ? "no release is noted" : stop->objection;
+  const std::string objection = stop == stops.end() ? "no release is noted" : stop->objection;
   findings.expect(objection.empty() || is_restarted(books, since, cycle), p1, cycle,
                   "accepted a command though nobody had released the stop of cycle {}, and {}",
                   since.value, objection);

@@ -33,14 +33,10 @@ void check_speech(const UnitRun& run, Findings& findings) {
   if (!run.info.has_one_clock()) return;
   for (const auto& command : run.evidence.commands) {
     if (command.kind != CommandKind::control || command.replica >= replicas_per_unit) continue;
-    // Either of the two behind a command may have sent it. Each had its part after the sample.
-    for (const Seat seat : {command.replica, command.seconder.value_or(command.replica)}) {
-      findings.expect(
-          seat < replicas_per_unit && sure.held_sometime(seat, run.timeline.start_of(command.cycle),
-                                                         latest_sending(run, command)),
-          p5, command.cycle, "replica {} commanded while unsure", seat);
-      if (command.is_solo()) break;
-    }
+    // This is the leader or a deputy. A follower that sends a command has voted, as judged above.
+    findings.expect(sure.held_sometime(command.replica, run.timeline.start_of(command.cycle),
+                                       latest_sending(run, command)),
+                    p5, command.cycle, "replica {} commanded while unsure", command.replica);
   }
 }
 
@@ -81,14 +77,16 @@ void check_clocks(const UnitRun& run, const CycleSet& blind, Findings& findings)
 
 // A command was sent no later than it arrived. But its turbine's clock may have gone back since the
 // cycle of arrival was opened, so that is also reckoned backwards from the next sample, and the
-// later date is taken.
+// later date is taken. A solo command may leave in the very wake in which its sender becomes sure,
+// so it is also allowed the error of the turbine's clock.
 TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command) {
   const Notes<Sampled>& samples = run.evidence.samples;
   const auto next = std::ranges::lower_bound(samples, command.at, {}, &Noted<Sampled>::at);
   if (next == samples.end() || is_backdated(run, command)) return command.at;
   const Duration before = run.info.timing.cycle * (next->cycle - command.arrival_cycle);
   const TrueTime backwards = run.timeline.start_of(next->cycle) - before + command.arrival;
-  return std::max(run.timeline.arrival_of(command), std::min(backwards, command.at));
+  const Duration error = command.is_solo() ? run.info.timing.clock_bound : 0ns;
+  return std::max(run.timeline.arrival_of(command), std::min(backwards, command.at)) + error;
 }
 
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {

@@ -6,6 +6,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "record/names.hpp"
+
 namespace tidal::lab {
 namespace {
 
@@ -132,6 +134,11 @@ std::string summarize_figures(const Report& report) {
 }  // namespace
 
 std::string name_of(PromiseId promise) { return fmt::format("P{}", static_cast<int>(promise) + 1); }
+
+std::string_view name_of(Obstacle obstacle) {
+  return name_among(obstacle, "no reason", "ride-through is off", "a trip", "a new plant",
+                    "a new formation", "a spent budget", "its age");
+}
 
 void add_tallies(Tallies& sum, const Tallies& more) {
   for (std::size_t promise = 0; promise < sum.size(); ++promise) {

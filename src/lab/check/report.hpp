@@ -40,6 +40,20 @@ struct NotJudged {
   std::string what;
 };
 
+// Why a stop is not ridden through.
+enum class Obstacle : std::uint8_t {
+  none,
+  switched_off,
+  trip,
+  new_plant,  // no majority had commanded it before the stop
+  new_formation,
+  budget,
+  age,
+  last = age,
+};
+
+std::string_view name_of(Obstacle obstacle);
+
 // A percentile or a ratio of nothing is zero.
 struct Figures {
   Cycle first_cycle;
@@ -50,6 +64,8 @@ struct Figures {
   std::uint64_t longest_unserved = 0;
   std::uint64_t latched_stops = 0;
   std::uint64_t released_stops = 0;
+  // Stops that began as recoverable and ceased to be, by the reason.
+  std::array<std::uint64_t, static_cast<std::size_t>(Obstacle::last) + 1> ride_throughs_ended{};
   std::uint64_t deputy_commands = 0;
   std::uint64_t missed = 0;
   double missed_per_million = 0;

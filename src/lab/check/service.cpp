@@ -101,8 +101,10 @@ StopVerdict judge_stop(const UnitRun& run, const Stop& stop, const Replay& repla
   const Cycle last = last_majority(run, replay.served, since);
   const CycleRun gap = through(last + 1, since);
   StopVerdict verdict{stop, excuses.of_stop_after(gap), since - std::max(last, excuses.onset(gap))};
-  verdict.stop.held_needlessly |=
-      stop.timed_out && excuses.leave_time_to_release(through(since + 1, *stop.latched - 1));
+  if (stop.latched && (stop.ended_by == Obstacle::age || stop.ended_by == Obstacle::budget)) {
+    verdict.stop.held_needlessly |=
+        excuses.leave_time_to_release(through(since + 1, *stop.latched - 1));
+  }
   if (verdict.stop.held_needlessly) verdict.excuse = Excuse::none;
   return verdict;
 }

@@ -12,7 +12,6 @@ constexpr Duration cost_of_reversal = 200ms;
 constexpr int refill_ratio = 6;  // a minute earns the whole budget
 
 constexpr std::int64_t end_of_time = INT64_MAX / 2;
-constexpr std::string_view too_old = "it was too old to ride through";
 
 // What is left for ride-throughs. The records do not always show whether a person had a hand in a
 // release, or whether a plant is new, so there are two bounds.
@@ -67,28 +66,30 @@ class StopFollower {
     }
     if (is_recoverable() && (is_new_plant_ || is_too_old(sample.cycle))) {
       current().latched = sample.cycle;
+      current().ended_by = is_new_plant_ ? Obstacle::new_plant : Obstacle::age;
       current().latched_late |= !is_new_plant_ && run_.info.is_experiment();
     }
     is_new_plant_ = false;
   }
 
   void take(const LatchChanged& change) {
-    if (!change.latch.is_set()) return release(change.cycle);
-    if (!in_force_ || change.latch.since != current().latch.since) {
-      begin(change.cycle, change.latch, end(change.cycle));
-    } else if (is_recoverable() && !change.latch.recoverable) {
-      current().latched = change.cycle;
-    } else {
-      return;
+    const auto& [cycle, latch] = change;
+    if (!latch.is_set()) return release(cycle);
+    const bool is_new = !in_force_ || latch.since != current().latch.since;
+    if (!is_new && (!is_recoverable() || latch.recoverable)) return;
+    if (is_new) {
+      if (is_recoverable()) current().ended_by = Obstacle::trip;
+      begin(cycle, latch, end(cycle));
     }
     Stop& stop = current();
-    if (!stop.latched) {
-      stop.latched_late = is_trip(stop.latch.cause) || run_.info.timing.ride_through == 0ns;
+    if (latch.recoverable) {
+      stop.latched_late = is_trip(latch.cause) || run_.info.timing.ride_through == 0ns;
       return;
     }
-    const std::string_view reason = obstacle(change.cycle, budget_.least - slack());
-    stop.held_needlessly |= reason.empty() && run_.info.is_experiment();
-    stop.timed_out = reason == too_old;
+    const Obstacle reason = obstacle(cycle, budget_.least - slack());
+    stop.latched = cycle;
+    stop.held_needlessly |= reason == Obstacle::none && run_.info.is_experiment();
+    if (!is_new) stop.ended_by = reason;
   }
 
   std::vector<Stop> finish() { return std::move(stops_); }
@@ -111,25 +112,27 @@ class StopFollower {
     return in_force_ && holds(majority_, cycle) ? majority_streak_ + 1 : 0;
   }
 
-  // Why the stop in force cannot be ridden through in this cycle. Empty if it can.
-  [[nodiscard]] std::string_view obstacle(Cycle cycle, Duration left) const {
+  [[nodiscard]] Obstacle obstacle(Cycle cycle, Duration left) const {
     const Latch& latch = current().latch;
-    if (run_.info.timing.ride_through == 0ns) return "ride-through is off";
+    if (run_.info.timing.ride_through == 0ns) return Obstacle::switched_off;
     if (is_trip(latch.cause) || intersects(tripped_, through(latch.since, cycle))) {
-      return "there was a trip";
+      return Obstacle::trip;
     }
-    if (!last_majority_) return "no majority had commanded this plant";
+    if (!last_majority_) return Obstacle::new_plant;
     const auto is_new = [&](const Book& book) {
       return book.founding() != nullptr && *last_majority_ < book.first_cycle() &&
              book.first_cycle() <= cycle;
     };
-    if (std::ranges::any_of(books_, is_new)) return "the unit had formed anew";
-    if (cost_of_reversal + age(cycle) > left) return "the budget was spent";
-    return is_too_old(cycle) ? too_old : "";
+    if (std::ranges::any_of(books_, is_new)) return Obstacle::new_formation;
+    if (is_too_old(cycle)) return Obstacle::age;
+    return cost_of_reversal + age(cycle) > left ? Obstacle::budget : Obstacle::none;
   }
 
-  [[nodiscard]] std::string_view objection_to_release(Cycle cycle, Duration left) const {
-    if (const std::string_view found = obstacle(cycle, left); !found.empty()) return found;
+  // Empty if the stop in force may be ridden through in this cycle.
+  [[nodiscard]] std::string objection_to_release(Cycle cycle, Duration left) const {
+    if (const Obstacle found = obstacle(cycle, left); found != Obstacle::none) {
+      return fmt::format("ride-through was barred: {}", name_of(found));
+    }
     if (current().latched) return "it had latched";
     return streak_through(cycle) < cycles_to_release ? "the majority was not yet back" : "";
   }

@@ -2,7 +2,7 @@
 // ride-through. The turbine's own word that a stop is recoverable is never enough.
 #pragma once
 
-#include <string_view>
+#include <string>
 
 #include "lab/check/outages.hpp"
 #include "lab/check/replay.hpp"
@@ -36,9 +36,9 @@ struct Stop {
 
   std::optional<Cycle> latched;   // from then on it needed a person
   std::optional<Cycle> released;  // by a person or not
-  std::string_view objection;     // to that release as a ride-through, if there is one
+  std::string objection;     // to that release as a ride-through, if there is one
 
-  bool timed_out = false;        // it latched for its age, with no trip and in one formation
+  std::optional<Obstacle> ended_by;  // if it began as recoverable, and ceased to be
   bool latched_late = false;     // it was called recoverable when it was too old, or a trip
   bool held_needlessly = false;  // it latched or stayed, though ride-through allowed better
 };

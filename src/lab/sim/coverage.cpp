@@ -69,6 +69,16 @@ void count_terms(Coverage& coverage, const Evidence& evidence) {
   });
 }
 
+void count_service(Coverage& coverage, const Figures& figures) {
+  count(coverage, "command: a deputy's obeyed", figures.deputy_commands);
+  count(coverage, "ride-through: released", figures.released_stops);
+  for (const Obstacle reason : {Obstacle::trip, Obstacle::new_plant, Obstacle::new_formation,
+                                Obstacle::budget, Obstacle::age}) {
+    count(coverage, fmt::format("ride-through: ended by {}", name_of(reason)),
+          figures.ride_throughs_ended.at(static_cast<std::size_t>(reason)));
+  }
+}
+
 void count_run(Coverage& coverage, const Run& run) {
   const Evidence& evidence = run.evidence;
   count_notes(coverage, "command", evidence, &UnitEvidence::commands, &Judged::verdict);
@@ -82,6 +92,7 @@ void count_run(Coverage& coverage, const Run& run) {
   }
   count_reformations(coverage, run);
   count_terms(coverage, evidence);
+  count_service(coverage, run.report.figures);
   count(coverage, "fault: on a leader", run.report.figures.leader_faults);
 }
 

@@ -147,7 +147,10 @@ void Process::seal_next() {
   idle_turns_ = 0;
   sealed_for_ = datagram->to;
   sealed_.assign(datagram->bytes.begin(), datagram->bytes.end());
-  if (pause_at_command_ && is_command(sealed_)) pause();
+  if (pause_at_command_ && is_command(sealed_)) {
+    stage_.record({stage_.now(), id_, HeldCommand{}});
+    pause();
+  }
   plan(Step::send, stage_.now() + draw_between(stage_.random, 4us, 16us));
 }
 

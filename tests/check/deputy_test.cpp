@@ -1,0 +1,154 @@
+// Steps through several samples, and the commands that one replica gives alone.
+#include "check/story.hpp"
+
+namespace tidal::lab {
+namespace {
+
+using testing::HasSubstr;
+
+class Steps : public Story {
+ protected:
+  Judged& command(std::uint64_t about) { return note<Judged>(about, turbine_seat); }
+};
+
+TEST_F(Steps, OfThreeCyclesRunTheLawOnEverySampleWithItsOwnSetpoints) {
+  request({.power_limit_w = 7});
+  serve(3);
+  idle(2);
+  serve();
+  EXPECT_EQ(broken(), "");
+  note<Sampled>(113, turbine_seat).sensors.flow_mm_s += 1;
+  EXPECT_EQ(broken(), "P1 P4");
+}
+
+TEST_F(Steps, OfFourCyclesJump) {
+  fault(turbine_seat, FaultKind::cut, 30ms);
+  idle(3);
+  serve();
+  note<Sampled>(112, turbine_seat).sensors.flow_mm_s += 1;
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Steps, KeepATripUntilASampleShowsIt) {
+  flow_mm_s = -1;
+  idle();
+  flow_mm_s = 2000;
+  serve(3);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(command(111).actuation.trip, Trip::bad_sensor);
+  command(111).actuation.trip = Trip::none;
+  EXPECT_EQ(broken(), "P1");
+}
+
+class Deputies : public Steps {
+ protected:
+  void SetUp() override { info.timing.horizon_cycles = 3; }
+};
+
+TEST_F(Deputies, ServeWithinTheHorizonAndAreCounted) {
+  deputise(3, 1);
+  serve(5);
+  const Report verdict = report();
+  EXPECT_TRUE(verdict.passed());
+  EXPECT_EQ(verdict.figures.deputy_commands, 3);
+  EXPECT_EQ(verdict.figures.unserved, 0);
+}
+
+TEST_F(Deputies, BreakP6BeyondTheHorizonAndAtAHorizonOfZero) {
+  deputise(2);
+  serve(5);
+  for (const int horizon : {2, 1, 0}) {
+    info.timing.horizon_cycles = horizon;
+    EXPECT_EQ(report().tally(PromiseId::p6).broken, 2 - horizon);
+  }
+}
+
+TEST_F(Deputies, AreReplayedBeyondTheEndOfTheHistory) {
+  deputise(3);
+  EXPECT_EQ(broken(), "");
+  command(112).actuation.pitch_mdeg += 1;
+  EXPECT_EQ(broken(), "P1");
+}
+
+TEST_F(Deputies, MustHaveTheRevisionThatIsDue) {
+  request({.power_limit_w = 7});
+  serve();
+  deputise(3);
+  EXPECT_EQ(broken(), "");
+  command(113).revision = {};
+  EXPECT_EQ(broken(), "P3");
+}
+
+TEST_F(Deputies, MustNameACycleThatAFollowerVotedFor) {
+  voting = {true, false, false};
+  serve();
+  command(110).verdict = Verdict::wrong_cycle;
+  deputise();
+  EXPECT_EQ(broken(), "P6");
+  command(111).decided = Cycle{109};
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Deputies, MustBeSure) {
+  serve();
+  event(1, EventKind::unsure);
+  voting[1] = false;
+  serve();
+  deputise(1, 1);
+  EXPECT_EQ(broken(), "P5");
+}
+
+TEST_F(Deputies, MustHaveBeenAdmitted) {
+  start(1);
+  serve();
+  deputise(1, 1);
+  EXPECT_EQ(broken(), "P7");
+}
+
+TEST_F(Deputies, ThatContradictEachOtherBreakP2) {
+  deputise();
+  command(110).verdict = Verdict::contradicted;
+  EXPECT_EQ(broken(), "P2");
+}
+
+TEST_F(Deputies, RuleOutANewFormationWithinTheHorizon) {
+  idle(2);
+  form({});
+  serve(3);
+  EXPECT_EQ(broken(), "P2");
+  info.timing.horizon_cycles = 2;
+  EXPECT_EQ(broken(), "");
+}
+
+TEST_F(Deputies, DoNotPutOffTheStop) {
+  fault(1, FaultKind::kill);
+  fault(2, FaultKind::kill);
+  deputise(3);
+  idle(3);
+  EXPECT_THAT(summarize(report()), HasSubstr("still running after 5 cycles without a majority"));
+}
+
+TEST_F(Deputies, CountTowardsTheTimeThatTheStopTook) {
+  fault(1, FaultKind::kill);
+  fault(2, FaultKind::kill);
+  deputise(3);
+  stop(CommandKind::safe_stop);
+  idle(5);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(report().figures.safe_stop_cycles_max, 3);
+}
+
+TEST_F(Deputies, ReleaseNoStopEvenOnAnOperatorsRestart) {
+  flow_mm_s = -1;
+  serve();
+  flow_mm_s = 2000;
+  request({.release_stop = Cycle{110}});
+  serve(5);
+  EXPECT_EQ(broken(), "");
+  command(114).seconder.reset();
+  command(114).decided = Cycle{113};
+  EXPECT_THAT(summarize(report()), HasSubstr("a deputy released"));
+}
+
+}  // namespace
+}  // namespace tidal::lab

@@ -1,0 +1,194 @@
+// When a unit may release its own stop, when it must, and how each kind of stop is counted.
+#include "check/story.hpp"
+
+namespace tidal::lab {
+namespace {
+
+using testing::HasSubstr;
+
+class RideThrough : public Story {
+ protected:
+  void SetUp() override { info.timing.ride_through = 500ms; }
+
+  // Two replicas pause. The stop begins in the third cycle, and is this old when they are back.
+  void stall(int age) {
+    for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::pause, 10ms * (age + 2) - 1ms);
+    idle(2);
+    stop(CommandKind::safe_stop);
+    idle(age - 1);
+    voting = {true, true, true};
+  }
+
+  void recover() {
+    serve(2);
+    release();
+  }
+
+  std::string verdict() { return summarize(report()); }
+};
+
+TEST_F(RideThrough, IsNoGapAndNoLatchedStopButIsUnserved) {
+  stall(10);
+  recover();
+  serve(10);
+  const Report result = report();
+  EXPECT_TRUE(result.passed());
+  EXPECT_TRUE(result.kept_running());
+  EXPECT_EQ(result.figures.safe_stops, 1);
+  EXPECT_EQ(result.figures.released_stops, 1);
+  EXPECT_EQ(result.figures.latched_stops, 0);
+  EXPECT_EQ(result.figures.missed, 2);
+  EXPECT_EQ(result.figures.unserved, 14);
+}
+
+TEST_F(RideThrough, IsNeedlessAllTheSameWithOneReplicaLost) {
+  fault(1, FaultKind::pause);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  recover();
+  serve(5);
+  EXPECT_EQ(broken(), "P4");
+  EXPECT_EQ(report().figures.needless_stops, 1);
+}
+
+TEST_F(RideThrough, LastsNoLongerThanItsWindow) {
+  stall(48);
+  recover();
+  serve(10);
+  EXPECT_EQ(broken(), "");
+  EXPECT_FALSE(report().kept_running());  // over half a second unserved
+  info.timing.ride_through = 490ms;
+  EXPECT_THAT(verdict(), HasSubstr("barred: its age"));
+  EXPECT_THAT(verdict(), HasSubstr("left recoverable"));
+  info.timing.ride_through = 0ms;
+  EXPECT_THAT(verdict(), HasSubstr("barred: ride-through is off"));
+}
+
+TEST_F(RideThrough, TakesThreeCyclesInARow) {
+  stall(5);
+  serve(2);
+  idle();
+  serve();
+  release();
+  EXPECT_THAT(verdict(), HasSubstr("the majority was not yet back"));
+}
+
+TEST_F(RideThrough, IsBarredByATripThatTheTurbineNeverHeardOf) {
+  stall(5);
+  serve();
+  flow_mm_s = -1;
+  idle();
+  flow_mm_s = 2000;
+  recover();
+  std::erase_if(entries, [](const Entry& entry) {
+    const auto* change = std::get_if<LatchChanged>(&entry.record);
+    return change != nullptr && is_trip(change->latch.cause);
+  });
+  for (const std::uint64_t held : {120, 121}) {
+    note<Sampled>(held, turbine_seat).latched_stop = Cycle{112};
+    note<Sampled>(held, turbine_seat).stop_cause = StopCause::no_majority;
+  }
+  EXPECT_THAT(verdict(), HasSubstr("barred: a trip"));
+}
+
+TEST_F(RideThrough, GivesWayToATripWhichLatches) {
+  stall(5);
+  flow_mm_s = -1;
+  serve();
+  flow_mm_s = 2000;
+  serve(5);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(report().figures.latched_stops, 1);
+  EXPECT_EQ(report().figures.released_stops, 0);
+  release();
+  EXPECT_THAT(verdict(), HasSubstr("barred: a trip"));
+}
+
+TEST_F(RideThrough, IsBarredByANewFormation) {
+  stall(5);
+  form({});
+  recover();
+  EXPECT_THAT(verdict(), HasSubstr("barred: a new formation"));
+}
+
+TEST_F(RideThrough, IsBarredByANewPlant) {
+  stall(5);
+  fault(turbine_seat, FaultKind::kill, 45ms);
+  sleep(5);
+  serve(5);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(report().figures.latched_stops, 1);
+  release();
+  EXPECT_THAT(verdict(), HasSubstr("barred: a new plant"));
+}
+
+// Each costs 700 ms, and meanwhile earns 88 ms.
+TEST_F(RideThrough, HasABudget) {
+  for (int times = 1; times <= 17; ++times) {
+    stall(48);
+    recover();
+    EXPECT_EQ(broken(), times <= 16 ? "" : "P1") << times;
+  }
+  EXPECT_THAT(verdict(), HasSubstr("barred: a spent budget"));
+}
+
+TEST_F(RideThrough, ThatIsRefusedForNoReasonMakesTheStopNeedless) {
+  stall(5);
+  cease_to_be_recoverable();
+  serve(2);
+  EXPECT_EQ(broken(), "P4");
+  EXPECT_EQ(report().figures.needless_stops, 1);
+  release();
+  EXPECT_THAT(verdict(), HasSubstr("it had latched"));
+}
+
+TEST_F(RideThrough, IsOwedOnceTheMajorityIsBack) {
+  stall(5);
+  serve(4);
+  EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
+}
+
+TEST_F(RideThrough, EndsRightfullyInALatchedStopIfTheStallIsLong) {
+  stall(51);
+  cease_to_be_recoverable();
+  serve(5);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(report().figures.latched_stops, 1);
+  EXPECT_FALSE(report().kept_running());
+}
+
+TEST_F(RideThrough, IsOwedIfAWitnessedStallWasShort) {
+  info.kind = RunKind::drill;
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::machine_stall, 35ms);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(50);
+  EXPECT_EQ(broken(), "");
+  cease_to_be_recoverable();
+  idle();
+  EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
+}
+
+TEST_F(RideThrough, LeavesALatchedStopToOnePersonThoughATripFollows) {
+  stall(51);
+  cease_to_be_recoverable();
+  flow_mm_s = -1;
+  serve(5);
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(report().figures.safe_stops, 2);
+  EXPECT_EQ(report().figures.latched_stops, 1);
+}
+
+using OverspeedSwitch = Story;
+
+TEST_F(OverspeedSwitch, IsRightOnlyIfTheSampleShowsTheSpeed) {
+  latch(StopCause::overspeed);
+  speed_urad_s = rated_speed_urad_s / 100 * 126;
+  serve(2);
+  EXPECT_EQ(broken(), "");
+  note<Sampled>(110, turbine_seat).sensors.rotor_speed_urad_s = rated_speed_urad_s / 100 * 124;
+  EXPECT_EQ(broken(), "P4");
+}
+
+}  // namespace
+}  // namespace tidal::lab
