@@ -42,8 +42,8 @@ TEST_F(P1, BreaksOnAnEpochThatIsAheadOfItsCycle) {
 }
 
 TEST_F(P1, BreaksOnAnotherReplicasEpoch) {
-  note<Judged>(105, turbine_seat).replica = 1;
-  EXPECT_EQ(broken(), "P1");
+  note<Judged>(105, turbine_seat).replica = 2;
+  EXPECT_EQ(broken(), "P1 P6");  // nor did it propose
 }
 
 TEST_F(P1, BreaksWhenThePlantCountsACycleAgain) {
