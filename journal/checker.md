@@ -91,6 +91,34 @@ A `degrade` of 1% loss on every link used to make every replica lost, and so exc
 that to uncover stops, and it did not: with one host of three dead and 1% loss, 16 seeds of 200 turbines for 40 s of virtual time missed
 907 to 1,027 cycles per million, and never three in a row. Only a hand-built case shows the rule at work.
 
+## Deputies and ride-through
+
+**Problem.** The new cycle lets a turbine obey one replica, and leave a stop without a person. The checker had forbidden both
+outright, and simply allowing them would have blinded it in the two places where the design is new.
+
+**Deputies.** We could have compared a deputy's command with the history's step for that cycle. But the cycles that matter most
+have none: the unit jumped over them, or never decided again. So the replay keeps the law's memory at the decision that the deputy
+names, and runs a copy forward. That the decision was real is the follower's note, not the deputy's word.
+
+**Stops.** The turbine notes whether a stop is recoverable, and the cheap rule would have been to believe it. Then a wrong turbine
+passes, in either direction. The checker follows each stop with its own account of age, trips, formation, plant and budget, and
+complains both of a release that was barred and of one that was owed. The budget has two bounds, because the records do not
+always show whether a restart had a hand in a release. One rule goes beyond the conditions: a stop that times out after twenty calm
+cycles is needless. Without it a stall of 40 ms would excuse a unit that never came back.
+
+**What failed.** Three of seeds 1 to 4,500, all by the checker's fault. In 889 and 2211 a pause that waits for a send began
+without the checker's knowing: it had inferred that moment from the leader's decision, and now the pause also catches deputies, which
+note nothing. The simulator now records the moment. In 1607 a new rule, that a command's follower be sure, dated a frame 2 µs before
+the wake that sent it, by a turbine's wrong clock. The follower's own notes already show that exactly, so the rule went. A solo
+command can meet the same error, and is allowed the clock bound for it.
+
+**Can it fail?** We took out 31 pieces of the new rules, one at a time, and the hand-built cases missed 11. Each has a case now.
+Eighteen new [planted bugs](../tests/mutants/bugs.toml) are caught. A cold start inside the horizon needs two faults planted
+together: after two replicas forget at once, the wait for a fresh epoch alone outlasts three cycles.
+
+**Limits.** No drawn scenario spends the budget (0 of seeds 1 to 5,000), so only a scenario made for it does. And a run without clients'
+records cannot replay a revision that was in force only between two steps.
+
 ## Two false alarms
 
 **Every host paused for 25 ms** broke P6 44 times in a drill of four such pauses, and never in the simulator. In the two cases

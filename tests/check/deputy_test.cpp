@@ -98,6 +98,18 @@ TEST_F(Deputies, MustBeSure) {
   EXPECT_EQ(broken(), "P5");
 }
 
+TEST_F(Deputies, MayBecomeSureInTheWakeInWhichTheyCommand) {
+  event(1, EventKind::unsure);
+  voting[1] = false;
+  serve();
+  add(1, 3100us, Event{cycle, EventKind::sure, 1});  // by the turbine's clock, it came at 3 ms
+  deputise(1, 1);
+  idle();
+  EXPECT_EQ(broken(), "");
+  command(111).arrival = 2800us;
+  EXPECT_EQ(broken(), "P5");
+}
+
 TEST_F(Deputies, MustHaveBeenAdmitted) {
   start(1);
   serve();

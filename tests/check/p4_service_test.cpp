@@ -103,6 +103,15 @@ TEST_F(P4, ExcusesNothingForAPauseThatNeverBegan) {
   EXPECT_EQ(broken(), "P4");
 }
 
+TEST_F(P4, ExcusesAWaitingPauseOnceItHasHeldACommand) {
+  fault(1, FaultKind::degrade);
+  add(2, 0ms, Fault{.kind = FaultKind::pause, .deferred = true});
+  serve(5);
+  add(2, 2ms, HeldCommand{});
+  miss(3);
+  EXPECT_EQ(broken(), "");
+}
+
 TEST_F(P4, ExcusesAWaitingPauseThatKeepsAHaltedReplicaDown) {
   fault(1, FaultKind::degrade);
   add(2, 0ms, Fault{.kind = FaultKind::pause, .deferred = true});

@@ -92,6 +92,30 @@ TEST_F(P6, WantsTheLeaderToHaveProposed) {
   EXPECT_EQ(broken(), "P6");
 }
 
+TEST_F(P6, TakesNoLeadersDecisionForAVote) {
+  voting = {false, true, false};
+  serve();
+  note<Decided>(110, 1).epoch = Epoch{901};  // seat 1's own
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6, LetsOnlyAFirstTripTakeThePlaceOfAStop) {
+  using enum StopCause;
+  fault(turbine_seat, FaultKind::cut);
+  latch(watchdog);
+  idle(3);
+  const auto comes_loose = [&](StopCause before, StopCause after, std::uint64_t since) {
+    for (const std::uint64_t held : {110, 111}) note<Sampled>(held, turbine_seat).stop_cause = before;
+    note<Sampled>(112, turbine_seat).stop_cause = after;
+    note<Sampled>(112, turbine_seat).latched_stop = Cycle{since};
+    return report().tally(PromiseId::p6).broken > 0;
+  };
+  EXPECT_FALSE(comes_loose(watchdog, overspeed, 112));
+  EXPECT_TRUE(comes_loose(watchdog, no_majority, 112));
+  EXPECT_TRUE(comes_loose(bad_sensor, overspeed, 112));
+  EXPECT_TRUE(comes_loose(bad_sensor, watchdog, 110));
+}
+
 TEST_F(P6, BreaksWhenATripDoesNotLatch) {
   flow_mm_s = -1;
   serve(2);

@@ -179,6 +179,34 @@ TEST_F(RideThrough, LeavesALatchedStopToOnePersonThoughATripFollows) {
   EXPECT_EQ(report().figures.latched_stops, 1);
 }
 
+TEST_F(RideThrough, CountsALaterLatchedStopAgain) {
+  for (int times = 0; times < 2; ++times) {
+    const Cycle since = cycle + 2;
+    stall(51);
+    cease_to_be_recoverable();
+    request({.release_stop = since});
+    serve(10);
+  }
+  EXPECT_EQ(broken(), "");
+  EXPECT_EQ(report().figures.latched_stops, 2);
+}
+
+TEST_F(RideThrough, IsNotOfferedForATrip) {
+  flow_mm_s = -1;
+  serve(2);
+  note<LatchChanged>(110, turbine_seat).latch.recoverable = true;
+  EXPECT_THAT(verdict(), HasSubstr("left recoverable"));
+}
+
+TEST_F(RideThrough, CountsTowardsTheWaitForASetpoint) {
+  request({.power_limit_w = 7});
+  serve();
+  stall(10);
+  recover();
+  serve(5);
+  EXPECT_GT(report().figures.setpoint_effect_ms_p99, 150);
+}
+
 using OverspeedSwitch = Story;
 
 TEST_F(OverspeedSwitch, IsRightOnlyIfTheSampleShowsTheSpeed) {
@@ -188,6 +216,8 @@ TEST_F(OverspeedSwitch, IsRightOnlyIfTheSampleShowsTheSpeed) {
   EXPECT_EQ(broken(), "");
   note<Sampled>(110, turbine_seat).sensors.rotor_speed_urad_s = rated_speed_urad_s / 100 * 124;
   EXPECT_EQ(broken(), "P4");
+  add(turbine_seat, -30ms, Fault{.kind = FaultKind::sensor});  // it may be stuck
+  EXPECT_EQ(broken(), "");
 }
 
 }  // namespace

@@ -10,7 +10,8 @@ constexpr Epoch epoch{900};  // seat 0's
 }  // namespace
 
 Actuation summing_law(LawMemory& memory, const LawInput& input) {
-  memory[0] += input.sensors.flow_mm_s + input.elapsed / 1ms + (input.stop_latched ? 1 : 0);
+  memory[0] += input.sensors.flow_mm_s + input.elapsed / 1ms + (input.stop_latched ? 1 : 0) +
+               input.setpoints.power_limit_w % 10;
   return {.pitch_mdeg = static_cast<std::int32_t>(memory[0]),
           .torque_nm = input.setpoints.power_limit_w,
           .trip = input.sensors.flow_mm_s < 0 ? Trip::bad_sensor : Trip::none};
