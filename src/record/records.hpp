@@ -90,8 +90,9 @@ struct HeldSave {
 // The simulator's word that a deferred pause has now begun.
 struct HeldCommand {};
 
-using Record = std::variant<Stepped, Enrolled, Founded, Decided, Event, Sampled, Judged,
-                            LatchChanged, ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
+using Record =
+    std::variant<Stepped, Enrolled, Founded, Decided, Event, Sampled, Judged, LatchChanged,
+                 ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
 
 struct Entry {
   TrueTime at;  // for a node's note, the `now` of the advance after which it was collected

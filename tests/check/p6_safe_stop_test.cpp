@@ -105,7 +105,8 @@ TEST_F(P6, LetsOnlyAFirstTripTakeThePlaceOfAStop) {
   latch(watchdog);
   idle(3);
   const auto comes_loose = [&](StopCause before, StopCause after, std::uint64_t since) {
-    for (const std::uint64_t held : {110, 111}) note<Sampled>(held, turbine_seat).stop_cause = before;
+    for (const std::uint64_t held : {110, 111})
+      note<Sampled>(held, turbine_seat).stop_cause = before;
     note<Sampled>(112, turbine_seat).stop_cause = after;
     note<Sampled>(112, turbine_seat).latched_stop = Cycle{since};
     return report().tally(PromiseId::p6).broken > 0;

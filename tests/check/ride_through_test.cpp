@@ -12,7 +12,8 @@ class RideThrough : public Story {
 
   // Two replicas pause. The stop begins in the third cycle, and is this old when they are back.
   void stall(int age) {
-    for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::pause, 10ms * (age + 2) - 1ms);
+    for (const Seat seat : {Seat{1}, Seat{2}})
+      fault(seat, FaultKind::pause, 10ms * (age + 2) - 1ms);
     idle(2);
     stop(CommandKind::safe_stop);
     idle(age - 1);

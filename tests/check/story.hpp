@@ -27,7 +27,7 @@ class Story : public testing::Test {
   void serve(int cycles = 1);  // seat 0 leads; no command is accepted while a stop is in force
   void release();              // the same, but the turbine lifts its stop for this command
   void deputise(int cycles = 1, Seat seat = 0);  // alone, from the last step
-  void idle(int cycles = 1);   // a sample, and nothing else
+  void idle(int cycles = 1);                     // a sample, and nothing else
   void sleep(int cycles) { cycle = cycle + cycles; }
   void stop(CommandKind kind);
 

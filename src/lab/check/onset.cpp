@@ -7,8 +7,8 @@ namespace tidal::lab {
 namespace {
 
 // A pause that waits for a command begins when its replica has one to send alone: with a proposal,
-// or as a deputy. The simulator says when. Or else it begins when a kill or a plain pause halts that
-// replica, which is then let go only when the last of them ends.
+// or as a deputy. The simulator says when. Or else it begins when a kill or a plain pause halts
+// that replica, which is then let go only when the last of them ends.
 std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault) {
   const TrueTime until = fault.until.value_or(TrueTime::max());
   std::optional<TrueTime> start;

@@ -36,11 +36,11 @@ struct Stop {
 
   std::optional<Cycle> latched;   // from then on it needed a person
   std::optional<Cycle> released;  // by a person or not
-  std::string objection;     // to that release as a ride-through, if there is one
+  std::string objection;          // to that release as a ride-through, if there is one
 
   std::optional<Obstacle> ended_by;  // if it began as recoverable, and ceased to be
-  bool latched_late = false;     // it was called recoverable when it was too old, or a trip
-  bool held_needlessly = false;  // it latched or stayed, though ride-through allowed better
+  bool latched_late = false;         // it was called recoverable when it was too old, or a trip
+  bool held_needlessly = false;      // it latched or stayed, though ride-through allowed better
 };
 
 // Oldest first, of the whole record.
