@@ -16,13 +16,14 @@ void Replica::review_leadership() {
   constexpr int patience_cycles = 3;
   if (!agreement_.is_leading() || !has_sample() || std::exchange(round_.reviewed, true)) return;
   const Echo& echo = sample_.echo;
-  const bool unheard = echo.cycles_without_majority > 0 || !echo.hears[self_.seat];
+  const bool unheard = echo.empty_cycles > 0 || !echo.hears[self_.seat];
   // A vote that is one cycle late still counts as an answer.
   const bool unanswered = !agreement_.is_firm() && cycle() - agreement_.decided_cycle() > 2;
   const bool bars_newcomer = newcomer_wait_.is_overdue();
   troubled_cycles_ = unheard || unanswered || bars_newcomer ? troubled_cycles_ + 1 : 0;
   const bool all_voted = roster_.whole(cycle() - 1, true) == std::array{true, true, true};
-  calm_cycles_ = all_voted && !unheard ? std::min(calm_cycles_, INT_MAX - 1) + 1 : 0;
+  const bool calm = all_voted && !unheard && echo.cycles_without_majority == 0;
+  calm_cycles_ = calm ? std::min(calm_cycles_, INT_MAX - 1) + 1 : 0;
 
   if (troubled_cycles_ == patience_cycles) {
     count(unanswered ? Branch::stood_down_without_vote
