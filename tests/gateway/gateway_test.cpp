@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "gateway/core/key_book.hpp"
 #include "gateway/scripted_array.hpp"
 
 namespace tidal::gateway {
@@ -249,6 +250,18 @@ class OrdersToRun : public Requests {
     run(1ms);
     return replica(0, 0).requests.back().known_stop;
   }
+
+  // For an order that comes now, while the gateways are in touch.
+  StopId known_stop_under(KeyBook& keys, Hash key) {
+    const Submission order{{0}, {.run = true}};
+    for (int round = 0; round < 2; ++round) keys.advance(now, now);
+    keys.note_arrival(key, order, now);
+    keys.claim(key, {}, order, now);
+    keys.mark_shared(key);
+    gateway.submit(keys.labelled(order, key, now).value(), now);
+    run(1ms);
+    return replica(0, 0).requests.back().known_stop;
+  }
 };
 
 TEST_F(OrdersToRun, NameOnlyAStopThatTwoDisksHeldWhenTheyArrived) {
@@ -261,19 +274,65 @@ TEST_F(OrdersToRun, NameOnlyAStopThatTwoDisksHeldWhenTheyArrived) {
   EXPECT_EQ(known_stop(on_one_disk), StopId{});
 }
 
-TEST_F(OrdersToRun, NameAStopThatIsHeardOfLaterIfItIsOldEnough) {
+TEST_F(OrdersToRun, NameNoStopThatIsHeardOfLaterHoweverManyCyclesItsReplicasHaveClosed) {
+  const LocalTime arrived = now - 1ms;
   for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat, 20);
   run(1ms);
-  EXPECT_EQ(known_stop(now - 100ms), stop);
-  EXPECT_EQ(known_stop(now - 200ms), StopId{});
+  EXPECT_EQ(known_stop(arrived), StopId{});
 }
 
-TEST_F(OrdersToRun, ThatAreRetriesNameNoStopSinceTheirLabelCanHaveBeenMade) {
-  const Label before{RequestId{42}, {cycle() + lifetime_cycles}};
+TEST_F(OrdersToRun, ThatAreRetriesAreNotDatedByTheirExpiry) {
+  const Label from_a_cycle_too_high{RequestId{42}, {cycle() + 20 + lifetime_cycles}};
   for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
   run(100ms);
-  EXPECT_EQ(known_stop(now, before), StopId{});
-  EXPECT_EQ(known_stop(now, Label{RequestId{43}, {cycle() + lifetime_cycles}}), stop);
+  EXPECT_EQ(known_stop(now, from_a_cycle_too_high), StopId{});
+}
+
+TEST_F(OrdersToRun, ThatAreRetriesNameTheStopThatTheirLabelKnew) {
+  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  run(100ms);
+  Label label = retry();
+  label.known_stops = {{StopId{76}}};
+  EXPECT_EQ(known_stop(now, label), StopId{76});
+}
+
+TEST_F(OrdersToRun, ThatRepeatAKeyWhichAnOlderBuildClaimedNameNoStop) {
+  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  run(100ms);
+  KeyBook keys{0, 2, gateway.view()};
+  keys.hear({.key = Hash{1}, .gateway = 1, .expiries = {cycle() + 20}, .shared_until = {cycle()}},
+            now);
+  EXPECT_EQ(known_stop_under(keys, Hash{1}), StopId{});
+}
+
+// The other gateway has not heard of turbine 0, and takes it to be in step with turbine 1.
+TEST_F(OrdersToRun, ThatRepeatAKeyAreNotDatedByTheCycleThatTheFirstGatewayGuessed) {
+  ScriptedArray other;
+  other.for_unit(0, [](Replica& one) { one.reports = false; });
+  other.for_unit(1, [](Replica& one) { one.offset_cycles = 100; });
+  other.run(warm_up);
+  KeyBook others_keys{1, 2, other.gateway.view()};
+  KeyBook keys{0, 2, gateway.view()};
+  const Hash key{1};
+  const Submission order{{0}, {.run = true}};
+  keys.hear(others_keys.note_arrival(key, order, other.now).value(), now);
+
+  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  run(100ms);
+  EXPECT_EQ(known_stop_under(keys, key), StopId{});
+  EXPECT_EQ(known_stop_under(keys, Hash{2}), stop);
+}
+
+TEST_F(Requests, ToRestartDoNotNameALaterStopThoughTheTurbinesClockHasJumpedSince) {
+  const LocalTime arrived = now;
+  for_unit(0, [&](Replica& one) {
+    one.report.sample.echo.latch = {cycle() + 2, StopCause::watchdog};
+    one.offset_cycles = 100;
+  });
+  run(100ms);
+  gateway.submit({.turbines = {0}, .change = restart, .arrived = arrived}, now);
+  run(1ms);
+  EXPECT_THAT(results(), Ended(refused, Reason::other_stop));
 }
 
 TEST_F(Requests, ToRestartDoNotNameAStopThatLatchedAfterTheyArrived) {

@@ -69,7 +69,8 @@ class FakeGateway {
  private:
   void handle(const HttpRequest& request, const Respond& respond) {
     if (request.method == "GET") {
-      return respond(json_response(to_json(Cycles{10ms, {Cycle{1000}}})));
+      return respond(
+          json_response(to_json(Cycles{10ms, {Cycle{1000}}, {{StopId{7}, Cycle{990}}}})));
     }
     const Label label = parse_setpoints(request.body, 1).label.value();
     if (++submissions_ == 1) first_label_.set_value(label);
@@ -147,6 +148,13 @@ TEST(TheClient, RetriesElsewhereUnderTheSameIdAndExpiry) {
   EXPECT_EQ(second.expiries, first.expiries);
   EXPECT_TRUE(first.first_attempt);
   EXPECT_FALSE(second.first_attempt);
+}
+
+TEST(TheClient, RetriesAnOrderToRunWithTheStopsThatItKnewBeforeItsFirstAttempt) {
+  FakeGateway hanging{FakeGateway::Manner::hangs};
+  FakeGateway working;
+  Client{{{hanging.url(), working.url()}, "secret"}}.submit({{0}, {.run = true}});
+  EXPECT_EQ(working.first_label().known_stops, (std::vector<KnownStops>{{StopId{7}, Cycle{990}}}));
 }
 
 // Two gateways that each have the same submission, and answer it when told to.

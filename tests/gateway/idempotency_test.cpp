@@ -120,6 +120,24 @@ TEST_F(IdempotencyKeys, ATurbineThatARestartPassedOverIsPassedOverByEveryRepeat)
   EXPECT_THAT(sent(1, 1), testing::IsEmpty());
 }
 
+TEST_F(IdempotencyKeys, ARepeatElsewhereNamesTheStopsThatTheFirstAttemptKnewAndNoLaterOne) {
+  const Json both{{"turbines", {0, 1}}, {"run", true}};
+  const auto save_stop = [&](TurbineId turbine, StopId stop) {
+    for (Machine& machine : machines) {
+      machine.array.for_unit(turbine, [&](auto& replica) { replica.report.saved_stop = {stop}; });
+    }
+    pass(101ms);
+  };
+  save_stop(0, StopId{7});
+  post(0, both);
+  ASSERT_TRUE(comes_to_send(0, 1));
+  save_stop(1, StopId{8});
+  post(1, both);
+  ASSERT_TRUE(comes_to_send(1, 1));
+  EXPECT_EQ(sent(1, 0).at(0).known_stop, StopId{7});
+  EXPECT_EQ(sent(1, 1).at(0).known_stop, StopId{});
+}
+
 TEST_F(IdempotencyKeys, ARepeatOutOfTouchNamesNoCycleLaterThanTheChangeBegan) {
   cut(0, 1);
   pass(1500ms);

@@ -83,7 +83,8 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    3421759335402677,
                                                    3421759335405044,
                                                    3421759335407548,
-                                                   3497134637720090});
+                                                   3497134637720090,
+                                                   5130270105102327});
   for (const std::uint64_t seed : seeds) {
     for (const sim::Run& run : run_seed(seed)) {
       EXPECT_TRUE(run.passed()) << replay_command(seed) << '\n' << summarize(run);

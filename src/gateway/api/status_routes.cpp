@@ -1,5 +1,6 @@
 #include "gateway/api/status_routes.hpp"
 
+#include "gateway/core/submission.hpp"
 #include "gateway/json/status.hpp"
 #include "schedule/config/describe.hpp"
 
@@ -23,7 +24,9 @@ StatusRoutes::StatusRoutes(Router& router, const ArrayView& array, Watch& watch)
 }
 
 void StatusRoutes::get_cycles(const Call& call) const {
-  call.respond(json_response(to_json(Cycles{array_.cycle_length(), array_.cycles(call.now)})));
+  const Cycles cycles{array_.cycle_length(), array_.cycles(call.now),
+                      array_.known_stops(every_turbine(array_.turbines()), call.now)};
+  call.respond(json_response(to_json(cycles)));
 }
 
 void StatusRoutes::get_summary(const Call& call) const {

@@ -5,6 +5,7 @@
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
 #include "os/entropy.hpp"
+#include "unit/order_book.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -77,6 +78,9 @@ boost::asio::awaitable<Result> submit_through(Doors& doors, Submission submissio
     co_return same_for_all(turbines, label, RequestOutcome::refused, reason);
   }
   label.expiries = expiries_for(turbines, cycles);
+  if (is_start(submission.change) && now.known_stops.size() == cycles.size()) {
+    for (const TurbineId turbine : turbines) label.known_stops.push_back(now.known_stops[turbine]);
+  }
   submission.start = start_for(submission, cycles);
 
   const std::int64_t head_start = head_start_of(submission, common_cycle(submission, cycles));

@@ -89,6 +89,7 @@ void ArrayView::note_sample(Unit& unit, const Report& report, LocalTime arrived)
     return;
   }
   unit.sample = report.sample;
+  unit.stops.hear(report.sample.echo.latch, arrived);
   const auto waited = std::clamp<std::int64_t>(report.cycle - report.sample.cycle, 0, stale_cycles);
   unit.sample_taken = arrived - cycle_length_ * waited;
 }
@@ -211,8 +212,11 @@ std::vector<Cycle> ArrayView::cycles(LocalTime now) const {
   return all;
 }
 
-LocalTime ArrayView::time_of(Cycle past, Cycle current, LocalTime now) const {
-  return now - cycle_length_ * std::clamp<std::int64_t>(current - past, 0, INT32_MAX);
+std::vector<KnownStops> ArrayView::known_stops(std::span<const TurbineId> turbines,
+                                               LocalTime time) const {
+  std::vector<KnownStops> known;
+  for (const TurbineId turbine : turbines) known.push_back(known_stops(turbine, time));
+  return known;
 }
 
 bool ArrayView::surely_lacks_majority(TurbineId turbine, LocalTime now) const {

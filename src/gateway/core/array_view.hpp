@@ -12,10 +12,12 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/time.hpp"
 #include "gateway/core/calendar.hpp"
+#include "gateway/core/stop_times.hpp"
 #include "wire/frames.hpp"
 
 namespace tidal::gateway {
@@ -105,6 +107,9 @@ class ArrayView {
 
   void hear(NodeId replica, const Report& report, LocalTime arrived);
   void hear(TurbineId turbine, const Edition& edition, LocalTime arrived);
+  void hear(NodeId replica, SavedStop saved, LocalTime arrived) {
+    units_[replica.unit].stops.hear(replica.seat, saved.stop, arrived);
+  }
 
   // Grows whenever any turbine's newest setpoints change.
   [[nodiscard]] std::uint64_t editions_heard() const { return editions_heard_; }
@@ -117,7 +122,6 @@ class ArrayView {
   [[nodiscard]] const std::optional<Heard>& replica(TurbineId turbine, Seat seat) const {
     return units_[turbine].replicas[seat];
   }
-  [[nodiscard]] const Sample& sample(TurbineId turbine) const { return units_[turbine].sample; }
   [[nodiscard]] bool is_fresh(const std::optional<Heard>& heard, LocalTime now) const;
 
   // Whether it stays out of its unit because a replica there computes by another control law.
@@ -129,8 +133,12 @@ class ArrayView {
   // Each turbine's cycle. The median stands in for any that is not known, and is zero if none is.
   [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
 
-  // When cycle `past` was, given that it is `current` now. No later than now.
-  [[nodiscard]] LocalTime time_of(Cycle past, Cycle current, LocalTime now) const;
+  // The stops that an order may undo if it arrived at `time`.
+  [[nodiscard]] KnownStops known_stops(TurbineId turbine, LocalTime time) const {
+    return units_[turbine].stops.known_by(time);
+  }
+  [[nodiscard]] std::vector<KnownStops> known_stops(std::span<const TurbineId> turbines,
+                                                    LocalTime time) const;
 
   // True only after listening for long enough that a working majority would have been heard.
   [[nodiscard]] bool surely_lacks_majority(TurbineId turbine, LocalTime now) const;
@@ -153,6 +161,7 @@ class ArrayView {
     LocalTime formation_told;  // when a replica last named that of `newest`
     Sample sample;
     LocalTime sample_taken;
+    StopTimes stops;
   };
 
   void note_majority(Unit& unit, const Report& report, LocalTime arrived) const;

@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::int64_t resend_cycles = 3;
 constexpr std::int64_t news_wait_cycles = 100;  // for a first report, which takes two periods
-constexpr std::int64_t stop_wait_cycles = 25;   // for two replicas to name the same stop
 constexpr std::int64_t least_wait_cycles = 15;  // for answers, however late a retry comes
 constexpr std::int64_t most_wait_cycles = 90;   // outlasts the receipt of a prompt decision
 
@@ -23,11 +22,11 @@ bool is_first_attempt(const Submission& submission) {
   return !submission.label || submission.label->first_attempt;
 }
 
-Reason objection_to_restart(Cycle named, const TurbineView& view, bool was_latched_before) {
+Reason objection_to_restart(Cycle named, const TurbineView& view, Cycle known) {
   if (!view.is_measured()) return Reason::unheard;
   const Latch& latch = view.sample.echo.latch;
   if (!latch.is_set()) return Reason::not_stopped;
-  const bool is_meant = named == the_latched_stop ? was_latched_before : named == latch.since;
+  const bool is_meant = latch.since == (named == the_latched_stop ? known : named);
   return is_meant ? Reason::none : Reason::other_stop;
 }
 
@@ -46,22 +45,19 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
       view_(charter.turbines, charter.cycle_length),
-      stops_(charter.turbines, StopTimes{charter.cycle_length}),
       ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {}
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
   if (delivery == nullptr || !delivery->from.is_replica()) return;
-  StopTimes& stops = stops_[delivery->from.unit];
   const auto hear_stop = [&](SavedStop saved) {
-    if (!delivery->overtaken) stops.hear(delivery->from.seat, saved, arrived);
+    if (!delivery->overtaken) view_.hear(delivery->from, saved, arrived);
   };
   if (const auto* saved = std::get_if<SavedStop>(&delivery->message)) {
     hear_stop(*saved);
   } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
     view_.hear(delivery->from, *report, arrived);
     hear_stop(report->saved_stop);
-    stops.hear(view_.sample(delivery->from.unit), arrived);
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
     view_.hear(delivery->from.unit, answer->newest, arrived);
@@ -169,13 +165,10 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   const TurbineView view = view_.turbine(turbine, now);
   // A gateway that has just started can name no cycle until it has heard of one.
   if (!job.is_timed && view.cycle != Cycle{}) settle_start(job, now);
-  const Reason reason = objection(turbine, job, errand.expiry, now);
-  const bool awaits_news =
-      reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles);
-  const bool awaits_stop = reason == Reason::none && is_start(job.submission.change) &&
-                           !stops_[turbine].saved_by(now) &&
-                           now < job.submitted + cycles(stop_wait_cycles);
-  if (awaits_news || awaits_stop) return postpone(entry, now + cycles(1));
+  const Reason reason = objection(turbine, job, errand, now);
+  if (reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles)) {
+    return postpone(entry, now + cycles(1));
+  }
   if (reason != Reason::none) {
     // This gateway has sent nothing, but on a retry another may have.
     const bool certain = is_first_attempt(job.submission) || reason == Reason::out_of_range;
@@ -185,8 +178,7 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
 
   if (!job.submission.label) errand.expiry = view.cycle + lifetime_cycles;
   errand.request = request_for(job, errand, view);
-  const LocalTime arrived = first_arrival(job, errand.expiry, view.cycle, now);
-  errand.request->known_stop = stops_[turbine].saved_by(arrived).value_or(StopId{});
+  errand.request->known_stop = known_to(job, errand.place).saved;
   // A slow disk can answer for as long as its replica has the receipt.
   const Cycle last_answer = errand.expiry + limits::start_lead_cycles + limits::receipt_kept_cycles;
   errand.deadline =
@@ -194,16 +186,16 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   ask(entry, now);
 }
 
-// No attempt at the job reached any gateway before this. A retry is as old as its expiry allows,
-// unless it has a key, whose book knows better.
-LocalTime Gateway::first_arrival(const Job& job, Cycle expiry, Cycle cycle, LocalTime now) const {
+// A retry may arrive long after its first attempt, so it knows only what its label says. An order
+// to run that names the revision it saw needs no label for that, since a later stop is a conflict.
+KnownStops Gateway::known_to(const Job& job, std::size_t place) const {
   const Submission& submission = job.submission;
-  const LocalTime arrived = submission.arrived.value_or(job.submitted);
-  if (is_first_attempt(submission) || !submission.label->checks.empty() ||
-      names_what_it_saw(submission)) {
-    return arrived;
+  if (is_first_attempt(submission) || (submission.change.run && !submission.seen.empty())) {
+    return view_.known_stops(submission.turbines[place],
+                             submission.arrived.value_or(job.submitted));
   }
-  return std::min(arrived, view_.time_of(expiry - limits::request_lifetime_cycles, cycle, now));
+  const std::vector<KnownStops>& known = submission.label->known_stops;
+  return place < known.size() ? known[place] : KnownStops{};
 }
 
 Request Gateway::request_for(const Job& job, const Errand& errand, const TurbineView& view) {
@@ -263,7 +255,8 @@ void Gateway::finish(Errands::iterator entry, TurbineResult result) {
 }
 
 // Why the submission should not be sent to this turbine, if there is a reason.
-Reason Gateway::objection(TurbineId turbine, const Job& job, Cycle expiry, LocalTime now) const {
+Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& errand,
+                          LocalTime now) const {
   const Submission& submission = job.submission;
   const Change& change = submission.change;
   if (!is_valid(change)) return Reason::out_of_range;
@@ -273,7 +266,7 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, Cycle expiry, Local
   }
   const TurbineView view = view_.turbine(turbine, now);
   if (view.cycle == Cycle{}) return Reason::unheard;
-  if (expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
+  if (errand.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;
   }
   if (change.tuning != Tuning{} && view_.runs_other_law(turbine, law_, now)) {
@@ -282,8 +275,7 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, Cycle expiry, Local
   if (job.starts_too_far) return Reason::start_too_far;
   if (!is_stop(change) && is_crowded(turbine)) return Reason::busy;
   if (!change.release_stop) return Reason::none;
-  const LocalTime arrived = first_arrival(job, expiry, view.cycle, now);
-  return objection_to_restart(*change.release_stop, view, stops_[turbine].latched_by() <= arrived);
+  return objection_to_restart(*change.release_stop, view, known_to(job, errand.place).latched);
 }
 
 bool Gateway::is_crowded(TurbineId turbine) const {

@@ -21,7 +21,6 @@
 #include "control/fingerprint.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/drainer.hpp"
-#include "gateway/core/stop_times.hpp"
 #include "gateway/core/tally.hpp"
 
 namespace tidal::gateway {
@@ -108,20 +107,18 @@ class Gateway {
   void count(NodeId replica, const Answer& answer);
   void settle_start(Job& job, LocalTime now) const;
   void begin(Errands::iterator entry, LocalTime now);
-  [[nodiscard]] LocalTime first_arrival(const Job& job, Cycle expiry, Cycle cycle,
-                                        LocalTime now) const;
+  [[nodiscard]] KnownStops known_to(const Job& job, std::size_t place) const;
   static Request request_for(const Job& job, const Errand& errand, const TurbineView& view);
   void ask(Errands::iterator entry, LocalTime now);
   void postpone(Errands::iterator entry, LocalTime until);
   void finish(Errands::iterator entry, TurbineResult result);
-  [[nodiscard]] Reason objection(TurbineId turbine, const Job& job, Cycle expiry,
+  [[nodiscard]] Reason objection(TurbineId turbine, const Job& job, const Errand& errand,
                                  LocalTime now) const;
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
   [[nodiscard]] bool is_crowded(TurbineId turbine) const;
 
   Endpoint endpoint_;
   ArrayView view_;
-  std::vector<StopTimes> stops_;  // by turbine
   Drainer drainer_;
   Listener listener_;
   Random ids_;

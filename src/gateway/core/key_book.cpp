@@ -9,12 +9,27 @@ namespace tidal::gateway {
 namespace {
 
 constexpr Duration snapshot_period = 50ms;
-constexpr std::int64_t estimate_margin_cycles = 3;  // between two gateways' guesses of a cycle
 constexpr std::size_t most_bytes = std::size_t{256} << 20U;
 
+constexpr std::size_t overhead_bytes = 200;
+
+std::size_t bytes_of(const std::vector<KnownStops>& known) {
+  return overhead_bytes + sizeof(KnownStops) * known.size();
+}
+
 std::size_t bytes_of(const KeyClaim& claim) {
-  constexpr std::size_t overhead_bytes = 200;
-  return overhead_bytes + 2 * sizeof(Cycle) * claim.expiries.size();
+  return bytes_of(claim.known_stops) + 2 * sizeof(Cycle) * claim.expiries.size();
+}
+
+// Lists of different lengths have nothing in common. Says whether any stop was dropped.
+bool keep_common(std::vector<KnownStops>& known, const std::vector<KnownStops>& other) {
+  const std::vector<KnownStops> before = known;
+  for (std::size_t place = 0; place < known.size(); ++place) {
+    const KnownStops theirs = other.size() == known.size() ? other[place] : KnownStops{};
+    if (known[place].saved != theirs.saved) known[place].saved = {};
+    if (known[place].latched != theirs.latched) known[place].latched = {};
+  }
+  return known != before;
 }
 
 bool has_no_stop_latched(const TurbineView& view) {
@@ -33,9 +48,9 @@ void KeyBook::advance(std::optional<LocalTime> caught_up_at, LocalTime now) {
   for (; !by_age_.empty() && now - by_age_.front().first > key_lifetime; by_age_.pop_front()) {
     bytes_ -= bytes_of(entries_.extract(by_age_.front().second).mapped().claim);
   }
-  while (!arrivals_by_age_.empty() && now - arrivals_by_age_.front().first > key_lifetime) {
-    arrivals_.erase(arrivals_by_age_.front().second);
-    arrivals_by_age_.pop_front();
+  while (!notes_by_age_.empty() && now - notes_by_age_.front().first > key_lifetime) {
+    bytes_ -= bytes_of(notes_.extract(notes_by_age_.front().second).mapped());
+    notes_by_age_.pop_front();
   }
 }
 
@@ -57,32 +72,26 @@ const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission
       claim.expiries[place] = passed_over;
     }
   }
+  if (notes_.contains(key)) claim.known_stops = notes_.at(key);
   return &add({claim}, now);
 }
 
 std::optional<KeyClaim> KeyBook::note_arrival(Hash key, const Submission& submission,
                                               LocalTime now) {
   if (!is_start(submission.change)) return std::nullopt;
-  const LocalTime arrived = submission.arrived.value_or(now);
-  std::optional<LocalTime>& here = arrival_of(key, now).here;
-  if (here && *here <= arrived) return std::nullopt;
-  here = arrived;
-  return KeyClaim{.key = key, .gateway = self_, .arrived = cycle_of_arrival(submission, now)};
+  const auto known = array_.known_stops(submission.turbines, submission.arrived.value_or(now));
+  if (!note(key, known, now)) return std::nullopt;
+  return KeyClaim{.key = key, .gateway = self_, .known_stops = notes_.at(key)};
 }
 
-KeyBook::Arrival& KeyBook::arrival_of(Hash key, LocalTime now) {
-  const auto [place, is_new] = arrivals_.try_emplace(key);
-  if (is_new) arrivals_by_age_.emplace_back(now, key);
-  return place->second;
-}
-
-// Zero if this gateway has yet to hear of any cycle.
-Cycle KeyBook::cycle_of_arrival(const Submission& submission, LocalTime now) const {
-  const Duration waited = now - submission.arrived.value_or(now);
-  const auto back =
-      static_cast<std::uint64_t>(waited / array_.cycle_length() + estimate_margin_cycles);
-  const Cycle current = common_cycle(submission, array_.cycles(now));
-  return {current.value - std::min(back, current.value)};
+// Says whether the note was news. A full book keeps only that the key may undo nothing.
+bool KeyBook::note(Hash key, const std::vector<KnownStops>& known, LocalTime now) {
+  const auto [place, is_new] = notes_.try_emplace(key);
+  if (!is_new) return keep_common(place->second, known);
+  if (bytes_ <= most_bytes) place->second = known;
+  bytes_ += bytes_of(place->second);
+  notes_by_age_.emplace_back(now, key);
+  return true;
 }
 
 void KeyBook::mark_shared(Hash key) {
@@ -98,9 +107,7 @@ bool KeyBook::is_shared(Hash key) const {
 
 void KeyBook::hear(const KeyClaim& claim, LocalTime now) {
   if (claim.expiries.empty()) {
-    Arrival& arrival = arrival_of(claim.key, now);
-    if (claim.gateway == self_ && arrival.here) return;
-    arrival.elsewhere = std::min(arrival.elsewhere.value_or(claim.arrived), claim.arrived);
+    note(claim.key, claim.known_stops, now);
   } else if (const auto found = entries_.find(claim.key); found != entries_.end()) {
     Entry& entry = found->second;
     entry.has_rival |= entry.claim != claim;
@@ -122,23 +129,17 @@ std::optional<Submission> KeyBook::labelled(Submission submission, Hash key, Loc
       label.checks.push_back({claim.gateway, !entry->is_shared, shared_until});
     }
   }
+  if (is_start(submission.change)) {
+    note(key, claim.known_stops, now);
+    if (!entry->is_shared) {
+      const LocalTime last_met = shared_ ? shared_->taken : LocalTime::min();
+      note(key, array_.known_stops(submission.turbines, last_met), now);
+    }
+    label.known_stops = notes_.at(key);
+  }
   submission.label = std::move(label);
   submission.start = claim.start;
-  if (is_start(submission.change) && !names_what_it_saw(submission)) {
-    submission.arrived = first_arrival(submission, *entry, now);
-  }
   return submission;
-}
-
-LocalTime KeyBook::first_arrival(const Submission& submission, const Entry& entry, LocalTime now) {
-  Arrival& arrival = arrival_of(entry.claim.key, now);
-  LocalTime first = arrival.here.value_or(LocalTime::min());
-  if (!entry.is_shared) first = std::min(first, shared_ ? shared_->taken : LocalTime::min());
-  arrival.here = first;
-  if (!arrival.elsewhere) return first;
-  const Cycle current = common_cycle(submission, array_.cycles(now));
-  if (current == Cycle{} || arrival.elsewhere == Cycle{}) return LocalTime::min();
-  return std::min(first, array_.time_of(*arrival.elsewhere, current, now));
 }
 
 void KeyBook::allow_for_rivals(Result& result, Hash key) const {

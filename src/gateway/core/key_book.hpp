@@ -15,9 +15,10 @@
 // read the ledger up to then. So two gateways that are cut off from each other never both apply a
 // key, and the one that comes second says that it cannot know.
 //
-// A repeat must not undo a stop that the first attempt could not, so it counts as having arrived
-// when the key first reached any gateway. One that is alone cannot tell when that was: the first
-// attempt may have been waiting at another ever since the two last met.
+// A repeat must not undo a stop that the first attempt could not. Nobody can tell which attempt was
+// the first, so each notes the stops that were known when it arrived, and the key undoes only those
+// that all the notes have. A gateway that is alone may lack a note: the first attempt may have been
+// waiting at another ever since the two last met. It allows for one from that time.
 #pragma once
 
 #include <deque>
@@ -35,9 +36,9 @@ struct KeyClaim {
   Hash body{};
   std::uint8_t gateway = 0;
   Cycle start;
-  std::vector<Cycle> expiries;      // these two by the submission's turbines
-  std::vector<Cycle> shared_until;  // see KeyCheck
-  Cycle arrived;  // only without turbines: the request came after this, by their common cycle
+  std::vector<Cycle> expiries;          // these two by the submission's turbines
+  std::vector<Cycle> shared_until;      // see KeyCheck
+  std::vector<KnownStops> known_stops;  // likewise, but only for an order to start
 
   friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
 };
@@ -57,8 +58,8 @@ class KeyBook {
   // not caught up since it started: its disk may be old without its knowing.
   const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
 
-  // Call as soon as a request is read, for its claim may come late or never. For an order to start
-  // with a new key it gives a claim with no turbines, for the ledger, which only dates the repeats.
+  // Call as soon as a request is read, for its claim may come late or never. For an order to
+  // start it gives a note for the ledger, unless that is no news: a claim with only `known_stops`.
   std::optional<KeyClaim> note_arrival(Hash key, const Submission& submission, LocalTime now);
 
   // Shared means that every gateway has heard the claim, and this one has heard any rival.
@@ -83,12 +84,6 @@ class KeyBook {
     bool is_disputed = false;  // and for another request
   };
 
-  // When a key's first attempts came.
-  struct Arrival {
-    std::optional<LocalTime> here;   // in this life of this gateway
-    std::optional<Cycle> elsewhere;  // as KeyClaim::arrived
-  };
-
   // Each unit had decided its cycle by then.
   struct Snapshot {
     LocalTime taken;
@@ -96,9 +91,7 @@ class KeyBook {
   };
 
   [[nodiscard]] const Entry* find(Hash key) const;
-  [[nodiscard]] Cycle cycle_of_arrival(const Submission& submission, LocalTime now) const;
-  Arrival& arrival_of(Hash key, LocalTime now);
-  LocalTime first_arrival(const Submission& submission, const Entry& entry, LocalTime now);
+  bool note(Hash key, const std::vector<KnownStops>& known, LocalTime now);
   const KeyClaim& add(const Entry& entry, LocalTime now);
   [[nodiscard]] Snapshot snapshot(LocalTime now) const;
 
@@ -109,8 +102,8 @@ class KeyBook {
   std::optional<Snapshot> next_shared_;
   std::map<Hash, Entry> entries_;
   std::deque<std::pair<LocalTime, Hash>> by_age_;
-  std::map<Hash, Arrival> arrivals_;
-  std::deque<std::pair<LocalTime, Hash>> arrivals_by_age_;
+  std::map<Hash, std::vector<KnownStops>> notes_;  // what all of a key's notes have in common
+  std::deque<std::pair<LocalTime, Hash>> notes_by_age_;
   std::size_t bytes_ = 0;
 };
 

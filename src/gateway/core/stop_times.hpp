@@ -1,49 +1,50 @@
-// By when one turbine's newest stops had surely happened, on this gateway's clock. An order may
-// undo only a stop from before it arrived, however much the gateway has heard by the time it reads
-// it.
+// When this gateway first heard of one turbine's newest stops, on its own clock. An order may undo
+// only a stop that was known when it arrived, however much the gateway has heard by the time it
+// reads it.
 //
-// Each time is that of a datagram's arrival, less the age that the datagram gives. The age is what
-// lets a gateway that has just started, or has lost datagrams, tell an old stop from a new one.
+// No stop is dated earlier than its news. That would mean turning cycles into time, and a clock
+// that jumps makes any number of cycles pass in a moment.
 #pragma once
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "base/time.hpp"
 #include "wire/frames.hpp"
 
 namespace tidal::gateway {
 
+// The stops of one turbine that an order may undo. Each is zero if there is none.
+struct KnownStops {
+  StopId saved{};  // an operator's
+  Cycle latched;   // a safe stop
+
+  friend bool operator==(const KnownStops&, const KnownStops&) = default;
+};
+
 class StopTimes {
  public:
-  explicit StopTimes(Duration cycle_length) : cycle_length_(cycle_length) {}
-
-  void hear(Seat seat, SavedStop saved, LocalTime arrived) {
-    std::optional<OnDisk>& disk = disks_[seat];
-    if (!disk || disk->stop != saved.stop) disk = {saved.stop, before(arrived, saved.age_cycles)};
+  void hear(Seat seat, StopId saved, LocalTime arrived) {
+    if (disks_[seat].stop != saved) disks_[seat] = {saved, arrived};
   }
 
-  void hear(const Sample& sample, LocalTime arrived) {
-    const Latch& latch = sample.echo.latch;
+  void hear(const Latch& latch, LocalTime arrived) {
     if (!latch.is_set() || latch.since == latched_stop_) return;
     latched_stop_ = latch.since;
-    latched_by_ = before(arrived, sample.cycle - latch.since);
+    latched_by_ = arrived;
   }
 
-  // The operator's stop that two disks held by `time`, if it is still the newest on both.
-  [[nodiscard]] std::optional<StopId> saved_by(LocalTime time) const {
+  // Only a stop that is still the newest counts, and an operator's must have been on two disks.
+  [[nodiscard]] KnownStops known_by(LocalTime time) const {
+    KnownStops known;
+    if (latched_by_ <= time) known.latched = latched_stop_;
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const std::optional<OnDisk>& one = disks_[seat];
-      const std::optional<OnDisk>& next = disks_[(seat + 1) % replicas_per_unit];
-      if (!one || !next || one->stop != next->stop) continue;
-      if (std::max(one->by, next->by) <= time) return one->stop;
+      const OnDisk& one = disks_[seat];
+      const OnDisk& next = disks_[(seat + 1) % replicas_per_unit];
+      if (one.stop == next.stop && std::max(one.by, next.by) <= time) known.saved = one.stop;
     }
-    return std::nullopt;
+    return known;
   }
-
-  // Of the last safe stop that was heard of.
-  [[nodiscard]] LocalTime latched_by() const { return latched_by_; }
 
  private:
   struct OnDisk {
@@ -51,13 +52,7 @@ class StopTimes {
     LocalTime by;
   };
 
-  // The first cycle may have closed late and the last early, and the sender's clock may run fast.
-  [[nodiscard]] LocalTime before(LocalTime arrived, std::int64_t age_cycles) const {
-    return arrived - cycle_length_ * std::clamp<std::int64_t>(age_cycles - 2, 0, UINT8_MAX) * 7 / 8;
-  }
-
-  Duration cycle_length_;
-  std::array<std::optional<OnDisk>, replicas_per_unit> disks_;
+  std::array<OnDisk, replicas_per_unit> disks_;
   Cycle latched_stop_;
   LocalTime latched_by_;
 };

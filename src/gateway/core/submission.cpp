@@ -66,10 +66,6 @@ bool Result::succeeded() const {
   });
 }
 
-bool names_what_it_saw(const Submission& submission) {
-  return submission.change.run && !submission.seen.empty();
-}
-
 std::vector<TurbineId> every_turbine(std::size_t turbines) {
   std::vector<TurbineId> all(turbines);
   std::iota(all.begin(), all.end(), TurbineId{0});

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "gateway/core/stop_times.hpp"
 #include "record/names.hpp"
 
 namespace tidal::gateway {
@@ -40,6 +41,9 @@ struct Label {
   std::vector<Cycle> expiries;
   bool first_attempt = false;    // no gateway has been given it before, so one may refuse it unsent
   std::vector<KeyCheck> checks;  // one for each turbine, if it stands for an idempotency key
+  // None, or for each turbine the stops that came before the first attempt. A retry undoes no
+  // other.
+  std::vector<KnownStops> known_stops;
 };
 
 struct Submission {
@@ -48,7 +52,7 @@ struct Submission {
   std::optional<Label> label;  // if none, the gateway makes one
   std::vector<Revision> seen;  // none, or Request::seen for each turbine
   Cycle start;                 // if zero, the gateway takes it from `start_for`
-  // It reached no gateway before this. If none is given, it arrives as it is submitted.
+  // This attempt came no earlier. If none is given, it arrives as it is submitted.
   std::optional<LocalTime> arrived;
 };
 
@@ -108,10 +112,6 @@ struct Result {
   // Saved everywhere, except that a restart may pass over turbines that were running.
   [[nodiscard]] bool succeeded() const;
 };
-
-// Whether it is an order to run with the revisions that its sender saw. Any later stop is then a
-// conflict, so it does not matter how long ago its first attempt was.
-bool names_what_it_saw(const Submission& submission);
 
 std::vector<TurbineId> every_turbine(std::size_t turbines);
 

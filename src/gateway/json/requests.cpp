@@ -53,7 +53,8 @@ std::optional<Label> take_label(Fields& fields, std::size_t count) {
   const std::optional<Json> text = fields.take("id");
   const std::optional<Json> expiry = fields.take("expires_cycle");
   const auto first_attempt = fields.flag("first_attempt");
-  if (!text && !expiry && !first_attempt) return std::nullopt;
+  const std::optional<Json> known = fields.take("known_stops");
+  if (!text && !expiry && !first_attempt && !known) return std::nullopt;
 
   const auto id =
       text && text->is_string() ? request_id_from(text->get<std::string>()) : std::nullopt;
@@ -64,8 +65,13 @@ std::optional<Label> take_label(Fields& fields, std::size_t count) {
                        "turbine's cycle, and keep both the same in every retry",
                        lifetime_cycles));
   }
-  return Label{*id, one_for_each<Cycle>("expires_cycle", *expiry, count, 1),
-               first_attempt.value_or(false)};
+  Label label{*id, one_for_each<Cycle>("expires_cycle", *expiry, count, 1),
+              first_attempt.value_or(false)};
+  if (known) label.known_stops = known_stops_from(*known);
+  if (known && label.known_stops.size() != count) {
+    reject("known_stops", "must have one pair for each turbine");
+  }
+  return label;
 }
 
 Submission complete(Fields& fields, const Change& change, TurbineId turbines) {
@@ -142,6 +148,7 @@ std::string to_json(const Submission& submission) {
     body["id"] = to_text(label->id);
     for (const Cycle expiry : label->expiries) body["expires_cycle"].push_back(expiry.value);
     body["first_attempt"] = label->first_attempt;
+    if (!label->known_stops.empty()) body["known_stops"] = known_stops_json(label->known_stops);
   }
   return body.dump();
 }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/json/names.hpp"
+#include "gateway/json/values.hpp"
 #include "os/this_build.hpp"
 
 namespace tidal::gateway {
@@ -69,7 +70,7 @@ std::string to_json(const Cycles& cycles) {
   std::string text = fmt::format(R"({{"cycle_us":{},"cycles":[)", cycles.length / 1us);
   for (const Cycle cycle : cycles.by_turbine) put(text, "{},", cycle.value);
   text.back() = ']';
-  return text + '}';
+  return text + R"(,"known_stops":)" + known_stops_json(cycles.known_stops).dump() + '}';
 }
 
 std::string to_json(const Summary& summary) {
@@ -125,9 +126,10 @@ std::optional<Cycles> cycles_from(std::string_view json) try {
   const auto body = nlohmann::json::parse(json);
   Cycles cycles{body.at("cycle_us").get<std::int32_t>() * 1us};
   for (const auto& cycle : body.at("cycles")) cycles.by_turbine.push_back({cycle});
+  cycles.known_stops = known_stops_from(body.value("known_stops", nlohmann::json::array()));
   if (cycles.length <= 0ns || cycles.by_turbine.empty()) return std::nullopt;
   return cycles;
-} catch (const nlohmann::json::exception&) {
+} catch (const std::exception&) {
   return std::nullopt;
 }
 

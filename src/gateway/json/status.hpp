@@ -11,10 +11,11 @@
 
 namespace tidal::gateway {
 
-// All that a client needs to choose expiries.
+// All that a client needs to make a label.
 struct Cycles {
   Duration length{};
   std::vector<Cycle> by_turbine;
+  std::vector<KnownStops> known_stops;  // likewise, or none from an older build
 };
 
 std::string to_json(const Cycles& cycles);

@@ -57,6 +57,25 @@ Tuning tuning_from(const Json& parameters) {
   return tuning;
 }
 
+Json known_stops_json(std::span<const KnownStops> known) {
+  Json pairs = Json::array();
+  for (const auto& [saved, latched] : known) pairs.push_back({saved, latched.value});
+  return pairs;
+}
+
+std::vector<KnownStops> known_stops_from(const Json& pairs) {
+  std::vector<KnownStops> known;
+  for (const Json& pair : pairs) {
+    if (!pair.is_array() || pair.size() != 2 ||
+        !Fields::is_integer_within(pair[0], 0, UINT32_MAX) ||
+        !Fields::is_integer_within(pair[1], 0, UINT64_MAX)) {
+      reject("known_stops", "must have each turbine's pair from /api/v1/cycles");
+    }
+    known.push_back({pair[0].get<StopId>(), Cycle{pair[1].get<std::uint64_t>()}});
+  }
+  return known;
+}
+
 std::string law_json(const ArrayView& array, LocalTime now) {
   const ControlLaw law = installed_law();
   Json body{{"law", law.name}, {"parameters", Json::array()}};

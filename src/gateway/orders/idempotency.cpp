@@ -2,6 +2,7 @@
 
 #include "gateway/accounts/digest.hpp"
 #include "gateway/json/requests.hpp"
+#include "gateway/json/values.hpp"
 #include "unit/order_book.hpp"
 
 namespace tidal::gateway {
@@ -28,7 +29,7 @@ Json json_of(const KeyClaim& claim) {
             {"body", claim.body},
             {"gateway", claim.gateway},
             {"start", claim.start.value},
-            {"arrived", claim.arrived.value},
+            {"known_stops", known_stops_json(claim.known_stops)},
             {"turbines", Json::array()}};
   for (std::size_t place = 0; place < claim.expiries.size(); ++place) {
     body["turbines"].push_back({claim.expiries[place].value, claim.shared_until[place].value});
@@ -38,7 +39,7 @@ Json json_of(const KeyClaim& claim) {
 
 KeyClaim claim_from(const Json& body) {
   KeyClaim claim{body.at("key"), body.at("body"), body.at("gateway"), {body.at("start")}};
-  claim.arrived = {body.value("arrived", std::uint64_t{0})};
+  claim.known_stops = known_stops_from(body.value("known_stops", Json::array()));
   for (const Json& turbine : body.at("turbines")) {
     claim.expiries.push_back({turbine.at(0)});
     claim.shared_until.push_back({turbine.at(1)});

@@ -30,6 +30,8 @@ void ControlRoom::request(const OperatorRequest& request) {
   }
   if (!request.keyed && !request.plain) {
     call.submission.label = {call.id, gateway::expiries_for(request.turbines, cycles)};
+    call.submission.label->known_stops =
+        asked->view().known_stops(request.turbines, asked->local_now());
     call.submission.start = gateway::start_for(call.submission, cycles);
   }
   attempt(calls_[call.id] = call);
