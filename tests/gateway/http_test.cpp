@@ -153,7 +153,8 @@ TEST(TheClient, RetriesElsewhereUnderTheSameIdAndExpiry) {
 TEST(TheClient, RetriesAnOrderToRunWithTheStopsThatItKnewBeforeItsFirstAttempt) {
   FakeGateway hanging{FakeGateway::Manner::hangs};
   FakeGateway working;
-  Client{{{hanging.url(), working.url()}, "secret"}}.submit({{0}, {.run = true}});
+  Client client{{{hanging.url(), working.url()}, "secret"}};
+  ASSERT_TRUE(client.submit({{0}, {.run = true}}).succeeded());
   EXPECT_EQ(working.first_label().known_stops, (std::vector<KnownStops>{{StopId{7}, Cycle{990}}}));
 }
 

@@ -69,7 +69,7 @@ std::optional<Label> take_label(Fields& fields, std::size_t count) {
               first_attempt.value_or(false)};
   if (known) label.known_stops = known_stops_from(*known);
   if (known && label.known_stops.size() != count) {
-    reject("known_stops", "must have one pair for each turbine");
+    reject("known_stops", "must have one entry for each turbine");
   }
   return label;
 }

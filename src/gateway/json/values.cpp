@@ -1,5 +1,7 @@
 #include "gateway/json/values.hpp"
 
+#include <sstream>
+
 #include "control/law.hpp"
 #include "gateway/json/fields.hpp"
 #include "unit/order_book.hpp"
@@ -58,20 +60,23 @@ Tuning tuning_from(const Json& parameters) {
 }
 
 Json known_stops_json(std::span<const KnownStops> known) {
-  Json pairs = Json::array();
-  for (const auto& [saved, latched] : known) pairs.push_back({saved, latched.value});
-  return pairs;
+  Json texts = Json::array();
+  for (const auto& [saved, latched] : known) {
+    texts.push_back(fmt::format("{}:{}", static_cast<std::uint32_t>(saved), latched.value));
+  }
+  return texts;
 }
 
-std::vector<KnownStops> known_stops_from(const Json& pairs) {
+std::vector<KnownStops> known_stops_from(const Json& texts) {
   std::vector<KnownStops> known;
-  for (const Json& pair : pairs) {
-    if (!pair.is_array() || pair.size() != 2 ||
-        !Fields::is_integer_within(pair[0], 0, UINT32_MAX) ||
-        !Fields::is_integer_within(pair[1], 0, UINT64_MAX)) {
-      reject("known_stops", "must have each turbine's pair from /api/v1/cycles");
+  for (const Json& text : texts) {
+    std::istringstream stream{text.is_string() ? text.get<std::string>() : ""};
+    std::uint32_t saved = 0;
+    Cycle latched;
+    if (!(stream >> saved) || stream.get() != ':' || !(stream >> latched.value) || !stream.eof()) {
+      reject("known_stops", "must be copied from /api/v1/cycles");
     }
-    known.push_back({pair[0].get<StopId>(), Cycle{pair[1].get<std::uint64_t>()}});
+    known.push_back({StopId{saved}, latched});
   }
   return known;
 }

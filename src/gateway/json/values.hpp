@@ -20,9 +20,9 @@ Setpoints values_from(const nlohmann::json& values);
 // From an object of parameters by name. Throws InputError for one that the law would not take.
 Tuning tuning_from(const nlohmann::json& parameters);
 
-// A pair of numbers for each turbine. Throws InputError for anything else.
+// For each turbine a text like "208:0". Throws InputError for anything else.
 nlohmann::json known_stops_json(std::span<const KnownStops> known);
-std::vector<KnownStops> known_stops_from(const nlohmann::json& pairs);
+std::vector<KnownStops> known_stops_from(const nlohmann::json& texts);
 
 // The law, its parameters, and their values at each turbine.
 std::string law_json(const ArrayView& array, LocalTime now);
