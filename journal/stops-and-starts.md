@@ -19,8 +19,8 @@ column was the same in two runs.
 An order sent straight after the stop's answer was still saved: 400 of 400 times over both gateways,
 24 of 24 by Modbus, 10 of 10 with `tidal set`. Through a gateway that was killed just after the
 stop, and asked as soon as it listened again, 3 of 3 were saved in one run and 2 of 3 in the last. Such
-a gateway has missed the news of the stop, and dates it from the age in a later report. That errs late
-by some 20 ms and an eighth of the age, so an order that comes sooner than that is refused.
+a gateway has missed the news of the stop, and at that time dated it from the age in a later report.
+That erred late by some 20 ms and an eighth of the age, so an order that came sooner was refused.
 
 ## A second look, by someone else
 
@@ -68,7 +68,7 @@ under the newest stamp. So it is believed only if nothing followed the request, 
 stand in otherwise.
 
 **Who knows of the stop?** Each replica tells every gateway as soon as its disk has one, before it
-answers the gateway that asked. Reports repeat that with an age, for gateways that missed it.
+answers the gateway that asked. Reports repeat that, for gateways that missed it.
 
 ## Siblings
 
@@ -80,6 +80,46 @@ answers the gateway that asked. Reports repeat that with an age, for gateways th
   claim before it had made its own. A gateway now notes a key in the ledger as soon as it reads it.
 - Over TLS, a paused gateway holds up the handshake, so the request itself arrives late. One that
   follows a slow handshake at once is dated by its connection.
+
+## Cycles are no measure of time
+
+`tidal campaign --seeds 5130270105000000..5130270105102399` on 8ea6546 failed in 1 of 102,400 seeds:
+5130270105102327. We suspected a leader whose clock had stepped back by 320 ms. The trace showed
+otherwise. Turbine 0's clock had stepped forward by 986 ms, and a gateway that had just started had
+heard only of that turbine. It took turbine 1 to be at cycle 287 too, where it was at 189, and dated a
+keyed order to run by that. The repeat, 330 ms later at the other gateway, so counted as new, and
+lifted a stop that was saved in between.
+
+Three more places turned cycles into time: a retry by id was dated by its expiry, an operator's stop
+by the cycles that its replicas had closed since, and a safe stop by the turbine's. Each now has a
+test that failed. No margin would cover them, since a clock can step by any amount.
+
+Now nothing is dated by cycles. A stop is known from when its news arrives, and a repeat carries the
+stops that its first attempt knew.
+
+| What a retry by id could carry | |
+|---|---|
+| nothing | it could start no turbine that had ever been stopped |
+| `if_revision` | `tidal set --run` would conflict with a stop that it follows at once, as the status lags |
+| `known_stops`, copied from `/cycles` | chosen: the command line makes that call anyway |
+
+Under a key, each attempt notes in the ledger what was known when it arrived, and the key undoes only
+what all the notes have in common. A claim by an older build has no such list, and undoes nothing.
+
+| In virtual time | 8ea6546 | Now |
+|---|---|---|
+| 1,500 biased scenarios that broke P3 | 39 | 0 |
+| requests saved in them | 667,662 | 665,829 |
+| `tidal campaign --seeds 4244916086505472..4244916086513471`, failed | not run | 0 of 8,000 |
+
+A script wrote the biased scenarios for `tidal sim`: 12 s, two turbines, 15 races a second, and a
+fault every 20 to 600 ms. Three faults in ten paused a gateway, two killed one, four stepped clocks by
+50 ms to 1 s, and one made two hosts' clocks 5% fast.
+
+The price is that a gateway which has just started lifts no stop, however old, until two replicas have
+reported to it. So the 48 of 48 above, like all the figures from real processes, are from before this
+change. The console sends no `known_stops`. Its orders to run name their revision, but a restart that
+it repeats at a second gateway is refused if an operator has ever stopped that turbine.
 
 ## What is left
 
