@@ -1,5 +1,7 @@
 #include "gateway/json/values.hpp"
 
+#include <sstream>
+
 #include "control/law.hpp"
 #include "gateway/json/fields.hpp"
 #include "unit/order_book.hpp"
@@ -55,6 +57,28 @@ Tuning tuning_from(const Json& parameters) {
   }
   fields.expect_no_more();
   return tuning;
+}
+
+Json known_stops_json(std::span<const KnownStops> known) {
+  Json texts = Json::array();
+  for (const auto& [saved, latched] : known) {
+    texts.push_back(fmt::format("{}:{}", static_cast<std::uint32_t>(saved), latched.value));
+  }
+  return texts;
+}
+
+std::vector<KnownStops> known_stops_from(const Json& texts) {
+  std::vector<KnownStops> known;
+  for (const Json& text : texts) {
+    std::istringstream stream{text.is_string() ? text.get<std::string>() : ""};
+    std::uint32_t saved = 0;
+    Cycle latched;
+    if (!(stream >> saved) || stream.get() != ':' || !(stream >> latched.value) || !stream.eof()) {
+      reject("known_stops", "must be copied from /api/v1/cycles");
+    }
+    known.push_back({StopId{saved}, latched});
+  }
+  return known;
 }
 
 std::string law_json(const ArrayView& array, LocalTime now) {
