@@ -62,8 +62,10 @@ class Drills : public testing::Test {
     EXPECT_TRUE(report_.passed()) << "the records are in " << out_;
   }
 
+  // A stall may take the last few cycles of a real drill, but may leave no turbine stopped.
   [[nodiscard]] bool recovered() const {
-    return is_simulated() ? report_.recovered() : report_.recovered_but_for_stalls();
+    if (is_simulated()) return report_.recovered();
+    return report_.stopped_turbines.empty() && report_.recovered_but_for_stalls();
   }
 
   // How many of the run's records are an R that is `wanted`.

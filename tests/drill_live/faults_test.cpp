@@ -148,10 +148,6 @@ TEST_F(Drills, ReplicasThatCannotBeSparedLeaveAStolenCore) {
 
 TEST_P(Faults, ABrokenSensorStopsItsTurbine) {
   drill(2, R"({at_s = 0.5, do = "sensor", target = "turbine:3", fault = "out_of_range"})");
-  std::erase_if(report_.stopped_turbines, [&](TurbineId turbine) {
-    return !is_simulated() && turbine != 3 &&
-           std::ranges::binary_search(report_.stalled_turbines, turbine);
-  });
   EXPECT_EQ(report_.stopped_turbines, std::vector<TurbineId>{3});
 }
 

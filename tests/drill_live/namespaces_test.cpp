@@ -113,13 +113,6 @@ class Namespaces : public Drills {
     }
   }
 
-  // A turbine that has stopped by now is judged at the end, with the witness's testimony.
-  [[nodiscard]] bool is_up() const {
-    const auto seen = gateway::Client{access_}.summary();
-    return seen && seen->commanded + seen->stopped == turbines &&
-           seen->whole_replicas == turbines * replicas_per_unit;
-  }
-
   // `hooks` are where the host's packets are dropped: on their way in, out, or both.
   void cut(HostId host, std::initializer_list<const char*> hooks, Logbook& logbook) {
     std::string rules = "add table ip cut;";
@@ -171,7 +164,7 @@ TEST_F(Namespaces, PromisesHoldWhileNftablesCutsOneHostAfterAnother) {
   {
     Logbook logbook{out_};
     Witness witness{tenants_, schedule_.config.timing.slot};
-    ASSERT_TRUE(eventually([&] { return is_up(); }));
+    ASSERT_TRUE(becomes_healthy(access_));
     cut_under_load(logbook);
     std::this_thread::sleep_for(100ms);
     for (RunningTidal& share : running_) EXPECT_EQ(share.end_with(SIGTERM), 0);
@@ -181,9 +174,9 @@ TEST_F(Namespaces, PromisesHoldWhileNftablesCutsOneHostAfterAnother) {
 
   RunningTidal check{{"check", out_}};
   EXPECT_EQ(check.end_with(0), 0) << check.output();
-  const Report report = check_folder(out_);
-  EXPECT_GT(report.figures.setpoints_saved, 0U);
-  EXPECT_TRUE(report.recovered_but_for_stalls());
+  report_ = check_folder(out_);
+  EXPECT_GT(report_.figures.setpoints_saved, 0U);
+  EXPECT_TRUE(recovered());
   EXPECT_GE(events_of(EventKind::absent), turbines);
 }
 

@@ -20,6 +20,7 @@ struct DrillFlags {
   std::string scenario;
   std::string out;
   lab::Resize resize;
+  std::optional<int> horizon;
   bool json = false;
 
   void tell(std::string_view remark) const {
@@ -31,6 +32,7 @@ struct DrillFlags {
 
 lab::Scenario scenario_of(const DrillFlags& flags) {
   lab::Scenario scenario = lab::load_scenario(flags.scenario);
+  scenario.timing.horizon_cycles = flags.horizon.value_or(scenario.timing.horizon_cycles);
   if (flags.resize.is_asked()) {
     scenario = resized(scenario, flags.resize);
     flags.tell(
@@ -71,6 +73,7 @@ void add_drill_command(CLI::App& app) {
       ->check(count_of_hosts());
   command->add_option("--duration", flags->resize.duration_s, "In seconds, likewise")
       ->check(number_within(0.1, 86'400));
+  add_horizon_flag(*command, flags->horizon);
   add_verdict_flags(
       *command, flags->json,
       "tidal drill scenarios/leaders-killed.toml --out /tmp/drill --turbines 24 --hosts 6");

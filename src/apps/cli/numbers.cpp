@@ -9,6 +9,11 @@
 
 namespace tidal {
 
+void add_horizon_flag(CLI::App& command, std::optional<int>& cycles) {
+  command.add_option("--horizon", cycles, "For how many cycles a deputy may command alone")
+      ->check(CLI::Range{std::int64_t{0}, limits::start_lead_cycles});
+}
+
 CLI::Validator number_within(double low, double high) {
   const std::string range = fmt::format("from {} to {}", low, high);
   return {[=](const std::string& text) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <optional>
 #include <string>
 
 namespace tidal {
@@ -11,6 +12,9 @@ CLI::Option* add_index_option(CLI::App& command, const std::string& flag, auto& 
                               const std::string& help) {
   return command.add_option(flag, index, help)->type_name("N")->check(CLI::Number.description(""));
 }
+
+// For the commands that run a scenario.
+void add_horizon_flag(CLI::App& command, std::optional<int>& cycles);
 
 // Unlike CLI::Range, it refuses NaN.
 CLI::Validator number_within(double low, double high);

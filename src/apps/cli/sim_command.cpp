@@ -1,4 +1,5 @@
 #include "apps/cli/commands.hpp"
+#include "apps/cli/numbers.hpp"
 #include "apps/cli/progress_line.hpp"
 #include "apps/cli/trace_flags.hpp"
 #include "apps/cli/verdict.hpp"
@@ -12,6 +13,7 @@ struct SimFlags {
   std::string scenario;
   std::string out;
   std::optional<std::uint64_t> seed;
+  std::optional<int> horizon;
   lab::sim::Trace trace;
   bool json = false;
 };
@@ -25,6 +27,7 @@ void add_sim_command(CLI::App& app) {
   command->add_option("--out", flags->out, "The folder for records and reports")->required();
   command->add_option("--seed", flags->seed, "Instead of the scenario's own")
       ->check(CLI::NonNegativeNumber.description(""));
+  add_horizon_flag(*command, flags->horizon);
   add_trace_flags(*command, flags->trace);
   add_verdict_flags(*command, flags->json,
                     "tidal sim scenarios/host-stall.toml --out /tmp/stall --seed 7");
@@ -32,6 +35,7 @@ void add_sim_command(CLI::App& app) {
   command->callback([flags] {
     lab::Scenario scenario = lab::load_scenario(flags->scenario);
     scenario.seed = flags->seed.value_or(scenario.seed);
+    scenario.timing.horizon_cycles = flags->horizon.value_or(scenario.timing.horizon_cycles);
     const lab::sim::Run run = lab::sim::simulate_into(flags->out, scenario, flags->trace,
                                                       shown_progress().stage("simulating"));
     give_verdict(flags->out, run.report, run.failures, flags->json);

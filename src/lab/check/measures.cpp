@@ -38,6 +38,17 @@ std::optional<TrueTime> took_effect(const UnitRun& run, std::span<const Judged* 
   return run.timeline.arrival_of(**first);
 }
 
+// How much of a gap is left from the cycle in which the last injected fault within it ended.
+std::uint64_t cycles_to_resume(const UnitRun& run, CycleRun gap) {
+  Cycle ended;
+  for (const Fault& fault : run.evidence.faults) {
+    if (!fault.until || fault.kind == FaultKind::machine_stall) continue;
+    const Cycle cycle = run.timeline.cycle_at(*fault.until);
+    if (first_of(gap) <= cycle && cycle <= last_of(gap) + 1) ended = std::max(ended, cycle);
+  }
+  return ended == Cycle{} ? 0 : static_cast<std::uint64_t>(last_of(gap) + 1 - ended);
+}
+
 }  // namespace
 
 void Measures::add_service(const UnitRun& run, const Service& service) {
@@ -50,6 +61,7 @@ void Measures::add_service(const UnitRun& run, const Service& service) {
   }
   for (const CycleRun& gap : service.unserved) {
     counts_.longest_unserved = std::max(counts_.longest_unserved, count(gap));
+    counts_.resume_cycles_max = std::max(counts_.resume_cycles_max, cycles_to_resume(run, gap));
   }
   for (const Judged& command : run.evidence.commands) {
     if (is_obeyed_deputy(command) && run.in_window(command.cycle)) ++counts_.deputy_commands;
@@ -171,7 +183,7 @@ void Measures::merge(const Measures& other) {
     counts_.*sum += other.counts_.*sum;
   }
   for (const auto most :
-       {&Figures::worst_gap, &Figures::longest_unserved, &Figures::safe_stop_cycles_max}) {
+       {&Figures::worst_gap, &Figures::longest_unserved, &Figures::resume_cycles_max, &Figures::safe_stop_cycles_max}) {
     counts_.*most = std::max(counts_.*most, other.counts_.*most);
   }
   for (const auto list :

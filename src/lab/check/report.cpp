@@ -48,6 +48,7 @@ json figures_json(const Figures& figures) {
           {"unserved", figures.unserved},
           {"unserved_per_million", figures.unserved_per_million},
           {"longest_unserved", figures.longest_unserved},
+          {"resume_cycles_max", figures.resume_cycles_max},
           {"latched_stops", figures.latched_stops},
           {"released_stops", figures.released_stops},
           {"deputy_commands", figures.deputy_commands},

@@ -48,6 +48,7 @@ struct Figures {
   std::uint64_t unserved = 0;
   double unserved_per_million = 0;
   std::uint64_t longest_unserved = 0;
+  std::uint64_t resume_cycles_max = 0;
   std::uint64_t latched_stops = 0;
   std::uint64_t released_stops = 0;
   std::uint64_t deputy_commands = 0;

@@ -18,6 +18,8 @@ struct Unit {
   std::map<TrueTime, Cycle> marks;
   std::optional<Judged> obeyed;  // the last command so far
   TrueTime obeyed_at;
+  Latch latch;  // as it last changed
+  std::vector<Failover::RideThrough> ride_throughs;
   std::vector<TrueTime> upsets;
   std::vector<Entry> faults;
   Overview overview;  // of this unit alone, as others are read on other threads
@@ -50,7 +52,9 @@ void add(Failover& failover, NodeId /*turbine*/, const Sampled& sample) {
 }
 
 // A stopped turbine is sent a command in every cycle, and to turn those away is nothing of note.
+// Nor is a second deputy that says the same as the first.
 void add(Failover& failover, NodeId /*turbine*/, const Judged& command) {
+  if (command.is_solo() && command.verdict == Verdict::duplicate) return;
   if (command.kind == CommandKind::control && command.verdict == Verdict::latched) return;
   if (failover.covers(command.arrival_cycle)) failover.commands.push_back(command);
 }
@@ -63,6 +67,7 @@ class Surveyor {
  public:
   explicit Surveyor(const RunInfo& info)
       : cycle_(info.timing.cycle),
+        ride_through_(info.timing.ride_through),
         from_(info.judged_from.value_or(TrueTime{})),
         until_(info.judged_until.value_or(from_)),
         units_(info.turbines()) {}
@@ -75,10 +80,7 @@ class Surveyor {
     } else if (const auto* command = std::get_if<Judged>(&entry.record)) {
       if (is_accepted_control(*command)) note_command(unit, *command, entry.at);
     } else if (const auto* change = std::get_if<LatchChanged>(&entry.record)) {
-      // Its picture should show the empty cycles that led to it.
-      const TrueTime emptied =
-          std::max(unit.obeyed_at, entry.at - limits::watchdog_cycles * cycle_);
-      if (change->latch.is_set()) unit.upsets.push_back(emptied);
+      note_latch(unit, *change, entry.at);
     } else if (const auto* fault = std::get_if<Fault>(&entry.record)) {
       unit.faults.push_back(entry);
       paint(unit.overview.faults[fault->kind], entry.at, fault->until.value_or(until_));
@@ -140,11 +142,22 @@ class Surveyor {
     if (unit.obeyed && command.cycle > unit.obeyed->cycle + 1) {
       paint(unit.overview.uncommanded, unit.obeyed_at + cycle_, at - cycle_);
     }
-    if (unit.obeyed && owner_of(command.epoch) != owner_of(unit.obeyed->epoch)) {
-      unit.upsets.push_back(at);
-    }
+    const bool new_leader = unit.obeyed && owner_of(command.epoch) != owner_of(unit.obeyed->epoch);
+    if (new_leader || command.is_solo()) unit.upsets.push_back(at);
     unit.obeyed = command;
     unit.obeyed_at = at;
+  }
+
+  void note_latch(Unit& unit, const LatchChanged& change, TrueTime at) const {
+    const Latch before = std::exchange(unit.latch, change.latch);
+    if (!change.latch.is_set()) {
+      // A restart of the plant latches a stop without a note.
+      const bool in_time = (change.cycle - before.since) * cycle_ <= ride_through_;
+      if (before.recoverable && in_time) unit.ride_throughs.push_back({before.since, change.cycle});
+    } else if (change.latch.since != before.since) {
+      // Its picture should show the empty cycles that led to it.
+      unit.upsets.push_back(std::max(unit.obeyed_at, at - limits::watchdog_cycles * cycle_));
+    }
   }
 
   void paint(Strip& strip, TrueTime from, TrueTime until) const {
@@ -174,10 +187,16 @@ class Surveyor {
           std::min<double>(place(fault.until.value_or(until_)), Failover::cycles)};
       if (hit.from <= hit.until) failover.hits.push_back(hit);
     }
+    for (const Failover::RideThrough& stop : unit.ride_throughs) {
+      if (stop.since < failover.first + Failover::cycles && stop.released > failover.first) {
+        failover.ride_throughs.push_back(stop);
+      }
+    }
     return failover;
   }
 
   Duration cycle_;
+  Duration ride_through_;
   TrueTime from_;
   TrueTime until_;
   std::vector<Unit> units_;

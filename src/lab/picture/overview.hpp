@@ -9,7 +9,8 @@
 
 namespace tidal::lab {
 
-// A few cycles of one unit, around a fault at its leader, a change of leader, or a safe stop.
+// A few cycles of one unit, around a fault at its leader, a change of leader, a deputy's command or
+// a safe stop.
 struct Failover {
   static constexpr std::int64_t cycles_before = 3;
   static constexpr std::int64_t cycles = 16;
@@ -30,12 +31,19 @@ struct Failover {
     double until = 0;
   };
 
+  // A stop that was released before it latched.
+  struct RideThrough {
+    Cycle since;
+    Cycle released;
+  };
+
   TurbineId turbine = 0;
   Cycle first;
   TrueTime begins;
   std::array<Column, cycles> columns{};
   std::vector<Judged> commands;  // all that reached the actuator
   std::vector<Hit> hits;
+  std::vector<RideThrough> ride_throughs;  // that reach into these cycles
 
   [[nodiscard]] bool covers(Cycle cycle) const { return first <= cycle && cycle < first + cycles; }
 };

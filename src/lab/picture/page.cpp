@@ -24,15 +24,16 @@ constexpr const char* script =
 constexpr std::size_t most_failovers = 5000;  // some 300 bytes each
 
 // What a failover cost. Each is worse than those before it.
-enum class Cost : std::uint8_t { handover, nothing, reserve, missed, stopped, last = stopped };
+enum class Cost : std::uint8_t { handover, nothing, deputy, missed, released, latched, last = latched };
 
 std::string_view name_of(Cost cost) {
-  return name_among(cost, "handover", "nothing", "reserve", "missed", "stopped");
+  return name_among(cost, "handover", "nothing", "deputy", "missed", "released", "latched");
 }
 
 double hundredths(double value) { return std::round(value * 100) / 100; }
 
-// A letter for each cycle: accepted, by reserve, missed, stopped, or no sample.
+// A letter for each cycle: accepted, from a deputy, missed, in a stop that was ridden through, in
+// any other stop, or no sample.
 std::string actuator_lane(const Failover& failover) {
   std::string lane;
   for (const Failover::Column& column : failover.columns) {
@@ -41,9 +42,14 @@ std::string actuator_lane(const Failover& failover) {
   }
   for (const Judged& command : failover.commands) {
     if (!is_accepted(command)) continue;
-    const char obeyed = command.is_solo() ? 'r' : 'a';
+    const char obeyed = command.is_solo() ? 'd' : 'a';
     lane.at(command.arrival_cycle - failover.first) =
         command.kind == CommandKind::control ? obeyed : 's';
+  }
+  for (const auto& [since, released] : failover.ride_throughs) {
+    for (Cycle cycle = since; cycle < released; cycle = cycle + 1) {
+      if (failover.covers(cycle)) lane.at(cycle - failover.first) = 'r';
+    }
   }
   return lane;
 }
@@ -51,14 +57,15 @@ std::string actuator_lane(const Failover& failover) {
 Cost cost_of(const Failover& failover) {
   const std::string lane = actuator_lane(failover);
   const auto has = [&](const char* letters) { return lane.find(letters) != std::string::npos; };
-  if (has("s") && !lane.starts_with('s')) return Cost::stopped;
+  if (has("s") && !lane.starts_with('s')) return Cost::latched;
+  if (has("r") && !lane.starts_with('r')) return Cost::released;
   if (has("m") || has(".a")) return Cost::missed;
-  if (has("r")) return Cost::reserve;
+  if (has("d")) return Cost::deputy;
   return failover.hits.empty() ? Cost::handover : Cost::nothing;
 }
 
-// Most commands are accepted and say little, so those take two digits a cycle: who sent it, and in
-// which tenth of the cycle it came.
+// Most commands are accepted and say little, so those take two digits a cycle: who seconded it or
+// stood in, and in which tenth of the cycle it came.
 json json_of(const Failover& failover, const RunInfo& run) {
   json out{{"turbine", failover.turbine},
            {"first", failover.first.value},
@@ -74,18 +81,22 @@ json json_of(const Failover& failover, const RunInfo& run) {
   for (const auto& [seat, kind, from, until] : failover.hits) {
     out["faults"].push_back({seat, name_of(kind), hundredths(from), hundredths(until)});
   }
+  for (const auto& [since, released] : failover.ride_throughs) {
+    out["ride_throughs"].push_back(released - since);
+  }
 
   std::string obeyed(2 * Failover::cycles, ' ');
   for (Epoch epoch; const Judged& command : failover.commands) {
     const std::int64_t column = command.arrival_cycle - failover.first;
     const double within = std::clamp(in_s(command.arrival) / in_s(run.timing.cycle), 0.0, 0.99);
+    const Seat sender = command.seconder.value_or(command.replica);
     if (!is_accepted_control(command)) {
-      out["others"].push_back({command.replica, hundredths(static_cast<double>(column) + within),
+      out["others"].push_back({sender, hundredths(static_cast<double>(column) + within),
                                name_of(command.kind), name_of(command.verdict),
                                command.cycle - failover.first});
       continue;
     }
-    obeyed.at(2 * column) = static_cast<char>('0' + command.replica);
+    obeyed.at(2 * column) = static_cast<char>('0' + sender);
     obeyed.at(2 * column + 1) = static_cast<char>('0' + static_cast<int>(within * 10));
     if (std::exchange(epoch, command.epoch) != command.epoch) {
       out["epochs"].push_back({column, epoch.value});

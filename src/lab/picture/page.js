@@ -18,9 +18,10 @@ const promiseNames = {
   P7: "A returning replica catches up first",
 };
 const costNames = {
-  stopped: "Safe stop",
+  latched: "Latched stop",
+  released: "Ridden through",
   missed: "Missed a cycle",
-  reserve: "Saved by the reserve",
+  deputy: "Served by a deputy",
   nothing: "Nothing missed",
   handover: "No fault on record",
 };
@@ -62,8 +63,8 @@ function showVerdict() {
   $("what-ran").append(
     `${plural(report.turbines, "turbine")} and ${number(report.controller_processes)} controllers on ` +
       `${report.hosts} hosts, for ${data.seconds.toFixed(1)} s of ${cycleMs} ms cycles, ` +
-      `${report.simulated ? "simulated in virtual time" : "on real processes"}. Seed ${report.seed}, ` +
-      `commit ${report.commit.replace(/(?<=^\w{10})\w+/, "")}.`,
+      `${report.simulated ? "simulated in virtual time" : "on real processes"}. Horizon ${report.horizon_cycles}, ` +
+      `ride-through ${report.ride_through_ms} ms, seed ${report.seed}, commit ${report.commit.replace(/(?<=^\w{10})\w+/, "")}.`,
   );
   for (const [id, { checked, broken, verdict }] of Object.entries(report.promises)) {
     const [style, state] = broken ? ["bad", `✕ broken ${plural(broken, "time")}`] : [verdict === "held" ? "" : "idle", verdict];
@@ -84,7 +85,7 @@ function showFigures() {
     [number(report.latched_stops), "latched stops, which need a person"],
     [unlessNone(report.leader_faults, number(report.missed_per_leader_fault)), `missed per leader fault, in ${plural(report.leader_faults, "fault")}`],
     [number(report.missed), `missed of ${number(report.turbine_cycles)} turbine-cycles`],
-    [number(report.safe_stops), `safe stops${report.promises.P4.checked ? `, ${number(report.needless_stops)} of them needless` : ""}`],
+    [number(report.safe_stops), `safe stops, ${number(report.released_stops)} ridden through${report.promises.P4.checked ? ` and ${number(report.needless_stops)} needless` : ""}`],
     [unlessNone(report.rejoins, `${number(report.rejoin_ms_p99)} ms`), "for a replica to be whole again (p99)"],
     [unlessNone(report.setpoints_saved, `${number(report.setpoint_ack_ms_p99)} ms`), "to acknowledge a setpoint (p99)"],
     [`${number(report.skew_unit_us_p999)} µs`, "between a unit's clocks (p99.9)"],
@@ -135,25 +136,27 @@ const secondsOf = (failover) => (failover.at + cyclesBefore * cycleMs) / 1000;
 const nameOf = (failover) => `turbine-${failover.turbine}-cycle-${failover.first + cyclesBefore}`;
 const actuatorCells = {
   a: ["accepted", "good", "accepted"],
-  r: ["reserve", "on-dark", "reserve"],
+  d: ["deputy", "on-dark", "deputy"],
   m: ["missed", "warn", "missed"],
+  r: ["released", "bad", "stopping"],
   s: ["stopped", "on-dark", "stopped"],
   ".": ["", "faint", "no sample"],
 };
 const replicaCells = { l: ["led", "on-dark", "led"], f: ["followed", "", ""], P: ["proposed", "faint", ""] };
 const seatName = (seat) => (seat === actuator ? "the plant" : `replica ${seat}`);
 
-function storyOf({ lanes, faults = [], epochs = [], others = [] }) {
+function storyOf({ lanes, faults = [], epochs = [], others = [], ride_throughs = [] }) {
   const count = (letter) => lanes[actuator].split(letter).length - 1;
   const story = [...new Set(faults.map(([seat, kind]) => `${seatName(seat)}: ${faultName(kind)}`))];
   for (const [, epoch] of epochs.slice(1)) story.push(`replica ${epoch % 3} took the lead`);
-  if (count("r")) story.push(`${plural(count("r"), "command")} came by reserve`);
+  if (count("d")) story.push(`a deputy served ${plural(count("d"), "cycle")}`);
   const rejected = others.filter(([, , , verdict]) => verdict !== "accepted").length;
   if (rejected) story.push(`the actuator rejected ${plural(rejected, "command")}`);
   if (count(".")) story.push(`the plant took no sample in ${plural(count("."), "cycle")}`);
   if (count("m")) story.push(`${plural(count("m"), "cycle")} had no command`);
-  if (count("s")) story.push(lanes[actuator].endsWith("s") ? "the turbine stopped safely" : "the turbine was restarted");
-  if (/^[ar]+$/.test(lanes[actuator])) story.push("no cycle was missed");
+  for (const cycles of ride_throughs) story.push(`a safe stop began, and was released after ${number(cycles * cycleMs)} ms`);
+  if (count("s")) story.push(lanes[actuator].endsWith("s") ? "the turbine stopped safely, and stayed stopped" : "the turbine was restarted");
+  if (/^[ad]+$/.test(lanes[actuator])) story.push("no cycle was missed");
   return story.map((part) => `${part[0].toUpperCase()}${part.slice(1)}.`).join(" ");
 }
 
@@ -189,8 +192,7 @@ function drawLane(draw, { lanes, faults = [] }, seat) {
 }
 
 function drawArrow(draw, style, seat, at) {
-  // The log does not say which follower carried a reserve.
-  const from = seat === actuator || style === "reserve" ? laneTops[actuator] - 28 : laneTops[seat] + cellHeight;
+  const from = seat === actuator ? laneTops[actuator] - 28 : laneTops[seat] + cellHeight;
   const head = style === "rejected" ? "" : "m-3.5 -5l3.5 5l3.5 -5";
   draw("path", `arrow ${style}`, { d: `M${xOf(at)} ${from}V${laneTops[actuator] - 2}${head}` });
 }
@@ -198,7 +200,7 @@ function drawArrow(draw, style, seat, at) {
 function drawCommands(draw, { first, lanes, obeyed, others = [] }) {
   [...lanes[actuator]].forEach((letter, at) => {
     const [sender, tenth] = [...obeyed.slice(2 * at, 2 * at + 2)].map(Number);
-    if ("ar".includes(letter)) drawArrow(draw, letter === "r" ? "reserve" : "", sender, at + (tenth + 0.5) / 10);
+    if ("ad".includes(letter)) drawArrow(draw, letter === "d" ? "deputy" : "", sender, at + (tenth + 0.5) / 10);
   });
   let labelledUntil = 0;
   for (const [seat, at, kind, verdict, meantFor] of others) {
@@ -284,7 +286,7 @@ function showFailovers() {
     if (by && target !== $("turbine")) step(by);
   };
   const leftOut = data.failovers_found - data.failovers.length;
-  if (data.failovers_found === 0) $("left-out").append("No leader failed or changed, and no turbine stopped.");
+  if (data.failovers_found === 0) $("left-out").append("No leader failed or changed, no deputy served, and no turbine stopped.");
   if (leftOut > 0) $("left-out").append(`${plural(leftOut, "more failover")}, none worse than these, are left out.`);
   const linked = data.failovers.find((failover) => location.hash === `#${nameOf(failover)}`);
   list();

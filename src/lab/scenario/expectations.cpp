@@ -10,6 +10,8 @@ std::vector<std::string> missed_expectations(const Scenario& scenario,
                                              const nlohmann::json& report) {
   std::vector<std::string> missed;
   for (const Expectation& expected : scenario.expectations) {
+    const int horizon = scenario.timing.horizon_cycles;
+    if (expected.horizon_cycles.value_or(horizon) != horizon) continue;
     const auto figure = report.find(expected.figure);
     if (figure == report.end() || !(figure->is_number() || figure->is_null())) {
       missed.push_back(

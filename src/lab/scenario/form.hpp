@@ -13,6 +13,9 @@ namespace tidal::lab::form {
 inline constexpr Duration longest = 24h;
 inline constexpr double most_drift_ppm = 500'000;
 
+// The table within [expect] whose limits hold only at this horizon.
+inline std::string horizon_table(int cycles) { return "horizon_" + std::to_string(cycles); }
+
 template <typename Form>
 void describe(Form& form, ArraySize& array) {
   form.require("turbines");

@@ -116,6 +116,7 @@ struct ScenarioEvent {
 struct Expectation {
   std::string figure;
   double at_most = 0;
+  std::optional<int> horizon_cycles;  // the only one at which it holds
 };
 
 struct Scenario {

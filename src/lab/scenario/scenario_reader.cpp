@@ -142,6 +142,22 @@ ScenarioEvent read_event(TomlTable& table, const Scenario& scenario) {
   return event;
 }
 
+std::vector<Expectation> read_expectations(TomlTable expect) {
+  constexpr double most = 1e15;
+  std::vector<std::string> figures = expect.keys();
+  std::vector<Expectation> found;
+  for (int horizon = 0; horizon <= limits::start_lead_cycles; ++horizon) {
+    const std::string name = form::horizon_table(horizon);
+    if (std::erase(figures, name) == 0) continue;
+    TomlTable table = expect.table(name);
+    for (const std::string& figure : table.keys()) {
+      found.push_back({figure, table.number(figure, 0, most), horizon});
+    }
+  }
+  for (const std::string& figure : figures) found.push_back({figure, expect.number(figure, 0, most)});
+  return found;
+}
+
 }  // namespace
 
 Scenario parse_scenario(std::string_view text, const std::string& file_name) {
@@ -152,10 +168,7 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name) {
   for (TomlTable& event : root.tables("event")) {
     scenario.events.push_back(read_event(event, scenario));
   }
-  TomlTable expect = root.table("expect");
-  for (const std::string& figure : expect.keys()) {
-    scenario.expectations.push_back({figure, expect.number(figure, 0, 1e15)});
-  }
+  scenario.expectations = read_expectations(root.table("expect"));
   root.refuse_other_keys();
   return scenario;
 }

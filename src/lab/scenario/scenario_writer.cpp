@@ -67,7 +67,9 @@ std::string to_toml(const Scenario& scenario) {
   for (ScenarioEvent& event : copy.events) writer.section("[event]", event);
   if (!copy.expectations.empty()) writer.heading("expect");
   for (const Expectation& expected : copy.expectations) {
-    writer.number(expected.figure, expected.at_most);
+    const std::string table =
+        expected.horizon_cycles ? form::horizon_table(*expected.horizon_cycles) + '.' : "";
+    writer.number(table + expected.figure, expected.at_most);
   }
   return writer.toml();
 }

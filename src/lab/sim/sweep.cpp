@@ -6,10 +6,11 @@
 
 namespace tidal::lab::sim {
 
-std::vector<Strike> sweep_leader_fault(const Verb& fault, std::uint64_t seed) {
+std::vector<Strike> sweep_leader_fault(const Verb& fault, std::uint64_t seed, int horizon_cycles) {
   constexpr Duration step = 50us;
   constexpr Duration settled = 200ms;
   Scenario scenario{.name = "leader fault", .seed = seed, .duration = 2 * settled};
+  scenario.timing.horizon_cycles = horizon_cycles;
   scenario.array.turbines = 1;
   scenario.array.hosts = replicas_per_unit;
   scenario.events = {

@@ -16,7 +16,7 @@ struct Strike {
 };
 
 // The leader suffers `fault` for 50 ms, at each 50 us of the cycle.
-std::vector<Strike> sweep_leader_fault(const Verb& fault, std::uint64_t seed);
+std::vector<Strike> sweep_leader_fault(const Verb& fault, std::uint64_t seed, int horizon_cycles);
 
 // Missed cycles per leader fault, and a line for each stretch of the cycle with the same cost.
 std::string summarize(const std::vector<Strike>& strikes);
