@@ -37,8 +37,8 @@ class Drills : public testing::Test {
     return {.turbines = 8, .hosts = 6};
   }
 
-  // `events` is a list of TOML inline tables.
-  void drill(int duration_s, std::string_view events) {
+  // `events` is a list of TOML inline tables, and `timing` holds the keys of that table.
+  void drill(int duration_s, std::string_view events, std::string_view timing = "") {
     const ArraySize size = array_size();
     fmt::print("This machine has {} cores. The drill has {} turbines on {} hosts.\n",
                os::allowed_cores().size(), size.turbines, size.hosts);
@@ -46,10 +46,11 @@ class Drills : public testing::Test {
       name = "test"
       duration_s = {}
       event = [{}]
+      timing = {{{}}}
       array = {{turbines = {}, hosts = {}}}
       clocks = {{drift_ppm = 200, pattern = "extremes"}}
       operators = {{count = {}, setpoints_per_s = {}, zipf = 1.1, watch_hz = 10}})",
-                                           duration_s, events, size.turbines, size.hosts,
+                                           duration_s, events, timing, size.turbines, size.hosts,
                                            size.hosts, std::max(size.turbines / 2, 20)),
                                "the test's scenario");
     if (is_simulated()) {
@@ -80,6 +81,17 @@ class Drills : public testing::Test {
 
   [[nodiscard]] std::size_t events_of(EventKind kind) const {
     return count<Event>([&](const Event& event) { return event.kind == kind; });
+  }
+
+  // Unlike the report's figure, it includes those before and after the judged window.
+  [[nodiscard]] std::size_t ride_throughs() const {
+    std::size_t found = 0;
+    for (const UnitEvidence& unit : load_evidence(out_).units) {
+      for (Latch last; const LatchChanged& change : unit.latches) {
+        if (std::exchange(last, change.latch).recoverable && !change.latch.is_set()) ++found;
+      }
+    }
+    return found;
   }
 
   // For a drill whose one event hits one replica of every unit.

@@ -22,19 +22,17 @@ bool changed_leader_around(const UnitEvidence& unit, TrueTime time) {
   });
 }
 
-// The replica went on as a follower, or its turbine had stopped, or a stall held the unit up.
+// The replica went on as a follower, or a stall held the unit up.
 bool had_no_command_to_hold(const UnitEvidence& unit, const Noted<Fault>& pause) {
   const auto follows = [&](const Noted<Decided>& decision) {
     return decision.seat == pause.seat && owner_of(decision.epoch) != pause.seat &&
            decision.at > pause.at && decision.at < pause.at + 50ms;
   };
-  const auto stops = [&](const Noted<LatchChanged>& change) { return change.at <= pause.at; };
   const auto stalls = [&](const Noted<Fault>& fault) {
     return fault.kind == FaultKind::machine_stall && fault.at <= pause.at + 30ms &&
            fault.until >= pause.at - 10ms;
   };
-  return std::ranges::any_of(unit.decisions, follows) || std::ranges::any_of(unit.latches, stops) ||
-         std::ranges::any_of(unit.faults, stalls);
+  return std::ranges::any_of(unit.decisions, follows) || std::ranges::any_of(unit.faults, stalls);
 }
 
 TEST_P(Faults, KilledLeadersAreReplacedAndComeBack) {
@@ -74,8 +72,8 @@ TEST_P(Faults, TheCommandOfALeaderPausedBeforeItsSendArrivesAndIsRejected) {
 }
 
 TEST_P(Faults, TwoLostHostsStopTheUnitsTheyShareUntilAnOperatorRestartsThem) {
-  drill(5, R"({at_s = 0.5, do = "kill", target = "hosts-of:0:2", for_ms = 500},
-              {at_s = 3.5, do = "restart_turbine", target = "turbine:all"})");
+  drill(6, R"({at_s = 0.5, do = "kill", target = "hosts-of:0:2", for_ms = 2000},
+              {at_s = 4.5, do = "restart_turbine", target = "turbine:all"})");
   const std::size_t restarts = count<Requested>([](const Requested& request) {
     return request.change.release_stop && request.outcome == RequestOutcome::saved;
   });
@@ -83,9 +81,34 @@ TEST_P(Faults, TwoLostHostsStopTheUnitsTheyShareUntilAnOperatorRestartsThem) {
   const std::size_t releases =
       count<LatchChanged>([](const LatchChanged& change) { return !change.latch.is_set(); });
   EXPECT_GT(restarts, 0U);
-  EXPECT_EQ(restarts, releases);
+  EXPECT_EQ(restarts, report_.figures.latched_stops);
+  EXPECT_EQ(restarts + ride_throughs(), releases);
   if (is_simulated()) {
     EXPECT_EQ(restarts, report_.figures.safe_stops);
+  }
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, EveryTurbineRidesThroughAPauseOfAllHosts) {
+  drill(2, R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 100})");
+  EXPECT_GE(report_.figures.released_stops, scenario_.array.turbines);
+  EXPECT_EQ(report_.figures.latched_stops, 0U);
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, WithRideThroughOffTheSamePauseLatchesEveryTurbine) {
+  drill(2, R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 100})", "ride_through_ms = 0");
+  EXPECT_EQ(report_.figures.released_stops, 0U);
+  EXPECT_EQ(report_.stopped_turbines.size(), scenario_.array.turbines);
+}
+
+TEST_P(Faults, DeputiesServeWhileOneOfTheLastTwoReplicasIsPaused) {
+  drill(3, R"({at_s = 0.3, do = "kill", target = "follower:all", for_ms = 1200},
+              {at_s = 0.5, do = "pause", target = "host:any", for_ms = 20, every_s = 0.0907, times = 10})",
+        "horizon_cycles = 3");
+  EXPECT_GT(report_.figures.deputy_commands, 0U);
+  if (is_simulated()) {
+    EXPECT_EQ(report_.figures.unserved, 0U);
   }
   EXPECT_TRUE(recovered());
 }

@@ -55,7 +55,8 @@ TEST_F(ThePage, ShowsWhoLedEachCycleAndTheLateCommandThatWasRejected) {
   const json failover = data()["failovers"].at(0);
   EXPECT_THAT(failover["lanes"][0], MatchesRegex("l{3,5}\\.+f+"));
   EXPECT_THAT(failover["lanes"][1], MatchesRegex("f{3,5}l+"));
-  EXPECT_THAT(failover["lanes"][3], MatchesRegex("a+ra+"));
+  EXPECT_THAT(failover["lanes"][3], MatchesRegex("a{16}"));
+  EXPECT_THAT(failover["obeyed"], MatchesRegex("([12].){3,5}([02].)+")) << "followers second";
   EXPECT_EQ(failover["epochs"].size(), 2);
   EXPECT_EQ(failover["others"].at(0).at(3), "wrong_cycle");
 }
@@ -80,15 +81,42 @@ TEST_F(ThePage, ShowsASafeStopFirstWithTheCyclesThatTheCheckerCallsMissed) {
       R"({ at_s = 0.5, do = "kill", target = "leader:0", for_ms = 100 },
           { at_s = 2, do = "kill", target = "hosts-of:0:2" })");
   const json worst = data()["failovers"].at(0);
-  EXPECT_THAT(worst["lanes"][3], MatchesRegex(fmt::format("a+r?m{{{}}}s+", report.figures.missed)));
+  EXPECT_THAT(worst["lanes"][3], MatchesRegex(fmt::format("a+m{{{}}}s+", report.figures.missed)));
+  EXPECT_EQ(worst["cost"], "latched");
   EXPECT_EQ(data()["uncommanded"].front(), 0);
   EXPECT_EQ(data()["uncommanded"].back(), 1);
   EXPECT_EQ(data()["faults"]["kill"].back(), 2);
 }
 
+TEST_F(ThePage, TellsAStopThatIsRiddenThroughFromOneThatLatchesLater) {
+  draw(R"({ at_s = 0.5, do = "pause", target = "unit:0", for_ms = 70 },
+          { at_s = 1, do = "pause", target = "unit:0", for_ms = 400 },
+          { at_s = 2, do = "pause", target = "unit:0", for_ms = 700 })");
+  const json failovers = data()["failovers"];
+  EXPECT_EQ(failovers.at(0)["cost"], "latched");
+  EXPECT_THAT(failovers.at(0)["lanes"][3], MatchesRegex("a+m+s+"));
+  EXPECT_EQ(failovers.at(1)["cost"], "released");
+  EXPECT_THAT(failovers.at(1)["lanes"][3], MatchesRegex("a+m+r+a+"));
+  EXPECT_EQ(failovers.at(2)["cost"], "released");
+  EXPECT_THAT(failovers.at(2)["lanes"][3], MatchesRegex("a+m+r+"));
+  EXPECT_NEAR(failovers.at(2)["ride_throughs"].at(0).get<double>(), 39, 2);
+  EXPECT_THAT(in_a_browser(), AllOf(HasSubstr("Latched stop 1"), HasSubstr("Ridden through 2")));
+}
+
+TEST_F(ThePage, ShowsTheCyclesThatADeputyServedThoughNoLeaderFailed) {
+  draw(R"({ at_s = 0.5, do = "kill", target = "follower:0" },
+          { at_s = 1, do = "pause", target = "follower:0", for_ms = 20 })",
+       {.horizon_cycles = 3});
+  ASSERT_EQ(report.figures.leader_faults, 0);
+  EXPECT_THAT(data()["failovers"].at(0)["lanes"][3],
+              MatchesRegex(fmt::format("a+d{{{}}}a+", report.figures.deputy_commands)));
+  EXPECT_THAT(in_a_browser(), AllOf(HasSubstr("A deputy served"), HasSubstr("Horizon 3")));
+}
+
 TEST_F(ThePage, CallsNoCommandRejectedJustBecauseItsTurbineIsStopped) {
   draw(R"({ at_s = 1, do = "sensor", target = "turbine:0", fault = "out_of_range" })");
-  EXPECT_THAT(data()["failovers"].at(0).dump(), Not(HasSubstr("latched")));
+  const json failover = data()["failovers"].at(0);
+  EXPECT_THAT(failover.value("others", json{}).dump(), Not(HasSubstr("latched")));
 }
 
 TEST_F(ThePage, HasAPictureOfEveryLeaderFaultInAFewHundredBytesEach) {

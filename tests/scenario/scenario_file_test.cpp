@@ -84,5 +84,17 @@ TEST(Expectations, AFigureOverItsLimitOrMisspeltIsAMiss) {
               ElementsAre("b is 2.5, over the expected 2", HasSubstr("names d")));
 }
 
+TEST(Expectations, ThoseForOneHorizonHoldAtNoOther) {
+  Scenario scenario = parse("expect = { a = 2, horizon_3 = { a = 1 }, horizon_0 = { b = 1 } }");
+  scenario = parse_scenario(to_toml(scenario), "copy");
+  const nlohmann::json report{{"a", 3}, {"b", 3}};
+  EXPECT_THAT(missed_expectations(scenario, report),
+              ElementsAre("b is 3, over the expected 1", "a is 3, over the expected 2"));
+  scenario.timing.horizon_cycles = 3;
+  EXPECT_THAT(missed_expectations(scenario, report),
+              ElementsAre("a is 3, over the expected 1", "a is 3, over the expected 2"));
+  EXPECT_THROW(parse("expect.horizon_4.a = 1"), InputError);
+}
+
 }  // namespace
 }  // namespace tidal::lab

@@ -56,6 +56,10 @@ bool is_healthy(const gateway::Access& access) {
          seen->whole_replicas == seen->turbines * replicas_per_unit;
 }
 
+bool becomes_healthy(const gateway::Access& access) {
+  return eventually([&] { return is_healthy(access); });
+}
+
 RunningTidal::RunningTidal(std::vector<std::string> arguments, const std::string& program) {
   arguments.insert(arguments.begin(), TIDAL_BINARY_DIR "/" + program);
   std::vector<char*> pointers(arguments.size() + 1);

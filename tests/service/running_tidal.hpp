@@ -21,6 +21,7 @@ bool is_alive(pid_t pid);
 
 // Whether every turbine is commanded by three whole replicas.
 bool is_healthy(const gateway::Access& access);
+bool becomes_healthy(const gateway::Access& access);
 
 class RunningTidal {
  public:

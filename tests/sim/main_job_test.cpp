@@ -110,10 +110,11 @@ TEST(MainJob, WithSyncOffClocksDriftApartAndNodesGoSilent) {
   EXPECT_FALSE(run.report.stopped_turbines.empty());
 }
 
-class LeaderSweep : public testing::TestWithParam<Verb> {};
+class LeaderSweep : public testing::TestWithParam<std::tuple<Verb, int>> {};
 
 TEST_P(LeaderSweep, AFaultAtAnyPhaseCostsNoCycle) {
-  const std::vector<Strike> strikes = sweep_leader_fault(GetParam(), 1);
+  const auto& [fault, horizon_cycles] = GetParam();
+  const std::vector<Strike> strikes = sweep_leader_fault(fault, 1, horizon_cycles);
   fmt::print("{}", summarize(strikes));
   ASSERT_EQ(strikes.size(), 200);
   for (const Strike& strike : strikes) {
@@ -122,8 +123,8 @@ TEST_P(LeaderSweep, AFaultAtAnyPhaseCostsNoCycle) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(MainJob, LeaderSweep, testing::Values(verb::Kill{}, verb::Pause{}),
-                         [](const auto& test) { return std::string{traits_of(test.param).name}; });
+INSTANTIATE_TEST_SUITE_P(MainJob, LeaderSweep, testing::Combine(testing::Values(verb::Kill{}, verb::Pause{}), testing::Values(0, 3)),
+                         [](const auto& test) { return fmt::format("{}_horizon_{}", traits_of(std::get<Verb>(test.param)).name, std::get<int>(test.param)); });
 
 TEST(AScenario, IsJudgedFromItsVeryStart) {
   const sim::Run run = play(R"({at_s = 0, do = "pause", target = "leader:all", for_ms = 15})",

@@ -70,7 +70,7 @@ TEST(SafeStops, AreNotReleasedByRestartsThatAPausedGatewayHeld) {
       {at_s = 0.5, do = "pause", target = "gateway:0", for_ms = 900, every_s = 2, times = 50},
       {at_s = 1.1, do = "pause", target = "hosts-of:0:2", for_ms = 60, every_s = 2, times = 50},
       {at_s = 2, do = "restart_turbine", target = "turbine:all", every_s = 2, times = 50})",
-                                    {.turbines = 4, .duration_s = 101});
+                                    {.turbines = 4, .duration_s = 101, .ride_through_ms = 0});
   scenario.operators.count = 1;
   scenario.operators.races_per_s = 8;
   EXPECT_GT(count(play(scenario), StopCause::no_majority), 5);

@@ -14,6 +14,8 @@ struct Setting {
   int hosts = 3;
   double duration_s = 3;
   double setpoints_per_s = 20;
+  int horizon_cycles = Timing{}.horizon_cycles;
+  std::int64_t ride_through_ms = Timing{}.ride_through / 1ms;
 };
 
 // `events` are TOML inline tables, separated by commas.
@@ -23,10 +25,11 @@ inline Scenario scenario_with(std::string_view events, const Setting& setting = 
       name = "test"
       duration_s = {}
       array = {{ turbines = {}, hosts = {} }}
+      timing = {{ horizon_cycles = {}, ride_through_ms = {} }}
       clocks = {{ drift_ppm = 200, pattern = "extremes" }}
       operators = {{ count = 2, setpoints_per_s = {} }}
       {})",
-                  setting.duration_s, setting.turbines, setting.hosts, setting.setpoints_per_s,
+                  setting.duration_s, setting.turbines, setting.hosts, setting.horizon_cycles, setting.ride_through_ms, setting.setpoints_per_s,
                   events.empty() ? "" : fmt::format("event = [{}]", events)),
       "test");
 }
@@ -61,9 +64,10 @@ inline std::int64_t count(const Run& run, Verdict verdict) {
   return count(run, &UnitEvidence::commands,
                [&](const Judged& it) { return it.verdict == verdict; });
 }
+// A stop is noted a second time if it latches later than it began.
 inline std::int64_t count(const Run& run, StopCause cause) {
   return count(run, &UnitEvidence::latches,
-               [&](const LatchChanged& note) { return note.latch.cause == cause; });
+               [&](const LatchChanged& note) { return note.latch.cause == cause && note.latch.since == note.cycle; });
 }
 
 }  // namespace tidal::lab::sim

@@ -154,12 +154,12 @@ TEST(Regression, TheArrayStaysTogetherWithAThirdOfItsReplicasDead) {
   EXPECT_LT(run.report.figures.skew_array_us_p999, 500);
 }
 
-TEST(Regression, TheLeadStaysPutAtATurbineThatStoppedJustAfterAReserve) {
-  const auto run = play(
-      R"({at_s = 0.5, do = "cut", target = "leader:0", from = "plant", for_ms = 25, one_way = true},
-      {at_s = 0.52, do = "pause", target = "unit:0", for_ms = 100})");
-  ASSERT_EQ(run.report.figures.safe_stops, 1);
-  ASSERT_GT(run.report.figures.reserve_commands, 0);
+TEST(Regression, TheLeadStaysPutAtATurbineThatStoppedJustAfterADeputy) {
+  const auto run = play(R"({at_s = 0.5, do = "pause", target = "hosts-of:0:2", for_ms = 25},
+      {at_s = 0.52, do = "pause", target = "unit:0", for_ms = 100})",
+                        {.horizon_cycles = 3, .ride_through_ms = 0});
+  ASSERT_EQ(run.report.figures.latched_stops, 1);
+  ASSERT_GT(run.report.figures.deputy_commands, 0);
   EXPECT_LT(count(run, EventKind::leading), 6);
 }
 
@@ -247,7 +247,7 @@ TEST(Regression, AWaitingPauseCountsFromItsHandOverThoughAPlainOneComesLater) {
       {at_s = 3.2, do = "pause", target = "host:2", for_ms = 100},
       {at_s = 3.5, do = "pause", target = "host:1", for_ms = 10},
       {at_s = 3.8, do = "restart_turbine", target = "turbine:0"})",
-                        {.duration_s = 4.2});
+                        {.duration_s = 4.2, .ride_through_ms = 0});
   EXPECT_EQ(run.report.figures.safe_stops, 1);
 }
 
@@ -257,7 +257,7 @@ TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {
       {at_s = 0.7, do = "pause", target = "host:1", for_ms = 2700, before_send = true},
       {at_s = 3.2, do = "pause", target = "host:2", for_ms = 100},
       {at_s = 3.6, do = "restart_turbine", target = "turbine:0"})",
-                        {.duration_s = 4});
+                        {.duration_s = 4, .ride_through_ms = 0});
   EXPECT_EQ(run.report.figures.safe_stops, 1);
 }
 
@@ -289,7 +289,7 @@ void expect_held_when_two_disks_roll_back(std::string_view events) {
       {{at_s = 5, do = "kill", target = ["host:0", "host:1"], disk = "stale", for_ms = 100}},
       {{at_s = 5, do = "kill", target = "host:2", for_ms = 100}})",
                                     events),
-                        {.duration_s = 7, .setpoints_per_s = 0});
+                        {.duration_s = 7, .setpoints_per_s = 0, .ride_through_ms = 0});
   const UnitEvidence& unit = run.evidence.units.at(0);
   EXPECT_EQ(unit.requests.at(0).outcome, RequestOutcome::saved);
   EXPECT_LE(unit.decisions.back().at,

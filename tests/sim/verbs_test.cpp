@@ -55,7 +55,11 @@ TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
   const auto run =
       play(R"({at_s = 1, do = "cut", target = "leader:0", from = "turbine:0", one_way = true})");
   EXPECT_GE(count(run, EventKind::leading), 1);
-  EXPECT_EQ(run.report.figures.reserve_commands, 3);
+  const Noted<Fault>& cut = run.evidence.units.at(0).faults.at(0);
+  const auto by_way_of_a_follower = [&](const Noted<Judged>& command) {
+    return command.at > cut.at && command.replica == cut.seat && command.verdict == Verdict::accepted;
+  };
+  EXPECT_EQ(count(run, &UnitEvidence::commands, by_way_of_a_follower), 4);
   EXPECT_EQ(run.report.figures.missed, 0);
 }
 

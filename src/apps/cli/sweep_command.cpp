@@ -33,17 +33,17 @@ void sweep_both_faults(std::uint64_t seed, int horizon_cycles, bool json) {
 
 void add_sweep_command(CLI::App& app) {
   auto seed = std::make_shared<std::uint64_t>(1);
-  auto horizon = std::make_shared<std::optional<int>>();
+  auto horizon_cycles = std::make_shared<std::optional<int>>();
   auto* command = app.add_subcommand(
       "sweep", "Kill and pause a leader at each 50 us of the cycle, in virtual time");
   command->add_option("--seed", *seed, "For clocks, delays and wake-ups")
       ->check(CLI::NonNegativeNumber.description(""))
       ->capture_default_str();
-  add_horizon_flag(*command, *horizon);
+  add_horizon_flag(*command, *horizon_cycles);
   const CLI::Option* json =
       command->add_flag("--json")->description("Print every fault's cost as JSON");
   command->footer("Example: tidal sweep --seed 7");
-  command->callback([=] { sweep_both_faults(*seed, horizon->value_or(0), json->as<bool>()); });
+  command->callback([=] { sweep_both_faults(*seed, horizon_cycles->value_or(0), json->as<bool>()); });
 }
 
 }  // namespace tidal

@@ -1,0 +1,115 @@
+// Stalls and losses cost only their own cycles: the scenarios that state the targets for that, on a
+// twentieth of the array, without deputies and at their longest horizon.
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "lab/scenario/expectations.hpp"
+#include "sim/play.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+constexpr std::uint64_t turbines = 20;
+
+// The file's own limits must hold.
+Report play_kept(std::string_view name, int horizon_cycles) {
+  Scenario scenario = load_scenario(fmt::format(TIDAL_SOURCE_DIR "/scenarios/{}.toml", name));
+  scenario.array.turbines = turbines;
+  scenario.array.hosts = 8;
+  scenario.operators.count = 2;
+  scenario.operators.setpoints_per_s = 10;
+  scenario.timing.horizon_cycles = horizon_cycles;
+  Report report = play(scenario).report;
+  EXPECT_THAT(missed_expectations(scenario, report_json(report)), testing::IsEmpty()) << name;
+  if (horizon_cycles == 0) {
+    EXPECT_EQ(report.figures.deputy_commands, 0) << name;
+  }
+  return report;
+}
+
+class AtHorizon : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(RideThrough, AtHorizon, testing::Values(0, 3),
+                         testing::PrintToStringParamName());
+
+// Four of each scenario's six outages last 70 ms or more.
+TEST_P(AtHorizon, OutagesOfUpTo400MsStopEveryTurbineAndNeedNobody) {
+  for (const auto* name : {"all-hosts-paused", "plant-cut-off"}) {
+    const Report report = play_kept(name, GetParam());
+    EXPECT_GE(report.figures.released_stops, 4 * turbines) << name;
+    EXPECT_GE(report.figures.resume_cycles_max, limits::cycles_to_release - 1) << name;
+    EXPECT_TRUE(report.recovered()) << name;
+  }
+}
+
+TEST_P(AtHorizon, OutagesOfTwoSecondsLatchUntilAnOperatorRestarts) {
+  const Report all = play_kept("long-outages", GetParam());
+  EXPECT_EQ(all.figures.latched_stops, 2 * turbines);
+  EXPECT_TRUE(all.recovered());
+
+  const Report some = play_kept("two-hosts-killed", GetParam());
+  EXPECT_GT(some.figures.latched_stops, 0);
+  EXPECT_TRUE(some.recovered());
+}
+
+TEST_P(AtHorizon, WithRideThroughOffAShortOutageLatchesEveryTurbine) {
+  const auto run = play(
+      R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 70})",
+      {.turbines = 8, .hosts = 4, .horizon_cycles = GetParam(), .ride_through_ms = 0});
+  EXPECT_EQ(run.report.stopped_turbines.size(), 8);
+  EXPECT_EQ(run.report.figures.released_stops, 0);
+  EXPECT_LE(run.report.figures.safe_stop_cycles_max, 5);
+}
+
+// Each stop lasts about 0.39 s and so costs 0.59 s of the budget's 10. A second earns back 0.17 s,
+// and 3.6 s earn back all of it.
+TEST_P(AtHorizon, StopsLatchOnceTheyHaveSpentTheBudget) {
+  constexpr auto script =
+      R"({{at_s = 0.5, do = "pause", target = "unit:0", for_ms = 400, every_s = {}, times = 30}})";
+  const auto figures_with = [&](double every_s) {
+    const Setting setting{
+        .duration_s = 30 * every_s + 1, .setpoints_per_s = 0, .horizon_cycles = GetParam()};
+    return play(fmt::format(script, every_s), setting).report.figures;
+  };
+  const Figures frequent = figures_with(1);
+  EXPECT_NEAR(static_cast<double>(frequent.released_stops), 23, 1);
+  EXPECT_EQ(frequent.latched_stops, 1);
+
+  const Figures rare = figures_with(3.6);
+  EXPECT_EQ(rare.released_stops, 30);
+  EXPECT_EQ(rare.latched_stops, 0);
+}
+
+TEST_P(AtHorizon, StallsThatOutlastTheHorizonAreRiddenThrough) {
+  EXPECT_GT(play_kept("noisier-hosts", GetParam()).figures.released_stops, 0);
+}
+
+TEST_P(AtHorizon, KilledLeadersAndHostsCostNoCycleAndAreSoonBack) {
+  for (const auto* name : {"leaders-killed", "host-restart"}) {
+    const Figures figures = play_kept(name, GetParam()).figures;
+    EXPECT_EQ(figures.unserved, 0) << name;
+    EXPECT_GT(figures.rejoins, 0) << name;
+    EXPECT_LE(figures.rejoin_ms_p99, 57) << name;
+    EXPECT_LE(figures.setpoint_effect_ms_p99, 43) << name;
+  }
+}
+
+TEST(Deputies, ServeEveryCycleThatAShortPauseCostsAUnitWithNoReplicaToSpare) {
+  EXPECT_GT(play_kept("no-replica-to-spare", 0).figures.unserved, 500);
+  EXPECT_EQ(play_kept("no-replica-to-spare", 3).figures.unserved, 0);
+}
+
+TEST(Deputies, ServeTheCyclesThatLostDatagramsCost) {
+  EXPECT_GT(play_kept("one-percent-loss", 0).figures.unserved, 0);
+  EXPECT_GT(play_kept("one-percent-loss", 3).figures.deputy_commands, 0);
+}
+
+TEST(Deputies, ServeNineTenthsOfTheCyclesThatNoisyHostsCost) {
+  const std::uint64_t without = play_kept("noisy-hosts", 0).figures.unserved;
+  EXPECT_GT(without, 100);
+  EXPECT_LE(10 * play_kept("noisy-hosts", 3).figures.unserved, without);
+}
+
+}  // namespace
+}  // namespace tidal::lab::sim
