@@ -9,11 +9,19 @@ from dataclasses import asdict, replace
 from pathlib import Path
 
 from bench import plots, table
-from bench.parts import PARTS, ROOT, SLOW_TOPICS, TOPICS, RunFailed, Setting, output_of
+from bench.parts import (
+    FULL_TURBINES,
+    PARTS,
+    ROOT,
+    SLOW_TOPICS,
+    TOPICS,
+    RunFailed,
+    Setting,
+    output_of,
+)
 from bench.results import Results
 
 CORES = len(os.sched_getaffinity(0))
-FULL_TURBINES = 400
 CORES_FOR_A_FULL_ARRAY = 32
 TURBINES_PER_SMALLER_CORE = 6
 
@@ -52,6 +60,9 @@ def build_commit(name):
 def with_derived(figures):
     if figures.get("controller_cores"):
         figures["cores_per_turbine"] = figures["controller_cores"] / figures["turbines"]
+    if figures.get("turbine_cycles"):
+        ours = figures.get("unserved", 0) - figures["plant_late_cycles"]
+        figures["unserved_on_time_per_million"] = 1e6 * ours / figures["turbine_cycles"]
     unsaved = figures.get("setpoints_refused", 0) + figures.get("setpoints_unknown", 0)
     if asked := unsaved + figures.get("setpoints_saved", 0):
         figures["setpoints_unsaved_percent"] = 100 * unsaved / asked

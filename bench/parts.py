@@ -17,6 +17,7 @@ from bench import usage
 ROOT = Path(__file__).resolve().parent.parent
 MEMORY_SAMPLES = 20
 ENDURANCE_S = 600
+FULL_TURBINES = 400
 LARGE = 1.5  # twice the full array is more than 32 cores carry
 LONGEST_ETCD_CALM_S = 30  # it keeps every value that it is given, in memory
 
@@ -54,14 +55,23 @@ def judged(setting, verb, scenario, *flags, watch=lambda process: {}):
         ) as process:
             seen = watch(process)
             said = process.communicate()[0]
+        ended = {"output": said, "exit_status": process.returncode}
         report = Path(out, "report.json")
         if not report.exists():
             raise RunFailed(said)
-        return json.loads(report.read_text()) | seen | {"output": said}
+        return json.loads(report.read_text()) | seen | ended
 
 
 def drill(scenario, setting):
     return judged(setting, "drill", scenario, *size_flags(setting.turbines))
+
+
+def outage(scenario, verb, horizon, setting):
+    """A simulation is always at full size. A resized drill has no [expect] limits to meet."""
+    resized = verb == "drill" and setting.turbines != FULL_TURBINES
+    flags = size_flags(setting.turbines) if resized else []
+    figures = judged(setting, verb, scenario, "--horizon", horizon, *flags)
+    return figures if resized else figures | {"met": int(figures["exit_status"] == 0)}
 
 
 def calm(setting, scale=1):
@@ -146,8 +156,8 @@ class Part:
 
     @property
     def has_baseline(self):
-        """An earlier commit is built without tidal-watchers, which it may not even have."""
-        return self.subject == "tidal" and self.topic != "watchers"
+        """An earlier commit is built without tidal-watchers, and may know no horizon."""
+        return self.subject == "tidal" and self.topic not in ("watchers", *OUTAGE_TOPICS)
 
 
 def drill_part(name, topic, scenario):
@@ -157,6 +167,28 @@ def drill_part(name, topic, scenario):
 def etcd_part(name, flags):
     return Part(name, "etcd", "etcd", partial(etcd, flags=flags))
 
+
+def outage_parts(topic, verb):
+    for scenario in OUTAGES:
+        for horizon in (0, 3):
+            name = f"{verb} {Path(scenario).stem}, horizon {horizon}"
+            yield Part(name, topic, "tidal", partial(outage, scenario, verb, horizon))
+
+
+OUTAGE_TOPICS = {"outages": "drill", "simulated-outages": "sim"}
+OUTAGES = [
+    "scenarios/all-hosts-paused.toml",
+    "scenarios/plant-cut-off.toml",
+    "scenarios/long-outages.toml",
+    "scenarios/two-hosts-killed.toml",
+    "scenarios/no-replica-to-spare.toml",
+    "scenarios/one-percent-loss.toml",
+    "scenarios/noisy-hosts.toml",
+    "scenarios/noisier-hosts.toml",
+    "bench/scenarios/leader-kills.toml",
+    "bench/scenarios/leader-pauses.toml",
+    "bench/scenarios/host-failures.toml",
+]
 
 # A round runs these in order, so the floor is measured just before what is compared with it.
 PARTS = [
@@ -180,9 +212,11 @@ PARTS = [
     etcd_part("100 keys", "--loops 100 --layout keyed"),
     etcd_part("400", "--loops 400"),
     etcd_part("1200", "--loops 1200"),
+    *(part for topic, verb in OUTAGE_TOPICS.items() for part in outage_parts(topic, verb)),
     Part("endurance", "endurance", "tidal", endurance),
     Part("soak", "soak", "tidal", soak),
 ]
 ETCD_PARTS = [part.name for part in PARTS if part.subject == "etcd"]
+OUTAGE_PARTS = [part.name for part in PARTS if part.topic in OUTAGE_TOPICS]
 TOPICS = list(dict.fromkeys(part.topic for part in PARTS))
-SLOW_TOPICS = ["growth", "endurance", "soak"]
+SLOW_TOPICS = ["growth", *OUTAGE_TOPICS, "endurance", "soak"]

@@ -4,7 +4,7 @@ import statistics
 from dataclasses import dataclass
 from typing import Callable
 
-from bench.parts import ETCD_PARTS
+from bench.parts import ETCD_PARTS, OUTAGE_PARTS
 
 
 @dataclass(frozen=True)
@@ -116,13 +116,38 @@ def targets(results):
 
 
 def service(results):
-    """Every run that the checker judged, with no stop left out."""
+    """Every run that the checker judged and `outages` does not show, with no stop left out."""
     rows = []
     for subject, part in dict.fromkeys((run["subject"], run["part"]) for run in results.runs):
+        if part in OUTAGE_PARTS:
+            continue
         figures = ["unserved_per_million", "latched_stops", "steal_s"]
         cells = (median_and_worst(results.values(subject, part, figure)) for figure in figures)
         rows.append([f"{subject} {part}", *cells])
     return markdown(["Median (worst)", "Unserved/million", "Latched stops", "Steal, s"], rows)
+
+
+def outages(results):
+    figures = {
+        "Unserved": "unserved",
+        "Plant late": "plant_late_cycles",
+        "The rest/million": "unserved_on_time_per_million",
+        "Latched": "latched_stops",
+        "Released": "released_stops",
+        "Deputies' commands": "deputy_commands",
+        "Cycles to stop": "safe_stop_cycles_max",
+        "Cycles to resume": "resume_cycles_max",
+        "Rejoin p99, ms": "rejoin_ms_p99",
+        "In effect p99, ms": "setpoint_effect_ms_p99",
+        "Steal, s": "steal_s",
+    }
+    rows = []
+    for part in OUTAGE_PARTS:
+        values = (results.values("tidal", part, figure) for figure in figures.values())
+        cells = (median_and_worst(each) if len(each) > 1 else median_of(each) for each in values)
+        met = results.values("tidal", part, "met")
+        rows.append([part, *cells, f"{sum(met)}/{len(met)}" if met else ""])
+    return markdown(["Median (worst)", *figures, "Met"], rows)
 
 
 def rivals(results, columns=median_of):
@@ -182,5 +207,5 @@ def details(results):
 
 
 def summary(results):
-    parts = [service(results), rivals(results), targets(results), verdict(results)]
+    parts = [table(results) for table in (service, outages, rivals, targets, verdict)]
     return "\n\n".join(filter(None, parts))

@@ -56,7 +56,8 @@ TEST_F(DrillCommand, TakesItsHorizonFromTheFlagAsASimulationDoes) {
   write_text(out_ / "scenario.toml", "array = {turbines = 1, hosts = 3}\nduration_s = 0.2");
   for (const char* verb : {"sim", "drill"}) {
     const auto status_at = [&](const char* cycles) {
-      return RunningTidal{{verb, out_ / "scenario.toml", "--out", out_.path(), "--horizon", cycles}}.end_with(0);
+      return RunningTidal{{verb, out_ / "scenario.toml", "--out", out_.path(), "--horizon", cycles}}
+          .end_with(0);
     };
     EXPECT_EQ(status_at("4"), 2) << verb;
     EXPECT_EQ(status_at("3"), 0) << verb;

@@ -97,7 +97,8 @@ TEST_P(Faults, EveryTurbineRidesThroughAPauseOfAllHosts) {
 }
 
 TEST_P(Faults, WithRideThroughOffTheSamePauseLatchesEveryTurbine) {
-  drill(2, R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 100})", "ride_through_ms = 0");
+  drill(2, R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 100})",
+        "ride_through_ms = 0");
   EXPECT_EQ(report_.figures.released_stops, 0U);
   EXPECT_EQ(report_.stopped_turbines.size(), scenario_.array.turbines);
 }

@@ -123,8 +123,14 @@ TEST_P(LeaderSweep, AFaultAtAnyPhaseCostsNoCycle) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(MainJob, LeaderSweep, testing::Combine(testing::Values(verb::Kill{}, verb::Pause{}), testing::Values(0, 3)),
-                         [](const auto& test) { return fmt::format("{}_horizon_{}", traits_of(std::get<Verb>(test.param)).name, std::get<int>(test.param)); });
+INSTANTIATE_TEST_SUITE_P(MainJob, LeaderSweep,
+                         testing::Combine(testing::Values(verb::Kill{}, verb::Pause{}),
+                                          testing::Values(0, 3)),
+                         [](const auto& test) {
+                           return fmt::format("{}_horizon_{}",
+                                              traits_of(std::get<Verb>(test.param)).name,
+                                              std::get<int>(test.param));
+                         });
 
 TEST(AScenario, IsJudgedFromItsVeryStart) {
   const sim::Run run = play(R"({at_s = 0, do = "pause", target = "leader:all", for_ms = 15})",

@@ -29,7 +29,8 @@ inline Scenario scenario_with(std::string_view events, const Setting& setting = 
       clocks = {{ drift_ppm = 200, pattern = "extremes" }}
       operators = {{ count = 2, setpoints_per_s = {} }}
       {})",
-                  setting.duration_s, setting.turbines, setting.hosts, setting.horizon_cycles, setting.ride_through_ms, setting.setpoints_per_s,
+                  setting.duration_s, setting.turbines, setting.hosts, setting.horizon_cycles,
+                  setting.ride_through_ms, setting.setpoints_per_s,
                   events.empty() ? "" : fmt::format("event = [{}]", events)),
       "test");
 }
@@ -66,8 +67,9 @@ inline std::int64_t count(const Run& run, Verdict verdict) {
 }
 // A stop is noted a second time if it latches later than it began.
 inline std::int64_t count(const Run& run, StopCause cause) {
-  return count(run, &UnitEvidence::latches,
-               [&](const LatchChanged& note) { return note.latch.cause == cause && note.latch.since == note.cycle; });
+  return count(run, &UnitEvidence::latches, [&](const LatchChanged& note) {
+    return note.latch.cause == cause && note.latch.since == note.cycle;
+  });
 }
 
 }  // namespace tidal::lab::sim

@@ -54,9 +54,9 @@ TEST_P(AtHorizon, OutagesOfTwoSecondsLatchUntilAnOperatorRestarts) {
 }
 
 TEST_P(AtHorizon, WithRideThroughOffAShortOutageLatchesEveryTurbine) {
-  const auto run = play(
-      R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 70})",
-      {.turbines = 8, .hosts = 4, .horizon_cycles = GetParam(), .ride_through_ms = 0});
+  const auto run =
+      play(R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 70})",
+           {.turbines = 8, .hosts = 4, .horizon_cycles = GetParam(), .ride_through_ms = 0});
   EXPECT_EQ(run.report.stopped_turbines.size(), 8);
   EXPECT_EQ(run.report.figures.released_stops, 0);
   EXPECT_LE(run.report.figures.safe_stop_cycles_max, 5);
@@ -81,6 +81,10 @@ TEST_P(AtHorizon, StopsLatchOnceTheyHaveSpentTheBudget) {
   EXPECT_EQ(rare.latched_stops, 0);
 }
 
+TEST_P(AtHorizon, OnePercentLossOnEveryLinkStopsNothing) {
+  EXPECT_EQ(play_kept("one-percent-loss", GetParam()).figures.safe_stops, 0);
+}
+
 TEST_P(AtHorizon, StallsThatOutlastTheHorizonAreRiddenThrough) {
   EXPECT_GT(play_kept("noisier-hosts", GetParam()).figures.released_stops, 0);
 }
@@ -100,9 +104,19 @@ TEST(Deputies, ServeEveryCycleThatAShortPauseCostsAUnitWithNoReplicaToSpare) {
   EXPECT_EQ(play_kept("no-replica-to-spare", 3).figures.unserved, 0);
 }
 
-TEST(Deputies, ServeTheCyclesThatLostDatagramsCost) {
-  EXPECT_GT(play_kept("one-percent-loss", 0).figures.unserved, 0);
-  EXPECT_GT(play_kept("one-percent-loss", 3).figures.deputy_commands, 0);
+// At 1% an array this small may lose no cycle even without them.
+TEST(Deputies, ServeNineTenthsOfTheCyclesThatHeavyLossCosts) {
+  const auto unserved_at = [](int horizon_cycles) {
+    return play(R"({at_s = 0, do = "degrade", target = ["host:all", "plant"], loss_percent = 5})",
+                {.turbines = turbines,
+                 .hosts = 8,
+                 .duration_s = 20,
+                 .horizon_cycles = horizon_cycles})
+        .report.figures.unserved;
+  };
+  const std::uint64_t without = unserved_at(0);
+  EXPECT_GT(without, 20);
+  EXPECT_LE(10 * unserved_at(3), without);
 }
 
 TEST(Deputies, ServeNineTenthsOfTheCyclesThatNoisyHostsCost) {

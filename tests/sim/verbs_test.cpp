@@ -57,7 +57,8 @@ TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
   EXPECT_GE(count(run, EventKind::leading), 1);
   const Noted<Fault>& cut = run.evidence.units.at(0).faults.at(0);
   const auto by_way_of_a_follower = [&](const Noted<Judged>& command) {
-    return command.at > cut.at && command.replica == cut.seat && command.verdict == Verdict::accepted;
+    return command.at > cut.at && command.replica == cut.seat &&
+           command.verdict == Verdict::accepted;
   };
   EXPECT_EQ(count(run, &UnitEvidence::commands, by_way_of_a_follower), 4);
   EXPECT_EQ(run.report.figures.missed, 0);

@@ -43,7 +43,8 @@ void add_sweep_command(CLI::App& app) {
   const CLI::Option* json =
       command->add_flag("--json")->description("Print every fault's cost as JSON");
   command->footer("Example: tidal sweep --seed 7");
-  command->callback([=] { sweep_both_faults(*seed, horizon_cycles->value_or(0), json->as<bool>()); });
+  command->callback(
+      [=] { sweep_both_faults(*seed, horizon_cycles->value_or(0), json->as<bool>()); });
 }
 
 }  // namespace tidal

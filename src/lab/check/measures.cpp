@@ -182,8 +182,8 @@ void Measures::merge(const Measures& other) {
         &Figures::setpoints_unknown}) {
     counts_.*sum += other.counts_.*sum;
   }
-  for (const auto most :
-       {&Figures::worst_gap, &Figures::longest_unserved, &Figures::resume_cycles_max, &Figures::safe_stop_cycles_max}) {
+  for (const auto most : {&Figures::worst_gap, &Figures::longest_unserved,
+                          &Figures::resume_cycles_max, &Figures::safe_stop_cycles_max}) {
     counts_.*most = std::max(counts_.*most, other.counts_.*most);
   }
   for (const auto list :

@@ -24,7 +24,15 @@ constexpr const char* script =
 constexpr std::size_t most_failovers = 5000;  // some 300 bytes each
 
 // What a failover cost. Each is worse than those before it.
-enum class Cost : std::uint8_t { handover, nothing, deputy, missed, released, latched, last = latched };
+enum class Cost : std::uint8_t {
+  handover,
+  nothing,
+  deputy,
+  missed,
+  released,
+  latched,
+  last = latched
+};
 
 std::string_view name_of(Cost cost) {
   return name_among(cost, "handover", "nothing", "deputy", "missed", "released", "latched");

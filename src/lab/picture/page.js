@@ -195,6 +195,7 @@ function drawArrow(draw, style, seat, at) {
   const from = seat === actuator ? laneTops[actuator] - 28 : laneTops[seat] + cellHeight;
   const head = style === "rejected" ? "" : "m-3.5 -5l3.5 5l3.5 -5";
   draw("path", `arrow ${style}`, { d: `M${xOf(at)} ${from}V${laneTops[actuator] - 2}${head}` });
+  if (seat !== actuator) draw("circle", `arrow start ${style}`, { cx: xOf(at), cy: from, r: 3 });
 }
 
 function drawCommands(draw, { first, lanes, obeyed, others = [] }) {

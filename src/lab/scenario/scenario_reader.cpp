@@ -154,7 +154,8 @@ std::vector<Expectation> read_expectations(TomlTable expect) {
       found.push_back({figure, table.number(figure, 0, most), horizon});
     }
   }
-  for (const std::string& figure : figures) found.push_back({figure, expect.number(figure, 0, most)});
+  for (const std::string& figure : figures)
+    found.push_back({figure, expect.number(figure, 0, most)});
   return found;
 }
 
