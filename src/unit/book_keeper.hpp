@@ -52,9 +52,6 @@ class BookKeeper {
   }
 
   [[nodiscard]] SavedStop saved_stop() const { return saved_stop_; }
-  void close_cycle() {
-    if (saved_stop_.age_cycles < UINT8_MAX) ++saved_stop_.age_cycles;
-  }
 
   // True once for each stop that reaches the disk.
   bool take_news_of_stop() {

@@ -20,7 +20,6 @@ void Replica::close(LocalTime now) {
   if (!round_.spoke_to[turbine_seat]) tell(turbine_seat, TimeOnly{});
 
   answer_requests();
-  keeper_.close_cycle();
 
   // Units and seats take turns, so that neither a gateway nor a cycle gets everything at once.
   const std::uint64_t beat = cycle().value + self_.unit + std::uint64_t{3} * self_.seat;

@@ -155,7 +155,7 @@ Regions Replica::regions() {
   add_region(regions, roster_);
   add_region(regions, agreement_);
   add_region(regions, last_decided_, last_decided_.actuation);
-  add_region(regions, to_be_whole_, setpoints_lost_);
+  add_region(regions, to_be_whole_, drain_order_);
   if (proposal_) add_region(regions, proposal_);
   if (round_.proposed && !round_.closed) add_region(regions, own_proposal_);
   if (agreement_.open_claim()) add_region(regions, founding_);

@@ -181,6 +181,7 @@ class Replica {
   int troubled_cycles_ = 0;             // in a row, as leader
   int calm_cycles_ = 0;                 // likewise, with both votes and the command in time
   bool stood_down_ = false;
+  bool setpoints_lost_ = false;
   bool losing_records_ = false;
   NewcomerWait newcomer_wait_;
   Epoch highest_epoch_;  // that anyone is known to have promised or used
@@ -195,7 +196,6 @@ class Replica {
   int declined_cycles_ = 0;       // in which it would not help to found the unit from two disks
   std::optional<Consent> consent_;
   std::optional<DrainOrder> drain_order_;
-  bool setpoints_lost_ = false;
   std::optional<Proposal> proposal_;
   Proposal own_proposal_;  // of this cycle, if it has proposed
   Founding founding_;

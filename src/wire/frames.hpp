@@ -191,7 +191,6 @@ struct Answer {
 // and again in each report.
 struct SavedStop {
   StopId stop{};
-  std::uint8_t age_cycles = 0;  // the sender has closed at least so many since; no gateway reads it
 };
 
 enum class Role : std::uint8_t { joining, following, leading, last = leading };

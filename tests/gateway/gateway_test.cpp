@@ -239,8 +239,8 @@ class OrdersToRun : public Requests {
   // Reports leave at once, and every 100 ms from then.
   OrdersToRun() { now += 50ms; }
 
-  void save_stop(Seat seat, std::uint8_t age_cycles = 0) {
-    replica(0, seat).report.saved_stop = {stop, age_cycles};
+  void save_stop(Seat seat) {
+    replica(0, seat).report.saved_stop = {stop};
   }
 
   StopId known_stop(LocalTime arrived, std::optional<Label> label = std::nullopt) {
@@ -274,9 +274,9 @@ TEST_F(OrdersToRun, NameOnlyAStopThatTwoDisksHeldWhenTheyArrived) {
   EXPECT_EQ(known_stop(on_one_disk), StopId{});
 }
 
-TEST_F(OrdersToRun, NameNoStopThatIsHeardOfLaterHoweverManyCyclesItsReplicasHaveClosed) {
+TEST_F(OrdersToRun, NameNoStopThatIsHeardOfLater) {
   const LocalTime arrived = now - 1ms;
-  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat, 20);
+  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
   run(1ms);
   EXPECT_EQ(known_stop(arrived), StopId{});
 }

@@ -172,17 +172,6 @@ TEST(Replica, ANewcomerWithAnotherLawIsNotAdmittedAndDisturbsNobody) {
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
 }
 
-TEST(Replica, TheLastTwoOutliveALostProposal) {
-  Rig rig = running_unit();
-  rig.stall(2, 1h);
-  bool lost = false;
-  const auto loses_one = [&](Rig::Frame& frame) {
-    return frame.to.seat != 1 || !carries<Proposal>(frame) || std::exchange(lost, true);
-  };
-  EXPECT_EQ(cycles_missed(rig, 5, loses_one), 0);
-  EXPECT_TRUE(lost);
-}
-
 // Seen in a drill, on a core that was 5 ms behind: the leader proposed, then granted the claim that
 // had been waiting, and so made its follower refuse the one proposal that there was time for.
 TEST(Replica, ALateLeaderAnswersAClaimWithItsProposal) {
@@ -269,6 +258,13 @@ TEST(Replica, ALeaderThatHasMissedAVoteRepeatsALostCommand) {
   rig.run(10ms, delivers);
   const auto cut = [](Rig::Frame& frame) { return frame.from.seat != 1 || !frame.to.is_turbine(); };
   EXPECT_EQ(cycles_missed(rig, cycles_on_old_readings, cut), 0);
+}
+
+// The price of the leader's sleep: it cannot repeat a proposal in the very cycle of a death.
+TEST(Replica, ADeathAndALostProposalInOneCalmCycleCostThatCycleOnly) {
+  Rig rig = running_unit();
+  rig.stall(2, 1h);
+  EXPECT_EQ(cycles_missed(rig, 5, losing_the_next_proposal_to(1)), 1);
 }
 
 TEST(Replica, ADeputyServesTheCycleThatASleepingLeaderLoses) {
