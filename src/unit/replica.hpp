@@ -182,6 +182,7 @@ class Replica {
   int calm_cycles_ = 0;                 // likewise, with both votes and the command in time
   Version voted_saved_;                 // as its last vote gave it
   bool stood_down_ = false;
+  bool setpoints_lost_ = false;
   bool losing_records_ = false;
   bool has_more_answers_ = false;  // than the outbox could take
   NewcomerWait newcomer_wait_;
@@ -197,7 +198,6 @@ class Replica {
   int declined_cycles_ = 0;       // in which it would not help to found the unit from two disks
   std::optional<Consent> consent_;
   std::optional<DrainOrder> drain_order_;
-  bool setpoints_lost_ = false;
   std::optional<Proposal> proposal_;
   Proposal own_proposal_;  // of this cycle, if it has proposed
   Founding founding_;

@@ -6,6 +6,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "record/names.hpp"
+
 namespace tidal::lab {
 namespace {
 
@@ -48,6 +50,7 @@ json figures_json(const Figures& figures) {
           {"unserved", figures.unserved},
           {"unserved_per_million", figures.unserved_per_million},
           {"longest_unserved", figures.longest_unserved},
+          {"resume_cycles_max", figures.resume_cycles_max},
           {"latched_stops", figures.latched_stops},
           {"released_stops", figures.released_stops},
           {"deputy_commands", figures.deputy_commands},
@@ -132,6 +135,11 @@ std::string summarize_figures(const Report& report) {
 }  // namespace
 
 std::string name_of(PromiseId promise) { return fmt::format("P{}", static_cast<int>(promise) + 1); }
+
+std::string_view name_of(Obstacle obstacle) {
+  return name_among(obstacle, "no reason", "ride-through is off", "a trip", "a new plant",
+                    "a new formation", "a spent budget", "its age");
+}
 
 void add_tallies(Tallies& sum, const Tallies& more) {
   for (std::size_t promise = 0; promise < sum.size(); ++promise) {
