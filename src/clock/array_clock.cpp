@@ -58,16 +58,16 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
 
   // The other side timed its part of the round trip with its own oscillator.
   const Duration hold_error = gain_over(abs(frame.held), 2 * timing_.drift_ppm);
-  if (*frame.round_trip < -hold_error) {
-    remote->reading.reset();  // one of the two clocks has jumped
-    return;
-  }
+  const bool has_jumped = *frame.round_trip < -hold_error;  // one of the two clocks
   const Duration one_way = std::max(*frame.round_trip, 0ns) / 2;
-  remote->offer({.taken = arrived,
-                 .offset = frame.stamp.time + one_way - estimate(arrived),
-                 .error = one_way + hold_error,
-                 .steered = line_.steered_by(arrived)},
-                ageing_ppm_);
+  const Reading reading{.taken = arrived,
+                        .offset = frame.stamp.time + one_way - estimate(arrived),
+                        .error = one_way + hold_error,
+                        .steered = line_.steered_by(arrived)};
+  const bool bears_out = !has_jumped && abs(reading.offset) + reading.error <= timing_.clock_bound;
+  if (!bears_out && frame.from.unit == self_.unit) doubted_ = arrived;
+  if (has_jumped) return remote->reading.reset();
+  remote->offer(reading, ageing_ppm_);
 }
 
 void ArrayClock::correct(LocalTime now) {

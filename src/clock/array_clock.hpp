@@ -45,6 +45,11 @@ class ArrayClock {
 
   [[nodiscard]] ClockState state(LocalTime now) const;
   [[nodiscard]] Duration error_bound(LocalTime now) const;
+  // Whether a round trip in the unit has just failed to bear this clock out. A jump looks like that
+  // at first, and only new round trips can tell it from a delay.
+  [[nodiscard]] bool wants_readings(LocalTime now) const {
+    return doubted_ && abs(now - *doubted_) <= 2 * timing_.cycle;
+  }
   [[nodiscard]] Stamp stamp(LocalTime now) const { return {estimate(now), state(now)}; }
 
   // The best estimate, sure or not, and its inverse.
@@ -78,6 +83,7 @@ class ArrayClock {
   SteeredClock line_;
   Bounded<RemoteClock, limits::links> remotes_;
 
+  std::optional<LocalTime> doubted_;
   bool cold_ = true;
   double unit_pull_ppm_ = 0;
   int probation_cycles_ = 0;  // still to pass before it may be sure

@@ -185,6 +185,7 @@ void Replica::keep_time(LocalTime now) {
     agreement_.withdraw_claim();
     desk_.discard_stale(cycle());
   }
+  round_.wants_readings = clock_.wants_readings(now);
   if (has_sample()) round_.sample_arrived(clock_.estimate(sample_arrived_));
 
   const bool was_sure = clock_state_ == ClockState::sure;
@@ -239,7 +240,8 @@ void Replica::vote_for(const Value& value, const Command& command, bool calm) {
   if (vote.overlooked) count(Branch::forwarded_request);
   const bool saved_more = std::exchange(voted_saved_, vote.saved) != vote.saved;
   const bool is_news = !calm || saved_more || vote.cycle != cycle() || !vote.fit_to_lead ||
-                       !vote.whole || vote.hears_newcomer || vote.overlooked;
+                       !vote.whole || vote.hears_newcomer || vote.overlooked ||
+                       round_.wants_readings;
   if (!calm) vote.signature = sign(command);
 
   const Seat leader = owner_of(value.epoch);

@@ -52,6 +52,7 @@ class Round {
     return epoch_floor(cycle_) + static_cast<int>(turn);
   }
 
+  bool wants_readings = false;  // of the other clocks, so it leaves out no frame
   bool reviewed = false;
   bool proposed = false;
   bool commanded_alone = false;
