@@ -111,7 +111,7 @@ bool Replica::is_done(ArrayTime time) const {
 // then repeat its proposal and the command. It also stays up to answer operators sooner.
 bool Replica::leaves_cycle_to_followers() const {
   return calm_cycles_ >= calm_cycles_to_sleep && membership().leader == self_.seat &&
-         desk_.is_empty();
+         desk_.is_empty() && !round_.wants_readings;
 }
 
 std::optional<Datagram> Replica::transmit(LocalTime now) {
