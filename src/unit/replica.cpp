@@ -10,7 +10,7 @@ namespace tidal {
 namespace {
 
 constexpr int slots_between_looks_at_disk = 2;
-constexpr int calm_cycles_to_sleep = 2'000'000'000;  // see journal/three-wakes.md
+constexpr int calm_cycles_to_sleep = 50;  // see journal/three-wakes.md
 
 // Array time cannot be earlier than anything on the disk, should the turbine have forgotten it.
 ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
