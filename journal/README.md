@@ -6,6 +6,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 **The protocol**
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left
 - [agreement](agreement.md): consensus without a log or elections, among replicas that forget
+- [deputies](deputies.md): one replica commanding alone, within what the majority has already agreed
 - [last-gap](last-gap.md): a leader that fails between proposal and command; two cures, both built
 - [who-computes-first](who-computes-first.md): whether the leader should compute first, or all three at once
 - [takeover-under-load](takeover-under-load.md): why 400 takeovers at once stopped turbines
@@ -54,6 +55,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [audit](audit.md): the promises, checked from outside
 - [auditing-upkeep](auditing-upkeep.md): upgrades, keys, backups and doors, checked from outside
 - [stale-looks](stale-looks.md): when a drained host may be stopped, and screens that disagreed
+- [showing-ride-through](showing-ride-through.md): what operators see of a short stop, and when it alarms
 - [turbine-interface](turbine-interface.md): a turbine written from the document alone
 - [separate-machines](separate-machines.md): a real network, real power cuts, and why 10 ms fails there
 - [benchmark](benchmark.md): the machine's floor, and etcd

@@ -74,16 +74,54 @@ TEST_F(P6WithTwoDead, BreaksWhenANewPlantForgetsTheStop) {
 
 using P6 = Story;
 
-TEST_F(P6, TakesAFollowersDecisionAsTheMajorityOnlyForAReserve) {
+TEST_F(P6, WantsTheDecisionOfTheFollowerThatACommandNamesButNotTheLeaders) {
   voting = {false, true, false};
   serve();
-  EXPECT_EQ(broken(), "P6");
-  note<Judged>(110, turbine_seat).from_reserve = true;
   EXPECT_EQ(broken(), "");
+  for (const Seat named : {Seat{0}, Seat{2}, turbine_seat}) {
+    note<Judged>(110, turbine_seat).seconder = named;
+    EXPECT_EQ(broken(), "P6");
+  }
+}
 
-  voting = {true, false, false};
+TEST_F(P6, WantsTheLeaderToHaveProposed) {
   serve();
-  note<Judged>(111, turbine_seat).from_reserve = true;
+  for (Entry& entry : entries) {
+    if (std::holds_alternative<Stepped>(entry.record)) entry.node.seat = 1;
+  }
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6, TakesNoLeadersDecisionForAVote) {
+  voting = {false, true, false};
+  serve();
+  note<Decided>(110, 1).epoch = Epoch{901};  // seat 1's own
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6, LetsOnlyAFirstTripTakeThePlaceOfAStop) {
+  using enum StopCause;
+  fault(turbine_seat, FaultKind::cut);
+  latch(watchdog);
+  idle(3);
+  const auto comes_loose = [&](StopCause before, StopCause after, std::uint64_t since) {
+    for (const std::uint64_t held : {110, 111})
+      note<Sampled>(held, turbine_seat).stop_cause = before;
+    note<Sampled>(112, turbine_seat).stop_cause = after;
+    note<Sampled>(112, turbine_seat).latched_stop = Cycle{since};
+    return report().tally(PromiseId::p6).broken > 0;
+  };
+  EXPECT_FALSE(comes_loose(watchdog, overspeed, 112));
+  EXPECT_TRUE(comes_loose(watchdog, no_majority, 112));
+  EXPECT_TRUE(comes_loose(bad_sensor, overspeed, 112));
+  EXPECT_TRUE(comes_loose(bad_sensor, watchdog, 110));
+}
+
+TEST_F(P6, BreaksWhenATripDoesNotLatch) {
+  flow_mm_s = -1;
+  serve(2);
+  EXPECT_EQ(broken(), "");
+  note<Sampled>(111, turbine_seat).stop_cause = StopCause::watchdog;
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -102,12 +140,12 @@ TEST_F(P6, BelievesAMajorityThatWokeBeforeItsPauseEndsOnRecord) {
   }
 }
 
-TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForMoreThanThreeCycles) {
+TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForThreeWholeCycles) {
   info.kind = RunKind::drill;
-  for (const Duration lasts : {41ms, 51ms}) {  // three whole cycles, and four
+  for (const Duration lasts : {31ms, 41ms}) {  // two whole cycles, and three
     for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::cut, lasts).silenced = true;
     serve(10);
-    EXPECT_EQ(broken(), lasts == 41ms ? "" : "P6");
+    EXPECT_EQ(broken(), lasts == 31ms ? "" : "P6");
   }
 }
 

@@ -40,10 +40,22 @@ class ARollout : public testing::Test {
     return line;
   }
 
+  // For a few looks after the host's restart a turbine rides through a stop. Then it is as told.
+  std::optional<TurbineState> after_riding_through;
+
  private:
+  Summary summary() {
+    Summary summary;
+    if (!after_riding_through || !exists(folder_ / "restarted")) return summary;
+    const auto state = --riding_looks_ >= 0 ? TurbineState::riding_through : *after_riding_through;
+    summary.turbines_by_state.at(static_cast<std::size_t>(state)) = 1;
+    summary.stopped = summary.count(TurbineState::safe_stop);
+    return summary;
+  }
+
   std::string answer(const std::string& target) {
     if (target.ends_with("/cycles")) return to_json(Cycles{10ms, {Cycle{1000}}});
-    if (target.ends_with("/summary")) return to_json(Summary{});
+    if (target.ends_with("/summary")) return to_json(summary());
     if (target.ends_with("/drain")) ++drains_;
     if (target.ends_with("/hosts") && drains_ > 0) --relapse_looks_;
 
@@ -64,6 +76,7 @@ class ARollout : public testing::Test {
   HostFacts relapse_;
   int relapse_looks_ = 0;
   int drains_ = 0;
+  int riding_looks_ = 2;
   ScratchFolder folder_;
   boost::asio::io_context io_;
   HttpServer server_{io_, test_address, 0, [this](const auto& request, const auto& respond) {
@@ -71,6 +84,16 @@ class ARollout : public testing::Test {
                      }};
   std::jthread thread_;
 };
+
+TEST_F(ARollout, GoesOnAfterAStopThatIsRiddenThrough) {
+  after_riding_through = TurbineState::generating;
+  EXPECT_TRUE(upgrade_while({}, 0));
+}
+
+TEST_F(ARollout, HaltsForAStopThatLatchesOnlyAfterTheFirstLook) {
+  after_riding_through = TurbineState::safe_stop;
+  EXPECT_FALSE(upgrade_while({}, 0));
+}
 
 TEST_F(ARollout, WaitsForADrainedHostThatLeadsAgainToHandBack) {
   EXPECT_TRUE(upgrade_while({.drained = 1, .leading = 1}, 3));

@@ -12,10 +12,12 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/time.hpp"
 #include "gateway/core/calendar.hpp"
+#include "gateway/core/stop_times.hpp"
 #include "wire/frames.hpp"
 
 namespace tidal::gateway {
@@ -48,10 +50,21 @@ enum class TurbineState : std::uint8_t {
   starting,
   generating,
   stopping,
-  last = stopping,
+  riding_through,  // in a safe stop that its unit may yet release by itself
+  last = riding_through,
 };
 
 inline constexpr std::size_t turbine_states = static_cast<std::size_t>(TurbineState::last) + 1;
+
+// A turbine stops often if it has ridden through this many stops in this time. Even the longest
+// ride-throughs have by then spent only about a third of its budget.
+inline constexpr std::size_t frequent_stops_count = 3;
+inline constexpr Duration frequent_stops_window = 10min;
+
+// What one of a turbine's counts has gained. They start again with the turbine's interface.
+constexpr std::uint32_t growth(std::uint32_t before, std::uint32_t after) {
+  return after < before ? after : after - before;
+}
 
 struct TurbineView {
   Condition condition = Condition::stale;
@@ -62,6 +75,7 @@ struct TurbineView {
   Sample sample;                // likewise
   std::optional<Mode> mode;     // the control law's, while the actuator obeys it
   std::uint8_t whole_replicas = 0;
+  bool stops_often = false;  // as far as this gateway has seen
   Hold hold = Hold::none;
   Edition at_hand;  // the newest among the replicas heard lately: what a held unit would form from
   Drain drain;      // as last decided. It stays while the drained replica is down
@@ -85,12 +99,16 @@ struct Summary {
   Duration cycle_length{};
   std::size_t turbines = 0;
   std::size_t commanded = 0;
-  std::size_t stopped = 0;  // latched, whether or not their units have a majority
+  std::size_t stopped = 0;  // until a restart, whether or not their units have a majority
   std::size_t stale = 0;    // or silent
   std::size_t whole_replicas = 0;
   std::size_t drained_replicas = 0;
-  std::int64_t power_w = 0;        // of those that are not stale
-  std::int64_t power_limit_w = 0;  // likewise
+  std::int64_t power_w = 0;         // of those that are not stale
+  std::int64_t power_limit_w = 0;   // likewise
+  std::uint64_t missed_cycles = 0;  // likewise; these three sum the counts in their echoes
+  std::uint64_t released_stops = 0;
+  std::uint64_t deputy_commands = 0;
+  std::size_t stops_often = 0;
   std::array<std::size_t, turbine_states> turbines_by_state{};
   std::array<std::size_t, replicas_per_unit + 1> units_by_whole_replicas{};
 
@@ -105,6 +123,9 @@ class ArrayView {
 
   void hear(NodeId replica, const Report& report, LocalTime arrived);
   void hear(TurbineId turbine, const Edition& edition, LocalTime arrived);
+  void hear(NodeId replica, SavedStop saved, LocalTime arrived) {
+    units_[replica.unit].stops.hear(replica.seat, saved.stop, arrived);
+  }
 
   // Grows whenever any turbine's newest setpoints change.
   [[nodiscard]] std::uint64_t editions_heard() const { return editions_heard_; }
@@ -117,7 +138,6 @@ class ArrayView {
   [[nodiscard]] const std::optional<Heard>& replica(TurbineId turbine, Seat seat) const {
     return units_[turbine].replicas[seat];
   }
-  [[nodiscard]] const Sample& sample(TurbineId turbine) const { return units_[turbine].sample; }
   [[nodiscard]] bool is_fresh(const std::optional<Heard>& heard, LocalTime now) const;
 
   // Whether it stays out of its unit because a replica there computes by another control law.
@@ -129,8 +149,12 @@ class ArrayView {
   // Each turbine's cycle. The median stands in for any that is not known, and is zero if none is.
   [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
 
-  // When cycle `past` was, given that it is `current` now. No later than now.
-  [[nodiscard]] LocalTime time_of(Cycle past, Cycle current, LocalTime now) const;
+  // The stops that an order may undo if it arrived at `time`.
+  [[nodiscard]] KnownStops known_stops(TurbineId turbine, LocalTime time) const {
+    return units_[turbine].stops.known_by(time);
+  }
+  [[nodiscard]] std::vector<KnownStops> known_stops(std::span<const TurbineId> turbines,
+                                                    LocalTime time) const;
 
   // True only after listening for long enough that a working majority would have been heard.
   [[nodiscard]] bool surely_lacks_majority(TurbineId turbine, LocalTime now) const;
@@ -153,10 +177,15 @@ class ArrayView {
     LocalTime formation_told;  // when a replica last named that of `newest`
     Sample sample;
     LocalTime sample_taken;
+    std::optional<std::uint32_t> released_stops;  // in the last sample that was current
+    std::array<std::optional<LocalTime>, frequent_stops_count>
+        releases_heard;  // the latest, oldest first
+    StopTimes stops;
   };
 
   void note_majority(Unit& unit, const Report& report, LocalTime arrived) const;
   void note_sample(Unit& unit, const Report& report, LocalTime arrived) const;
+  static void note_releases(Unit& unit, LocalTime arrived);
   void note_decisions(Unit& unit, const Report& report, LocalTime arrived) const;
 
   [[nodiscard]] Condition condition_of(TurbineId turbine, LocalTime now) const;

@@ -40,6 +40,20 @@ struct NotJudged {
   std::string what;
 };
 
+// Why a stop is not ridden through.
+enum class Obstacle : std::uint8_t {
+  none,
+  switched_off,
+  trip,
+  new_plant,  // no majority had commanded it before the stop
+  new_formation,
+  budget,
+  age,
+  last = age,
+};
+
+std::string_view name_of(Obstacle obstacle);
+
 // A percentile or a ratio of nothing is zero.
 struct Figures {
   Cycle first_cycle;
@@ -47,13 +61,18 @@ struct Figures {
   std::uint64_t turbine_cycles = 0;
   std::uint64_t unserved = 0;
   double unserved_per_million = 0;
+  std::uint64_t longest_unserved = 0;
+  std::uint64_t resume_cycles_max = 0;
   std::uint64_t latched_stops = 0;
+  std::uint64_t released_stops = 0;
+  // Stops that began as recoverable and ceased to be, by the reason.
+  std::array<std::uint64_t, static_cast<std::size_t>(Obstacle::last) + 1> ride_throughs_ended{};
+  std::uint64_t deputy_commands = 0;
   std::uint64_t missed = 0;
   double missed_per_million = 0;
   std::uint64_t worst_gap = 0;
   std::uint64_t plant_late_cycles = 0;
   std::uint64_t machine_stall_gaps = 0;
-  std::uint64_t reserve_commands = 0;
   std::uint64_t leader_faults = 0;
   double missed_per_leader_fault = 0;
   std::uint64_t safe_stops = 0;
@@ -82,7 +101,7 @@ struct Report {
   Figures figures;
 
   // As the window closes.
-  std::vector<TurbineId> stopped_turbines;      // held by a latched stop
+  std::vector<TurbineId> stopped_turbines;      // held by a safe stop
   std::vector<TurbineId> uncommanded_turbines;  // those, and any other with no recent command
   std::vector<TurbineId> unwhole_turbines;      // with fewer than three whole replicas
   std::vector<TurbineId> stalled_turbines;      // of all those, left so by witnessed stalls alone
@@ -92,7 +111,7 @@ struct Report {
   }
   [[nodiscard]] bool passed() const;
 
-  // Every turbine is commanded at the end, and none had a latched stop or a gap of over 0.5 s.
+  // Every turbine is commanded at the end, and none had a latched stop or over 0.5 s unserved.
   [[nodiscard]] bool kept_running() const;
 
   [[nodiscard]] bool recovered() const {
