@@ -7,6 +7,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left
 - [agreement](agreement.md): consensus without a log or elections, among replicas that forget
 - [deputies](deputies.md): one replica commanding alone, within what the majority has already agreed
+- [three-wakes](three-wakes.md): a leader that sleeps through the votes in calm, and why leaders kept changing on slow links
 - [last-gap](last-gap.md): a leader that fails between proposal and command; two cures, both built
 - [who-computes-first](who-computes-first.md): whether the leader should compute first, or all three at once
 - [takeover-under-load](takeover-under-load.md): why 400 takeovers at once stopped turbines

@@ -47,3 +47,45 @@ take 0.06 of a core, in the supervisor. This VM makes them move a replica some 4
 - Nothing helps when both of a replica's cores are bad, or all are, and a replica that is running when its core is taken away cannot be moved.
 - A third failure, one needless stop before 400 watchers, left no records. It may have had the same cause. It did not recur in one run of 8 s.
 - We still do not know why a core of this VM slows down.
+
+## Is it still needed, now that stops are ridden through?
+
+Yes. [Ride-through](ride-through.md) releases the stops that a slow core causes, but only moving prevents them. Deputies do not, because a replica that is
+alone must still ask for the stop.
+
+We drilled 1aa48e9, with the checker of 02a08fb, as it is and with a `Lifeguard` that guards nobody. The two took turns for three rounds, at 400 turbines on a 32-core AMD EPYC VM.
+Each cell spans three runs of `tidal drill`, and `steal_s` was 0.04 to 1.75. Here is [every run](../bench/results/slow-cores.csv). No stop latched in any.
+
+| Scenario | Horizon | With moves: unserved cycles; stops | Without: unserved cycles | … released stops | Controller cores, median: with; without |
+|---|---|---|---|---|---|
+| `slow-core` | 0 | 0; 0 | 7,422 to 7,527 | 354 to 356 | 7.09; 7.31 |
+| | 3 | 0; 0 | 5,716 to 5,926 | 349 to 361 | 7.38; 7.39 |
+| `slow-core-restarts` | 0 | 0; 0 | 2,705 to 2,855 | 144 to 145 | 8.12; 7.59 |
+| | 3 | 0; 0 | 2,399 to 2,501 | 153 to 161 | 8.17; 7.64 |
+| `leaders-killed` | 0 | 0; 0 | 0 | 0 | 7.02; 7.18 |
+| | 3 | 0; 0 | 0 | 0 | 7.57; 7.23 |
+| `calm` for 10 s | 0 | 0; 0 | 0 | 0 | 6.82; 6.58 |
+| | 3 | 0; 0 | 0 | 0 | 6.98; 6.92 |
+| … with `follower:all` killed | 0 | 0; 0 | 0 | 0 | 6.34; 6.29 |
+| | 3 | 0; 0 | 0 | 0 | 6.42; 6.44 |
+
+Without moves, all twelve runs with a slow core broke P4, and the six with restarts broke P7 too. With moves, no run broke a promise. Over all runs, the controllers
+took 7.15 cores with moves and 7.06 without, which is less than the difference between rounds.
+
+This VM was quiet, and caused only 6 to 30 moves a second in calm. So the last two rows say nothing about a machine that stalls by itself; for that, the
+comparison of halves above is still the only evidence.
+
+## Do we provoke the stalls?
+
+Not on this VM. We added up the stalls that the witness saw on all cores, by having it print them: `faults.csv` has a row for each replica, and so depends on the moves.
+Besides the runs above, each build had three of 17 s in which `follower:all` was killed for 1.5 s, every 4 s.
+
+| | Seconds | Cores stalled, ms | … per second |
+|---|---|---|---|
+| With moves (15,074 of them) | 321 | 43 | 0.13 |
+| Without | 321 | 81 | 0.25 |
+| From 0.2 s before to 0.8 s after the first of 400 starts, both builds | 96 | 13 | 0.14 |
+| All other seconds | 546 | 111 | 0.20 |
+
+No burst came in these 66 drills. One did come [while we compared cycles](three-wakes.md#the-bad-round): cores stalled for 88 s in a calm drill of 10 s, in which no process started, and
+`steal_s` was 116. So the hypervisor was withholding the cores. Replicas moved 4,100 times a second in it, and we cannot say whether that made it worse.

@@ -1,0 +1,67 @@
+# Three wakes in a cycle, and a fourth after trouble
+
+**Problem.** A cycle took four wakes and four hops: sample, proposal, vote, command. Wakes are [where the CPU goes](cold-wakes.md).
+The leader's second wake only sent a command of which each follower had already sent the turbine a signed copy, the *reserve*.
+
+So that copy is now the ordinary command, and the separate reserve path is gone. It carries the leader's signature and comes from a follower,
+so the actuator sees a majority for itself, after three hops. What is left to decide is whether the leader still wakes for the votes.
+If it does, it can repeat a proposal or a command that was lost. `calm_cycles_to_sleep` in `src/unit/replica.cpp` chooses.
+
+## Options
+
+These are real drills of 10 s at horizon 0, on a 32-core AMD EPYC VM: `tidal drill` on `scenarios/calm.toml`, and on `scenarios/lossy-links.toml` without its
+jitter. Both have 400 turbines and 40 operators. The four builds took turns, for four rounds in calm and three with loss.
+Calm figures are medians of the last three rounds; [the first met a burst of stalls](#the-bad-round). Here is [every run](../bench/results/three-wakes.csv).
+
+| The leader wakes for the votes | Old cycle (8ea6546) | Never (82bfe9e) | **For 50 cycles after trouble** (81e517c) | Always (2c17963) |
+|---|---|---|---|---|
+| Calm: controller cores (range) | 8.49 (8.32 to 8.62) | 7.66 (7.64 to 7.98) | 7.95 (7.88 to 7.96) | 8.96 (8.87 to 9.31) |
+| … datagrams per turbine-cycle | 12.8 | 12.8 | 12.8 | 13.8 |
+| … PSS per controller, KiB | 283 | 284 | 284 | 284 |
+| … command at the turbine, ms into the cycle: median; p99 | 3.8; 4.1 | 2.5; 2.8 | 2.4; 2.8 | 2.5; 2.8 |
+| … setpoint acknowledged; in effect, p99, ms | 17.7; 44.4 | 17.4; 43.5 | 17.0; 43.1 | 18.1; 43.8 |
+| … unserved cycles | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| … `steal_s` | 3.8, 0.5, 6.9 | 0.8, 0.3, 2.0 | 3.2, 0.7, 0.7 | 4.4, 0.7, 8.2 |
+| 1% loss: unserved cycles of 400,000 | 316,167, 5, 3 | 99, 112, 102 | 182, 4, 8 | 2, 4, 5 |
+| … controller cores | 14.95, 8.44, 8.44 | 8.17, 8.20, 8.17 | 9.67, 9.36, 8.86 | 8.87, 9.31, 8.95 |
+| … `steal_s` | 129.8, 0.3, 0.8 | 2.7, 0.8, 5.1 | 11.0, 3.2, 0.2 | 0.5, 1.2, 0.8 |
+| 1% loss, simulated: cycles without a command, per million | | 275 | 10 | 5 |
+
+The time of a command is `Judged::arrival` in the plant's records. The three new builds had a first version of the checker for this cycle.
+
+We chose the third. In calm it takes 6% less CPU than the old cycle and 11% less than a leader that always wakes. Under loss it misses a tenth or
+less of what a leader that never wakes does, but for one run in which cores stalled. We tried no value between 0 and 50, or just above.
+
+It has two prices. Under loss the leader is nearly always up, and the cycle then takes 5 to 11% more CPU than the old one, and misses no less.
+And at horizon 0, if a follower dies and the other's proposal is lost in the same calm cycle, that cycle is missed.
+
+We had guessed that the new cycle would save 20 to 30% of the CPU. Even the leader that never wakes saves only 10%, and sends as many datagrams as before.
+
+On paper only: drop the signatures, and have the actuator match two plain copies. With one replica dead, that would miss about 2% of cycles at 1% loss.
+
+## The bad round
+
+In the first round the hypervisor withheld up to 130 s of CPU from a drill of 10 s. That latched 400 turbines on the old cycle, and 390 on the new one at 116 s;
+at 29 s, 81 stops were released and one latched. The checker counted 7, 1 and 2 breaches of P4 in those runs, and none of another promise.
+Between the last two, a calm run of the chosen cycle had 391 turbines latched from the very start of its window, in which cores then hardly stalled.
+We suppose that the burst struck while the array was starting. The records were not kept, so we have not shown it.
+
+## Slow links
+
+We had blamed the four hops for the failures on slow links. The cause was that leaders kept changing. A follower whose proposal is late claims the lead, and drops
+the claim when the proposal comes. The leader has meanwhile granted it, so nobody leads the next cycle.
+
+Now a leader that has proposed answers a claim with its proposal again, unless the claimant is bound to a higher epoch (`Replica::repeat_proposal`).
+These runs are simulated: 20 turbines on 4 hosts for 20 s, with `delay_us = 1000`, `jitter_us = 1500` and `clock_bound_us = 2000`.
+
+| All alive; one host dead | Changes of leader | Empty cycles per million |
+|---|---|---|
+| The old cycle (de00389) | 10,870; 10,033 | 44,965; 94,639 |
+| Three hops alone | 10,113; 9,538 | 41,262; 67,952 |
+| **… and the proposal repeated** | 599; 215 | 2,278; 9,539 |
+| … at horizon 3 | | 0; 4,081 |
+
+What remains follows unsure clocks. They also make every design fail at a delay of 1,200 µs and a jitter of 3,000, with 70 to 90% of cycles empty.
+
+Our first idea was to grant nothing while the turbine's echo shows that the leader is obeyed. We did not build it. With one replica dead it would miss every
+cycle whose proposal is lost, and it resumes granting just when the links are worst.
