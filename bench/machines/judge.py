@@ -118,7 +118,7 @@ def service(summaries, commanded, stops):
     gaps = [gap for gap in gaps if gap * summaries[0]["cycle_us"] < SHORTEST_LEAP_US]
     return {
         "unserved_per_million": round(1e6 * sum(gaps) / max(served + sum(gaps), 1)),
-        "latched_stops": sum(first <= cycle < end for cycle in stops),
+        "stops": sum(first <= cycle < end for cycle in stops),
         "turbine_cycles": served + sum(gaps),
         "worst_gap": max(gaps, default=0),
         "gaps_over_two": sum(gap > PROMISED_GAP for gap in gaps),

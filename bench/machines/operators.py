@@ -111,7 +111,7 @@ class ControlRoom:
                 if view["condition"] == "commanded" and shown.get(view["turbine"]) != setpoints:
                     shown[view["turbine"]] = setpoints
                     self.note(seen=view)
-            stopped = [view["turbine"] for view in status["turbines"] if "stop" in view]
+            stopped = [it["turbine"] for it in status["turbines"] if it["state"] == "safe_stop"]
             if stopped and self.now_s() > restarted_s + RESTART_PERIOD_S:
                 restarted_s = self.now_s()
                 self.send("restart", {"turbines": stopped})
