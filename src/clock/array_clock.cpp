@@ -203,7 +203,8 @@ void ArrayClock::steer(LocalTime now) {
 
   // The average leaves the middle clock of three alone, so by itself it would outvote a replica
   // that leans towards the array. The pull is by the others only, and takes every clock along.
-  const Offsets unit = offsets(Tier::unit, ClockState::sure, now, Heard::recently);
+  // It adds up, so a reading counts once: a kept one would go on pulling after its gap had closed.
+  const Offsets unit = offsets(Tier::unit, ClockState::sure, now, Heard::in_a_new_reading);
   unit_pull_ppm_ += unit_pull_smoothing * (pull_ppm(unit, unit_pull_gain) - unit_pull_ppm_);
   unit_pull_ppm_ = std::clamp(unit_pull_ppm_, -rate_limit_ppm, rate_limit_ppm);
   // Only the sum is limited, so that a replica that is far from the array leans in full, however
@@ -254,6 +255,7 @@ Offsets ArrayClock::offsets(Tier tier, ClockState at_least, LocalTime now, Heard
     if (heard == Heard::recently && !is_recent(remote, now)) continue;
     const Tier its_tier = remote.node.unit == self_.unit ? Tier::unit : Tier::array;
     if (its_tier == tier && remote.state >= at_least && is_usable(remote, now)) {
+      if (heard == Heard::in_a_new_reading && remote.reading->age(now) > timing_.cycle) continue;
       found.push_back(remote.reading->offset - remote.reading->made_up);
     }
   }

@@ -53,7 +53,7 @@ class ArrayClock {
 
  private:
   enum class Tier : std::uint8_t { unit, array };
-  enum class Heard : std::uint8_t { ever, recently };
+  enum class Heard : std::uint8_t { ever, recently, in_a_new_reading };
 
   void warm_up(LocalTime now);
   void follow_latest(LocalTime now);
