@@ -271,3 +271,24 @@ of 550 ppm. `Outage.*` holds the final code to 30 ms.
 | the plant paused | 0, 57 | 0, 10 | 32, 35 | 2, 10 |
 
 On the slowest network it took up to 97 ms before, because readings there are nearly as wide as the bound. We have not measured that again.
+
+## Steering by old readings
+
+That change broke `TheLastTwoKeepTheirEpochOnASlowLink`. On a slow link a narrow reading is kept for 15 cycles, and its offset was added to the unit's pull
+in every one of them. The two replicas swung past each other, further in each spell (10, 21, then 45 µs apart), until a wide reading contradicted
+the kept one and replaced it. Now a reading pulls only in the cycle after it was taken.
+
+We expected that to help a replica that is deaf to its turbine too. It did not, and neither did counting an old reading as no pull. Whatever a clock
+steers away from a reading comes out of the bound, and we had made the rates larger. So a clock that is sure, but has lately heard only one other of its
+unit, now runs at its oscillator's rate. That lasts 15 cycles at most. The table is for the scenario of `Outage.OneOfTheLastTwo*` with `extremes`,
+in `tidal sim`, seeds 1 to 600: 7,200 turbines.
+
+| Steering | Missed cycles | Stops, none latched |
+|---|---|---|
+| before "No replica to spare" | 935 | 14 |
+| after it | 1,328 | 33 |
+| a reading pulls once | 1,349 | 50 |
+| that, and an old reading counts as no pull | 1,258 | 42 |
+| **a reading pulls once, and no rate while sure by a silent clock** | 658 | 9 |
+
+With `follower:all` dead (400 turbines, `extremes`, trips of 15 to 20 µs, 15 s, seeds 1 to 3) skew across the array is 243, 217 and 221 µs.

@@ -197,6 +197,7 @@ void ArrayClock::steer(LocalTime now) {
   // The last reading of a dead clock would hold this one back for as long as it was kept. And a
   // clock that hears nobody must not go on slewing by the noise in its last readings.
   Offsets near = offsets(Tier::unit, ClockState::unsure, now, Heard::recently);
+  const bool sure_by_a_silent_clock = near.size() == 1 && state(now) == ClockState::sure;
   if (near.size() == 1) near = offsets(Tier::unit, ClockState::unsure, now);
   const Duration behind_unit = std::clamp(fault_tolerant_average(near), -bound, bound);
   const Duration slew = gain_over(behind_unit, offset_gain * 1e6);
@@ -210,7 +211,9 @@ void ArrayClock::steer(LocalTime now) {
   // Only the sum is limited, so that a replica that is far from the array leans in full, however
   // its unit holds it back. Even one distant clock counts: if it is wrong, the others outweigh it.
   const double lean_ppm = pull_ppm(offsets(Tier::array, ClockState::sure, now), distant_pull_gain);
-  line_.steer(now, std::clamp(unit_pull_ppm_ + lean_ppm, -rate_limit_ppm, rate_limit_ppm), slew);
+  const double rate_ppm = std::clamp(unit_pull_ppm_ + lean_ppm, -rate_limit_ppm, rate_limit_ppm);
+  // Steering away from a reading that cannot be renewed only uses up the bound sooner.
+  line_.steer(now, sure_by_a_silent_clock ? 0 : rate_ppm, slew);
 
   // On a jittery network a narrow reading is kept for many cycles, and must be acted on only once.
   // But as much of a slew as a rate comes to may only be keeping pace, and closes no gap.

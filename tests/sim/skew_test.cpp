@@ -95,5 +95,19 @@ TEST(Outage, AReplicaStaysSureWhileItsOnlyLivingPeerIsPausedForSixCycles) {
   EXPECT_EQ(count(run, EventKind::unsure), 0);
 }
 
+// Readings on the slowest network are nearly as wide as the bound, so a few cycles are lost anyway.
+TEST(Outage, OneOfTheLastTwoThatIsDeafToItsTurbineForTenCyclesSeldomMissesOne) {
+  Scenario scenario = scenario_with(R"({at_s = 0.5, do = "kill", target = "host:1"},
+      {at_s = 1.5, do = "cut", target = "plant", from = "host:2", one_way = true, for_ms = 100})",
+                                    {.turbines = 12, .duration_s = 2, .setpoints_per_s = 0});
+  scenario.network = {.delay = 60us, .jitter = 90us};
+  double missed_per_million = 0;
+  constexpr int seeds = 40;
+  for (scenario.seed = 1; scenario.seed <= seeds; ++scenario.seed) {
+    missed_per_million += play(scenario).report.figures.missed_per_million / seeds;
+  }
+  EXPECT_LT(missed_per_million, 700);
+}
+
 }  // namespace
 }  // namespace tidal::lab::sim
