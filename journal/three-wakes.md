@@ -65,3 +65,31 @@ What remains follows unsure clocks. They also make every design fail at a delay 
 
 Our first idea was to grant nothing while the turbine's echo shows that the leader is obeyed. We did not build it. With one replica dead it would miss every
 cycle whose proposal is lost, and it resumes granting just when the links are worst.
+
+## Fewer datagrams
+
+The three wakes still sent 12.8 datagrams a turbine-cycle, and each costs about 3% of the controllers' CPU. Seven serve the cycle: three samples,
+two proposals and two commands. One command could go, but then a follower's death would cost a cycle. The rest mostly say that nothing has changed.
+
+A follower's command shows that it accepted the proposal, so the turbine can tell the leader: each sample now says who seconded the last command.
+A leader that is going to sleep marks its proposal *calm*. Votes then go out only with news, or now and then so that clocks can be read.
+
+| Per turbine-cycle, in calm | Before | Now |
+|---|---|---|
+| Samples, proposals and commands | 7 | 7 |
+| The leader's own command (every cycle if there are deputies) | 1 | 0.5 |
+| Votes to the leader | 2 | 0.5 |
+| Votes to the other follower | 1 | 0.25 |
+| Time frames to distant units | 1.2 | 1 |
+| Reports to two gateways | 0.6 | 0.6 |
+| Measured, with 40 operators | 12.83 | 9.92 |
+
+In two rounds of `tidal drill scenarios/calm.toml --duration 5`, in turn, controllers took 4.19 and 4.15 cores before, and 3.85 and 3.69 after.
+Skew in a unit stayed at 15 µs. In the simulator, whose network has more jitter, it rose from 25 to 33 µs.
+
+**A wrong guess.** We thought that a follower which hears its leader and its turbine in every cycle would still notice its own clock jumping.
+But a round trip that began before the jump only looks slow, and the next one now began up to four cycles later. Seed 2191 stayed sure for five
+cycles, where P5 allows three. So a replica now leaves out no frame while any round trip in its unit fails to bear its clock out. That also keeps
+a unit on a jittery network talking, which is where it needs the readings.
+
+**The price.** If only the link from a follower to its leader fails, the leader notices after five cycles and not two. The turbine is served meanwhile.
