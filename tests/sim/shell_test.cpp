@@ -41,7 +41,8 @@ class Shell : public testing::Test {
   int turns_with_one_datagram(Wake wake) {
     const Sleeper sleeper{stage, wake};
     pass(10ms);
-    stage.network.send(NodeId::turbine(0), NodeId::replica(0, 0), Payload(8));
+    const NodeId to = NodeId::replica(0, 0);
+    stage.network.send(NodeId::turbine(0), to, stage.network.pack(to, Payload(8)));
     pass(10ms);
     return sleeper.turns;
   }

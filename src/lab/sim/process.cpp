@@ -26,7 +26,7 @@ Process::Process(Stage& stage, NodeId id)
       id_(id),
       crystal_(crystal_of(stage.scenario, id)),
       oscillator_(crystal_, stage.now()) {
-  stage.network.bind(id, [this](Payload payload) { arrive(std::move(payload)); });
+  stage.network.bind(id, *this);
 }
 
 void Process::start(DiskFate disk) {
@@ -44,7 +44,8 @@ void Process::kill() {
   halt();
   incarnation_ = {};
   paused_ = pause_at_command_ = wake_on_datagram_ = false;
-  socket_.clear();
+  stage_.network.recycle(socket_);
+  if (sealed_ != nullptr) stage_.network.recycle(*std::exchange(sealed_, nullptr));
   ++plans_;
 }
 
@@ -77,10 +78,11 @@ void Process::record_traffic() {
   if (is_alive()) stage_.record({stage_.now(), id_, TrafficTotals{incarnation_, traffic()}});
 }
 
-void Process::arrive(Payload payload) {
+void Process::arrive(Packet& packet) {
   const std::size_t room = id_.is_gateway() ? gateway_socket_datagrams : socket_datagrams;
-  if (!is_alive() || socket_.size() == room) return;
-  socket_.push_back({std::move(payload), stage_.now()});
+  if (!is_alive() || socket_.size() == room) return stage_.network.recycle(packet);
+  packet.arrived = stage_.now();
+  socket_.push_back(packet);
   if (wake_on_datagram_ && step_ == Step::wake) interrupt();
 }
 
@@ -96,17 +98,23 @@ void Process::plan(Step step, TrueTime time) {
   step_ = step;
   step_at_ = time;
   if (paused_) return;
-  stage_.agenda.at(time, [this, number = ++plans_] {
-    if (number == plans_) take_step();
-  });
+  stage_.agenda.at(time, *this, ++plans_);
 }
 
-void Process::take_step() {
+void Process::prefetch(std::uint64_t token) const {
+  if (token != plans_ || step_ != Step::wake) return;
+  sim::prefetch(this, sizeof(Process));
+  if (!socket_.empty()) { __builtin_prefetch(&socket_.front()); __builtin_prefetch(&socket_.back()); }
+  prefetch_node();
+}
+
+void Process::handle(std::uint64_t token) {
+  if (token != plans_) return;
   switch (step_) {
     case Step::wake: return drain_socket();
     case Step::advance: return advance_node();
     case Step::seal: return seal_next();
-    case Step::send: stage_.network.send(id_, sealed_for_, sealed_); return seal_next();
+    case Step::send: stage_.network.send(id_, sealed_for_, *std::exchange(sealed_, nullptr)); return seal_next();
   }
 }
 
@@ -116,9 +124,9 @@ void Process::drain_socket() {
     return start(DiskFate::keep);
   }
   if (!socket_.empty()) idle_turns_ = 0;
-  for (const Queued& queued : socket_) receive(queued.payload, oscillator_.read(queued.arrived));
+  for (const Packet& packet : socket_) receive(packet.payload, oscillator_.read(packet.arrived));
   const Duration work = 2us * static_cast<int>(1 + socket_.size());
-  socket_.clear();
+  stage_.network.recycle(socket_);
   plan(Step::advance, stage_.now() + work);
 }
 
@@ -146,8 +154,8 @@ void Process::seal_next() {
   if (!datagram) return sleep();
   idle_turns_ = 0;
   sealed_for_ = datagram->to;
-  sealed_.assign(datagram->bytes.begin(), datagram->bytes.end());
-  if (pause_at_command_ && is_command(sealed_)) {
+  sealed_ = &stage_.network.pack(datagram->to, datagram->bytes);
+  if (pause_at_command_ && is_command(datagram->bytes)) {
     stage_.record({stage_.now(), id_, HeldCommand{}});
     pause();
   }

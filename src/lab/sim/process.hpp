@@ -3,7 +3,6 @@
 // read and before the clock is, between two sends, or between sealing a frame and sending it.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <stdexcept>
 
@@ -19,7 +18,7 @@ class Spinning : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-class Process {
+class alignas(64) Process : private Handler {
  public:
   Process(Stage& stage, NodeId id);
   virtual ~Process() = default;
@@ -31,6 +30,8 @@ class Process {
   void pause();
   void pause_before_send() { pause_at_command_ = true; }
   void resume();
+
+  void arrive(Packet& packet);
 
   void step_clock(Duration step) { oscillator_.step(step); }
   void set_drift(double ppm);
@@ -53,6 +54,7 @@ class Process {
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
   virtual void write_notes() = 0;
+  virtual void prefetch_node() const {}
   [[nodiscard]] virtual const ArrayClock* clock() const = 0;
   [[nodiscard]] virtual const Traffic& traffic() const = 0;
 
@@ -79,14 +81,9 @@ class Process {
  private:
   enum class Step : std::uint8_t { wake, advance, seal, send };
 
-  struct Queued {
-    Payload payload;
-    TrueTime arrived;
-  };
-
-  void arrive(Payload payload);
+  void handle(std::uint64_t token) final;
+  void prefetch(std::uint64_t token) const final;
   void plan(Step step, TrueTime time);
-  void take_step();
   void drain_socket();
   void advance_node();
   void seal_next();
@@ -94,27 +91,28 @@ class Process {
   Duration draw_lateness();
   Duration draw_hold_up(double chance);
 
+  // Those that an arrival needs come first, to share a cache line.
   Stage& stage_;
-  NodeId id_;
-  os::Crystal crystal_;
-  os::Oscillator oscillator_;
+  Packets socket_;
   Incarnation incarnation_{};  // zero while dead
-  bool paused_ = false;
-  bool pause_at_command_ = false;
-  bool hogged_ = false;
-  std::deque<Queued> socket_;
-
+  std::uint64_t plans_ = 0;    // only the latest plan is carried out
+  NodeId id_;
   Step step_ = Step::wake;
-  TrueTime step_at_;
-  std::uint64_t plans_ = 0;  // only the latest plan is carried out
-  TrueTime advanced_;
-  TrueTime alarm_;
   bool wake_on_datagram_ = false;
   bool interrupted_ = false;
   bool roused_ = false;  // input has already cut this sleep short
+
+  bool paused_ = false;
+  bool pause_at_command_ = false;
+  bool hogged_ = false;
   std::uint32_t idle_turns_ = 0;
+  TrueTime step_at_;
+  TrueTime advanced_;
+  TrueTime alarm_;
   NodeId sealed_for_;
-  Payload sealed_;
+  Packet* sealed_ = nullptr;  // until it is sent
+  os::Crystal crystal_;
+  os::Oscillator oscillator_;
 };
 
 }  // namespace tidal::lab::sim

@@ -37,7 +37,7 @@ struct Stage {
   Random random;
   Overload overload{};
   BranchCounts branches{};  // of every replica that has ended
-  Agenda agenda{};
+  Agenda agenda{scenario.array.turbines};
   Network network{*this};
 
   [[nodiscard]] TrueTime now() const { return agenda.now(); }
