@@ -8,6 +8,8 @@
 namespace tidal::lab::sim {
 namespace {
 
+using Payload = std::vector<std::byte>;
+
 // Asks for the same wake every time, and counts its turns.
 class Sleeper final : public Process {
  public:
@@ -41,8 +43,7 @@ class Shell : public testing::Test {
   int turns_with_one_datagram(Wake wake) {
     const Sleeper sleeper{stage, wake};
     pass(10ms);
-    const NodeId to = NodeId::replica(0, 0);
-    stage.network.send(NodeId::turbine(0), to, stage.network.pack(to, Payload(8)));
+    stage.network.send(NodeId::turbine(0), NodeId::replica(0, 0), stage.network.pack(Payload(8)));
     pass(10ms);
     return sleeper.turns;
   }
@@ -80,6 +81,39 @@ TEST_F(Shell, AClockStepDuringATurnDoesNotMoveTheTimer) {
   pass(11ms);
   EXPECT_EQ(sleeper.turns, 2);
 }
+
+using AgendaOfArray = testing::TestWithParam<std::size_t>;
+
+// Delays of every size, many of them equal, so that items meet by way of each wheel.
+TEST_P(AgendaOfArray, RunsItemsByTimeAndThenInTheOrderOfAdding) {
+  Agenda agenda{GetParam()};
+  Random random{1};
+  std::vector<std::pair<TrueTime, std::size_t>> added;
+  std::vector<std::pair<TrueTime, std::size_t>> ran;
+  const std::function<void()> add = [&] {
+    const Duration grain{std::int64_t{1} << random.below(27)};
+    const TrueTime due =
+        rounded_up(agenda.now(), grain) + grain * static_cast<int>(random.below(3));
+    agenda.after(due - agenda.now(), [&, number = added.size()] {
+      ran.emplace_back(agenda.now(), number);
+      if (added.size() < 20'000) add();
+    });
+    added.emplace_back(due, added.size());
+  };
+  for (int round = 0; round < 500; ++round) {
+    add();
+    const TrueTime limit = agenda.now() + draw_between(random, 0us, 300us);
+    agenda.run_until(limit);
+    ASSERT_EQ(agenda.now(), limit);
+    ASSERT_EQ(std::ranges::count_if(added, [&](auto item) { return item.first <= limit; }),
+              std::ssize(ran));
+  }
+  agenda.run_until(TrueTime{10s});
+  std::ranges::sort(added);
+  EXPECT_EQ(ran, added);
+}
+
+INSTANTIATE_TEST_SUITE_P(Shell, AgendaOfArray, testing::Values(1, 400, 4000));
 
 TEST_F(Shell, APowerCutMayLoseTearOrKeepAnUnsyncedWriteButKeepsASyncedOne) {
   constexpr std::size_t bytes = 1024;

@@ -7,12 +7,12 @@
 namespace tidal::lab::sim {
 namespace {
 
-constexpr int lap_bits = 24;  // 17 ms, so most wakes fall in this lap or the next
-constexpr std::size_t slots_per_turbine = 4;
-constexpr std::size_t fewest_slots = 64;
+constexpr int coarse_lap_bits = 24;  // 17 ms, so most wakes fall in this lap or the next
+constexpr std::size_t coarse_slots = 64;
+constexpr std::size_t turbines_per_fine_slot = 16;
 
 // A smaller array stays in the processor's cache by itself.
-constexpr std::size_t fewest_slots_to_prefetch = 256;
+constexpr std::size_t fewest_turbines_to_prefetch = 32;
 constexpr std::size_t prefetch_distance = 3;
 
 // Moves the item at `place` back past all that are due later.
@@ -24,17 +24,26 @@ void settle(auto& items, std::size_t place) {
 
 }  // namespace
 
-Agenda::Agenda(std::size_t turbines)
-    : slots_(std::bit_ceil(std::max(slots_per_turbine * turbines, fewest_slots))) {
-  slot_bits_ = lap_bits - std::countr_zero(slots_.size());
+Agenda::Wheel::Wheel(int lap_bits, std::size_t slot_count)
+    : slot_bits(lap_bits - std::countr_zero(slot_count)), slots(slot_count) {}
+
+Agenda::Items& Agenda::Wheel::slot_of(TrueTime time) {
+  return slots[(time.time_since_epoch().count() >> slot_bits) & (slots.size() - 1)];
 }
 
-void Agenda::at(TrueTime time, Handler& handler, std::uint64_t token) {
-  const Item item{std::max(time, now_), &handler, token};
-  if (item.time >= lap_end_) return later_.push_back(item);
-  if (item.time >= slot_end_) return slot_of(item.time).push_back(item);
-  open_.push_back(item);
-  settle(open_, open_.size() - 1);
+Agenda::Agenda(std::size_t turbines)
+    : prefetches_(turbines >= fewest_turbines_to_prefetch),
+      coarse_(coarse_lap_bits, coarse_slots),
+      fine_(coarse_.slot_bits, std::bit_ceil(turbines / turbines_per_fine_slot)) {}
+
+[[gnu::flatten]] void Agenda::at(TrueTime time, Handler& handler, std::uint64_t token) {
+  time = std::max(time, now_);
+  Items& items = time < open_until_       ? open_
+                 : time < fine_.lap_end   ? fine_.slot_of(time)
+                 : time < coarse_.lap_end ? coarse_.slot_of(time)
+                                          : later_;
+  items.emplace_back() = {time, &handler, token};
+  if (&items == &open_) settle(open_, open_.size() - 1);
 }
 
 void Agenda::after(Duration delay, Task task) {
@@ -56,12 +65,12 @@ void Agenda::every(Duration period, const Task& task) {
 }
 
 bool Agenda::run_next(TrueTime limit) {
-  while (next_ == open_.size() && slot_end_ <= limit) open_next_slot();
+  while (next_ == open_.size() && open_until_ <= limit) open_next_slot();
   if (next_ == open_.size() || open_[next_].time > limit) {
     now_ = std::max(now_, limit);
     return false;
   }
-  if (slots_.size() >= fewest_slots_to_prefetch) {
+  if (prefetches_) {
     for (; prefetched_ < std::min(next_ + prefetch_distance, open_.size()); ++prefetched_) {
       open_[prefetched_].handler->prefetch(open_[prefetched_].token);
     }
@@ -82,33 +91,33 @@ void Agenda::handle(std::uint64_t token) {
   std::exchange(tasks_[token], {})();
 }
 
-Agenda::Items& Agenda::slot_of(TrueTime time) {
-  return slots_[(time.time_since_epoch().count() >> slot_bits_) & (slots_.size() - 1)];
-}
-
 void Agenda::open_next_slot() {
-  if (slot_end_ == lap_end_) begin_lap();
+  if (open_until_ == fine_.lap_end) begin_fine_lap();
   open_.clear();
-  open_.swap(slot_of(slot_end_));
-  slot_end_ += Duration{std::int64_t{1} << slot_bits_};
+  open_.swap(fine_.slot_of(open_until_));
+  open_until_ += fine_.slot_length();
   next_ = prefetched_ = 0;
   for (std::size_t place = 0; place < open_.size(); ++place) {
-    __builtin_prefetch(open_[place].handler);
+    if (prefetches_) prefetch_bytes(open_[place].handler, 3 * cache_line_bytes);
     settle(open_, place);
   }
 }
 
-void Agenda::begin_lap() {
-  lap_end_ += Duration{std::int64_t{1} << lap_bits};
-  std::size_t kept = 0;
-  for (const Item item : later_) {
-    if (item.time < lap_end_) {
-      slot_of(item.time).push_back(item);
-    } else {
-      later_[kept++] = item;
-    }
+void Agenda::begin_fine_lap() {
+  if (fine_.lap_end == coarse_.lap_end) begin_coarse_lap();
+  Items& due = coarse_.slot_of(fine_.lap_end);
+  fine_.lap_end += coarse_.slot_length();
+  for (const Item& item : due) fine_.slot_of(item.time).push_back(item);
+  due.clear();
+}
+
+void Agenda::begin_coarse_lap() {
+  coarse_.lap_end += coarse_.slot_length() * std::int64_t{coarse_slots};
+  const auto is_due = [this](const Item& item) { return item.time < coarse_.lap_end; };
+  for (const Item& item : later_) {
+    if (is_due(item)) coarse_.slot_of(item.time).push_back(item);
   }
-  later_.resize(kept);
+  std::erase_if(later_, is_due);
 }
 
 }  // namespace tidal::lab::sim

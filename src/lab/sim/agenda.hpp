@@ -1,8 +1,9 @@
 // Virtual time: a queue of things to do, and a clock that jumps from each to the next.
 //
-// It is a timing wheel. One lap of the wheel is cut into slots that hold a few dozen items each,
-// however large the array, and a slot is sorted only when its time comes. So an item costs the same
-// at any size, and the next few are known early enough to fetch their memory meanwhile.
+// It is a hierarchical timing wheel. An item moves to ever finer slots as its time nears. The
+// finest hold a few dozen items, however large the array, and only they are sorted. So an item
+// costs the same at any size, and the next few are known early enough to fetch their memory
+// meanwhile.
 #pragma once
 
 #include <cstdint>
@@ -13,8 +14,13 @@
 
 namespace tidal::lab::sim {
 
-inline void prefetch(const void* first, std::size_t bytes) {
-  for (std::size_t at = 0; at < bytes; at += 64) __builtin_prefetch(static_cast<const char*>(first) + at);
+inline constexpr std::size_t cache_line_bytes = 64;
+
+// Only a hint to the processor, so the range need not be exact, nor even valid.
+inline void prefetch_bytes(const void* first, std::size_t count) {
+  for (std::size_t at = 0; at < count; at += cache_line_bytes) {
+    __builtin_prefetch(static_cast<const char*>(first) + at);
+  }
 }
 
 // Takes the items that come by the million, which are too many to make a closure for each. The
@@ -61,20 +67,31 @@ class Agenda final : private Handler {
   };
   using Items = std::vector<Item>;
 
+  // Holds what is due in its present lap, each slot in the order of adding.
+  struct Wheel {
+    Wheel(int lap_bits, std::size_t slot_count);
+    Items& slot_of(TrueTime time);
+    [[nodiscard]] Duration slot_length() const { return Duration{std::int64_t{1} << slot_bits}; }
+
+    int slot_bits;
+    std::vector<Items> slots;
+    TrueTime lap_end;
+  };
+
   void handle(std::uint64_t token) override;
-  Items& slot_of(TrueTime time);
   void open_next_slot();
-  void begin_lap();
+  void begin_fine_lap();
+  void begin_coarse_lap();
 
   TrueTime now_;
-  int slot_bits_;             // a slot is two to this power of nanoseconds long
-  std::vector<Items> slots_;  // of this lap, each in the order of adding
-  Items later_;               // than this lap, likewise
-  Items open_;                // the slot that holds `now_`, sorted
-  std::size_t next_ = 0;      // in `open_`
+  bool prefetches_;
+  Items later_;  // than either wheel reaches
+  Wheel coarse_;
+  Wheel fine_;            // one lap is one slot of the coarse wheel
+  Items open_;            // the fine slot that holds `now_`, sorted
+  std::size_t next_ = 0;  // in `open_`
   std::size_t prefetched_ = 0;
-  TrueTime slot_end_;
-  TrueTime lap_end_;
+  TrueTime open_until_;
 
   std::vector<Task> tasks_;  // by token
   std::vector<std::uint64_t> free_tokens_;

@@ -1,8 +1,6 @@
 #include "lab/sim/network.hpp"
 
-#include <bit>
-
-#include "lab/sim/process.hpp"
+#include "lab/sim/stage.hpp"
 
 namespace tidal::lab::sim {
 namespace {
@@ -13,48 +11,44 @@ bool has_garbage(const Scenario& scenario) {
   });
 }
 
-std::size_t index_of(NodeId node) { return std::size_t{node.unit} * (gateway_seat + 1) + node.seat; }
+std::size_t index_of(NodeId node) {
+  return std::size_t{node.unit} * (gateway_seat + 1) + node.seat;
+}
 
 }  // namespace
 
-Network::Network(Stage& stage) : stage_(stage) {}
-
-void Network::bind(NodeId node, Process& receiver) {
-  receivers_.resize(std::max(receivers_.size(), index_of(node) + 1));
-  receivers_[index_of(node)] = &receiver;
+void Network::bind(NodeId node, Handler& socket) {
+  sockets_.resize(std::max(sockets_.size(), index_of(node) + 1));
+  sockets_[index_of(node)] = &socket;
   if (has_garbage(stage_.scenario)) {
     strangers_.emplace(node, Stranger{{stage_.schedule, node, Random{stage_.random.next()}}});
   }
 }
 
-Packet& Network::pack(NodeId to, Bytes bytes) {
+void Network::prefetch_socket(NodeId node) const { __builtin_prefetch(&sockets_[index_of(node)]); }
+
+Packet& Network::pack(Bytes bytes) {
   if (unused_.empty()) recycle(packets_.emplace_back());
-  Packet& packet = unused_.front();
-  unused_.pop_front();
-  packet.payload.assign(bytes.begin(), bytes.end());
-  packet.receiver = receivers_.at(index_of(to));
-  __builtin_prefetch(packet.receiver);
+  Packet& packet = *unused_.back();
+  unused_.pop_back();
+  packet.payload.assign(bytes.data(), bytes.data() + bytes.size());
+  if (!unused_.empty()) prefetch_bytes(unused_.back(), usual_packet_bytes);
   return packet;
 }
 
 void Network::send(NodeId from, NodeId to, Packet& packet) {
   const Arrivals arrivals = draw_arrivals(links_.between(from, to), stage_.random);
-  stage_.trace.frame(stage_.now(), packet.payload, arrivals);
+  stage_.trace.frame(stage_.now(), packet.bytes(), arrivals);
   if (arrivals.empty()) return recycle(packet);
 
-  if (!strangers_.empty()) strangers_.at(to).maker.capture(packet.payload);
+  if (!strangers_.empty()) strangers_.at(to).maker.capture(packet.bytes());
   const auto& healthy = stage_.scenario.network;
   for (std::size_t copy = 0; copy < arrivals.size(); ++copy) {
     const Duration trip =
         healthy.delay + draw_between(stage_.random, 0ns, healthy.jitter) + arrivals[copy];
-    Packet* sent = copy == 0 ? &packet : &pack(to, packet.payload);
-    stage_.agenda.at(stage_.now() + trip, *this, std::bit_cast<std::uint64_t>(sent));
+    const Packet& sent = copy == 0 ? packet : pack(packet.bytes());
+    stage_.agenda.at(stage_.now() + trip, *sockets_.at(index_of(to)), sent.token());
   }
-}
-
-void Network::handle(std::uint64_t token) {
-  Packet& packet = *std::bit_cast<Packet*>(token);
-  packet.receiver->arrive(packet);
 }
 
 void Network::set_garbage(NodeId victim, double per_s) {
@@ -69,8 +63,7 @@ void Network::flood(NodeId victim, std::uint64_t number, Duration mean_gap) {
   stage_.agenda.after(gap, [this, victim, number, mean_gap] {
     Stranger& stranger = strangers_.at(victim);
     if (stranger.flood != number) return;
-    Packet& garbage = pack(victim, stranger.maker.next());
-    garbage.receiver->arrive(garbage);
+    sockets_.at(index_of(victim))->handle(pack(stranger.maker.next()).token());
     flood(victim, number, mean_gap);
   });
 }

@@ -2,7 +2,8 @@
 // and plays the stranger who sends garbage.
 #pragma once
 
-#include <boost/intrusive/slist.hpp>
+#include <bit>
+#include <boost/container/small_vector.hpp>
 #include <deque>
 #include <map>
 #include <vector>
@@ -14,34 +15,32 @@
 namespace tidal::lab::sim {
 
 struct Stage;
-class Process;
-
-using Payload = std::vector<std::byte>;
 
 // A datagram, from when it is sealed until it is read. The network owns them all and uses each
 // again, so whoever holds one must pass it on or recycle it.
-struct Packet
-    : boost::intrusive::slist_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
-  Payload payload;
-  Process* receiver = nullptr;
-  TrueTime arrived;
+struct alignas(cache_line_bytes) Packet {
+  boost::container::small_vector<std::byte, 488> payload;  // a longer one goes on the heap
+
+  [[nodiscard]] Bytes bytes() const { return {payload.data(), payload.size()}; }
+
+  // As an item of the agenda.
+  [[nodiscard]] std::uint64_t token() const { return std::bit_cast<std::uint64_t>(this); }
+  static Packet& of(std::uint64_t token) { return *std::bit_cast<Packet*>(token); }
 };
 
-using Packets = boost::intrusive::slist<Packet, boost::intrusive::cache_last<true>>;
+inline constexpr std::size_t usual_packet_bytes = 5 * cache_line_bytes;
 
-class Network final : private Handler {
+class Network {
  public:
-  explicit Network(Stage& stage);
-  Network(const Network&) = delete;
-  Network& operator=(const Network&) = delete;
-  ~Network() = default;
+  explicit Network(Stage& stage) : stage_(stage) {}
 
-  void bind(NodeId node, Process& receiver);
+  // The socket is handed the token of each packet as it arrives.
+  void bind(NodeId node, Handler& socket);
+  void prefetch_socket(NodeId node) const;
 
-  Packet& pack(NodeId to, Bytes bytes);
+  Packet& pack(Bytes bytes);
   void send(NodeId from, NodeId to, Packet& packet);
-  void recycle(Packet& packet) { unused_.push_front(packet); }
-  void recycle(Packets& packets) { unused_.splice_after(unused_.before_begin(), packets); }
+  void recycle(Packet& packet) { unused_.push_back(&packet); }
 
   void set_links(const LinkTable& links) { links_ = links; }
   void set_garbage(NodeId victim, double per_s);
@@ -52,15 +51,14 @@ class Network final : private Handler {
     std::uint64_t flood = 0;  // counts changes of rate; each ends the flood before
   };
 
-  void handle(std::uint64_t token) override;
   void flood(NodeId victim, std::uint64_t number, Duration mean_gap);
 
   Stage& stage_;
-  std::vector<Process*> receivers_;
+  std::vector<Handler*> sockets_;
   std::map<NodeId, Stranger> strangers_;  // they listen all along, if the scenario has any garbage
   LinkTable links_;
   std::deque<Packet> packets_;
-  Packets unused_;  // the most recently used first, since it is still in the cache
+  std::vector<Packet*> unused_;  // the last is taken first, since it is still in the cache
 };
 
 }  // namespace tidal::lab::sim

@@ -26,7 +26,7 @@ Process::Process(Stage& stage, NodeId id)
       id_(id),
       crystal_(crystal_of(stage.scenario, id)),
       oscillator_(crystal_, stage.now()) {
-  stage.network.bind(id, *this);
+  stage.network.bind(id, receiver_);
 }
 
 void Process::start(DiskFate disk) {
@@ -44,7 +44,7 @@ void Process::kill() {
   halt();
   incarnation_ = {};
   paused_ = pause_at_command_ = wake_on_datagram_ = false;
-  stage_.network.recycle(socket_);
+  clear_socket();
   if (sealed_ != nullptr) stage_.network.recycle(*std::exchange(sealed_, nullptr));
   ++plans_;
 }
@@ -81,8 +81,7 @@ void Process::record_traffic() {
 void Process::arrive(Packet& packet) {
   const std::size_t room = id_.is_gateway() ? gateway_socket_datagrams : socket_datagrams;
   if (!is_alive() || socket_.size() == room) return stage_.network.recycle(packet);
-  packet.arrived = stage_.now();
-  socket_.push_back(packet);
+  socket_.push_back({&packet, stage_.now()});
   if (wake_on_datagram_ && step_ == Step::wake) interrupt();
 }
 
@@ -102,10 +101,15 @@ void Process::plan(Step step, TrueTime time) {
 }
 
 void Process::prefetch(std::uint64_t token) const {
-  if (token != plans_ || step_ != Step::wake) return;
-  sim::prefetch(this, sizeof(Process));
-  if (!socket_.empty()) { __builtin_prefetch(&socket_.front()); __builtin_prefetch(&socket_.back()); }
-  prefetch_node();
+  if (token != plans_) return;
+  prefetch_bytes(&hogged_, 3 * cache_line_bytes);
+  if (step_ == Step::wake) {
+    for (const Queued& queued : socket_) prefetch_bytes(queued.packet, usual_packet_bytes);
+  } else if (step_ == Step::send) {
+    __builtin_prefetch(sealed_);
+    stage_.network.prefetch_socket(sealed_for_);
+  }
+  prefetch_node(step_);
 }
 
 void Process::handle(std::uint64_t token) {
@@ -114,7 +118,9 @@ void Process::handle(std::uint64_t token) {
     case Step::wake: return drain_socket();
     case Step::advance: return advance_node();
     case Step::seal: return seal_next();
-    case Step::send: stage_.network.send(id_, sealed_for_, *std::exchange(sealed_, nullptr)); return seal_next();
+    case Step::send:
+      stage_.network.send(id_, sealed_for_, *std::exchange(sealed_, nullptr));
+      return seal_next();
   }
 }
 
@@ -124,10 +130,15 @@ void Process::drain_socket() {
     return start(DiskFate::keep);
   }
   if (!socket_.empty()) idle_turns_ = 0;
-  for (const Packet& packet : socket_) receive(packet.payload, oscillator_.read(packet.arrived));
+  for (const auto& [packet, arrived] : socket_) receive(packet->bytes(), oscillator_.read(arrived));
   const Duration work = 2us * static_cast<int>(1 + socket_.size());
-  stage_.network.recycle(socket_);
+  clear_socket();
   plan(Step::advance, stage_.now() + work);
+}
+
+void Process::clear_socket() {
+  for (const Queued& queued : socket_) stage_.network.recycle(*queued.packet);
+  socket_.clear();
 }
 
 // Notes are taken before the sends as well, so that a kill in between hides nothing.
@@ -154,7 +165,7 @@ void Process::seal_next() {
   if (!datagram) return sleep();
   idle_turns_ = 0;
   sealed_for_ = datagram->to;
-  sealed_ = &stage_.network.pack(datagram->to, datagram->bytes);
+  sealed_ = &stage_.network.pack(datagram->bytes);
   if (pause_at_command_ && is_command(datagram->bytes)) {
     stage_.record({stage_.now(), id_, HeldCommand{}});
     pause();

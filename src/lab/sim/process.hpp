@@ -18,7 +18,7 @@ class Spinning : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-class alignas(64) Process : private Handler {
+class alignas(cache_line_bytes) Process : private Handler {
  public:
   Process(Stage& stage, NodeId id);
   virtual ~Process() = default;
@@ -30,8 +30,6 @@ class alignas(64) Process : private Handler {
   void pause();
   void pause_before_send() { pause_at_command_ = true; }
   void resume();
-
-  void arrive(Packet& packet);
 
   void step_clock(Duration step) { oscillator_.step(step); }
   void set_drift(double ppm);
@@ -46,6 +44,8 @@ class alignas(64) Process : private Handler {
   [[nodiscard]] LocalTime local_now() const { return oscillator_.read(stage_.now()); }
 
  protected:
+  enum class Step : std::uint8_t { wake, advance, seal, send };
+
   // The node inside.
   virtual void boot(DiskFate disk) = 0;
   virtual void halt() = 0;
@@ -54,7 +54,7 @@ class alignas(64) Process : private Handler {
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
   virtual void write_notes() = 0;
-  virtual void prefetch_node() const {}
+  virtual void prefetch_node(Step /*next*/) const {}  // only while it is alive
   [[nodiscard]] virtual const ArrayClock* clock() const = 0;
   [[nodiscard]] virtual const Traffic& traffic() const = 0;
 
@@ -79,21 +79,32 @@ class alignas(64) Process : private Handler {
   [[nodiscard]] NodeId id() const { return id_; }
 
  private:
-  enum class Step : std::uint8_t { wake, advance, seal, send };
+  struct Queued {
+    Packet* packet = nullptr;
+    TrueTime arrived;
+  };
 
+  struct Receiver final : Handler {
+    explicit Receiver(Process& owner) : process(owner) {}
+    void handle(std::uint64_t token) override { process.arrive(Packet::of(token)); }
+    Process& process;
+  };
+
+  void arrive(Packet& packet);
   void handle(std::uint64_t token) final;
   void prefetch(std::uint64_t token) const final;
   void plan(Step step, TrueTime time);
   void drain_socket();
+  void clear_socket();
   void advance_node();
   void seal_next();
   void sleep();
   Duration draw_lateness();
   Duration draw_hold_up(double chance);
 
-  // Those that an arrival needs come first, to share a cache line.
+  // Those that an arrival needs come first, to share cache lines.
+  Receiver receiver_{*this};
   Stage& stage_;
-  Packets socket_;
   Incarnation incarnation_{};  // zero while dead
   std::uint64_t plans_ = 0;    // only the latest plan is carried out
   NodeId id_;
@@ -101,6 +112,7 @@ class alignas(64) Process : private Handler {
   bool wake_on_datagram_ = false;
   bool interrupted_ = false;
   bool roused_ = false;  // input has already cut this sleep short
+  boost::container::small_vector<Queued, 4> socket_;
 
   bool paused_ = false;
   bool pause_at_command_ = false;

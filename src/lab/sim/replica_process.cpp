@@ -11,9 +11,7 @@ std::uint8_t disk_turn_of(NodeId replica) {
 }  // namespace
 
 ReplicaProcess::ReplicaProcess(Stage& stage, NodeId id)
-    : Process(stage, id),
-      charter_(charter_of(id, stage.schedule, site_key)),
-      disk_(stage, Store::file_bytes()) {}
+    : Process(stage, id), disk_(stage, Store::file_bytes()) {}
 
 void ReplicaProcess::flip_state_bit(std::size_t bit, bool anywhere) {
   stage().trace.fault(stage().now(), id(), "has a bit flipped");
@@ -44,11 +42,12 @@ std::optional<Epoch> ReplicaProcess::reign() const {
 void ReplicaProcess::boot(DiskFate disk) {
   disk_.suffer(disk);
   store_.emplace(disk_);
-  replica_.emplace(charter_, ReplicaStart{.incarnation = incarnation(),
-                                          .disk = store_->found(),
-                                          .now = local_now(),
-                                          .sync = stage().scenario.clocks.sync,
-                                          .disk_turn = disk_turn_of(id())});
+  replica_ = std::make_unique<Replica>(charter_of(id(), stage().schedule, site_key),
+                                       ReplicaStart{.incarnation = incarnation(),
+                                                    .disk = store_->found(),
+                                                    .now = local_now(),
+                                                    .sync = stage().scenario.clocks.sync,
+                                                    .disk_turn = disk_turn_of(id())});
 }
 
 void ReplicaProcess::halt() {
@@ -73,6 +72,14 @@ void ReplicaProcess::write_notes() {
     if (const auto* decided = std::get_if<Decided>(&note)) decided_epoch_ = decided->epoch;
   }
   write_notes_of(*replica_);
+}
+
+// A replica is far too large to fetch whole. What most steps use lies at and just after its clock,
+// its endpoint's counters and its branch counts, which the outbox follows.
+void ReplicaProcess::prefetch_node(Step next) const {
+  prefetch_bytes(&replica_->clock(), next == Step::advance ? 1280 : 512);
+  if (next != Step::advance) prefetch_bytes(&replica_->traffic(), next == Step::wake ? 320 : 64);
+  if (next != Step::wake) prefetch_bytes(&replica_->branches() + 1, 256);
 }
 
 // As on the saving thread: a kill can come before the write, or between it and the sync.

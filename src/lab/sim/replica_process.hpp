@@ -1,6 +1,8 @@
 // The simulator's tidal-controller: the production replica and store, on a simulated disk.
 #pragma once
 
+#include <memory>
+
 #include "lab/sim/disk.hpp"
 #include "lab/sim/process.hpp"
 #include "unit/replica.hpp"
@@ -27,18 +29,18 @@ class ReplicaProcess final : public Process {
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return replica_->transmit(now); }
   void write_notes() override;
+  void prefetch_node(Step next) const override;
   [[nodiscard]] const ArrayClock* clock() const override { return &replica_->clock(); }
   [[nodiscard]] const Traffic& traffic() const override { return replica_->traffic(); }
 
   void save(const OrderBook& book);
 
-  Charter charter_;
-  Disk disk_;
-  std::optional<Store> store_;
-  std::optional<Replica> replica_;
+  std::unique_ptr<Replica> replica_;
   std::optional<bool> synced_;  // how the last save ended, until the replica has been told
   Epoch decided_epoch_;
   std::vector<std::size_t> flips_;  // anywhere, since the last wake
+  Disk disk_;
+  std::optional<Store> store_;
 };
 
 }  // namespace tidal::lab::sim

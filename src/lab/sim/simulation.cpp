@@ -1,8 +1,12 @@
 #include "lab/sim/simulation.hpp"
 
 #include <fmt/format.h>
+#include <malloc.h>
+#include <sys/mman.h>
 
+#include <cstdlib>
 #include <fstream>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -21,6 +25,21 @@ namespace {
 
 constexpr std::int64_t longest_start_cycles = 2000;
 constexpr std::int64_t trailing_cycles = 5;  // for the records of the last judged cycles
+
+// Each step goes to another process's memory, so with small pages nearly each misses the TLB. This
+// grows the heap by a little more than the array will take, asks for huge pages there, and has
+// malloc keep that memory for good. Without huge pages the run is only slower.
+void prepare_huge_pages(std::size_t turbines) {
+  constexpr std::size_t fewest_turbines = 32;
+  constexpr std::size_t page_bytes = 4096;
+  if (turbines < fewest_turbines) return;
+  const std::size_t bytes = turbines * 5 * sizeof(Replica) / page_bytes * page_bytes;
+  ::mallopt(M_MMAP_MAX, 0);
+  ::mallopt(M_TRIM_THRESHOLD, -1);
+  const std::unique_ptr<void, void (*)(void*)> block{std::aligned_alloc(page_bytes, bytes),
+                                                     std::free};
+  if (block) ::madvise(block.get(), bytes, MADV_HUGEPAGE);
+}
 
 class Simulation {
  public:
@@ -139,6 +158,7 @@ Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
                   const Progress& progress) {
   claim_run_folder(folder,
                    describe_run(scenario.name, RunKind::simulation, plan(array_config(scenario))));
+  prepare_huge_pages(scenario.array.turbines);
   RecordWriter writer{folder, "sim"};
   Run run = simulate(scenario, trace, [&](const Entry& entry) {
     writer.append(entry);

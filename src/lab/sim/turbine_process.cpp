@@ -2,8 +2,7 @@
 
 namespace tidal::lab::sim {
 
-TurbineProcess::TurbineProcess(Stage& stage, NodeId id)
-    : Process(stage, id), charter_(charter_of(id, stage.schedule, site_key)) {
+TurbineProcess::TurbineProcess(Stage& stage, NodeId id) : Process(stage, id) {
   stage.agenda.every(1s, [this] { save_soon(); });
 }
 
@@ -14,12 +13,13 @@ void TurbineProcess::set_sensor(SensorFault fault) {
 
 void TurbineProcess::boot(DiskFate /*disk*/) {
   const Scenario& scenario = stage().scenario;
-  turbine_.emplace(charter_, TurbineStart{.incarnation = incarnation(),
-                                          .now = local_now(),
-                                          .sync = scenario.clocks.sync,
-                                          .sea = sea_of(scenario),
-                                          .memory = disk_,
-                                          .first_cycle = scenario.array.first_cycle});
+  turbine_ = std::make_unique<Turbine>(charter_of(id(), stage().schedule, site_key),
+                                       TurbineStart{.incarnation = incarnation(),
+                                                    .now = local_now(),
+                                                    .sync = scenario.clocks.sync,
+                                                    .sea = sea_of(scenario),
+                                                    .memory = disk_,
+                                                    .first_cycle = scenario.array.first_cycle});
   turbine_->set_sensor_fault(sensor_fault_);
   disk_ = turbine_->memory();
 }
@@ -30,6 +30,11 @@ void TurbineProcess::write_notes() {
   }
   if (turbine_->awaits_save()) save_soon();
   write_notes_of(*turbine_);
+}
+
+void TurbineProcess::prefetch_node(Step next) const {
+  prefetch_bytes(turbine_.get(), 256);
+  prefetch_bytes(&turbine_->clock(), next == Step::advance ? 1536 : 512);
 }
 
 void TurbineProcess::save_soon() {

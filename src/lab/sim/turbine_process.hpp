@@ -2,6 +2,8 @@
 // what it finds after a kill may be a second old.
 #pragma once
 
+#include <memory>
+
 #include "lab/sim/process.hpp"
 #include "turbine/turbine.hpp"
 
@@ -20,13 +22,13 @@ class TurbineProcess final : public Process {
   Wake advance(LocalTime now) override { return turbine_->advance(now); }
   std::optional<Datagram> transmit(LocalTime now) override { return turbine_->transmit(now); }
   void write_notes() override;
+  void prefetch_node(Step next) const override;
   [[nodiscard]] const ArrayClock* clock() const override { return &turbine_->clock(); }
   [[nodiscard]] const Traffic& traffic() const override { return turbine_->traffic(); }
 
   void save_soon();
 
-  Charter charter_;
-  std::optional<Turbine> turbine_;
+  std::unique_ptr<Turbine> turbine_;
   std::optional<TurbineMemory> disk_;
   SensorFault sensor_fault_ = SensorFault::none;
 };
