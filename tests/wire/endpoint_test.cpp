@@ -61,7 +61,7 @@ TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
       end->rekey(step);
       EXPECT_TRUE(bob_takes(to_bob()));
       EXPECT_NE(alice.open(from(bob, alice_id), now), nullptr);
-      EXPECT_TRUE(bob.is_signed_by(alice_id, {{}, alice.sign(bob_id, {})}));
+      EXPECT_TRUE(bob.is_signed_by(alice_id, {}, alice.sign(bob_id, {})));
     }
   }
   EXPECT_FALSE(bob_takes(under_old_key));
@@ -201,6 +201,15 @@ TEST_F(Link, LeavesTheTimeHeldOutOfTheRoundTrip) {
   bob.open(alice.seal(bob_id, TimeOnly{}, sent).bytes, sent + 30us + bob_ahead);
   const Bytes reply = bob.seal(alice_id, TimeOnly{}, sent + 5ms + bob_ahead).bytes;
   EXPECT_EQ(alice.open(reply, sent + 5ms + 50us)->round_trip, 80us);
+}
+
+// A proposal fits only as its leader makes it, which tests/unit checks.
+TEST(AMessage, OtherThanAProposalAlwaysFitsADatagram) {
+  const std::size_t room = limits::datagram_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
+  [&]<typename... Each>(const std::variant<Each...>&) {
+    EXPECT_LE(std::max({(std::is_same_v<Each, Proposal> ? 0 : max_encoded_bytes<Each>())...}),
+              room);
+  }(Message{});
 }
 
 }  // namespace
