@@ -27,13 +27,15 @@ inline void prefetch_bytes(const void* first, std::size_t count) {
 // token is its own to choose.
 class Handler {
  public:
+  Handler() = default;
+  Handler(const Handler&) = delete;  // the agenda holds its address
+  Handler& operator=(const Handler&) = delete;
+  virtual ~Handler() = default;
+
   virtual void handle(std::uint64_t token) = 0;
 
   // That item is nearly due. This may only warm the cache.
   virtual void prefetch(std::uint64_t /*token*/) const {}
-
- protected:
-  ~Handler() = default;
 };
 
 class Agenda final : private Handler {
@@ -42,9 +44,6 @@ class Agenda final : private Handler {
 
   // The array's size decides how finely time is sliced, and nothing about the order.
   explicit Agenda(std::size_t turbines);
-  Agenda(const Agenda&) = delete;
-  Agenda& operator=(const Agenda&) = delete;
-  ~Agenda() = default;
 
   [[nodiscard]] TrueTime now() const { return now_; }
 

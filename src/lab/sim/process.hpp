@@ -21,9 +21,6 @@ class Spinning : public std::runtime_error {
 class alignas(cache_line_bytes) Process : private Handler {
  public:
   Process(Stage& stage, NodeId id);
-  virtual ~Process() = default;
-  Process(const Process&) = delete;
-  Process& operator=(const Process&) = delete;
 
   void start(DiskFate disk);
   void kill();
