@@ -43,7 +43,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [baseline](baseline.md): the first version that did the main job
 - [checker](checker.md): what the judge of a run believes, and what it excuses
 - [planted-bugs](planted-bugs.md): showing that the judge can fail
-- [simulator](simulator.md): faults in virtual time, and the bugs that they found
+- [simulator](simulator.md): faults in virtual time, the bugs that they found, and what limits its speed
 - [model-check](model-check.md): models of the protocol, and the flaws that they found
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
 - [drills](drills.md): faults on real processes, without the harness spoiling the result

@@ -13,12 +13,60 @@ tries a handful of such timings a minute, and cannot replay one.
 - *Swarm testing.* Each seed uses at most five kinds of fault, in bursts. Drawing evenly from all was
   not tried.
 
-**Speed**, on one core of a shared machine, with the check: one unit runs 600 s in 1.6 s. A campaign
+**Speed** at first, on one core of a shared machine, with the check: one unit runs 600 s in 1.6 s. A campaign
 does about 18 seeds a second, each some 34 unit-seconds. 400 turbines run 8 s in 23 s, and 4,000
-run 2 s in 151 s and 1.6 GB. The cost per unit grows with the array; that has not been profiled.
+run 2 s in 151 s and 1.6 GB. The cost per unit grew with the array: see [below](#twice-as-fast-not-three-times).
 
 **Same result everywhere.** The full traces of eight seeds were identical under g++ -O2 and under
 clang++ -O1 with sanitizers.
+
+## Twice as fast, not three times
+
+**Problem.** Two minutes of 4,000 turbines took over an hour. The aim was a third of that, on one core. **It was missed:** the
+gain is 1.8 to 2.4 times.
+
+All figures are CPU seconds, user and system, on a 32-core virtual machine that others kept at a load of 20 to 60. Like runs differ by
+a tenth or more. The scenario is `scenarios/calm.toml` with another size and length, run by `tidal sim FILE --out DIR`. Each run also
+simulates 1.5 s of cold start. There were two rounds at 4,000 turbines, and both are given.
+
+| | `de00389` | After | Ratio |
+|---|---|---|---|
+| 4,000 turbines, 1 s | 53, 60 | 28, 25 | 1.9, 2.4 |
+| 4,000 turbines, 4 s | 153, 163 | 83, 75 | 1.8, 2.2 |
+| so each further second | 33, 34 | 18, 17 | 1.8, 2.1 |
+| peak memory of the 4 s, GB | 2.9 | 3.3 | |
+| 400 turbines, 4 s | 8.2 | 5.0 | 1.6 |
+| 400 turbines, 1 s, in billions of instructions (cachegrind) | 10.7 | 8.8 | 1.2 |
+| `tidal campaign --seeds 1..200 --jobs 1` | 15.8 | 15.1 | 1.05 |
+
+The protocol has changed since `de00389`, and so has what a seed draws. With the same protocol on both sides (`4edc042`), the 4 s
+fell from 153 to 83, that campaign from 18.1 to 15.1, and its first ten seeds from 7.1 to 5.3 billion instructions.
+The 107 runs of seeds 1 to 100 wrote the same record files, byte for byte, and so did the runs of 400 and 4,000 turbines.
+
+**The profile** (`perf record`, 4,000 turbines, 1 s) showed no scan that grows with the array. The time went on cache misses. A
+tenth of the units share each phase, so hundreds of processes wake together, and each step goes to another one's memory. Finding the
+receiver in a `std::map` and copying the datagram took 18%, the agenda's heap 15%, closures and sockets 14%, and `malloc` 5%.
+
+| Change, each on top of the last | 4,000 turbines, 1 s |
+|---|---|
+| none | 64 |
+| a timing wheel; no closure for a step or a datagram; packets used again; sockets in a table | 39 |
+| huge pages | 31, of which 4 went on first touching them |
+| two wheels; nodes kept apart from their shells; each step's memory prefetched | 25 to 33; without the prefetching, 3 to 12% more |
+| *not kept:* slots a quarter as long, or prefetching further ahead or more | no gain above the noise |
+| *not kept:* link-time optimization | 28 beside 32, and nothing for a campaign |
+| *not kept:* prefetching an endpoint's links, from a guess at their address | 27 beside 29 |
+| *not kept:* a whole wake as one event | 24 beside 33, but no fault could then fall between two sends |
+
+**Wrong guesses.** We expected a wake to be cold only in its first step, so that prefetching there would hide most misses. It gained
+nothing: a burst of wakes outgrows the cache, and a replica is cold again a few microseconds later. Prefetching at every step then
+stalled on the prefetches themselves. And we took the cost for nearly all memory, but a turbine-cycle is about 90,000 instructions, a
+fifth of them SipHash. Even at the cost per turbine that 400 have, the gain would be little over three.
+
+**What is left** of the run of 1 s: the replicas, turbines and gateways 31%, their endpoints 18% (mostly misses on the links), SipHash 10%, the
+simulator's shells 14% and its agenda 5%, the kernel 15% (mostly at the start), writing the records and drawing from them 4%, and the check 3%. So more must
+come from the protocol: fewer datagrams, and a replica smaller than 87 KB. Threads were not tried. Units can affect each other within
+30 us, and all draw from one stream of random numbers.
 
 ## What it found
 
