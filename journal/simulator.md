@@ -60,7 +60,7 @@ receiver in a `std::map` and copying the datagram took 18%, the agenda's heap 15
 
 **Wrong guesses.** We expected a wake to be cold only in its first step, so that prefetching there would hide most misses. It gained
 nothing: a burst of wakes outgrows the cache, and a replica is cold again a few microseconds later. Prefetching at every step then
-stalled on the prefetches themselves. And we took the cost for nearly all memory, but a turbine-cycle is about 90,000 instructions, a
+stalled on the prefetches themselves. And we took the cost for nearly all memory, but a turbine-cycle is 90,000 to 120,000 instructions, a
 fifth of them SipHash. Even at the cost per turbine that 400 have, the gain would be little over three.
 
 **What is left** of the run of 1 s: the replicas, turbines and gateways 31%, their endpoints 18% (mostly misses on the links), SipHash 10%, the

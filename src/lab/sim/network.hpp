@@ -18,8 +18,9 @@ struct Stage;
 
 // A datagram, from when it is sealed until it is read. The network owns them all and uses each
 // again, so whoever holds one must pass it on or recycle it.
-struct alignas(cache_line_bytes) Packet {
-  boost::container::small_vector<std::byte, 488> payload;  // a longer one goes on the heap
+struct Packet {
+  // Eight cache lines in all. A longer payload goes on the heap.
+  alignas(cache_line_bytes) boost::container::small_vector<std::byte, 488> payload;
 
   [[nodiscard]] Bytes bytes() const { return {payload.data(), payload.size()}; }
 

@@ -18,7 +18,7 @@ class Spinning : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-class alignas(cache_line_bytes) Process : private Handler {
+class Process : private Handler {
  public:
   Process(Stage& stage, NodeId id);
 
