@@ -11,42 +11,60 @@ bool has_garbage(const Scenario& scenario) {
   });
 }
 
+std::size_t index_of(NodeId node) {
+  return std::size_t{node.unit} * (gateway_seat + 1) + node.seat;
+}
+
 }  // namespace
 
-void Network::bind(NodeId node, Socket socket) {
-  Port& port = ports_[node];
-  port.socket = std::move(socket);
+void Network::bind(NodeId node, Handler& socket) {
+  sockets_.resize(std::max(sockets_.size(), index_of(node) + 1));
+  sockets_[index_of(node)] = &socket;
   if (has_garbage(stage_.scenario)) {
-    port.stranger.emplace(stage_.schedule, node, Random{stage_.random.next()});
+    strangers_.emplace(node, Stranger{{stage_.schedule, node, Random{stage_.random.next()}}});
   }
 }
 
-void Network::send(NodeId from, NodeId to, const Payload& payload) {
-  const Arrivals arrivals = draw_arrivals(links_.between(from, to), stage_.random);
-  stage_.trace.frame(stage_.now(), payload, arrivals);
+void Network::prefetch_socket(NodeId node) const { __builtin_prefetch(&sockets_[index_of(node)]); }
 
-  Port& port = ports_.at(to);
-  if (port.stranger && !arrivals.empty()) port.stranger->capture(payload);
+Packet& Network::pack(Bytes bytes) {
+  if (unused_.empty()) recycle(packets_.emplace_back());
+  Packet& packet = *unused_.back();
+  unused_.pop_back();
+  packet.payload.assign(bytes.data(), bytes.data() + bytes.size());
+  if (!unused_.empty()) prefetch_bytes(unused_.back(), usual_packet_bytes);
+  return packet;
+}
+
+void Network::send(NodeId from, NodeId to, Packet& packet) {
+  const Arrivals arrivals = draw_arrivals(links_.between(from, to), stage_.random);
+  stage_.trace.frame(stage_.now(), packet.bytes(), arrivals);
+  if (arrivals.empty()) return recycle(packet);
+
+  if (!strangers_.empty()) strangers_.at(to).maker.capture(packet.bytes());
   const auto& healthy = stage_.scenario.network;
-  for (const Duration extra : arrivals) {
-    const Duration trip = healthy.delay + draw_between(stage_.random, 0ns, healthy.jitter) + extra;
-    stage_.agenda.after(trip, [&port, copy = payload]() mutable { port.socket(std::move(copy)); });
+  for (std::size_t copy = 0; copy < arrivals.size(); ++copy) {
+    const Duration trip =
+        healthy.delay + draw_between(stage_.random, 0ns, healthy.jitter) + arrivals[copy];
+    const Packet& sent = copy == 0 ? packet : pack(packet.bytes());
+    stage_.agenda.at(stage_.now() + trip, *sockets_.at(index_of(to)), sent.token());
   }
 }
 
 void Network::set_garbage(NodeId victim, double per_s) {
-  Port& port = ports_.at(victim);
-  ++port.flood;
-  if (per_s > 0) flood(port, port.flood, duration_cast<Duration>(1s / per_s));
+  const auto stranger = strangers_.find(victim);
+  if (stranger == strangers_.end()) return;
+  const std::uint64_t number = ++stranger->second.flood;
+  if (per_s > 0) flood(victim, number, duration_cast<Duration>(1s / per_s));
 }
 
-void Network::flood(Port& port, std::uint64_t number, Duration mean_gap) {
+void Network::flood(NodeId victim, std::uint64_t number, Duration mean_gap) {
   const Duration gap = draw_between(stage_.random, 1ns, 2 * mean_gap + 1ns);
-  stage_.agenda.after(gap, [this, &port, number, mean_gap] {
-    if (port.flood != number || !port.stranger) return;
-    const Bytes garbage = port.stranger->next();
-    port.socket({garbage.begin(), garbage.end()});
-    flood(port, number, mean_gap);
+  stage_.agenda.after(gap, [this, victim, number, mean_gap] {
+    Stranger& stranger = strangers_.at(victim);
+    if (stranger.flood != number) return;
+    sockets_.at(index_of(victim))->handle(pack(stranger.maker.next()).token());
+    flood(victim, number, mean_gap);
   });
 }
 

@@ -3,7 +3,6 @@
 // read and before the clock is, between two sends, or between sealing a frame and sending it.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <stdexcept>
 
@@ -19,12 +18,9 @@ class Spinning : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-class Process {
+class Process : private Handler {
  public:
   Process(Stage& stage, NodeId id);
-  virtual ~Process() = default;
-  Process(const Process&) = delete;
-  Process& operator=(const Process&) = delete;
 
   void start(DiskFate disk);
   void kill();
@@ -45,6 +41,8 @@ class Process {
   [[nodiscard]] LocalTime local_now() const { return oscillator_.read(stage_.now()); }
 
  protected:
+  enum class Step : std::uint8_t { wake, advance, seal, send };
+
   // The node inside.
   virtual void boot(DiskFate disk) = 0;
   virtual void halt() = 0;
@@ -53,6 +51,7 @@ class Process {
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
   virtual void write_notes() = 0;
+  virtual void prefetch_node(Step /*next*/) const {}  // only while it is alive
   [[nodiscard]] virtual const ArrayClock* clock() const = 0;
   [[nodiscard]] virtual const Traffic& traffic() const = 0;
 
@@ -77,44 +76,52 @@ class Process {
   [[nodiscard]] NodeId id() const { return id_; }
 
  private:
-  enum class Step : std::uint8_t { wake, advance, seal, send };
-
   struct Queued {
-    Payload payload;
+    Packet* packet = nullptr;
     TrueTime arrived;
   };
 
-  void arrive(Payload payload);
+  struct Receiver final : Handler {
+    explicit Receiver(Process& owner) : process(owner) {}
+    void handle(std::uint64_t token) override { process.arrive(Packet::of(token)); }
+    Process& process;
+  };
+
+  void arrive(Packet& packet);
+  void handle(std::uint64_t token) final;
+  void prefetch(std::uint64_t token) const final;
   void plan(Step step, TrueTime time);
-  void take_step();
   void drain_socket();
+  void clear_socket();
   void advance_node();
   void seal_next();
   void sleep();
   Duration draw_lateness();
   Duration draw_hold_up(double chance);
 
+  // Those that an arrival needs come first, to share cache lines.
+  Receiver receiver_{*this};
   Stage& stage_;
-  NodeId id_;
-  os::Crystal crystal_;
-  os::Oscillator oscillator_;
   Incarnation incarnation_{};  // zero while dead
-  bool paused_ = false;
-  bool pause_at_command_ = false;
-  bool hogged_ = false;
-  std::deque<Queued> socket_;
-
+  std::uint64_t plans_ = 0;    // only the latest plan is carried out
+  NodeId id_;
   Step step_ = Step::wake;
-  TrueTime step_at_;
-  std::uint64_t plans_ = 0;  // only the latest plan is carried out
-  TrueTime advanced_;
-  TrueTime alarm_;
   bool wake_on_datagram_ = false;
   bool interrupted_ = false;
   bool roused_ = false;  // input has already cut this sleep short
+  boost::container::small_vector<Queued, 4> socket_;
+
+  bool paused_ = false;
+  bool pause_at_command_ = false;
+  bool hogged_ = false;
   std::uint32_t idle_turns_ = 0;
+  TrueTime step_at_;
+  TrueTime advanced_;
+  TrueTime alarm_;
   NodeId sealed_for_;
-  Payload sealed_;
+  Packet* sealed_ = nullptr;  // until it is sent
+  os::Crystal crystal_;
+  os::Oscillator oscillator_;
 };
 
 }  // namespace tidal::lab::sim
