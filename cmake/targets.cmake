@@ -8,7 +8,7 @@ function(tidal_library name)
 endfunction()
 
 # tidal_whole_program(TARGET LAYER...): links a program that wakes with cold caches, and pays for each
-# page that it touches (journal/cold-wakes.md). It is optimized as a whole, from its layers' sources,
+# page that it touches (journal/cpu.md). It is optimized as a whole, from its layers' sources,
 # and linked statically. Whatever it does not call is dropped, and with it the layers' need for their
 # other libraries. Name the top layer first.
 function(tidal_whole_program target top_layer)
@@ -27,6 +27,12 @@ function(tidal_whole_program target top_layer)
   target_compile_definitions(${target} PRIVATE TIDAL_RELEASE=${release})
   target_compile_options(${target} PRIVATE -fPIE)
   target_link_options(${target} PRIVATE -static-pie LINKER:--gc-sections)
+
+  # Its code fills one huge page of the file, for os::load_in_huge_pages.
+  set(padding ${CMAKE_BINARY_DIR}/huge-page.ld)
+  file(CONFIGURE OUTPUT ${padding} CONTENT
+       "SECTIONS { .padding : { BYTE(0); . = ALIGN(0x200000); } } INSERT AFTER .fini;\n")
+  target_link_options(${target} PRIVATE LINKER:-z,max-page-size=0x200000,-T,${padding})
 endfunction()
 
 # tidal_tests(NAME [REALTIME] [libraries...]): the GoogleTest sources of this folder as one program.

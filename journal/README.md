@@ -34,11 +34,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [installing](installing.md): how a misconfigured host finds out, and a rehearsal of the manual
 - [processes](processes.md): running 1,200 controllers as real processes
 - [slow-cores](slow-cores.md): one bad core failed 55 replicas, and three ways to get them off it
-- [cold-wakes](cold-wakes.md): where the controllers' CPU goes
-- [shared-ticks](shared-ticks.md): fewer timer interrupts, and how many turbines a machine carries
-- [cost-of-a-cycle](cost-of-a-cycle.md): each part of a cycle counted and priced; fewer cores for small arrays
-- [last-percents](last-percents.md): small savings priced to half a percent, and why 1,200 turbines do not fit
-- [system-calls](system-calls.md): plain calls against batching and io_uring
+- [cpu](cpu.md): where the controllers' CPU goes, what lowered it, and how many turbines a machine carries
 
 **The evidence**
 - [baseline](baseline.md): the first version that did the main job

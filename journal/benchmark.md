@@ -160,7 +160,7 @@ The hour at 100 turbines has as many to a core as 400 on 32. It missed 0.0002 cy
 gained 0.3 KiB a controller; we have not found where.
 
 **The hour at 250 came first, and ran out of CPU.** A trial of 30 s had missed nothing, but that VM then slowed to half its
-speed. Its six breaches of P1 [were a gateway's wrong answer](shared-ticks.md) in the five that we traced, and
+speed. Its six breaches of P1 [were a gateway's wrong answer](cpu.md#after-round-2-1200-do-not-fit) in the five that we traced, and
 that is mended. No saved setpoint was lost. When we [starved such a machine on purpose](overload.md#on-real-cores),
 only service failed.
 

@@ -27,7 +27,7 @@ filed as they come, so one advance posts at most 20 letters of 24, however many 
 ## On real cores
 
 An hour's soak of 250 turbines on 8 cores, whose VM then slowed to half its speed, broke P1, P4 and P7. The P1
-was [a gateway's wrong answer](shared-ticks.md), and is mended. That run's records were not kept, so its P7
+was [a gateway's wrong answer](cpu.md#after-round-2-1200-do-not-fit), and is mended. That run's records were not kept, so its P7
 could have been a replica voting too early, which no overload may cause. So we made the same thing happen: 228
 turbines under the soak's faults for three minutes, while every other 7 s a real-time thread on each core took 20 to 40%
 of it, in pieces too short for the witness to see. 80% of cycles were missed, and there were 2,301 stops.

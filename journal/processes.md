@@ -26,7 +26,7 @@ We expected static linking to matter for memory. Both are far under 2 MiB; the g
 in starting and in CPU. These runs had no gateways. The program was then made position-independent
 and to lock its code in memory; under operator load it took 259 KiB and about 9 cores.
 
-That was over twice what the bare skeleton needs; [cold-wakes.md](cold-wakes.md) has what came of trying
+That was over twice what the bare skeleton needs; [cpu.md](cpu.md) has what came of trying
 to lower it. The VM has no hardware counters, so all profiles are sampled by a timer. Our first profile
 showed only 3.4 cores: it sampled at 1,000 Hz, in step with the 1 ms slots. 1,777 Hz showed them all.
 

@@ -12,7 +12,7 @@
 // Equal values have equal bytes, and a decoder takes only what an encoder could have made.
 //
 // This makes a small function for every type, scattered over many pages. Callers that run in each
-// cycle are marked [[gnu::flatten]], which makes one straight run of them: journal/cold-wakes.md.
+// cycle are marked [[gnu::flatten]], which makes one straight run of them: journal/cpu.md.
 #pragma once
 
 #include <array>

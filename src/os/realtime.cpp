@@ -1,13 +1,17 @@
 #include "os/realtime.hpp"
 
+#include <fcntl.h>
 #include <link.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <bit>
 #include <span>
 #include <thread>
+
+#include "os/descriptor.hpp"
 
 namespace tidal::os {
 namespace {
@@ -57,6 +61,18 @@ void become_cycle_thread(Core core, int priority) {
   ::dl_iterate_phdr(load_and_lock, nullptr);
   ::prctl(PR_SET_TIMERSLACK, 1UL);
   if (raise_to_real_time(priority)) pin_to({core});
+}
+
+void load_in_huge_pages(const std::filesystem::path& program) {
+  constexpr int collapse = 25;  // MADV_COLLAPSE, which the C library may not know yet
+  const Descriptor file{::open(program.c_str(), O_RDONLY | O_CLOEXEC)};
+  if (!file.is_open()) return;
+  ::fdatasync(file.number());  // pages that have yet to be written cannot be moved
+  const auto size = static_cast<std::size_t>(::lseek(file.number(), 0, SEEK_END));
+  void* start = ::mmap(nullptr, size, PROT_READ | PROT_EXEC, MAP_PRIVATE, file.number(), 0);
+  if (start == MAP_FAILED) return;
+  ::madvise(start, size, collapse);
+  ::munmap(start, size);
 }
 
 void leave_real_time(pid_t thread) {

@@ -4,6 +4,7 @@
 
 #include <sys/types.h>
 
+#include <filesystem>
 #include <string_view>
 #include <vector>
 
@@ -33,6 +34,11 @@ bool pin_to(const std::vector<Core>& cores, pid_t thread = 0);  // or to the one
 // Readies the calling thread to keep a timetable. Without the right to real-time priority it stays
 // an ordinary thread, and is not pinned.
 void become_cycle_thread(Core core, int priority);
+
+// Asks the kernel to cache a program's file in huge pages. A process that is then started from it
+// finds all its code by one entry of its page tables, and that saves a controller a twelfth of its
+// CPU (journal/cpu.md). Not every kernel and file system can, and then nothing changes.
+void load_in_huge_pages(const std::filesystem::path& program);
 
 // For a thread that is about to end, or for the first thread of a process that is about to be
 // killed. A process frees its memory at the priority that it dies with, and would hold up its core.

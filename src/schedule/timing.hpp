@@ -22,7 +22,7 @@ struct Timing {
 
   // Replicas on one machine round their sleeps up to a common tick, and so share timer interrupts.
   // A task may therefore begin up to a tick into its slot. Takeovers have no time to spare, and are
-  // not rounded. See journal/shared-ticks.md.
+  // not rounded. See journal/cpu.md.
   [[nodiscard]] constexpr Duration tick() const { return slot / 2; }
 
   friend bool operator==(const Timing&, const Timing&) = default;

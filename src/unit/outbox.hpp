@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 
 #include "wire/frames.hpp"
 
@@ -12,6 +13,8 @@ using Recipients = Bounded<NodeId, std::max(limits::gateways, limits::distant_pe
 class Outbox {
  public:
   struct Letter {
+    Letter(const Recipients& recipients, const auto& content) : to(recipients), message(content) {}
+
     Recipients to;
     Message message;
   };
@@ -19,8 +22,7 @@ class Outbox {
   void post(const Recipients& to, const auto& message) {
     if (to.empty()) return;
     ensure(posted_ < letters_.size(), "the shell sends everything after each advance");
-    letters_[posted_].to = to;
-    letters_[posted_++].message = message;
+    std::construct_at(&letters_[posted_++].letter, to, message);
   }
 
   void post(NodeId to, const auto& message) {
@@ -31,16 +33,22 @@ class Outbox {
 
   // The oldest message that has a recipient left, or null.
   Letter* next() {
-    while (sent_ < posted_ && letters_[sent_].to.empty()) ++sent_;
-    if (sent_ < posted_) return &letters_[sent_];
+    while (sent_ < posted_ && letters_[sent_].letter.to.empty()) ++sent_;
+    if (sent_ < posted_) return &letters_[sent_].letter;
     sent_ = posted_ = 0;
     return nullptr;
   }
 
  private:
+  // Not written to until a letter is posted, so that room which is never used costs no memory.
+  union Room {
+    Room() {}  // NOLINT(modernize-use-equals-default): that would be deleted
+    Letter letter;
+  };
+
   std::size_t posted_ = 0;
   std::size_t sent_ = 0;
-  std::array<Letter, 24> letters_{};
+  std::array<Room, 24> letters_;
 };
 
 }  // namespace tidal

@@ -21,6 +21,7 @@ constexpr Duration time_to_end = 3s;
 
 Roster prepared_roster(const Launch& launch) {
   allow_many_descriptors();
+  if (!launch.share.hosts.empty()) load_in_huge_pages(launch.programs / "tidal-controller");
   Roster roster = roster_of(launch);
   for (const Post& post : roster.posts) prepare(post, launch.schedule);
   return roster;
