@@ -24,12 +24,16 @@ Duration read_clock(clockid_t clock) {
   return os::to_duration(time);
 }
 
+std::filesystem::path replica_program() {
+  return std::filesystem::read_symlink("/proc/self/exe").concat("-replica");
+}
+
 // A replica in a process of its own, which ends with this object or with this program.
 class Controller {
  public:
   Controller(const Schedule& schedule, NodeId node, os::Core core) {
     const BareBrief brief{schedule.config.timing, schedule.units[node.unit], node.seat, core};
-    os::Recipe recipe{std::filesystem::read_symlink("/proc/self/exe").concat("-replica")};
+    os::Recipe recipe{replica_program()};
     os::pack(brief, recipe.brief);
     const os::Descriptor program{::open(recipe.program.c_str(), O_RDONLY | O_CLOEXEC)};
     const auto started = os::spawn(recipe, program);
@@ -100,6 +104,7 @@ nlohmann::ordered_json service_of(const std::deque<BareTurbine>& turbines, std::
 nlohmann::ordered_json run_skeleton(const Schedule& schedule, const std::vector<NodeId>& nodes,
                                     Duration warm_up, Duration duration) {
   const os::CorePlan cores = os::plan_cores(schedule, nodes, os::allowed_cores());
+  os::load_in_huge_pages(replica_program());
   std::deque<Controller> controllers;
   for (const auto& [node, core] : cores.core_of) {
     if (node.is_replica()) controllers.emplace_back(schedule, node, core);
