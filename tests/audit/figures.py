@@ -64,15 +64,13 @@ def service_figures(folder, report, turbines):
 def recomputed(folder, report, scenario, turbines):
     requests = table(folder, "setpoints.csv")
     outcomes = Counter(row["outcome"] for row in requests)
-    stops = [
-        row
-        for turbine in turbines
-        for row in promises.accepted(turbine, "safe_stop", "watchdog")
-        if row.cycle <= report["last_cycle"]
-    ]
+    stops = [stop for turbine in turbines for stop in promises.stops(turbine)]
+    stops = [stop for stop in stops if stop.cycle <= report["last_cycle"]]
     figures = {f"setpoints_{name}": outcomes[name] for name in ("saved", "refused", "unknown")}
     figures |= {"controller_processes": 3 * len(turbines), "safe_stops": len(stops)}
-    figures["latched_stops"] = len(stops)
+    if all(stop.cycle + promises.RIDE_THROUGH_CYCLES < report["last_cycle"] for stop in stops):
+        figures["released_stops"] = sum(stop.is_short for stop in stops)
+        figures["latched_stops"] = len(stops) - figures["released_stops"]
     verbs = {event["do"] for event in scenario.get("event", [])}
     if requests and not verbs & {"curtail", "restart_turbine"}:  # whose rows look like setpoints
         waits = sorted(int(row["answered_us"]) - int(row["sent_us"]) for row in requests)

@@ -1,5 +1,6 @@
 """P1, P2 and P4 to P7, for one turbine. Each check yields a sentence for each breach."""
 
+import bisect
 import math
 from collections import defaultdict, namedtuple
 from itertools import pairwise
@@ -7,8 +8,10 @@ from itertools import pairwise
 SLACK = 2  # cycles; how far the audit's own times may be off
 LOST_LIMIT = 200  # cycles after its fault for which a replica may count as lost
 WATCHDOG_CYCLES = 5
+RIDE_THROUGH_CYCLES = 50
 
 Outage = namedtuple("Outage", "first last stop")
+Stop = namedtuple("Stop", "cycle resumed is_short")
 
 
 def accepted(turbine, *kinds):
@@ -24,6 +27,15 @@ def outages(turbine):
                 yield Outage(before.cycle + 1, after.cycle, after.kind)
             elif before.kind == "control" and after.cycle > before.cycle + 1:
                 yield Outage(before.cycle + 1, after.cycle - 1, None)
+
+
+def stops(turbine):
+    """Each with the cycle of the next command, and whether that was within the ride-through."""
+    commanded = sorted(row.cycle for row in accepted(turbine, "control"))
+    for row in accepted(turbine, "safe_stop", "watchdog"):
+        place = bisect.bisect(commanded, row.cycle)
+        resumed = commanded[place] if place < len(commanded) else math.inf
+        yield Stop(row.cycle, resumed, resumed - row.cycle <= RIDE_THROUGH_CYCLES)
 
 
 def lost_seats(turbine, first, last):
