@@ -46,6 +46,7 @@ def parse_arguments():
     add("--tidal", type=Path, default=Path(__file__).resolve().parents[2] / "build/tidal")
     add("--turbines", type=int, default=min(24, 2 * len(os.sched_getaffinity(0))))
     add("--hosts", type=int, help="default: one for ten turbines, and at least five")
+    add("--horizon-cycles", type=int, choices=[0, 3], default=0, help="the other after the power cut")
     add("--seed", type=int, default=1)
     add("--duration", type=float, default=0, help="seconds to go on with rounds of faults")
     add("--out", type=Path, help="a new folder to keep; by default one is kept only on a finding")
@@ -86,8 +87,8 @@ def torment(farm, clients, arguments):
     while not saboteur.faults or time.monotonic() < deadline:
         play(saboteur.episodes())
     saboteur.back_up()
-    saboteur.cut_power()
-    play(saboteur.gateway_episodes())
+    saboteur.cut_power(horizon=3 - arguments.horizon_cycles)
+    play([saboteur.pause_briefly, *saboteur.gateway_episodes()])
     saboteur.restore()
     books = dismiss(crews, clients)
     clients.start_watching()
@@ -110,7 +111,7 @@ def record_run(arguments, folder):
     witness = Witness(os.sched_getaffinity(0))  # from before the first command to after the last
     whereabouts = Whereabouts()
     try:
-        farm.start()
+        farm.start(horizon=arguments.horizon_cycles)
         record = torment(farm, clients, arguments)
     finally:
         clients.stop()
@@ -121,6 +122,7 @@ def record_run(arguments, folder):
     record["findings"] += probe(arguments.tidal, folder / "probes")
     record |= {"turbines": farm.turbines, "hottest": clients.by_heat[0], "stalls": stalls}
     record |= {"requests": clients.requests, "readings": clients.readings, "cores": cores}
+    record["horizons"] = farm.horizons
     (folder / "audit.json").write_text(json.dumps(record))
 
 

@@ -67,7 +67,7 @@ class Clients:
         self._random = random.Random(seed)
         self.by_heat = self._random.sample(range(farm.turbines), farm.turbines)
         self._weights = [(rank + 1) ** -1.1 for rank in range(farm.turbines)]
-        self._cycles = (0.0, [0] * farm.turbines)
+        self._cycles = (0.0, [0] * farm.turbines, None)
         self._pool = ThreadPoolExecutor(256)
         self._jobs = []
         self._writing, self._watching = True, True
@@ -114,7 +114,7 @@ class Clients:
     def _watch(self, gateway):
         while self._watching:
             if answer := self.read("/cycles", gateway):
-                self._cycles = (time.monotonic(), answer["cycles"])
+                self._cycles = (time.monotonic(), answer["cycles"], answer["known_stops"])
             self.readings.append(self.ask(gateway, "/status"))
             self.read(f"/turbines/{self.pick()}", gateway)
             time.sleep(WATCH_PERIOD_S)
@@ -145,7 +145,7 @@ class Clients:
 
     def _submit(self, path, turbines, fields, change):
         """Sends it once, or twice under one id: at once, soon after, or after it has expired."""
-        read_at, cycles = self._cycles
+        read_at, cycles, known_stops = self._cycles
         ahead = int((time.monotonic() - read_at) * 100)
         ahead += self._random.choices([LIFETIME_CYCLES, 3, -5, 500], [20, 2, 1, 1])[0]
         body = fields | {
@@ -154,9 +154,12 @@ class Clients:
             "expires_cycle": [max(1, cycles[turbine] + ahead) for turbine in turbines],
         }
         retry_s = self._random.choices([None, 0, 0.1, 0.35, 0.7, 1.5], [10, 3, 1, 1, 1, 1])[0]
+        request = {"path": path, "body": body, "change": change, "attempts": []}
         if retry_s is None and self._random.random() < 0.5:
             body["first_attempt"] = True
-        request = {"path": path, "body": body, "change": change, "attempts": []}
+        elif known_stops:
+            body["known_stops"] = [known_stops[turbine] for turbine in turbines]
+            request["knew"] = read_at
         self.requests.append(request)
         gateway = self._random.randrange(2)
         self._jobs.append(self._pool.submit(self.attempt, request, gateway, 0))

@@ -17,11 +17,11 @@ BUCKET_S = 0.5
 LONGEST_LIFE_CYCLES = 50  # of a request that names no expiry, past its answer
 STATUS_PATHS = ("/status", "/turbines", "/parameters", "stream", "modbus")
 
-Command = namedtuple("Command", "cycle arrival epoch replica kind accepted pitch revision")
+Command = namedtuple("Command", "cycle arrival epoch replica kind accepted reason pitch revision")
 Hash = namedtuple("Hash", "cycle replica hash revision")
 Event = namedtuple("Event", "cycle replica name")
 Answer = namedtuple("Answer", "outcome revision start got")
-Request = namedtuple("Request", "name change sent expiry answers seen")
+Request = namedtuple("Request", "name change sent expiry answers seen knew", defaults=[None, None])
 Claim = namedtuple("Claim", "source revision values sent got")
 Reading = namedtuple("Reading", "sent got row life sent_s got_s")
 Fault = namedtuple("Fault", "name seats kills begin held released end healed")
@@ -39,10 +39,13 @@ class Turbine:
     claims: list = field(default_factory=list)
     faults: list = field(default_factory=list)
     plant_faults: list = field(default_factory=list)
+    plant_sleeps: list = field(default_factory=list)  # when the audit let it open no cycle
+    plant_kills: list = field(default_factory=list)
     stalls: list = field(default_factory=list)
     late: list = field(default_factory=list)  # runs of cycles whose sample was late or absent
     gap_ends: list = field(default_factory=list)  # (time, cycle) for both ends of each gap
     lives: list = field(default_factory=list)  # the first and last cycle on record, for each `up`
+    horizons: list = field(default_factory=list)  # for each of those lives
 
 
 def csv_rows(path, turbines):
@@ -52,12 +55,12 @@ def csv_rows(path, turbines):
         yield from csv.reader(line for line in file if line[: line.find(",")] in wanted)
 
 
-def add_exports(turbines, folder):
+def add_exports(turbines, folder, horizon):
     """Adds the CSV files of one run."""
     firsts = [len(turbine.commands) for turbine in turbines.values()]
     for row in csv_rows(folder / "commands.csv", turbines):
         numbers, kind, accepted = map(int, row[1:5]), sys.intern(row[5]), row[6] == "1"
-        command = Command(*numbers, kind, accepted, float(row[8]), int(row[10]))
+        command = Command(*numbers, kind, accepted, sys.intern(row[7]), float(row[8]), int(row[10]))
         turbines[int(row[0])].commands.append(command)
     for number, cycle, replica, digest, revision in csv_rows(folder / "hashes.csv", turbines):
         turbines[int(number)].hashes.append(Hash(int(cycle), int(replica), digest, int(revision)))
@@ -71,6 +74,7 @@ def add_exports(turbines, folder):
     for turbine, first in zip(turbines.values(), firsts):
         if first < len(turbine.commands):
             turbine.lives.append((turbine.commands[first].arrival, turbine.commands[-1].arrival))
+            turbine.horizons.append(horizon)
 
 
 class Calendar:
@@ -140,8 +144,8 @@ def add_request(turbines, calendar, request):
         gots = [answer.got for answer in answers[number]]
         last = max(gots) if request.get("key") else gots[0]  # any repeat of a key may be the one
         expiry = body["expires_cycle"][place] if "id" in body else last + LONGEST_LIFE_CYCLES
-        seen = body.get("if_revision")
-        entry = Request(name, request["change"], cycle, expiry, answers[number], seen)
+        seen, knew = body.get("if_revision"), calendar.cycle(number, request.get("knew"))
+        entry = Request(name, request["change"], cycle, expiry, answers[number], seen, knew)
         turbines[number].requests.append(entry)
 
 
@@ -191,6 +195,9 @@ def add_faults(turbine, calendar, record):
         if ["plant", 0] in fault["nodes"]:
             begin, healed = (calendar.cycle(number, fault[key]) for key in ("begin", "healed"))
             turbine.plant_faults.append((begin, healed))
+            for sleep in fault.get("sleeps", [(fault["begin"], fault["healed"])]):
+                turbine.plant_sleeps.append([calendar.cycle(number, time) for time in sleep])
+            turbine.plant_kills += [(begin, healed)] * fault["kills"]
         if seats:
             times = (calendar.cycle(number, fault.get(key)) for key in Fault._fields[3:])
             turbine.faults.append(Fault(fault["name"], seats, fault["kills"], *times))
@@ -210,8 +217,8 @@ def gather(record, lives, numbers):
     turbines = {number: Turbine(number) for number in numbers}
     readings = answered_readings(record)
     calendar = Calendar(readings)
-    for folder in lives:
-        add_exports(turbines, folder)
+    for folder, horizon in zip(lives, record["horizons"], strict=True):
+        add_exports(turbines, folder, horizon)
     for request in record["requests"]:
         add_request(turbines, calendar, request)
     for reading in readings:

@@ -53,17 +53,18 @@ class Farm:
         self.run = folder / "run"
         self.size = ["--turbines", str(turbines), "--hosts", str(hosts)]
         self.plan = json.loads(subprocess.check_output([tidal, "plan", *self.size, "--json"]))
-        self.lives = 0
+        self.horizons = []  # one for each life
         self.process = None
         self.access = None
         self._pids = {}
 
-    def start(self, *options):
+    def start(self, *options, horizon=0):
         """Returns once access.json is this life's."""
         access = self.run / "access.json"
         old = access.read_text() if access.exists() else None
         self._pids = {}
-        self.lives += 1
+        self.horizons.append(horizon)
+        options += ("--horizon-cycles", str(horizon)) if horizon else ()
         with open(self.folder / "up.log", "a") as log:
             self.process = subprocess.Popen(
                 [self.tidal, "up", *self.size, "--dir", self.run, *options], stdout=log, stderr=log
@@ -93,7 +94,7 @@ class Farm:
         self._keep_records()
 
     def _keep_records(self):
-        life = self.folder / f"life-{self.lives}"
+        life = self.folder / f"life-{len(self.horizons)}"
         shutil.copytree(self.run / "records", life / "records")
         shutil.copy(self.run / "run.json", life)
 

@@ -8,10 +8,13 @@ import signal
 import subprocess
 import time
 
+from evidence import CYCLE_S
 from farm import send_signal, stat_fields, wait_until
 
 RECOVERY_LIMIT_S = 8
 LONG_S = 0.7
+LATCHING_S = 2
+SHORT_PAUSES_S = [0.025, 0.07, 0.3]
 MELEE_BLOWS = 20
 
 
@@ -48,7 +51,11 @@ class Saboteur:
             lambda: self._kill("corrupt a host's disks", self._hosts(1), self._corrupt),
             self._empty_in_turn,
             self._melee,
-            lambda: self._pause("pause two hosts", self._hosts(2), LONG_S),
+            self.pause_briefly,
+            lambda: self._pause("pause two hosts", self._hosts(2), LATCHING_S),
+            lambda: self._kill("kill a whole unit", self._unit()),
+            self._starve_under_a_late_plant,
+            self._kill_the_plant_in_a_ride_through,
             lambda: self._kill("kill two hosts, one disk old", self._hosts(2), self._age_one),
             lambda: self._pause("pause the plant", [("plant", 0)], 0.1),
             lambda: self._kill("kill the plant", [("plant", 0)]),
@@ -61,6 +68,12 @@ class Saboteur:
     def _hosts(self, count):
         hosts = self._random.sample(self.farm.hosts_of(self._hottest), count)
         return self.farm.replicas_on(*hosts)
+
+    def _unit(self):
+        return [("turbine", self._hottest, seat) for seat in range(3)]
+
+    def _everyone(self):
+        return self.farm.replicas_on(*range(len(self.farm.plan["hosts"])))
 
     def _leaders(self):
         answers = (self.clients.read(f"/turbines/{n}") for n in self.clients.by_heat[:24])
@@ -116,14 +129,56 @@ class Saboteur:
         replica = answer["replicas"][node[2]] if answer else {}
         return replica.get("whole") and replica["age_ms"] + 30 < elapsed_s * 1000
 
-    def _pause(self, name, nodes, length_s):
+    @contextlib.contextmanager
+    def _paused(self, nodes):
         pids = self.farm.pids(nodes)
-        with self._episode(name, nodes) as fault:
+        try:
+            send_signal(pids, signal.SIGSTOP)
+            yield
+        finally:
+            send_signal(pids, signal.SIGCONT)
+
+    def _pause(self, name, nodes, length_s):
+        with self._episode(name, nodes) as fault, self._paused(nodes):
+            self._hold(fault, length_s)
+
+    def pause_briefly(self):
+        """No stop may latch. With two hosts paused, a survivor can be a deputy."""
+        for length_s in SHORT_PAUSES_S:
+            self._pause(f"pause every host for {length_s} s", self._everyone(), length_s)
+        self._pause("pause two hosts briefly", self._hosts(2), SHORT_PAUSES_S[1])
+
+    def _starve_under_a_late_plant(self):
+        """The plant sleeps for 7 ms in every 10. At one of two phases, every sample is late."""
+        plant = self.farm.pids([("plant", 0)])
+        for phase in (0, 0.5):
+            with self._episode("starve a unit, plant late", [("plant", 0), *self._unit()]) as fault:
+                fault["sleeps"] = []
+                self._stutter(plant, phase, 3, fault["sleeps"])
+                with self._paused(self._unit()):
+                    self._stutter(plant, phase, 30, fault["sleeps"])
+
+    @staticmethod
+    def _stutter(pids, phase, cycles, sleeps):
+        """Notes the pauses that lasted long enough to hide a whole cycle."""
+        for _ in range(cycles):
+            time.sleep((phase * CYCLE_S - time.monotonic()) % CYCLE_S)
+            begin = time.monotonic()
             try:
                 send_signal(pids, signal.SIGSTOP)
-                self._hold(fault, length_s)
+                time.sleep(0.7 * CYCLE_S)
             finally:
                 send_signal(pids, signal.SIGCONT)
+            if time.monotonic() - begin > 0.9 * CYCLE_S:
+                sleeps.append((begin, time.monotonic()))
+
+    def _kill_the_plant_in_a_ride_through(self):
+        unit, plant = self._unit(), [("plant", 0)]
+        with self._episode("kill the plant in a ride-through", plant + unit, kills=True):
+            with self._paused(unit):
+                time.sleep(SHORT_PAUSES_S[-1])
+                self._slay(plant)
+            self.farm.pids(plant)
 
     @staticmethod
     def _hold(fault, length_s):
@@ -202,7 +257,7 @@ class Saboteur:
 
     def _melee(self):
         """Quick, overlapping kills and pauses in the busiest unit. Only one disk is ever harmed."""
-        nodes = [("turbine", self._hottest, seat) for seat in range(3)]
+        nodes = self._unit()
         unlucky = self._random.choice(nodes)
         with self._episode("melee", nodes, kills=True):
             for _ in range(MELEE_BLOWS):
@@ -220,18 +275,17 @@ class Saboteur:
                 if row.get("condition") == "stopped" and row["whole_replicas"] == 3:
                     self.clients.restart([self._hottest])
 
-    def cut_power(self):
+    def cut_power(self, horizon):
         """Everything dies at once, under load, and one host comes back with empty disks."""
-        everyone = self.farm.replicas_on(*range(len(self.farm.plan["hosts"])))
-        with self._episode("power cut", everyone, kills=True):
+        with self._episode("power cut", self._everyone(), kills=True):
             self.farm.cut_power()
             self._empty(self._hosts(1))
             time.sleep(1)
-            self.farm.start("--modbus-writes-as", "scada")
+            self.farm.start("--modbus-writes-as", "scada", horizon=horizon)
 
     def roll_back_a_whole_unit(self):
         """No disk has the saved setpoints any more. The unit must say so, and not run."""
-        nodes = [("turbine", self._hottest, seat) for seat in range(3)]
+        nodes = self._unit()
         pids = self.farm.pids(nodes)
         begin = time.monotonic()
         self._freeze(pids)

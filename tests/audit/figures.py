@@ -3,6 +3,7 @@
 import csv
 import math
 from collections import Counter
+from itertools import product
 
 import promises
 from evidence import Answer, Request, Turbine, add_exports
@@ -15,13 +16,17 @@ def table(folder, name):
         return list(csv.DictReader(file))
 
 
-def turbines_of(folder, report):
+def turbines_of(folder, report, scenario):
     turbines = [Turbine(number) for number in range(report["turbines"])]
-    add_exports(dict(enumerate(turbines)), folder)
+    add_exports(dict(enumerate(turbines)), folder, scenario.get("timing", {}).get("horizon_cycles", 0))
     for row in table(folder, "setpoints.csv"):
         told = Answer(row["outcome"], int(row["revision"] or 0), int(row["start_cycle"] or 0), 0)
-        request = Request(row["request"], {}, 0, math.inf, [told], None)
+        request = Request(row["request"], {}, 0, math.inf, [told])
         turbines[int(row["turbine"])].requests.append(request)
+    for event in (one for one in scenario.get("event", []) if one["do"] == "restart_turbine"):
+        for turbine, n in product(turbines, range(event.get("times", 1))):
+            sent = report["first_cycle"] + 100 * (event["at_s"] + n * event.get("every_s", 0))
+            turbine.requests.append(Request("restart", {}, sent, 0, [Answer("unknown", 0, 0, 0)]))
     return turbines
 
 
@@ -79,6 +84,8 @@ def recomputed(folder, report, scenario, turbines):
     if len(window) <= LEAP_CYCLES:
         commands = (row for turbine in turbines for row in promises.accepted(turbine, "control"))
         served = sum(row.cycle in window for row in commands)
+        rows = (row for turbine in turbines for row in turbine.commands if row.cycle in window)
+        figures["deputy_commands"] = sum(row.reason == "deputy" for row in rows)
         figures["unserved_per_million"] = 1e6 * (1 - served / (len(turbines) * len(window)))
         if not report["needless_stops"]:
             figures |= service_figures(folder, report, turbines)

@@ -29,9 +29,11 @@ REPORT_KEYS = """turbines controller_processes cycle_us first_cycle last_cycle m
     worst_gap plant_late_cycles machine_stall_gaps leader_faults missed_per_leader_fault safe_stops
     needless_stops safe_stop_cycles_max rejoin_ms_p99 skew_unit_us_p999 skew_array_us_p999
     setpoint_ack_ms_p99 setpoint_effect_ms_p99 setpoints_refused curtail_effect_ms_max
-    datagrams_per_turbine_cycle sync_datagrams_per_node_s unserved_per_million latched_stops""".split()
+    datagrams_per_turbine_cycle sync_datagrams_per_node_s unserved_per_million latched_stops
+    released_stops deputy_commands""".split()
 DRILL_KEYS = ["controller_cores", "plant_cores", "gateway_cores", "controller_pss_kib", "steal_s"]
 ROW_CHECKS = [promises.one_command, promises.agreement, promises.silence, promises.rejoining]
+ROW_CHECKS += [promises.two_behind_each, promises.deputies, promises.releases]
 
 ARRAY = "[array]\nturbines = 4\nhosts = 3\n"
 EVENT = ARRAY + "[[event]]\nat_s = 1\n"
@@ -46,6 +48,8 @@ BAD_SCENARIOS = [
     ("colour = 1\n" + ARRAY, "colour"),
     *((f"{ARRAY}[{table}]\ncolour = 1", "colour") for table in ("clocks", "sea", "operators")),
     (ARRAY + '[clocks]\npattern = "odd"', "pattern"),
+    *((f"{ARRAY}[timing]\nhorizon_cycles = {bad}", "horizon_cycles") for bad in (-1, 4)),
+    *((f"{ARRAY}[timing]\nride_through_ms = {bad}", "ride_through_ms") for bad in (-1, 60_000)),
     (ARRAY + "[operators]\ncount = -1", "count"),
     (EVENT + 'do = "explode"\ntarget = "plant"', "event.do"),
     (EVENT + 'do = "kill"\ntarget = "host:0"\ndisk = "wet"', "disk"),
@@ -126,7 +130,7 @@ class Outsider:
         yield from wrong_shape(out, report, REPORT_KEYS + DRILL_KEYS * (how == "drill"))
         scenario = tomllib.loads(path.read_text())
         yield from figures.wrong_faults(out, report, scenario, self.plan(**scenario["array"]))
-        turbines = figures.turbines_of(out, report)
+        turbines = figures.turbines_of(out, report, scenario)
         yield from figures.wrong_figures(out, report, scenario, turbines)
         for turbine in turbines:
             for check in [*ROW_CHECKS, ledger.answers_agree, ledger.saved_is_in_force]:

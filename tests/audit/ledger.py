@@ -75,6 +75,16 @@ def saved_is_in_force(turbine):
                 yield f"cycle {cycle} has revision {revision} early: {saved[due][:2]} was saved"
 
 
+def stops_are_not_undone(turbine):
+    """By an order whose `known_stops` were read before the stop was sent."""
+    saved = saved_requests(turbine)
+    stops = [one for one in saved if one.request.change.get("run") is False]
+    for run in (one for one in saved if one.request.change.get("run") and one.request.knew):
+        for stop in stops:
+            if stop.revision < run.revision and run.request.knew + SLACK < stop.request.sent:
+                yield f"revision {run.revision} undid the stop {stop.revision}, unaware of it"
+
+
 def candidates_by_revision(turbine):
     """For each revision that was in force but acknowledged to nobody, who may have made it."""
     history = revisions_in_force(turbine)
@@ -151,6 +161,8 @@ def status_is_true(turbine):
             yield f"shown as commanded {when}, {row['age_ms']} ms ago, but it was not"
         if row["condition"] == "stopped" and commanded.issuperset(cycles):
             yield f"shown as stopped {when}, but it was commanded"
+        if row.get("state") == "riding_through" and (commanded.issuperset(cycles) or "stop" in row):
+            yield f"shown as riding through {when}, but it was commanded or latched"
         if "stop" in row and row["stop"]["since"] not in stops:
             yield f"shows a stop that the actuator never made: {row['stop']}"
         until_in_force = range(cycles.start, int(got) + SLACK + LEAD_CYCLES + 1)

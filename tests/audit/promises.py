@@ -1,4 +1,4 @@
-"""P1, P2 and P4 to P7, for one turbine. Each check yields a sentence for each breach."""
+"""P1, P2, P4 to P7 and deputies, for one turbine. Each check yields a sentence for each breach."""
 
 import bisect
 import math
@@ -8,9 +8,15 @@ from itertools import pairwise
 SLACK = 2  # cycles; how far the audit's own times may be off
 LOST_LIMIT = 200  # cycles after its fault for which a replica may count as lost
 WATCHDOG_CYCLES = 5
+LATE_WATCHDOG_CYCLES = 20
 RIDE_THROUGH_CYCLES = 50
+RESUME_CYCLES = 10  # from the end of a pause to the release of its stop
+BUDGET_CYCLES, REFILL_CYCLES, REVERSAL_CYCLES = 1000, 6000, 20
+# These kill the writer of the records too, with up to this many cycles of them.
+RECORD_KILLERS, UNWRITTEN_CYCLES = ("power cut", "replace a dead host"), 100
 
-Outage = namedtuple("Outage", "first last stop")
+# `undecided` is the first cycle after the last decision. It precedes `first` if deputies served.
+Outage = namedtuple("Outage", "first last stop undecided")
 Stop = namedtuple("Stop", "cycle resumed is_short")
 
 
@@ -18,15 +24,22 @@ def accepted(turbine, *kinds):
     return [row for row in turbine.commands if row.accepted and row.kind in kinds]
 
 
+def last_decision(turbine, command):
+    """The newest that this command can have come from."""
+    if command.reason != "deputy":
+        return command.cycle
+    return max((row.cycle for row in turbine.hashes if row.cycle <= command.cycle), default=0)
+
+
 def outages(turbine):
     """Each run of cycles without a command, up to the stop that ended it, if one did."""
     rows = accepted(turbine, "control", "safe_stop", "watchdog")
     for first, last in turbine.lives:
         for before, after in pairwise(row for row in rows if first <= row.cycle <= last):
-            if before.kind == "control" and after.kind != "control":
-                yield Outage(before.cycle + 1, after.cycle, after.kind)
-            elif before.kind == "control" and after.cycle > before.cycle + 1:
-                yield Outage(before.cycle + 1, after.cycle - 1, None)
+            stop = None if after.kind == "control" else after.kind
+            if before.kind == "control" and (stop or after.cycle > before.cycle + 1):
+                undecided = last_decision(turbine, before) + 1
+                yield Outage(before.cycle + 1, after.cycle - (not stop), stop, undecided)
 
 
 def stops(turbine):
@@ -51,6 +64,10 @@ def plant_lost(turbine, cycle):
     return any(begin - SLACK <= cycle <= healed for begin, healed in turbine.plant_faults)
 
 
+def was_late(turbine, first, last):
+    return any(first <= end and begin <= last for begin, end in turbine.late)
+
+
 def stalled(turbine, first, last):
     """The nodes that a stall of the machine excuses in any of these cycles. It excuses those that
     it overlaps and one after, but the plant only where its sample was late or absent."""
@@ -58,7 +75,7 @@ def stalled(turbine, first, last):
     for node, begin, end in turbine.stalls:
         if begin < last + 1 and first - 1 < end:
             low, high = max(first, math.floor(begin)), min(last, math.ceil(end))
-            if node != "plant" or any(low <= b and a <= high for a, b in turbine.late):
+            if node != "plant" or was_late(turbine, low, high):
                 nodes.add(node)
     return nodes
 
@@ -80,7 +97,7 @@ def blame(turbine, outage):
     """
     if outage.last - outage.first < 2 and not outage.stop:
         return None
-    cycles = range(outage.first, outage.last + 1)
+    cycles = range(outage.undecided if outage.stop else outage.first, outage.last + 1)
     owed = [n for n in cycles if not plant_lost(turbine, n) and not is_down(turbine, n, set())]
     if len(owed) < len(cycles) and not three_in_a_row(owed):
         return "faults"
@@ -106,6 +123,7 @@ def one_command(turbine):
     for before, after in pairwise(controls):
         if after.epoch < before.epoch:
             yield f"cycle {after.cycle}: a deposed leader was obeyed"
+    for before, after in pairwise(row for row in controls if row.reason != "deputy"):
         if after.epoch == before.epoch and after.replica != before.replica:
             yield f"cycle {after.cycle}: two leaders share epoch {after.epoch}"
     for row in controls:
@@ -121,6 +139,39 @@ def agreement(turbine):
     for row in accepted(turbine, "control"):
         if row.cycle in states and states[row.cycle][1] != row.revision:
             yield f"cycle {row.cycle}: the command is of another revision than the state"
+
+
+def may_be_unwritten(turbine, cycle):
+    cuts = (fault for fault in turbine.faults if fault.name in RECORD_KILLERS)
+    return any(cut.begin - UNWRITTEN_CYCLES < cycle < cut.end for cut in cuts)
+
+
+def two_behind_each(turbine):
+    """Unless a deputy sent it, a command names its leader, and another replica decided it."""
+    deciders = defaultdict(set)
+    for row in turbine.hashes:
+        deciders[row.cycle].add(row.replica)
+    for row in accepted(turbine, "control"):
+        if row.reason != "deputy" and deciders[row.cycle] <= {row.replica}:
+            if not may_be_unwritten(turbine, row.cycle):
+                yield f"cycle {row.cycle}: no follower decided the command that was obeyed"
+
+
+def deputies(turbine):
+    """Their revisions are also held against the state and the answers, like any command's."""
+    revisions = {row.cycle: row.revision for row in turbine.hashes}
+    rows = accepted(turbine, "control", "safe_stop", "watchdog")
+    for (first, last), horizon in zip(turbine.lives, turbine.horizons):
+        for before, row in pairwise([None, *(one for one in rows if first <= one.cycle <= last)]):
+            if row.reason != "deputy":
+                continue
+            if not before or before.kind != "control":
+                yield f"cycle {row.cycle}: a deputy started a turbine that was stopped"
+            bases = [revisions[n] for n in range(row.cycle - horizon, row.cycle) if n in revisions]
+            if not bases and not (horizon and may_be_unwritten(turbine, row.cycle)):
+                yield f"cycle {row.cycle}: a deputy was obeyed beyond the horizon of {horizon}"
+            if row.revision < max(bases, default=0):
+                yield f"cycle {row.cycle}: a deputy went back to revision {row.revision}"
 
 
 def service(turbine):
@@ -154,31 +205,101 @@ def silence(turbine):
             yield f"seat {seat} commanded cycle {cycles[0]} while unsure of the time"
 
 
+def may_have_slept(turbine, cycle):
+    """Whether the audit or the machine can have kept the plant from opening this cycle."""
+    asleep = any(begin - SLACK <= cycle <= end + SLACK for begin, end in turbine.plant_sleeps)
+    return asleep and was_late(turbine, cycle, cycle) or "plant" in stalled(turbine, cycle, cycle)
+
+
 def safe_stop(turbine):
-    controls = accepted(turbine, "control")
-    stops = accepted(turbine, "safe_stop", "watchdog")
+    majority = [row for row in accepted(turbine, "control") if row.reason != "deputy"]
     for fault in turbine.faults:
         if len(fault.seats) < 2 or fault.held is None:
             continue
-        if any(fault.held + SLACK < row.cycle < fault.released - SLACK for row in controls):
+        if any(fault.held + SLACK < row.cycle < fault.released - SLACK for row in majority):
             yield f"commanded by one replica alone during: {fault.name}"
-    for outage in (one for one in outages(turbine) if not plant_lost(turbine, one.first)):
-        stalls = stalled(turbine, outage.first, outage.last)
-        lost = lost_seats(turbine, outage.first, outage.last)
-        cycles = range(outage.first, outage.last + 1)
-        if sum("plant" not in stalled(turbine, n, n) for n in cycles) > WATCHDOG_CYCLES:
-            yield f"ran on without commands: {outage}"
-        if outage.stop == "watchdog" and len(lost) < 3 and stalls <= lost:
-            yield f"a survivor left the stop to the watchdog: {outage}"
-    restarts = [
-        request
+    for outage in outages(turbine):
+        span = outage.undecided, outage.last
+        opened = [n for n in range(span[0], span[1] + 1) if not may_have_slept(turbine, n)]
+        for begin, healed in turbine.plant_kills:  # it comes back parked
+            opened = [n for n in opened if not begin - SLACK <= n <= healed]
+        timely = [n for n in opened if not (plant_lost(turbine, n) and was_late(turbine, n, n))]
+        if len(timely) > WATCHDOG_CYCLES or len(opened) > LATE_WATCHDOG_CYCLES:
+            yield f"ran on for {len(opened)} opened cycles, {len(timely)} of them on time: {outage}"
+        lost = lost_seats(turbine, *span)
+        if outage.stop == "watchdog" and len(lost) < 3 and stalled(turbine, *span) <= lost:
+            if not any(plant_lost(turbine, n) for n in span):
+                yield f"a survivor left the stop to the watchdog: {outage}"
+
+
+def was_restarted(turbine, since, resumed):
+    return any(
+        since - SLACK < request.sent < resumed + SLACK and request.answers[0].outcome != "refused"
         for request in turbine.requests
-        if request.name == "restart" and request.answers[0].outcome != "refused"
-    ]
-    for stop in stops:
-        resumed = next((row.cycle for row in controls if row.cycle > stop.cycle), None)
-        if resumed and not any(stop.cycle - SLACK < one.sent < resumed + SLACK for one in restarts):
-            yield f"the stop of cycle {stop.cycle} came loose in cycle {resumed}"
+        if request.name == "restart"
+    )
+
+
+def budgets(turbine):
+    """Each stop, with the cycles that the budget had left for it."""
+    left, then = BUDGET_CYCLES, -math.inf
+    for stop in stops(turbine):
+        left = min(BUDGET_CYCLES, left + (stop.cycle - then) * BUDGET_CYCLES / REFILL_CYCLES)
+        then = stop.cycle
+        yield stop, left - REVERSAL_CYCLES
+        if stop.is_short and not was_restarted(turbine, stop.cycle, stop.resumed):
+            left -= REVERSAL_CYCLES + stop.resumed - stop.cycle
+
+
+def lost_its_memory(turbine, stop):
+    """Or the turbine restarted. The melee spares some replicas."""
+    kills = (one for one in turbine.faults if one.kills and len(one.seats) == 3)
+    kills = (one for one in kills if one.name != "melee")
+    return any(stop.cycle - WATCHDOG_CYCLES <= one.end < stop.resumed for one in kills)
+
+
+def releases(turbine):
+    """A stop that no operator ended must have had the right to be ridden through."""
+    held = {row.cycle for row in turbine.commands if (row.kind, row.reason) == ("control", "latched")}
+    shown = {one.row["stop"]["since"] for one in turbine.readings if "stop" in one.row}
+    for stop, budget in budgets(turbine):
+        held_here = {cycle for cycle in held if stop.cycle < cycle < stop.resumed}
+        held -= held_here
+        if stop.resumed == math.inf or was_restarted(turbine, stop.cycle, stop.resumed):
+            continue
+        run_up = range(min(sorted(held_here)[-2:], default=stop.resumed), stop.resumed)
+        broken = any(n not in held_here and not was_late(turbine, n, n) for n in run_up)
+        for is_wrong, why in [
+            (not stop.is_short, "too late"),
+            (len(held_here) < 2 or broken, "without three commands in a row"),
+            ((stop.resumed - stop.cycle) * (1 - BUDGET_CYCLES / REFILL_CYCLES) > budget + 1, "unpaid"),
+            (lost_its_memory(turbine, stop), "after all three replicas were killed"),
+            (stop.cycle in shown, "after it was shown as latched"),
+        ]:
+            if is_wrong:
+                yield f"the stop of cycle {stop.cycle} came loose in cycle {stop.resumed}, {why}"
+    commanded = [row.cycle for row in accepted(turbine, "control")]
+    for before, after in pairwise(commanded if held else []):  # a trip has no row of its own
+        if any(before < n < after for n in held) and not was_restarted(turbine, before, after):
+            yield f"the trip after cycle {before} came loose in cycle {after}"
+
+
+def ride_through(turbine):
+    """After a short pause, ten cycles with a majority and the plant release the stop."""
+    for stop, budget in budgets(turbine):
+        causes = [one for one in turbine.faults if one.begin - SLACK <= stop.cycle <= one.healed]
+        if not causes or any(one.kills for one in causes) or plant_lost(turbine, stop.cycle):
+            continue
+        back = math.ceil(max(stop.cycle, *(one.end for one in causes))) + SLACK
+        end = min(stop.resumed, stop.cycle + int(min(RIDE_THROUGH_CYCLES, budget)))
+        up = [n for n in range(back, end) if not is_stalled(turbine, n)]
+        if any(later == cycle + RESUME_CYCLES for cycle, later in zip(up, up[RESUME_CYCLES:])):
+            yield f"{stop} was not released, though the majority was back in cycle {back}"
+
+
+def is_stalled(turbine, cycle):
+    nodes = stalled(turbine, cycle, cycle)
+    return "plant" in nodes or len(nodes) >= 2
 
 
 def rejoining(turbine):

@@ -89,7 +89,7 @@ def maintain(farm, clients, seed):
     record |= {"findings": findings, "halts_for_stops": engineer.halts_for_stops}
     record |= {"skipped": engineer.skipped, "faults": engineer.faults, "planned": engineer.planned}
     record |= {"requests": clients.requests, "readings": clients.readings}
-    return record | {"turbines": farm.turbines}, backup.result()
+    return record | {"turbines": farm.turbines, "horizons": [0]}, backup.result()
 
 
 def try_the_doors(farm, backup, isolated, skipped):

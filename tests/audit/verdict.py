@@ -3,11 +3,12 @@
 import copy
 import pickle
 from collections import Counter
+from functools import partial
 
 import edits
 import ledger
 import promises
-from evidence import Answer, Claim, Event, Fault, Stall
+from evidence import Answer, Claim, Event, Fault, Request, Stall
 
 
 def twice(turbine, row):
@@ -22,11 +23,12 @@ def drop(turbine, row, cycles):
     gap = range(row.cycle, row.cycle + cycles)
     turbine.commands = [one for one in turbine.commands if one.cycle not in gap]
     turbine.faults, turbine.plant_faults, turbine.stalls = [], [], []
+    turbine.plant_sleeps, turbine.plant_kills = [], []
 
 
 def only_gap(turbine, row, cycles):
     """The real gaps go too, or they would be noticed in its place, having lost their faults."""
-    turbine.commands = [one for one in turbine.commands if abs(one.cycle - row.cycle) < 20]
+    turbine.commands = [one for one in turbine.commands if abs(one.cycle - row.cycle) < 25]
     drop(turbine, row, cycles)
 
 
@@ -72,6 +74,75 @@ def nobody_restarted(turbine, _):
     turbine.requests = [request for request in turbine.requests if request.name != "restart"]
 
 
+def late_plant_runs_on(turbine, row):
+    only_gap(turbine, row, promises.LATE_WATCHDOG_CYCLES + 1)
+    turbine.plant_faults = turbine.late = [(row.cycle, row.cycle + 50)]
+
+
+def punctual_plant_runs_on(turbine, row):
+    only_gap(turbine, row, 6)
+    turbine.plant_faults = turbine.plant_sleeps = [(row.cycle, row.cycle + 50)]
+    turbine.late = []
+
+
+def undecide(turbine, row, cycles):
+    gap = range(row.cycle - cycles + 1, row.cycle + 1)
+    turbine.hashes = [one for one in turbine.hashes if one.cycle not in gap]
+
+
+def deputy(turbine, row, horizon=3, undecided=1, **fields):
+    alter(turbine, row, reason="deputy", **fields)
+    undecide(turbine, row, undecided)
+    turbine.horizons = [horizon] * len(turbine.lives)
+
+
+def deputy_delays_the_stop(turbine, row):
+    deputy(turbine, row, undecided=3)
+    only_gap(turbine, row._replace(cycle=row.cycle + 1), 3)
+
+
+def deputy_after_a_stop(turbine, row):
+    alter(turbine, next(one for one in turbine.commands if one.cycle == row.cycle - 1), kind="watchdog")
+    deputy(turbine, row)
+
+
+def only_stop(turbine, row, cycles, held=2, times=1):
+    """Nothing is left but stops of this length. Each ends after `held` commands were held back."""
+    turbine.commands, turbine.requests, turbine.readings = [], [], []
+    turbine.faults, turbine.plant_faults, turbine.stalls, turbine.late = [], [], [], []
+    for since in range(row.cycle, row.cycle + times * (cycles + 5), cycles + 5):
+        end, latched = since + cycles, row._replace(accepted=False, reason="latched")
+        turbine.commands += [row._replace(cycle=since - 1), row._replace(cycle=since, kind="watchdog")]
+        turbine.commands += [latched._replace(cycle=n) for n in range(end - held, end)]
+        turbine.commands.append(row._replace(cycle=end))
+
+
+def stop_after(kills, cycles):
+    def forge(turbine, row):
+        only_stop(turbine, row, cycles)
+        turbine.faults = [Fault("doctored", {0, 1, 2}, kills, *[row.cycle] * 5)]
+
+    return forge
+
+
+def latched_yet_released(turbine, row):
+    reading = turbine.readings[0]._replace(row={"stop": {"since": row.cycle}})
+    only_stop(turbine, row, 10)
+    turbine.readings = [reading]
+
+
+def trip_released(turbine, row):
+    only_stop(turbine, row, 10)
+    del turbine.commands[1]
+
+
+def run_unaware_of_a_stop(turbine, row):
+    turbine.requests = [
+        Request("doctored", {"run": run}, row.cycle, 0, [Answer("saved", 1 + run, 0, 0)], knew=1)
+        for run in (False, True)
+    ]
+
+
 def forget_at_power_cut(turbine, _):
     turbine.hashes.append(turbine.hashes[-1]._replace(revision=0))
 
@@ -110,6 +181,12 @@ CHECKS = [
     ("P1", promises.one_command, lambda turbine, row: alter(turbine, row, epoch=row.epoch - 1)),
     ("P1", promises.one_command, lambda turbine, row: alter(turbine, row, arrival=row.cycle + 1)),
     ("P2", promises.agreement, other_hash),
+    ("P1", promises.two_behind_each, lambda turbine, row: undecide(turbine, row, 1)),
+    ("deputies", promises.deputies, partial(deputy, horizon=0)),
+    ("deputies", promises.deputies, partial(deputy, undecided=4)),
+    ("deputies", promises.deputies, partial(deputy, revision=-1)),
+    ("deputies", promises.deputies, deputy_after_a_stop),
+    ("P3", ledger.stops_are_not_undone, run_unaware_of_a_stop),
     ("P3", ledger.answers_agree, saved_and_refused),
     ("P3", ledger.saved_is_in_force, forget_at_power_cut),
     ("P3", ledger.nothing_else_is_applied, refused_yet_applied),
@@ -122,7 +199,17 @@ CHECKS = [
     ("P5", promises.silence, lambda turbine, row: note(turbine, row, "unsure")),
     ("P6", promises.safe_stop, lambda turbine, row: only_gap(turbine, row, 6)),
     ("P6", promises.safe_stop, lone_commander),
-    ("P6", promises.safe_stop, nobody_restarted),
+    ("P6", promises.safe_stop, late_plant_runs_on),
+    ("P6", promises.safe_stop, punctual_plant_runs_on),
+    ("P6", promises.safe_stop, deputy_delays_the_stop),
+    ("P6", promises.releases, nobody_restarted),
+    ("P6", promises.releases, partial(only_stop, cycles=51)),
+    ("P6", promises.releases, partial(only_stop, cycles=10, held=1)),
+    ("P6", promises.releases, partial(only_stop, cycles=45, times=20)),
+    ("P6", promises.releases, stop_after(kills=True, cycles=10)),
+    ("P6", promises.releases, latched_yet_released),
+    ("P6", promises.releases, trip_released),
+    ("P6", promises.ride_through, stop_after(kills=False, cycles=13)),
     ("P7", promises.rejoining, lambda turbine, row: note(turbine, row, "started")),
     ("status", ledger.status_is_true, lambda turbine, row: drop(turbine, row, 50)),
     ("status", ledger.status_is_true, lambda turbine, row: shown(turbine, row, revision=10**6)),
@@ -143,7 +230,7 @@ def breaches(turbines):
 def unnoticed_forgeries(turbine):
     """Each is made in a stretch where the turbine was watched, and commanded without a break."""
     rows = promises.accepted(turbine, "control")
-    rows = [row for row in rows if row.cycle > turbine.readings[0].got]
+    rows = [row for row in rows if row.cycle > turbine.readings[0].got and row.reason != "deputy"]
     calm = next(rows[n + 50] for n in range(len(rows)) if rows[n + 80].cycle == rows[n].cycle + 80)
     answers = pickle.dumps((turbine.requests, turbine.readings))
     known = {check: set(check(turbine)) for _, check, _ in CHECKS}
@@ -161,7 +248,9 @@ def figures(turbines):
     counts = Counter()
     for turbine in turbines:
         counts.update(dict(zip(["unserved cycles", "cycles"], promises.unserved(turbine))))
-        counts["latched stops"] += len(promises.accepted(turbine, "safe_stop", "watchdog"))
+        for stop in promises.stops(turbine):
+            counts["released stops" if stop.is_short else "latched stops"] += 1
+        counts["deputy commands"] += sum(row.reason == "deputy" for row in turbine.commands)
         counts["commands"] += len(turbine.commands)
         counts["hashes"] += len(turbine.hashes)
         counts["status readings"] += len(turbine.readings)
