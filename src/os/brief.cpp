@@ -1,6 +1,5 @@
 #include "os/brief.hpp"
 
-#include <fcntl.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -8,6 +7,16 @@
 #include <cstdio>
 
 namespace tidal::os {
+namespace {
+
+// A number that the supervisor left free may have been taken before main, by a preloaded library.
+// What the supervisor hands down is memory that has no name in any folder.
+bool was_handed_down(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0;
+}
+
+}  // namespace
 
 Inheritance::Inheritance() {
   const Descriptor file{inherited::brief};
@@ -16,10 +25,10 @@ Inheritance::Inheritance() {
   brief_.resize(static_cast<std::size_t>(status.st_size));
   if (::pread(file.number(), brief_.data(), brief_.size(), 0) != status.st_size) refuse();
   keys_.emplace(Descriptor{inherited::keys});
-  if (::fcntl(inherited::lab, F_GETFD) >= 0) {
+  if (was_handed_down(inherited::lab)) {
     lab_ = std::make_unique<LabBlock>(Descriptor{inherited::lab});
   }
-  if (::fcntl(inherited::demo, F_GETFD) >= 0) {
+  if (was_handed_down(inherited::demo)) {
     demo_ = std::make_unique<DemoBlock>(Descriptor{inherited::demo});
   }
 }
