@@ -63,3 +63,18 @@ readings. Leaving out answers slower than 50 ms left three, where it was two cyc
 answers that took under a cycle set the calendar.
 
 Both of the later findings are mended. The full audit was then repeated, with no finding in 1,854 replica faults and 19 gateway faults.
+
+## After ride-through and deputies
+
+A stop may now end by itself, so "every stop needs a restart" gave way to the conditions of a release,
+each worked out from `commands.csv`. A run covers both horizons, because the array starts again after
+its power cut anyway; a second run would have doubled the time. The exported files do not tell a late
+sample from none, so the audit notes when it kept the plant asleep, and counts every other cycle as
+opened. Its two rounds of a stuttering plant are half a cycle apart: with one, the samples can happen to
+be on time, and the stop comes after 4 cycles instead of 16.
+
+At 400 turbines (`--turbines 400 --horizon-cycles 3`, without the probes) there was no finding in 9,186
+replica faults, 2.6 million commands, 136 of deputies, 2,287 released stops and 5 latched ones.
+
+`upkeep.py` found that gateways crashed under libfaketime. That library opens a file before `main`, and a
+child took any open descriptor 6 for a drill's shared memory. It now takes only memory that has no name.

@@ -46,7 +46,7 @@ def parse_arguments():
     add("--tidal", type=Path, default=Path(__file__).resolve().parents[2] / "build/tidal")
     add("--turbines", type=int, default=min(24, 2 * len(os.sched_getaffinity(0))))
     add("--hosts", type=int, help="default: one for ten turbines, and at least five")
-    add("--horizon-cycles", type=int, choices=[0, 3], default=0, help="the other after the power cut")
+    add("--horizon-cycles", type=int, choices=[0, 3], default=0, help="until the power cut")
     add("--seed", type=int, default=1)
     add("--duration", type=float, default=0, help="seconds to go on with rounds of faults")
     add("--out", type=Path, help="a new folder to keep; by default one is kept only on a finding")

@@ -18,7 +18,8 @@ def table(folder, name):
 
 def turbines_of(folder, report, scenario):
     turbines = [Turbine(number) for number in range(report["turbines"])]
-    add_exports(dict(enumerate(turbines)), folder, scenario.get("timing", {}).get("horizon_cycles", 0))
+    horizon = scenario.get("timing", {}).get("horizon_cycles", 0)
+    add_exports(dict(enumerate(turbines)), folder, horizon)
     for row in table(folder, "setpoints.csv"):
         told = Answer(row["outcome"], int(row["revision"] or 0), int(row["start_cycle"] or 0), 0)
         request = Request(row["request"], {}, 0, math.inf, [told])

@@ -252,7 +252,7 @@ def budgets(turbine):
 
 
 def lost_its_memory(turbine, stop):
-    """Or the turbine restarted. The melee spares some replicas."""
+    """Whether the whole unit, or the plant under it, was killed. The melee spares some."""
     kills = (one for one in turbine.faults if one.kills and len(one.seats) == 3)
     kills = (one for one in kills if one.name != "melee")
     return any(stop.cycle - WATCHDOG_CYCLES <= one.end < stop.resumed for one in kills)
@@ -260,7 +260,8 @@ def lost_its_memory(turbine, stop):
 
 def releases(turbine):
     """A stop that no operator ended must have had the right to be ridden through."""
-    held = {row.cycle for row in turbine.commands if (row.kind, row.reason) == ("control", "latched")}
+    controls = (row for row in turbine.commands if row.kind == "control")
+    held = {row.cycle for row in controls if row.reason == "latched"}
     shown = {one.row["stop"]["since"] for one in turbine.readings if "stop" in one.row}
     for stop, budget in budgets(turbine):
         held_here = {cycle for cycle in held if stop.cycle < cycle < stop.resumed}
@@ -269,11 +270,12 @@ def releases(turbine):
             continue
         run_up = range(min(sorted(held_here)[-2:], default=stop.resumed), stop.resumed)
         broken = any(n not in held_here and not was_late(turbine, n, n) for n in run_up)
+        spent = (stop.resumed - stop.cycle) * (1 - BUDGET_CYCLES / REFILL_CYCLES)
         for is_wrong, why in [
             (not stop.is_short, "too late"),
             (len(held_here) < 2 or broken, "without three commands in a row"),
-            ((stop.resumed - stop.cycle) * (1 - BUDGET_CYCLES / REFILL_CYCLES) > budget + 1, "unpaid"),
-            (lost_its_memory(turbine, stop), "after all three replicas were killed"),
+            (spent > budget + 1, "beyond the budget"),
+            (lost_its_memory(turbine, stop), "after the unit or the plant was killed"),
             (stop.cycle in shown, "after it was shown as latched"),
         ]:
             if is_wrong:

@@ -102,7 +102,8 @@ def deputy_delays_the_stop(turbine, row):
 
 
 def deputy_after_a_stop(turbine, row):
-    alter(turbine, next(one for one in turbine.commands if one.cycle == row.cycle - 1), kind="watchdog")
+    before = next(one for one in turbine.commands if one.accepted and one.cycle == row.cycle - 1)
+    alter(turbine, before, kind="watchdog")
     deputy(turbine, row)
 
 
@@ -112,7 +113,8 @@ def only_stop(turbine, row, cycles, held=2, times=1):
     turbine.faults, turbine.plant_faults, turbine.stalls, turbine.late = [], [], [], []
     for since in range(row.cycle, row.cycle + times * (cycles + 5), cycles + 5):
         end, latched = since + cycles, row._replace(accepted=False, reason="latched")
-        turbine.commands += [row._replace(cycle=since - 1), row._replace(cycle=since, kind="watchdog")]
+        turbine.commands.append(row._replace(cycle=since - 1))
+        turbine.commands.append(row._replace(cycle=since, kind="watchdog"))
         turbine.commands += [latched._replace(cycle=n) for n in range(end - held, end)]
         turbine.commands.append(row._replace(cycle=end))
 
