@@ -6,6 +6,10 @@ missed 2,505 cycles on de00389. On [separate machines](separate-machines.md), al
 one series came while one of the unit's hosts was dead. [Ride-through](ride-through.md) makes such a
 gap cheap to recover from, but does not fill it.
 
+The last commit before this design is 29ea760, which ends the mending of wrong answers. It is the
+"before" of the figures here. Runs that name 8ea6546 differ from it only in the gateway's handling of
+repeated orders, in tests and in the checker.
+
 **The idea.** A setpoint starts three cycles after its decision, and samples have one source. So
 whoever knows that cycle *d* is decided knows all the law's inputs up to *d* + 3. Within that horizon
 agreement has already happened, and one replica can command without guessing.
