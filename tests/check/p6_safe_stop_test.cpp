@@ -125,6 +125,34 @@ TEST_F(P6, BreaksWhenATripDoesNotLatch) {
   EXPECT_EQ(broken(), "P6");
 }
 
+// The turbine closes cycle 111, puts its clock 3 ms forward, and so finds itself late for the next.
+TEST_F(P6, BelievesAMajorityThatWokeBeforeTheTurbineClosedItsCycleAndPutItsClockForward) {
+  fault(1, FaultKind::pause, 45ms);
+  Fault& second = fault(2, FaultKind::pause);
+  idle();
+  voting = {true, false, true};
+  const TrueTime opened = now();
+  serve();
+  idle();
+  note<Judged>(111, turbine_seat).seconder = 2;
+  note<Judged>(111, turbine_seat).arrival = 9ms;
+  note<Sampled>(112, turbine_seat).late = 3ms;
+  second.until = opened + 8ms;
+  EXPECT_EQ(broken(), "");
+  second.until = opened + 10ms;
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6, BreaksOnAMajorityThatWokeOnlyAfterItsCycleThoughThePlantHadNotClosedIt) {
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::pause, 21ms);
+  idle();
+  voting = {true, true, true};
+  serve();
+  sleep(2);
+  idle();
+  EXPECT_THAT(summarize(report()), testing::HasSubstr("111: replica 0 commanded without"));
+}
+
 // A drill took 8 ms to wake 1,200 processes, and the first of them had long been at work.
 TEST_F(P6, BelievesAMajorityThatWokeBeforeItsPauseEndsOnRecord) {
   info.kind = RunKind::drill;

@@ -1,4 +1,6 @@
 // When a unit may release its own stop, when it must, and how each kind of stop is counted.
+#include <ranges>
+
 #include "check/story.hpp"
 
 namespace tidal::lab {
@@ -165,6 +167,61 @@ TEST_F(RideThrough, IsOwedIfAWitnessedStallWasShort) {
   stop(CommandKind::safe_stop);
   idle(50);
   EXPECT_EQ(broken(), "");
+  cease_to_be_recoverable();
+  idle();
+  EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
+}
+
+// The turbine's clock steps back as replicas restart, so that it samples again, and stops, only
+// when their allowance has run out. Nothing is ever decided again.
+class RideThroughAfterAWait : public RideThrough {
+ protected:
+  void wait_and_latch() {
+    fault(turbine_seat, FaultKind::clock, 0ms);
+    const std::size_t before_wait = entries.size();
+    idle(3);
+    stop(CommandKind::watchdog);
+    idle(50);
+    cease_to_be_recoverable();
+    idle();
+    for (Entry& entry : entries | std::views::drop(before_wait)) entry.at += 2s;
+    sleep(200);  // so that the run ends as much later
+  }
+};
+
+TEST_F(RideThroughAfterAWait, IsNotOwedOnceTwoReplicasHaveLostTheLawsMemory) {
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill, 50ms);
+  wait_and_latch();
+  EXPECT_EQ(report().tally(PromiseId::p4).broken, 0) << verdict();
+}
+
+TEST_F(RideThroughAfterAWait, IsOwedIfOnlyOneHasLostIt) {
+  fault(1, FaultKind::kill, 50ms);
+  fault(2, FaultKind::pause, 50ms);
+  wait_and_latch();
+  EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
+}
+
+TEST_F(RideThroughAfterAWait, IsOwedIfTheFirstHadItBackBeforeTheSecondLostIt) {
+  fault(1, FaultKind::kill, 15ms);
+  serve(3);
+  start(1);
+  serve(3);
+  admit(1);
+  serve(3);
+  fault(2, FaultKind::kill, 50ms);
+  wait_and_latch();
+  EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));
+}
+
+TEST_F(RideThrough, WasOwedBeforeTwoReplicasLostTheLawsMemory) {
+  info.kind = RunKind::drill;
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::machine_stall, 35ms);
+  idle(2);
+  stop(CommandKind::safe_stop);
+  idle(40);
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill);
+  idle(10);
   cease_to_be_recoverable();
   idle();
   EXPECT_THAT(verdict(), HasSubstr("stayed stopped"));

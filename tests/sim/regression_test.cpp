@@ -84,7 +84,9 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    3421759335405044,
                                                    3421759335407548,
                                                    3497134637720090,
-                                                   5130270105102327});
+                                                   5130270105102327,
+                                                   6140270105030804,
+                                                   6140270105064864});
   for (const std::uint64_t seed : seeds) {
     for (const sim::Run& run : run_seed(seed)) {
       EXPECT_TRUE(run.passed()) << replay_command(seed) << '\n' << summarize(run);

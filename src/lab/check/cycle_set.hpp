@@ -23,6 +23,8 @@ namespace tidal::lab {
 using CycleRun = boost::icl::right_open_interval<std::int64_t>;
 using CycleSet = boost::icl::interval_set<std::int64_t, std::less, CycleRun>;
 
+inline constexpr std::int64_t end_of_time = INT64_MAX / 2;
+
 inline std::int64_t number_of(Cycle cycle) { return static_cast<std::int64_t>(cycle.value); }
 
 // Both ends included; empty if `last` is before `first`.

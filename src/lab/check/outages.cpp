@@ -11,8 +11,6 @@ namespace {
 // The longest that clocks which all start cold take to agree.
 constexpr Duration cold_start_allowance = 4s;
 
-constexpr std::int64_t end_of_time = INT64_MAX / 2;
-
 // The records have them in the order in which they ended.
 using FaultsByStart = std::vector<std::reference_wrapper<const Noted<Fault>>>;
 

@@ -11,6 +11,20 @@ constexpr int most_cycles_to_stop = 5;
 constexpr int most_late_cycles_to_stop = 20;
 constexpr Duration time_to_save = 500ms;
 
+// A turbine that puts its clock forward dates the start of a cycle to before the end of the last.
+// A replica that is back within that overlap could still serve the earlier cycle.
+CycleSet whole_cycles_of(const UnitRun& run, const Outage& outage) {
+  CycleSet whole{CycleRun{outage.active.lower() + 1, outage.active.upper() - 1}};
+  const std::optional<TrueTime>& until = outage.fault->until;
+  if (!until) return whole;
+  const Notes<Sampled>& samples = run.evidence.samples;
+  const auto next = std::ranges::upper_bound(samples, *until, {}, &Noted<Sampled>::at);
+  if (next == samples.begin()) return whole;
+  const Cycle open = std::prev(next)->cycle;
+  if (*until < run.timeline.start_of(open) + run.info.timing.cycle) whole -= only(open);
+  return whole;
+}
+
 // The whole cycles in which two replicas were dead, paused or silenced. That is more than lost: a
 // replica that is lost to a wrong clock or a bad link may still vote.
 CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
@@ -18,7 +32,7 @@ CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
   for (const Outage& outage : outages) {
     if (outage.seat() == turbine_seat || outage.fault->deferred) continue;
     if (outage.is(FaultKind::kill) || outage.is(FaultKind::pause) || outage.fault->silenced) {
-      down.at(outage.seat()) += CycleRun{outage.active.lower() + 1, outage.active.upper() - 1};
+      down.at(outage.seat()) += whole_cycles_of(run, outage);
     }
   }
   CycleSet recorded = in_any_two(down);

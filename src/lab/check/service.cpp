@@ -12,13 +12,30 @@ constexpr std::uint64_t longest_promised_gap = 2;
 // A unit that is within its promise for this many cycles in a row has had time to release a stop.
 constexpr std::uint64_t ample_cycles_to_release = 20;
 
+// The cycles in which two replicas had been killed, and neither had decided anything since. The
+// unit can then only form anew, without the law's memory.
+CycleSet without_memory(const UnitRun& run) {
+  const Notes<Decided>& decisions = run.evidence.decisions;
+  std::array<CycleSet, replicas_per_unit> blank;
+  for (const Noted<Fault>& fault : run.evidence.faults) {
+    if (fault.kind != FaultKind::kill || fault.seat == turbine_seat) continue;
+    const auto next = std::ranges::find_if(decisions, [&](const Noted<Decided>& decision) {
+      return decision.seat == fault.seat && fault.until && decision.at > *fault.until;
+    });
+    const std::int64_t end = next == decisions.end() ? end_of_time : number_of(next->cycle);
+    blank.at(fault.seat) += CycleRun{number_of(run.timeline.cycle_at(fault.at)), end};
+  }
+  return in_any_two(blank);
+}
+
 class Excuses {
  public:
   Excuses(const UnitRun& run, const std::vector<Outage>& outages)
       : judged_(can_judge_gaps(run.info)),
         injected_(beyond_promise(
             outages, [](const Outage& outage) { return !outage.is(FaultKind::machine_stall); })),
-        with_stalls_(beyond_promise(outages, [](const Outage&) { return true; })) {}
+        with_stalls_(beyond_promise(outages, [](const Outage&) { return true; })),
+        without_memory_(without_memory(run)) {}
 
   [[nodiscard]] Excuse of(CycleRun gap) const {
     if (!judged_ || covers(injected_, gap)) return Excuse::injected_faults;
@@ -34,7 +51,7 @@ class Excuses {
   }
 
   [[nodiscard]] bool leave_time_to_release(CycleRun recoverable) const {
-    const CycleSet calm = CycleSet{recoverable} - with_stalls_;
+    const CycleSet calm = CycleSet{recoverable} - with_stalls_ - without_memory_;
     return judged_ && std::any_of(calm.begin(), calm.end(), [](const CycleRun& run) {
              return count(run) >= ample_cycles_to_release;
            });
@@ -59,6 +76,7 @@ class Excuses {
   bool judged_;
   CycleSet injected_;
   CycleSet with_stalls_;
+  CycleSet without_memory_;
 };
 
 // The turbine's own switch acts just before a sample. After a sleep the rotor may have slowed a

@@ -11,8 +11,6 @@ constexpr Duration whole_budget = 10s;
 constexpr Duration cost_of_reversal = 200ms;
 constexpr int refill_ratio = 6;  // a minute earns the whole budget
 
-constexpr std::int64_t end_of_time = INT64_MAX / 2;
-
 // What is left for ride-throughs. The records do not always show whether a person had a hand in a
 // release, or whether a plant is new, so there are two bounds.
 struct Budget {
