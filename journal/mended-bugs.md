@@ -25,4 +25,11 @@ which failed every seed. Of the bugs that drills and audits found, only a few ar
 **The blank founding state** ([last-gap](last-gap.md)) had no test. We found no way for sound replicas
 to reach that guard since the reminder went, so its test forges the frames.
 
+**Two false alarms in 73,500 later seeds.** Both came from a turbine's clock that moved. In 6140270105030804 it stepped
+back 2 s as the whole unit was killed, so the stop began only as the replicas' allowance ran out, and the checker wanted
+a ride-through from a unit that had lost the law's memory. It now wants none while two replicas have been killed and
+have decided nothing since. In 6140270105064864 the turbine put its clock 2.9 ms forward after closing a cycle, so the
+checker dated the next cycle's start too early, and took a replica that had voted in time for paused throughout.
+A replica that is back within one cycle's length of a cycle's start now counts as back in that cycle.
+
 **Limit.** A unit test holds the mechanism that we blamed, not the whole chain of events that the seed found.
