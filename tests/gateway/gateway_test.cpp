@@ -239,9 +239,7 @@ class OrdersToRun : public Requests {
   // Reports leave at once, and every 100 ms from then.
   OrdersToRun() { now += 50ms; }
 
-  void save_stop(Seat seat) {
-    replica(0, seat).report.saved_stop = {stop};
-  }
+  void save_stop(Seat seat) { replica(0, seat).report.saved_stop = {stop}; }
 
   StopId known_stop(LocalTime arrived, std::optional<Label> label = std::nullopt) {
     gateway.submit(
