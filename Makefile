@@ -51,7 +51,7 @@ screenshots: test-packages programs console/node_modules
 	npm --prefix console --silent run screenshots
 
 format: test-packages
-	@clang-format -i $(FILES)
+	@echo $(filter %.cpp %.hpp,$(FILES)) | xargs -r clang-format -i
 	@[ ! -d console/node_modules ] || npm --prefix console --silent run format
 
 tidy: test-packages configure

@@ -37,3 +37,35 @@ holds the time of arrival that is written in it to the old 3 ms.
 
 **The restored demands can fail.** Four bugs were planted by hand, and each failed its row: one unit's kill not noted as a leader's (1), one turbine
 dropping old commands unjudged (2), one turbine never restarted (3 and 4), and the command after a miscomputed step held until slot 9 (14).
+
+## Ride-through, deputies and the three-wake cycle
+
+These changed what the checker and many tests demand. Someone who wrote none of them read every change.
+
+| The checker | Verdict |
+|---|---|
+| A deputy needs neither the epoch nor a majority | Rightly replaced by the horizon, a vote for the cycle that it names, and the replay. Nothing checks that its epoch is one that it accepted; only the Spin model does |
+| The leader need not note the decision | Was weaker: the turbine now works the leader out from the epoch, so P1's check of the owner cannot fail, and no rule tied that epoch to a vote. The named follower must now have voted in it. At horizon 0 any obeyed solo command breaks P6 |
+| A stop may end by ride-through | Rightly replaced. The slack of one cycle on the budget does not add up: 10 ms stolen at each stop is caught. A late command could count among the three that release; no longer |
+| A recorded sensor fault excuses the overspeed switch | Narrowed: the reading must also repeat the one before, as a stuck sensor's does |
+| `clock_bound` of slack on when a solo command left | Slightly weaker, for deputies only. A leader's proposal and a follower's vote have none |
+| When a `before_send` pause begins | Stricter in the simulator, which notes the moment. Rightly replaced in drills |
+| The replay can end for want of a setpoint | Was weaker, as it ended in silence. The report now counts those commands as not judged, and a simulation fails on one. A deputy obeyed in a cycle with no sample was believed too; that now breaks P1 |
+| A stop's excuse and delay run from the last majority | The same at horizon 0. With deputies the delay is stricter, and the excuse may come from the cycles that they served |
+| `resume_cycles_max` | Sound, but it measures only a gap in which a fault ends, and is 0 if there is none. A second gap is left to P4 |
+
+| Tests | Verdict |
+|---|---|
+| `TheLastTwoOutliveALostProposal` | **Weaker.** At horizon 0, a follower's death and a lost proposal in the same calm cycle now cost that cycle; they cost none before. The old demand holds from the next cycle on, and at horizon 1 |
+| `Plan.KeepsEveryUnit…` | **Weaker:** 6 links for 5 at 4,000 turbines, the price of [time with no replica to spare](time.md) |
+| `ALeaderCutFromItsTurbine…` | Slightly weaker: followers carry four commands, not three. Still none is missed |
+| Outages of 500 ms and 1 s became 2 s, in `TwoLostHosts…` and the service tests | Was weaker, as age alone latches those. `TwoKilledHostsLatchTheStop…` now kills for 10, 100 and 500 ms, in the simulator |
+| The verifier's four trips; `tests/turbine`; `supervisor_test`; `TheLeadStaysPut…`; `count(StopCause)`; the pictures; `all-hosts-paused`; tests with `ride_through_ms = 0` | Rightly replaced. The random test of the actuator no longer demands a note for every frame, since copies and unused solo commands leave none |
+| `Skew.AReplicaThatReadsNoDistantClock…`; `P1.BreaksOnAnotherReplicasEpoch`; `lone-leader-commands`; `old-sample-used-again` | As strict |
+| `NameAStopThatIsHeardOfLater…`; `ThatAreRetriesNameNoStopSince…` | Stricter on undoing a stop. In return an order to run may be refused where it once lifted one |
+| `stop-lifted-unbidden` | Moved to the turbine, which left no planted bug of replicas that make up a restart. That is back |
+| Two mended bugs that needed a leader kept awake | Restored: one edit each |
+| A slow TLS handshake's date | Stricter, though the test skips itself if its client is 5 ms late |
+| The audit's races of orders against stops | Stricter on paper, but `make format` had been given two Python files, and the audit no longer parsed. It now formats only C++, and a test that needs no real time loads the audit |
+
+Campaigns never spent the budget. Of seeds 1 to 4,000, 62 now do, in a run of their own. Only one trips on overspeed, so that trip rests on `tests/turbine`.

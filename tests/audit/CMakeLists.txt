@@ -5,6 +5,7 @@ function(audit_test name script)
 endfunction()
 
 audit_test(OutsideScriptsGetWhatTheDocumentsSay interface.py sim)
+audit_test(TheAuditsScriptsLoad audit.py --help)
 audit_test(PromisesHoldUnderLoadAndFaults audit.py)
 audit_test(PromisesHoldThroughUpkeep upkeep.py)
 set_tests_properties(audit.PromisesHoldUnderLoadAndFaults audit.PromisesHoldThroughUpkeep

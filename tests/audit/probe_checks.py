@@ -91,19 +91,19 @@ def within(name, **fields):
 
 
 def histories_with(**fields):
-    return lambda notes: {"histories": [history | fields for history in notes["histories"]]
-}
+    return lambda notes: {"histories": [history | fields for history in notes["histories"]]}
 
-def races_with(**fields) : return lambda notes : {"races": [race | fields for race in notes["races"]]
-}
+
+def races_with(**fields):
+    return lambda notes: {"races": [race | fields for race in notes["races"]]}
+
 
 def gap_filled(notes):
     return histories_with(utc_ms=[notes["frozen"][0] + SLACK_MS], flow_mm_s=[1])(notes)
 
 
 def started_early(notes):
-    return within("order", results=[it | {
-  "start_cycle" : 1} for it in saved_results(notes)])(notes)
+    return within("order", results=[it | {"start_cycle": 1} for it in saved_results(notes)])(notes)
 
 
 CHECKS = [

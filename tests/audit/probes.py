@@ -21,7 +21,7 @@ from probe_checks import CHECKS
 TURBINES, HOSTS = 6, 5
 FROZEN_TURBINE = 5
 FROZEN_S = 3.5  # long enough to hold a whole step of history
-#Of each turbine in one order : already over, early, and the usual.
+# Of each turbine in one order: already over, early, and the usual.
 LIFETIMES_CYCLES = [-5, 25, 40, 40, 40]
 START_LEAD_CYCLES = 20
 
@@ -74,8 +74,9 @@ class Prober:
             "power_limit_w": 123_456,
             "start_cycle": cycle + START_LEAD_CYCLES,
             "expires_cycle": [max(1, cycle + life) for life in LIFETIMES_CYCLES],
-} results = results_of(self.post("/setpoints", body)) if {result["outcome"] for result in results
-} != {"saved", "refused"}:
+        }
+        results = results_of(self.post("/setpoints", body))
+        if {result["outcome"] for result in results} != {"saved", "refused"}:
             return None
 
         def concluded():
@@ -204,9 +205,12 @@ def probe(tidal, folder):
     folder.mkdir()
     farm = Farm(tidal, folder, TURBINES, HOSTS)
     try:
-        farm
-.start("--modbus-writes-as", "scada") notes = Prober(farm)
-                                                  .notes() except TimeoutError as error
-    : return [("probes", str(error))] finally : farm.stop() notes["commanded"] =
-    commanded_cycles(tidal, folder / "life-1")(folder / "notes.json")
-        .write_text(json.dumps(notes)) return list(bookkeeping.findings(CHECKS, notes))
+        farm.start("--modbus-writes-as", "scada")
+        notes = Prober(farm).notes()
+    except TimeoutError as error:
+        return [("probes", str(error))]
+    finally:
+        farm.stop()
+    notes["commanded"] = commanded_cycles(tidal, folder / "life-1")
+    (folder / "notes.json").write_text(json.dumps(notes))
+    return list(bookkeeping.findings(CHECKS, notes))

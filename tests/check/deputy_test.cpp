@@ -70,6 +70,34 @@ TEST_F(Deputies, AreReplayedBeyondTheEndOfTheHistory) {
   EXPECT_EQ(broken(), "P1");
 }
 
+TEST_F(Deputies, AreNotBelievedInACycleThatHasNoSample) {
+  deputise();
+  serve(5);
+  std::erase_if(entries, [](const Entry& entry) {
+    const auto* sample = std::get_if<Sampled>(&entry.record);
+    return sample != nullptr && sample->cycle == Cycle{110};
+  });
+  EXPECT_THAT(summarize(report()), HasSubstr("obeyed a deputy without a sample"));
+}
+
+// Revision 1 is in force only in cycle 113, which no step shows, and no client says what it was.
+TEST_F(Deputies, ThatCannotBeReplayedAreShownAsNotJudged) {
+  for (const int limit_w : {7, 8}) {
+    request({.power_limit_w = limit_w});
+    serve();
+  }
+  serve();
+  deputise();
+  serve(40);
+  command(113).actuation.pitch_mdeg += 1;
+  EXPECT_THAT(broken(), HasSubstr("P1"));
+  std::erase_if(entries,
+                [](const Entry& entry) { return std::holds_alternative<Requested>(entry.record); });
+  EXPECT_THAT(summarize(report()), HasSubstr("41 commands could not be replayed"));
+  info.kind = RunKind::service;
+  EXPECT_THAT(summarize(report()), HasSubstr("the replay of 41 commands"));
+}
+
 TEST_F(Deputies, MustHaveTheRevisionThatIsDue) {
   request({.power_limit_w = 7});
   serve();

@@ -92,6 +92,16 @@ TEST_F(P6, WantsTheLeaderToHaveProposed) {
   EXPECT_EQ(broken(), "P6");
 }
 
+TEST_F(P6, WantsTheFollowersVoteToBeOfTheCommandsEpoch) {
+  serve();
+  note<Decided>(110, 1).epoch = Epoch{897};
+  EXPECT_EQ(broken(), "P6");
+  add(0, -9ms, Event{Cycle{110}, EventKind::leading, 0});  // it has proposed that value again
+  EXPECT_EQ(broken(), "");
+  note<Decided>(110, 1).epoch = Epoch{903};
+  EXPECT_EQ(broken(), "P6");
+}
+
 TEST_F(P6, TakesNoLeadersDecisionForAVote) {
   voting = {false, true, false};
   serve();

@@ -74,6 +74,13 @@ TEST_F(RideThrough, TakesThreeCyclesInARow) {
   EXPECT_THAT(verdict(), HasSubstr("the majority was not yet back"));
 }
 
+TEST_F(RideThrough, CountsNoCommandThatCameLate) {
+  stall(5);
+  recover();
+  note<Judged>(117, turbine_seat).arrival_cycle = Cycle{118};
+  EXPECT_THAT(verdict(), HasSubstr("the majority was not yet back"));
+}
+
 TEST_F(RideThrough, IsBarredByATripThatTheTurbineNeverHeardOf) {
   stall(5);
   serve();
@@ -217,7 +224,9 @@ TEST_F(OverspeedSwitch, IsRightOnlyIfTheSampleShowsTheSpeed) {
   EXPECT_EQ(broken(), "");
   note<Sampled>(110, turbine_seat).sensors.rotor_speed_urad_s = rated_speed_urad_s / 100 * 124;
   EXPECT_EQ(broken(), "P4");
-  add(turbine_seat, -30ms, Fault{.kind = FaultKind::sensor});  // it may be stuck
+  add(turbine_seat, -30ms, Fault{.kind = FaultKind::sensor});
+  EXPECT_EQ(broken(), "P4");
+  note<Sampled>(110, turbine_seat).sensors.rotor_speed_urad_s = 0;  // stuck, as in the cycle before
   EXPECT_EQ(broken(), "");
 }
 

@@ -30,14 +30,14 @@ TEST_F(P1, BreaksWhenALateCommandIsAccepted) {
 }
 
 TEST_F(P1, BreaksWhenTheEpochFalls) {
-  note<Judged>(105, turbine_seat).epoch = {897};
+  note<Judged>(105, turbine_seat).epoch = note<Decided>(105, 1).epoch = {897};
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnAnEpochThatIsAheadOfItsCycle) {
-  note<Judged>(109, turbine_seat).epoch = {1107};
+  note<Judged>(109, turbine_seat).epoch = note<Decided>(109, 1).epoch = {1107};
   EXPECT_EQ(broken(), "");
-  note<Judged>(109, turbine_seat).epoch = {1110};
+  note<Judged>(109, turbine_seat).epoch = note<Decided>(109, 1).epoch = {1110};
   EXPECT_EQ(broken(), "P1");
 }
 

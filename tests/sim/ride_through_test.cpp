@@ -53,6 +53,17 @@ TEST_P(AtHorizon, OutagesOfTwoSecondsLatchUntilAnOperatorRestarts) {
   EXPECT_TRUE(some.recovered());
 }
 
+// After a short kill the unit forms anew before the stop is too old, and that must latch it too.
+TEST_P(AtHorizon, TwoKilledHostsLatchTheStopHoweverSoonTheyAreBack) {
+  for (const int for_ms : {10, 100, 500}) {
+    const auto kill =
+        fmt::format(R"({{at_s = 0.5, do = "kill", target = "hosts-of:0:2", for_ms = {}}})", for_ms);
+    const auto run = play(kill, {.horizon_cycles = GetParam()});
+    EXPECT_EQ(run.report.stopped_turbines.size(), 1) << for_ms;
+    EXPECT_EQ(run.report.figures.released_stops, 0) << for_ms;
+  }
+}
+
 TEST_P(AtHorizon, WithRideThroughOffAShortOutageLatchesEveryTurbine) {
   const auto run =
       play(R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 70})",

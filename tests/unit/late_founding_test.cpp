@@ -29,6 +29,13 @@ class ALeaderToldThatTheOthersHaveRestarted : public testing::Test {
     }
   }
 
+  // A leader that has lately missed a vote stays up after its proposal, and so hears what follows.
+  void lose_a_vote() {
+    unit.make(Mute{next_seat(1)});
+    unit.run(10ms);
+    unit.make(Mute{next_seat(1)});
+  }
+
   // Their votes are lost from now on.
   void hear_that_both_restarted() {
     unit.make(Mute{next_seat(1)});
@@ -45,6 +52,7 @@ class ALeaderToldThatTheOthersHaveRestarted : public testing::Test {
 };
 
 TEST_F(ALeaderToldThatTheOthersHaveRestarted, DoesNotClaimWhileItLeads) {
+  lose_a_vote();
   ASSERT_TRUE(await<Proposal>(10ms));
   hear_that_both_restarted();
   EXPECT_FALSE(await<Claim>(8ms));

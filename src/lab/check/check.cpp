@@ -16,6 +16,7 @@ struct UnitVerdict {
   Findings findings;
   Measures measures;
   Ending ending;
+  std::uint64_t unreplayed = 0;
 };
 
 void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
@@ -49,6 +50,10 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   const std::vector<Book> books = rebuild_books(run.evidence, history);
   const Replay replayed = replay(run, books, law, findings);
   const CycleSet& served = replayed.served;
+  verdict.unreplayed = replayed.unreplayed;
+  if (replayed.unreplayed > 0 && run.info.kind == RunKind::simulation && !run.begins_late) {
+    findings.lack(fmt::format("{} commands could not be replayed", replayed.unreplayed));
+  }
   const std::vector<Outage> outages = find_outages(run, wholeness, served);
   const Votes votes{run};
   const std::vector<Stop> stops = follow_stops(run, books, replayed, votes, outages);
@@ -169,11 +174,19 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
     return check_unit(id, unit_run, array.rejoins, law);
   };
   Measures measures;
+  std::uint64_t unreplayed = 0;
   archive.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
     verdict.findings.add_to(report);
     measures.merge(verdict.measures);
     add_ending(report, id, verdict.ending);
+    unreplayed += verdict.unreplayed;
   });
+  if (unreplayed > 0) {
+    report.not_judged.push_back(
+        {{PromiseId::p1},
+         fmt::format("the replay of {} commands: the law's memory or a setpoint is not on record",
+                     unreplayed)});
+  }
   for (const UnitEvidence& gateway : evidence.gateways) {
     if (info.has_one_clock()) measures.add_traffic(info, gateway);
   }

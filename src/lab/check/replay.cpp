@@ -79,23 +79,28 @@ class LawState {
   Trip trip_ = Trip::none;
 };
 
+// The records of a unit and of its plant do not end at quite the same moment.
+void expect_sample(const UnitRun& run, Cycle cycle, std::string_view what, Findings& findings) {
+  if (!run.is_on_record(cycle) || cycle > last_of(run.window)) return;
+  findings.expect(run.timeline.sample_of(cycle) != nullptr, PromiseId::p1, cycle,
+                  "{} without a sample", what);
+}
+
 class Expectations {
  public:
   Expectations(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings) {
     std::multimap<Cycle, const Judged*> deputies;  // by the decision that each names
     for (const Judged& command : run.evidence.commands) {
-      if (is_obeyed_deputy(command)) deputies.emplace(command.decided, &command);
+      if (!is_obeyed_deputy(command)) continue;
+      expect_sample(run, command.cycle, "obeyed a deputy", findings);
+      deputies.emplace(command.decided, &command);
     }
     decided_.reserve(run.evidence.steps.size());
     for (const Book& book : books) {
       LawState state{run, book, law};
       for (const Step& step : book.steps) {
         const Cycle cycle = step.note->cycle;
-        // The records of a unit and of its plant do not end at quite the same moment.
-        if (run.is_on_record(cycle) && cycle <= last_of(run.window)) {
-          findings.expect(run.timeline.sample_of(cycle) != nullptr, PromiseId::p1, cycle,
-                          "decided without a sample");
-        }
+        expect_sample(run, cycle, "decided", findings);
         decided_.push_back(state.step_to(*step.note));
         for (auto [each, end] = deputies.equal_range(cycle); each != end; ++each) {
           const Judged* deputy = each->second;
@@ -156,15 +161,20 @@ Replay replay(const UnitRun& run, std::span<const Book> books, Law law, Findings
     return each.actuation && each.actuation->trip != Trip::none;
   });
   CycleGatherer served;
+  std::uint64_t unreplayed = 0;
   for (const Judged& command : run.evidence.commands) {
     if (!is_accepted_control(command) && !is_timely_majority(command)) continue;
     const Expected* expected = expectations.of(command);
-    if (is_accepted(command) && serves(run, command, expected, findings)) served.add(command.cycle);
+    const bool is_replayed = expected != nullptr && expected->actuation;
+    if (is_accepted(command) && serves(run, command, expected, findings)) {
+      served.add(command.cycle);
+      if (!is_replayed && run.in_window(command.cycle)) ++unreplayed;
+    }
     const Actuation wanted =
         expected == nullptr ? command.actuation : expected->actuation.value_or(command.actuation);
     if (wanted.trip != Trip::none) tripped += only(command.cycle);
   }
-  return {served.finish(), std::move(tripped)};
+  return {served.finish(), std::move(tripped), unreplayed};
 }
 
 }  // namespace tidal::lab

@@ -13,6 +13,8 @@ namespace tidal::lab {
 struct Replay {
   CycleSet served;   // the actuator accepted a correct command
   CycleSet tripped;  // the law asked for a trip, whether or not the turbine heard of it
+  // Served in the window on trust, since the law's memory or a setpoint is not on record.
+  std::uint64_t unreplayed = 0;
 };
 
 // Any other command that the actuator accepted breaks P1. One whose decision fell in a hole in the

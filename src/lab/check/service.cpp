@@ -62,12 +62,17 @@ class Excuses {
 };
 
 // The turbine's own switch acts just before a sample. After a sleep the rotor may have slowed a
-// little since, and a stuck sensor shows nothing.
+// little since, and a stuck sensor only repeats its last reading.
 bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
   const Sampled* sample = run.timeline.sample_of(cycle);
-  const bool slept = run.timeline.sample_of(cycle - 1) == nullptr;
+  const Sampled* before = run.timeline.sample_of(cycle - 1);
+  const bool slept = before == nullptr;
   const double limit_rad_s = slept ? ratings::overspeed_rad_s : ratings::trip_speed_rad_s;
   if (sample != nullptr && sample->sensors.rotor_speed_urad_s + 1 > limit_rad_s * 1e6) return true;
+  if (sample != nullptr && !slept &&
+      sample->sensors.rotor_speed_urad_s != before->sensors.rotor_speed_urad_s) {
+    return false;
+  }
   return std::ranges::any_of(run.evidence.faults, [&](const Noted<Fault>& fault) {
     return fault.kind == FaultKind::sensor &&
            holds(CycleSet{cycles_of(fault, run.timeline)}, cycle);

@@ -189,9 +189,12 @@ Votes::Votes(const UnitRun& run) : run_(run) {
     const auto takes_over = [=](const Noted<Event>& event) {
       return event.seat == seat && event.kind == EventKind::leading;
     };
-    proposed_.at(seat) =
-        cycles_where(evidence.steps, is_own) + cycles_where(evidence.events, takes_over);
-    decided_.at(seat) = cycles_where(evidence.decisions, is_own);
+    stepped_.at(seat) = cycles_where(evidence.steps, is_own);
+    took_over_.at(seat) = cycles_where(evidence.events, takes_over);
+    for (const auto& decision : evidence.decisions) {
+      if (is_own(decision)) decided_.at(seat).emplace_back(decision.cycle, decision.epoch);
+    }
+    std::ranges::sort(decided_.at(seat));
     seconded_ += cycles_where(evidence.decisions, [&](const Noted<Decided>& decision) {
       return is_own(decision) && owner_of(decision.epoch) != seat;
     });
@@ -206,9 +209,15 @@ bool Votes::bear_out(const Judged& command) const {
   const Seat leader = command.replica;
   const Seat follower = command.seconder.value_or(leader);
   if (leader == follower || std::max(leader, follower) >= replicas_per_unit) return false;
-  return !run_.is_on_record(command.cycle) ||
-         (holds(proposed_.at(leader), command.cycle) &&
-          holds(decided_.at(follower), command.cycle) && holds(seconded_, command.cycle));
+  const Cycle cycle = command.cycle;
+  if (!run_.is_on_record(cycle)) return true;
+
+  // A replica notes only its first decision in a cycle.
+  const bool took_over = holds(took_over_.at(leader), cycle);
+  const std::pair least{cycle, took_over ? Epoch{} : command.epoch};
+  const auto vote = std::ranges::lower_bound(decided_.at(follower), least);
+  return vote != decided_.at(follower).end() && *vote <= std::pair{cycle, command.epoch} &&
+         (took_over || holds(stepped_.at(leader), cycle)) && holds(seconded_, cycle);
 }
 
 std::vector<Stop> follow_stops(const UnitRun& run, std::span<const Book> books,

@@ -17,14 +17,15 @@ class Votes {
   // A follower accepted a value of this cycle.
   [[nodiscard]] bool is_decided(Cycle cycle) const;
 
-  // Its leader proposed in that cycle, and the follower that it names decided it. The leader may
-  // never hear so.
+  // Its leader proposed in that cycle, and the follower that it names decided it in that epoch, or
+  // in an earlier one if the leader has only just taken over. The leader may never hear so.
   [[nodiscard]] bool bear_out(const Judged& command) const;
 
  private:
   const UnitRun& run_;
-  std::array<CycleSet, replicas_per_unit> proposed_;
-  std::array<CycleSet, replicas_per_unit> decided_;
+  std::array<CycleSet, replicas_per_unit> stepped_;
+  std::array<CycleSet, replicas_per_unit> took_over_;
+  std::array<std::vector<std::pair<Cycle, Epoch>>, replicas_per_unit> decided_;  // sorted
   CycleSet seconded_;
 };
 

@@ -48,7 +48,8 @@ inline bool is_obeyed_deputy(const Judged& command) {
 
 // It came in time with two replicas behind it, so only a stop can have kept it from being obeyed.
 inline bool is_timely_majority(const Judged& command) {
-  return command.seconder && (is_accepted(command) || command.verdict == Verdict::latched);
+  return command.seconder && command.cycle == command.arrival_cycle &&
+         (is_accepted(command) || command.verdict == Verdict::latched);
 }
 
 }  // namespace tidal::lab

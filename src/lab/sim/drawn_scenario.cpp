@@ -83,6 +83,23 @@ void draw_races(Scenario& scenario, Dice& dice) {
   }
 }
 
+// One unit stalls so often that its turbine runs out of ride-throughs, amid the other faults or
+// not.
+Scenario with_budget_spent(Scenario scenario, Dice& dice) {
+  scenario.name = fmt::format("seed {}, frequent stalls", scenario.seed);
+  scenario.timing.ride_through = 500ms;
+  if (dice.chance(0.7)) scenario.events.clear();
+  const Duration lasts = dice.between(55ms, 90ms);
+  const Duration every = lasts + dice.between(50ms, 70ms);
+  scenario.events.push_back({.at = dice.between(0ms, every),
+                             .verb = verb::Pause{},
+                             .target = named({dice.one_of({"unit:0", "hosts-of:0:2"})}),
+                             .lasts = lasts,
+                             .every = every,
+                             .times = static_cast<std::uint32_t>(fault_span / every - 1)});
+  return scenario;
+}
+
 // An engineer is called only if more than one disk of some unit may have been destroyed.
 bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
@@ -130,8 +147,9 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   if (!tolerated && dice.chance(0.1)) scenarios.push_back(ambushed(scenario, dice, fault_span));
   for (Scenario& each : scenarios) {
     if (dice.chance(0.4)) draw_races(each, dice);
-    add_recovery(each, !tolerated && needs_engineer(each));
   }
+  if (!tolerated && dice.chance(0.03)) scenarios.push_back(with_budget_spent(scenario, dice));
+  for (Scenario& each : scenarios) add_recovery(each, !tolerated && needs_engineer(each));
   return scenarios;
 }
 

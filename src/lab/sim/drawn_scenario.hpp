@@ -11,7 +11,8 @@
 namespace tidal::lab::sim {
 
 // The seed's own faults, and for a few seeds a second scenario with ambushes. Those cannot be
-// judged amid every fault, so they get a run of their own and take nothing from the first.
+// judged amid every fault, so they get a run of their own and take nothing from the first. So do
+// stalls that spend the budget for ride-throughs.
 std::vector<Scenario> draw_scenarios(std::uint64_t seed);
 
 // That last setpoint, which no other request of a drawn scenario asks for.
