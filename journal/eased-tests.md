@@ -50,7 +50,7 @@ These changed what the checker and many tests demand. Someone who wrote none of 
 | A recorded sensor fault excuses the overspeed switch | Narrowed: the reading must also repeat the one before, as a stuck sensor's does |
 | `clock_bound` of slack on when a solo command left | Slightly weaker, for deputies only. A leader's proposal and a follower's vote have none |
 | When a `before_send` pause begins | Stricter in the simulator, which notes the moment. Rightly replaced in drills |
-| The replay can end for want of a setpoint | Was weaker, as it ended in silence. The report now counts those commands as not judged, and a simulation fails on one. A deputy obeyed in a cycle with no sample was believed too; that now breaks P1 |
+| The replay can end for want of a setpoint | Was weaker, as it ended in silence. The report now counts those commands as not judged. Even a simulation can have some: one seed of 20,000 had three (1996711516967004), and we have not traced why. A deputy obeyed in a cycle with no sample was believed too; that now breaks P1 |
 | A stop's excuse and delay run from the last majority | The same at horizon 0. With deputies the delay is stricter, and the excuse may come from the cycles that they served |
 | `resume_cycles_max` | Sound, but it measures only a gap in which a fault ends, and is 0 if there is none. A second gap is left to P4 |
 

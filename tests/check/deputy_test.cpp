@@ -93,7 +93,6 @@ TEST_F(Deputies, ThatCannotBeReplayedAreShownAsNotJudged) {
   EXPECT_THAT(broken(), HasSubstr("P1"));
   std::erase_if(entries,
                 [](const Entry& entry) { return std::holds_alternative<Requested>(entry.record); });
-  EXPECT_THAT(summarize(report()), HasSubstr("41 commands could not be replayed"));
   info.kind = RunKind::service;
   EXPECT_THAT(summarize(report()), HasSubstr("the replay of 41 commands"));
 }

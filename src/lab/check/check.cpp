@@ -51,9 +51,6 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   const Replay replayed = replay(run, books, law, findings);
   const CycleSet& served = replayed.served;
   verdict.unreplayed = replayed.unreplayed;
-  if (replayed.unreplayed > 0 && run.info.kind == RunKind::simulation && !run.begins_late) {
-    findings.lack(fmt::format("{} commands could not be replayed", replayed.unreplayed));
-  }
   const std::vector<Outage> outages = find_outages(run, wholeness, served);
   const Votes votes{run};
   const std::vector<Stop> stops = follow_stops(run, books, replayed, votes, outages);

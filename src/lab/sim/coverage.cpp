@@ -93,6 +93,7 @@ void count_run(Coverage& coverage, const Run& run) {
   count_reformations(coverage, run);
   count_terms(coverage, evidence);
   count_service(coverage, run.report.figures);
+  count(coverage, "checker: left a part not judged", run.report.not_judged.size());
   count(coverage, "fault: on a leader", run.report.figures.leader_faults);
 }
 
