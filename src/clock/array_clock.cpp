@@ -53,7 +53,7 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
   const bool restarted = frame.stamp.state == ClockState::cold && remote->state != ClockState::cold;
   if (frame.stamp.state > remote->state || restarted) remote->reading.reset();
   remote->state = frame.stamp.state;
-  remote->heard = arrived;
+  remote->heard = remote->unstepped = arrived;
   if (!frame.round_trip) return;
 
   // The other side timed its part of the round trip with its own oscillator.
@@ -68,6 +68,13 @@ void ArrayClock::observe(const Delivery& frame, LocalTime arrived) {
   if (!bears_out && frame.from.unit == self_.unit) doubted_ = arrived;
   if (has_jumped) return remote->reading.reset();
   remote->offer(reading, ageing_ppm_);
+}
+
+void ArrayClock::note_sure(NodeId node, LocalTime then) {
+  for (RemoteClock& remote : remotes_) {
+    if (remote.node != node || !is_recent(remote.unstepped, then)) continue;
+    remote.unstepped = std::max(remote.unstepped, then);
+  }
 }
 
 void ArrayClock::correct(LocalTime now) {
@@ -121,7 +128,7 @@ Duration ArrayClock::error_bound(LocalTime now) const {
       turbine = offset + error;
     } else {
       witness = std::min(witness, std::max(offset - timing_.clock_bound, 0ns) + error);
-      may_have_stepped = may_have_stepped || !is_recent(remote, now);
+      may_have_stepped = may_have_stepped || !is_recent(remote.unstepped, now);
     }
   }
   // Replicas that agree far from their turbine may go over to it, unheard.
@@ -248,14 +255,14 @@ bool ArrayClock::is_usable(const RemoteClock& remote, LocalTime now) const {
          remote.reading->age(now) <= reading_lifetime_cycles * timing_.cycle;
 }
 
-bool ArrayClock::is_recent(const RemoteClock& remote, LocalTime now) const {
-  return abs(now - remote.heard) <= recent_cycles * timing_.cycle;
+bool ArrayClock::is_recent(LocalTime then, LocalTime now) const {
+  return abs(now - then) <= recent_cycles * timing_.cycle;
 }
 
 Offsets ArrayClock::offsets(Tier tier, ClockState at_least, LocalTime now, Heard heard) const {
   Offsets found;
   for (const RemoteClock& remote : remotes_) {
-    if (heard == Heard::recently && !is_recent(remote, now)) continue;
+    if (heard == Heard::recently && !is_recent(remote.heard, now)) continue;
     const Tier its_tier = remote.node.unit == self_.unit ? Tier::unit : Tier::array;
     if (its_tier == tier && remote.state >= at_least && is_usable(remote, now)) {
       if (heard == Heard::in_a_new_reading && remote.reading->age(now) > timing_.cycle) continue;

@@ -34,6 +34,10 @@ class ArrayClock {
   // Takes a reading from any delivered frame.
   void observe(const Delivery& frame, LocalTime arrived);
 
+  // For word through a third node that this one was sure. One that is so in every cycle has not
+  // stepped, however seldom it is heard.
+  void note_sure(NodeId node, LocalTime then);
+
   // For an oscillator that has jumped back so far that there is no cycle left to wake in.
   void keep_above_floor(LocalTime now) {
     if (estimate(now) < floor_) step(now, floor_ - estimate(now));
@@ -68,7 +72,7 @@ class ArrayClock {
 
   [[nodiscard]] double pull_ppm(const Offsets& guides, double gain) const;
   [[nodiscard]] bool is_usable(const RemoteClock& remote, LocalTime now) const;
-  [[nodiscard]] bool is_recent(const RemoteClock& remote, LocalTime now) const;
+  [[nodiscard]] bool is_recent(LocalTime then, LocalTime now) const;
   [[nodiscard]] Offsets offsets(Tier tier, ClockState at_least, LocalTime now,
                                 Heard heard = Heard::ever) const;
   [[nodiscard]] std::optional<Duration> agreeing_pair(const Offsets& offsets) const;

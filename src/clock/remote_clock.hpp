@@ -34,7 +34,8 @@ struct Reading {
 struct RemoteClock {
   NodeId node;
   ClockState state = ClockState::cold;
-  LocalTime heard;  // last; the reading may be older
+  LocalTime heard;      // last; the reading may be older
+  LocalTime unstepped;  // until then it cannot have stepped unheard
   std::optional<Reading> reading;
 
   void offer(const Reading& newer, double ageing_ppm);

@@ -57,11 +57,17 @@ void Replica::file_from_turbine(const Delivery& frame, LocalTime arrived) {
   const auto* sample = std::get_if<Sample>(&frame.message);
   if (sample == nullptr || sample->cycle <= sample_.cycle) return;
   agreement_.hear_sample(sample->cycle);
+  // Only a sure replica sends a command.
+  const Seconded& seconded = sample->echo.seconded;
+  for (const NodeId other : other_replicas_) {
+    if (seconded.cycle + 1 != sample->cycle || !seconded.by[other.seat]) continue;
+    clock_.note_sure(other, arrived - timetable_.timing.cycle);
+  }
   sample_ = *sample;
   sample_arrived_ = arrived;
   if (sample->recorded && !recorded_.full()) recorded_.push_back(*sample->recorded);
   highest_epoch_ = std::max(highest_epoch_, sample->echo.fence);
-  count_seconds(sample->echo.seconded);
+  count_seconds(seconded);
 }
 
 // Followers that had no news for a calm leader have sent it no vote.
