@@ -1,4 +1,6 @@
-// One Idempotency-Key at two gateways, at the worst moments.
+// One Idempotency-Key at two gateways, at the worst moments; and repeats at a turbine that is busy.
+#include <fmt/format.h>
+
 #include <thread>
 
 #include "gateway/site.hpp"
@@ -57,6 +59,66 @@ class IdempotencyKeys : public Site {
   const Json first{{"turbines", {0}}, {"power_limit_w", 300'000}};
   const Json second{{"turbines", {1}}, {"power_limit_w", 200'000}};
 };
+
+// Turbine 0 answers nothing, and gateway 0 has sent it all that it will.
+class ABusyTurbine : public IdempotencyKeys {
+ protected:
+  ABusyTurbine() {
+    for (std::size_t count = 0; count < limits::waiting_requests / 2; ++count) post_plain(first);
+    pass(30ms);
+  }
+
+  Pending post_plain(const Json& body) {
+    return ask(0, {"POST", "/api/v1/setpoints", {{"Authorization", "Bearer secret"}}, body.dump()});
+  }
+
+  Pending post_retry(std::size_t id) {
+    Json body = first;
+    body["id"] = fmt::format("{:016x}", id);
+    body["expires_cycle"] = machines[0].array.cycle().value + 40;
+    return post_plain(body);
+  }
+
+  static void expect_busy(const Answered& answered, unsigned status, const char* outcome) {
+    ASSERT_EQ(answered.status, status);
+    EXPECT_EQ(header_in(answered.response.headers, "Retry-After"), "1");
+    EXPECT_EQ(answered.body["results"][0]["outcome"], outcome);
+    EXPECT_EQ(answered.body["results"][0]["reason"], "busy");
+  }
+};
+
+TEST_F(ABusyTurbine, HasANewRequestRefusedAtOnce) {
+  expect_busy(*post_plain(first), 429, "refused");
+}
+
+TEST_F(ABusyTurbine, HoldsUpNoStopAndNoOtherTurbine) {
+  post_plain({{"turbines", {0}}, {"run", false}});
+  const Pending both = post_plain({{"turbines", {0, 1}}, {"power_limit_w", 100'000}});
+  answer(0, 1, Outcome::on_disk, Cycle{1200});
+  EXPECT_THAT(sent(0, 0),
+              testing::Contains(testing::Field(&Request::change, Change{.run = false})));
+  expect_busy(await(both), 409, "refused");
+  EXPECT_EQ(both->body["results"][1]["outcome"], "saved");
+}
+
+TEST_F(ABusyTurbine, HasRoomForSomeRetriesAndDeniesNoneOfTheRest) {
+  const Pending early = post_retry(1);
+  for (std::size_t id = 2; id < limits::waiting_requests / 2; ++id) post_retry(id);
+  expect_busy(await(post_retry(999)), 503, "unknown");
+  EXPECT_EQ(early->status, 0);
+  EXPECT_THAT(sent(0, 0), testing::Contains(testing::Field(&Request::id, RequestId{1})));
+}
+
+TEST_F(ABusyTurbine, LeavesAKeyGoodForALaterAttempt) {
+  expect_busy(*post(0, first), 503, "unknown");
+  pass(1s);
+  machines[0].array.replica(0, 0).requests.clear();
+  const Pending later = post(0, first);
+  ASSERT_TRUE(comes_to_send(0, 0));
+  EXPECT_GT(sent(0, 0).back().expiry, machines[0].array.cycle());
+  answer(0, 0, Outcome::on_disk);
+  EXPECT_EQ(await(later).status, 200);
+}
 
 TEST_F(IdempotencyKeys, TwoBodiesAtOnceAreNotBothSent) {
   const Pending one = post(0, first);

@@ -44,6 +44,13 @@ TEST(Setpoints, ForTheHottestTurbineAreNotRefusedAtASlowCycle) {
   EXPECT_EQ(play(scenario).report.figures.setpoints_refused, 0);
 }
 
+TEST(Setpoints, GoToTheOtherGatewayWhenOneIsCutOff) {
+  const auto run = play(R"({at_s = 0.5, do = "cut", target = "gateway:0", for_ms = 1500})",
+                        {.turbines = 4, .setpoints_per_s = 100});
+  EXPECT_EQ(run.report.figures.setpoints_refused, 0);
+  EXPECT_EQ(run.report.figures.setpoints_unknown, 0);
+}
+
 // The checker holds each order to run against the stops that came after it was sent.
 void play_races(std::string_view events) {
   Scenario scenario = scenario_with(events, {.turbines = 4, .duration_s = 20});

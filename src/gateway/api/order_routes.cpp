@@ -35,6 +35,13 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
   submission.arrived = call.request.arrived.value_or(call.now);
   const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);
   if (keyed) idempotency_.note_arrival(*keyed, submission);
+  // This comes before the trail, which notes only a few such refusals a second, and before a key is
+  // claimed, which would fix an expiry that a later attempt could not meet.
+  const bool is_new = keyed ? !idempotency_.is_claimed(*keyed) : is_first_attempt(submission);
+  if (is_new && gateway_.has_no_room_for(submission)) {
+    const RequestOutcome outcome = keyed ? RequestOutcome::unknown : RequestOutcome::refused;
+    return answer(call.respond, unsent(submission, outcome, Reason::busy));
+  }
   call.audit(deed_of(action, submission, gateway_.view(), call.now),
              std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, call.respond));
 }
@@ -42,10 +49,7 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
 void OrderRoutes::carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
                             const Respond& respond, const AuditTrail::Conclude& conclude) {
   const auto done = [this, respond, conclude](const Result& result) {
-    for (const TurbineResult& one : result.turbines) {
-      ++outcomes_.at(static_cast<std::size_t>(one.outcome));
-    }
-    respond(json_response(to_json(result), status_of(result)));
+    answer(respond, result);
     conclude(conclusion_of(result));
   };
   if (!keyed) return dispatcher_.submit(submission, done);
@@ -54,13 +58,23 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
     const char* why = "this Idempotency-Key was used for another request; make a new one for each";
     respond(problem_response(HttpStatus::unprocessable_content, why));
     conclude({DeedOutcome::refused, why});
-  } else if (const std::optional<HttpResponse> answer = idempotency_.earlier_answer(*keyed)) {
-    respond(*answer);
+  } else if (const std::optional<HttpResponse> earlier = idempotency_.earlier_answer(*keyed)) {
+    respond(*earlier);
     conclude({DeedOutcome::done, "a repeat of request " + to_text(id_for(keyed->key, keyed->body)) +
                                      ": answered as before, and not applied again"});
   } else {
     idempotency_.submit(*keyed, submission, done);
   }
+}
+
+void OrderRoutes::answer(const Respond& respond, const Result& result) {
+  for (const TurbineResult& one : result.turbines) {
+    ++outcomes_.at(static_cast<std::size_t>(one.outcome));
+  }
+  HttpResponse response = json_response(to_json(result), status_of(result));
+  // The least that the header can say. By then, all that waits now has been taken or has expired.
+  if (result.count(Reason::busy) > 0) response.headers.emplace_back("Retry-After", "1");
+  respond(std::move(response));
 }
 
 void OrderRoutes::post_reform(const Call& call) {

@@ -22,6 +22,7 @@ class OrderRoutes {
   void post_order(const std::string& action, Submission submission, const Call& call);
   void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
                  const Respond& respond, const AuditTrail::Conclude& conclude);
+  void answer(const Respond& respond, const Result& result);
   void post_reform(const Call& call);
 
   Gateway& gateway_;

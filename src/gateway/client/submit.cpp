@@ -14,16 +14,6 @@ namespace {
 constexpr std::int64_t turbines_per_further_cycle = 25;
 constexpr std::int64_t longest_head_start_cycles = lifetime_cycles / 2;
 
-Result same_for_all(const std::vector<TurbineId>& turbines, const Label& label,
-                    RequestOutcome outcome, Reason reason) {
-  Result result{label.id};
-  for (const TurbineId turbine : turbines) result.turbines.push_back({turbine, outcome, reason});
-  for (std::size_t place = 0; place < label.expiries.size(); ++place) {
-    result.turbines[place].expiry = label.expiries[place];
-  }
-  return result;
-}
-
 // Why a gateway turned a submission away at the door, if it did.
 Reason reason_in(const Reply& reply) {
   switch (HttpStatus{reply.status}) {
@@ -55,11 +45,10 @@ void doubt_refusals(Result& result) {
 }
 
 // What one gateway's reply proves, if anything. `alone` if no other gateway has been asked.
-std::optional<Result> result_in(const Reply& reply, bool alone, const Submission& submission,
-                                const Label& label) {
+std::optional<Result> result_in(const Reply& reply, bool alone, const Submission& submission) {
   std::optional<Result> result = result_from(reply.body);
   if (const Reason reason = reason_in(reply); !result && alone && reason != Reason::none) {
-    result = same_for_all(submission.turbines, label, RequestOutcome::refused, reason);
+    result = unsent(submission, RequestOutcome::refused, reason);
   }
   if (!result) return std::nullopt;
   result->change = submission.change;
@@ -75,7 +64,7 @@ boost::asio::awaitable<Result> submit_through(Doors& doors, Submission submissio
   Label& label = submission.label.emplace(Label{RequestId{os::random_bits()}});
   if (turbines.empty() || std::ranges::max(turbines) >= cycles.size()) {
     const Reason reason = cycles.empty() ? Reason::no_gateway : Reason::out_of_range;
-    co_return same_for_all(turbines, label, RequestOutcome::refused, reason);
+    co_return unsent(submission, RequestOutcome::refused, reason);
   }
   label.expiries = expiries_for(turbines, cycles);
   if (is_start(submission.change) && now.known_stops.size() == cycles.size()) {
@@ -93,7 +82,7 @@ boost::asio::awaitable<Result> submit_through(Doors& doors, Submission submissio
 
   std::optional<Result> best;
   inquiry.settles = [&](const Reply& reply, bool alone) {
-    std::optional<Result> result = result_in(reply, alone, submission, label);
+    std::optional<Result> result = result_in(reply, alone, submission);
     if (!result) return false;
     const std::size_t unknown = result->count(RequestOutcome::unknown);
     if (!best || unknown < best->count(RequestOutcome::unknown)) best = std::move(result);
@@ -101,7 +90,7 @@ boost::asio::awaitable<Result> submit_through(Doors& doors, Submission submissio
   };
   co_await doors.make(std::move(inquiry));
   co_return best ? std::move(*best)
-                 : same_for_all(turbines, label, RequestOutcome::unknown, Reason::no_gateway);
+                 : unsent(submission, RequestOutcome::unknown, Reason::no_gateway);
 }
 
 }  // namespace tidal::gateway

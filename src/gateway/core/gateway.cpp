@@ -18,9 +18,11 @@ constexpr std::int64_t most_wait_cycles = 90;   // outlasts the receipt of a pro
 constexpr std::size_t errands_per_batch = 16;
 constexpr int batches_per_cycle = 20;
 
-bool is_first_attempt(const Submission& submission) {
-  return !submission.label || submission.label->first_attempt;
-}
+// How many requests may wait for one turbine. A replica has room for those of two gateways, and
+// takes them all before any expires. The last places are kept for what cannot be refused for
+// certain: a retry, and a request whose key has been claimed.
+constexpr std::size_t most_waiting = limits::waiting_requests / 2;
+constexpr std::size_t most_waiting_before_new = most_waiting * 3 / 4;
 
 // A stop that is being ridden through keeps its `since` if it latches. So a restart names it like
 // any other, and releases it whichever way it goes.
@@ -275,16 +277,23 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
     return Reason::other_law;
   }
   if (job.starts_too_far) return Reason::start_too_far;
-  if (!is_stop(change) && is_crowded(turbine)) return Reason::busy;
+  const std::size_t most = is_first_attempt(submission) ? most_waiting_before_new : most_waiting;
+  if (!is_stop(change) && waiting_at(turbine) >= most) return Reason::busy;
   if (!change.release_stop) return Reason::none;
   return objection_to_restart(*change.release_stop, view, known_to(job, errand.place).latched);
 }
 
-bool Gateway::is_crowded(TurbineId turbine) const {
-  const auto sent = std::count_if(
-      errands_.lower_bound({turbine, Ticket{}}), errands_.upper_bound({turbine, last_ticket_}),
-      [](const auto& entry) { return entry.second.request.has_value(); });
-  return std::cmp_greater_equal(sent, limits::waiting_requests / 2);
+bool Gateway::has_no_room_for(const Submission& submission) const {
+  return !is_stop(submission.change) &&
+         std::ranges::all_of(submission.turbines, [&](TurbineId turbine) {
+           return waiting_at(turbine) >= most_waiting_before_new;
+         });
+}
+
+std::size_t Gateway::waiting_at(TurbineId turbine) const {
+  return std::count_if(errands_.lower_bound({turbine, Ticket{}}),
+                       errands_.upper_bound({turbine, last_ticket_}),
+                       [](const auto& entry) { return entry.second.request.has_value(); });
 }
 
 }  // namespace tidal::gateway

@@ -59,6 +59,9 @@ class Gateway {
   // Every submission finishes, at the latest after some two hundred cycles.
   Ticket submit(Submission submission, LocalTime now);
 
+  // Whether every turbine that it names has too many requests waiting to take a new one.
+  [[nodiscard]] bool has_no_room_for(const Submission& submission) const;
+
   // Passes on an engineer's word, once. False unless the unit is held and `seen` is the newest
   // version that its replicas report.
   bool reform(TurbineId turbine, Version seen, LocalTime now);
@@ -115,7 +118,7 @@ class Gateway {
   [[nodiscard]] Reason objection(TurbineId turbine, const Job& job, const Errand& errand,
                                  LocalTime now) const;
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
-  [[nodiscard]] bool is_crowded(TurbineId turbine) const;
+  [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
   Endpoint endpoint_;
   ArrayView view_;

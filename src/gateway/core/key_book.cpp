@@ -184,11 +184,7 @@ RequestId id_for(Hash key, Hash body) {
 }
 
 Result unchecked(const Submission& submission) {
-  Result result{.change = submission.change};
-  for (const TurbineId turbine : submission.turbines) {
-    result.turbines.push_back({turbine, RequestOutcome::unknown, Reason::key_unchecked});
-  }
-  return result;
+  return unsent(submission, RequestOutcome::unknown, Reason::key_unchecked);
 }
 
 }  // namespace tidal::gateway

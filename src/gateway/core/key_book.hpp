@@ -51,6 +51,8 @@ class KeyBook {
   // Call often. This gateway has heard every claim that any other made before `caught_up_at`.
   void advance(std::optional<LocalTime> caught_up_at, LocalTime now);
 
+  [[nodiscard]] bool is_claimed(Hash key) const { return find(key) != nullptr; }
+
   // Whether the key stands for another request, and as far as is known for that one only.
   [[nodiscard]] bool is_misused(Hash key, Hash body) const;
 

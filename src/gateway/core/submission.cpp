@@ -60,10 +60,26 @@ std::size_t Result::count(RequestOutcome outcome) const {
   return std::ranges::count(turbines, outcome, &TurbineResult::outcome);
 }
 
+std::size_t Result::count(Reason reason) const {
+  return std::ranges::count(turbines, reason, &TurbineResult::reason);
+}
+
 bool Result::succeeded() const {
   return std::ranges::all_of(turbines, [](const TurbineResult& one) {
     return one.outcome == RequestOutcome::saved || one.is_passed_over();
   });
+}
+
+Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason) {
+  const std::optional<Label>& label = submission.label;
+  Result result{.id = label ? label->id : RequestId{}, .change = submission.change};
+  for (const TurbineId turbine : submission.turbines) {
+    result.turbines.push_back({turbine, outcome, reason});
+  }
+  for (std::size_t place = 0; label && place < label->expiries.size(); ++place) {
+    result.turbines[place].expiry = label->expiries[place];
+  }
+  return result;
 }
 
 std::vector<TurbineId> every_turbine(std::size_t turbines) {

@@ -108,10 +108,19 @@ struct Result {
   }
 
   [[nodiscard]] std::size_t count(RequestOutcome outcome) const;
+  [[nodiscard]] std::size_t count(Reason reason) const;
 
   // Saved everywhere, except that a restart may pass over turbines that were running.
   [[nodiscard]] bool succeeded() const;
 };
+
+// Whether no other gateway can have been given it.
+inline bool is_first_attempt(const Submission& submission) {
+  return !submission.label || submission.label->first_attempt;
+}
+
+// The result of a submission that was sent to none of its turbines.
+Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason);
 
 std::vector<TurbineId> every_turbine(std::size_t turbines);
 

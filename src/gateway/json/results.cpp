@@ -54,8 +54,12 @@ TurbineResult from_entry(const Json& entry) {
 }  // namespace
 
 HttpStatus status_of(const Result& result) {
-  if (result.count(RequestOutcome::unknown) > 0) return HttpStatus::gateway_timeout;
-  return result.succeeded() ? HttpStatus::ok : HttpStatus::conflict;
+  if (result.succeeded()) return HttpStatus::ok;
+  const bool all_busy = result.count(Reason::busy) == result.turbines.size();
+  if (result.count(RequestOutcome::unknown) > 0) {
+    return all_busy ? HttpStatus::service_unavailable : HttpStatus::gateway_timeout;
+  }
+  return all_busy ? HttpStatus::too_many_requests : HttpStatus::conflict;
 }
 
 std::string to_json(const Result& result) {

@@ -11,7 +11,8 @@
 
 namespace tidal::gateway {
 
-// `gateway_timeout` if any outcome is unknown, or else `conflict` unless it succeeded.
+// `gateway_timeout` if any outcome is unknown, or else `conflict` unless it succeeded. If all the
+// turbines were busy, those become `service_unavailable` and `too_many_requests`.
 HttpStatus status_of(const Result& result);
 
 std::string to_json(const Result& result);

@@ -38,6 +38,8 @@ class Idempotency {
   // Call as soon as the request is read: see KeyBook::note_arrival.
   void note_arrival(const KeyedCall& call, const Submission& submission);
 
+  [[nodiscard]] bool is_claimed(const KeyedCall& call) const { return book_.is_claimed(call.key); }
+
  private:
   // A call whose claim has reached every gateway, and that waits to hear of any claims of theirs.
   struct Listener {

@@ -7,6 +7,19 @@ constexpr Duration look_period = 100ms;
 constexpr std::int64_t patience_cycles = 300;
 constexpr Duration longest_until_repeat = 2500ms;  // well past a receipt's life
 
+// Each replica reports every ten cycles, so this is longer than a sound gateway goes without news.
+constexpr std::int64_t longest_silence_cycles = 15;
+
+bool hears_of(const GatewayProcess& gateway, TurbineId turbine) {
+  const LocalTime since =
+      gateway.local_now() - gateway.view().cycle_length() * longest_silence_cycles;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const auto& heard = gateway.view().replica(turbine, seat);
+    if (heard && heard->arrived >= since) return true;
+  }
+  return false;
+}
+
 Hash key_of(RequestId call) { return Hash{static_cast<std::uint64_t>(call)}; }
 
 }  // namespace
@@ -95,6 +108,8 @@ void ControlRoom::look_around() {
     } else if (!call.gateway->is_running() || call.gateway->incarnation() != call.gateway_life) {
       if (is_lost_without_trace(call)) call.sent = stage_.now();
       if (!call.request.plain) attempt(call);
+    } else if (!call.request.plain && is_cut_off(call)) {
+      attempt(call);
     }
   }
 
@@ -102,6 +117,17 @@ void ControlRoom::look_around() {
   for (TurbineId turbine = 0; turbine < stage_.scenario.array.turbines; ++turbine) {
     if (auto_restart_.is_due(turbine, latch_of(turbine), stage_.now())) restart_turbine(turbine);
   }
+}
+
+// The real client asks a second gateway whenever the first is slow. These operators listen to one
+// at a time, so they move only to a gateway that hears a turbine which theirs does not.
+bool ControlRoom::is_cut_off(const Call& call) {
+  const GatewayProcess& next = *running_gateway(call.request.sender + call.attempts);
+  const auto is_heard_by = [&](const GatewayProcess& gateway) {
+    return std::ranges::any_of(call.request.turbines,
+                               [&](TurbineId turbine) { return hears_of(gateway, turbine); });
+  };
+  return !is_heard_by(*call.gateway) && is_heard_by(next);
 }
 
 // A key says nothing of its age, so a repeat is then the first that any gateway can know of.

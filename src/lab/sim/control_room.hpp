@@ -1,5 +1,6 @@
 // The simulated operators. Like the real client, they label a request before its first attempt and
-// take it to another gateway when theirs dies or stalls. They record what they were told.
+// take it to another gateway when theirs dies, stalls or is cut off. They record what they were
+// told.
 #pragma once
 
 #include <deque>
@@ -37,6 +38,7 @@ class ControlRoom {
 
   void attempt(Call& call);
   void look_around();
+  bool is_cut_off(const Call& call);
   [[nodiscard]] bool is_lost_without_trace(const Call& call) const;
   void conclude(const Call& call, const gateway::Result& result);
   void record(const Call& call, const gateway::Result& result);
