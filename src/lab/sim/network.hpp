@@ -2,43 +2,64 @@
 // and plays the stranger who sends garbage.
 #pragma once
 
-#include <functional>
+#include <bit>
+#include <boost/container/small_vector.hpp>
+#include <deque>
 #include <map>
 #include <vector>
 
 #include "lab/scenario/garbage.hpp"
 #include "lab/scenario/links.hpp"
+#include "lab/sim/agenda.hpp"
 
 namespace tidal::lab::sim {
 
 struct Stage;
 
-using Payload = std::vector<std::byte>;
+// A datagram, from when it is sealed until it is read. The network owns them all and uses each
+// again, so whoever holds one must pass it on or recycle it.
+struct Packet {
+  // Eight cache lines in all. A longer payload goes on the heap.
+  alignas(cache_line_bytes) boost::container::small_vector<std::byte, 488> payload;
+
+  [[nodiscard]] Bytes bytes() const { return {payload.data(), payload.size()}; }
+
+  // As an item of the agenda.
+  [[nodiscard]] std::uint64_t token() const { return std::bit_cast<std::uint64_t>(this); }
+  static Packet& of(std::uint64_t token) { return *std::bit_cast<Packet*>(token); }
+};
+
+inline constexpr std::size_t usual_packet_bytes = 5 * cache_line_bytes;
 
 class Network {
  public:
-  using Socket = std::function<void(Payload)>;
-
   explicit Network(Stage& stage) : stage_(stage) {}
 
-  void bind(NodeId node, Socket socket);
-  void send(NodeId from, NodeId to, const Payload& payload);
+  // The socket is handed the token of each packet as it arrives.
+  void bind(NodeId node, Handler& socket);
+  void prefetch_socket(NodeId node) const;
+
+  Packet& pack(Bytes bytes);
+  void send(NodeId from, NodeId to, Packet& packet);
+  void recycle(Packet& packet) { unused_.push_back(&packet); }
 
   void set_links(const LinkTable& links) { links_ = links; }
   void set_garbage(NodeId victim, double per_s);
 
  private:
-  struct Port {
-    Socket socket;
-    std::optional<GarbageMaker> stranger;  // listens all along if the scenario has any garbage
-    std::uint64_t flood = 0;               // counts changes of rate; each ends the flood before
+  struct Stranger {
+    GarbageMaker maker;
+    std::uint64_t flood = 0;  // counts changes of rate; each ends the flood before
   };
 
-  void flood(Port& port, std::uint64_t number, Duration mean_gap);
+  void flood(NodeId victim, std::uint64_t number, Duration mean_gap);
 
   Stage& stage_;
-  std::map<NodeId, Port> ports_;
+  std::vector<Handler*> sockets_;
+  std::map<NodeId, Stranger> strangers_;  // they listen all along, if the scenario has any garbage
   LinkTable links_;
+  std::deque<Packet> packets_;
+  std::vector<Packet*> unused_;  // the last is taken first, since it is still in the cache
 };
 
 }  // namespace tidal::lab::sim
