@@ -24,6 +24,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [ride-through](ride-through.md): what a released stop does to the rotor, and an overspeed trip that needed torque
 - [setpoint-gateway](setpoint-gateway.md): how a gateway can truthfully say saved, refused or unknown
 - [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram
+- [busy-turbines](busy-turbines.md): 1,000 requests a second at one turbine, and refusing the rest at once
 - [stops-and-starts](stops-and-starts.md): why an order to run must name the stop that it lifts
 - [acknowledgement](acknowledgement.md): three reasons why an operator waited
 - [watching](watching.md): alarms that no one gateway owns, and recording a stop that no replica saw

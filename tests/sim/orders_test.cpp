@@ -44,6 +44,23 @@ TEST(Setpoints, ForTheHottestTurbineAreNotRefusedAtASlowCycle) {
   EXPECT_EQ(play(scenario).report.figures.setpoints_refused, 0);
 }
 
+TEST(Setpoints, BeyondWhatAUnitTakesAreRefusedAtOnceAndNotLeftToExpire) {
+  for (const std::uint16_t gateways : {2, 4}) {
+    Scenario scenario = scenario_with("", {.duration_s = 2, .setpoints_per_s = 3000});
+    scenario.array.gateways = gateways;
+    scenario.operators.count = 4;
+    const auto run = play(scenario);
+    EXPECT_GT(run.report.figures.setpoints_saved, 1800);
+    EXPECT_GT(run.report.figures.setpoints_refused, 3000);
+    EXPECT_EQ(count_requests(run,
+                             [](const Noted<Requested>& one) {
+                               return one.outcome == RequestOutcome::refused &&
+                                      one.at > one.sent + 10ms;
+                             }),
+              0);
+  }
+}
+
 TEST(Setpoints, GoToTheOtherGatewayWhenOneIsCutOff) {
   const auto run = play(R"({at_s = 0.5, do = "cut", target = "gateway:0", for_ms = 1500})",
                         {.turbines = 4, .setpoints_per_s = 100});

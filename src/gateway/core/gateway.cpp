@@ -18,11 +18,9 @@ constexpr std::int64_t most_wait_cycles = 90;   // outlasts the receipt of a pro
 constexpr std::size_t errands_per_batch = 16;
 constexpr int batches_per_cycle = 20;
 
-// How many requests may wait for one turbine. A replica has room for those of two gateways, and
-// takes them all before any expires. The last places are kept for what cannot be refused for
-// certain: a retry, and a request whose key has been claimed.
-constexpr std::size_t most_waiting = limits::waiting_requests / 2;
-constexpr std::size_t most_waiting_before_new = most_waiting * 3 / 4;
+// The last quarter of a gateway's share is kept for what it cannot refuse for certain: a retry, and
+// a request whose key has been claimed.
+std::size_t share_for_new(std::size_t share) { return share * 3 / 4; }
 
 // A stop that is being ridden through keeps its `since` if it latches. So a restart names it like
 // any other, and releases it whichever way it goes.
@@ -43,12 +41,14 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
           .schedule = schedule.fingerprint,
           .cycle_length = schedule.config.timing.cycle,
           .turbines = schedule.config.turbines,
-          .peers = peers_of(self, schedule, site_key)};
+          .peers = peers_of(self, schedule, site_key),
+          .gateways = schedule.gateways.size()};
 }
 
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
       view_(charter.turbines, charter.cycle_length),
+      share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
       ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {}
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
@@ -277,7 +277,7 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
     return Reason::other_law;
   }
   if (job.starts_too_far) return Reason::start_too_far;
-  const std::size_t most = is_first_attempt(submission) ? most_waiting_before_new : most_waiting;
+  const std::size_t most = is_first_attempt(submission) ? share_for_new(share_) : share_;
   if (!is_stop(change) && waiting_at(turbine) >= most) return Reason::busy;
   if (!change.release_stop) return Reason::none;
   return objection_to_restart(*change.release_stop, view, known_to(job, errand.place).latched);
@@ -286,7 +286,7 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
 bool Gateway::has_no_room_for(const Submission& submission) const {
   return !is_stop(submission.change) &&
          std::ranges::all_of(submission.turbines, [&](TurbineId turbine) {
-           return waiting_at(turbine) >= most_waiting_before_new;
+           return waiting_at(turbine) >= share_for_new(share_);
          });
 }
 

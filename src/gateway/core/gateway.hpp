@@ -32,6 +32,7 @@ struct GatewayCharter {
   Duration cycle_length{};
   TurbineId turbines = 0;
   std::vector<Peer> peers;
+  std::size_t gateways = 0;
 };
 
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
@@ -124,6 +125,7 @@ class Gateway {
   ArrayView view_;
   Drainer drainer_;
   Listener listener_;
+  std::size_t share_;  // of a replica's room for waiting requests
   Random ids_;
   Hash law_ = fingerprint_of(installed_law());
   Ticket last_ticket_;

@@ -35,7 +35,7 @@ constexpr Duration longest_farewell = 2s;
 GatewayCharter charter_from(const os::GatewayBrief& brief) {
   const Schedule& schedule = brief.schedule;
   return {NodeId::gateway(brief.index), schedule.fingerprint, schedule.config.timing.cycle,
-          schedule.config.turbines, brief.peers};
+          schedule.config.turbines,     brief.peers,          schedule.gateways.size()};
 }
 
 class Shell : public Loop {
