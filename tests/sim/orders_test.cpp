@@ -45,9 +45,9 @@ TEST(Setpoints, ForTheHottestTurbineAreNotRefusedAtASlowCycle) {
 }
 
 TEST(Setpoints, BeyondWhatAUnitTakesAreRefusedAtOnceAndNotLeftToExpire) {
-  for (const std::uint16_t gateways : {2, 4}) {
+  for (const int gateways : {2, 4}) {
     Scenario scenario = scenario_with("", {.duration_s = 2, .setpoints_per_s = 3000});
-    scenario.array.gateways = gateways;
+    scenario.array.gateways = static_cast<std::uint16_t>(gateways);
     scenario.operators.count = 4;
     const auto run = play(scenario);
     EXPECT_GT(run.report.figures.setpoints_saved, 1800);
