@@ -25,10 +25,10 @@ after missing more than 32 revisions lets the requests from that time expire.
 |---|---|---|---|---|---|
 | de00389 | 3,801 | 4,275 | 74 | 695 ms | 254 KiB |
 | with the log | 8,150 | 0 | 0 | 16.8 ms | 297 KiB |
-| and with the refusals below, RUNS | 8,150 | 0 | 0 | TIMES ms | 297 KiB |
+| and with the refusals below, three runs | 8,150 | 0 | 0 | 16.9, 17.7 and 22.6 ms | 297 KiB |
 
 The memory is that of the whole commit, which has other changes too. We expected the gateways' HTTP, audit trail and scans of waiting
-requests to add to the simulator's 16 ms. They added 1 to 2 ms, on 0.8 of a core for both, so we left them alone.
+requests to add to the simulator's 16 ms. They added 1 to 7 ms, on 0.8 of a core for both, so we left them alone.
 
 We compared `setpoints.csv` with a gateway's audit trail for each of those runs with the log. Each turbine's revisions had no gap and no repeat, and their start cycles
 were in order. Each request had a line with its own start cycle, and each `before` was the value that the previous revisions had left. A
@@ -52,9 +52,19 @@ return. Three other things were wrong.
 - **We first gave every gateway the same limit.** Four gateways then overfilled the 256 places at a replica. In 4 simulated seconds at 3,300 a
   second, 612 requests were refused only after 400 ms or more. Now the gateways divide the places.
 
-A script sent 3,000 requests a second to one turbine of a real `tidal up` of 400, for 4 s through both gateways, one in twenty with a key:
+A script sent 3,000 requests a second to one turbine of a real `tidal up` of 400, for 4 s through both gateways. One in twenty had a key.
+The counts are of the second of two runs, and the times are the worse of the two.
 
-FLOOD
+| Request | Count | Answer | After (p99) |
+|---|---|---|---|
+| to that turbine | 4,175 | saved | 221 ms |
+| | 7,455 | 429 | 1.7 ms |
+| | 370, with keys | 503 | 1.9 ms |
+| 50 of those keys again, a second after the flood | 50 | saved | 77 ms |
+| a stop of that turbine | 40 | saved | 52 ms, the slowest; 11 ms was the median |
+| to other turbines | 400 | saved | 35 ms |
+
+None expired. In a drill at 3,300 a second, whose clients hedge, what was saved took 183 ms (p99) before these changes and 123 ms after.
 
 The shorter queue has a price: when disks stall, a turbine that gets 600 a second starts to refuse after about 160 ms, and not 210 ms.
 That is by arithmetic, with every request hedged. With four gateways it is half as long.
