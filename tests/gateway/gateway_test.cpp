@@ -223,7 +223,7 @@ TEST_F(Requests, AreSentWhenTheFirstReplicaHeardAfterASilenceIsAFailedOne) {
 }
 
 TEST_F(Requests, ForACrowdedTurbineAreRefusedUnlessTheyStopIt) {
-  for (std::size_t sent = 0; sent <= limits::waiting_requests; ++sent) submit(less_power);
+  for (std::size_t sent = 0; sent <= 96; ++sent) submit(less_power);
   EXPECT_THAT(results(), Ended(refused, Reason::busy));
   gateway.submit({{0}, {.run = false}}, now);
   run(1ms);

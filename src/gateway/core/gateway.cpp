@@ -18,9 +18,9 @@ constexpr std::int64_t most_wait_cycles = 90;   // outlasts the receipt of a pro
 constexpr std::size_t errands_per_batch = 16;
 constexpr int batches_per_cycle = 20;
 
-bool is_first_attempt(const Submission& submission) {
-  return !submission.label || submission.label->first_attempt;
-}
+// The last quarter of a gateway's share is kept for what it cannot refuse for certain: a retry, and
+// a request whose key has been claimed.
+std::size_t share_for_new(std::size_t share) { return share * 3 / 4; }
 
 // A stop that is being ridden through keeps its `since` if it latches. So a restart names it like
 // any other, and releases it whichever way it goes.
@@ -41,12 +41,14 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
           .schedule = schedule.fingerprint,
           .cycle_length = schedule.config.timing.cycle,
           .turbines = schedule.config.turbines,
-          .peers = peers_of(self, schedule, site_key)};
+          .peers = peers_of(self, schedule, site_key),
+          .gateways = schedule.gateways.size()};
 }
 
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
       view_(charter.turbines, charter.cycle_length),
+      share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
       ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {}
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
@@ -275,16 +277,23 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
     return Reason::other_law;
   }
   if (job.starts_too_far) return Reason::start_too_far;
-  if (!is_stop(change) && is_crowded(turbine)) return Reason::busy;
+  const std::size_t most = is_first_attempt(submission) ? share_for_new(share_) : share_;
+  if (!is_stop(change) && waiting_at(turbine) >= most) return Reason::busy;
   if (!change.release_stop) return Reason::none;
   return objection_to_restart(*change.release_stop, view, known_to(job, errand.place).latched);
 }
 
-bool Gateway::is_crowded(TurbineId turbine) const {
-  const auto sent = std::count_if(
-      errands_.lower_bound({turbine, Ticket{}}), errands_.upper_bound({turbine, last_ticket_}),
-      [](const auto& entry) { return entry.second.request.has_value(); });
-  return std::cmp_greater_equal(sent, limits::waiting_requests / 2);
+bool Gateway::has_no_room_for(const Submission& submission) const {
+  return !is_stop(submission.change) &&
+         std::ranges::all_of(submission.turbines, [&](TurbineId turbine) {
+           return waiting_at(turbine) >= share_for_new(share_);
+         });
+}
+
+std::size_t Gateway::waiting_at(TurbineId turbine) const {
+  return std::count_if(errands_.lower_bound({turbine, Ticket{}}),
+                       errands_.upper_bound({turbine, last_ticket_}),
+                       [](const auto& entry) { return entry.second.request.has_value(); });
 }
 
 }  // namespace tidal::gateway
