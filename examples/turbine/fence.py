@@ -35,6 +35,8 @@ class Fence:
         self.command = None  # the one to obey
         self.accepted_cycle = 0
         self.last_majority = 0
+        self.seconded = (0, 0)  # the cycle and epoch of the last majority that passed the fence
+        self.seconders = set()
         self.empty, self.without_majority = Count(), Count()
         self.deputy_commands = 0
         self.cycle = None  # the open one, which the next three belong to
@@ -57,9 +59,15 @@ class Fence:
             return
         if command.cycle <= self.cycle:
             self.last_majority = max(self.last_majority, command.cycle)
-        if not timely or self.has_majority or not self._passes(command):
+        if not timely or not self._passes(command):
+            return
+        seconder = cosigner if sender == command.epoch % 3 else sender
+        if self.has_majority:
+            if self.seconded == (command.cycle, command.epoch):
+                self.seconders.add(seconder)
             return
         self.has_majority = True
+        self.seconded, self.seconders = (command.cycle, command.epoch), {seconder}
         self.secured = max(self.secured, (command.secured_formation, command.secured_revision))
         if self.stop.lets_pass(command):
             self._accept(command, from_deputy=False)

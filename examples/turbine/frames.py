@@ -27,7 +27,7 @@ Command = namedtuple(
 )
 
 SAFE_STOP_FIELDS = struct.Struct("<QQ")
-SAMPLE_FIELDS = struct.Struct("<Q5iQQBBQB?QQ3??IIIQB")
+SAMPLE_FIELDS = struct.Struct("<Q5iQQBBQQ3?QB?QQ3??IIIQB")
 EARLIER_SAMPLE = struct.Struct("<Q5iB")
 RECEIVED_BYTES = {
     GREETING: 0,
@@ -106,6 +106,8 @@ def pack_sample(cycle, measurements, fence, hears, earlier):
         fence.accepted_cycle,
         fence.epoch,
         *fence.watchdog_counts(),
+        *fence.seconded,
+        *(seat in fence.seconders for seat in range(3)),
         *fence.stop.latch,
         *fence.secured,
         *hears,

@@ -72,6 +72,20 @@ class FenceTest(FenceCase):
             self.fence.offer_majority(self.command(), cosigner, sender, True)
         self.assertIsNone(self.fence.command)
 
+    def test_seconders_are_those_that_brought_the_first_majority_of_a_cycle_in_time(self):
+        def seconded():
+            return self.fence.seconded, self.fence.seconders
+
+        self.fence.offer_majority(self.command(), 0, 1, True)
+        self.fence.offer_majority(self.command(), 0, 2, False)
+        self.fence.offer_majority(self.command(epoch=EPOCH + 3), 0, 2, True)
+        self.assertEqual(seconded(), ((CYCLE, EPOCH), {1}))
+        self.fence.offer_majority(self.command(), 2, 0, True)
+        self.pass_cycles(2)
+        self.assertEqual(seconded(), ((CYCLE, EPOCH), {1, 2}))
+        self.fence.offer_majority(self.command(), 0, 2, True)
+        self.assertEqual(seconded(), ((CYCLE + 2, EPOCH), {2}))
+
     def test_a_signature_must_be_the_cosigners_on_that_very_command(self):
         keys = [[bytes([seat] * 16)] for seat in range(3)]
         signed, other = (frames.COMMAND_FIELDS.pack(*self.command(trip=n)) for n in (0, 1))

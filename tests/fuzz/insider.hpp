@@ -59,6 +59,7 @@ class Insider {
   void make(const Move& move, const Witness& witness = {});
   void run(Duration span, const Witness& witness = {});
   void deliver(Seat to, Bytes bytes);
+  void stall(Seat seat, Duration span) { rig_.stall(seat, span); }
 
   [[nodiscard]] const Rig& rig() const { return rig_; }
   [[nodiscard]] const gateway::Gateway& gateway() const { return gateway_; }

@@ -223,7 +223,7 @@ TEST_F(Requests, AreSentWhenTheFirstReplicaHeardAfterASilenceIsAFailedOne) {
 }
 
 TEST_F(Requests, ForACrowdedTurbineAreRefusedUnlessTheyStopIt) {
-  for (std::size_t sent = 0; sent <= limits::waiting_requests; ++sent) submit(less_power);
+  for (std::size_t sent = 0; sent <= limits::waiting_requests / 2; ++sent) submit(less_power);
   EXPECT_THAT(results(), Ended(refused, Reason::busy));
   gateway.submit({{0}, {.run = false}}, now);
   run(1ms);
@@ -239,9 +239,7 @@ class OrdersToRun : public Requests {
   // Reports leave at once, and every 100 ms from then.
   OrdersToRun() { now += 50ms; }
 
-  void save_stop(Seat seat) {
-    replica(0, seat).report.saved_stop = {stop};
-  }
+  void save_stop(Seat seat) { replica(0, seat).report.saved_stop = {stop}; }
 
   StopId known_stop(LocalTime arrived, std::optional<Label> label = std::nullopt) {
     gateway.submit(

@@ -43,6 +43,7 @@ class Rig {
 
   void restart(Seat seat, bool keeps_disk, const Build& build = {});
   void stall(Seat seat, Duration span) { shells_.at(seat).stalled_until = now_ + span; }
+  void step_clock(Seat seat, Duration by) { shells_.at(seat).born -= by; }
 
   [[nodiscard]] TrueTime now() const { return now_; }
   [[nodiscard]] const Traffic& traffic(Seat seat) const;

@@ -126,6 +126,21 @@ TEST_F(ActuatorTest, NeedsTwoReplicasOfWhichOneOwnsTheEpoch) {
   }
 }
 
+TEST_F(ActuatorTest, EchoesOnlyThoseWhoSecondedTheFirstMajorityOfACycleInTime) {
+  const Cycle first = cycle;
+  send(command(3));
+  offer(MajorityCommand{command(3), 0}, {2, cycle + 1});
+  offer(MajorityCommand{command(6), 0}, {2, cycle});
+  offer(MajorityCommand{command(3), 1}, {2, cycle});
+  send_alone(2, command(3));
+  EXPECT_THAT(echo().seconded, FieldsAre(first, Epoch{3}, ElementsAre(false, true, false)));
+  offer(MajorityCommand{command(3), 2}, {0, cycle});
+  pass(2);
+  EXPECT_THAT(echo().seconded, FieldsAre(first, Epoch{3}, ElementsAre(false, true, true)));
+  send(command(4));
+  EXPECT_THAT(echo().seconded, FieldsAre(cycle, Epoch{4}, ElementsAre(false, false, true)));
+}
+
 TEST_F(ActuatorTest, RejectsADeposedLeader) {
   serve(command(4));
   EXPECT_EQ(send(command(3)), Verdict::deposed);

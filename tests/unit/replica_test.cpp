@@ -71,17 +71,21 @@ class AtEitherHorizon : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Replica, AtEitherHorizon, testing::Values(0, longest_horizon));
 
 // A replica has three links in its unit, each with two directions: 64 ways to be cut off.
+Rig::Network cutting(Seat victim, unsigned cuts) {
+  return [=](Rig::Frame& frame) {
+    const bool outgoing = frame.from.seat == victim;
+    if (frame.to.is_gateway() || (!outgoing && frame.to.seat != victim)) return true;
+    const Seat other = outgoing ? frame.to.seat : frame.from.seat;
+    const unsigned link = other - (other > victim ? 1U : 0U);
+    return (cuts >> (2 * link + (outgoing ? 1 : 0)) & 1U) == 0;
+  };
+}
+
 TEST_P(AtEitherHorizon, NoWayOfCuttingOneReplicaOffCostsACycle) {
   const Rig healthy = running_unit(GetParam());
   for (Seat victim = 0; victim < replicas_per_unit; ++victim) {
     for (unsigned cuts = 0; cuts < 64; ++cuts) {
-      const auto network = [&](Rig::Frame& frame) {
-        const bool outgoing = frame.from.seat == victim;
-        if (frame.to.is_gateway() || (!outgoing && frame.to.seat != victim)) return true;
-        const Seat other = outgoing ? frame.to.seat : frame.from.seat;
-        const unsigned link = other - (other > victim ? 1U : 0U);
-        return (cuts >> (2 * link + (outgoing ? 1 : 0)) & 1U) == 0;
-      };
+      const Rig::Network network = cutting(victim, cuts);
       Rig rig = healthy;
       EXPECT_EQ(cycles_missed(rig, 60, network), 0) << int{victim} << " cut by " << cuts;
       EXPECT_EQ(cycles_missed(rig, 10, delivers), 0) << int{victim} << " healed of " << cuts;
@@ -101,23 +105,104 @@ TEST(Replica, OneDeafFollowerDeposesNobody) {
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
 }
 
-TEST(Replica, FollowersTakeTurnsToHearEachOther) {
-  Rig rig = running_unit();
-  std::vector<Seat> senders;
-  cycles_missed(rig, 6, [&](Rig::Frame& frame) {
-    const auto follows = [](NodeId node) {
-      return node.is_replica() && node.unit == Rig::unit && node.seat != leader;
-    };
-    if (follows(frame.from) && follows(frame.to)) senders.push_back(frame.from.seat);
+// A calm unit repeats itself every eight cycles. This is one copy of it from each.
+std::vector<Rig> at_each_calm_phase(int horizon_cycles = 0) {
+  std::vector<Rig> rigs{running_unit(horizon_cycles)};
+  while (std::ssize(rigs) < limits::calm_copy_period_cycles) {
+    rigs.push_back(rigs.back());
+    rigs.back().run(10ms, delivers);
+  }
+  return rigs;
+}
+
+TEST_P(AtEitherHorizon, ACalmUnitSendsFramesWithoutNewsOnlyNowAndThen) {
+  Rig rig = running_unit(GetParam());
+  using Row = std::array<int, turbine_seat + 1>;
+  std::array<Row, turbine_seat + 1> frames{};
+  std::vector<Seat> copiers;
+  cycles_missed(rig, 80, [&](Rig::Frame& frame) {
+    if (frame.to.is_gateway() || frame.to.unit != Rig::unit) return true;
+    ++frames.at(frame.from.seat).at(frame.to.seat);
+    if (frame.to.seat != leader && carries<Vote>(frame)) copiers.push_back(frame.from.seat);
     return true;
   });
-  EXPECT_EQ(senders.size(), 6);
-  EXPECT_EQ(std::adjacent_find(senders.begin(), senders.end()), senders.end());
+  const int solo_commands = GetParam() == 0 ? 40 : 80;
+  EXPECT_EQ(frames, (std::array{Row{0, 80, 80, solo_commands}, Row{20, 0, 10, 80},
+                                Row{20, 10, 0, 80}, Row{80, 80, 80, 0}}));
+  EXPECT_EQ(std::adjacent_find(copiers.begin(), copiers.end()), copiers.end());
+}
+
+// Until a proposal is not calm. The cut follows a sample at once, so its first cycle counts as 0.
+int calm_cycles_after_cut(Rig rig, Seat from, Seat to) {
+  const Cycle first = rig.last_obeyed().cycle + 1;
+  std::int64_t calm = 40;
+  const auto network = [&](Rig::Frame& frame) {
+    const Message message = message_in(frame);
+    const auto* proposal = std::get_if<Proposal>(&message);
+    if (proposal != nullptr && !proposal->calm) calm = std::min(calm, cycle_of(*proposal) - first);
+    return frame.from.seat != from || frame.to != NodeId{Rig::unit, to};
+  };
+  EXPECT_EQ(cycles_missed(rig, 40, network), 0);
+  return static_cast<int>(calm);
+}
+
+// Nobody acts on a cut between the followers, so it leaves the unit calm for all 40 cycles.
+TEST(Replica, EachOneWayCutEndsTheCalmWithinFiveCycles) {
+  using Row = std::array<int, turbine_seat + 1>;
+  std::array<Row, turbine_seat + 1> slowest{};
+  for (const Rig& healthy : at_each_calm_phase()) {
+    for (Seat from = 0; from <= turbine_seat; ++from) {
+      for (Seat to = 0; to <= turbine_seat; ++to) {
+        if (from == to) continue;
+        slowest[from][to] = std::max(slowest[from][to], calm_cycles_after_cut(healthy, from, to));
+      }
+    }
+  }
+  EXPECT_EQ(slowest,
+            (std::array{Row{0, 1, 1, 2}, Row{4, 0, 40, 1}, Row{4, 40, 0, 1}, Row{1, 2, 2, 0}}));
+}
+
+TEST_P(AtEitherHorizon, NoWayOfCuttingTheLeaderOffCostsACycleInAnyPhaseOfTheCalm) {
+  for (const Rig& healthy : at_each_calm_phase(GetParam())) {
+    for (unsigned cuts = 0; cuts < 64; ++cuts) {
+      Rig rig = healthy;
+      EXPECT_EQ(cycles_missed(rig, 30, cutting(leader, cuts)), 0) << cuts;
+    }
+  }
+}
+
+ClockState clock_state_in(const Rig::Frame& frame) {
+  Decoder decoder{frame.bytes};
+  Header header;
+  EXPECT_TRUE(decoder.get(header));
+  return header.stamp.state;
+}
+
+// Three cycles are counted from the node's next frame, since it may have just sent one.
+TEST(Replica, AnyNodeOfACalmUnitNoticesAJumpOfItsClockWithinThreeCycles) {
+  for (const Rig& healthy : at_each_calm_phase()) {
+    for (Seat victim = 0; victim <= turbine_seat; ++victim) {
+      for (const Duration jump : {600us, -600us, 3'000us, -3'000us, 14'000us}) {
+        Rig rig = healthy;
+        rig.step_clock(victim, jump);
+        std::optional<TrueTime> first;
+        TrueTime noticed = TrueTime::max();
+        rig.run(200ms, [&](Rig::Frame& frame) {
+          if (frame.from.seat != victim) return true;
+          first = first.value_or(rig.now());
+          if (clock_state_in(frame) != ClockState::sure) noticed = std::min(noticed, rig.now());
+          return true;
+        });
+        EXPECT_LE((noticed - first.value()) / 1ms, 30)
+            << int{victim} << " by " << jump / 1us << " in " << healthy.last_obeyed().cycle.value;
+      }
+    }
+  }
 }
 
 TEST(Replica, ANewLeaderFindsTheOtherFollowerPresentWhoseverTurnItWas) {
   Rig healthy = running_unit();
-  for (int cycle = 0; cycle < 6; ++cycle) {
+  for (int cycle = 0; cycle < limits::calm_copy_period_cycles; ++cycle) {
     healthy.run(10ms, delivers);
     Rig rig = healthy;
     rig.stall(leader, 1h);

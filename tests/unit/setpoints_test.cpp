@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "fuzz/insider.hpp"
 #include "unit/order_book.hpp"
 #include "unit/request_desk.hpp"
@@ -42,17 +44,19 @@ TEST(OrderBook, TakesNothingExpiredOrOutOfRange) {
   EXPECT_EQ(book.version.revision, Revision{0});
 }
 
-TEST(OrderBook, KeepsRoomForAStopWhenFull) {
+TEST(OrderBook, DropsItsOldestReceiptsToTakeMoreAndSoTakesAStopWhenFull) {
   OrderBook book;
   Cycle cycle;
-  for (; cycle < Cycle{50}; cycle = cycle + 1) {
+  for (std::uint64_t id = 1; cycle < Cycle{50}; cycle = cycle + 1) {
     turn_to(book, cycle);
-    enrol(book, limit(2 * cycle.value, 1000, cycle.value), cycle);
-    enrol(book, limit(2 * cycle.value + 1, 1000, cycle.value), cycle);
+    for (int nth = 0; nth < 12; ++nth) enrol(book, limit(id++, 1000, cycle.value), cycle);
   }
-  EXPECT_FALSE(enrolment_of(book, RequestId{98}));
+  turn_to(book, cycle);
   enrol(book, {RequestId{999}, cycle, {.run = false}}, cycle);
-  EXPECT_TRUE(enrolment_of(book, RequestId{999}));
+  EXPECT_EQ(enrolment_of(book, RequestId{999}).value().revision, Revision{601});
+  EXPECT_TRUE(enrolment_of(book, RequestId{570}));
+  EXPECT_FALSE(enrolment_of(book, RequestId{569}));
+  EXPECT_EQ(book.dropped_start, Cycle{50});
 }
 
 class Desk : public testing::Test {
@@ -134,40 +138,41 @@ TEST_F(Desk, CannotRefuseWhatAnEarlierFormationMightHaveApplied) {
   EXPECT_EQ(outcome_at(1021), Outcome::forgotten);
 }
 
-// As long as a proposal with these inputs can be, in whatever state its unit is.
-std::size_t longest_frame_with(Inputs inputs) {
-  inputs.admission = Admission{};
-  inputs.drain = DrainOrder{Seat{0}};
-  const std::size_t others = max_encoded_bytes<Proposal>() - max_encoded_bytes<Inputs>();
-  return max_frame_bytes - max_encoded_bytes<Message>() + 1 + others +
-         Encoded{inputs}.bytes().size();
-}
-
+// The book is full of receipts and pending orders, and more of the longest requests wait than fit.
 TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
   using namespace fuzz;
   for (int gap = 0; gap < 4; ++gap) {
     Insider unit = Insider::running();
-    unit.run(5ms);
-    unit.make(Mute{turbine_seat});
-    unit.run(10ms * gap);
-    unit.make(Mute{turbine_seat});
-    const Cycle now = unit.rig().last_obeyed().cycle;
-    for (std::uint64_t id = 1; id <= limits::requests_per_cycle; ++id) {
-      const Request request{.id = RequestId{id},
-                            .expiry = now + 20,
-                            .change = {1000, rated_speed_urad_s, false, now},
-                            .seen = Revision{1},
-                            .key = KeyCheck{}};
-      unit.make(Forge{.from = Insider::gateway_id, .message = request});
-    }
-    std::size_t requests = 0;
-    unit.run(20ms, [&](const Rig::Frame& frame, const Message& message) {
+    std::uint64_t sent = 0;
+    std::set<RequestId> proposed;
+    std::size_t longest = 0;
+    const auto measure = [&](const Rig::Frame& frame, const Message& message) {
       const auto* proposal = std::get_if<Proposal>(&message);
-      if (proposal == nullptr || frame.to.seat != 1) return;
-      requests += proposal->inputs.value().requests.size();
-      EXPECT_LE(longest_frame_with(*proposal->inputs), limits::datagram_bytes) << gap;
-    });
-    EXPECT_EQ(requests, limits::requests_per_cycle) << gap;
+      if (proposal == nullptr || !proposal->inputs) return;
+      for (const Request& request : proposal->inputs->requests) proposed.insert(request.id);
+      longest = std::max(longest, frame.bytes.size());
+    };
+    unit.run(5ms);
+    for (int cycle = 0; cycle < 12; ++cycle) {
+      if (cycle == 6) unit.make(Mute{turbine_seat});
+      if (cycle == 6 + gap) unit.make(Mute{turbine_seat});
+      const Cycle now = unit.rig().last_obeyed().cycle;
+      for (std::size_t nth = 0; nth < limits::requests_per_cycle; ++nth) {
+        const Request request{.id = RequestId{++sent},
+                              .expiry = now + 45,
+                              .change = {1000, rated_speed_urad_s, false, now},
+                              .seen = Revision{1},
+                              .key = KeyCheck{}};
+        for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+          unit.make(Forge{.from = Insider::gateway_id, .to = seat, .message = request});
+        }
+      }
+      unit.run(10ms, measure);
+    }
+    unit.run(300ms, measure);
+    EXPECT_LE(longest, limits::datagram_bytes) << gap;
+    EXPECT_GT(longest + max_encoded_bytes<Request>(), limits::datagram_bytes) << gap;
+    EXPECT_EQ(proposed.size(), sent) << gap;
   }
 }
 

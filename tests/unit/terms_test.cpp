@@ -33,7 +33,7 @@ class Terms : public testing::Test {
   void step(std::initializer_list<Request> arrivals = {}) {
     for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), cycle);
     cycle = cycle + 1;
-    const auto due = desk.due(book, cycle);
+    const auto due = desk.due(book, keeper.log(), cycle, limits::datagram_bytes);
     turn_to(book, cycle);
     for (const Request& each : due) enrol(book, each, cycle);
     keeper.keep(book, cycle);

@@ -64,6 +64,9 @@ template <typename Form>
 void describe(Form& form, Operators& operators) {
   form.whole("count", operators.count, 0, 10'000);
   form.number("setpoints_per_s", operators.setpoints_per_s, 0, 100'000);
+  if (form.present("setpoints_until_s", operators.setpoints_until)) {
+    form.span("setpoints_until_s", *operators.setpoints_until, 1s, 0s, longest);
+  }
   form.number("zipf", operators.zipf, 0, 10);
   form.number("watch_hz", operators.watch_hz, 0, 1000);
   form.number("dispatch_hz", operators.dispatch_hz, 0, 100);

@@ -33,6 +33,7 @@ struct Network {
 struct Operators {
   std::uint16_t count = 0;
   double setpoints_per_s = 0;
+  std::optional<Duration> setpoints_until;
   double zipf = 0;
   double watch_hz = 0;
   double dispatch_hz = 0;  // array-wide power limits

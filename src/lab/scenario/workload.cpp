@@ -49,6 +49,7 @@ Workload::Workload(const Scenario& scenario, TrueTime start)
   if (operators_.setpoints_per_s > 0) {
     next_setpoint_ = start + draw_gap(random_, operators_.setpoints_per_s);
   }
+  if (operators_.setpoints_until) setpoints_end_ = start + *operators_.setpoints_until;
   if (operators_.races_per_s > 0) plan_race(start);
   if (operators_.dispatch_hz > 0) next_dispatch_ = start + from_s(1 / operators_.dispatch_hz);
 }
@@ -78,6 +79,7 @@ OperatorRequest Workload::take_setpoint() {
   }
   if (variety_.chance(operators_.variety)) vary(request);
   next_setpoint_ += draw_gap(random_, operators_.setpoints_per_s);
+  if (next_setpoint_ > setpoints_end_) next_setpoint_ = TrueTime::max();
   return request;
 }
 

@@ -49,6 +49,7 @@ class Workload {
   std::vector<TurbineId> by_rank_;
   std::vector<double> weight_up_to_rank_;
   TrueTime next_setpoint_ = TrueTime::max();
+  TrueTime setpoints_end_ = TrueTime::max();
   TrueTime next_dispatch_ = TrueTime::max();
   std::multimap<TrueTime, OperatorRequest> racers_;  // by when they are due
   TrueTime last_race_;                               // when the newest that is planned begins

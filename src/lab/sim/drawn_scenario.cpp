@@ -83,6 +83,16 @@ void draw_races(Scenario& scenario, Dice& dice) {
   }
 }
 
+// One turbine gets so many requests that their receipts leave the book within a few cycles, and at
+// the higher rates more than it can take. They end with the faults, so that it can recover.
+Scenario with_a_busy_turbine(Scenario scenario, Dice& dice) {
+  scenario.name += ", one busy turbine";
+  scenario.operators.setpoints_per_s = dice.one_of({600.0, 800.0, 1000.0, 1200.0, 1500.0});
+  scenario.operators.zipf = 8;
+  scenario.operators.setpoints_until = fault_span;
+  return scenario;
+}
+
 // An engineer is called only if more than one disk of some unit may have been destroyed.
 bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
@@ -132,6 +142,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
     if (dice.chance(0.4)) draw_races(each, dice);
     add_recovery(each, !tolerated && needs_engineer(each));
   }
+  if (dice.chance(0.04)) scenarios.push_back(with_a_busy_turbine(scenarios.front(), dice));
   return scenarios;
 }
 

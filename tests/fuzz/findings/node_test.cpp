@@ -85,7 +85,7 @@ TEST(Findings, ADeposedLeaderPassesOnNoVoteThatWasForItsSuccessor) {
     if (const auto* proposed = std::get_if<Proposal>(&message)) first = *proposed;
   });
   const StateMachine machine{pitch_and_brake_law, Timing{}.cycle};
-  const Proposal again{first.epoch + 1, true,
+  const Proposal again{first.epoch + 1, true, false,
                        machine.step(first.base, hash_of(first.base), first.inputs.value())};
   insider.make(
       Forge{.from = {Rig::unit, 2}, .message = Vote{again.epoch, again.base.cycle, first.hash}});

@@ -1,0 +1,276 @@
+// A turbine that gets more requests than its book has receipts for.
+#include "unit/revision_log.hpp"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "base/random.hpp"
+#include "fuzz/insider.hpp"
+#include "unit/request_desk.hpp"
+
+namespace tidal {
+namespace {
+
+using namespace fuzz;
+
+// Its power limit is its number.
+Request numbered(std::size_t number, Cycle expiry) {
+  return {RequestId{number}, expiry, {.power_limit_w = static_cast<std::int32_t>(number)}};
+}
+
+class Log : public testing::Test {
+ protected:
+  // Decides ten requests, each as long before its expiry as can be.
+  Requests step() {
+    cycle = cycle + 1;
+    turn_to(book, cycle);
+    Requests requests;
+    while (requests.size() < 10) {
+      taken.push_back(numbered(taken.size() + 1, cycle + limits::request_lifetime_cycles));
+      enrol(book, requests.push_back(taken.back()), cycle);
+    }
+    return requests;
+  }
+
+  void follow(int cycles) {
+    for (; cycles > 0; --cycles) {
+      const Requests requests = step();
+      log.extend(book, requests);
+      log.forget_old(cycle);
+    }
+  }
+
+  void miss(int cycles) {
+    for (; cycles > 0; --cycles) step();
+  }
+
+  [[nodiscard]] bool would_repeat_any() const {
+    return std::ranges::any_of(taken, [&](const Request& each) {
+      return is_due(book, each, cycle + 1) && log.rules_out(each, book);
+    });
+  }
+
+  [[nodiscard]] Request unseen(std::int64_t lifetime) const {
+    return numbered(99'999, cycle + lifetime);
+  }
+
+  Cycle cycle{1000};
+  OrderBook book{.version = {.formation = {10}}};
+  RevisionLog log{book};
+  std::vector<Request> taken;
+};
+
+TEST_F(Log, KnowsTheRevisionAndStartOfEachRequestForAsLongAsItMayBeAskedAbout) {
+  follow(200);
+  EXPECT_FALSE(would_repeat_any());
+  EXPECT_TRUE(log.rules_out(unseen(0), book));
+  for (std::size_t index = 0; index < taken.size(); ++index) {
+    const Cycle start{1004 + index / 10};
+    const auto found = log.enrolment_of(taken[index]);
+    ASSERT_EQ(found.has_value(), cycle - start <= limits::receipt_kept_cycles) << index;
+    EXPECT_TRUE(found ? found->revision == Revision{index + 1} && found->start == start
+                      : !log.covers(taken[index]))
+        << index;
+  }
+}
+
+TEST_F(Log, HasNoGapIfTheBookStillHasAllThatItMissed) {
+  follow(20);
+  miss(2);
+  follow(1);
+  EXPECT_TRUE(log.rules_out(unseen(0), book));
+  EXPECT_EQ(log.enrolment_of(taken[200]).value().revision, Revision{201});
+}
+
+TEST_F(Log, RulesOutOnlyWhatIsTooNewToLieInItsGap) {
+  follow(20);
+  miss(3);
+  follow(1);
+  const Request newest_in_doubt = unseen(limits::request_lifetime_cycles - 3);
+  const Request oldest_beyond_doubt = unseen(limits::request_lifetime_cycles - 2);
+  for (int cycles = 0; cycles < 40; ++cycles) {
+    EXPECT_FALSE(would_repeat_any());
+    EXPECT_FALSE(log.rules_out(newest_in_doubt, book));
+    EXPECT_TRUE(log.rules_out(oldest_beyond_doubt, book));
+    follow(1);
+  }
+}
+
+// As a new leader's is, when it adopts a later value from a promise.
+TEST_F(Log, RulesOutNoRepeatInABookThatIsAnyWayAheadOfIt) {
+  follow(20);
+  for (int cycles = 1; cycles < 60; ++cycles) {
+    miss(1);
+    EXPECT_FALSE(would_repeat_any()) << cycles;
+    EXPECT_EQ(log.rules_out(unseen(1), book), cycles <= 3) << cycles;
+  }
+}
+
+TEST_F(Log, ForgetsWhatANewFormationHasLostThoughItsNumbersAreUsedAgain) {
+  follow(20);
+  const OrderBook on_disk = book;
+  follow(1);
+  const Request lost = taken.back();
+  taken.resize(200);
+  book = on_disk;
+  book.version.formation = cycle;
+  EXPECT_FALSE(would_repeat_any());
+  taken.resize(300, taken.front());  // so that the next have other numbers
+  follow(2);
+  EXPECT_FALSE(would_repeat_any());
+  EXPECT_FALSE(log.enrolment_of(lost));
+  EXPECT_EQ(log.enrolment_of(taken[300]).value().revision, Revision{201});
+  EXPECT_EQ(log.setpoints_of(Revision{210}).value().power_limit_w, 310);
+}
+
+TEST_F(Log, KnowsWhatEachRevisionOfACycleLeft) {
+  follow(8);
+  EXPECT_EQ(log.setpoints_of(Revision{0}), Setpoints{});
+  for (std::uint64_t revision = 1; revision <= 80; ++revision) {
+    EXPECT_EQ(log.setpoints_of(Revision{revision}).value().power_limit_w, revision);
+  }
+  EXPECT_FALSE(log.setpoints_of(Revision{81}));
+}
+
+TEST_F(Log, KnowsOnlyWhatTheLastRevisionLeftOfACycleWhoseRequestsItMissed) {
+  follow(1);
+  miss(1);
+  follow(1);
+  for (std::uint64_t revision = 1; revision <= 30; ++revision) {
+    const auto left = log.setpoints_of(Revision{revision});
+    ASSERT_EQ(left.has_value(), revision <= 10 || revision >= 20) << revision;
+    EXPECT_TRUE(!left || std::cmp_equal(left->power_limit_w, revision)) << revision;
+  }
+}
+
+TEST_F(Log, LetsALeaderThatHearsNoVoteProposeOnlyStopsOnceReceiptsWouldBeLost) {
+  follow(5);
+  miss(3);
+  RequestDesk desk;
+  for (std::size_t number = 1000; number < 1005; ++number) {
+    desk.receive(numbered(number, cycle + 45), {}, cycle);
+  }
+  EXPECT_EQ(desk.due(book, log, cycle + 1, 1000).size(), 2);
+  for (std::size_t number = 2000; number < 2003; ++number) {
+    desk.receive({RequestId{number}, cycle + 45, {.run = false}}, {}, cycle);
+  }
+  const Requests due = desk.due(book, log, cycle + 1, 1000);
+  EXPECT_EQ(due.size(), 3);
+  EXPECT_TRUE(std::ranges::all_of(due, is_stop, &Request::change));
+}
+
+// A running unit that gets 1,000 requests a second. Each comes again up to a second later.
+class BusyUnit {
+ public:
+  void send(const Request& request) {
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      unit.make(Forge{.from = Insider::gateway_id, .to = seat, .message = request});
+    }
+  }
+
+  void run(int cycles, int requests_per_cycle = 10) {
+    for (; cycles > 0; --cycles) {
+      for (int nth = 0; nth < requests_per_cycle; ++nth) {
+        ++sent_;
+        const Request request = numbered(sent_, now + 45 + static_cast<int>(sent_ % 7));
+        send(request);
+        repeats_.emplace(now + 1 + static_cast<int>(sent_ % 100), request);
+      }
+      while (!repeats_.empty() && repeats_.begin()->first <= now) {
+        send(repeats_.extract(repeats_.begin()).mapped());
+      }
+      unit.run(10ms, [&](const Rig::Frame& /*frame*/, const Message& message) { see(message); });
+    }
+  }
+
+  // Sends a stop as a gateway does, and gives up on it after its expiry.
+  int cycles_to_stop() {
+    const Request stop{RequestId{999'999}, now + 45, {.run = false}};
+    int cycles = 0;
+    for (; !applied().contains(stop.id) && cycles < 50; ++cycles) {
+      if (cycles % 3 == 0) send(stop);
+      run(1);
+    }
+    return cycles;
+  }
+
+  [[nodiscard]] std::set<RequestId> applied() const {
+    std::set<RequestId> requests;
+    for (const auto& [revision, request] : history) requests.insert(request);
+    return requests;
+  }
+
+  Insider unit = Insider::running();
+  Cycle now = unit.rig().last_obeyed().cycle;
+  std::map<Revision, RequestId> history;  // that the newest proposal builds on
+
+ private:
+  void see(const Message& message) {
+    if (const auto* sample = std::get_if<Sample>(&message)) now = sample->cycle;
+    const auto* proposal = std::get_if<Proposal>(&message);
+    if (proposal == nullptr || proposal->epoch < epoch_) return;
+    epoch_ = proposal->epoch;
+    const OrderBook& book = proposal->base.book;
+    Revision revision = book.last_without_receipt();
+    history.erase(history.upper_bound(revision), history.end());
+    for (const Receipt& receipt : book.receipts) history[revision = revision + 1] = receipt.request;
+  }
+
+  std::size_t sent_ = 0;
+  Epoch epoch_;
+  std::multimap<Cycle, Request> repeats_;
+};
+
+TEST(ABusyUnit, AppliesEachOfAThousandRequestsASecondOnce) {
+  BusyUnit busy;
+  busy.run(200);
+  busy.run(110, 0);
+  EXPECT_EQ(busy.history.size(), 2001);
+  EXPECT_EQ(busy.applied().size(), 2001);
+}
+
+TEST(ABusyUnit, AppliesNoRepeatThroughPausesTakeoversAndColdStarts) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    BusyUnit busy;
+    Random random{seed};
+    for (int fault = 0; fault < 40; ++fault) {
+      const auto seat = static_cast<Seat>(random.below(replicas_per_unit));
+      if (random.chance(0.05)) {
+        for (Seat each = 0; each < replicas_per_unit; ++each) busy.unit.make(Restart{each});
+      } else if (random.chance(0.1)) {
+        busy.unit.make(Restart{seat});
+      } else {
+        busy.unit.stall(seat, 1ms * random.below(120));
+      }
+      busy.run(1 + static_cast<int>(random.below(20)));
+    }
+    EXPECT_GT(busy.history.size(), 1000) << seed;
+    EXPECT_EQ(busy.applied().size(), busy.history.size()) << seed;
+  }
+}
+
+TEST(ABusyUnit, TakesAStopAtOnceThoughEveryDeskIsFull) {
+  BusyUnit busy;
+  busy.run(10, 100);
+  for (std::size_t number = 0; number < limits::waiting_requests; ++number) {
+    busy.send(numbered(100'000 + number, busy.now + 45));
+  }
+  EXPECT_LE(busy.cycles_to_stop(), 2);
+}
+
+TEST(ABusyUnit, TakesAStopThoughItsNewLeaderHasJustBeenAway) {
+  for (int delay = 0; delay < 6; ++delay) {
+    BusyUnit busy;
+    busy.run(20);
+    busy.unit.stall(1, 100ms);
+    busy.run(11);
+    busy.unit.stall(0, 1h);
+    busy.run(delay);
+    EXPECT_LE(busy.cycles_to_stop(), 5) << delay;
+  }
+}
+
+}  // namespace
+}  // namespace tidal
