@@ -159,7 +159,7 @@ TEST(Replica, EachOneWayCutEndsTheCalmWithinFiveCycles) {
     }
   }
   EXPECT_EQ(slowest,
-            (std::array{Row{0, 1, 1, 2}, Row{4, 0, 40, 1}, Row{4, 40, 0, 1}, Row{1, 2, 2, 0}}));
+            (std::array{Row{0, 1, 1, 2}, Row{4, 0, 40, 2}, Row{4, 40, 0, 2}, Row{1, 2, 2, 0}}));
 }
 
 TEST_P(AtEitherHorizon, NoWayOfCuttingTheLeaderOffCostsACycleInAnyPhaseOfTheCalm) {

@@ -261,13 +261,13 @@ TEST(ABusyUnit, TakesAStopAtOnceThoughEveryDeskIsFull) {
 }
 
 TEST(ABusyUnit, TakesAStopThoughItsNewLeaderHasJustBeenAway) {
-  for (int delay = 0; delay < 6; ++delay) {
+  for (int delay = 0; delay < 8; ++delay) {
     BusyUnit busy;
+    busy.unit.stall(2, 50ms);  // or it would come before the other in line
     busy.run(20);
     busy.unit.stall(1, 100ms);
-    busy.run(11);
+    busy.run(10 + delay);
     busy.unit.stall(0, 1h);
-    busy.run(delay);
     EXPECT_LE(busy.cycles_to_stop(), 5) << delay;
   }
 }

@@ -36,7 +36,7 @@ class Terms : public testing::Test {
     const auto due = desk.due(book, keeper.log(), cycle, limits::datagram_bytes);
     turn_to(book, cycle);
     for (const Request& each : due) enrol(book, each, cycle);
-    keeper.keep(book, cycle);
+    keeper.keep(book, cycle, due);
   }
 
   void save() {
@@ -258,7 +258,10 @@ TEST_F(Terms, ACrowdedBookStillAppliesEachRequestOnce) {
     cycle = cycle + 1;
     turn_to(book, cycle);
     all.push_back({RequestId{++requests}, cycle + limits::request_lifetime_cycles, power});
-    for (const Request& each : all) enrol(book, each, cycle);
+    for (const Request& each : all) {
+      if (keeper.log().rules_out(each, book)) enrol(book, each, cycle);
+    }
+    keeper.keep(book, cycle);
   }
   EXPECT_EQ(book.version.revision.value, all.size());
 }
