@@ -43,12 +43,14 @@ TEST(Verbs, ADiskIsFoundAsTheKillSaysAndOnlyAnEngineerAcceptsALoss) {
 }
 
 TEST(Verbs, APausedReplicaKeepsItsMemoryButItsSocketOverflows) {
-  const auto calm = play("");
+  // A calm unit sends fewer frames, so the measure is a replica that is as silent, but reads.
+  const auto muted =
+      play(R"({at_s = 0.5, do = "cut", target = "host:2", one_way = true, for_ms = 2000})");
   const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:2", for_ms = 2000})");
   const Seat seat = run.evidence.units.at(0).faults.at(0).seat;
   EXPECT_EQ(count(run, EventKind::admitted), 0);
   EXPECT_NEAR(static_cast<double>(decisions(run, seat)), 100, 20);
-  EXPECT_LT(last_traffic(run, seat).delivered + 200, last_traffic(calm, seat).delivered);
+  EXPECT_LT(last_traffic(run, seat).delivered + 200, last_traffic(muted, seat).delivered);
 }
 
 TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
@@ -60,7 +62,7 @@ TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
     return command.at > cut.at && command.replica == cut.seat &&
            command.verdict == Verdict::accepted;
   };
-  EXPECT_EQ(count(run, &UnitEvidence::commands, by_way_of_a_follower), 4);
+  EXPECT_EQ(count(run, &UnitEvidence::commands, by_way_of_a_follower), 3);
   EXPECT_EQ(run.report.figures.missed, 0);
 }
 

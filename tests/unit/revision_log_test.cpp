@@ -185,9 +185,10 @@ class BusyUnit {
     }
   }
 
-  // Sends a stop as a gateway does, and gives up on it after its expiry.
-  int cycles_to_stop() {
-    const Request stop{RequestId{999'999}, now + 45, {.run = false}};
+  // Sends a stop as a gateway does, and gives up on it after its expiry. Its copies of the last
+  // `age_cycles` were lost.
+  int cycles_to_stop(int age_cycles = 0) {
+    const Request stop{RequestId{999'999}, now + (45 - age_cycles), {.run = false}};
     int cycles = 0;
     for (; !applied().contains(stop.id) && cycles < 50; ++cycles) {
       if (cycles % 3 == 0) send(stop);
@@ -263,12 +264,11 @@ TEST(ABusyUnit, TakesAStopAtOnceThoughEveryDeskIsFull) {
 TEST(ABusyUnit, TakesAStopThoughItsNewLeaderHasJustBeenAway) {
   for (int delay = 0; delay < 8; ++delay) {
     BusyUnit busy;
-    busy.unit.stall(2, 50ms);  // or it would come before the other in line
     busy.run(20);
     busy.unit.stall(1, 100ms);
     busy.run(10 + delay);
     busy.unit.stall(0, 1h);
-    EXPECT_LE(busy.cycles_to_stop(), 5) << delay;
+    EXPECT_LE(busy.cycles_to_stop(3), 5) << delay;
   }
 }
 
