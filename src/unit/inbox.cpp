@@ -124,7 +124,7 @@ void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
   roster_.heard_vote(from, vote);
   newcomer_wait_.count_vote(vote.hears_newcomer);
   highest_epoch_ = std::max(highest_epoch_, vote.epoch);
-  if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now);
+  if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now, vote.cycle);
 }
 
 void Replica::file_claim(const Delivery& frame, const Claim& claim, Cycle now) {

@@ -236,7 +236,7 @@ void Replica::vote_for(const Value& value, const Command& command, bool calm) {
             .fit_to_lead = has_sample() && sample_.echo.hears[self_.seat],
             .whole = is_sound(),
             .saved = keeper_.saved(),
-            .overlooked = desk_.overlooked(keeper_, cycle())};
+            .overlooked = desk_.overlooked(keeper_, value.state.cycle)};
   if (vote.overlooked) count(Branch::forwarded_request);
   const bool saved_more = std::exchange(voted_saved_, vote.saved) != vote.saved;
   const bool is_news = !calm || saved_more || vote.cycle != cycle() || !vote.fit_to_lead ||

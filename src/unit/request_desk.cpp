@@ -45,14 +45,20 @@ Urgency urgency_of(const Request& request) {
   return request.start != Cycle{} ? Urgency::timed : Urgency::plain;
 }
 
-bool may_be_taken(const Request& request, const OrderBook& book, const RevisionLog& log,
-                  Cycle cycle) {
-  return is_due(book, request, cycle) && log.rules_out(request, book);
+bool has_all_receipts_after(const OrderBook& book, Cycle decided) {
+  return book.version.formation < decided &&
+         book.dropped_start <= decided + limits::start_lead_cycles;
+}
+
+bool may_be_taken(const auto& waiting, const OrderBook& book, const RevisionLog& log, Cycle cycle) {
+  return is_due(book, waiting.request, cycle) &&
+         (has_all_receipts_after(book, waiting.checked_through) ||
+          log.rules_out(waiting.request, book));
 }
 
 }  // namespace
 
-void RequestDesk::receive(const Request& request, NodeId from, Cycle now) {
+void RequestDesk::receive(const Request& request, NodeId from, Cycle now, Cycle checked_through) {
   auto entry = std::find_if(waiting_.begin(), waiting_.end(),
                             [&](const Waiting& each) { return each.request.id == request.id; });
   if (entry == waiting_.end()) {
@@ -61,6 +67,7 @@ void RequestDesk::receive(const Request& request, NodeId from, Cycle now) {
     if (full) waiting_.erase(waiting_.begin());
     entry = waiting_.insert(waiting_.end(), {request, now});
   }
+  entry->checked_through = std::max(entry->checked_through, checked_through);
   Recipients& gateways = entry->gateways;
   if (from.is_gateway() && std::find(gateways.begin(), gateways.end(), from) == gateways.end()) {
     gateways.push_back(from);
@@ -79,9 +86,7 @@ Requests RequestDesk::due(const OrderBook& book, const RevisionLog& log, Cycle c
     for (const Waiting& each : waiting_) {
       const bool crowded = std::cmp_greater_equal(undecided + std::ssize(chosen), limits::receipts);
       if (chosen.full() || (crowded && urgency != Urgency::stop)) return chosen;
-      if (urgency_of(each.request) != urgency || !may_be_taken(each.request, book, log, cycle)) {
-        continue;
-      }
+      if (urgency_of(each.request) != urgency || !may_be_taken(each, book, log, cycle)) continue;
       const std::size_t bytes = Encoded{each.request}.bytes().size();
       if (bytes > room_bytes) return chosen;
       room_bytes -= bytes;
@@ -92,12 +97,15 @@ Requests RequestDesk::due(const OrderBook& book, const RevisionLog& log, Cycle c
 }
 
 std::optional<Request> RequestDesk::overlooked(const BookKeeper& keeper, Cycle cycle) const {
+  if (keeper.cycle() != cycle) return std::nullopt;
+  std::optional<Request> chosen;
   for (const Waiting& each : waiting_) {
-    if (each.since < cycle && may_be_taken(each.request, keeper.book(), keeper.log(), cycle + 1)) {
-      return each.request;
+    if (chosen && (is_stop(chosen->change) || !is_stop(each.request.change))) continue;
+    if (each.since < cycle && may_be_taken(each, keeper.book(), keeper.log(), cycle + 1)) {
+      chosen = each.request;
     }
   }
-  return std::nullopt;
+  return chosen;
 }
 
 std::optional<Cycle> RequestDesk::earliest_named_start() const {

@@ -17,15 +17,17 @@ class RequestDesk {
   RequestDesk() { waiting_.reserve(limits::waiting_requests); }
 
   // Drops what is invalid or finds no room, but a stop pushes out the oldest. The gateway sends
-  // again until it has its answers.
-  void receive(const Request& request, NodeId from, Cycle now);
+  // again until it has its answers. A follower that forwards one has found it in no revision that
+  // was decided up to `checked_through`, which a leader with a gap in its log cannot tell.
+  void receive(const Request& request, NodeId from, Cycle now, Cycle checked_through = {});
 
   // For a proposal that builds on `book` and has so much room left. Stops go first, then those
   // that name their cycle, and each kind in the order of its arrival.
   [[nodiscard]] Requests due(const OrderBook& book, const RevisionLog& log, Cycle cycle,
                              std::size_t room_bytes) const;
 
-  // One that the leader has had time to propose and has not: perhaps it cannot hear that gateway.
+  // One that the leader has had time to propose and has not: perhaps it cannot hear that gateway,
+  // or cannot rule out a repeat. Stops go first. None unless the keeper's book is that of `cycle`.
   [[nodiscard]] std::optional<Request> overlooked(const BookKeeper& keeper, Cycle cycle) const;
 
   // The earliest cycle that is named, if all that wait name theirs.
@@ -46,6 +48,7 @@ class RequestDesk {
   struct Waiting {
     Request request;
     Cycle since;
+    Cycle checked_through;
     Recipients gateways;
   };
 

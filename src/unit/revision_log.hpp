@@ -5,6 +5,7 @@
 // never changes, so it need not travel again. Each replica copies the new ones out of every decided
 // book. One that has been away while some came and went has a gap. Nobody fills it: that replica
 // cannot vouch for a request that is old enough to lie in the gap, and newer ones never can.
+// As leader it takes such a request only from a follower that has ruled it out.
 #pragma once
 
 #include <optional>
