@@ -1,5 +1,4 @@
 // When a unit may release its own stop, when it must, and how each kind of stop is counted.
-#include <ranges>
 
 #include "check/story.hpp"
 
@@ -191,7 +190,7 @@ class RideThroughAfterAWait : public RideThrough {
     idle(50);
     cease_to_be_recoverable();
     idle();
-    for (Entry& entry : entries | std::views::drop(before_wait)) entry.at += 2s;
+    for (std::size_t at = before_wait; at < entries.size(); ++at) entries[at].at += 2s;
     sleep(200);  // so that the run ends as much later
   }
 };

@@ -115,14 +115,16 @@ TEST(Deputies, ServeEveryCycleThatAShortPauseCostsAUnitWithNoReplicaToSpare) {
   EXPECT_EQ(play_kept("no-replica-to-spare", 3).figures.unserved, 0);
 }
 
-// At 1% an array this small may lose no cycle even without them.
+// At 1% an array this small may lose no cycle even without them. Samples are spared, because a
+// cycle whose sample reaches nobody is beyond any deputy, and at 5% that is a sixth of the misses.
 TEST(Deputies, ServeNineTenthsOfTheCyclesThatHeavyLossCosts) {
   const auto unserved_at = [](int horizon_cycles) {
-    return play(R"({at_s = 0, do = "degrade", target = ["host:all", "plant"], loss_percent = 5})",
-                {.turbines = turbines,
-                 .hosts = 8,
-                 .duration_s = 20,
-                 .horizon_cycles = horizon_cycles})
+    return play(
+               R"({at_s = 0, do = "degrade", target = "host:all", one_way = true, loss_percent = 5})",
+               {.turbines = turbines,
+                .hosts = 8,
+                .duration_s = 40,
+                .horizon_cycles = horizon_cycles})
         .report.figures.unserved;
   };
   const std::uint64_t without = unserved_at(0);
