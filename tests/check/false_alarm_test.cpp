@@ -73,6 +73,33 @@ TEST_F(NoFalseAlarm, ForACommandThatTheTurbineDatesBeforeItsOwnCycle) {
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
 }
 
+// The turbine draws out cycle 110, reads its command 25 ms in, and is killed before it can sample.
+TEST_F(NoFalseAlarm, ForACommandInADrawnOutCycleThatIsTheLastBeforeALeap) {
+  event(0, EventKind::unsure);
+  entries.back().at -= 1ms;
+  event(0, EventKind::sure);
+  Entry& sure = entries.back();
+  const TrueTime read = now() + 25ms;
+  idle();
+  Judged command = note<Judged>(109, turbine_seat);
+  command.cycle = command.arrival_cycle = Cycle{110};
+  command.verdict = Verdict::wrong_cycle;
+  add(turbine_seat, read - now(), command);
+  sleep(2);
+  fault(turbine_seat, FaultKind::kill, 50ms);
+  sleep(5);
+  const std::size_t before = entries.size();
+  sleep(360'000);
+  idle(2);
+  for (std::size_t index = before; index < entries.size(); ++index) entries[index].at -= 1h;
+  sleep(-360'000);
+
+  sure.at = read - 10ms;
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
+  sure.at = read + 1us;
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
+}
+
 TEST_F(NoFalseAlarm, ForASponsorWhoseOnlyPartWasToProposeAValueAgain) {
   fault(2, FaultKind::kill, 100ms);
   serve(10);

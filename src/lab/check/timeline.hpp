@@ -28,6 +28,7 @@ class Timeline {
   // The numbers in `run` that were cycles. After a black start the count leaps far ahead, and the
   // numbers that it leaps over stand for no time.
   [[nodiscard]] CycleSet lived(CycleRun run) const { return CycleSet{run} - leaps_; }
+  [[nodiscard]] bool leaps_before(Cycle cycle) const { return holds(leaps_, cycle - 1); }
 
  private:
   struct Mark {
