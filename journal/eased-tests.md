@@ -50,7 +50,7 @@ These changed what the checker and many tests demand. Someone who wrote none of 
 | A recorded sensor fault excuses the overspeed switch | Narrowed: the reading must also repeat the one before, as a stuck sensor's does |
 | `clock_bound` of slack on when a solo command left | Slightly weaker, for deputies only. A leader's proposal and a follower's vote have none |
 | When a `before_send` pause begins | Stricter in the simulator, which notes the moment. Rightly replaced in drills |
-| The replay can end for want of a setpoint | Was weaker, as it ended in silence. The report now counts those commands as not judged. Even a simulation can have some: one seed of 20,000 had three (1996711516967004), and we have not traced why. A deputy obeyed in a cycle with no sample was believed too; that now breaks P1 |
+| The replay can end for want of a setpoint | Was weaker, as it ended in silence. The report now counts those commands as not judged. Even a simulation can have some: one seed of 20,000 had three (1996711516967004, traced below). A deputy obeyed in a cycle with no sample was believed too; that now breaks P1 |
 | A stop's excuse and delay run from the last majority | The same at horizon 0. With deputies the delay is stricter, and the excuse may come from the cycles that they served |
 | `resume_cycles_max` | Sound, but it measures only a gap in which a fault ends, and is 0 if there is none. A second gap is left to P4 |
 
@@ -69,3 +69,29 @@ These changed what the checker and many tests demand. Someone who wrote none of 
 | The audit's races of orders against stops | Stricter on paper, but `make format` had been given two Python files, and the audit no longer parsed. It now formats only C++, and a test that needs no real time loads the audit |
 
 Campaigns never spent the budget. Of seeds 1 to 4,000, 62 now do, in a run of their own. Only one trips on overspeed, so that trip rests on `tests/turbine`.
+
+**The three commands of seed 1996711516967004 were right.** A client sent `run` with no id, and the gateway died before it answered. So the
+client's record is not under the id that the unit enrolled. That revision was in force for one cycle, 306, which a deputy served and nobody
+decided, so no decided step shows its values either. The replay lost the law's memory there, for cycles 306 to 308. Told by hand what the
+request's frame held, it replays all three and P1 holds.
+
+## Later changes
+
+Again the reader wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| No ride-through is owed while two replicas have been killed and have decided nothing since (`without_memory`) | Rightly replaced: the promise has always needed the law's memory. Tests keep the demand for one kill, two kills apart, and a release that was owed before them |
+| `whole_cycles_of` in P6 | Rightly replaced. It differs only where the turbine's clock went forward, and then by the one cycle that was still open |
+| The checker's changes in the tables above: a vote of the command's epoch, a sample for each deputy, the stuck sensor, late commands, the count of those not replayed | Stricter, each of them. A campaign counts a partly judged run and does not fail it; before, such a run passed in silence |
+| The audit: stops that end by themselves, deputies, and a late plant | Rightly replaced, and stricter for a late plant, whose gaps were not judged at all. At horizon 0 any deputy is a finding |
+| The audit pauses two hosts for 2 s, not 0.7 s | Slightly weaker. 0.7 s was already beyond the ride-through, and now no two hosts pause for between 0.3 and 2 s, so real processes are not tried just past that limit |
+| The audit's own count of `latched_stops` | Slightly weaker: it is not compared if any stop began in the last 50 cycles. `safe_stops` always is |
+| `was_handed_down` in `src/os/brief.cpp` | Sound: both blocks come from `memfd_create`, whose files have no links. It came with no test |
+| `Requests.ForACrowdedTurbine…` allows 96 for 64 | As strict: exactly the 97th is refused, and a stop still passes |
+| `Golden`: three new values under frame version 6 and disk version 3 | **Weaker.** The test's own rule is to raise the version. Earlier builds claim the same numbers with other layouts, so this is safe only if none of them was installed |
+| `FollowersTakeTurnsToHearEachOther` | Rightly replaced by exact counts of frames and the time to notice each cut. The price is that a calm follower hears the other every eighth cycle, not every second |
+| `AProposal.FitsADatagram…` | Stricter in measuring real frames from a full book. Slightly weaker in that no proposal now has an admission or a drain order |
+| `OrderBook.KeepsRoomForAStopWhenFull`; `Terms.ACrowdedBook…` | Rightly replaced: the revision log now keeps a request from applying twice, and has two planted bugs |
+| `APausedReplicaKeepsItsMemory…` compares with a muted replica | As strict: the margin is the same, and the two runs now differ only in whether the replica reads |
+| `ALeaderCutFromItsTurbine…` | Restored to three commands |

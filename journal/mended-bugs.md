@@ -32,4 +32,9 @@ have decided nothing since. In 6140270105064864 the turbine put its clock 2.9 ms
 checker dated the next cycle's start too early, and took a replica that had voted in time for paused throughout.
 A replica that is back within one cycle's length of a cycle's start now counts as back in that cycle.
 
+**A third, in seed 7150270105121169.** The turbine's clock stepped back 0.7 s in a cycle, and a replica that had been sure
+again for 0.68 s commanded that cycle when it came round again. The turbine was killed before it sampled, and its next sample
+followed a leap of four hours. Counting back from that sample dated the command far too early, so the checker fell back on
+the cycle's first start, when the replica was unsure. Across a leap it now takes the time at which the turbine read the command.
+
 **Limit.** A unit test holds the mechanism that we blamed, not the whole chain of events that the seed found.
