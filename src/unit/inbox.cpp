@@ -57,11 +57,17 @@ void Replica::file_from_turbine(const Delivery& frame, LocalTime arrived) {
   const auto* sample = std::get_if<Sample>(&frame.message);
   if (sample == nullptr || sample->cycle <= sample_.cycle) return;
   agreement_.hear_sample(sample->cycle);
+  // Only a sure replica sends a command.
+  const Seconded& seconded = sample->echo.seconded;
+  for (const NodeId other : other_replicas_) {
+    if (seconded.cycle + 1 != sample->cycle || !seconded.by[other.seat]) continue;
+    clock_.note_sure(other, arrived - timetable_.timing.cycle);
+  }
   sample_ = *sample;
   sample_arrived_ = arrived;
   if (sample->recorded && !recorded_.full()) recorded_.push_back(*sample->recorded);
   highest_epoch_ = std::max(highest_epoch_, sample->echo.fence);
-  count_seconds(sample->echo.seconded);
+  count_seconds(seconded);
 }
 
 // Followers that had no news for a calm leader have sent it no vote.
@@ -124,7 +130,7 @@ void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
   roster_.heard_vote(from, vote);
   newcomer_wait_.count_vote(vote.hears_newcomer);
   highest_epoch_ = std::max(highest_epoch_, vote.epoch);
-  if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now);
+  if (vote.overlooked) desk_.receive(*vote.overlooked, frame.from, now, vote.cycle);
 }
 
 void Replica::file_claim(const Delivery& frame, const Claim& claim, Cycle now) {

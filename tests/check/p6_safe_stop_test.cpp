@@ -92,6 +92,16 @@ TEST_F(P6, WantsTheLeaderToHaveProposed) {
   EXPECT_EQ(broken(), "P6");
 }
 
+TEST_F(P6, WantsTheFollowersVoteToBeOfTheCommandsEpoch) {
+  serve();
+  note<Decided>(110, 1).epoch = Epoch{897};
+  EXPECT_EQ(broken(), "P6");
+  add(0, -9ms, Event{Cycle{110}, EventKind::leading, 0});  // it has proposed that value again
+  EXPECT_EQ(broken(), "");
+  note<Decided>(110, 1).epoch = Epoch{903};
+  EXPECT_EQ(broken(), "P6");
+}
+
 TEST_F(P6, TakesNoLeadersDecisionForAVote) {
   voting = {false, true, false};
   serve();
@@ -123,6 +133,34 @@ TEST_F(P6, BreaksWhenATripDoesNotLatch) {
   EXPECT_EQ(broken(), "");
   note<Sampled>(111, turbine_seat).stop_cause = StopCause::watchdog;
   EXPECT_EQ(broken(), "P6");
+}
+
+// The turbine closes cycle 111, puts its clock 3 ms forward, and so finds itself late for the next.
+TEST_F(P6, BelievesAMajorityThatWokeBeforeTheTurbineClosedItsCycleAndPutItsClockForward) {
+  fault(1, FaultKind::pause, 45ms);
+  Fault& second = fault(2, FaultKind::pause);
+  idle();
+  voting = {true, false, true};
+  const TrueTime opened = now();
+  serve();
+  idle();
+  note<Judged>(111, turbine_seat).seconder = 2;
+  note<Judged>(111, turbine_seat).arrival = 9ms;
+  note<Sampled>(112, turbine_seat).late = 3ms;
+  second.until = opened + 8ms;
+  EXPECT_EQ(broken(), "");
+  second.until = opened + 10ms;
+  EXPECT_EQ(broken(), "P6");
+}
+
+TEST_F(P6, BreaksOnAMajorityThatWokeOnlyAfterItsCycleThoughThePlantHadNotClosedIt) {
+  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::pause, 21ms);
+  idle();
+  voting = {true, true, true};
+  serve();
+  sleep(2);
+  idle();
+  EXPECT_THAT(summarize(report()), testing::HasSubstr("111: replica 0 commanded without"));
 }
 
 // A drill took 8 ms to wake 1,200 processes, and the first of them had long been at work.

@@ -53,6 +53,17 @@ TEST_P(AtHorizon, OutagesOfTwoSecondsLatchUntilAnOperatorRestarts) {
   EXPECT_TRUE(some.recovered());
 }
 
+// After a short kill the unit forms anew before the stop is too old, and that must latch it too.
+TEST_P(AtHorizon, TwoKilledHostsLatchTheStopHoweverSoonTheyAreBack) {
+  for (const int for_ms : {10, 100, 500}) {
+    const auto kill =
+        fmt::format(R"({{at_s = 0.5, do = "kill", target = "hosts-of:0:2", for_ms = {}}})", for_ms);
+    const auto run = play(kill, {.horizon_cycles = GetParam()});
+    EXPECT_EQ(run.report.stopped_turbines.size(), 1) << for_ms;
+    EXPECT_EQ(run.report.figures.released_stops, 0) << for_ms;
+  }
+}
+
 TEST_P(AtHorizon, WithRideThroughOffAShortOutageLatchesEveryTurbine) {
   const auto run =
       play(R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 70})",
@@ -104,14 +115,16 @@ TEST(Deputies, ServeEveryCycleThatAShortPauseCostsAUnitWithNoReplicaToSpare) {
   EXPECT_EQ(play_kept("no-replica-to-spare", 3).figures.unserved, 0);
 }
 
-// At 1% an array this small may lose no cycle even without them.
+// At 1% an array this small may lose no cycle even without them. Samples are spared, because a
+// cycle whose sample reaches nobody is beyond any deputy, and at 5% that is a sixth of the misses.
 TEST(Deputies, ServeNineTenthsOfTheCyclesThatHeavyLossCosts) {
   const auto unserved_at = [](int horizon_cycles) {
-    return play(R"({at_s = 0, do = "degrade", target = ["host:all", "plant"], loss_percent = 5})",
-                {.turbines = turbines,
-                 .hosts = 8,
-                 .duration_s = 20,
-                 .horizon_cycles = horizon_cycles})
+    return play(
+               R"({at_s = 0, do = "degrade", target = "host:all", one_way = true, loss_percent = 5})",
+               {.turbines = turbines,
+                .hosts = 8,
+                .duration_s = 40,
+                .horizon_cycles = horizon_cycles})
         .report.figures.unserved;
   };
   const std::uint64_t without = unserved_at(0);

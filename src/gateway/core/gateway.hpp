@@ -32,6 +32,7 @@ struct GatewayCharter {
   Duration cycle_length{};
   TurbineId turbines = 0;
   std::vector<Peer> peers;
+  std::size_t gateways = 0;
 };
 
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
@@ -58,6 +59,9 @@ class Gateway {
 
   // Every submission finishes, at the latest after some two hundred cycles.
   Ticket submit(Submission submission, LocalTime now);
+
+  // Whether every turbine that it names has too many requests waiting to take a new one.
+  [[nodiscard]] bool has_no_room_for(const Submission& submission) const;
 
   // Passes on an engineer's word, once. False unless the unit is held and `seen` is the newest
   // version that its replicas report.
@@ -115,12 +119,13 @@ class Gateway {
   [[nodiscard]] Reason objection(TurbineId turbine, const Job& job, const Errand& errand,
                                  LocalTime now) const;
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
-  [[nodiscard]] bool is_crowded(TurbineId turbine) const;
+  [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
   Endpoint endpoint_;
   ArrayView view_;
   Drainer drainer_;
   Listener listener_;
+  std::size_t share_;  // of a replica's room for waiting requests
   Random ids_;
   Hash law_ = fingerprint_of(installed_law());
   Ticket last_ticket_;
