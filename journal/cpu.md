@@ -1,4 +1,21 @@
+# What a controller's CPU goes on, and how many turbines a machine carries
 
+**Problem.** A replica sleeps for most of each cycle, and others use its core meanwhile. So it wakes with cold caches, and pays for each page that
+it touches and each datagram that it sends. We tried to lower that in five rounds, and **missed every target for it on a quiet machine.**
+
+| What paid | By how much | Round |
+|---|---|---|
+| optimizing the controller as a whole | about 5% | [1](#round-1-linking-and-fewer-votes) |
+| fewer votes between followers | about 5% | [1](#round-1-linking-and-fewer-votes) |
+| waking on ticks that all replicas share | about 13% | [2](#round-2-shared-ticks) |
+| fewer cores for a small array | over a quarter, at 40 turbines | [3](#round-3-each-part-of-a-cycle-priced-and-small-arrays) |
+| no IP identifiers | 2.7% | [4](#round-4-the-last-few-percent) |
+| three wakes instead of four | 6% | [its own entry](three-wakes.md) |
+| the code in one huge page, if the kernel can | 7 to 9% | [5](#round-5-one-huge-page-and-an-untouched-outbox) |
+
+Rearranging memory, copying less, batching and io_uring did not pay. One of our 32-core machines [now carries](#after-round-5-800-or-1400-by-the-machine)
+1,400 turbines through faults, and another 800. Figures are for 400 turbines unless they say otherwise, and those from different machines cannot be compared.
+The *skeleton* is `bench/skeleton`: the same processes and wakes with nothing in them, which we take as the floor.
 
 ## Where the time goes
 
@@ -218,7 +235,48 @@ says that a path is too narrow, and then goes back for good. The skeleton has th
 
 The last four rounds had almost nothing withheld, so the 1.79 that we once saw is not what a quiet host gives.
 
+## Round 5: one huge page, and an untouched outbox
 
+The new target was three quarters of the CPU of `de00389`, with at most 280 KiB for each controller. The cycle had by now [three wakes](three-wakes.md) and 9.9 datagrams,
+but messages had grown to hold twelve requests, and a controller took 296 KiB. We suspected that room, and the checksum of memory that is taken twice in each wake.
+
+As in round 4, each controller drew its build at random, in `tidal drill scenarios/calm.toml --duration 7`, and we fitted its CPU by run, core and build.
+This is a 32-core Intel VM with Linux 7.3, where a wake costs 31 µs. The first column is two runs, with standard errors of 0.9 to 1.5%; the second is three, with 0.6 to 0.9%.
+
+| Against `8d9ff31` | First | Second | Kept |
+|---|---|---|---|
+| the outbox on the heap, and less written to the inbox; the next three rows have this too | +2.1% | +1.7% | no |
+| room for two requests instead of twelve | +0.4% | | no |
+| **the code in one huge page** | −4.9% | −7.3% | yes |
+| … and the constants with it | | −7.7% | no: they would be executable |
+| no checksum at all, to learn its price | −5.4% | | no |
+| prefetching all that the checksum covers | +1.1% | | no |
+| hashing with AVX2 | | −1.9% | no: it needs a choice at run time |
+| no look at a drill's routes | −2.2% | | no: only drills would gain |
+| a descriptor table for the cycle's thread alone | | −0.9% | no |
+
+**Copying unused room was a wrong guess, again.** What had been overlooked is the code. All controllers share its pages, but each has page tables of its own for them, and those
+are as cold as its data. Now the linker pads the code to 2 MiB, and the supervisor asks the kernel to cache the file in huge pages, so that one entry maps it all.
+The file is about 6 MiB longer, and the code's address has nine fewer random bits. `FilePmdMapped` in a controller's `/proc/PID/smaps_rollup` shows whether it worked.
+Linux 6.18 without `CONFIG_READ_ONLY_THP_FOR_FS` refuses, and then nothing is gained.
+
+The memory was the outbox: 24 letters of 2.8 kB, all zeroed at the start, of which a calm wake uses a few. It stays where it was, but is now written only as it is used.
+`tidal campaign --seeds 1..100 --json` gives the same totals and counts before and after.
+
+Then we ran both commits in turn on a 32-core AMD VM with that older kernel, so **without the huge page**. We have no such comparison with it.
+
+    build/tidal drill scenarios/calm.toml --duration 8 --out /tmp/drill
+
+| | `de00389` | `df9c8d5` |
+|---|---|---|
+| Controllers, cores | 6.80, 7.68, 6.33 | 6.34, 6.84, 5.87 |
+| … over those of `de00389` just before | | 0.93, 0.89, 0.93 |
+| PSS of a controller, KiB | 255 | 250 |
+| Skew in a unit, p99.9, µs | 26, 27, 26 | 14, 14, 13 |
+| Cycles missed | 0, 0, 0 | 0, 279, 0; in all 279 the plant was late |
+| Withheld from the VM, s, with the larger drills that followed | 3.5, 0.4, 0.2 | 1.6, 0.6, 0.7 |
+
+**The target of 0.75 is missed.** Over half of what is left is the kernel's, and its largest entries are the first touches of the sockets.
 
 ## How many turbines one machine carries
 
@@ -295,4 +353,25 @@ So **that machine carried 600 through faults.** At 800 its cores were 70% busy a
 The spread is within its target of 20% here, but by no change of ours: the trial build above gave 25, 15 and 14%, and
 most of it is the host's mood.
 
+### After round 5: 800 or 1,400, by the machine
 
+In `bench/scenarios/full-machine.toml` a host dies every 4 s, and returns with an empty disk. Other sizes have a host for each ten turbines, and ran for 9 s. Each is one run unless it says otherwise.
+
+    build/tidal drill bench/scenarios/full-machine.toml --out /tmp/drill
+    build/tidal up --turbines 1200 --hosts 120
+
+| Machine | Turbines | Result | Cores: controllers; plant |
+|---|---|---|---|
+| Intel, Linux 7.3 | 1,200, for 8 s, on `8d9ff31` | missed and stopped nothing | 13.35; 2.49 |
+| | 1,200 by `tidal up` | all commanded after 2 s | |
+| | 1,400 | missed and stopped nothing | 11.87; 2.60 |
+| | 1,600; 1,800 | **did not start** in 30 s | |
+| AMD, Linux 6.18 | 800 | missed and stopped nothing | 11.03; 2.68 |
+| | 900 | **997 stops, all released; 58 were needless, which broke P4** | 15.72; 3.23 |
+| | 1,000 | **did not start** | |
+| | 1,200 | **did not start** in three drills, nor did `de00389` in one | |
+| | 1,200 by `tidal up`, three times | **643, 811 and 735 commanded** after 13 or 14 s | |
+
+The limit is CPU, and it comes suddenly. With 1,600 on the Intel machine, all 26 cores of the replicas and the plant were full from the third second, and four seconds
+later 1,328 turbines were commanded. Yet 1,400 use little over half of those cores. Presumably a start or a stall makes wakes late, and late wakes make enough work to keep themselves
+late, as after round 2. We did not trace that, nor the needless stops at 900, where the plant was late for 28,624 of the 34,699 missed cycles. The division of cores is unchanged.
