@@ -257,7 +257,7 @@ This is a 32-core Intel VM with Linux 7.3, where a wake costs 31 µs. The first 
 
 **Copying unused room was a wrong guess, again.** What had been overlooked is the code. All controllers share its pages, but each has page tables of its own for them, and those
 are as cold as its data. Now the linker pads the code to 2 MiB, and the supervisor asks the kernel to cache the file in huge pages, so that one entry maps it all.
-The file is about 6 MiB longer, and the code's address has nine fewer random bits. `FilePmdMapped` in a controller's `/proc/PID/smaps_rollup` shows whether it worked.
+The file is about 5 MiB longer, and the code's address has nine fewer random bits. `FilePmdMapped` in a controller's `/proc/PID/smaps_rollup` shows whether it worked.
 Linux 6.18 without `CONFIG_READ_ONLY_THP_FOR_FS` refuses, and then nothing is gained.
 
 The memory was the outbox: 24 letters of 2.8 kB, all zeroed at the start, of which a calm wake uses a few. It stays where it was, but is now written only as it is used.
