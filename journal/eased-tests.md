@@ -95,4 +95,4 @@ Again the reader wrote none of them.
 | `OrderBook.KeepsRoomForAStopWhenFull`; `Terms.ACrowdedBook…` | Rightly replaced: the revision log now keeps a request from applying twice, and has two planted bugs |
 | `APausedReplicaKeepsItsMemory…` compares with a muted replica | As strict: the margin is the same, and the two runs now differ only in whether the replica reads |
 | `ALeaderCutFromItsTurbine…` | Restored to three commands |
-| `Deputies.ServeNineTenths…HeavyLossCosts` spares the samples, and runs twice as long | The old test was wrong. It allowed 3 misses, but at 5% about 5 of its 40,000 samples reach nobody. Its run has 4 misses and 4 such samples, and before the calm unit it already failed with four of seeds 1 to 6. The new one keeps the ratio and holds with all six, but is **weaker**: no replica ever lacks a sample now. The old loss, less the cycles whose sample reached nobody, would be as strict |
+| `Deputies.ServeNineTenths…HeavyLossCosts` spares the samples, and runs twice as long | The old test was wrong. It allowed 3 misses, but at 5% about 5 of its 40,000 samples reach nobody. Its run has 4 misses and 4 such samples, and before the calm unit it already failed with four of seeds 1 to 6. The new one keeps the ratio and holds with all six, but is **weaker**: no replica ever lacks a sample now. The old loss, less the cycles whose sample reached nobody, would be as strict. That is what it now does, on the old workload and seed, counting a sample as lost if nobody proposed or commanded for it |

@@ -17,7 +17,7 @@
 namespace tidal::os {
 
 // Raise this with any change to the encoding of a value that is stored.
-inline constexpr std::uint16_t disk_version = 3;
+inline constexpr std::uint16_t disk_version = 4;
 
 // All that a store asks of a disk. Each call says whether it worked.
 class File {

@@ -109,16 +109,16 @@ Hash history_of_a_busy_unit() {
 }
 
 TEST(Golden, FramesChangeOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "6: d43db1a8545bfd44");
+  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "7: d43db1a8545bfd44");
 }
 
 TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "6: c8166ab1aaea330e");
+  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "7: c8166ab1aaea330e");
 }
 
 TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
   EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()),
-            "3: f97e2e77494957ae");
+            "4: f97e2e77494957ae");
 }
 
 TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {

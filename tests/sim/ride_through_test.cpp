@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "lab/scenario/expectations.hpp"
 #include "sim/play.hpp"
@@ -115,17 +116,32 @@ TEST(Deputies, ServeEveryCycleThatAShortPauseCostsAUnitWithNoReplicaToSpare) {
   EXPECT_EQ(play_kept("no-replica-to-spare", 3).figures.unserved, 0);
 }
 
-// At 1% an array this small may lose no cycle even without them. Samples are spared, because a
-// cycle whose sample reaches nobody is beyond any deputy, and at 5% that is a sixth of the misses.
+// No replica proposed for these cycles, and none sent the turbine a command.
+std::uint64_t unanswered_samples(const UnitEvidence& unit, const Figures& figures) {
+  std::set<Cycle> cycles;
+  for (const Sampled& sample : unit.samples) {
+    if (figures.first_cycle <= sample.cycle && sample.cycle <= figures.last_cycle) {
+      cycles.insert(sample.cycle);
+    }
+  }
+  for (const Stepped& step : unit.steps) cycles.erase(step.cycle);
+  for (const Judged& command : unit.commands) cycles.erase(command.cycle);
+  return cycles.size();
+}
+
+// At 1% an array this small may lose no cycle even without them. At 5%, one sample in 8,000 reaches
+// nobody. That is beyond any deputy, and is left out at both horizons.
 TEST(Deputies, ServeNineTenthsOfTheCyclesThatHeavyLossCosts) {
   const auto unserved_at = [](int horizon_cycles) {
-    return play(
-               R"({at_s = 0, do = "degrade", target = "host:all", one_way = true, loss_percent = 5})",
-               {.turbines = turbines,
-                .hosts = 8,
-                .duration_s = 40,
-                .horizon_cycles = horizon_cycles})
-        .report.figures.unserved;
+    const auto run = play(
+        R"({at_s = 0, do = "degrade", target = ["host:all", "plant"], loss_percent = 5})",
+        {.turbines = turbines, .hosts = 8, .duration_s = 20, .horizon_cycles = horizon_cycles});
+    std::uint64_t unanswered = 0;
+    for (const UnitEvidence& unit : run.evidence.units) {
+      unanswered += unanswered_samples(unit, run.report.figures);
+    }
+    EXPECT_LE(unanswered, 10) << "twice as many as chance explains";
+    return run.report.figures.unserved - unanswered;
   };
   const std::uint64_t without = unserved_at(0);
   EXPECT_GT(without, 20);
