@@ -1,6 +1,6 @@
 # Three wakes in a cycle, and a fourth after trouble
 
-**Problem.** A cycle took four wakes and four hops: sample, proposal, vote, command. Wakes are [where the CPU goes](cold-wakes.md).
+**Problem.** A cycle took four wakes and four hops: sample, proposal, vote, command. Wakes are [where the CPU goes](cpu.md).
 The leader's second wake only sent a command of which each follower had already sent the turbine a signed copy, the *reserve*.
 
 So that copy is now the ordinary command, and the separate reserve path is gone. It carries the leader's signature and comes from a follower,
