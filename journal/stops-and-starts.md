@@ -121,6 +121,20 @@ reported to it. So the 48 of 48 above, like all the figures from real processes,
 change. The console sends no `known_stops`. Its orders to run name their revision, but a restart that
 it repeats at a second gateway is refused if an operator has ever stopped that turbine.
 
+## A first attempt that is lost late
+
+`tidal campaign --seeds 2964620147951378` on 3081a62 broke P3. A keyed order to run waited at a paused
+gateway, and a stop was saved 10 ms later. The second attempt went to a gateway that had just started,
+which noted the stop as known and answered `key_unchecked`. Then both lost power, with the first attempt
+still unread, and the third lifted the stop. We suspected a lost note, but no gateway had ever seen
+anything from before the stop. This is the gap below. The simulator's operators missed it, because
+they had recorded the first attempt's date with the second's answer. That record now waits until the
+first attempt is read or lost, or the key is answered again.
+
+Reading for this showed a real hole beside it. `busy` was answered at once, and `key_unchecked` after at
+most 5 ms, whether or not a disk had the note. Both now wait for the ledger, as a claim does.
+The simulator cannot show this, since its notes are on disk at once.
+
 ## What is left
 
 A gateway that is killed before it writes a key down leaves no trace of the first attempt, and a key

@@ -35,6 +35,28 @@ TEST_F(NoFalseAlarm, ForCyclesThatATurbinesClockJumpedOver) {
   EXPECT_EQ(broken(), "");
 }
 
+// The turbine waits 10 s for its clock to reach the next cycle, and only then can its unit recover.
+class AfterATurbinesClockWentFarBack : public Story {
+ protected:
+  std::int64_t breaches_of_p4_after_missing(int cycles) {
+    serve();
+    fault(turbine_seat, FaultKind::clock, 1ms);
+    serve();
+    turbine_ahead = -10s;
+    idle(cycles);
+    serve(20);
+    return static_cast<std::int64_t>(report().tally(PromiseId::p4).broken);
+  }
+};
+
+TEST_F(AfterATurbinesClockWentFarBack, ItsUnitHasTimeToRecover) {
+  EXPECT_EQ(breaches_of_p4_after_missing(8), 0);
+}
+
+TEST_F(AfterATurbinesClockWentFarBack, ItsUnitHasNoMoreThanTenCycles) {
+  EXPECT_EQ(breaches_of_p4_after_missing(14), 1);
+}
+
 TEST_F(NoFalseAlarm, ForARetryOfARequestThatFormingAgainHadDropped) {
   const Version before = version;
   Requested& dropped = request({});

@@ -289,5 +289,19 @@ TEST_F(P5, GivesASteppedClockOnlyAMomentToNotice) {
   EXPECT_EQ(broken(), "P5");
 }
 
+// The turbine's clock jumps 180 ms ahead, and the next probes come 10 ms and 60 ms later.
+TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineSkipsCycles) {
+  serve();
+  fault(turbine_seat, FaultKind::clock, 1ms);
+  serve();
+  clock_errors[1] = -180ms;
+  turbine_ahead = 180ms;
+  sleep(18);
+  serve(5);
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
+  serve(5);
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
+}
+
 }  // namespace
 }  // namespace tidal::lab

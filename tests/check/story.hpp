@@ -56,7 +56,7 @@ class Story : public testing::Test {
     return std::get<T>(entries.emplace_back(Entry{now() + into_cycle, {0, seat}, record}).record);
   }
 
-  [[nodiscard]] TrueTime now() const { return TrueTime{10ms * cycle.value}; }
+  [[nodiscard]] TrueTime now() const { return TrueTime{10ms * cycle.value - turbine_ahead}; }
 
   Report report();
   std::string broken() { return broken_in(report()); }
@@ -67,6 +67,7 @@ class Story : public testing::Test {
   Version version;
   std::array<bool, replicas_per_unit> voting{};
   std::array<Duration, turbine_seat + 1> clock_errors{};
+  Duration turbine_ahead{};  // how far its clock has been stepped
   std::int32_t flow_mm_s = 2000;
   std::int32_t speed_urad_s = 0;
   bool on_time = true;  // of the samples

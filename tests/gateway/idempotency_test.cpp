@@ -120,6 +120,13 @@ TEST_F(ABusyTurbine, LeavesAKeyGoodForALaterAttempt) {
   EXPECT_EQ(await(later).status, 200);
 }
 
+// Or a power cut could take the note of an attempt that was answered, and its repeat undo a stop.
+TEST_F(ABusyTurbine, TurnsAwayAKeyedOrderToRunOnlyOnceTheLedgerHasItsNote) {
+  const Pending run = post(0, {{"turbines", {0}}, {"run", true}});
+  EXPECT_EQ(run->status, 0);
+  expect_busy(await(run), 503, "unknown");
+}
+
 TEST_F(IdempotencyKeys, TwoBodiesAtOnceAreNotBothSent) {
   const Pending one = post(0, first);
   const Pending other = post(1, second);

@@ -89,6 +89,18 @@ TEST(Stops, AreNotUndoneByOrdersThatAPausedGatewayHeldOrByTheirRetries) {
       R"({at_s = 0.5, do = "pause", target = "gateway:any", for_ms = 300, every_s = 0.7, times = 26})");
 }
 
+// Gateway 0 starts while gateway 1 is paused, so it can only note the keys that are repeated there.
+// Gateway 1 then dies with their first attempts unread.
+TEST(Stops, MayBeUndoneByAKeyWhoseFirstAttemptIsLostAfterItsSecondWasAnswered) {
+  Scenario scenario = scenario_with(R"(
+      {at_s = 0.5, do = "pause", target = "gateway:1", for_ms = 900, every_s = 3, times = 12},
+      {at_s = 0.51, do = "kill", target = "gateway:0", for_ms = 5, every_s = 3, times = 12},
+      {at_s = 1.3, do = "kill", target = "gateway:1", for_ms = 5, every_s = 3, times = 12})",
+                                    {.turbines = 12, .duration_s = 38});
+  scenario.operators.races_per_s = 10;
+  play(scenario);
+}
+
 TEST(SafeStops, AreNotReleasedByRestartsThatAPausedGatewayHeld) {
   Scenario scenario = scenario_with(R"(
       {at_s = 0.5, do = "pause", target = "gateway:0", for_ms = 900, every_s = 2, times = 50},

@@ -40,7 +40,9 @@ void OrderRoutes::post_order(const std::string& action, Submission submission, c
   const bool is_new = keyed ? !idempotency_.is_claimed(*keyed) : is_first_attempt(submission);
   if (is_new && gateway_.has_no_room_for(submission)) {
     const RequestOutcome outcome = keyed ? RequestOutcome::unknown : RequestOutcome::refused;
-    return answer(call.respond, unsent(submission, outcome, Reason::busy));
+    const Result busy = unsent(submission, outcome, Reason::busy);
+    const auto done = [this, respond = call.respond](const Result& it) { answer(respond, it); };
+    return keyed ? idempotency_.turn_away(*keyed, busy, done) : done(busy);
   }
   call.audit(deed_of(action, submission, gateway_.view(), call.now),
              std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, call.respond));

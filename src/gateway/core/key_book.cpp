@@ -80,7 +80,11 @@ std::optional<KeyClaim> KeyBook::note_arrival(Hash key, const Submission& submis
                                               LocalTime now) {
   if (!is_start(submission.change)) return std::nullopt;
   const auto known = array_.known_stops(submission.turbines, submission.arrived.value_or(now));
-  if (!note(key, known, now)) return std::nullopt;
+  return note(key, known, now) ? note_of(key) : std::nullopt;
+}
+
+std::optional<KeyClaim> KeyBook::note_of(Hash key) const {
+  if (!notes_.contains(key)) return std::nullopt;
   return KeyClaim{.key = key, .gateway = self_, .known_stops = notes_.at(key)};
 }
 

@@ -64,6 +64,9 @@ class KeyBook {
   // start it gives a note for the ledger, unless that is no news: a claim with only `known_stops`.
   std::optional<KeyClaim> note_arrival(Hash key, const Submission& submission, LocalTime now);
 
+  // All of the key's notes as one. None if it was never an order to start.
+  [[nodiscard]] std::optional<KeyClaim> note_of(Hash key) const;
+
   // Shared means that every gateway has heard the claim, and this one has heard any rival.
   void mark_shared(Hash key);
   [[nodiscard]] bool is_shared(Hash key) const;

@@ -97,11 +97,20 @@ void Idempotency::note_arrival(const KeyedCall& call, const Submission& submissi
   }
 }
 
+void Idempotency::turn_away(const KeyedCall& call, const Result& result, const Done& done) {
+  const std::optional<KeyClaim> note = book_.note_of(call.key);
+  if (!note) return done(result);
+  const auto settled = [result, done](LedgerReceipt /*receipt*/) { done(result); };
+  ledger_.append("claim", json_of(*note), key_lifetime, settled, claim_patience);
+}
+
 // A repeat writes the claim again, because it too may be sent only once a disk holds the claim.
 void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
   const KeyClaim* claim = book_.claim(call.key, call.body, submission, loop_.now());
   const auto go_on = [=, this] { send(call, submission, done); };
-  if (claim == nullptr) return go_on();
+  if (claim == nullptr) {
+    return is_stop(submission.change) ? go_on() : turn_away(call, unchecked(submission), done);
+  }
 
   // A stop waits for no ledger. To stop a turbine twice is the lesser harm.
   if (is_stop(submission.change)) {

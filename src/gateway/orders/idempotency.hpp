@@ -38,6 +38,10 @@ class Idempotency {
   // Call as soon as the request is read: see KeyBook::note_arrival.
   void note_arrival(const KeyedCall& call, const Submission& submission);
 
+  // Answers a call that has no claim. For an order to start that waits for a disk to hold its note,
+  // or a power cut could make the client's repeat look like a new order.
+  void turn_away(const KeyedCall& call, const Result& result, const Done& done);
+
   [[nodiscard]] bool is_claimed(const KeyedCall& call) const { return book_.is_claimed(call.key); }
 
  private:

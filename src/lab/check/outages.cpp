@@ -79,6 +79,13 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const FaultsByStart& faul
 // The last moment at which the node can count as lost.
 std::optional<TrueTime> deadline(const UnitRun& run, const FaultsByStart& faults,
                                  const Noted<Fault>& fault, TrueTime ended) {
+  if (fault.seat == turbine_seat && fault.kind == FaultKind::clock) {
+    // A turbine whose clock went back opens no cycle until that clock has caught up. If that
+    // outlasts the allowance, its unit still needs a few samples to resume.
+    const TrueTime next_cycle = run.timeline.start_of(run.timeline.cycle_at(ended) + 1);
+    return std::max(ended + recovery_allowance,
+                    next_cycle + discovery_cycles * run.info.timing.cycle);
+  }
   if (fault.seat != turbine_seat || fault.kind != FaultKind::kill) {
     return ended + recovery_allowance;
   }

@@ -41,12 +41,15 @@ void check_speech(const UnitRun& run, Findings& findings) {
 }
 
 // No node can know at once that a clock has broken its bound, nor while it does not hear the rest.
-CycleSet blind_cycles(const std::vector<Outage>& outages) {
+// The cycles that a turbine's clock jumps over are no time in which to notice.
+CycleSet blind_cycles(const UnitRun& run, const std::vector<Outage>& outages) {
+  const Duration time_to_notice = cycles_to_notice * run.info.timing.cycle;
   CycleSet blind;
   for (const Outage& clock : outages) {
     if (!clock.is(FaultKind::clock)) continue;
     const CycleRun hurt{clock.lost.lower(), clock.lost.upper() + cycles_to_notice};
-    blind += through(first_of(hurt), first_of(hurt) + cycles_to_notice);
+    const Cycle noticed = run.timeline.cycle_at(clock.fault->at + time_to_notice);
+    blind += through(first_of(hurt), std::max(first_of(hurt) + cycles_to_notice, noticed));
     for (const Outage& other : outages) {
       if (&other == &clock || !intersects(other.lost, hurt)) continue;
       blind += CycleRun{std::max(hurt.lower(), other.lost.lower()),
@@ -93,7 +96,7 @@ TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command) {
 
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
   check_speech(run, findings);
-  if (run.info.has_one_clock()) check_clocks(run, blind_cycles(outages), findings);
+  if (run.info.has_one_clock()) check_clocks(run, blind_cycles(run, outages), findings);
 }
 
 }  // namespace tidal::lab

@@ -75,6 +75,7 @@ void ControlRoom::set_drained(HostId host, bool drained) {
 
 void ControlRoom::finish() {
   for (const auto& [id, call] : std::exchange(calls_, {})) give_up(call, RequestOutcome::unknown);
+  while (!unread_.empty()) settle_unread(unread_.begin()->first);
 }
 
 void ControlRoom::attempt(Call& call) {
@@ -85,6 +86,8 @@ void ControlRoom::attempt(Call& call) {
   if (asked == nullptr) return;
   call.gateway = asked;
   call.gateway_life = asked->incarnation();
+  call.attempted = stage_.now();
+  if (call.request.keyed && !asked->is_running()) unread_[call.id] = {asked, call.gateway_life};
   const auto hear = [this, id = call.id, number = ++call.attempts](const gateway::Result& result) {
     const auto open = calls_.find(id);
     if (open == calls_.end() || open->second.attempts != number) return;
@@ -93,6 +96,7 @@ void ControlRoom::attempt(Call& call) {
   if (call.submission.label) call.submission.label->first_attempt = call.attempts == 1;
   call.submission.arrived = asked->local_now();
   asked->when_awake([this, asked, call, hear] {
+    if (call.attempts == 1) settle_unread(call.id);
     if (call.request.keyed) return ledger_.submit(*asked, key_of(call.id), call.submission, hear);
     asked->submit(call.submission, hear);
   });
@@ -141,7 +145,7 @@ bool ControlRoom::is_lost_without_trace(const Call& call) const {
 
 // A client with a key may repeat its request at any time, as if the answer had been lost.
 void ControlRoom::conclude(const Call& call, const gateway::Result& result) {
-  record(call, result);
+  if (!put_off_record(call, result)) record(call, result);
   if (!call.request.keyed || call.attempts > 2) return;
   stage_.agenda.after(draw_between(stage_.random, 1ms, longest_until_repeat), [this, call] {
     Call& repeat = calls_[call.id] = call;
@@ -150,7 +154,31 @@ void ControlRoom::conclude(const Call& call, const gateway::Result& result) {
   });
 }
 
+// A second attempt may be answered, with nothing sent, while the first is still unread. Which of
+// the two dates the order is known only when the first has been read or lost.
+bool ControlRoom::put_off_record(const Call& call, const gateway::Result& result) {
+  const auto first = unread_.find(call.id);
+  const bool sent_nothing = std::ranges::all_of(result.turbines, [](const auto& one) {
+    return one.reason == gateway::Reason::key_unchecked;
+  });
+  if (first == unread_.end() || call.attempts != 2 || !sent_nothing) return false;
+  first->second.answered = {call, result};
+  return true;
+}
+
+// Only a first attempt that has died with its gateway by now ceases to date the order.
+void ControlRoom::settle_unread(RequestId id) {
+  const auto first = unread_.extract(id);
+  if (!first || !first.mapped().answered) return;
+  auto& [call, result] = *first.mapped().answered;
+  if (first.mapped().gateway->incarnation() != first.mapped().gateway_life) {
+    call.sent = call.attempted;
+  }
+  record(call, result);
+}
+
 void ControlRoom::record(const Call& call, const gateway::Result& result) {
+  settle_unread(call.id);
   std::size_t place = 0;
   for (Requested& record : shift_.conclude(call.request, call.submission, call.sent, result)) {
     if (call.request.keyed) record.request = gateway::id_for(key_of(call.id), {});

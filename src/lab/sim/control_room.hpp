@@ -34,6 +34,14 @@ class ControlRoom {
     std::uint32_t attempts = 0;  // only the latest one's answer is listened to
     GatewayProcess* gateway = nullptr;
     Incarnation gateway_life{};
+    TrueTime attempted{};  // of the latest attempt
+  };
+
+  // The first attempt of a keyed call, while it waits at a paused gateway.
+  struct Unread {
+    const GatewayProcess* gateway = nullptr;
+    Incarnation gateway_life{};
+    std::optional<std::pair<Call, gateway::Result>> answered;  // the second, not yet recorded
   };
 
   void attempt(Call& call);
@@ -41,6 +49,8 @@ class ControlRoom {
   bool is_cut_off(const Call& call);
   [[nodiscard]] bool is_lost_without_trace(const Call& call) const;
   void conclude(const Call& call, const gateway::Result& result);
+  bool put_off_record(const Call& call, const gateway::Result& result);
+  void settle_unread(RequestId id);
   void record(const Call& call, const gateway::Result& result);
   void give_up(const Call& call, RequestOutcome outcome);
   GatewayProcess* running_gateway(std::size_t preferred);
@@ -51,6 +61,7 @@ class ControlRoom {
   KeyLedger ledger_;
   Shift shift_;
   std::map<RequestId, Call> calls_;
+  std::map<RequestId, Unread> unread_;
   AutoRestart auto_restart_;
 };
 
