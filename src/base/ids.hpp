@@ -1,6 +1,7 @@
 // The numbers that name things. A cycle, epoch, revision or incarnation of zero means "none yet".
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 
@@ -34,27 +35,42 @@ enum class StopId : std::uint32_t {};  // an operator's stop of one turbine; zer
 
 using TurbineId = std::uint16_t;
 using HostId = std::uint16_t;
+inline constexpr HostId no_host = UINT16_MAX;
 
 // A place in a unit: 0, 1 and 2 are its replicas, 3 is its turbine.
 using Seat = std::uint8_t;
 inline constexpr Seat replicas_per_unit = 3;
 inline constexpr Seat turbine_seat = 3;
 inline constexpr Seat gateway_seat = 4;
+inline constexpr Seat monitor_seat = 5;  // of a spare host's SpareMonitor
+
+using UnitHosts = std::array<HostId, replicas_per_unit>;  // by seat
 
 // Anything that sends frames.
 struct NodeId {
-  std::uint16_t unit = 0;  // the turbine's number; for a gateway, the gateway's
+  std::uint16_t unit = 0;  // the turbine's number; for a gateway its own, for a monitor its host's
   Seat seat = 0;
 
   static constexpr NodeId replica(TurbineId id, Seat place) { return {id, place}; }
   static constexpr NodeId turbine(TurbineId id) { return {id, turbine_seat}; }
   static constexpr NodeId gateway(std::uint16_t index) { return {index, gateway_seat}; }
+  static constexpr NodeId monitor(HostId spare) { return {spare, monitor_seat}; }
 
   [[nodiscard]] constexpr bool is_replica() const { return seat < replicas_per_unit; }
   [[nodiscard]] constexpr bool is_turbine() const { return seat == turbine_seat; }
   [[nodiscard]] constexpr bool is_gateway() const { return seat == gateway_seat; }
+  [[nodiscard]] constexpr bool is_monitor() const { return seat == monitor_seat; }
 
   friend constexpr auto operator<=>(NodeId, NodeId) = default;
+};
+
+// A node on one host. While a seat moves, it has an instance on each of two hosts. Turbines and
+// gateways never move, and have no host.
+struct Instance {
+  NodeId node;
+  HostId host = no_host;
+
+  friend constexpr auto operator<=>(Instance, Instance) = default;
 };
 
 // Each epoch belongs to one replica, so two can never lead under the same one.

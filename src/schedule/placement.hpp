@@ -16,7 +16,6 @@ namespace tidal {
 inline constexpr std::size_t phases = 10;
 constexpr std::size_t phase_of(std::size_t unit) { return unit % phases; }
 
-using UnitHosts = std::array<HostId, replicas_per_unit>;
 using Placement = std::vector<UnitHosts>;
 
 // Throws InputError if there are fewer than three hosts, or zones.

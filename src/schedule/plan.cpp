@@ -92,12 +92,17 @@ void require_count(std::string_view things, std::size_t count, std::size_t least
 Schedule plan(const ArrayConfig& config) {
   require_sizes(config);
   const Random random{0};  // the same on every host, as they must all reach the same schedule
-  Placement placement = place_units(config, random.stream(1));
-  choose_leaders(placement, config.hosts.size(), random.stream(2));
+  ArrayConfig active = config;  // spares are listed last
+  std::erase_if(active.hosts, [](const HostConfig& host) { return host.role == HostRole::spare; });
+  Placement placement = place_units(active, random.stream(1));
+  choose_leaders(placement, active.hosts.size(), random.stream(2));
 
   Schedule schedule{.config = config, .units = lay_out_units(config, placement)};
   link_distant_peers(schedule.units, random.stream(3));
   for (Ports& ports : ports_of(config.gateways)) schedule.gateways.push_back(ports.take());
+  for (auto host = static_cast<HostId>(active.hosts.size()); host < config.hosts.size(); ++host) {
+    schedule.spares.push_back({host, Ports{config.hosts[host].ports}.take()});
+  }
   schedule.fingerprint = fingerprint_of(schedule);
 
   verify(schedule);

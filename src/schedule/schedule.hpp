@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,9 +20,17 @@ struct PortRange {
   std::uint16_t first_port = 0;
 };
 
+enum class HostRole : std::uint8_t {
+  active,
+  spare,    // runs nothing until it takes the places of a dead host
+  retired,  // stays in the list, so that no other host's number changes
+  last = retired,
+};
+
 struct HostConfig {
   PortRange ports;   // one for each replica that it runs
   std::string zone;  // empty if zones are not used
+  HostRole role = HostRole::active;
 };
 
 struct PlantConfig {
@@ -49,6 +58,7 @@ struct ArrayConfig {
   std::vector<HostConfig> hosts;
   std::vector<PlantConfig> plants;
   std::vector<GatewayConfig> gateways;
+  Duration spare_after = 20s;  // how long a host must be dead before a spare takes its places
 };
 
 // An IPv4 address and UDP port, in host byte order.
@@ -59,10 +69,16 @@ struct Address {
   friend constexpr auto operator<=>(Address, Address) = default;
 };
 
+struct Location {
+  HostId host = 0;
+  Address address;
+};
+
 struct ReplicaPlan {
   HostId host = 0;
   Address address;
   Bounded<NodeId, limits::distant_peers> distant_peers;  // mutual: each of them lists this one
+  std::optional<Location> previous;  // where the last plan had it, until the seat has moved
 };
 
 struct UnitPlan {
@@ -76,6 +92,8 @@ struct Schedule {
   ArrayConfig config;
   std::vector<UnitPlan> units;
   std::vector<Address> gateways;
+  // Where each one's monitor listens. A replica of turbine t there has the port t + 1 further on.
+  std::vector<Location> spares;
   Hash fingerprint{};  // in every frame, so that nodes with different schedules refuse each other
 
   [[nodiscard]] Timetable timetable(TurbineId turbine) const {
@@ -92,11 +110,16 @@ struct Schedule {
     return replicas;
   }
 
-  [[nodiscard]] Address address_of(NodeId node) const {
-    if (node.is_gateway()) return gateways[node.unit];
-    const UnitPlan& unit = units[node.unit];
-    return node.is_turbine() ? unit.turbine_address : unit.replicas[node.seat].address;
+  [[nodiscard]] Instance planned(NodeId node) const {
+    if (node.is_replica()) return {node, units[node.unit].replicas[node.seat].host};
+    return {node, node.is_monitor() ? node.unit : no_host};
   }
+
+  // Every instance that this node may have. The planned one is first.
+  [[nodiscard]] Bounded<Instance, limits::hosts_per_seat> instances_of(NodeId node) const;
+
+  [[nodiscard]] Address address_of(Instance instance) const;
+  [[nodiscard]] Address address_of(NodeId node) const { return address_of(planned(node)); }
 };
 
 }  // namespace tidal

@@ -81,7 +81,7 @@ void verify_balance(const Schedule& schedule) {
     for (const ReplicaPlan& replica : unit.replicas) ++replicas[replica.host];
     ++leaders[unit.replicas[0].host];
   }
-  for (std::size_t host = 0; host < hosts.size(); ++host) {
+  for (std::size_t host = 0; host < hosts.size() - schedule.spares.size(); ++host) {
     require(hosts[host].zone.empty() == hosts[0].zone.empty(),
             "only one of hosts 0 and {} has a zone: give every host one, or none", host);
     for (std::size_t other = 0; other < host; ++other) {
