@@ -15,7 +15,7 @@ template <typename T>
 
 // Pieces of a node's memory, as raw bytes, for a checksum over them.
 using Region = std::span<std::byte>;
-using Regions = Bounded<Region, 20>;
+using Regions = Bounded<Region, 24>;
 
 // From the start of `first` to the end of `last`, which must lie in one object or array.
 template <typename First, typename Last>

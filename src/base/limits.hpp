@@ -14,7 +14,8 @@ inline constexpr std::size_t gateways = 4;
 inline constexpr std::size_t spares = 4;
 inline constexpr std::size_t hosts_per_seat = 2 + spares;  // with the planned and the previous one
 inline constexpr std::size_t distant_peers = 4;  // replicas of other units whose clocks one reads
-inline constexpr std::size_t links = 3 + distant_peers + gateways;  // a replica's; 3 in its unit
+inline constexpr std::size_t links =             // a replica's, which has the most
+    1 + 2 * hosts_per_seat + distant_peers + gateways + spares;
 
 // Stops. P4 allows two empty cycles, and a lone replica asks for the stop in the third. The
 // actuator stops by itself at the end of the fourth cycle without a majority.
@@ -49,6 +50,9 @@ inline constexpr std::size_t disk_turns = 24;
 
 inline constexpr std::int64_t report_period_cycles = 10;   // each replica to each gateway
 inline constexpr std::int64_t distant_period_cycles = 12;  // each replica to each distant peer
+
+// Spares are told of a replica that has been silent this long, and again with each report.
+inline constexpr std::int64_t vacancy_cycles = 30;
 
 // In a calm unit these frames carry no news, and are sent only so that clocks can be read.
 inline constexpr std::int64_t calm_command_period_cycles = 2;  // the leader's own, to the turbine

@@ -39,8 +39,19 @@ ArrayClock::ArrayClock(const Charter& charter, LocalTime now, ArrayTime guess, A
       sync_(sync),
       ageing_ppm_(2 * timing_.drift_ppm + rate_limit_ppm),
       line_(now, guess, timing_.cycle) {
-  for (const Peer& peer : charter.peers) {
-    if (!peer.id.is_gateway()) remotes_.push_back({.node = peer.id});
+  relink(charter.peers);
+}
+
+void ArrayClock::relink(std::span<const Peer> peers) {
+  remotes_.erase_if([&](const RemoteClock& remote) {
+    return std::ranges::find(peers, remote.node, &Peer::id) == peers.end();
+  });
+  for (const Peer& peer : peers) {
+    const bool is_known =
+        std::ranges::find(remotes_, peer.id, &RemoteClock::node) != remotes_.end();
+    if (!is_known && (peer.id.is_replica() || peer.id.is_turbine())) {
+      remotes_.push_back({.node = peer.id});
+    }
   }
 }
 

@@ -31,6 +31,8 @@ class ArrayClock {
   // time before `floor`.
   ArrayClock(const Charter& charter, LocalTime now, ArrayTime guess, ArrayTime floor, Sync sync);
 
+  void relink(std::span<const Peer> peers);
+
   // Takes a reading from any delivered frame.
   void observe(const Delivery& frame, LocalTime arrived);
 
@@ -85,7 +87,7 @@ class ArrayClock {
   // How fast another clock may leave this oscillator: both drift, and the other steers its rate.
   double ageing_ppm_;
   SteeredClock line_;
-  Bounded<RemoteClock, limits::links> remotes_;
+  Bounded<RemoteClock, replicas_per_unit + limits::distant_peers> remotes_;
 
   std::optional<LocalTime> doubted_;
   bool cold_ = true;

@@ -6,9 +6,9 @@
 namespace tidal::os {
 namespace {
 
-std::vector<LinkKeys> links_of(std::span<const NodeId> nodes, const Keyring& keyring) {
+std::vector<LinkKeys> links_of(std::span<const Instance> nodes, const Keyring& keyring) {
   std::vector<LinkKeys> links;
-  for (const NodeId node : nodes) {
+  for (const Instance node : nodes) {
     auto link = std::ranges::lower_bound(keyring.links, node, {}, &LinkKeys::self);
     for (; link != keyring.links.end() && link->self == node; ++link) links.push_back(*link);
   }
@@ -17,7 +17,7 @@ std::vector<LinkKeys> links_of(std::span<const NodeId> nodes, const Keyring& key
 
 }  // namespace
 
-KeyBoard::KeyBoard(std::span<const NodeId> nodes, const Keyring& keyring)
+KeyBoard::KeyBoard(std::span<const Instance> nodes, const Keyring& keyring)
     : KeyBoard(links_of(nodes, keyring)) {}
 
 KeyBoard::KeyBoard(const std::vector<LinkKeys>& first)

@@ -13,7 +13,7 @@ namespace tidal::os {
 class KeyBoard {
  public:
   // For the links of `nodes`.
-  KeyBoard(std::span<const NodeId> nodes, const Keyring& keyring);
+  KeyBoard(std::span<const Instance> nodes, const Keyring& keyring);
   explicit KeyBoard(Descriptor inherited) : memory_(std::move(inherited)) {}
 
   void post(const Keyring& keyring);
@@ -31,7 +31,7 @@ class KeyBoard {
         const LinkKeys keys = posted;
         std::atomic_thread_fence(std::memory_order_acquire);
         if (board_.edition().load() != edition) return;  // that copy may be torn
-        if (keys.self == self_) node.rekey(keys);
+        if (keys.self.node == self_) node.rekey(keys);
       }
       seen_ = edition;
     }

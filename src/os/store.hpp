@@ -17,7 +17,7 @@
 namespace tidal::os {
 
 // Raise this with any change to the encoding of a value that is stored.
-inline constexpr std::uint16_t disk_version = 4;
+inline constexpr std::uint16_t disk_version = 5;
 
 // All that a store asks of a disk. Each call says whether it worked.
 class File {
@@ -60,7 +60,7 @@ class Store {
   bool written_ = false;
 };
 
-// A store of one T, such as a replica's OrderBook.
+// A store of one T, such as a replica's DiskState.
 template <typename T>
 class StoreOf : private Store {
  public:

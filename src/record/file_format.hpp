@@ -16,7 +16,7 @@
 namespace tidal {
 
 // Raise this with any change to the encoding of an Entry.
-inline constexpr std::uint16_t record_format = 6;
+inline constexpr std::uint16_t record_format = 7;
 
 // Counts of entries that no file holds.
 struct LostEntries {

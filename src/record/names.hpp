@@ -54,7 +54,8 @@ constexpr std::string_view name_of(RequestOutcome outcome) {
 
 constexpr std::string_view name_of(EventKind kind) {
   return name_among(kind, "started", "sure", "unsure", "admitted", "whole", "leading", "stood_down",
-                    "absent", "present", "corrupt", "disk_failed", "drained", "undrained");
+                    "absent", "present", "corrupt", "disk_failed", "drained", "undrained", "seated",
+                    "displaced");
 }
 
 constexpr std::string_view name_of(FaultKind kind) {

@@ -91,13 +91,14 @@ struct HeldSave {
 struct HeldCommand {};
 
 using Record =
-    std::variant<Stepped, Enrolled, Founded, Decided, Event, Sampled, Judged, LatchChanged,
-                 ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
+    std::variant<Stepped, Enrolled, Founded, Decided, Event, Configured, Sampled, Judged,
+                 LatchChanged, ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
 
 struct Entry {
   TrueTime at;  // for a node's note, the `now` of the advance after which it was collected
   NodeId node;
   Record record;
+  HostId host = no_host;  // of a replica, whose seat may have an instance on each of two
 };
 
 }  // namespace tidal

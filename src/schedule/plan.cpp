@@ -91,7 +91,7 @@ void require_count(std::string_view things, std::size_t count, std::size_t least
 
 Schedule plan(const ArrayConfig& config) {
   require_sizes(config);
-  const Random random{0};  // the same on every host, as they must all reach the same schedule
+  const Random random{0};       // the same on every host, as they must all reach the same schedule
   ArrayConfig active = config;  // spares are listed last
   std::erase_if(active.hosts, [](const HostConfig& host) { return host.role == HostRole::spare; });
   Placement placement = place_units(active, random.stream(1));
@@ -104,6 +104,7 @@ Schedule plan(const ArrayConfig& config) {
     schedule.spares.push_back({host, Ports{config.hosts[host].ports}.take()});
   }
   schedule.fingerprint = fingerprint_of(schedule);
+  schedule.timing_fingerprint = hash_of(config.timing);
 
   verify(schedule);
   return schedule;

@@ -94,7 +94,9 @@ struct Schedule {
   std::vector<Address> gateways;
   // Where each one's monitor listens. A replica of turbine t there has the port t + 1 further on.
   std::vector<Location> spares;
-  Hash fingerprint{};  // in every frame, so that nodes with different schedules refuse each other
+  Hash fingerprint{};  // of the whole plan
+  // Of the part that cannot change while the array runs. It is in every frame.
+  Hash timing_fingerprint{};
 
   [[nodiscard]] Timetable timetable(TurbineId turbine) const {
     return {config.timing, units[turbine].phase};
@@ -113,6 +115,17 @@ struct Schedule {
   [[nodiscard]] Instance planned(NodeId node) const {
     if (node.is_replica()) return {node, units[node.unit].replicas[node.seat].host};
     return {node, node.is_monitor() ? node.unit : no_host};
+  }
+
+  // Who holds a seat that has never moved.
+  [[nodiscard]] Instance first_holder(NodeId node) const {
+    if (!node.is_replica()) return planned(node);
+    const ReplicaPlan& replica = units[node.unit].replicas[node.seat];
+    return {node, replica.previous ? replica.previous->host : replica.host};
+  }
+
+  [[nodiscard]] bool is_spare(HostId host) const {
+    return host < config.hosts.size() && config.hosts[host].role == HostRole::spare;
   }
 
   // Every instance that this node may have. The planned one is first.

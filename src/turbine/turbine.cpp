@@ -54,6 +54,7 @@ Turbine::Turbine(const Charter& charter, const TurbineStart& start, const Turbin
       ceiling_(ceiling_above(timetable_.cycle_at(guess), timetable_.timing)),
       wake_(start.now) {
   notes_.reserve(reserved_notes);
+  endpoint_.adopt(id_, memory.assignment);
 }
 
 void Turbine::receive(Bytes bytes, LocalTime arrived) {
@@ -107,7 +108,8 @@ std::optional<Datagram> Turbine::transmit(LocalTime now) {
 TurbineMemory Turbine::memory() const {
   const Cycle ceiling =
       lease_.is_leaping() ? ceiling_above(lease_.to_save(), timetable_.timing) : ceiling_;
-  return {lease_.to_save(), ceiling, actuator_.echo().latch, actuator_.echo().secured};
+  return {lease_.to_save(), ceiling, actuator_.echo().latch, actuator_.echo().secured,
+          endpoint_.assignment(id_)};
 }
 
 Arrival Turbine::arrival_of(Seat from, LocalTime arrived) const {

@@ -23,6 +23,7 @@ struct TurbineMemory {
   Cycle ceiling;  // an hour further on: where to start if nobody is left who knows the time
   Latch latch;
   Version secured;
+  Assignment assignment;
 
   friend bool operator==(const TurbineMemory&, const TurbineMemory&) = default;
 };
@@ -49,6 +50,7 @@ class Turbine {
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
   void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
+  void relink(const Charter& charter) { endpoint_.relink(charter.peers); }
 
   // The shell saves this before the first advance. After that it may do so lazily, off the cycle's
   // thread: every second, and soon after a LatchChanged note or while `awaits_save`. It passes back

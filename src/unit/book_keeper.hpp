@@ -1,6 +1,8 @@
 // Keeps the disk up with the decided setpoints, one write at a time, and never waits for it.
 #pragma once
 
+#include <algorithm>
+#include <cstdlib>
 #include <optional>
 #include <utility>
 
@@ -13,22 +15,26 @@ class BookKeeper {
  public:
   // What was read may never have been synced, so it counts as saved only once it is saved again.
   explicit BookKeeper(const std::optional<OrderBook>& disk)
-      : book_(disk.value_or(OrderBook{})), log_(book_) {}
+      : state_{disk.value_or(OrderBook{})}, log_(book()) {}
 
   // Only decided books: an undecided one could outrank, on disk, what was acknowledged instead.
   void keep(const OrderBook& decided, Cycle cycle, const Requests& requests = {}) {
-    book_ = decided;
+    state_.book = decided;
     cycle_ = cycle;
     log_.extend(decided, requests);
     log_.forget_old(cycle);
   }
+  void keep(const Assignment& assignment) { state_.assignment = assignment; }
 
-  const OrderBook* next_save() {
-    const bool just_failed = failed_ == book_.version && cycle_ < retry_at_;
-    if (saving_ || saved_ == book_.version || just_failed) return nullptr;
-    saving_ = book_.version;
-    saving_stop_ = book_.last_stop;
-    return &book_;
+  // `now` spaces the attempts of a replica that decides nothing.
+  const DiskState* next_save(Cycle now = {}) {
+    now_ = std::max(now, cycle_);
+    const bool just_failed =
+        failed_ == state_.version() && std::abs(now_ - failed_in_) < retry_cycles;
+    if (saving_ || saved_ == state_.version() || just_failed) return nullptr;
+    saving_ = state_.version();
+    saving_stop_ = book().last_stop;
+    return &state_;
   }
 
   void save_finished(bool synced) {
@@ -37,12 +43,12 @@ class BookKeeper {
       if (saved_stop_.stop != saving_stop_) saved_stop_ = {saving_stop_};
     }
     failed_ = synced ? std::nullopt : saving_;
-    retry_at_ = cycle_ + retry_cycles;
+    failed_in_ = std::max(now_, cycle_);
     saving_.reset();
   }
 
   // The newest book known to be decided, and when; until the first, the one from the disk.
-  [[nodiscard]] const OrderBook& book() const { return book_; }
+  [[nodiscard]] const OrderBook& book() const { return state_.book; }
   [[nodiscard]] Cycle cycle() const { return cycle_; }
   [[nodiscard]] const RevisionLog& log() const { return log_; }
 
@@ -53,16 +59,17 @@ class BookKeeper {
     return std::exchange(told_stop_, saved_stop_.stop) != saved_stop_.stop;
   }
 
-  [[nodiscard]] Version saved() const { return saved_; }
-  [[nodiscard]] bool is_behind() const { return saved_ != book_.version; }
+  [[nodiscard]] Version saved() const { return saved_.setpoints; }
+  [[nodiscard]] const DiskVersion& on_disk() const { return saved_; }
+  [[nodiscard]] bool is_behind() const { return saved() != book().version; }
   [[nodiscard]] bool is_failing() const { return failed_.has_value(); }
-  [[nodiscard]] bool has_saved(Revision revision) const { return covers(saved_, revision); }
+  [[nodiscard]] bool has_saved(Revision revision) const { return covers(saved(), revision); }
   [[nodiscard]] bool failed_to_save(Revision revision) const {
-    return failed_ && covers(*failed_, revision);
+    return failed_ && covers(failed_->setpoints, revision);
   }
 
   void add_regions(Regions& regions) {
-    add_region(regions, book_, retry_at_);
+    add_region(regions, state_, failed_in_);
     log_.add_regions(regions);
   }
 
@@ -70,18 +77,19 @@ class BookKeeper {
   static constexpr std::int64_t retry_cycles = 10;
 
   [[nodiscard]] bool covers(Version version, Revision revision) const {
-    return version.formation == book_.version.formation && version.revision >= revision;
+    return version.formation == book().version.formation && version.revision >= revision;
   }
 
-  OrderBook book_;
+  DiskState state_;
   Cycle cycle_;
-  Version saved_;
-  std::optional<Version> saving_;
-  std::optional<Version> failed_;
+  DiskVersion saved_;
+  std::optional<DiskVersion> saving_;
+  std::optional<DiskVersion> failed_;
   StopId saving_stop_{};
   SavedStop saved_stop_;
   StopId told_stop_{};
-  Cycle retry_at_;
+  Cycle now_;
+  Cycle failed_in_;
   RevisionLog log_;
 };
 

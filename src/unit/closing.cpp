@@ -7,6 +7,9 @@ void Replica::close(LocalTime now) {
   round_.closed = true;
   repeat_command();
   answer_stranger();
+  roster_.count_silence(cycle());
+  announce_move();
+  choose_wanted(now);
   if (is_asked_to_leave_one_out()) ++declined_cycles_;
   if (is_decided() || !hears_both()) declined_cycles_ = 0;
 
@@ -26,6 +29,7 @@ void Replica::close(LocalTime now) {
   if (beat % limits::report_period_cycles == 0) {
     outbox_.post(gateways_, report(now));
     recorded_.clear();
+    report_vacancies();
   }
   if (clock_state_ == ClockState::cold) {
     outbox_.post(distant_peers_, TimeOnly{});
@@ -68,6 +72,8 @@ Report Replica::report(LocalTime now) const {
   report.sample = sample_;
   report.newest = keeper_.book().newest_edition();
   report.saved_stop = keeper_.saved_stop();
+  report.configuration = keeper_.book().configuration;
+  report.configuration_saved = keeper_.on_disk().configuration == report.configuration.since;
   report.recorded = recorded_;
   return report;
 }

@@ -7,8 +7,9 @@ namespace tidal {
 
 void Founding::add(Seat seat, Incarnation incarnation, const Offer& offer) {
   incarnations_[seat] = incarnation;
-  latest_ = std::max({latest_, offer.latest, offer.book.version.formation + 1});
-  if (offer.book.version > best_.version) best_ = offer.book;
+  latest_ = std::max(
+      {latest_, offer.latest, offer.book.version.formation + 1, offer.book.configuration.since});
+  if (DiskState{offer.book}.version() > DiskState{best_}.version()) best_ = offer.book;
   if (offer.drain.since > drain_.since) drain_ = offer.drain;
 }
 
@@ -22,9 +23,11 @@ Hold Founding::hold(Version secured) const {
   return best_.version < secured ? Hold::setpoints_lost : Hold::none;
 }
 
-GroundState Founding::state(Seat founder, Hash vocabulary) const {
+GroundState Founding::state(Seat founder, Hash vocabulary, const Configuration& configuration,
+                            const UnitHosts& offerers) const {
   GroundState state{.cycle = latest_, .book = best_};
   state.book.version.formation = latest_;
+  state.book.configuration = configuration;
   if (std::exchange(state.book.vocabulary, vocabulary) != vocabulary) {
     state.book.in_force.setpoints.tuning = {};
     for (PendingOrders& each : state.book.pending) each.orders.setpoints.tuning = {};
@@ -32,9 +35,10 @@ GroundState Founding::state(Seat founder, Hash vocabulary) const {
   state.membership.leader = founder;
   state.membership.drain = {drain_.seat, latest_};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    state.membership.members[seat] = {.incarnation = incarnations_[seat],
-                                      .present = incarnations_[seat] != Incarnation{},
-                                      .steady_since = latest_};
+    const bool stays = configuration.assignment.hosts[seat] == offerers[seat];
+    const Incarnation life = stays ? incarnations_[seat] : Incarnation{};
+    state.membership.members[seat] = {
+        .incarnation = life, .present = life != Incarnation{}, .steady_since = latest_};
   }
   return state;
 }

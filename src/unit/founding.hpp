@@ -18,13 +18,17 @@ class Founding {
 
   [[nodiscard]] int offers() const;
   [[nodiscard]] Version best() const { return best_.version; }
+  [[nodiscard]] const Configuration& best_configuration() const { return best_.configuration; }
 
   // Why the offers so far are not enough, if they are not.
   [[nodiscard]] Hold hold(Version secured) const;
 
   // It lies after every cycle that any earlier formation can have decided. Parameters that
-  // were saved under another vocabulary go back to their usual values.
-  [[nodiscard]] GroundState state(Seat founder, Hash vocabulary) const;
+  // were saved under another vocabulary go back to their usual values. `offerers` are the hosts
+  // that the offers came from, and a seat that `configuration` moves from there is left vacant.
+  [[nodiscard]] GroundState state(Seat founder, Hash vocabulary,
+                                  const Configuration& configuration = {},
+                                  const UnitHosts& offerers = {}) const;
 
  private:
   std::array<Incarnation, replicas_per_unit> incarnations_{};

@@ -9,6 +9,7 @@ namespace tidal {
 namespace {
 
 constexpr std::int64_t consent_cycles = 100;
+constexpr std::int64_t order_cycles = 30;
 
 bool is_replica(Seat seat) { return seat < replicas_per_unit; }
 
@@ -40,7 +41,8 @@ bool Replica::is_possible(Epoch epoch, Cycle now) const {
 
 void Replica::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* frame = endpoint_.open(bytes, arrived);
-  if (frame == nullptr) return;
+  if (endpoint_.assignment(self_.unit) != assignment_) follow_assignment();
+  if (frame == nullptr || !holds_seat_) return;
   clock_.observe(*frame, arrived);
 
   const Cycle now = timetable_.cycle_at(clock_.estimate(arrived));
@@ -48,7 +50,7 @@ void Replica::receive(Bytes bytes, LocalTime arrived) {
     file_from_gateway(*frame, now);
   } else if (frame->from.is_turbine()) {
     file_from_turbine(*frame, arrived);
-  } else if (frame->from.unit == self_.unit) {
+  } else if (frame->from.is_replica() && frame->from.unit == self_.unit) {
     file_from_replica(*frame, now);
   }
 }
@@ -150,6 +152,9 @@ void Replica::file_from_gateway(const Delivery& frame, Cycle now) {
     desk_.receive(*request, frame.from, now);
   }
   if (const auto* order = std::get_if<DrainOrder>(&frame.message)) drain_order_ = *order;
+  if (const auto* order = std::get_if<Reconfiguration>(&frame.message)) {
+    ordered_ = Ordered{order->wanted, now + order_cycles};
+  }
   const auto* word = std::get_if<Override>(&frame.message);
   if (word != nullptr && hold() != Hold::none) consent_ = Consent{word->seen, now + consent_cycles};
 }

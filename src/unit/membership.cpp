@@ -96,7 +96,7 @@ Membership next_membership(Membership membership, const Inputs& inputs) {
     Member& member = members[seat];
     const bool admitted = inputs.admission && inputs.admission->seat == seat;
     if (admitted) member.incarnation = inputs.admission->incarnation;
-    member.present = inputs.present[seat] && !admitted;
+    member.present = inputs.present[seat] && !admitted && !is_vacant(member);
     if (!member.present) member.steady_since = inputs.sample.cycle;
     if (!member.present && member.excused) strike(member);
   }
@@ -105,6 +105,22 @@ Membership next_membership(Membership membership, const Inputs& inputs) {
   membership.leader = inputs.proposer;
   membership.leader = next_leader(membership, inputs.sample.cycle);
   return membership;
+}
+
+// It serves its probation anew, or the lead would come straight back to the home seat.
+void step_aside(Membership& membership, Seat seat, Cycle cycle) {
+  membership.members[seat].steady_since = cycle;
+  if (membership.leader != seat) return;
+  const auto next = static_cast<Seat>((seat + 1) % replicas_per_unit);
+  const auto last = static_cast<Seat>((seat + 2) % replicas_per_unit);
+  membership.leader = place_in_line(membership, next) == 1 ? next : last;
+}
+
+// A drain was of the host that is leaving.
+void vacate(Membership& membership, Seat seat, Seat proposer, Cycle cycle) {
+  membership.members[seat] = {.steady_since = cycle};
+  if (membership.leader == seat) membership.leader = proposer;
+  if (membership.drain.seat == seat) membership.drain = {std::nullopt, cycle};
 }
 
 int place_in_line(const Membership& membership, Seat seat) {

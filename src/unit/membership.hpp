@@ -14,6 +14,13 @@ bool may_obey(const Membership& membership, const DrainOrder& order,
 
 Membership next_membership(Membership membership, const Inputs& inputs);
 
+// Both are for a seat that is to move. Its holder first gives up the lead, and then the other two
+// leave the seat vacant.
+void step_aside(Membership& membership, Seat seat, Cycle cycle);
+void vacate(Membership& membership, Seat seat, Seat proposer, Cycle cycle);
+
+inline bool is_vacant(const Member& member) { return member.incarnation == Incarnation{}; }
+
 // 0 for the leader, 1 for its successor, 2 for the last. A drained replica gives way to any
 // other that is present.
 int place_in_line(const Membership& membership, Seat seat);

@@ -34,6 +34,12 @@ struct Founded {
   bool overridden = false;
 };
 
+// The step or the founding with this hash gave the unit this configuration. Comes after its note.
+struct Configured {
+  Hash step{};
+  Configuration configuration;
+};
+
 // This replica holds this cycle's value and knows it decided. For a follower it is also its vote.
 struct Decided {
   Cycle cycle;
@@ -57,7 +63,9 @@ enum class EventKind : std::uint8_t {
   disk_failed,
   drained,    // noted by the leader, of `subject`
   undrained,  // likewise
-  last = undrained,
+  seated,     // it has learnt that its host holds the seat, having been a candidate
+  displaced,  // or that another host does
+  last = displaced,
 };
 
 struct Event {
@@ -66,6 +74,6 @@ struct Event {
   Seat subject = 0;
 };
 
-using ReplicaNote = std::variant<Stepped, Enrolled, Founded, Decided, Event>;
+using ReplicaNote = std::variant<Stepped, Enrolled, Founded, Decided, Event, Configured>;
 
 }  // namespace tidal

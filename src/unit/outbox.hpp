@@ -8,7 +8,8 @@
 
 namespace tidal {
 
-using Recipients = Bounded<NodeId, std::max(limits::gateways, limits::distant_peers)>;
+using Recipients =
+    Bounded<NodeId, std::max({limits::gateways, limits::distant_peers, limits::spares})>;
 
 class Outbox {
  public:
@@ -48,7 +49,7 @@ class Outbox {
 
   std::size_t posted_ = 0;
   std::size_t sent_ = 0;
-  std::array<Room, 24> letters_;
+  std::array<Room, 25> letters_;
 };
 
 }  // namespace tidal

@@ -14,9 +14,10 @@ constexpr int calm_cycles_to_sleep = 50;  // see journal/three-wakes.md
 
 // Array time cannot be earlier than anything on the disk, should the turbine have forgotten it.
 ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
-  const Cycle formation = start.disk ? start.disk->version.formation : Cycle{};
-  const Cycle latest = start.disk ? start.disk->newest_start : Cycle{};
-  return timetable.start_of(timetable.if_possible(std::max(latest, formation))) +
+  const OrderBook book = start.disk.value_or(DiskState{}).book;
+  const Cycle latest =
+      std::max({book.version.formation, book.newest_start, book.configuration.since});
+  return timetable.start_of(timetable.if_possible(latest)) +
          std::max(start.now.time_since_epoch(), 0ns);
 }
 
@@ -33,7 +34,8 @@ Command command_of(Epoch epoch, const GroundState& state, Version secured) {
 // What an unsure replica may still send: time, and word of its own trouble or the turbine's.
 bool needs_sure_clock(const Message& message) {
   return !std::holds_alternative<TimeOnly>(message) && !std::holds_alternative<Standing>(message) &&
-         !std::holds_alternative<SafeStop>(message) && !std::holds_alternative<Report>(message);
+         !std::holds_alternative<SafeStop>(message) && !std::holds_alternative<Report>(message) &&
+         !std::holds_alternative<Vacancy>(message);
 }
 
 }  // namespace
@@ -44,22 +46,24 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
       timetable_(charter.timetable),
       vocabulary_(start.law.vocabulary()),
       disk_turn_(start.disk_turn),
+      host_(charter.host),
       clock_(charter, start.now, first_guess(timetable_, start), ArrayTime{}, start.sync),
       round_(timetable_, Cycle{}),
       roster_(self_.seat),
       agreement_(self_.seat, start.incarnation, {start.law.step, timetable_.timing.cycle}),
-      keeper_(start.disk),
+      keeper_(start.disk ? std::optional{start.disk->book} : std::nullopt),
       endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address) {
-  for (const Peer& peer : charter.peers) {
-    if (peer.id.is_gateway()) gateways_.push_back(peer.id);
-    if (peer.id.is_replica()) {
-      (peer.id.unit == self_.unit ? other_replicas_ : distant_peers_).push_back(peer.id);
-    }
-  }
   note(EventKind::started);
+  adopt_plan(charter);
+  holds_seat_ = holds_at_first_;
+  if (start.disk && is_plan_for(start.disk->assignment.hosts)) {
+    endpoint_.adopt(self_.unit, start.disk->assignment);
+  }
+  follow_assignment();
 }
 
 Wake Replica::advance(LocalTime now) {
+  if (!holds_seat_) return stand_by(now);
   keep_time(now);
   const ArrayTime time = clock_.estimate(now);
   const auto reached = [&](Slot slot) { return time >= round_.start_of(slot); };
@@ -232,15 +236,16 @@ void Replica::vote_for(const Value& value, const Command& command, bool calm) {
   Vote vote{.epoch = value.epoch,
             .cycle = value.state.cycle,
             .hash = value.hash,
-            .hears_newcomer = roster_.joining(cycle()) > 0,
+            .hears_newcomer = roster_.joining(cycle()) > 0 && !is_moving(value.state),
             .fit_to_lead = has_sample() && sample_.echo.hears[self_.seat],
             .whole = is_sound(),
-            .saved = keeper_.saved(),
+            .saved = keeper_.on_disk(),
+            .wanted = wanted_,
             .overlooked = desk_.overlooked(keeper_, value.state.cycle)};
   if (vote.overlooked) count(Branch::forwarded_request);
   const bool saved_more = std::exchange(voted_saved_, vote.saved) != vote.saved;
   const bool is_news = !calm || saved_more || vote.cycle != cycle() || !vote.fit_to_lead ||
-                       !vote.whole || vote.hears_newcomer || vote.overlooked ||
+                       !vote.whole || vote.hears_newcomer || vote.overlooked || vote.wanted ||
                        round_.wants_readings;
   if (!calm) vote.signature = sign(command);
 
@@ -317,10 +322,12 @@ Inputs Replica::gather_inputs() const {
   inputs.earlier.erase_if([&](const PlantInput& each) { return each.cycle <= base.cycle; });
   // One change of members at a time, each decided before the next.
   if (agreement_.has_firm_members()) inputs.admission = roster_.applicant(base.membership, cycle());
+  if (inputs.admission && !may_fill(inputs.admission->seat, base)) inputs.admission.reset();
   if (drain_order_ &&
       may_obey(base.membership, *drain_order_, roster_.whole(base.cycle, is_sound()))) {
     inputs.drain = drain_order_;
   }
+  if (!inputs.admission && !inputs.drain) inputs.reconfiguration = agreed_change(base);
   if (desk_.is_empty()) return inputs;
   const std::size_t used =
       Encoded<Message>{Proposal{.base = base, .inputs = inputs}}.bytes().size();
@@ -338,6 +345,9 @@ void Replica::note_step(const GroundState& base) {
     const Receipt& receipt = *(book.receipts.end() - back);
     notes_.push_back(Enrolled{hash, receipt.request, book.version.revision + (1 - back),
                               book.start_of(receipt)});
+  }
+  if (book.configuration != base.book.configuration) {
+    notes_.push_back(Configured{hash, book.configuration});
   }
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const bool present = state.membership.members[seat].present;
@@ -359,7 +369,7 @@ void Replica::learn(const Proposal& proposal) {
   static constexpr Requests unknown;
   const bool has_inputs = proposal.hash == hash && proposal.inputs;
   keeper_.keep(state.book, state.cycle, has_inputs ? proposal.inputs->requests : unknown);
-  setpoints_lost_ = false;
+  setpoints_lost_ = is_leaving_ = false;
   consent_.reset();
 
   if (!to_be_whole_) {

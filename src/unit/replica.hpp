@@ -2,7 +2,8 @@
 //
 // `receive` only files what arrives. `advance` then does whatever is due, in the order of the
 // cycle: follow, lead, grant a claim, claim, stand in, close. replica.cpp holds that path as it
-// runs while all is well; takeover.cpp holds the ways to a new leader.
+// runs while all is well; takeover.cpp holds the ways to a new leader, and
+// reconfiguration.cpp those to another host, law or format.
 #pragma once
 
 #include <optional>
@@ -23,7 +24,7 @@ namespace tidal {
 
 struct ReplicaStart {
   Incarnation incarnation{};      // random, never zero
-  std::optional<OrderBook> disk;  // what was found there, if anything was sound
+  std::optional<DiskState> disk;  // what was found there, if anything was sound
   LocalTime now;
   ControlLaw law = installed_law();
   Sync sync = Sync::on;
@@ -46,10 +47,11 @@ class Replica {
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
   void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
+  void relink(const Charter& charter);
 
-  // After each advance the shell asks for a book to save, copies it, and saves it off the cycle's
+  // After each advance the shell asks for a state to save, copies it, and saves it off the cycle's
   // thread. There is no other until it has called save_finished, which can wait for the next wake.
-  const OrderBook* next_save() { return awaits_disk_turn() ? nullptr : keeper_.next_save(); }
+  const DiskState* next_save() { return awaits_disk_turn() ? nullptr : keeper_.next_save(cycle()); }
   void save_finished(bool synced);
 
   // Only passed on, to the gateways.
@@ -63,11 +65,17 @@ class Replica {
   // of what the checksum covers.
   void flip_state_bit(std::size_t bit, bool anywhere);
   [[nodiscard]] bool is_leading() const;
+  [[nodiscard]] bool holds_seat() const { return holds_seat_; }
   [[nodiscard]] const BranchCounts& branches() const { return branches_; }
 
  private:
   struct Consent {
     Version seen;
+    Cycle until;
+  };
+
+  struct Ordered {
+    Configuration wanted;
     Cycle until;
   };
 
@@ -130,6 +138,24 @@ class Replica {
   [[nodiscard]] Offer offer(Epoch epoch) const;
   void rejoin();
 
+  // reconfiguration.cpp
+  void adopt_plan(const Charter& charter);
+  void follow_assignment();
+  Wake stand_by(LocalTime now);
+  void announce_move();
+  void choose_wanted(LocalTime now);
+  [[nodiscard]] bool can_adopt(const Configuration& wanted, LocalTime now) const;
+  [[nodiscard]] bool can_move(Seat seat, const UnitHosts& hosts, LocalTime now) const;
+  [[nodiscard]] std::optional<Configuration> move_to_spare(LocalTime now) const;
+  [[nodiscard]] std::optional<Configuration> agreed_change(const GroundState& base) const;
+  [[nodiscard]] bool is_moving(const GroundState& state) const;
+  [[nodiscard]] bool may_fill(Seat seat, const GroundState& base) const;
+  [[nodiscard]] bool is_plan_for(const UnitHosts& hosts) const;
+  [[nodiscard]] bool is_spare(HostId host) const;
+  [[nodiscard]] bool has_saved_assignment() const;
+  [[nodiscard]] Configuration founding_configuration() const;
+  void report_vacancies();
+
   // closing.cpp
   void close(LocalTime now);
   void answer_requests();
@@ -166,8 +192,13 @@ class Replica {
   Timetable timetable_;
   Hash vocabulary_;  // of its law
   std::uint8_t disk_turn_;
+  HostId host_;
+  bool holds_at_first_ = false;
+  Bounded<Instance, limits::hosts_per_seat> instances_;
+  Duration spare_after_{};
   Recipients other_replicas_;
   Recipients distant_peers_;
+  Recipients monitors_;
   Recipients gateways_;
 
   ArrayClock clock_;
@@ -180,13 +211,18 @@ class Replica {
   std::optional<Version> to_be_whole_;  // what its disk must hold, once admitted
   int troubled_cycles_ = 0;             // in a row, as leader
   int calm_cycles_ = 0;                 // likewise, with both votes and the command in time
-  Version voted_saved_;                 // as its last vote gave it
+  DiskVersion voted_saved_;             // as its last vote gave it
   bool stood_down_ = false;
   bool setpoints_lost_ = false;
   bool losing_records_ = false;
   bool has_more_answers_ = false;  // than the outbox could take
   NewcomerWait newcomer_wait_;
-  Epoch highest_epoch_;  // that anyone is known to have promised or used
+  Epoch highest_epoch_;    // that anyone is known to have promised or used
+  Assignment assignment_;  // the endpoint's, as last seen
+  bool holds_seat_ = false;
+  bool is_leaving_ = false;       // some disk has it that its seat is to move, so it founds nothing
+  std::uint32_t idle_wakes_ = 0;  // as a candidate
+  std::optional<Configuration> wanted_;  // as of the last close
 
   // What has arrived and not been dealt with.
   Sample sample_;
@@ -197,6 +233,7 @@ class Replica {
   std::optional<Seat> stranger_;  // has claimed the lead, though it is no member
   int declined_cycles_ = 0;       // in which it would not help to found the unit from two disks
   std::optional<Consent> consent_;
+  std::optional<Ordered> ordered_;
   std::optional<DrainOrder> drain_order_;
   std::optional<Proposal> proposal_;
   Proposal own_proposal_;  // of this cycle, if it has proposed
@@ -205,7 +242,7 @@ class Replica {
 
   Endpoint endpoint_;
   RequestDesk desk_;
-  Bounded<ReplicaNote, 32 + limits::requests_per_cycle> notes_;
+  Bounded<ReplicaNote, 40 + limits::requests_per_cycle> notes_;
   BranchCounts branches_{};
   Outbox outbox_;
 };

@@ -15,7 +15,22 @@ class Roster {
  public:
   explicit Roster(Seat self) : self_(self) {}
 
-  void heard(Seat seat, Cycle now) { peers_[seat].heard = now; }
+  void heard(Seat seat, Cycle now) {
+    peers_[seat].heard = now;
+    peers_[seat].silent_cycles = 0;
+  }
+  // The seat has moved, and nothing that its last holder said is true of the next.
+  void forget(Seat seat) { peers_[seat] = {}; }
+
+  // Call once a cycle. Time that this replica has slept through says little about the others.
+  void count_silence(Cycle now) {
+    constexpr std::int64_t longest_step = 10;
+    const std::int64_t step = std::clamp<std::int64_t>(now - counted_, 0, longest_step);
+    counted_ = now;
+    for (Peer& peer : peers_) peer.silent_cycles += step;
+  }
+  [[nodiscard]] std::int64_t silent_cycles(Seat seat) const { return peers_[seat].silent_cycles; }
+
   void heard_joining(Seat seat, Incarnation incarnation, bool sure, Cycle now) {
     peers_[seat].applicant = incarnation;
     peers_[seat].applied_at = now;
@@ -33,6 +48,7 @@ class Roster {
     Peer& peer = peers_[seat];
     heard_taking_part(seat, vote.cycle, vote.fit_to_lead);
     peer.saved = vote.saved;
+    peer.wanted = vote.wanted;
     peer.voted = vote.cycle;
     if (vote.whole && vote.fit_to_lead) peer.whole = vote.cycle;
   }
@@ -87,10 +103,17 @@ class Roster {
   [[nodiscard]] Version secured(Version own) const {
     std::array<Version, replicas_per_unit> saved{};
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      saved[seat] = seat == self_ ? own : peers_[seat].saved;
+      saved[seat] = seat == self_ ? own : peers_[seat].saved.setpoints;
     }
     std::sort(saved.begin(), saved.end());
     return saved[1];
+  }
+
+  // What a peer's last vote said.
+  [[nodiscard]] const DiskVersion& saved_by(Seat seat) const { return peers_[seat].saved; }
+  [[nodiscard]] bool wants(Seat seat, const Configuration& configuration, Cycle last) const {
+    const Peer& peer = peers_[seat];
+    return peer.voted == last && peer.whole == last && peer.wanted == configuration;
   }
 
  private:
@@ -102,7 +125,9 @@ class Roster {
     Cycle applied_at;
     Cycle joining_at;  // applied with a sure clock, or promised in vain
     Incarnation applicant{};
-    Version saved;
+    DiskVersion saved;
+    std::optional<Configuration> wanted;
+    std::int64_t silent_cycles = 0;
   };
 
   static bool is_recent(Cycle then, Cycle now) {
@@ -114,7 +139,8 @@ class Roster {
   }
 
   Seat self_;
-  std::array<Peer, replicas_per_unit> peers_{};  // its own seat stays blank
+  Cycle counted_;
+  std::array<Peer, replicas_per_unit> peers_{};  // its own seat is never heard
 };
 
 }  // namespace tidal

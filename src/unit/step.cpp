@@ -5,6 +5,7 @@
 
 #include "unit/membership.hpp"
 #include "unit/order_book.hpp"
+#include "unit/reconfiguration.hpp"
 
 namespace tidal {
 
@@ -13,6 +14,7 @@ GroundState StateMachine::step(const GroundState& base, Hash base_hash,
   GroundState next = control(base, inputs.earlier, inputs.sample);
   next.parent = base_hash;
   next.membership = next_membership(base.membership, inputs);
+  if (inputs.reconfiguration) reconfigure(next, *inputs.reconfiguration, inputs.proposer);
   for (const Request& request : inputs.requests) enrol(next.book, request, next.cycle);
   return next;
 }

@@ -57,6 +57,7 @@ void Replica::repeat_proposal() {
 // The replica whose lead it is may claim at once. Any other must wait until the leader is overdue.
 std::optional<ArrayTime> Replica::grant_time() const {
   if (!claim_ || claim_->cycle != cycle() || is_decided()) return std::nullopt;
+  if (claim_->founding && !has_saved_assignment()) return std::nullopt;
   if (round_.claimed_in && round_.proposed) return std::nullopt;  // it has just won the turn
   // It tries first to found the unit from all three disks. The third may be unable to take part.
   constexpr int attempts = 10;
@@ -100,7 +101,8 @@ std::optional<Slot> Replica::turn() const {
   }
   if (wants_founding()) {
     constexpr std::array by_seat{Slot::first_claim, Slot::second_claim, Slot::third_claim};
-    return round_.claimed_in ? std::nullopt : std::optional{by_seat[self_.seat]};
+    const bool may_claim = !round_.claimed_in && !is_leaving_ && has_saved_assignment();
+    return may_claim ? std::optional{by_seat[self_.seat]} : std::nullopt;
   }
   if (!agreement_.is_member()) return std::nullopt;
   return round_.turn(place_in_line(membership(), self_.seat), stood_down_);
@@ -162,9 +164,14 @@ void Replica::try_founding() {
     return agreement_.withdraw_claim();
   }
 
-  agreement_.found(founding_.state(self_.seat, vocabulary_));
+  const Configuration configuration = founding_configuration();
+  is_leaving_ = configuration.assignment.hosts[self_.seat] != host_;
+  if (is_leaving_) return agreement_.withdraw_claim();
+
+  agreement_.found(founding_.state(self_.seat, vocabulary_, configuration, assignment_.hosts));
   const Value& first = agreement_.accepted();
   notes_.push_back(Founded{first.hash, first.state.cycle, founding_.best(), overridden});
+  notes_.push_back(Configured{first.hash, configuration});
   begin_leading();
   count(overridden ? Branch::founded_on_override : Branch::founded);
 }

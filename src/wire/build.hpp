@@ -13,7 +13,7 @@
 namespace tidal {
 
 // Raise this with any change to the encoding of a frame, or to how a ground state steps.
-inline constexpr std::uint8_t frame_version = 7;
+inline constexpr std::uint8_t frame_version = 8;
 
 // What a program says of itself.
 struct Build {

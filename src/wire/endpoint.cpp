@@ -1,6 +1,7 @@
 #include "wire/endpoint.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidal {
 namespace {
@@ -25,17 +26,107 @@ bool is_plausible(const Header& header) {
          is_within_horizon(header.stamp.time.time_since_epoch());
 }
 
+template <typename Link>
+Link* find_in(std::span<Link> sorted, Instance peer) {
+  const auto found = std::ranges::partition_point(
+      sorted, [&](const Link& link) { return link.peer.instance() < peer; });
+  return found != sorted.end() && found->peer.instance() == peer ? &*found : nullptr;
+}
+
+bool is_in_unit(NodeId node) { return node.is_replica() || node.is_turbine(); }
+
 }  // namespace
 
 Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
                    Address address)
     : self_(self), address_(address), incarnation_(incarnation), schedule_(schedule) {
-  links_.reserve(peers.size());
-  for (const Peer& peer : peers)
-    links_.push_back({.peer = peer, .newest = {.address = peer.address}});
-  std::sort(links_.begin(), links_.end(),
-            [](const Link& a, const Link& b) { return a.peer.id < b.peer.id; });
-  greetings_.reserve(links_.size());
+  links_.reserve(std::max(peers.size(), 2 * limits::links));
+  relink(peers);
+}
+
+// The room for a replica's or a turbine's links is reserved, so for them this allocates nothing.
+void Endpoint::relink(std::span<const Peer> peers) {
+  for (Link& link : links_) link.is_listed = false;
+  const std::size_t old = links_.size();
+  for (const Peer& peer : peers) {
+    Link* link = find_in(std::span{links_}.first(old), peer.instance());
+    if (link == nullptr) link = &links_.emplace_back(Link{.newest = {.address = peer.address}});
+    link->peer = peer;
+    link->is_listed = true;
+  }
+  std::erase_if(links_, [](const Link& link) { return !link.is_listed; });
+  std::ranges::sort(links_, {}, [](const Link& link) { return link.peer.instance(); });
+  greetings_.clear();
+  greetings_.reserve(links_.capacity());
+  fall_back_on_plan();
+}
+
+// For each unit of which no move is known, or whose holders the plan no longer allows.
+void Endpoint::fall_back_on_plan() {
+  const std::size_t units = links_.empty() ? 1 : index_of(links_.back().peer.id.unit) + 1;
+  assignments_.resize(std::max(assignments_.size(), units));
+  for (const Link& link : links_) {
+    const Peer& peer = link.peer;
+    if (!is_seat_of_interest(peer.id)) continue;
+    Assignment& known = assignments_[index_of(peer.id.unit)];
+    if (known.since != Cycle{} && !has_links_for(peer.id.unit, known.hosts)) known.since = {};
+  }
+  for (const Link& link : links_) {
+    const Peer& peer = link.peer;
+    if (!is_seat_of_interest(peer.id) || !peer.holds_at_first) continue;
+    Assignment& known = assignments_[index_of(peer.id.unit)];
+    if (known.since != Cycle{}) continue;
+    known.hosts[peer.id.seat] = peer.host;
+    if (self_.is_replica()) known.hosts[self_.seat] = peer.own_host;
+  }
+}
+
+const Assignment& Endpoint::assignment(TurbineId unit) const {
+  return assignments_.at(index_of(unit));
+}
+
+void Endpoint::adopt(TurbineId unit, const Assignment& assignment) {
+  Assignment& known = assignments_.at(index_of(unit));
+  if (assignment.since > known.since && has_links_for(unit, assignment.hosts)) known = assignment;
+}
+
+std::optional<LocalTime> Endpoint::last_heard(Instance peer) const {
+  const Link* link = find_in(std::span{links_}, peer);
+  if (link == nullptr || link->newest.incarnation == Incarnation{}) return std::nullopt;
+  return link->newest.arrived;
+}
+
+std::size_t Endpoint::index_of(TurbineId unit) const { return is_in_unit(self_) ? 0 : unit; }
+
+// A replica of another unit is read only for its clock, and only on its planned host.
+bool Endpoint::is_seat_of_interest(NodeId peer) const {
+  return peer.is_replica() && (!is_in_unit(self_) || peer.unit == self_.unit);
+}
+
+bool Endpoint::has_links_for(TurbineId unit, const UnitHosts& hosts) const {
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const Instance holder{{unit, seat}, hosts[seat]};
+    if (holder.node != self_ && find_in(std::span{links_}, holder) == nullptr) return false;
+  }
+  return true;
+}
+
+bool Endpoint::is_candidate(const Peer& peer) const {
+  return is_seat_of_interest(peer.id) &&
+         assignments_[index_of(peer.id.unit)].hosts[peer.id.seat] != peer.host;
+}
+
+// A candidate is sent nothing else, so a greeting tells it if it is behind.
+void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is_greeting) {
+  const Peer& peer = link.peer;
+  if (!peer.id.is_turbine() && !is_seat_of_interest(peer.id)) return;
+  const Cycle since = assignments_[index_of(peer.id.unit)].since;
+  if (theirs.since == since) return;
+  const bool is_believed = !peer.is_on_spare || !is_candidate(peer) || peer.host == peer.own_host;
+  if (is_believed) adopt(peer.id.unit, theirs);
+  if (theirs.since < since && is_in_unit(self_) && is_candidate(peer) && !is_greeting) {
+    greet(link, link.newest);
+  }
 }
 
 [[gnu::flatten]] const Delivery* Endpoint::open(Bytes bytes, LocalTime arrived) {
@@ -59,7 +150,10 @@ Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::spa
     ++traffic_.malformed;
     return nullptr;
   }
-  if (!is_fresh(*link, header, std::holds_alternative<Greeting>(delivery_.message), arrived)) {
+  const bool is_greeting = std::holds_alternative<Greeting>(delivery_.message);
+  const bool fresh = is_fresh(*link, header, is_greeting, arrived);
+  if (fresh) compare_assignments(*link, header.assignment, is_greeting);
+  if (!fresh || is_candidate(link->peer)) {
     ++traffic_.stale;
     return nullptr;
   }
@@ -105,21 +199,25 @@ void Endpoint::rekey(const LinkKeys& keys) {
   peer.spare_key = keys.spare_key;
 }
 
+// To the seat's holder, if it is a seat.
 Endpoint::Link& Endpoint::link_to(NodeId peer) {
-  Link* link = find(peer);
-  if (link == nullptr) broken_invariant("a frame for a node that is no peer");
+  auto link =
+      std::ranges::partition_point(links_, [&](const Link& it) { return it.peer.id < peer; });
+  while (link != links_.end() && link->peer.id == peer && is_candidate(link->peer)) ++link;
+  ensure(link != links_.end() && link->peer.id == peer, "a frame for a node that is no peer");
   return *link;
 }
 
-Endpoint::Link* Endpoint::find(NodeId peer) {
-  const auto found = std::partition_point(links_.begin(), links_.end(),
-                                          [&](const Link& link) { return link.peer.id < peer; });
-  return found != links_.end() && found->peer.id == peer ? &*found : nullptr;
+Endpoint::Link& Endpoint::link_to(Instance peer) {
+  Link* link = find_in(std::span{links_}, peer);
+  if (link == nullptr) broken_invariant("a frame for an instance that is no peer");
+  return *link;
 }
 
 Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_bytes,
                                          Bytes tag_bytes) {
-  Link* link = header.to == self_ ? find(header.from) : nullptr;
+  Link* link =
+      header.to == self_ ? find_in(std::span{links_}, {header.from, header.host}) : nullptr;
   Tag tag;
   std::memcpy(tag.data(), tag_bytes.data(), tag.size());
   return link != nullptr && link->peer.has_sealed(signed_bytes, tag) ? link : nullptr;
@@ -164,7 +262,7 @@ void Endpoint::greet(Link& link, const Heard& heard) {
   const bool too_soon = link.greeted_at && abs(heard.arrived - *link.greeted_at) < greeting_spacing;
   if (too_soon || greetings_.size() == links_.size()) return;
   link.greeted_at = heard.arrived;
-  greetings_.push_back({link.peer.id, heard});
+  greetings_.push_back({link.peer.instance(), heard});
 }
 
 [[gnu::flatten]] Datagram Endpoint::seal(Link& link, const Heard& echoed, const Message& message,
@@ -184,10 +282,12 @@ void Endpoint::greet(Link& link, const Heard& heard) {
                      .echoed_incarnation = echoed.incarnation,
                      .echoed_sequence = echoed.sequence,
                      .held = now - echoed.arrived,
-                     .stamp = stamp});
+                     .stamp = stamp,
+                     .host = link.peer.own_host,
+                     .assignment = is_in_unit(self_) ? assignments_.front() : Assignment{}});
   encoder.put(message);
   encoder.put(authenticate(link.peer.key, encoder.bytes()));
-  return {link.peer.id, echoed.address, encoder.bytes()};
+  return {link.peer.id, echoed.address, encoder.bytes(), link.peer.host};
 }
 
 }  // namespace tidal

@@ -10,6 +10,11 @@
 //
 // A header also says where its sender listens. Frames go there from the switch to that life on, so
 // a machine can be replaced by one with another address, and nobody else need be told.
+//
+// A seat that may move has a link for each host, but only its holder's is used. Another instance is
+// a candidate, whose frames show that it is there and are not delivered. Every header says who
+// holds the seats of the sender's unit, so the news of a move spreads with the frames that are sent
+// anyway. A spare is believed about that only where it is already known to hold a seat.
 #pragma once
 
 #include <array>
@@ -50,6 +55,8 @@ struct Header {
   std::uint64_t echoed_sequence = 0;
   Duration held{};  // from the arrival of the echoed frame until this one left
   Stamp stamp;
+  HostId host = no_host;  // the sender's
+  Assignment assignment;  // blank from a gateway or a monitor
 };
 
 inline constexpr std::size_t envelope_bytes = max_encoded_bytes<Header>() + sizeof(Tag);
@@ -70,6 +77,7 @@ struct Datagram {
   NodeId to;
   Address address;
   Bytes bytes;
+  HostId host = no_host;  // of `to`
 };
 
 struct Traffic {
@@ -79,7 +87,7 @@ struct Traffic {
   std::uint64_t malformed = 0;
   std::uint64_t forged = 0;          // a wrong tag, or from nobody that this node talks to
   std::uint64_t other_schedule = 0;  // authentic, but the sender was planned differently
-  std::uint64_t stale = 0;           // replayed, duplicated, or from or for another life
+  std::uint64_t stale = 0;  // replayed, duplicated, from or for another life, or from a candidate
 };
 
 class Endpoint {
@@ -103,12 +111,25 @@ class Endpoint {
   // From now on the link has these keys. Nothing else about it changes.
   void rekey(const LinkKeys& keys);
 
+  // For a new plan. A link that stays keeps all that it has heard.
+  void relink(std::span<const Peer> peers);
+
+  // Of this node's unit or, at a gateway or a monitor, of any. One that is no newer is not adopted,
+  // nor is one that names a host to which there is no link.
+  [[nodiscard]] const Assignment& assignment(TurbineId unit) const;
+  void adopt(TurbineId unit, const Assignment& assignment);
+  [[nodiscard]] bool has_links_for(TurbineId unit, const UnitHosts& hosts) const;
+
+  // When the last fresh frame came from this instance, be it a holder or a candidate.
+  [[nodiscard]] std::optional<LocalTime> last_heard(Instance peer) const;
+
   // Begins a new life, to which no earlier frame is addressed.
   void reincarnate(Incarnation incarnation) { incarnation_ = incarnation; }
 
   void add_regions(Regions& regions) {
     add_region(regions, self_, schedule_);
     add_region(regions, links_.front(), links_.back());
+    add_region(regions, assignments_.front(), assignments_.back());
   }
 
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
@@ -131,15 +152,21 @@ class Endpoint {
     std::uint64_t seen = 0;  // bit n: the frame n before the newest has been delivered
     std::uint64_t sent_before_switch = 0;
     std::optional<LocalTime> greeted_at;
+    bool is_listed = false;  // during `relink`
   };
 
   struct DueGreeting {
-    NodeId to;
+    Instance to;
     Heard heard;
   };
 
-  Link* find(NodeId peer);
+  void fall_back_on_plan();
+  [[nodiscard]] std::size_t index_of(TurbineId unit) const;
+  [[nodiscard]] bool is_seat_of_interest(NodeId peer) const;
+  [[nodiscard]] bool is_candidate(const Peer& peer) const;
+  void compare_assignments(Link& link, const Assignment& theirs, bool is_greeting);
   Link& link_to(NodeId peer);
+  Link& link_to(Instance peer);
   Link* authentic_link(const Header& header, Bytes signed_bytes, Bytes tag_bytes);
   bool is_fresh(Link& link, const Header& header, bool is_greeting, LocalTime arrived);
   static bool is_unseen(Link& link, const Heard& heard);
@@ -151,7 +178,8 @@ class Endpoint {
   Address address_;
   Incarnation incarnation_;
   Hash schedule_;
-  std::vector<Link> links_;  // sorted by peer
+  std::vector<Link> links_;              // sorted by peer and host
+  std::vector<Assignment> assignments_;  // see `index_of`
   std::vector<DueGreeting> greetings_;
   Traffic traffic_;
   Delivery delivery_;

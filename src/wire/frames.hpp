@@ -139,8 +139,9 @@ struct Vote {
   bool hears_newcomer = false;
   bool fit_to_lead = false;  // it and the turbine hear each other
   bool whole = false;        // as in a Report, and its disk works
-  Version saved;
-  std::optional<Request> overlooked;  // one that seems not to have reached the leader
+  DiskVersion saved;
+  std::optional<Configuration> wanted;  // which it is ready to adopt
+  std::optional<Request> overlooked;    // one that seems not to have reached the leader
 };
 
 // "This cycle has no leader; let me." It binds nobody, not even its sender.
@@ -175,7 +176,7 @@ struct Standing {
   Hash law{};            // a newcomer that would compute differently is not admitted
 };
 
-// ---- Between replicas and gateways; a gateway sends Request, Override or DrainOrder ----
+// ---- Between replicas and gateways; a gateway sends Request, Override or an order ----
 
 enum class Outcome : std::uint8_t {
   on_disk,  // decided, and on the sender's disk. Two of these that match make an acknowledgement
@@ -218,6 +219,12 @@ struct Override {
   Version seen;
 };
 
+// `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing
+// if it is late, repeated or beaten by another. Good for 30 cycles.
+struct Reconfiguration {
+  Configuration wanted;
+};
+
 // One replica's view, sent to every gateway on a fixed period.
 struct Report {
   Cycle cycle;  // by the sender's clock
@@ -238,12 +245,21 @@ struct Report {
   Actuation actuation;
   Edition newest;  // in force or about to be; what the sender would offer to form from
   SavedStop saved_stop;
+  Configuration configuration;
+  bool configuration_saved = false;
   // What samples have brought since the last report.
   Bounded<Moment, limits::report_period_cycles> recorded;
 };
 
+// ---- From replicas to spare hosts; see unit/spare_monitor.hpp ----
+
+struct Vacancy {
+  std::array<std::uint32_t, replicas_per_unit> silent_cycles{};  // for the sender, by seat
+  std::optional<Seat> drained;
+};
+
 using Message = std::variant<Greeting, TimeOnly, Sample, MajorityCommand, SoloCommand, SafeStop,
                              Proposal, Vote, Claim, Promise, Offer, Standing, Request, Override,
-                             Answer, Report, DrainOrder, SavedStop>;
+                             Answer, Report, DrainOrder, SavedStop, Reconfiguration, Vacancy>;
 
 }  // namespace tidal

@@ -57,6 +57,14 @@ struct Version {
   friend constexpr auto operator<=>(const Version&, const Version&) = default;
 };
 
+struct DiskVersion {
+  Version setpoints;
+  Cycle configuration;
+  Cycle assignment;
+
+  friend constexpr auto operator<=>(const DiskVersion&, const DiskVersion&) = default;
+};
+
 // The setpoints as one revision left them.
 struct Edition {
   Version version;
@@ -96,6 +104,24 @@ struct LoneWork {
   }
 };
 
+// Which hosts hold a unit's seats.
+struct Assignment {
+  Cycle since;  // when a seat last moved. While it is zero, the plan says who holds them
+  UnitHosts hosts{};
+
+  friend bool operator==(const Assignment&, const Assignment&) = default;
+};
+
+// What a unit is made of. It changes as unit/reconfiguration.hpp describes.
+struct Configuration {
+  Cycle since;  // when it was decided, which orders all of one unit's
+  Assignment assignment;
+  Hash law{};  // see control/fingerprint.hpp
+  std::uint8_t format = 0;
+
+  friend bool operator==(const Configuration&, const Configuration&) = default;
+};
+
 // The part of the state that cannot be recomputed, and so the part that goes to disk.
 struct OrderBook {
   Version version;  // of the newest revision, in force or not
@@ -109,6 +135,7 @@ struct OrderBook {
   StopId last_stop{};  // the newest, even if it found the turbine stopped or has been lifted
   LoneWork lone_work;
   Hash vocabulary{};  // of the law that the tunings are meant for
+  Configuration configuration;
 
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
@@ -126,6 +153,16 @@ struct OrderBook {
   }
   [[nodiscard]] Edition newest_edition() const {
     return {version, newest().setpoints, newest_start};
+  }
+};
+
+// All that a replica saves.
+struct DiskState {
+  OrderBook book;
+  Assignment assignment;  // that its links go by. The book's is ahead of it while a seat moves
+
+  [[nodiscard]] DiskVersion version() const {
+    return {book.version, book.configuration.since, assignment.since};
   }
 };
 
@@ -207,6 +244,7 @@ struct Inputs {
   std::array<bool, replicas_per_unit> present{};
   std::optional<Admission> admission;
   std::optional<DrainOrder> drain;
+  std::optional<Configuration> reconfiguration;
   Requests requests;
 };
 

@@ -11,8 +11,13 @@ static_assert(sizeof(SiteKey) == crypto_kdf_KEYBYTES);
 static_assert(sizeof(LinkKey) == crypto_shorthash_siphashx24_KEYBYTES);
 static_assert(sizeof(Tag) == crypto_shorthash_siphashx24_BYTES);
 
-LinkKey key_between(NodeId a, NodeId b, const SiteKey& site_key) {
-  const auto number = [](NodeId node) { return std::uint64_t{node.unit} << 8U | node.seat; };
+LinkKey key_between(Instance a, Instance b, const SiteKey& site_key) {
+  constexpr HostId host_mask = 0xfff;
+  static_assert(limits::hosts < host_mask && monitor_seat < 16);
+  const auto number = [](Instance end) {
+    return std::uint64_t{end.node.unit} << 16U | std::uint64_t{end.node.seat} << 12U |
+           (end.host & host_mask);
+  };
   const std::uint64_t link = number(std::min(a, b)) << 32U | number(std::max(a, b));
   LinkKey key;
   crypto_kdf_derive_from_key(key.data(), key.size(), link, "tidalink", site_key.data());
@@ -20,6 +25,28 @@ LinkKey key_between(NodeId a, NodeId b, const SiteKey& site_key) {
 }
 
 auto ends_of(const LinkKeys& link) { return std::pair{link.self, link.peer}; }
+
+// The other nodes of its unit, and those that listen to every replica.
+std::vector<NodeId> nodes_known_to(NodeId node, const Schedule& schedule) {
+  std::vector<NodeId> nodes;
+  if (node.is_gateway() || node.is_monitor()) {
+    for (std::size_t unit = 0; unit < schedule.units.size(); ++unit) {
+      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+        nodes.push_back(NodeId::replica(static_cast<TurbineId>(unit), seat));
+      }
+    }
+    return nodes;
+  }
+  for (Seat seat = 0; seat <= turbine_seat; ++seat) {
+    if (seat != node.seat) nodes.push_back({node.unit, seat});
+  }
+  if (node.is_turbine()) return nodes;
+  for (std::size_t gateway = 0; gateway < schedule.gateways.size(); ++gateway) {
+    nodes.push_back(NodeId::gateway(static_cast<std::uint16_t>(gateway)));
+  }
+  for (const Location& spare : schedule.spares) nodes.push_back(NodeId::monitor(spare.host));
+  return nodes;
+}
 
 }  // namespace
 
@@ -35,40 +62,33 @@ bool is_authentic(const LinkKey& key, Bytes bytes, const Tag& tag) {
   return crypto_verify_16(authenticate(key, bytes).data(), tag.data()) == 0;
 }
 
-const LinkKeys* Keyring::find(NodeId self, NodeId peer) const {
+const LinkKeys* Keyring::find(Instance self, Instance peer) const {
   const auto found = std::ranges::lower_bound(links, std::pair{self, peer}, {}, ends_of);
   return found != links.end() && ends_of(*found) == std::pair{self, peer} ? &*found : nullptr;
 }
 
-std::vector<NodeId> partners_of(NodeId node, const Schedule& schedule) {
-  std::vector<NodeId> partners;
-  if (node.is_gateway()) {
-    for (std::size_t unit = 0; unit < schedule.units.size(); ++unit) {
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        partners.push_back(NodeId::replica(static_cast<TurbineId>(unit), seat));
-      }
-    }
-    return partners;
+// Distant clocks are read only between planned instances.
+std::vector<Instance> partners_of(Instance self, const Schedule& schedule) {
+  std::vector<Instance> partners;
+  for (const NodeId node : nodes_known_to(self.node, schedule)) {
+    const auto instances = schedule.instances_of(node);
+    partners.insert(partners.end(), instances.begin(), instances.end());
   }
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-    if (seat != node.seat) partners.push_back({node.unit, seat});
-  }
-  if (node.is_turbine()) return partners;
-  const auto& distant = schedule.units[node.unit].replicas[node.seat].distant_peers;
-  partners.insert(partners.end(), distant.begin(), distant.end());
-  for (std::size_t gateway = 0; gateway < schedule.gateways.size(); ++gateway) {
-    partners.push_back(NodeId::gateway(static_cast<std::uint16_t>(gateway)));
+  if (!self.node.is_replica() || self != schedule.planned(self.node)) return partners;
+  for (const NodeId distant :
+       schedule.units[self.node.unit].replicas[self.node.seat].distant_peers) {
+    partners.push_back(schedule.planned(distant));
   }
   return partners;
 }
 
-Keyring keyring_of(std::span<const NodeId> nodes, const Schedule& schedule, const SiteKey& site_key,
-                   const std::optional<SiteKey>& spare_site_key) {
+Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule,
+                   const SiteKey& site_key, const std::optional<SiteKey>& spare_site_key) {
   Keyring keyring;
-  for (const NodeId node : nodes) {
-    for (const NodeId partner : partners_of(node, schedule)) {
-      LinkKeys link{node, partner, key_between(node, partner, site_key)};
-      if (spare_site_key) link.spare_key = key_between(node, partner, *spare_site_key);
+  for (const Instance self : instances) {
+    for (const Instance partner : partners_of(self, schedule)) {
+      LinkKeys link{self, partner, key_between(self, partner, site_key)};
+      if (spare_site_key) link.spare_key = key_between(self, partner, *spare_site_key);
       keyring.links.push_back(link);
     }
   }
@@ -76,31 +96,42 @@ Keyring keyring_of(std::span<const NodeId> nodes, const Schedule& schedule, cons
   return keyring;
 }
 
-std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {
+std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyring& keyring) {
   std::vector<Peer> peers;
-  for (const NodeId partner : partners_of(node, schedule)) {
-    const LinkKeys* link = keyring.find(node, partner);
+  for (const Instance partner : partners_of(self, schedule)) {
+    const LinkKeys* link = keyring.find(self, partner);
     ensure(link != nullptr, "a node was started without the keys of its links");
-    peers.push_back({partner, schedule.address_of(partner), link->key, link->spare_key});
+    peers.push_back({.id = partner.node,
+                     .address = schedule.address_of(partner),
+                     .key = link->key,
+                     .spare_key = link->spare_key,
+                     .host = partner.host,
+                     .own_host = self.host,
+                     .holds_at_first = partner == schedule.first_holder(partner.node),
+                     .is_on_spare = schedule.is_spare(partner.host)});
   }
   return peers;
 }
 
-Charter charter_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {
-  Charter charter{.self = node,
-                  .address = schedule.address_of(node),
-                  .schedule = schedule.fingerprint,
-                  .timetable = schedule.timetable(node.unit)};
-  for (const Peer& peer : peers_of(node, schedule, keyring)) charter.peers.push_back(peer);
+Charter charter_of(Instance self, const Schedule& schedule, const Keyring& keyring) {
+  Charter charter{.self = self.node,
+                  .address = schedule.address_of(self),
+                  .schedule = schedule.timing_fingerprint,
+                  .timetable = schedule.timetable(self.node.unit),
+                  .host = self.host,
+                  .holds_at_first = self == schedule.first_holder(self.node),
+                  .instances = schedule.instances_of(self.node),
+                  .spare_after = schedule.config.spare_after};
+  for (const Peer& peer : peers_of(self, schedule, keyring)) charter.peers.push_back(peer);
   return charter;
 }
 
-std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
-  return peers_of(node, schedule, keyring_of({&node, 1}, schedule, site_key));
+std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const SiteKey& site_key) {
+  return peers_of(self, schedule, keyring_of({&self, 1}, schedule, site_key));
 }
 
-Charter charter_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
-  return charter_of(node, schedule, keyring_of({&node, 1}, schedule, site_key));
+Charter charter_of(Instance self, const Schedule& schedule, const SiteKey& site_key) {
+  return charter_of(self, schedule, keyring_of({&self, 1}, schedule, site_key));
 }
 
 }  // namespace tidal

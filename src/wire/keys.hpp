@@ -1,5 +1,7 @@
 // Each pair of nodes that talk shares a key of its own, derived from the site's. The site's key
 // stays with its engineer: a machine is given a keyring, and a node only the keys of its own links.
+// A key also depends on the host at each end, so a replica on one host cannot pass for the same
+// replica on another.
 //
 // A key is changed in three steps: everyone accepts the new one, then everyone seals with it, then
 // everyone drops the old. Nodes that are one step apart understand each other, so nothing has to
@@ -26,8 +28,8 @@ bool is_authentic(const LinkKey& key, Bytes bytes, const Tag& tag);
 
 // One end of a link.
 struct LinkKeys {
-  NodeId self;
-  NodeId peer;
+  Instance self;
+  Instance peer;
   LinkKey key{};
   std::optional<LinkKey> spare_key;  // also accepted, while the key is being changed
 };
@@ -36,22 +38,29 @@ struct Keyring {
   std::vector<LinkKeys> links;  // sorted by `self`, then `peer`
 
   // Null if it is not on this ring.
-  [[nodiscard]] const LinkKeys* find(NodeId self, NodeId peer) const;
+  [[nodiscard]] const LinkKeys* find(Instance self, Instance peer) const;
 };
 
-// Everyone that `node` talks to.
-std::vector<NodeId> partners_of(NodeId node, const Schedule& schedule);
+// Everyone that `self` may talk to. Of each node's instances the planned one is first.
+std::vector<Instance> partners_of(Instance self, const Schedule& schedule);
 
-// The keys of all the links of `nodes`.
-Keyring keyring_of(std::span<const NodeId> nodes, const Schedule& schedule, const SiteKey& site_key,
+// The keys of all the links of `instances`.
+Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule,
+                   const SiteKey& site_key,
                    const std::optional<SiteKey>& spare_site_key = std::nullopt);
 
+// The other end of a link.
 struct Peer {
   NodeId id;
   Address address;
   LinkKey key{};
   std::optional<LinkKey> spare_key;
+  HostId host = no_host;
+  HostId own_host = no_host;   // of this end
+  bool holds_at_first = true;  // until an Assignment says otherwise
+  bool is_on_spare = false;
 
+  [[nodiscard]] Instance instance() const { return {id, host}; }
   [[nodiscard]] bool has_sealed(Bytes bytes, const Tag& tag) const {
     return is_authentic(key, bytes, tag) || (spare_key && is_authentic(*spare_key, bytes, tag));
   }
@@ -64,13 +73,25 @@ struct Charter {
   Hash schedule{};
   Timetable timetable;
   Bounded<Peer, limits::links> peers;
+  HostId host = no_host;
+  bool holds_at_first = true;
+  Bounded<Instance, limits::hosts_per_seat> instances;  // of this node; the planned one is first
+  Duration spare_after{};
 };
 
 // The ring must hold all the node's links.
-std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring);
-Charter charter_of(NodeId node, const Schedule& schedule, const Keyring& keyring);
+std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyring& keyring);
+Charter charter_of(Instance self, const Schedule& schedule, const Keyring& keyring);
 
-std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
-Charter charter_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
+std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const SiteKey& site_key);
+Charter charter_of(Instance self, const Schedule& schedule, const SiteKey& site_key);
+
+// For the node's planned instance.
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const auto& keys) {
+  return peers_of(schedule.planned(node), schedule, keys);
+}
+Charter charter_of(NodeId node, const Schedule& schedule, const auto& keys) {
+  return charter_of(schedule.planned(node), schedule, keys);
+}
 
 }  // namespace tidal

@@ -14,19 +14,19 @@ std::optional<std::uint64_t> revision_found(DiskFate fate, bool synced) {
   const ScratchFolder folder;
   const os::LabBlock lab{1};
   const auto open = [&] {
-    return os::DiskFile{folder / "store", os::StoreOf<OrderBook>::file_bytes(),
+    return os::DiskFile{folder / "store", os::StoreOf<DiskState>::file_bytes(),
                         &lab.panel(replica)};
   };
   os::DiskFile before = open();
-  os::StoreOf<OrderBook> store{before};
-  EXPECT_TRUE(store.write({.version = {.revision = {1}}}) && store.sync());
-  EXPECT_TRUE(store.write({.version = {.revision = {2}}}) && (!synced || store.sync()));
+  os::StoreOf<DiskState> store{before};
+  EXPECT_TRUE(store.write({{.version = {.revision = {1}}}}) && store.sync());
+  EXPECT_TRUE(store.write({{.version = {.revision = {2}}}}) && (!synced || store.sync()));
 
   Disks{{}, lab}.spoil(replica, folder / "store", fate, {});
 
   os::DiskFile after = open();
-  const auto book = os::StoreOf<OrderBook>{after}.found();
-  return book ? std::optional{book->version.revision.value} : std::nullopt;
+  const auto saved = os::StoreOf<DiskState>{after}.found();
+  return saved ? std::optional{saved->book.version.revision.value} : std::nullopt;
 }
 
 TEST(Disks, APowerCutLosesExactlyTheUnsyncedWrite) {

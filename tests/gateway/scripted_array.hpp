@@ -31,7 +31,7 @@ class ScriptedArray {
       : schedule(plan(loopback_config(turbines, 3 + turbines / 10))),
         gateway(gateway_charter_of(0, schedule, site_key), Incarnation{7}) {
     for (const Peer& peer : peers_of(NodeId::gateway(0), schedule, site_key)) {
-      const Endpoint endpoint{peer.id, Incarnation{9}, schedule.fingerprint,
+      const Endpoint endpoint{peer.id, Incarnation{9}, schedule.timing_fingerprint,
                               peers_of(peer.id, schedule, site_key)};
       replicas_.emplace(peer.id, Replica{endpoint});
     }

@@ -117,7 +117,7 @@ TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
 }
 
 TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
-  EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()),
+  EXPECT_EQ(pinned(os::disk_version, shapes_of<DiskState, os::Remembered>()),
             "4: f97e2e77494957ae");
 }
 

@@ -29,8 +29,8 @@ TEST_F(Keyrings, AMachineGetsTheKeysOfItsOwnNodesOnly) {
   const Keyring keyring = read_keyring(file, host, schedule);
   ASSERT_FALSE(keyring.links.empty());
   for (const LinkKeys& link : keyring.links) {
-    ASSERT_TRUE(link.self.is_replica());
-    EXPECT_EQ(schedule.units[link.self.unit].replicas[link.self.seat].host, 2);
+    ASSERT_TRUE(link.self.node.is_replica());
+    EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.seat].host, 2);
   }
   EXPECT_THROW(read_keyring(file, {.hosts = {3}}, schedule), InputError);
 }
@@ -64,9 +64,9 @@ TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
     std::vector<LinkKeys> given;
     void rekey(const LinkKeys& link) { given.push_back(link); }
   } node;
-  const std::vector<NodeId> nodes = host.nodes(schedule);
+  const std::vector<Instance> nodes = host.instances(schedule);
   KeyBoard board{nodes, ring()};
-  KeyBoard::Reader reader{board, nodes[1]};
+  KeyBoard::Reader reader{board, nodes[1].node};
   for (int step = 0; step < 2; ++step) {
     keys.rotate();
     board.post(ring());

@@ -57,7 +57,7 @@ class Trial {
   static constexpr NodeId gateway = NodeId::gateway(0);
   Rig rig_;
   Random random_{1};
-  Endpoint gateway_{gateway, Incarnation{1}, Rig::schedule().fingerprint,
+  Endpoint gateway_{gateway, Incarnation{1}, Rig::schedule().timing_fingerprint,
                     peers_of(gateway, Rig::schedule(), Rig::site_key)};
 };
 

@@ -77,8 +77,8 @@ void Rig::wake(Seat seat, const Network& network) {
   }
   Replica& replica = *replicas_[seat];
   serve(replica, seat, network);
-  if (const OrderBook* book = replica.next_save()) {
-    shells_[seat].disk = *book;
+  if (const DiskState* state = replica.next_save()) {
+    shells_[seat].disk = *state;
     replica.save_finished(true);
   }
 }

@@ -63,7 +63,7 @@ class Rig {
     bool wakes_on_datagram = false;
     TrueTime stalled_until;
     int wakes = 0;
-    std::optional<OrderBook> disk;
+    std::optional<DiskState> disk;
   };
 
   void wake(Seat seat, const Network& network);

@@ -93,9 +93,9 @@ TEST(Garbage, ReachesEachOfAnEndpointsDefencesAndPassesNone) {
   const Schedule schedule = plan(array_config({.array = {.turbines = 1, .hosts = 3}}));
   const NodeId victim_id = NodeId::replica(0, 0);
   const NodeId peer_id = NodeId::turbine(0);
-  Endpoint victim{victim_id, Incarnation{1}, schedule.fingerprint,
+  Endpoint victim{victim_id, Incarnation{1}, schedule.timing_fingerprint,
                   peers_of(victim_id, schedule, SiteKey{})};
-  Endpoint peer{peer_id, Incarnation{2}, schedule.fingerprint,
+  Endpoint peer{peer_id, Incarnation{2}, schedule.timing_fingerprint,
                 peers_of(peer_id, schedule, SiteKey{})};
   GarbageMaker maker{schedule, victim_id, Random{1}};
   overhear_talk(peer, victim, victim_id, maker);

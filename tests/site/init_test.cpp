@@ -62,8 +62,8 @@ TEST_F(Init, AHostGetsOnlyTheConfigAndTheKeysOfItsOwnLinks) {
   const Schedule schedule = plan(read_config(site_ / "array.toml").array);
   for (const LinkKeys& link :
        os::read_keyring(machine("10.1.0.2") / "keyring", {.hosts = {1}}, schedule).links) {
-    ASSERT_TRUE(link.self.is_replica());
-    EXPECT_EQ(schedule.units[link.self.unit].replicas[link.self.seat].host, 1);
+    ASSERT_TRUE(link.self.node.is_replica());
+    EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.seat].host, 1);
   }
   EXPECT_EQ(fs::status(site_).permissions(), fs::perms::owner_all);
 }

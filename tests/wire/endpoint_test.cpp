@@ -57,7 +57,7 @@ TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
   for (LinkKeys step : {LinkKeys{.key = old_key, .spare_key = new_key},
                         LinkKeys{.key = new_key, .spare_key = old_key}, LinkKeys{.key = new_key}}) {
     for (Endpoint* end : {&alice, &bob}) {
-      step.peer = end == &alice ? bob_id : alice_id;
+      step.peer.node = end == &alice ? bob_id : alice_id;
       end->rekey(step);
       EXPECT_TRUE(bob_takes(to_bob()));
       EXPECT_NE(alice.open(from(bob, alice_id), now), nullptr);

@@ -18,7 +18,7 @@ os::Share share_opened_by(const std::filesystem::path& file, const Schedule& sch
   const Keyring keyring = os::read_keyring(file, {}, schedule);
   for (const std::string& address : os::machine_addresses(schedule.config)) {
     os::Share share = os::Share::at(schedule.config, address);
-    if (std::ranges::any_of(share.nodes(schedule), [&](NodeId node) {
+    if (std::ranges::any_of(share.instances(schedule), [&](Instance node) {
           return keyring.find(node, partners_of(node, schedule).front()) != nullptr;
         })) {
       return share;

@@ -116,6 +116,7 @@ void ArrayView::note_decisions(Unit& unit, const Report& report, LocalTime arriv
   }
   if (report.decided > unit.membership_decided || arrived - unit.membership_told >= stale_after()) {
     unit.membership = report.membership;
+    unit.configuration = report.configuration;
     unit.membership_decided = report.decided;
     unit.membership_told = arrived;
   }
@@ -135,7 +136,8 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
                    .newest = unit.newest,
                    .sample = unit.sample,
                    .drain = unit.membership.drain,
-                   .leader = unit.membership.leader};
+                   .leader = unit.membership.leader,
+                   .configuration = unit.configuration};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const std::optional<Heard>& heard = unit.replicas[seat];
     if (!heard) continue;
@@ -145,6 +147,8 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
     view.whole[seat] = report.whole && is_deciding(report);
     if (view.whole[seat]) ++view.whole_replicas;
     view.sound[seat] = view.whole[seat] && !report.disk_failing;
+    view.configured[seat] = view.whole[seat] && report.configuration_saved &&
+                            report.configuration == view.configuration;
     view.hold = std::max(view.hold, report.hold);
     if (report.newest.version > view.at_hand.version) view.at_hand = report.newest;
   }

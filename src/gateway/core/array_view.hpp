@@ -80,8 +80,10 @@ struct TurbineView {
   Edition at_hand;  // the newest among the replicas heard lately: what a held unit would form from
   Drain drain;      // as last decided. It stays while the drained replica is down
   Seat leader = 0;  // likewise
-  std::array<bool, replicas_per_unit> whole{};  // by its own word, in a unit that decides
-  std::array<bool, replicas_per_unit> sound{};  // whole, and with a disk that works
+  std::array<bool, replicas_per_unit> whole{};       // by its own word, in a unit that decides
+  std::array<bool, replicas_per_unit> sound{};       // whole, and with a disk that works
+  Configuration configuration;                       // as last decided
+  std::array<bool, replicas_per_unit> configured{};  // whole, and with that on its disk
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -170,7 +172,8 @@ class ArrayView {
     Cycle cycle;                               // as last told by a replica that should know
     LocalTime cycle_told;
     Mode mode{};
-    Membership membership;  // the newest decided
+    Membership membership;        // the newest decided
+    Configuration configuration;  // likewise
     Cycle membership_decided;
     LocalTime membership_told;
     Edition newest;

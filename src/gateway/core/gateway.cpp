@@ -38,7 +38,7 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
                                   const SiteKey& site_key) {
   const NodeId self = NodeId::gateway(index);
   return {.self = self,
-          .schedule = schedule.fingerprint,
+          .schedule = schedule.timing_fingerprint,
           .cycle_length = schedule.config.timing.cycle,
           .turbines = schedule.config.turbines,
           .peers = peers_of(self, schedule, site_key),
@@ -111,7 +111,9 @@ bool Gateway::reform(TurbineId turbine, Version seen, LocalTime now) {
 
 LocalTime Gateway::advance(LocalTime now) {
   for (const auto& [turbine, order] : drainer_.advance(view_, now)) tell_unit(turbine, order);
-  const LocalTime latest = drainer_.next_due().value_or(now + 1s);
+  for (const auto& [turbine, order] : reconfigurer_.advance(view_, now)) tell_unit(turbine, order);
+  const LocalTime latest =
+      std::min(drainer_.next_due().value_or(now + 1s), reconfigurer_.next_due().value_or(now + 1s));
   for (std::size_t done = 0; !agenda_.empty(); ++done) {
     const auto [due, key] = *agenda_.begin();
     if (due > now || done == errands_per_batch) return std::max(std::min(due, latest), now);

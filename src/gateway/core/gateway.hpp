@@ -21,6 +21,7 @@
 #include "control/fingerprint.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/drainer.hpp"
+#include "gateway/core/reconfigurer.hpp"
 #include "gateway/core/tally.hpp"
 
 namespace tidal::gateway {
@@ -69,6 +70,7 @@ class Gateway {
 
   // Takes engineers' orders to drain hosts, and gives their results. `advance` carries them out.
   Drainer& drainer() { return drainer_; }
+  Reconfigurer& reconfigurer() { return reconfigurer_; }  // likewise
 
   // When to call again. Work is done in small batches, so that may be at once.
   LocalTime advance(LocalTime now);
@@ -78,6 +80,7 @@ class Gateway {
   [[nodiscard]] const ArrayView& view() const { return view_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
   void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
+  void relink(const GatewayCharter& charter) { endpoint_.relink(charter.peers); }
 
  private:
   struct Job {
@@ -104,7 +107,7 @@ class Gateway {
 
   struct Outgoing {
     NodeId to;
-    std::variant<Request, Override, DrainOrder> message;
+    std::variant<Request, Override, DrainOrder, Reconfiguration> message;
   };
 
   void tell_unit(TurbineId turbine, const auto& message);
@@ -124,6 +127,7 @@ class Gateway {
   Endpoint endpoint_;
   ArrayView view_;
   Drainer drainer_;
+  Reconfigurer reconfigurer_;
   Listener listener_;
   std::size_t share_;  // of a replica's room for waiting requests
   Random ids_;

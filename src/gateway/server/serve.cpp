@@ -34,8 +34,12 @@ constexpr Duration longest_farewell = 2s;
 
 GatewayCharter charter_from(const os::GatewayBrief& brief) {
   const Schedule& schedule = brief.schedule;
-  return {NodeId::gateway(brief.index), schedule.fingerprint, schedule.config.timing.cycle,
-          schedule.config.turbines,     brief.peers,          schedule.gateways.size()};
+  return {NodeId::gateway(brief.index),
+          schedule.timing_fingerprint,
+          schedule.config.timing.cycle,
+          schedule.config.turbines,
+          brief.peers,
+          schedule.gateways.size()};
 }
 
 class Shell : public Loop {

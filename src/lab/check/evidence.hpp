@@ -28,6 +28,7 @@ struct UnitEvidence {
   Notes<Founded> foundings;
   Notes<Decided> decisions;
   Notes<Event> events;
+  Notes<Configured> configurations;
   Notes<Sampled> samples;
   Notes<Judged> commands;
   Notes<LatchChanged> latches;

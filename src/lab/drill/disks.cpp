@@ -73,7 +73,7 @@ void Disks::spoil(NodeId replica, const std::filesystem::path& file, DiskFate fa
     case DiskFate::keep: break;
     case DiskFate::unsynced_lost:
       if (unsynced == 0) break;
-      overwrite(file, unsynced - 1, Image(os::StoreOf<OrderBook>::file_bytes() / 2, '\0'));
+      overwrite(file, unsynced - 1, Image(os::StoreOf<DiskState>::file_bytes() / 2, '\0'));
       break;
     case DiskFate::empty: std::filesystem::remove(file, already_gone); break;
     case DiskFate::stale:

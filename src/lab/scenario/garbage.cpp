@@ -24,7 +24,7 @@ Message draw_lie(Random& random) {
 }  // namespace
 
 GarbageMaker::GarbageMaker(const Schedule& schedule, NodeId victim, Random random)
-    : schedule_(schedule.fingerprint), victim_(victim), random_(random) {}
+    : schedule_(schedule.timing_fingerprint), victim_(victim), random_(random) {}
 
 void GarbageMaker::capture(Bytes frame) {
   if (frame.empty()) return;

@@ -63,7 +63,7 @@ void ReplicaProcess::halt() {
 Wake ReplicaProcess::advance(LocalTime now) {
   if (const auto synced = std::exchange(synced_, std::nullopt)) replica_->save_finished(*synced);
   const Wake wake = replica_->advance(now);
-  if (const OrderBook* book = replica_->next_save()) save(*book);
+  if (const DiskState* state = replica_->next_save()) save(*state);
   return wake;
 }
 
@@ -83,9 +83,9 @@ void ReplicaProcess::prefetch_node(Step next) const {
 }
 
 // As on the saving thread: a kill can come before the write, or between it and the sync.
-void ReplicaProcess::save(const OrderBook& book) {
-  later(draw_between(stage().random, 20us, 300us), [this, book] {
-    const bool written = store_->write(book);
+void ReplicaProcess::save(const DiskState& state) {
+  later(draw_between(stage().random, 20us, 300us), [this, state] {
+    const bool written = store_->write(state);
     const Duration latency = disk_.draw_latency();
     later(latency, [this, written, latency] {
       synced_ = written && store_->sync();

@@ -20,7 +20,7 @@ class ReplicaProcess final : public Process {
   [[nodiscard]] std::optional<Epoch> reign() const;
 
  private:
-  using Store = os::StoreOf<OrderBook>;
+  using Store = os::StoreOf<DiskState>;
 
   void boot(DiskFate disk) override;
   void halt() override;
@@ -33,7 +33,7 @@ class ReplicaProcess final : public Process {
   [[nodiscard]] const ArrayClock* clock() const override { return &replica_->clock(); }
   [[nodiscard]] const Traffic& traffic() const override { return replica_->traffic(); }
 
-  void save(const OrderBook& book);
+  void save(const DiskState& state);
 
   std::unique_ptr<Replica> replica_;
   std::optional<bool> synced_;  // how the last save ended, until the replica has been told

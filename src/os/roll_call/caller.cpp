@@ -26,8 +26,9 @@ class Caller {
     const std::vector<NodeId> own = share.nodes(schedule);
     std::map<NodeId, const LinkKeys*> link_to;
     for (const NodeId node : own) {
-      for (const NodeId peer : partners_of(node, schedule)) {
-        link_to[peer] = keyring.find(node, peer);
+      const Instance self = schedule.planned(node);
+      for (const Instance peer : partners_of(self, schedule)) {
+        if (peer == schedule.planned(peer.node)) link_to[peer.node] = keyring.find(self, peer);
       }
     }
     for (const NodeId node : own) link_to.erase(node);

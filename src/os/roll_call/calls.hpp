@@ -38,10 +38,10 @@ enum class Nonce : std::uint64_t {};
 struct RollCall {
   RollCallKind kind = RollCallKind::call;
   Nonce nonce{};
-  NodeId from;
-  NodeId to;
+  Instance from;
+  Instance to;
   Address reply_to;
-  std::array<std::uint8_t, 12> padding{};  // so that no answer is longer than its call
+  std::array<std::uint8_t, 8> padding{};  // so that no answer is longer than its call
 };
 
 struct RollAnswer {

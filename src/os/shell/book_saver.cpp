@@ -2,7 +2,7 @@
 
 namespace tidal::os {
 
-BookSaver::BookSaver(StoreOf<OrderBook>& store, const std::vector<Core>& cores)
+BookSaver::BookSaver(StoreOf<DiskState>& store, const std::vector<Core>& cores)
     : store_(store), thread_([this, cores] { serve(cores); }) {}
 
 BookSaver::~BookSaver() {
@@ -11,9 +11,9 @@ BookSaver::~BookSaver() {
   thread_.join();
 }
 
-void BookSaver::save(const OrderBook& book) {
+void BookSaver::save(const DiskState& state) {
   ensure(stage_ == Stage::idle, "a book was offered while another was being saved");
-  book_ = book;
+  state_ = state;
   stage_ = Stage::saving;
   bell_.ring();
 }
@@ -31,7 +31,7 @@ void BookSaver::serve(const std::vector<Core>& cores) {
   while (!closing_) {
     bell_.wait_until();
     if (stage_ != Stage::saving) continue;
-    stage_ = store_.write(book_) && store_.sync() ? Stage::synced : Stage::failed;
+    stage_ = store_.write(state_) && store_.sync() ? Stage::synced : Stage::failed;
   }
 }
 

@@ -14,11 +14,11 @@ namespace tidal::os {
 
 class BookSaver {
  public:
-  BookSaver(StoreOf<OrderBook>& store, const std::vector<Core>& cores);
+  BookSaver(StoreOf<DiskState>& store, const std::vector<Core>& cores);
   ~BookSaver();
 
   // Call again only after `take_outcome` has given one.
-  void save(const OrderBook& book);
+  void save(const DiskState& state);
 
   // Whether the book was synced, once that is known.
   std::optional<bool> take_outcome();
@@ -28,8 +28,8 @@ class BookSaver {
 
   void serve(const std::vector<Core>& cores);
 
-  StoreOf<OrderBook>& store_;
-  OrderBook book_;  // belongs to the saving thread while the stage is `saving`
+  StoreOf<DiskState>& store_;
+  DiskState state_;  // belongs to the saving thread while the stage is `saving`
   std::atomic<Stage> stage_ = Stage::idle;
   std::atomic<bool> closing_ = false;
   Doorbell bell_;

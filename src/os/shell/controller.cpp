@@ -23,7 +23,7 @@ class Controller {
         lock_(lock_folder_if_there(brief.data_folder)),
         shell_(brief.node, records, inheritance),
         file_(std::filesystem::path{brief.data_folder} / store_file_name,
-              StoreOf<OrderBook>::file_bytes(), shell_.panel()),
+              StoreOf<DiskState>::file_bytes(), shell_.panel()),
         replica_(brief.node.charter, {.incarnation = shell_.first_incarnation(),
                                       .disk = store_.found(),
                                       .now = shell_.now(),
@@ -76,7 +76,7 @@ class Controller {
     if (const auto synced = saver_.take_outcome()) replica_.save_finished(*synced);
     const Alarm alarm = shell_.advance(replica_);
     shell_.transmit(replica_);
-    if (const OrderBook* book = replica_.next_save()) saver_.save(*book);
+    if (const DiskState* state = replica_.next_save()) saver_.save(*state);
     return alarm;
   }
 
@@ -94,7 +94,7 @@ class Controller {
   Descriptor lock_;
   Shell shell_;
   DiskFile file_;
-  StoreOf<OrderBook> store_{file_};
+  StoreOf<DiskState> store_{file_};
   Replica replica_;
   BookSaver saver_;
   Inbox inbox_;

@@ -83,13 +83,13 @@ void SiteKeys::rotate() {
   }
 }
 
-Keyring SiteKeys::keyring_for(std::span<const NodeId> nodes, const Schedule& schedule) const {
+Keyring SiteKeys::keyring_for(std::span<const Instance> instances, const Schedule& schedule) const {
   const auto spare = rotation == Rotation::none ? std::nullopt : std::optional{spare_key};
-  return keyring_of(nodes, schedule, key, spare);
+  return keyring_of(instances, schedule, key, spare);
 }
 
 Keyring SiteKeys::keyring_for(const Share& share, const Schedule& schedule) const {
-  return keyring_for(share.nodes(schedule), schedule);
+  return keyring_for(share.instances(schedule), schedule);
 }
 
 void write_keyring(const fs::path& file, const Keyring& keyring) {
@@ -98,8 +98,8 @@ void write_keyring(const fs::path& file, const Keyring& keyring) {
 
 Keyring read_keyring(const fs::path& file, const Share& share, const Schedule& schedule) {
   auto keyring = read_file<Keyring>(file, keyring_file);
-  for (const NodeId node : share.nodes(schedule)) {
-    for (const NodeId partner : partners_of(node, schedule)) {
+  for (const Instance node : share.instances(schedule)) {
+    for (const Instance partner : partners_of(node, schedule)) {
       if (keyring.find(node, partner) != nullptr) continue;
       throw InputError(fmt::format("{} was made for another machine or another config; {}",
                                    file.string(), keyring_file.remedy));
@@ -135,7 +135,7 @@ std::string turbine_charter_json(TurbineId turbine, const Schedule& schedule,
     throw InputError(fmt::format("there is no turbine {}: the config has {}, and they count from 0",
                                  turbine, schedule.config.turbines));
   }
-  const NodeId self = NodeId::turbine(turbine);
+  const Instance self{NodeId::turbine(turbine)};
   const Charter charter = charter_of(self, schedule, keys.keyring_for({&self, 1}, schedule));
   const auto hex = [](const LinkKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); };
   const Timing& timing = charter.timetable.timing;
@@ -152,7 +152,12 @@ std::string turbine_charter_json(TurbineId turbine, const Schedule& schedule,
       {"ride_through_ns", timing.ride_through.count()}};
   for (const Peer& peer : charter.peers) {
     auto& replica = json["replicas"].emplace_back();
-    replica = {{"address", to_string(peer.address)}, {"key", hex(peer.key)}};
+    replica = {{"seat", peer.id.seat},
+               {"host", peer.host},
+               {"holds_at_first", peer.holds_at_first},
+               {"on_spare", peer.is_on_spare},
+               {"address", to_string(peer.address)},
+               {"key", hex(peer.key)}};
     if (peer.spare_key) replica["spare_key"] = hex(*peer.spare_key);
   }
   return json.dump(2);

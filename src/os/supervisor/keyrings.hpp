@@ -31,7 +31,8 @@ struct SiteKeys {
   // Takes the next of the three steps.
   void rotate();
 
-  [[nodiscard]] Keyring keyring_for(std::span<const NodeId> nodes, const Schedule& schedule) const;
+  [[nodiscard]] Keyring keyring_for(std::span<const Instance> instances,
+                                    const Schedule& schedule) const;
   [[nodiscard]] Keyring keyring_for(const Share& share, const Schedule& schedule) const;
 };
 

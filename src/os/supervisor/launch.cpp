@@ -43,6 +43,21 @@ std::vector<NodeId> Share::nodes(const Schedule& schedule) const {
   return nodes;
 }
 
+std::vector<Instance> Share::instances(const Schedule& schedule) const {
+  const auto is_here = [&](HostId host) { return std::ranges::count(hosts, host) > 0; };
+  std::vector<Instance> instances;
+  for (const NodeId node : Share{{}, plants, gateways}.nodes(schedule)) instances.push_back({node});
+  for (const NodeId node : Share{whole(schedule.config).hosts}.nodes(schedule)) {
+    for (const Instance instance : schedule.instances_of(node)) {
+      if (is_here(instance.host)) instances.push_back(instance);
+    }
+  }
+  for (const Location& spare : schedule.spares) {
+    if (is_here(spare.host)) instances.push_back({NodeId::monitor(spare.host), spare.host});
+  }
+  return instances;
+}
+
 std::filesystem::path own_folder() {
   return std::filesystem::read_symlink("/proc/self/exe").parent_path();
 }

@@ -26,7 +26,9 @@ struct Share {
   static Share at(const ArrayConfig& config, std::string_view address);
 
   [[nodiscard]] bool keeps_a_timetable() const { return !hosts.empty() || !plants.empty(); }
-  [[nodiscard]] std::vector<NodeId> nodes(const Schedule& schedule) const;
+  [[nodiscard]] std::vector<NodeId> nodes(const Schedule& schedule) const;  // planned here
+  // All that may come to run here, and so needs keys.
+  [[nodiscard]] std::vector<Instance> instances(const Schedule& schedule) const;
 };
 
 // The folder of the running program.

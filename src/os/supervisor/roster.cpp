@@ -126,8 +126,8 @@ void prepare(const Post& post, const Schedule& schedule) {
   }
   lock_folder(post.data_folder);
   if (post.nodes.front().is_replica()) {
-    DiskFile file{post.data_folder / store_file_name, StoreOf<OrderBook>::file_bytes()};
-    require_readable(post.data_folder, StoreOf<OrderBook>{file}.foreign_version());
+    DiskFile file{post.data_folder / store_file_name, StoreOf<DiskState>::file_bytes()};
+    require_readable(post.data_folder, StoreOf<DiskState>{file}.foreign_version());
   }
 }
 

@@ -76,7 +76,9 @@ Supervisor::Supervisor(const Launch& launch) : parts_(std::make_unique<Parts>(la
   for (const Post& post : parts_->roster.posts) {
     Recipe recipe{post.program, post.title, brief_for(post, launch, parts_->cores, origin)};
     recipe.records = parts_->recorder.descriptor();
-    recipe.keys = parts_->key_boards.emplace_back(post.nodes, launch.keyring).descriptor();
+    std::vector<Instance> instances;
+    for (const NodeId node : post.nodes) instances.push_back(launch.schedule.planned(node));
+    recipe.keys = parts_->key_boards.emplace_back(instances, launch.keyring).descriptor();
     if (launch.lab != nullptr) recipe.lab = launch.lab->descriptor();
     if (launch.demo != nullptr && post.nodes.front().is_gateway()) {
       recipe.demo = launch.demo->descriptor();

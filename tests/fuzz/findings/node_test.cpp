@@ -101,7 +101,7 @@ TEST(Findings, ADeposedLeaderPassesOnNoVoteThatWasForItsSuccessor) {
 
 TEST(Findings, AReplicaTakesNoTimeFromAnImpossibleDisk) {
   const OrderBook book{.version = {.formation = beyond_time + 1}};
-  const Replica replica{charter(0), {.incarnation = Incarnation{1}, .disk = book}};
+  const Replica replica{charter(0), {.incarnation = Incarnation{1}, .disk = DiskState{book}}};
   EXPECT_LT(abs(replica.clock().estimate({}).time_since_epoch()), 1s);
 }
 

@@ -16,7 +16,7 @@ struct Heading {
   std::uint32_t value_bytes = 0;
 };
 
-const std::size_t slot_bytes = os::StoreOf<OrderBook>::file_bytes() / 2;
+const std::size_t slot_bytes = os::StoreOf<DiskState>::file_bytes() / 2;
 
 struct MemoryFile : os::File {
   bool read(std::size_t offset, std::span<std::byte> into) override {
@@ -98,7 +98,7 @@ std::vector<Input> seeds() {
   OrderBook book{.version = {Cycle{100}, Revision{1}}};
   book.pending.push_back({});
   book.receipts.push_back({RequestId{1}, 200});
-  return {seed_of(book), seed_of(TurbineMemory{Cycle{100}, Cycle{200}})};
+  return {seed_of(DiskState{book}), seed_of(TurbineMemory{Cycle{100}, Cycle{200}})};
 }
 
 std::size_t try_input(Bytes input) {
@@ -111,7 +111,7 @@ std::size_t try_input(Bytes input) {
   }
 
   const auto charter = [](Seat seat) { return charter_of({0, seat}, Rig::schedule(), SiteKey{}); };
-  if (const auto book = load_and_save(file, OrderBook{.version = {Cycle{7}}})) {
+  if (const auto book = load_and_save(file, DiskState{{.version = {Cycle{7}}}})) {
     Replica{charter(0), {.incarnation = Incarnation{1}, .disk = book}}.advance({});
   }
   if (const auto memory = load_and_save(file, TurbineMemory{.used = Cycle{7}})) {

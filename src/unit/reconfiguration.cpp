@@ -1,0 +1,230 @@
+#include "unit/reconfiguration.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "unit/replica.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr int call_period_cycles = 10;  // of a candidate
+constexpr int candidate_silence_cycles = 3 * call_period_cycles;
+
+}  // namespace
+
+std::optional<Seat> moved_seat(const Configuration& from, const Configuration& to) {
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    if (from.assignment.hosts[seat] != to.assignment.hosts[seat]) return seat;
+  }
+  return std::nullopt;
+}
+
+bool is_one_change(const Configuration& from, const Configuration& to) {
+  int changes = (from.law != to.law ? 1 : 0) + (from.format != to.format ? 1 : 0);
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    if (from.assignment.hosts[seat] != to.assignment.hosts[seat]) ++changes;
+  }
+  return changes == 1 && from.since == to.since && from.assignment.since == to.assignment.since;
+}
+
+void reconfigure(GroundState& state, const Configuration& wanted, Seat proposer) {
+  Configuration& configuration = state.book.configuration;
+  const std::optional<Seat> moved = moved_seat(configuration, wanted);
+  if (moved == proposer) return step_aside(state.membership, proposer, state.cycle);
+  configuration = wanted;
+  configuration.since = state.cycle;
+  if (!moved) return;
+  configuration.assignment.since = state.cycle;
+  vacate(state.membership, *moved, proposer, state.cycle);
+}
+
+// ---- Wanting a change ----
+
+void Replica::choose_wanted(LocalTime now) {
+  wanted_.reset();
+  if (ordered_ && (cycle() > ordered_->until || !agreement_.is_member())) ordered_.reset();
+  if (!agreement_.is_member()) return;
+  wanted_ = ordered_ && can_adopt(ordered_->wanted, now) ? ordered_->wanted : move_to_spare(now);
+}
+
+bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
+  const Configuration& current = keeper_.book().configuration;
+  if (!is_one_change(current, wanted)) return false;
+  const std::optional<Seat> moved = moved_seat(current, wanted);
+  if (!moved) return wanted.law == build_.law && wanted.format == build_.frames;
+  // A drained replica may be switched off at any moment, and would then leave only one.
+  const std::optional<Seat> drained = membership().drain.seat;
+  return drained.value_or(*moved) == *moved && can_move(*moved, wanted.assignment.hosts, now);
+}
+
+// One seat stays off the spares, so that a node which knows only the plan has someone to believe.
+bool Replica::can_move(Seat seat, const UnitHosts& hosts, LocalTime now) const {
+  const auto on_spare = [&](HostId host) { return is_spare(host); };
+  if (std::ranges::count(hosts, hosts[seat]) > 1 || std::ranges::all_of(hosts, on_spare)) {
+    return false;
+  }
+  if (seat == self_.seat) return true;
+  const std::optional<LocalTime> heard = endpoint_.last_heard({{self_.unit, seat}, hosts[seat]});
+  return heard && abs(now - *heard) <= candidate_silence_cycles * timetable_.timing.cycle;
+}
+
+// Both survivors look at the spares in the same order, so they come to want the same one.
+std::optional<Configuration> Replica::move_to_spare(LocalTime now) const {
+  for (const NodeId other : other_replicas_) {
+    const Duration silence = roster_.silent_cycles(other.seat) * timetable_.timing.cycle;
+    if (silence < spare_after_ || membership().drain.seat == other.seat) continue;
+    for (const NodeId monitor : monitors_) {
+      Configuration wanted = keeper_.book().configuration;
+      const HostId holder = std::exchange(wanted.assignment.hosts[other.seat], monitor.unit);
+      if (holder != monitor.unit && can_move(other.seat, wanted.assignment.hosts, now))
+        return wanted;
+    }
+  }
+  return std::nullopt;
+}
+
+// ---- Deciding it, as the leader ----
+
+std::optional<Configuration> Replica::agreed_change(const GroundState& base) const {
+  const Configuration& current = base.book.configuration;
+  if (!wanted_ || !is_one_change(current, *wanted_) || !is_sound()) return std::nullopt;
+  const bool last_is_complete = base.cycle >= current.since + limits::start_lead_cycles &&
+                                current.assignment.since == assignment_.since;
+  if (!last_is_complete || !agreement_.has_firm_members()) return std::nullopt;
+  const std::optional<Seat> moved = moved_seat(current, *wanted_);
+  const bool all_ready = std::ranges::all_of(other_replicas_, [&](NodeId other) {
+    return other.seat == moved || roster_.wants(other.seat, *wanted_, base.cycle);
+  });
+  return all_ready ? wanted_ : std::nullopt;
+}
+
+// ---- Moving a seat: steps 2 to 4 of the header ----
+
+void Replica::announce_move() {
+  const Configuration& configuration = keeper_.book().configuration;
+  if (configuration.assignment.since <= assignment_.since) return;
+  const bool on_two_disks =
+      keeper_.on_disk().configuration == configuration.since &&
+      std::ranges::any_of(other_replicas_, [&](NodeId other) {
+        return roster_.saved_by(other.seat).configuration == configuration.since;
+      });
+  if (!on_two_disks) return;
+  endpoint_.adopt(self_.unit, configuration.assignment);
+  follow_assignment();
+}
+
+void Replica::follow_assignment() {
+  const Assignment before = std::exchange(assignment_, endpoint_.assignment(self_.unit));
+  keeper_.keep(assignment_);
+  if (assignment_ != before) {
+    is_leaving_ = false;
+    if (claim_ && claim_->founding) claim_.reset();
+    if (const auto& own = agreement_.open_claim(); own && own->founding)
+      agreement_.withdraw_claim();
+  }
+  for (const NodeId other : other_replicas_) {
+    if (before.hosts[other.seat] != assignment_.hosts[other.seat]) roster_.forget(other.seat);
+  }
+  const bool holds =
+      assignment_.since == Cycle{} ? holds_at_first_ : assignment_.hosts[self_.seat] == host_;
+  if (std::exchange(holds_seat_, holds) == holds) return;
+  note(holds ? EventKind::seated : EventKind::displaced);
+  if (agreement_.is_member()) rejoin();
+}
+
+bool Replica::has_saved_assignment() const {
+  return keeper_.on_disk().assignment == assignment_.since;
+}
+
+// Until step 3 is done.
+bool Replica::is_moving(const GroundState& state) const {
+  const Cycle since = state.book.configuration.assignment.since;
+  if (since == Cycle{} || std::ranges::none_of(state.membership.members, is_vacant)) return false;
+  const bool other_has_saved = std::ranges::any_of(other_replicas_, [&](NodeId other) {
+    return !is_vacant(state.membership.members[other.seat]) &&
+           roster_.saved_by(other.seat).assignment == since;
+  });
+  return keeper_.on_disk().assignment != since || !other_has_saved;
+}
+
+bool Replica::may_fill(Seat seat, const GroundState& base) const {
+  return !is_vacant(base.membership.members[seat]) || !is_moving(base);
+}
+
+// The hosts on a disk count for nothing if the site has since been planned anew.
+Configuration Replica::founding_configuration() const {
+  Configuration configuration = founding_.best_configuration();
+  const Assignment& saved = configuration.assignment;
+  if (saved.since <= assignment_.since || !is_plan_for(saved.hosts)) {
+    configuration.assignment = assignment_;
+  }
+  configuration.since = std::max(configuration.since, configuration.assignment.since);
+  configuration.law = build_.law;
+  configuration.format = build_.frames;
+  return configuration;
+}
+
+// ---- Candidates and spares ----
+
+// A candidate keeps no timetable. It only lets its unit know that it is there.
+Wake Replica::stand_by(LocalTime now) {
+  if (clock_state_ != ClockState::cold) keep_time(now);
+  if (idle_wakes_++ % call_period_cycles == 0) {
+    outbox_.post(other_replicas_, TimeOnly{});
+    outbox_.post(NodeId::turbine(self_.unit), TimeOnly{});
+    if (is_spare(host_)) outbox_.post(NodeId::monitor(host_), TimeOnly{});
+  }
+  return {now + timetable_.timing.cycle};
+}
+
+// A replica on a spare always reports, so that its monitor knows to keep it running.
+void Replica::report_vacancies() {
+  if (monitors_.empty()) return;
+  Vacancy vacancy{.drained = last_decided_.membership.drain.seat};
+  for (const NodeId other : other_replicas_) {
+    vacancy.silent_cycles[other.seat] = static_cast<std::uint32_t>(
+        std::min<std::int64_t>(roster_.silent_cycles(other.seat), UINT32_MAX));
+  }
+  if (is_spare(host_) || std::ranges::max(vacancy.silent_cycles) >= limits::vacancy_cycles) {
+    outbox_.post(monitors_, vacancy);
+  }
+}
+
+// ---- The plan ----
+
+// Letters that are waiting may be for peers that are gone, so the shell sends them first.
+void Replica::relink(const Charter& charter) {
+  endpoint_.relink(charter.peers);
+  clock_.relink(charter.peers);
+  adopt_plan(charter);
+  follow_assignment();
+}
+
+void Replica::adopt_plan(const Charter& charter) {
+  holds_at_first_ = charter.holds_at_first;
+  instances_ = charter.instances;
+  spare_after_ = charter.spare_after;
+  other_replicas_ = distant_peers_ = monitors_ = gateways_ = {};
+  for (const Peer& peer : charter.peers) {
+    if (peer.id.is_gateway()) gateways_.push_back(peer.id);
+    if (peer.id.is_monitor()) monitors_.push_back(peer.id);
+    if (!peer.id.is_replica()) continue;
+    if (peer.id.unit != self_.unit) {
+      distant_peers_.push_back(peer.id);
+    } else if (peer.holds_at_first) {
+      other_replicas_.push_back(peer.id);
+    }
+  }
+}
+
+bool Replica::is_plan_for(const UnitHosts& hosts) const {
+  return endpoint_.has_links_for(self_.unit, hosts) &&
+         std::ranges::count(instances_, hosts[self_.seat], &Instance::host) > 0;
+}
+
+bool Replica::is_spare(HostId host) const {
+  return std::ranges::count(monitors_, NodeId::monitor(host)) > 0;
+}
+
+}  // namespace tidal

@@ -1,0 +1,125 @@
+#include "unit/spare_monitor.hpp"
+
+#include <algorithm>
+
+namespace tidal {
+namespace {
+
+constexpr std::int64_t look_period_cycles = 5;
+constexpr std::int64_t report_lifetime_cycles = 4 * limits::report_period_cycles;
+constexpr Duration delay_per_spare = 400ms;
+
+// A candidate outlasts the reports that called for it, since those cease when its seat is given.
+constexpr Duration candidacy = 2s;
+
+// Any more are likelier a fault of the network or the power, which no spare can cure.
+constexpr std::ptrdiff_t most_dead_hosts = 2;
+
+}  // namespace
+
+MonitorCharter monitor_charter_of(HostId spare, const Schedule& schedule, const Keyring& keyring) {
+  const auto rank =
+      std::ranges::find(schedule.spares, spare, &Location::host) - schedule.spares.begin();
+  return {.host = spare,
+          .schedule = schedule.timing_fingerprint,
+          .cycle_length = schedule.config.timing.cycle,
+          .spare_after = schedule.config.spare_after + rank * delay_per_spare,
+          .peers = peers_of(NodeId::monitor(spare), schedule, keyring)};
+}
+
+SpareMonitor::SpareMonitor(const MonitorCharter& charter, Incarnation incarnation,
+                           std::span<const NodeId> on_disk, LocalTime now)
+    : endpoint_(NodeId::monitor(charter.host), incarnation, charter.schedule, {}) {
+  relink(charter);
+  for (const NodeId place : on_disk) candidates_[place] = now + candidacy;
+}
+
+void SpareMonitor::relink(const MonitorCharter& charter) {
+  charter_ = charter;
+  endpoint_.relink(charter.peers);
+  seats_.clear();
+  for (const Peer& peer : charter.peers) {
+    if (peer.holds_at_first) seats_.push_back(peer.instance());
+  }
+}
+
+void SpareMonitor::receive(Bytes bytes, LocalTime arrived) {
+  const Delivery* frame = endpoint_.open(bytes, arrived);
+  if (frame == nullptr || frame->overtaken) return;
+  if (const auto* vacancy = std::get_if<Vacancy>(&frame->message)) {
+    reports_[frame->from] = {*vacancy, arrived};
+  }
+}
+
+LocalTime SpareMonitor::advance(LocalTime now) {
+  std::erase_if(reports_, [&](const auto& each) {
+    return abs(now - each.second.arrived) > report_lifetime_cycles * charter_.cycle_length;
+  });
+  std::erase_if(candidates_, [&](const auto& each) { return each.second < now; });
+
+  const std::map<HostId, HostState> hosts = survey();
+  if (const std::optional<HostId> dead = choose(hosts)) {
+    replacing_ = dead;
+    for (const NodeId place : hosts.at(*dead).overdue) candidates_[place] = now + candidacy;
+  }
+
+  places_.clear();
+  for (const auto& [place, first_holder] : seats_) {
+    if (holder_of(place) != charter_.host && !candidates_.contains(place)) continue;
+    // A unit's seats share one port here. The one that it holds comes first.
+    const UnitHosts& holders = endpoint_.assignment(place.unit).hosts;
+    const bool holds_another =
+        holders[place.seat] != charter_.host && std::ranges::count(holders, charter_.host) > 0;
+    const bool runs_another = !places_.empty() && places_.rbegin()->unit == place.unit;
+    if (holds_another || runs_another) continue;
+    places_.insert(place);
+    replacing_ = replacing_.value_or(first_holder);
+  }
+  if (places_.empty()) replacing_.reset();
+  return now + look_period_cycles * charter_.cycle_length;
+}
+
+HostId SpareMonitor::holder_of(NodeId place) const {
+  return endpoint_.assignment(place.unit).hosts[place.seat];
+}
+
+std::map<HostId, SpareMonitor::HostState> SpareMonitor::survey() const {
+  std::map<HostId, HostState> hosts;
+  if (reports_.empty()) return hosts;
+  for (const Instance& seat : seats_) assess(seat.node, hosts[holder_of(seat.node)]);
+  hosts.erase(charter_.host);
+  return hosts;
+}
+
+void SpareMonitor::assess(NodeId place, HostState& state) const {
+  int silent_to = 0;
+  int overdue_for = 0;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const auto report = reports_.find({place.unit, seat});
+    if (report == reports_.end()) continue;
+    const Vacancy& vacancy = report->second.vacancy;
+    const std::uint32_t silence = vacancy.silent_cycles[place.seat];
+    if (silence >= limits::vacancy_cycles) ++silent_to;
+    if (silence * charter_.cycle_length >= charter_.spare_after) ++overdue_for;
+    state.drained = state.drained || vacancy.drained == place.seat;
+  }
+  ++state.places;
+  if (silent_to > 0) ++state.silent_places;
+  if (overdue_for == 2) state.overdue.push_back(place);
+}
+
+// A spare has room for one host's places. It is quicker to count a host among the dead than to
+// replace it, since the more hosts fail, the fewer survivors there are to report them.
+std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostState>& hosts) const {
+  const auto looks_dead = [](const auto& each) {
+    return 4 * each.second.silent_places >= each.second.places;
+  };
+  if (std::ranges::count_if(hosts, looks_dead) > most_dead_hosts) return std::nullopt;
+  for (const auto& [host, state] : hosts) {
+    const bool is_dead = 2 * state.silent_places >= state.places && !state.overdue.empty();
+    if (is_dead && !state.drained && replacing_.value_or(host) == host) return host;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidal
