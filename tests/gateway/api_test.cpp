@@ -67,6 +67,25 @@ TEST_F(TheApi, LetsOnlyEngineersDrainAndOnlyHostsThatExist) {
             HttpStatus::bad_request);
 }
 
+TEST_F(TheApi, LetsOnlyEngineersMovePlacesAndAuditsWhatCameOfIt) {
+  const std::string path = "/api/v1/places/move";
+  EXPECT_EQ(std::ranges::find(api.routes(), path, &Route::path)->least, Right::engineer);
+  EXPECT_EQ(call("POST", path, R"({"host":3})").status, HttpStatus::bad_request);
+
+  call("POST", path, R"({"host":2})");  // of units that tell no configuration
+  run(4s);
+  api.advance();
+  EXPECT_EQ(response.status, HttpStatus::conflict);
+  expect_described("POST", path);
+  Json entry;
+  ASSERT_TRUE(loop.turn_until([&] {
+    entry = get("/api/v1/audit?action=places.move")["entries"][0];
+    return entry["outcome"] == "unknown";
+  }));
+  EXPECT_EQ(entry["subject"], "host 2");
+  EXPECT_EQ(entry["after"], Json({{"on_host_2", 2}}));
+}
+
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
   std::set<std::string> served;
   for (const Route& route : api.routes()) {

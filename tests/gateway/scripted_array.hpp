@@ -22,15 +22,18 @@ class ScriptedArray {
     std::vector<Request> requests;   // every one received, repeats included
     std::vector<Override> overrides;
     std::vector<DrainOrder> drain_orders;
+    std::vector<Configuration> wanted;
   };
 
   // Long enough for greetings, and then a report from everyone.
   static constexpr Duration warm_up = 250ms;
 
-  explicit ScriptedArray(TurbineId turbines = 2)
-      : schedule(plan(loopback_config(turbines, 3 + turbines / 10))),
+  // Spares come last. Whoever holds a seat, its reports come over the link of its planned host.
+  explicit ScriptedArray(TurbineId turbines = 2, HostId spares = 0)
+      : schedule(plan(config_of(turbines, spares))),
         gateway(gateway_charter_of(0, schedule, site_key), Incarnation{7}) {
     for (const Peer& peer : peers_of(NodeId::gateway(0), schedule, site_key)) {
+      if (!peer.holds_at_first) continue;
       const Endpoint endpoint{peer.id, Incarnation{9}, schedule.timing_fingerprint,
                               peers_of(peer.id, schedule, site_key)};
       replicas_.emplace(peer.id, Replica{endpoint});
@@ -41,6 +44,35 @@ class ScriptedArray {
 
   void for_unit(TurbineId turbine, auto&& change) {
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) change(replica(turbine, seat));
+  }
+
+  // Has every replica of the unit report this as decided now, and saved.
+  void configure(TurbineId turbine, Configuration decided) {
+    const Configuration& before = replica(turbine, 0).report.configuration;
+    decided.since = cycle();
+    if (before.since != Cycle{} && decided.assignment.hosts != before.assignment.hosts) {
+      decided.assignment.since = cycle();
+    }
+    for_unit(turbine, [&](Replica& each) {
+      each.report.configuration = decided;
+      each.report.configuration_saved = true;
+    });
+  }
+
+  void configure_as_planned() {
+    for (TurbineId turbine = 0; turbine < schedule.config.turbines; ++turbine) {
+      Configuration planned;
+      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+        planned.assignment.hosts[seat] = schedule.planned({turbine, seat}).host;
+      }
+      configure(turbine, planned);
+    }
+  }
+
+  void move(NodeId place, HostId host) {
+    Configuration moved = replica(place.unit, 0).report.configuration;
+    moved.assignment.hosts[place.seat] = host;
+    configure(place.unit, moved);
   }
 
   [[nodiscard]] Cycle cycle() const { return Cycle{1000} + now.time_since_epoch() / 10ms; }
@@ -71,6 +103,8 @@ class ScriptedArray {
           receiver.overrides.push_back(*word);
         } else if (const auto* order = std::get_if<DrainOrder>(&delivery->message)) {
           receiver.drain_orders.push_back(*order);
+        } else if (const auto* change = std::get_if<Reconfiguration>(&delivery->message)) {
+          receiver.wanted.push_back(change->wanted);
         }
       }
       if (const auto greeting = receiver.endpoint.next_greeting(now)) {
@@ -84,6 +118,12 @@ class ScriptedArray {
   LocalTime now;
 
  private:
+  static ArrayConfig config_of(TurbineId turbines, HostId spares) {
+    ArrayConfig config = loopback_config(turbines, 3 + turbines / 10 + spares);
+    for (HostConfig& host : std::span{config.hosts}.last(spares)) host.role = HostRole::spare;
+    return config;
+  }
+
   void say(Replica& sender, const Message& message) {
     gateway.receive(sender.endpoint.seal(NodeId::gateway(0), message, now).bytes, now);
   }

@@ -40,7 +40,7 @@ void add_audit_command(CLI::App& app);
 
 // Maintaining it.
 void add_backup_commands(CLI::App& app);  // and restore
-void add_drain_commands(CLI::App& app);   // hosts, drain, wait and undrain
+void add_drain_commands(CLI::App& app);   // hosts, drain, wait, undrain and hand-back
 void add_upgrade_command(CLI::App& app);
 
 // Judging a run.

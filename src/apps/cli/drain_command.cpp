@@ -37,6 +37,21 @@ void add_wait(CLI::App& command) {
   });
 }
 
+void add_hand_back(CLI::App& command) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  const auto host = std::make_shared<std::optional<HostId>>();
+  command.add_option("--host", *host, "Only the places that this host holds or should hold")
+      ->type_name("N");
+  flags->add_to(command);
+  command.footer(
+      "Example: tidal hand-back --host 7\n\n"
+      "The host must be running. Exits with 1 if a unit did not move, and says why. It is safe to "
+      "repeat.");
+  command.callback([flags, host] {
+    fail_unless(gateway::Engineer{flags->access(), flags->output()}.hand_back(*host));
+  });
+}
+
 }  // namespace
 
 void add_drain_commands(CLI::App& app) {
@@ -60,6 +75,7 @@ void add_drain_commands(CLI::App& app) {
   add_order(*app.add_subcommand("undrain", "Put a host back in service; its leaders return")
                  ->footer("Example: tidal undrain 7"),
             false);
+  add_hand_back(*app.add_subcommand("hand-back", "Move replicas from a spare back to their host"));
 }
 
 }  // namespace tidal

@@ -35,11 +35,12 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       watch_(gateway, loop, ledgers_.accounts(), {setup_.index, setup_.schedule, setup_.folder}),
       calls_(loop),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
+      reconfigurations_(router_, gateway.reconfigurer(), loop),
       session_routes_(router_, credentials_, passwords_),
       account_routes_(router_, credentials_, passwords_),
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
       demo_routes_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
-      host_routes_(router_, gateway, loop, watch_, setup_.index),
+      host_routes_(router_, reconfigurations_, gateway, loop, watch_, setup_.index),
       status_routes_(router_, gateway.view(), watch_),
       alarm_routes_(router_, watch_),
       history_routes_(router_, watch_),
@@ -61,6 +62,7 @@ void Api::advance() {
   trail_.advance();
   ledgers_.keys().advance();
   order_routes_.advance();
+  reconfigurations_.advance();
   host_routes_.advance();
   router_.advance();
   watch_.advance();

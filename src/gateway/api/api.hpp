@@ -51,6 +51,7 @@ class Api {
   CallCounts calls_;
 
   Router router_;
+  ReconfigurationCalls reconfigurations_;
   SessionRoutes session_routes_;
   AccountRoutes account_routes_;
   LedgerRoutes ledger_routes_;

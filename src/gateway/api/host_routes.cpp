@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "gateway/core/places.hpp"
 #include "gateway/json/drains.hpp"
 #include "gateway/json/fields.hpp"
 #include "gateway/survey/fleet.hpp"
@@ -19,14 +20,15 @@ DeedOutcome outcome_of(const DrainResult& result) {
 
 }  // namespace
 
-HostRoutes::HostRoutes(Router& router, Gateway& gateway, const Loop& loop, const Watch& watch,
-                       std::uint16_t index)
+HostRoutes::HostRoutes(Router& router, ReconfigurationCalls& reconfigurations, Gateway& gateway,
+                       const Loop& loop, const Watch& watch, std::uint16_t index)
     : gateway_(gateway), loop_(loop), watch_(watch), index_(index) {
   router.add("GET", "/api/v1/hosts", Right::view, &HostRoutes::get_hosts, this);
   router.add({"POST", "/api/v1/hosts/{host}/drain", Right::engineer,
               std::bind_front(&HostRoutes::set_drained, this, true)});
   router.add({"POST", "/api/v1/hosts/{host}/undrain", Right::engineer,
               std::bind_front(&HostRoutes::set_drained, this, false)});
+  reconfigurations.add_route("/api/v1/places/move", std::bind_front(&HostRoutes::read_move, this));
 }
 
 void HostRoutes::advance() {
@@ -37,6 +39,34 @@ void HostRoutes::advance() {
 
 void HostRoutes::get_hosts(const Call& call) {
   call.respond(json_response(to_json(fleet_of(watch_.survey(), watch_.schedule(), index_))));
+}
+
+ReconfigurationCalls::Order HostRoutes::read_move(const Call& call) const {
+  const Schedule& schedule = watch_.schedule();
+  Fields fields{call.request.body};
+  const auto host =
+      fields.integer<HostId>("host", 0, static_cast<HostId>(schedule.config.hosts.size() - 1));
+  fields.expect_no_more();
+  ReconfigurationCalls::Order order{
+      goals_of_plan(host, gateway_.view(), schedule, call.now),
+      {.action = "places.move", .subject = host ? fmt::format("host {}", *host) : "all hosts"},
+      {.reached = "have their replicas where the plan wants them"}};
+
+  std::map<std::string, int> before;
+  std::map<std::string, int> after;
+  for (const Goal& goal : order.goals) {
+    const UnitHosts holders =
+        holders_of(goal.turbine, gateway_.view().turbine(goal.turbine, call.now), schedule);
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      const std::optional<HostId> wanted = goal.hosts[seat];
+      if (!wanted) continue;
+      ++before[fmt::format("on_host_{}", holders[seat])];
+      ++after[fmt::format("on_host_{}", *wanted)];
+    }
+  }
+  order.deed.before = before;
+  order.deed.after = after;
+  return order;
 }
 
 void HostRoutes::set_drained(bool draining, const Call& call) {

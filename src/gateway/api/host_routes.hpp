@@ -1,6 +1,8 @@
-// The routes by which engineers take hosts out of service, and see what runs on them.
+// The routes by which engineers take hosts out of service, move replicas between them, and see what
+// runs on them.
 #pragma once
 
+#include "gateway/api/reconfiguration_calls.hpp"
 #include "gateway/core/gateway.hpp"
 #include "gateway/http/router.hpp"
 #include "gateway/watch/watch.hpp"
@@ -9,14 +11,15 @@ namespace tidal::gateway {
 
 class HostRoutes {
  public:
-  HostRoutes(Router& router, Gateway& gateway, const Loop& loop, const Watch& watch,
-             std::uint16_t index);
+  HostRoutes(Router& router, ReconfigurationCalls& reconfigurations, Gateway& gateway,
+             const Loop& loop, const Watch& watch, std::uint16_t index);
 
   // Answers the calls that the core has finished.
   void advance();
 
  private:
   void get_hosts(const Call& call);
+  [[nodiscard]] ReconfigurationCalls::Order read_move(const Call& call) const;
   void set_drained(bool draining, const Call& call);
   void carry_out(HostId host, bool draining, const Respond& respond,
                  const AuditTrail::Conclude& conclude);

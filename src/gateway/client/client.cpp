@@ -16,7 +16,9 @@ namespace asio = boost::asio;
 using asio::awaitable;
 
 constexpr std::int64_t drain_patience_cycles = 400;  // as long as a gateway can take over a host
-constexpr Duration send_patience = 15s;              // for a queue of passwords, and two disks
+// A gateway changes 32 units at a time, and gives each three hundred cycles for each change.
+constexpr std::int64_t reconfiguration_patience_cycles = 12'000;
+constexpr Duration send_patience = 15s;  // for a queue of passwords, and two disks
 
 // Hands a finished coroutine's value to `done`. Only a bug can make one throw.
 template <typename T>
@@ -66,6 +68,13 @@ class Client::Engine {
                                   one_at_a_time(now.length * drain_patience_cycles));
   }
 
+  awaitable<Reply> reconfigure(std::string path, std::string body) {
+    co_await ask("GET", "/healthz", {});
+    const Duration patience = cycles_.cycle_length() * reconfiguration_patience_cycles;
+    co_return co_await doors_.ask("POST", std::move(path), std::move(body),
+                                  one_at_a_time(patience));
+  }
+
   awaitable<void> reform(TurbineId turbine) {
     const std::string path = turbine_path(turbine);
     const Reply reply = co_await ask("GET", path, {});
@@ -99,6 +108,20 @@ void Client::set_drained(HostId host, bool drained, std::function<void(Reply)> d
 
 Reply Client::set_drained(HostId host, bool drained) {
   return engine_->start(engine_->set_drained(host, drained), asio::use_future).get();
+}
+
+void Client::reconfigure(std::string path, std::string json, std::function<void(Reply)> done) {
+  engine_->start(engine_->reconfigure(std::move(path), std::move(json)),
+                 passing_to(std::move(done)));
+}
+
+Reply Client::reconfigure(std::string path, std::string json) {
+  return engine_->start(engine_->reconfigure(std::move(path), std::move(json)), asio::use_future)
+      .get();
+}
+
+Reply Client::move_places(std::optional<HostId> host) {
+  return reconfigure(move_path, host ? R"({"host":)" + std::to_string(*host) + '}' : "{}");
 }
 
 void Client::reform(TurbineId turbine) { engine_->start(engine_->reform(turbine), asio::detached); }

@@ -19,6 +19,7 @@ namespace tidal::gateway {
 
 inline constexpr const char* summary_path = "/api/v1/summary";
 inline constexpr const char* status_path = "/api/v1/status";
+inline constexpr const char* move_path = "/api/v1/places/move";
 
 inline std::string turbine_path(TurbineId turbine) {
   return "/api/v1/turbines/" + std::to_string(turbine);
@@ -44,12 +45,18 @@ class Client {
   // Drains or undrains a host. The next gateway is asked only once the last has had all its time.
   void set_drained(HostId host, bool drained, std::function<void(Reply)> done);
 
+  // Posts a change of hosts, law or format, to one gateway at a time. It alone may take minutes.
+  void reconfigure(std::string path, std::string json, std::function<void(Reply)> done);
+
   // Overrides a hold with whatever version it shows, unseen: for drills, not for people.
   void reform(TurbineId turbine);
 
   // For callers that can wait.
   Result submit(Submission submission);
   Reply set_drained(HostId host, bool drained);
+  Reply reconfigure(std::string path, std::string json);
+  Reply move_places(
+      std::optional<HostId> host);  // to where the plan wants them; one host's, or all
   Reply get(std::string path);
   Reply post(std::string path, std::string json);  // only for what is safe to repeat
   Reply send(std::string method, std::string path, std::string json = {});  // asks one at a time

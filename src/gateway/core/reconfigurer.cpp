@@ -41,13 +41,19 @@ bool is_reached(const Goal& goal, const TurbineView& view) {
   return next_towards(goal, now) == now && std::ranges::count(view.configured, true) >= 2;
 }
 
-Setback::Kind setback_of(const Goal& goal, const TurbineView& view) {
-  if (view.whole_replicas == 0) return Setback::Kind::no_answer;
-  const auto moving = moved_seat(view.configuration, next_towards(goal, view.configuration));
+Setback setback_of(const Goal& goal, const TurbineView& view) {
+  using enum Setback::Kind;
+  if (view.whole_replicas == 0) return {goal.turbine, no_answer};
+  const UnitHosts& hosts = view.configuration.assignment.hosts;
+  const Configuration next = next_towards(goal, view.configuration);
+  const std::optional<Seat> moving = moved_seat(view.configuration, next);
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (seat != moving && !view.sound[seat]) return Setback::Kind::not_whole;
+    if (seat == moving) continue;
+    if (moving && seat == view.drain.seat) return {goal.turbine, drained, hosts[seat]};
+    if (!view.sound[seat]) return {goal.turbine, not_whole, hosts[seat]};
   }
-  return Setback::Kind::not_ready;
+  if (moving) return {goal.turbine, not_heard, next.assignment.hosts[*moving]};
+  return {goal.turbine, not_ready};
 }
 
 }  // namespace
@@ -102,7 +108,7 @@ bool Reconfigurer::pursue(Errand& errand, ReconfigurationResult& result, const A
   }
   if (std::exchange(errand.seen, current.since) < current.since) errand.progress = now;
   if (now - errand.progress >= array.cycle_length() * patience_cycles) {
-    result.setbacks.push_back({turbine, setback_of(errand.goal, view)});
+    result.setbacks.push_back(setback_of(errand.goal, view));
     return true;
   }
   const Configuration next = next_towards(errand.goal, current);

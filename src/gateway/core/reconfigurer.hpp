@@ -23,13 +23,16 @@ struct Goal {
 struct Setback {
   enum class Kind : std::uint8_t {
     no_answer,  // the unit is not deciding
-    not_whole,  // a replica that must take part is not whole, or its disk is failing
-    not_ready,  // a replica lacks the law or the format, or does not hear the new host
+    not_whole,  // the replica on `host` must take part, and is not whole or has a failing disk
+    drained,    // no other seat may move while `host` is drained
+    not_heard,  // the replicas hear no candidate on `host`
+    not_ready,  // a replica lacks the law or the format
     last = not_ready,
   };
 
   TurbineId turbine = 0;
   Kind kind = Kind::no_answer;
+  std::optional<HostId> host;
 };
 
 using ReconfigurationTicket = Ordinal<struct ReconfigurationTicketTag>;

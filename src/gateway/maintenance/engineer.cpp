@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gateway/json/reconfigurations.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::gateway {
@@ -62,6 +63,13 @@ std::string describe(const HostFacts& host) {
   return fmt::format("{} of {} replicas whole ({})", host.whole, host.replicas, builds_of(host));
 }
 
+bool show_reconfiguration(Reply reply, Output output) {
+  const bool failed = HttpStatus{reply.status} == HttpStatus::conflict;
+  const std::string body = failed ? reply.body : body_of(std::move(reply));
+  fmt::print("{}", output == Output::json ? body + '\n' : reconfiguration_page(body));
+  return !failed;
+}
+
 void Engineer::show_hosts() {
   const Fleet fleet = fleet_from(client_);
   fmt::print("{}", output_ == Output::json ? to_json(fleet) + '\n' : page_of(fleet));
@@ -74,6 +82,10 @@ bool Engineer::set_drained(HostId host, bool drained) {
   const std::string body = failed ? reply.body : body_of(std::move(reply));
   fmt::print("{}\n", output_ == Output::json ? body : detail_of(body));
   return !failed;
+}
+
+bool Engineer::hand_back(std::optional<HostId> host) {
+  return show_reconfiguration(client_.move_places(host), output_);
 }
 
 bool Engineer::await_whole(HostId host, Duration patience) {

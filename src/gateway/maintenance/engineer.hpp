@@ -21,6 +21,9 @@ bool await_steady(Client& client, Duration patience,
 // Like "28 of 30 replicas whole, on 0.1.0+3fa9c2d1".
 std::string describe(const HostFacts& host);
 
+// Prints the reply to Client::reconfigure, and says whether every unit reached its goal.
+bool show_reconfiguration(Reply reply, Output output);
+
 class Engineer {
  public:
   Engineer(const Access& access, Output output) : client_(access), output_(output) {}
@@ -29,6 +32,7 @@ class Engineer {
 
   // These say whether they succeeded.
   bool set_drained(HostId host, bool drained);
+  bool hand_back(std::optional<HostId> host);  // or else to all
   bool await_whole(HostId host, Duration patience);
 
  private:

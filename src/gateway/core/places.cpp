@@ -1,0 +1,50 @@
+#include "gateway/core/places.hpp"
+
+namespace tidal::gateway {
+
+// A unit may name a host that this gateway will know only from its next plan.
+UnitHosts holders_of(TurbineId turbine, const TurbineView& view, const Schedule& schedule) {
+  const Assignment& decided = view.configuration.assignment;
+  UnitHosts hosts = decided.hosts;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    if (decided.since == Cycle{} || hosts[seat] >= schedule.config.hosts.size()) {
+      hosts[seat] = schedule.first_holder({turbine, seat}).host;
+    }
+  }
+  return hosts;
+}
+
+std::vector<NodeId> replicas_held_by(HostId host, const ArrayView& array, const Schedule& schedule,
+                                     LocalTime now) {
+  std::vector<NodeId> replicas;
+  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+    const UnitHosts holders = holders_of(turbine, array.turbine(turbine, now), schedule);
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      if (holders[seat] == host) replicas.push_back({turbine, seat});
+    }
+  }
+  return replicas;
+}
+
+// A seat that has a previous host counts even once it has moved, since that host's keys are
+// withdrawn when its goal is reached.
+std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& array,
+                                const Schedule& schedule, LocalTime now) {
+  std::vector<Goal> goals;
+  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+    const TurbineView view = array.turbine(turbine, now);
+    const UnitHosts holders = holders_of(turbine, view, schedule);
+    const bool is_known = view.configuration != Configuration{};
+    Goal goal{turbine};
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      const ReplicaPlan& plan = schedule.units[turbine].replicas[seat];
+      const bool is_meant = !host || host == plan.host || host == holders[seat];
+      const bool is_settled = is_known && holders[seat] == plan.host && !plan.previous;
+      if (is_meant && !is_settled) goal.hosts[seat] = plan.host;
+    }
+    if (goal.hosts != Goal{}.hosts) goals.push_back(goal);
+  }
+  return goals;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,160 @@
+// Changing units that answer as a test tells them to. tests/sim has real ones.
+#include <gmock/gmock.h>
+
+#include "gateway/core/places.hpp"
+#include "gateway/json/reconfigurations.hpp"
+#include "gateway/scripted_array.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Kind = Setback::Kind;
+
+constexpr Duration patience = 3s;
+
+class AReconfiguration : public testing::Test, protected ScriptedArray {
+ protected:
+  explicit AReconfiguration(TurbineId turbines = 2) : ScriptedArray(turbines, 2) {
+    configure_as_planned();
+    run(warm_up);
+  }
+
+  void begin(const std::vector<Goal>& goals) { gateway.reconfigurer().begin(goals, now); }
+  std::optional<ReconfigurationResult> result_after(Duration span) {
+    run(span);
+    const auto finished = gateway.reconfigurer().take_finished();
+    return finished.empty() ? std::nullopt : std::optional{finished.front()};
+  }
+  Setback setback() { return result_after(patience + 100ms).value().setbacks.at(0); }
+
+  const Configuration& asked(TurbineId turbine) {
+    const std::vector<Configuration>& wanted = replica(turbine, 2).wanted;
+    return wanted.at(wanted.size() - 1);
+  }
+  [[nodiscard]] HostId planned(Seat seat) const { return schedule.planned({0, seat}).host; }
+  std::vector<Goal> plan_for(std::optional<HostId> host) {
+    run(warm_up);
+    return goals_of_plan(host, gateway.view(), schedule, now);
+  }
+
+  static constexpr HostId spare = 3;
+  static constexpr HostId other_spare = 4;
+  const Goal move_of_seat_0{.hosts = {spare}};
+};
+
+TEST_F(AReconfiguration, AsksForOneChangeAtATimeAgainstTheConfigurationThatItSaw) {
+  begin({{.hosts = {spare, other_spare}, .law = Hash{7}}});
+  ASSERT_FALSE(result_after(100ms));
+  EXPECT_EQ(asked(0).since, view(0).configuration.since);
+  EXPECT_THAT(asked(0).assignment.hosts, ElementsAre(spare, planned(1), planned(2)));
+  EXPECT_EQ(asked(0).law, Hash{});
+
+  configure(0, asked(0));
+  ASSERT_FALSE(result_after(patience - 500ms));
+  EXPECT_EQ(asked(0).since, view(0).configuration.since);
+  EXPECT_THAT(asked(0).assignment.hosts, ElementsAre(spare, other_spare, planned(2)));
+
+  configure(0, asked(0));
+  ASSERT_FALSE(result_after(patience - 500ms)) << "each change has its own time";
+  EXPECT_EQ(asked(0).law, Hash{7});
+  configure(0, asked(0));
+  EXPECT_THAT(result_after(200ms).value().reached, ElementsAre(0));
+  EXPECT_THAT(replica(1, 0).wanted, IsEmpty());
+}
+
+TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
+  begin({{.law = Hash{7}}});
+  run(100ms);
+  configure(0, asked(0));
+  replica(0, 0).report.configuration_saved = replica(0, 1).report.configuration_saved = false;
+  ASSERT_FALSE(result_after(500ms));
+  replica(0, 1).report.configuration_saved = true;
+  EXPECT_THAT(result_after(200ms).value().reached, ElementsAre(0));
+}
+
+TEST_F(AReconfiguration, OfASeatIsReachedOnlyOnceItsNewHolderIsWhole) {
+  begin({move_of_seat_0});
+  move({0, 0}, spare);
+  replica(0, 0).report.whole = false;
+  const Setback found = result_after(patience + 300ms).value().setbacks.at(0);
+  EXPECT_EQ(found.kind, Kind::not_whole);
+  EXPECT_EQ(found.host, spare);
+}
+
+TEST_F(AReconfiguration, ThatIsReachedAlreadySendsNothing) {
+  begin({{.hosts = {planned(0)}}});
+  EXPECT_THAT(result_after(1ms).value().reached, ElementsAre(0));
+  EXPECT_THAT(replica(0, 0).wanted, IsEmpty());
+}
+
+TEST_F(AReconfiguration, BlamesTheNewHostAndNotTheDeadHolder) {
+  replica(0, 0).reports = false;
+  begin({move_of_seat_0});
+  const Setback found = setback();
+  EXPECT_EQ(found.kind, Kind::not_heard);
+  EXPECT_EQ(found.host, spare);
+}
+
+TEST_F(AReconfiguration, NamesAHostThatMustStayAndIsNotWhole) {
+  replica(0, 2).report.disk_failing = true;
+  begin({move_of_seat_0});
+  const Setback found = setback();
+  EXPECT_EQ(found.kind, Kind::not_whole);
+  EXPECT_EQ(found.host, planned(2));
+}
+
+TEST_F(AReconfiguration, NamesAHostThatMustStayAndIsDrained) {
+  for_unit(0, [&](Replica& each) { each.report.membership.drain = {1, cycle()}; });
+  begin({move_of_seat_0});
+  const Setback found = setback();
+  EXPECT_EQ(found.kind, Kind::drained);
+  EXPECT_EQ(found.host, planned(1));
+}
+
+TEST_F(AReconfiguration, TellsOfEachSetbackInTheWordsOfItsGoal) {
+  for_unit(1, [](Replica& each) { each.reports = false; });
+  begin({{.turbine = 0, .law = Hash{7}}, {.turbine = 1, .law = Hash{7}}});
+  const ReconfigurationAnswer answer =
+      answer_for(result_after(patience + 100ms).value(), {"run the law", "a replica lacks it"});
+  EXPECT_EQ(answer.status, HttpStatus::conflict);
+  EXPECT_EQ(answer.detail, "0 of 2 turbines run the law; not turbine 0, as a replica lacks it");
+  EXPECT_THAT(reconfiguration_page(answer.json), HasSubstr("turbine 1: its unit is not deciding"));
+}
+
+TEST_F(AReconfiguration, ToThePlanNamesOnlySeatsThatAHostHoldsOrShouldHold) {
+  EXPECT_THAT(plan_for({}), IsEmpty());
+  move({0, 1}, spare);
+  move({1, 2}, other_spare);
+  EXPECT_EQ(plan_for({}).size(), 2);
+  EXPECT_THAT(plan_for(spare).at(0).hosts, ElementsAre(std::nullopt, planned(1), std::nullopt));
+  EXPECT_EQ(plan_for(spare).size(), 1);
+  EXPECT_EQ(plan_for(planned(1)).at(0).hosts, plan_for(spare).at(0).hosts);
+}
+
+TEST_F(AReconfiguration, ToThePlanDoesNotTakeAUnitForDoneThatItHasNeverHeard) {
+  const ArrayView unheard{2, 10ms};
+  EXPECT_EQ(goals_of_plan(0, unheard, schedule, now).size(), 2);
+}
+
+class ALargeReconfiguration : public AReconfiguration {
+ protected:
+  ALargeReconfiguration() : AReconfiguration(80) {}
+};
+
+TEST_F(ALargeReconfiguration, ChangesFewUnitsAtOnceAndEndsAfterAsManySetbacks) {
+  std::vector<Goal> goals;
+  for (TurbineId id = 0; id < 80; ++id) goals.push_back({.turbine = id, .law = Hash{7}});
+  begin(goals);
+  run(100ms);
+  EXPECT_THAT(replica(32, 0).wanted, IsEmpty());
+  const ReconfigurationResult result = result_after(patience).value();
+  EXPECT_EQ(result.setbacks.size(), 32);
+  EXPECT_EQ(result.untried.size(), 48);
+  EXPECT_THAT(replica(32, 0).wanted, IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidal::gateway
