@@ -79,7 +79,9 @@ TEST_F(TheApi, LetsOnlyEngineersMovePlacesAndAuditsWhatCameOfIt) {
   expect_described("POST", path);
   Json entry;
   ASSERT_TRUE(loop.turn_until([&] {
-    entry = get("/api/v1/audit?action=places.move")["entries"][0];
+    call("GET", "/api/v1/audit?action=places.move");
+    loop.turn_until([&] { return response.body != nullptr; });
+    entry = Json::parse(*response.body)["entries"][0];
     return entry["outcome"] == "unknown";
   }));
   EXPECT_EQ(entry["subject"], "host 2");
