@@ -16,13 +16,24 @@ enum class Stop : std::uint8_t { unit, replica };
 
 class Tour {
  public:
-  Tour(std::vector<UnitPlan>& units, Stop stop, Random& random)
-      : units_(units), seats_per_stop_(stop == Stop::unit ? replicas_per_unit : 1) {
-    // Not std::shuffle, whose draws differ between standard libraries.
-    for (std::size_t unit = 0; unit < units.size(); ++unit) {
+  Tour(std::vector<UnitPlan>& units, Stop stop, std::vector<NodeId>& stops)
+      : units_(units), seats_per_stop_(stop == Stop::unit ? replicas_per_unit : 1), stops_(stops) {
+    std::erase_if(stops_, [&](NodeId first) { return units[first.unit].retired; });
+  }
+
+  // Not std::shuffle, whose draws differ between standard libraries. A tour that is in use keeps
+  // its order, so that each new stop breaks only one of its links.
+  void add_units_from(std::size_t first, Random& random) {
+    for (std::size_t unit = first; unit < units_.size(); ++unit) {
       for (Seat seat = 0; seat < replicas_per_unit; seat += seats_per_stop_) {
         stops_.push_back(NodeId::replica(static_cast<TurbineId>(unit), seat));
-        std::swap(stops_.back(), stops_[random.below(stops_.size())]);
+        const auto place =
+            stops_.begin() + static_cast<std::ptrdiff_t>(random.below(stops_.size()));
+        if (first == 0) {
+          std::swap(stops_.back(), *place);
+        } else {
+          std::rotate(place, stops_.end() - 1, stops_.end());
+        }
       }
     }
   }
@@ -103,18 +114,22 @@ class Tour {
 
   std::vector<UnitPlan>& units_;
   Seat seats_per_stop_;
-  std::vector<NodeId> stops_;  // the first replica of each
+  std::vector<NodeId>& stops_;  // the first replica of each
 };
 
 }  // namespace
 
-void link_distant_peers(std::vector<UnitPlan>& units, Random random) {
-  if (units.size() == 1) return;
+void DistantPeers::link(std::vector<UnitPlan>& units, Random random) {
+  for (UnitPlan& unit : units) {
+    for (ReplicaPlan& replica : unit.replicas) replica.distant_peers.clear();
+  }
   for (const Stop stop : {Stop::unit, Stop::replica}) {
-    Tour tour{units, stop, random};
+    Tour tour{units, stop, stop == Stop::unit ? tour_of_units_ : tour_of_replicas_};
+    tour.add_units_from(units_known_, random);
     tour.untangle(random);
     tour.link_neighbours();
   }
+  units_known_ = units.size();
 }
 
 }  // namespace tidal

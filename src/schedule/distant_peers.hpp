@@ -11,7 +11,16 @@
 
 namespace tidal {
 
-// Fills in every replica's distant peers; their hosts must be known.
-void link_distant_peers(std::vector<UnitPlan>& units, Random random);
+class DistantPeers {
+ public:
+  // Fills in every replica's distant peers; their hosts must be known. After a stage it is called
+  // again, and keeps most of the links that it made before.
+  void link(std::vector<UnitPlan>& units, Random random);
+
+ private:
+  std::vector<NodeId> tour_of_units_;
+  std::vector<NodeId> tour_of_replicas_;
+  std::size_t units_known_ = 0;
+};
 
 }  // namespace tidal

@@ -1,5 +1,8 @@
 #include "schedule/loopback.hpp"
 
+#include <algorithm>
+#include <set>
+
 #include "schedule/address.hpp"
 #include "schedule/plan.hpp"
 
@@ -43,6 +46,27 @@ ArrayConfig loopback_config(std::size_t turbines, std::size_t hosts, std::size_t
     const PortRange ports = machine(network, Block::gateways, gateway);
     config.gateways.push_back({ports, ports.address, http_port});
   }
+  return config;
+}
+
+std::vector<HostConfig> more_loopback_hosts(const ArrayConfig& config, std::size_t count,
+                                            HostRole role) {
+  require_count("hosts", config.hosts.size() + count, replicas_per_unit, limits::hosts);
+  const std::uint32_t first = parse_ip(config.hosts.front().ports.address).value_or(0);
+  std::set<std::string> zones;
+  for (const HostConfig& host : config.hosts) zones.insert(host.zone);
+  std::vector<HostConfig> more;
+  for (std::size_t host = config.hosts.size(); more.size() < count; ++host) {
+    more.push_back({machine(static_cast<std::uint8_t>(first >> 16U), Block::hosts, host),
+                    config.hosts[host % zones.size()].zone, role});
+  }
+  return more;
+}
+
+ArrayConfig with_loopback_spares(ArrayConfig config, std::size_t spares) {
+  require_count("spares", spares, 0, limits::spares);
+  std::ranges::copy(more_loopback_hosts(config, spares, HostRole::spare),
+                    std::back_inserter(config.hosts));
   return config;
 }
 

@@ -13,4 +13,11 @@ namespace tidal {
 ArrayConfig loopback_config(std::size_t turbines, std::size_t hosts, std::size_t zones = 0,
                             std::size_t gateways = 2, std::uint8_t network = 1);
 
+// The next `count` hosts for such a config, on its network and in its zones.
+std::vector<HostConfig> more_loopback_hosts(const ArrayConfig& config, std::size_t count,
+                                            HostRole role = HostRole::active);
+
+// Adds that many spares, numbered after the other hosts.
+ArrayConfig with_loopback_spares(ArrayConfig config, std::size_t spares);
+
 }  // namespace tidal

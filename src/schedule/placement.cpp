@@ -12,18 +12,6 @@
 namespace tidal {
 namespace {
 
-// Each host's zone, as a number. Where zones are not used, every host is a zone of its own.
-std::vector<HostId> number_zones(const std::vector<HostConfig>& hosts) {
-  std::map<std::string_view, HostId> first_host_in;
-  std::vector<HostId> zones;
-  for (const HostConfig& host : hosts) {
-    const auto self = static_cast<HostId>(zones.size());
-    zones.push_back(host.zone.empty() ? self
-                                      : first_host_in.try_emplace(host.zone, self).first->second);
-  }
-  return zones;
-}
-
 // Replicas per host: as even as can be, given that a zone holds at most one of each unit.
 std::vector<std::size_t> share_load(std::size_t units, const std::vector<HostId>& zones) {
   std::vector<std::size_t> host_load(zones.size());
@@ -178,6 +166,17 @@ class Market {
 };
 
 }  // namespace
+
+std::vector<HostId> number_zones(const std::vector<HostConfig>& hosts) {
+  std::map<std::string_view, HostId> first_host_in;
+  std::vector<HostId> zones;
+  for (const HostConfig& host : hosts) {
+    const auto self = static_cast<HostId>(zones.size());
+    zones.push_back(host.zone.empty() ? self
+                                      : first_host_in.try_emplace(host.zone, self).first->second);
+  }
+  return zones;
+}
 
 Placement place_units(const ArrayConfig& config, Random random) {
   const std::vector<HostId> zones = number_zones(config.hosts);

@@ -18,6 +18,9 @@ constexpr std::size_t phase_of(std::size_t unit) { return unit % phases; }
 
 using Placement = std::vector<UnitHosts>;
 
+// Each host's zone, as a number. Where zones are not used, every host is a zone of its own.
+std::vector<HostId> number_zones(const std::vector<HostConfig>& hosts);
+
 // Throws InputError if there are fewer than three hosts, or zones.
 Placement place_units(const ArrayConfig& config, Random random);
 

@@ -8,6 +8,7 @@
 namespace tidal {
 
 // The same config gives the same schedule on every machine, so each host plans for itself.
+// Each stage is planned from the one before it.
 // Throws InputError unless the result passes the verifier.
 Schedule plan(const ArrayConfig& config);
 

@@ -4,6 +4,26 @@
 
 namespace tidal {
 
+bool ArrayConfig::in_service(TurbineId turbine) const {
+  return turbine < turbines && !std::ranges::binary_search(retired_turbines, turbine);
+}
+
+std::vector<TurbineId> ArrayConfig::turbines_in_service() const {
+  std::vector<TurbineId> found;
+  for (TurbineId turbine = 0; turbine < turbines; ++turbine) {
+    if (in_service(turbine)) found.push_back(turbine);
+  }
+  return found;
+}
+
+std::vector<HostId> ArrayConfig::hosts_that_are(HostRole role) const {
+  std::vector<HostId> found;
+  for (std::size_t host = 0; host < hosts.size(); ++host) {
+    if (hosts[host].role == role) found.push_back(static_cast<HostId>(host));
+  }
+  return found;
+}
+
 Bounded<Instance, limits::hosts_per_seat> Schedule::instances_of(NodeId node) const {
   Bounded<Instance, limits::hosts_per_seat> instances;
   instances.push_back(planned(node));

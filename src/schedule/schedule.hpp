@@ -51,14 +51,32 @@ struct GatewayConfig {
   ModbusConfig modbus;
 };
 
-// What a site engineer writes down.
-struct ArrayConfig {
+// What was in service before a later stage changed it. See stage.hpp.
+struct EarlierStage {
   TurbineId turbines = 0;
+  std::vector<TurbineId> retired_turbines;
+  std::vector<HostRole> roles;  // of the hosts that there were
+  std::size_t plants = 0;
+  int worst_pair = 0;
+};
+
+// What a site engineer writes down, as of its last stage.
+struct ArrayConfig {
+  TurbineId turbines = 0;  // with the retired ones, whose numbers are not used again
   Timing timing;
   std::vector<HostConfig> hosts;
   std::vector<PlantConfig> plants;
   std::vector<GatewayConfig> gateways;
   Duration spare_after = 20s;  // how long a host must be dead before a spare takes its places
+
+  std::vector<TurbineId> retired_turbines;  // sorted
+  int worst_pair = 0;                       // as the last stage asked
+  std::vector<EarlierStage> earlier_stages;
+  bool stage_in_progress = false;  // seats may still be on the hosts of the stage before
+
+  [[nodiscard]] bool in_service(TurbineId turbine) const;
+  [[nodiscard]] std::vector<TurbineId> turbines_in_service() const;
+  [[nodiscard]] std::vector<HostId> hosts_that_are(HostRole role) const;
 };
 
 // An IPv4 address and UDP port, in host byte order.
@@ -85,7 +103,8 @@ struct UnitPlan {
   std::array<ReplicaPlan, replicas_per_unit> replicas;  // seat 0 leads when all is well
   std::uint16_t plant = 0;
   Address turbine_address;
-  Duration phase{};  // how much later than those of phase zero its cycles begin
+  Duration phase{};      // how much later than those of phase zero its cycles begin
+  bool retired = false;  // then none of its nodes runs, and the rest is only where they last did
 };
 
 struct Schedule {
@@ -102,7 +121,7 @@ struct Schedule {
 
   [[nodiscard]] std::vector<NodeId> replicas_on(HostId host) const {
     std::vector<NodeId> replicas;
-    for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
+    for (const TurbineId turbine : config.turbines_in_service()) {
       for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
         if (units[turbine].replicas[seat].host == host) replicas.push_back({turbine, seat});
       }

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 
 #include "base/errors.hpp"
 #include "schedule/address.hpp"
+#include "schedule/figures.hpp"
 #include "schedule/slot_table.hpp"
 
 namespace tidal {
@@ -55,16 +57,20 @@ void verify_fault_handling(const Timing& timing) {
           in_ms(timing.ride_through), in_ms(shortest), in_ms(limits::longest_ride_through));
 }
 
-void verify_unit(const ArrayConfig& config, const UnitPlan& unit, std::size_t turbine) {
-  require(unit.plant < config.plants.size(), "turbine {} is in no plant", turbine);
-  require(unit.phase >= 0ns && unit.phase < config.timing.cycle,
-          "the phase of turbine {} is outside the cycle", turbine);
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const HostId host = unit.replicas[seat].host;
-    require(host < config.hosts.size(), "turbine {} has a replica on no host", turbine);
+// The planned host, and the previous one while the seat moves.
+Bounded<HostId, 2> hosts_of(const ReplicaPlan& replica) {
+  Bounded<HostId, 2> hosts;
+  hosts.push_back(replica.host);
+  if (replica.previous) hosts.push_back(replica.previous->host);
+  return hosts;
+}
+
+// Seats move in any order, so two must fail apart whichever of them has moved.
+void verify_apart(const ArrayConfig& config, const ReplicaPlan& one, const ReplicaPlan& another,
+                  TurbineId turbine) {
+  for (const HostId host : hosts_of(one)) {
     const std::string& zone = config.hosts[host].zone;
-    for (Seat earlier = 0; earlier < seat; ++earlier) {
-      const HostId other = unit.replicas[earlier].host;
+    for (const HostId other : hosts_of(another)) {
       require(host != other, "turbine {} has two replicas on host {}", turbine, host);
       require(zone.empty() || zone != config.hosts[other].zone,
               "turbine {} has two replicas in zone \"{}\"", turbine, zone);
@@ -72,27 +78,57 @@ void verify_unit(const ArrayConfig& config, const UnitPlan& unit, std::size_t tu
   }
 }
 
-// Zones of unequal size cannot carry equal loads, so hosts are compared within their zone.
+void verify_unit(const ArrayConfig& config, const UnitPlan& unit, TurbineId turbine) {
+  require(unit.retired != config.in_service(turbine),
+          "it differs from the config on whether turbine {} is retired", turbine);
+  if (unit.retired) return;
+  require(unit.plant < config.plants.size(), "turbine {} is in no plant", turbine);
+  require(unit.phase >= 0ns && unit.phase < config.timing.cycle,
+          "the phase of turbine {} is outside the cycle", turbine);
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const ReplicaPlan& replica = unit.replicas[seat];
+    for (const HostId host : hosts_of(replica)) {
+      require(host < config.hosts.size(), "turbine {} has a replica on no host", turbine);
+    }
+    require(config.hosts[replica.host].role == HostRole::active,
+            "turbine {} has a replica on host {}, which is spare or retired", turbine,
+            replica.host);
+    for (Seat earlier = 0; earlier < seat; ++earlier) {
+      verify_apart(config, replica, unit.replicas[earlier], turbine);
+    }
+  }
+}
+
+// Zones of unequal size cannot carry equal loads, so hosts are compared within their zone. Only a
+// first plan is free to choose its leaders: rebalance.hpp says why.
 void verify_balance(const Schedule& schedule) {
   const std::vector<HostConfig>& hosts = schedule.config.hosts;
-  std::vector<int> replicas(hosts.size());
-  std::vector<int> leaders(hosts.size());
-  for (const UnitPlan& unit : schedule.units) {
-    for (const ReplicaPlan& replica : unit.replicas) ++replicas[replica.host];
-    ++leaders[unit.replicas[0].host];
-  }
-  for (std::size_t host = 0; host < hosts.size() - schedule.spares.size(); ++host) {
+  const std::vector<HostFigures> loads = figures_of(schedule).hosts;
+  const std::vector<HostId> active = schedule.config.hosts_that_are(HostRole::active);
+  for (std::size_t host = 0; host < hosts.size(); ++host) {
     require(hosts[host].zone.empty() == hosts[0].zone.empty(),
             "only one of hosts 0 and {} has a zone: give every host one, or none", host);
-    for (std::size_t other = 0; other < host; ++other) {
-      require(
-          std::abs(replicas[host] - replicas[other]) <= 1 || hosts[host].zone != hosts[other].zone,
-          "host {} runs {} replicas and host {} runs {}", host, replicas[host], other,
-          replicas[other]);
-    }
-    require(std::abs(replicas_per_unit * leaders[host] - replicas[host]) < replicas_per_unit,
-            "host {} leads {} of its {} units, not a third", host, leaders[host], replicas[host]);
   }
+  for (const HostId host : active) {
+    const auto [replicas, leaders, _] = loads[host];
+    for (const HostId other : std::span{active.begin(), std::ranges::lower_bound(active, host)}) {
+      require(
+          std::abs(replicas - loads[other].replicas) <= 1 || hosts[host].zone != hosts[other].zone,
+          "host {} runs {} replicas and host {} runs {}", host, replicas, other,
+          loads[other].replicas);
+    }
+    require(std::abs(replicas_per_unit * leaders - replicas) < replicas_per_unit ||
+                !schedule.config.earlier_stages.empty(),
+            "host {} leads {} of its {} units, not a third", host, leaders, replicas);
+  }
+}
+
+void verify_worst_pair(const Schedule& schedule) {
+  const int wanted = schedule.config.worst_pair;
+  if (wanted == 0) return;
+  const int found = figures_of(schedule).worst_pair;
+  require(found <= wanted, "two hosts share {} units, and worst_pair is {}: raise it, or add hosts",
+          found, wanted);
 }
 
 void verify_addresses(const Schedule& schedule) {
@@ -106,12 +142,18 @@ void verify_addresses(const Schedule& schedule) {
             machine.address, address.port);
     used.push_back(address);
   };
-  for (const UnitPlan& unit : schedule.units) {
+  for (const TurbineId turbine : config.turbines_in_service()) {
+    const UnitPlan& unit = schedule.units[turbine];
     use(unit.turbine_address, config.plants[unit.plant].ports);
     for (const ReplicaPlan& replica : unit.replicas) {
       use(replica.address, config.hosts[replica.host].ports);
+      if (const auto& old = replica.previous) use(old->address, config.hosts[old->host].ports);
+    }
+    for (const auto& [spare, _] : schedule.spares) {
+      use(schedule.address_of({NodeId::replica(turbine, 0), spare}), config.hosts[spare].ports);
     }
   }
+  for (const auto& [spare, monitor] : schedule.spares) use(monitor, config.hosts[spare].ports);
   for (std::size_t index = 0; index < config.gateways.size(); ++index) {
     use(schedule.gateways[index], config.gateways[index].ports);
   }
@@ -125,7 +167,8 @@ void verify_addresses(const Schedule& schedule) {
 void verify_distant_peers(const std::vector<UnitPlan>& units, NodeId self) {
   const auto peers_of = [&](NodeId id) { return units[id.unit].replicas[id.seat].distant_peers; };
   for (const NodeId peer : peers_of(self)) {
-    require(peer.is_replica() && peer.unit < units.size() && peer.unit != self.unit,
+    require(peer.is_replica() && peer.unit < units.size() && peer.unit != self.unit &&
+                !units[peer.unit].retired,
             "a distant peer of turbine {} is not a replica of another unit", self.unit);
     const auto theirs = peers_of(peer);
     require(std::count(theirs.begin(), theirs.end(), self) == 1,
@@ -136,8 +179,11 @@ void verify_distant_peers(const std::vector<UnitPlan>& units, NodeId self) {
 // Units that no chain of links joins would drift apart for ever.
 void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
   std::vector<bool> reached(units.size());
-  reached[0] = true;
-  for (std::vector<TurbineId> frontier{0}; !frontier.empty();) {
+  for (std::size_t unit = 0; unit < units.size(); ++unit) reached[unit] = units[unit].retired;
+  const auto first =
+      static_cast<TurbineId>(std::find(reached.begin(), reached.end(), false) - reached.begin());
+  reached[first] = true;
+  for (std::vector<TurbineId> frontier{first}; !frontier.empty();) {
     const TurbineId turbine = frontier.back();
     frontier.pop_back();
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
@@ -149,7 +195,7 @@ void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
     }
   }
   const auto cut_off = std::find(reached.begin(), reached.end(), false);
-  require(cut_off == reached.end(), "no time links lead from turbine 0 to turbine {}",
+  require(cut_off == reached.end(), "no time links lead from turbine {} to turbine {}", first,
           cut_off - reached.begin());
 }
 
@@ -171,14 +217,15 @@ void verify(const Timing& timing) {
 
 void verify(const Schedule& schedule) {
   const ArrayConfig& config = schedule.config;
-  require(!schedule.units.empty() && schedule.units.size() == config.turbines &&
+  require(!config.turbines_in_service().empty() && schedule.units.size() == config.turbines &&
               schedule.gateways.size() == config.gateways.size(),
           "it does not have exactly the config's turbines and gateways");
   verify(config.timing);
-  for (std::size_t turbine = 0; turbine < schedule.units.size(); ++turbine) {
+  for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
     verify_unit(config, schedule.units[turbine], turbine);
   }
   verify_balance(schedule);
+  verify_worst_pair(schedule);
   verify_addresses(schedule);
   verify_time_reaches_all(schedule.units);
 }

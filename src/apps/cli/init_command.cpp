@@ -23,6 +23,7 @@ void add_sketch_flags(CLI::App& command, SiteSketch& sketch) {
   };
   turbines->needs(add_machines("--hosts", sketch.hosts, "Three or more; ADDRESS:ZONE gives zones"));
   turbines->needs(add_machines("--plants", sketch.plants, "Where the turbines are simulated"));
+  add_machines("--spares", sketch.spares, "Up to four more hosts, to take over from dead ones");
   add_machines("--gateways", sketch.gateways,
                "Up to four; they serve operators on these addresses");
   command.add_option("--data", sketch.data, "Where each machine saves setpoints and records")

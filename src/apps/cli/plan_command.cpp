@@ -18,12 +18,16 @@ struct PlanFlags {
   std::optional<TurbineId> turbines;
   HostId hosts = 0;
   HostId zones = 0;
+  HostId spares = 0;
   bool json = false;
 };
 
 ArrayConfig array_of(const PlanFlags& flags) {
   if (flags.config) return read_config(*flags.config).array;
-  if (flags.turbines) return loopback_config(*flags.turbines, flags.hosts, flags.zones);
+  if (flags.turbines) {
+    return with_loopback_spares(loopback_config(*flags.turbines, flags.hosts, flags.zones),
+                                flags.spares);
+  }
   throw InputError{"nothing to plan: give --config FILE, or --turbines N and --hosts H"};
 }
 
@@ -41,6 +45,7 @@ void add_plan_command(CLI::App& app) {
                     ->needs(turbines);
   turbines->needs(hosts);
   command->add_option("--zones", flags->zones, "in this many zones")->needs(hosts);
+  command->add_option("--spares", flags->spares, "with this many spare hosts more")->needs(hosts);
   command->add_flag("--json", flags->json, "Print JSON, with every unit");
   command->footer("Example: tidal plan --turbines 400 --hosts 40 --zones 3");
   command->callback([flags] {

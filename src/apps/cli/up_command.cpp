@@ -19,6 +19,12 @@ void add_up_command(CLI::App& app) {
   command->add_option("--hosts", options->hosts, "on this many hosts")
       ->check(count_of_hosts())
       ->excludes(config);
+  command->add_option("--spares", options->spares, "with this many spare hosts more")
+      ->excludes(config);
+  command
+      ->add_option("--spare-after-s", options->spare_after_s,
+                   "How long a host must be dead before a spare takes over; by default, 20")
+      ->check(number_within(least_spare_after_s, most_spare_after_s));
   command->add_option("--horizon-cycles", options->horizon_cycles,
                       "How long one replica may command alone, 0 to 3; by default, 0");
   command->add_option("--ride-through-ms", options->ride_through_ms,

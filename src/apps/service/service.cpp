@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "apps/service/demo_login.hpp"
@@ -43,7 +44,8 @@ ArrayConfig fitted_config(const UpOptions& options) {
   const std::size_t cores = os::allowed_cores().size();
   const std::size_t turbines = options.turbines.value_or(cores >= 32 ? full_array : 12 * cores);
   if (!options.turbines) say(fmt::format("Fitting the array to this machine's {} cores.", cores));
-  return loopback_config(turbines, options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6)));
+  const std::size_t hosts = options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6));
+  return with_loopback_spares(loopback_config(turbines, hosts), options.spares);
 }
 
 SiteConfig with_options(SiteConfig site, const UpOptions& options) {
@@ -51,6 +53,8 @@ SiteConfig with_options(SiteConfig site, const UpOptions& options) {
   Timing& timing = site.array.timing;
   timing.horizon_cycles = options.horizon_cycles.value_or(timing.horizon_cycles);
   if (options.ride_through_ms) timing.ride_through = 1ms * *options.ride_through_ms;
+  if (options.spare_after_s)
+    site.array.spare_after = 1ms * std::llround(1'000 * *options.spare_after_s);
   for (GatewayConfig& gateway : site.array.gateways) {
     gateway.modbus.writes_as = options.modbus_writes_as.value_or(gateway.modbus.writes_as);
   }

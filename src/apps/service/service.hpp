@@ -16,9 +16,11 @@ struct UpOptions {
   std::optional<std::string> modbus_writes_as;
   std::optional<int> horizon_cycles;
   std::optional<int> ride_through_ms;
+  std::optional<double> spare_after_s;
   // Without a config. What is left out is fitted to the machine.
   std::optional<TurbineId> turbines;
   std::optional<HostId> hosts;
+  HostId spares = 0;
 };
 
 void run_array(const UpOptions& options);

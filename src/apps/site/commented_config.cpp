@@ -58,6 +58,7 @@ std::string section_for(const std::string& machine, std::string section) {
 std::string commented_config(const SiteSketch& sketch) {
   std::map<std::string, std::vector<std::string>> unwritten{
       {"[[host]]", sketch.hosts}, {"[[plant]]", sketch.plants}, {"[[gateway]]", sketch.gateways}};
+  std::vector<std::string> spares = sketch.spares;
   std::string text;
   for (std::string paragraph : paragraphs_of(example)) {
     set(paragraph, "turbines", std::to_string(sketch.turbines));
@@ -71,6 +72,10 @@ std::string commented_config(const SiteSketch& sketch) {
     const std::string header = pattern.substr(1, pattern.find('\n', 1) - 1);
     for (const std::string& machine : std::exchange(unwritten[header], {})) {
       text += section_for(machine, pattern);
+    }
+    if (header != "[[host]]") continue;
+    for (const std::string& machine : std::exchange(spares, {})) {
+      text += section_for(machine, pattern) + "spare = true\n";
     }
   }
   return text.substr(1);

@@ -14,6 +14,7 @@ struct SiteSketch {
   std::vector<std::string> plants;
   std::vector<std::string> gateways;
   std::string data = "/var/lib/tidal";
+  std::vector<std::string> spares;  // like hosts, and numbered after them
 };
 
 // Throws InputError for a malformed address.

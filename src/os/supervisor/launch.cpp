@@ -32,7 +32,7 @@ Share Share::at(const ArrayConfig& config, std::string_view address) {
 
 std::vector<NodeId> Share::nodes(const Schedule& schedule) const {
   std::vector<NodeId> nodes;
-  for (TurbineId turbine = 0; turbine < schedule.config.turbines; ++turbine) {
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     const UnitPlan& unit = schedule.units[turbine];
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       if (std::ranges::count(hosts, unit.replicas[seat].host) > 0) nodes.push_back({turbine, seat});

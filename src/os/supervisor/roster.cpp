@@ -46,7 +46,7 @@ Post plant_post(std::uint16_t plant, const Launch& launch) {
   Post post{.title = fmt::format("plant {}", plant),
             .program = launch.programs / "tidal-plant",
             .data_folder = launch.data / fmt::format("plant-{}", plant)};
-  for (TurbineId turbine = 0; turbine < launch.schedule.config.turbines; ++turbine) {
+  for (const TurbineId turbine : launch.schedule.config.turbines_in_service()) {
     if (launch.schedule.units[turbine].plant == plant) {
       post.nodes.push_back(NodeId::turbine(turbine));
     }
@@ -55,7 +55,7 @@ Post plant_post(std::uint16_t plant, const Launch& launch) {
 }
 
 void add_controller_posts(HostId host, const Launch& launch, std::vector<Post>& posts) {
-  for (TurbineId turbine = 0; turbine < launch.schedule.config.turbines; ++turbine) {
+  for (const TurbineId turbine : launch.schedule.config.turbines_in_service()) {
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       if (launch.schedule.units[turbine].replicas[seat].host != host) continue;
       posts.push_back(

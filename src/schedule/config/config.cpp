@@ -1,17 +1,24 @@
 #include "schedule/config/config.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <toml++/toml.h>
 
+#include <cmath>
+#include <regex>
 #include <sstream>
 
+#include "base/errors.hpp"
 #include "schedule/address.hpp"
 #include "schedule/config/toml_table.hpp"
+#include "schedule/stage.hpp"
 
 namespace tidal {
 namespace {
 
 using std::chrono::microseconds;
+
+constexpr std::string_view in_progress_line = "in_progress = true  # until its seats have moved\n";
 
 std::int64_t whole_us(Duration span) { return duration_cast<microseconds>(span).count(); }
 
@@ -47,7 +54,9 @@ std::uint16_t read_port(TomlTable& table, std::string_view key) {
 }
 
 HostConfig read_host(TomlTable& table) {
-  return {{read_address(table, "address"), read_port(table, "first_port")}, table.text("zone", "")};
+  return {{read_address(table, "address"), read_port(table, "first_port")},
+          table.text("zone", ""),
+          table.boolean("spare", false) ? HostRole::spare : HostRole::active};
 }
 
 PlantConfig read_plant(TomlTable& table) {
@@ -86,6 +95,38 @@ std::vector<Machine> read_machines(TomlTable& root, std::string_view key, std::s
                                  machines.size(), least, most, key));
   }
   return machines;
+}
+
+ArrayConfig read_stage(TomlTable& table, ArrayConfig array) {
+  const auto total = table.integer("turbines", array.turbines, limits::turbines, array.turbines);
+  const Stage stage{
+      .new_turbines = static_cast<TurbineId>(total - array.turbines),
+      .new_hosts = read_machines(table, "host", 0, limits::hosts, read_host),
+      .new_plants = read_machines(table, "plant", 0, limits::turbines, read_plant),
+      .retired_turbines = table.indexes("retire_turbines"),
+      .retired_hosts = table.indexes("retire_hosts"),
+      .worst_pair = static_cast<int>(table.integer("worst_pair", 1, limits::turbines, 0))};
+  const bool in_progress = table.boolean("in_progress", false);
+  table.refuse_other_keys();
+  try {
+    array = with_stage(std::move(array), stage);
+  } catch (const InputError& error) {
+    table.refuse("", fmt::format("is wrong: {}", error.what()));
+  }
+  array.stage_in_progress = in_progress;
+  return array;
+}
+
+ArrayConfig read_stages(TomlTable& root, ArrayConfig array) {
+  constexpr std::size_t most_stages = 1'000;
+  std::vector<TomlTable> stages = root.tables("stage");
+  if (stages.size() > most_stages) root.refuse("stage", "is given over a thousand times");
+  for (TomlTable& table : stages) {
+    if (array.stage_in_progress)
+      root.refuse("stage", "may be `in_progress` only if it is the last");
+    array = read_stage(table, std::move(array));
+  }
+  return array;
 }
 
 SiteFiles read_files(TomlTable table, const std::filesystem::path& folder) {
@@ -130,6 +171,7 @@ toml::table as_table(const PlantConfig& plant) { return as_table(plant.ports); }
 toml::table as_table(const HostConfig& host) {
   toml::table table = as_table(host.ports);
   if (!host.zone.empty()) table.insert("zone", host.zone);
+  if (host.role == HostRole::spare) table.insert("spare", true);
   return table;
 }
 
@@ -153,6 +195,12 @@ void insert_machines(toml::table& root, std::string_view key, const auto& machin
   if (!list.empty()) root.insert(key, std::move(list));
 }
 
+std::string text_of(const toml::table& table) {
+  std::ostringstream text;
+  text << table << '\n';
+  return text.str();
+}
+
 }  // namespace
 
 SiteConfig read_config(const std::filesystem::path& file) {
@@ -164,25 +212,55 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
   SiteConfig config;
   ArrayConfig& array = config.array;
   array.turbines = static_cast<TurbineId>(root.integer("turbines", 1, limits::turbines));
+  array.spare_after =
+      1ms * std::llround(1'000 * root.number("spare_after_s", least_spare_after_s,
+                                             most_spare_after_s, in_s(array.spare_after)));
   array.timing = read_timing(root.table("timing"));
   array.hosts = read_machines(root, "host", replicas_per_unit, limits::hosts, read_host);
   array.plants = read_machines(root, "plant", 1, array.turbines, read_plant);
   array.gateways = read_machines(root, "gateway", 0, limits::gateways, read_gateway);
+  array = read_stages(root, std::move(array));
   config.files = read_files(root.table("files"), file.parent_path());
   root.refuse_other_keys();
   return config;
 }
 
 std::string to_toml(const SiteConfig& config) {
+  if (!config.array.earlier_stages.empty()) {
+    return to_toml({before_last_stage(config.array), config.files}) + last_stage_toml(config.array);
+  }
   toml::table root{{"turbines", config.array.turbines},
+                   {"spare_after_s", in_s(config.array.spare_after)},
                    {"timing", as_table(config.array.timing)},
                    {"files", as_table(config.files)}};
   insert_machines(root, "host", config.array.hosts);
   insert_machines(root, "plant", config.array.plants);
   insert_machines(root, "gateway", config.array.gateways);
-  std::ostringstream text;
-  text << root << '\n';
-  return text.str();
+  return text_of(root);
+}
+
+std::string last_stage_toml(const ArrayConfig& config) {
+  const Stage stage = last_stage(config);
+  std::string text =
+      fmt::format("\n[[stage]]\n{}", config.stage_in_progress ? in_progress_line : "");
+  const auto add_list = [&](std::string_view key, const std::vector<std::uint16_t>& indexes) {
+    if (!indexes.empty()) text += fmt::format("{} = {}\n", key, indexes);
+  };
+  if (stage.new_turbines > 0) text += fmt::format("turbines = {}\n", config.turbines);
+  add_list("retire_turbines", stage.retired_turbines);
+  add_list("retire_hosts", stage.retired_hosts);
+  if (stage.worst_pair > 0) text += fmt::format("worst_pair = {}\n", stage.worst_pair);
+  for (const HostConfig& host : stage.new_hosts) {
+    text += "\n[[stage.host]]\n" + text_of(as_table(host));
+  }
+  for (const PlantConfig& plant : stage.new_plants) {
+    text += "\n[[stage.plant]]\n" + text_of(as_table(plant));
+  }
+  return text;
+}
+
+std::string with_stage_finished(const std::string& text) {
+  return std::regex_replace(text, std::regex{R"(\n[ \t]*in_progress[ \t]*=[^\n]*)"}, "");
 }
 
 }  // namespace tidal

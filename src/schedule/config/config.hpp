@@ -20,6 +20,8 @@ struct SiteFiles {
 
 inline constexpr double smallest_records_cap_mib = 0.1;
 inline constexpr double largest_records_cap_mib = 1e9;
+inline constexpr double least_spare_after_s = 1;
+inline constexpr double most_spare_after_s = 86'400;
 
 struct SiteConfig {
   ArrayConfig array;
@@ -31,5 +33,10 @@ SiteConfig read_config(const std::filesystem::path& file);
 SiteConfig parse_config(std::string_view text, const std::filesystem::path& file = "config");
 
 std::string to_toml(const SiteConfig& config);
+
+// A file is changed as text, so that its comments stay. This is appended to begin a stage,
+std::string last_stage_toml(const ArrayConfig& config);
+// and this is the file once that stage's seats have moved.
+std::string with_stage_finished(const std::string& text);
 
 }  // namespace tidal

@@ -46,7 +46,9 @@ struct TomlTable::State {
     const toml::node* nearest = find(key) != nullptr ? find(key) : table.get();
     const std::string line =
         nearest != nullptr ? fmt::format(":{}", nearest->source().begin.line) : "";
-    throw InputError{fmt::format("{}{}: `{}{}` {}", source, line, prefix, key, complaint)};
+    const std::string name =
+        key.empty() ? prefix.substr(0, prefix.size() - 1) : prefix + std::string{key};
+    throw InputError{fmt::format("{}{}: `{}` {}", source, line, name, complaint)};
   }
 
   // `convert` gives nothing for a node that is not what is `wanted`.
@@ -124,6 +126,21 @@ std::size_t TomlTable::choice(Key key, const std::vector<std::string_view>& name
                                                       node.value_exact<std::string_view>());
                          if (found == names.end()) return std::nullopt;
                          return found - names.begin();
+                       });
+}
+
+std::vector<std::uint16_t> TomlTable::indexes(Key key) {
+  using Indexes = std::vector<std::uint16_t>;
+  return state_->value(key, std::optional{Indexes{}}, "a list of numbers, like [7, 12]",
+                       [](const toml::node& node) -> std::optional<Indexes> {
+                         if (!node.is_array()) return std::nullopt;
+                         Indexes items;
+                         for (const toml::node& item : *node.as_array()) {
+                           const auto index = item.value<std::uint16_t>();
+                           if (!item.is_integer() || !index) return std::nullopt;
+                           items.push_back(*index);
+                         }
+                         return items;
                        });
 }
 

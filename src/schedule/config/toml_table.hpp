@@ -41,15 +41,16 @@ class TomlTable {
   std::size_t choice(Key key, const std::vector<std::string_view>& names,
                      std::optional<std::size_t> fallback = {});
 
-  // These three are empty if the key is absent.
-  std::vector<std::string> texts(Key key);  // one string, or a list of them
-  TomlTable table(Key key);                 // [key]
-  std::vector<TomlTable> tables(Key key);   // [[key]]
+  // These four are empty if the key is absent.
+  std::vector<std::uint16_t> indexes(Key key);  // a list of the numbers of turbines or hosts
+  std::vector<std::string> texts(Key key);      // one string, or a list of them
+  TomlTable table(Key key);                     // [key]
+  std::vector<TomlTable> tables(Key key);       // [[key]]
 
   // Call last: any key that has not been asked for is an error.
   void refuse_other_keys() const;
 
-  // Throws "file:line: `key` complaint".
+  // Throws "file:line: `key` complaint". An empty key stands for the table itself.
   [[noreturn]] void refuse(Key key, std::string_view complaint) const;
 
  private:

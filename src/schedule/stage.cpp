@@ -1,0 +1,87 @@
+#include "schedule/stage.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/errors.hpp"
+#include "schedule/plan.hpp"
+
+namespace tidal {
+namespace {
+
+void require_in_service(bool in_service, std::string_view kind, std::size_t number) {
+  if (in_service) return;
+  throw InputError{fmt::format("{} {} is not in service, so it cannot be retired", kind, number)};
+}
+
+bool changes_nothing(const Stage& stage) {
+  return stage.new_turbines == 0 && stage.new_hosts.empty() && stage.retired_turbines.empty() &&
+         stage.retired_hosts.empty() && stage.worst_pair == 0;
+}
+
+}  // namespace
+
+ArrayConfig with_stage(ArrayConfig config, const Stage& stage) {
+  if (changes_nothing(stage)) throw InputError{"a stage must add or retire turbines or hosts"};
+  require_count("turbines", std::size_t{config.turbines} + stage.new_turbines, 1, limits::turbines);
+
+  EarlierStage& earlier = config.earlier_stages.emplace_back();
+  earlier = {.turbines = config.turbines,
+             .retired_turbines = config.retired_turbines,
+             .plants = config.plants.size(),
+             .worst_pair = std::exchange(config.worst_pair, stage.worst_pair)};
+  for (const HostConfig& host : config.hosts) earlier.roles.push_back(host.role);
+
+  for (const TurbineId turbine : stage.retired_turbines) {
+    require_in_service(config.in_service(turbine), "turbine", turbine);
+    config.retired_turbines.insert(std::ranges::upper_bound(config.retired_turbines, turbine),
+                                   turbine);
+  }
+  for (const HostId host : stage.retired_hosts) {
+    require_in_service(host < config.hosts.size() && config.hosts[host].role != HostRole::retired,
+                       "host", host);
+    config.hosts[host].role = HostRole::retired;
+  }
+  config.turbines += stage.new_turbines;
+  std::ranges::copy(stage.new_hosts, std::back_inserter(config.hosts));
+  std::ranges::copy(stage.new_plants, std::back_inserter(config.plants));
+  config.stage_in_progress = true;
+  return config;
+}
+
+ArrayConfig before_last_stage(ArrayConfig config) {
+  const EarlierStage earlier = std::move(config.earlier_stages.back());
+  config.earlier_stages.pop_back();
+  config.turbines = earlier.turbines;
+  config.retired_turbines = earlier.retired_turbines;
+  config.hosts.resize(earlier.roles.size());
+  for (std::size_t host = 0; host < config.hosts.size(); ++host) {
+    config.hosts[host].role = earlier.roles[host];
+  }
+  config.plants.resize(earlier.plants);
+  config.worst_pair = earlier.worst_pair;
+  config.stage_in_progress = false;
+  return config;
+}
+
+Stage last_stage(const ArrayConfig& config) {
+  const EarlierStage& earlier = config.earlier_stages.back();
+  const auto after = [](const auto& machines, std::size_t count) {
+    return std::vector(machines.begin() + static_cast<std::ptrdiff_t>(count), machines.end());
+  };
+  Stage stage{.new_turbines = static_cast<TurbineId>(config.turbines - earlier.turbines),
+              .new_hosts = after(config.hosts, earlier.roles.size()),
+              .new_plants = after(config.plants, earlier.plants),
+              .worst_pair = config.worst_pair};
+  std::ranges::set_difference(config.retired_turbines, earlier.retired_turbines,
+                              std::back_inserter(stage.retired_turbines));
+  for (std::size_t host = 0; host < earlier.roles.size(); ++host) {
+    if (config.hosts[host].role == earlier.roles[host]) continue;
+    stage.retired_hosts.push_back(static_cast<HostId>(host));
+  }
+  return stage;
+}
+
+}  // namespace tidal
