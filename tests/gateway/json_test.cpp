@@ -12,7 +12,7 @@ using testing::ThrowsMessage;
 void expect_complaints(auto parse,
                        std::initializer_list<std::pair<std::string, const char*>> cases) {
   for (const auto& bad : cases) {
-    EXPECT_THAT([&] { parse(bad.first, 4); }, ThrowsMessage<InputError>(HasSubstr(bad.second)))
+    EXPECT_THAT([&] { parse(bad.first, {4}); }, ThrowsMessage<InputError>(HasSubstr(bad.second)))
         << bad.first.substr(0, 100);
   }
 }
@@ -60,7 +60,7 @@ TEST(Bodies, WithAnIdButNoExpiryAreRefusedBecauseARetryCouldApplyTwice) {
 
 TEST(Bodies, AreTakenForRetriesUnlessTheySayOtherwise) {
   const Submission submission = parse_curtailment(
-      R"({"turbines":"all","percent":62.5,"id":"00000000000000a1","expires_cycle":9})", 3);
+      R"({"turbines":"all","percent":62.5,"id":"00000000000000a1","expires_cycle":9})", {3});
   EXPECT_EQ(submission.turbines, every_turbine(3));
   EXPECT_EQ(submission.change, Change{.power_limit_w = 312'500});
   EXPECT_FALSE(submission.label.value().first_attempt);
@@ -69,7 +69,7 @@ TEST(Bodies, AreTakenForRetriesUnlessTheySayOtherwise) {
 TEST(Bodies, CarryAllThatAClientSubmits) {
   const Submission sent{
       {3, 0}, {0, 400'000, false}, Label{RequestId{~0ULL}, {Cycle{1ULL << 33U}, Cycle{7}}, true}};
-  const Submission read = parse_setpoints(to_json(sent), 4);
+  const Submission read = parse_setpoints(to_json(sent), {4});
   EXPECT_EQ(read.turbines, sent.turbines);
   EXPECT_EQ(read.change, sent.change);
   EXPECT_EQ(read.label.value().id, sent.label->id);
@@ -78,7 +78,7 @@ TEST(Bodies, CarryAllThatAClientSubmits) {
 
   for (const Cycle stop : {the_latched_stop, Cycle{77}}) {
     const Submission restart{{1}, {.release_stop = stop}};
-    EXPECT_EQ(parse_restart(to_json(restart), 4).change, restart.change);
+    EXPECT_EQ(parse_restart(to_json(restart), {4}).change, restart.change);
   }
 }
 

@@ -29,7 +29,11 @@ export const isStale = computed(() => age_ms.value > stale_after_ms);
 export const frame = computed(() => (isStale.value ? undefined : newest.value?.frame));
 
 export const cycle_ms = computed(() => (newest.value?.frame.summary.cycle_us ?? 0) / 1000);
-export const turbineCount = computed(() => newest.value?.frame.summary.turbines ?? 0);
+export const turbineCount = computed(() => newest.value?.frame.turbines.state.length ?? 0);
+export const inServiceCount = computed(() => newest.value?.frame.summary.turbines ?? 0);
+
+/** A retired turbine keeps its number, and so its place in `turbineCount` and in every list. */
+export const isInService = (id: number) => newest.value?.frame.turbines.state[id] !== "retired";
 
 /** The gateway's time, which labels all history; it runs on while the stream is down. */
 export const utc_ms = computed(() =>

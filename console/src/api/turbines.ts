@@ -52,12 +52,14 @@ const states: Record<Schema<"TurbineState">, State> = {
   starting: { label: "Starting" },
   generating: { label: "Generating" },
   stopping: { label: "Stopping" },
+  retired: { label: "Retired" },
 };
 
 export function stateOf({ state, whole_replicas = 0 }: Turbine): State {
   if (!state) return { label: "No current data" };
   // A page that has moved to a newer gateway may be told of a state that it does not know.
   const shown = states[state] ?? { label: words(state), severity: "unknown" };
+  if (state === "retired") return shown;
   if (whole_replicas === 3 || (shown.severity && shown.severity !== "low")) return shown;
   return { label: `${whole_replicas} of 3 replicas`, severity: "medium" };
 }

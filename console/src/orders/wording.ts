@@ -15,6 +15,7 @@ const reasons: Record<NonNullable<Progress["reason"]>, string> = {
   not_stopped: "no safe stop is latched",
   other_stop: "it has stopped again since; look at the new stop first",
   stopped_since: "it has been ordered to stop since; look at it again first",
+  retired: "it has been retired",
   expired: "it was not decided in time; try again",
   one_disk: "decided, but only one disk is known to hold it",
   disk_failed: "decided, but a controller's disk could not save it",

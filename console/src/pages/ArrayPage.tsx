@@ -1,6 +1,6 @@
 // The whole array on one screen.
 import { useState } from "preact/hooks";
-import { frame, turbineCount } from "../api/live";
+import { frame, inServiceCount, turbineCount } from "../api/live";
 import { each_second_ms, useResource } from "../api/resource";
 import { rated_power_w, stateOf, turbines, type Turbine } from "../api/turbines";
 import type { Schema } from "../api/types";
@@ -13,7 +13,7 @@ import { Choice, Figure, Panel } from "../parts/Panel";
 import { Plot, timesOf } from "../parts/Plot";
 import { go, linkTo } from "../route";
 import { useAlarms } from "./AlarmsPage";
-import { selectAll, selection } from "./selection";
+import { select, selectAll, selection } from "./selection";
 
 export function ArrayPage() {
   return (
@@ -40,7 +40,7 @@ function Totals() {
   const { power_w = [], power_limit_w = [], flow_mm_s = [] } = history.value ?? {};
   const { x, span } = timesOf(history.value ?? { utc_ms: [], step_ms: 1 });
   const { summary } = frame.value ?? {};
-  const count = turbineCount.value;
+  const count = inServiceCount.value;
 
   return (
     <div class="totals">
@@ -110,6 +110,9 @@ const columnsFor = (count: number) =>
 function cellOf(turbine: Turbine): Cell {
   const { id, power_w, power_limit_w, run } = turbine;
   const { label, severity } = stateOf(turbine);
+  if (turbine.state === "retired") {
+    return { label: `Turbine ${id}: ${label}`, class: "retired", content: id };
+  }
   const share = (watts: number) => `${Math.round(Math.max(0, (100 * watts) / rated_power_w))}%`;
   const isLimited = power_limit_w !== undefined && power_limit_w < rated_power_w;
   return {
@@ -170,7 +173,7 @@ function TurbineGrid() {
         cells={turbines.value.map(cellOf)}
         columns={columnsFor(count)}
         selected={selection.value}
-        onSelect={(selected) => (selection.value = selected)}
+        onSelect={select}
         onOpen={(id) => go("turbine", id)}
         multiple
       />
@@ -246,7 +249,7 @@ function Attention() {
             <button title="Select them" onClick={() => (selection.value = new Set(off))}>
               <span class="marked">
                 <Mark severity="low" hollow />
-                {number(off.length)} of {number(turbineCount.value)} turbines switched off
+                {number(off.length)} of {number(inServiceCount.value)} turbines switched off
               </span>
             </button>
           </li>

@@ -12,7 +12,7 @@ import { Timetable } from "./Timetable";
 
 type Cluster = Schema<"Cluster">;
 
-const schedule_period_ms = 60_000;
+const schedule_period_ms = 10_000;
 
 export function ClusterPage({ host }: { host: number }) {
   const cluster = useResource<Cluster>("/cluster", live_ms);

@@ -1,5 +1,6 @@
 // The control law's parameters, which engineers change like setpoints.
 import { useState } from "preact/hooks";
+import { isInService } from "../api/live";
 import { each_second_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import type { Schema } from "../api/types";
@@ -17,7 +18,7 @@ export function ControlPage() {
   const selected = [...selection.value].sort((a, b) => a - b);
   const [isForAll, setForAll] = useState(selected.length === 0);
   const chosen = source.value?.turbines.filter(
-    (one) => isForAll || selection.value.has(one.turbine),
+    (one) => (isForAll ? isInService(one.turbine) : selection.value.has(one.turbine)),
   );
   const scopes = {
     "All turbines": true,

@@ -39,6 +39,7 @@ const Mark* last_mark(const Alarm& alarm, std::optional<Mark> Occurrence::*which
 
 Json AlarmList::describe(const Alarm& alarm, const Calendar& now) const {
   const AlarmTraits& traits = alarm.traits();
+  const std::vector<Zone> zones = zones_of(config_);
   std::set<int> turbines;
   std::set<int> hosts;
   std::vector<std::string> stops;
@@ -46,8 +47,8 @@ Json AlarmList::describe(const Alarm& alarm, const Calendar& now) const {
     const auto& [kind, subject, stop] = one.raised().point;
     if (traits.subject == Subject::turbine) turbines.insert(subject);
     if (traits.subject == Subject::host) hosts.insert(subject);
-    if (traits.subject == Subject::zone && subject < zones_.size()) {
-      hosts.insert(zones_[subject].hosts.begin(), zones_[subject].hosts.end());
+    if (traits.subject == Subject::zone && subject < zones.size()) {
+      hosts.insert(zones[subject].hosts.begin(), zones[subject].hosts.end());
     }
     if (kind == AlarmKind::safe_stop) stops.push_back(fmt::format("{}-{}", subject, stop.value));
   }
@@ -113,8 +114,9 @@ Json AlarmList::list(const AlarmQuery& query, const Calendar& now) const {
 }
 
 std::string AlarmList::name_of_subject(const AlarmPoint& point) const {
-  const bool is_zone = point.kind == AlarmKind::zone_lost && point.subject < zones_.size();
-  return is_zone ? zones_[point.subject].name : std::to_string(point.subject);
+  const std::vector<Zone> zones = zones_of(config_);
+  const bool is_zone = point.kind == AlarmKind::zone_lost && point.subject < zones.size();
+  return is_zone ? zones[point.subject].name : std::to_string(point.subject);
 }
 
 std::string AlarmList::message_of(const Alarm& alarm) const {

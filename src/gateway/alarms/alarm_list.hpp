@@ -19,7 +19,7 @@ struct AlarmQuery {
 class AlarmList {
  public:
   AlarmList(const AlarmBook& book, const ArrayConfig& config)
-      : book_(book), zones_(zones_of(config)) {}
+      : book_(book), config_(config) {}
 
   [[nodiscard]] nlohmann::json describe(const Alarm& alarm, const Calendar& now) const;
   [[nodiscard]] nlohmann::json counts(const Calendar& now) const;
@@ -32,7 +32,7 @@ class AlarmList {
   [[nodiscard]] std::vector<const Alarm*> select(AlarmQuery::Show show, const Calendar& now) const;
 
   const AlarmBook& book_;
-  std::vector<Zone> zones_;
+  const ArrayConfig& config_;
 };
 
 }  // namespace tidal::gateway

@@ -17,6 +17,7 @@ constexpr std::int64_t longest_lag_cycles = 1'000;
 bool is_released(const AlarmPoint& point, const Survey& survey) {
   if (point.subject >= survey.turbines.size()) return true;
   const TurbineView& turbine = survey.turbines[point.subject];
+  if (turbine.state == TurbineState::retired) return true;
   const std::int64_t since = turbine.sample.cycle - point.stop;
   return turbine.is_measured() && turbine.sample.echo.latch.since != point.stop &&
          (since > 0 || since < -longest_lag_cycles);

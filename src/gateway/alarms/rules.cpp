@@ -71,6 +71,7 @@ Opinion AlarmRules::opinion_on(const AlarmPoint& point) const {
 
 Opinion AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
   const TurbineView& turbine = survey_.turbines[id];
+  if (turbine.state == TurbineState::retired) return Opinion::normal;
   const bool is_stale = turbine.condition == Condition::stale;
   if (kind == AlarmKind::turbine_unheard) return unless(is_cut_off_, abnormal_if(is_stale));
   if (is_stale) return Opinion::unknown;
@@ -100,6 +101,9 @@ Opinion AlarmRules::on_replicas_of(TurbineId id) const {
 
 Opinion AlarmRules::on_host(AlarmKind kind, HostId id) const {
   const HostSurvey& host = survey_.hosts[id];
+  if (host.replicas.empty() && schedule_.config.hosts[id].role == HostRole::retired) {
+    return Opinion::normal;
+  }
   const bool is_lost = host.state == HostState::lost;
   const bool is_drained = host.drained_replicas == std::ssize(host.replicas);
   if (host.state == HostState::unknown || (is_lost && is_drained)) return Opinion::unknown;

@@ -38,7 +38,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       session_routes_(router_, credentials_, passwords_),
       account_routes_(router_, credentials_, passwords_),
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
-      demo_routes_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
+      demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo),
       host_routes_(router_, gateway, loop, watch_, setup_.index),
       status_routes_(router_, gateway.view(), watch_),
       alarm_routes_(router_, watch_),
@@ -51,6 +51,12 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
   router_.add_fixed("/", Right::none, console_response(setup_.schedule.config));
   router_.add_fixed("/healthz", Right::none, json_response(R"({"status":"ok"})"));
   router_.add_fixed("/openapi.json", Right::none, json_response(description));
+}
+
+// Every part reads the schedule where it lies, in `setup_`.
+void Api::follow(Schedule schedule) {
+  setup_.schedule = std::move(schedule);
+  status_routes_.describe_schedule();
 }
 
 // From the trail to the orders, these follow a setpoint's way, so that it need not wait for a turn

@@ -36,6 +36,9 @@ class Api {
 
   std::string answer_gateway(std::string_view message) { return ledgers_.answer(message); }
 
+  // Takes a new plan for the same gateways. Call it together with Gateway::relink.
+  void follow(Schedule schedule);
+
   // Call this before and after the core advances, and about every millisecond.
   void advance();
 

@@ -46,9 +46,9 @@ Deed deed_of(const DemoFault& fault) {
 
 }  // namespace
 
-DemoRoutes::DemoRoutes(Router& router, const ArrayView& array, std::size_t hosts,
+DemoRoutes::DemoRoutes(Router& router, const ArrayView& array, const ArrayConfig& config,
                        const os::DemoBlock* demo)
-    : array_(array), hosts_(hosts), demo_(demo) {
+    : array_(array), config_(config), demo_(demo) {
   router.add("GET", "/api/v1/demo", Right::view, &DemoRoutes::get_demo, this);
   router.add("POST", "/api/v1/demo/faults", Right::operate, &DemoRoutes::post_fault, this);
 }
@@ -82,11 +82,14 @@ void DemoRoutes::post_fault(const Call& call) const {
 DemoFault DemoRoutes::parse_fault(std::string_view body) const {
   Fields fields{body};
   const Kind kind = take_kind(fields);
-  const std::size_t targets = kind == Kind::stall_host ? hosts_ : array_.turbines();
+  const std::size_t targets = kind == Kind::stall_host ? config_.hosts.size() : array_.turbines();
   const auto target = fields.integer<std::size_t>(target_field(kind), 0, targets - 1);
   const auto for_ms = fields.integer("for_ms", DemoFault::shortest_ms, DemoFault::longest_ms);
   fields.expect_no_more();
   if (!target) reject(target_field(kind), "is missing; give its number");
+  if (kind != Kind::stall_host && array_.numbers().is_retired(static_cast<TurbineId>(*target))) {
+    reject("turbine", "has been retired");
+  }
   return {.kind = kind,
           .target = static_cast<std::uint16_t>(*target),
           .for_ms = for_ms.value_or(DemoFault::usual_ms)};

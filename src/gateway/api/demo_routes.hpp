@@ -10,7 +10,7 @@ namespace tidal::gateway {
 class DemoRoutes {
  public:
   // `demo` is null on a site, where there is then no way to ask for a fault.
-  DemoRoutes(Router& router, const ArrayView& array, std::size_t hosts, const os::DemoBlock* demo);
+  DemoRoutes(Router& router, const ArrayView& array, const ArrayConfig& config, const os::DemoBlock* demo);
 
  private:
   void get_demo(const Call& call) const;
@@ -19,7 +19,7 @@ class DemoRoutes {
   [[nodiscard]] Seat leader_of(TurbineId turbine, LocalTime now) const;
 
   const ArrayView& array_;
-  std::size_t hosts_;
+  const ArrayConfig& config_;
   const os::DemoBlock* demo_;
 };
 

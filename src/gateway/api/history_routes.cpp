@@ -31,7 +31,7 @@ HttpResponse no_such_stop() {
 }  // namespace
 
 HistoryRoutes::HistoryRoutes(Router& router, Watch& watch)
-    : watch_(watch), turbines_(watch.schedule().config.turbines), historian_(watch.historian()) {
+    : watch_(watch), historian_(watch.historian()) {
   router.add("GET", "/api/v1/history", Right::view, &HistoryRoutes::get_history, this);
   router.add("GET", "/api/v1/turbines/{turbine}/history", Right::view, &HistoryRoutes::get_history,
              this);
@@ -51,7 +51,7 @@ void HistoryRoutes::get_history(const Call& call) {
                        query.to - 1s * call.number("last_s", 1, longest_span_s).value_or(600));
   if (query.from >= query.to) throw InputError("from_utc_ms must be before to_utc_ms");
   if (call.path.contains("turbine")) {
-    query.turbine = static_cast<TurbineId>(call.index("turbine", turbines_));
+    query.turbine = static_cast<TurbineId>(call.index("turbine", turbines()));
   }
   answer(call, [query, now](History& history) {
     return json_response(history.history(query, now).dump());
@@ -59,7 +59,7 @@ void HistoryRoutes::get_history(const Call& call) {
 }
 
 void HistoryRoutes::get_stops(const Call& call) {
-  const std::optional<TurbineId> turbine{call.number("turbine", 0, turbines_ - 1)};
+  const std::optional<TurbineId> turbine{call.number("turbine", 0, turbines() - 1)};
   answer(call, [turbine, now = watch_.calendar()](History& history) {
     return json_response(history.stops(turbine, now).dump());
   });

@@ -17,9 +17,9 @@ class HistoryRoutes {
   void get_time(const Call& call);
 
   void answer(const Call& call, std::function<HttpResponse(History&)> read);
+  [[nodiscard]] TurbineId turbines() const { return watch_.schedule().config.turbines; }
 
   const Watch& watch_;
-  TurbineId turbines_;
   Historian& historian_;
 };
 

@@ -12,7 +12,7 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& l
       idempotency_(loop, ledger, std::move(keys), dispatcher_) {
   const auto add_order = [&](const std::string& action, Right least, auto parse) {
     router.add({"POST", "/api/v1/" + action, least, [=, this](const Call& call) {
-                  post_order(action, parse(call.request.body, gateway_.view().turbines()), call);
+                  post_order(action, parse(call.request.body, gateway_.view().numbers()), call);
                 }});
   };
   add_order("setpoints", Right::operate, parse_setpoints);

@@ -19,8 +19,12 @@ StatusRoutes::StatusRoutes(Router& router, const ArrayView& array, Watch& watch)
   router.add("GET", "/api/v1/turbines/{turbine}", Right::view, &StatusRoutes::get_turbine, this);
   router.add("GET", "/api/v1/cluster", Right::view, &StatusRoutes::get_cluster, this);
   router.add("GET", "/api/v1/stream", Right::view, &StatusRoutes::get_stream, this);
-  router.add_fixed("/api/v1/schedule", Right::view,
-                   json_response(describe_in_json(watch.schedule())));
+  router.add({"GET", "/api/v1/schedule", Right::view, [this](const Call& call) { call.respond(schedule_); }});
+  describe_schedule();
+}
+
+void StatusRoutes::describe_schedule() {
+  schedule_ = json_response(describe_in_json(watch_.schedule()));
 }
 
 void StatusRoutes::get_cycles(const Call& call) const {

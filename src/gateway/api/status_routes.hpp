@@ -11,6 +11,9 @@ class StatusRoutes {
  public:
   StatusRoutes(Router& router, const ArrayView& array, Watch& watch);
 
+  // Call this when the watch's schedule has changed.
+  void describe_schedule();
+
  private:
   void get_cycles(const Call& call) const;
   void get_summary(const Call& call) const;
@@ -21,6 +24,8 @@ class StatusRoutes {
 
   const ArrayView& array_;
   Watch& watch_;
+
+  HttpResponse schedule_;
 
   // The last answer to /status, which all readers share until it is old or a setpoint changes.
   HttpResponse status_;

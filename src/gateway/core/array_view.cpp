@@ -59,7 +59,15 @@ std::int32_t power_limit_of(const TurbineView& turbine) {
 }
 
 ArrayView::ArrayView(TurbineId turbines, Duration cycle_length)
-    : units_(turbines), cycle_length_(cycle_length) {}
+    : numbers_{turbines}, units_(turbines), cycle_length_(cycle_length) {}
+
+void ArrayView::follow(TurbineNumbers numbers) {
+  ensure(numbers.count >= numbers_.count, "a new plan has fewer turbine numbers");
+  numbers_ = std::move(numbers);
+  units_.resize(numbers_.count);
+  for (const TurbineId turbine : numbers_.retired) units_[turbine] = {};
+  ++editions_heard_;
+}
 
 void ArrayView::hear(NodeId replica, const Report& report, LocalTime arrived) {
   Unit& unit = units_[replica.unit];
@@ -130,6 +138,7 @@ void ArrayView::hear(TurbineId turbine, const Edition& edition, LocalTime arrive
 }
 
 TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
+  if (numbers_.is_retired(turbine)) return {.state = TurbineState::retired};
   const Unit& unit = units_[turbine];
   TurbineView view{.cycle = cycle_of(unit, now),
                    .newest = unit.newest,
@@ -179,10 +188,11 @@ Condition ArrayView::condition_of(TurbineId turbine, LocalTime now) const {
 
 Summary ArrayView::summary(LocalTime now) const {
   Summary summary{
-      .cycle = median_cycle(now), .cycle_length = cycle_length_, .turbines = turbines()};
+      .cycle = median_cycle(now), .cycle_length = cycle_length_, .turbines = turbines() - numbers_.retired.size()};
   for (TurbineId id = 0; id < turbines(); ++id) {
     const TurbineView view = turbine(id, now);
     ++summary.turbines_by_state.at(static_cast<std::size_t>(view.state));
+    if (view.state == TurbineState::retired) continue;
     ++summary.units_by_whole_replicas.at(view.whole_replicas);
     summary.whole_replicas += view.whole_replicas;
     if (view.drain.seat) ++summary.drained_replicas;

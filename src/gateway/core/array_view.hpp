@@ -18,6 +18,7 @@
 #include "base/time.hpp"
 #include "gateway/core/calendar.hpp"
 #include "gateway/core/stop_times.hpp"
+#include "gateway/core/turbine_numbers.hpp"
 #include "wire/frames.hpp"
 
 namespace tidal::gateway {
@@ -51,7 +52,8 @@ enum class TurbineState : std::uint8_t {
   generating,
   stopping,
   riding_through,  // in a safe stop that its unit may yet release by itself
-  last = riding_through,
+  retired,         // for good; only its history is left
+  last = retired,
 };
 
 inline constexpr std::size_t turbine_states = static_cast<std::size_t>(TurbineState::last) + 1;
@@ -97,7 +99,7 @@ std::int32_t power_limit_of(const TurbineView& turbine);
 struct Summary {
   Cycle cycle;  // the median of the turbines'; zero if not yet known
   Duration cycle_length{};
-  std::size_t turbines = 0;
+  std::size_t turbines = 0;  // in service
   std::size_t commanded = 0;
   std::size_t stopped = 0;  // until a restart, whether or not their units have a majority
   std::size_t stale = 0;    // or silent
@@ -120,6 +122,9 @@ struct Summary {
 class ArrayView {
  public:
   ArrayView(TurbineId turbines, Duration cycle_length);
+
+  // Takes on a new plan's turbines, and forgets all that it has heard of those that it retires.
+  void follow(TurbineNumbers numbers);
 
   void hear(NodeId replica, const Report& report, LocalTime arrived);
   void hear(TurbineId turbine, const Edition& edition, LocalTime arrived);
@@ -160,6 +165,7 @@ class ArrayView {
   [[nodiscard]] bool surely_lacks_majority(TurbineId turbine, LocalTime now) const;
 
   [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(units_.size()); }
+  [[nodiscard]] const TurbineNumbers& numbers() const { return numbers_; }
   [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
 
  private:
@@ -195,7 +201,8 @@ class ArrayView {
   [[nodiscard]] bool is_heard_deciding(const Unit& unit, LocalTime now) const;
   [[nodiscard]] Cycle cycle_of(const Unit& unit, LocalTime now) const;
 
-  std::vector<Unit> units_;
+  TurbineNumbers numbers_;
+  std::vector<Unit> units_;  // never fewer, as work under way may name any
   Duration cycle_length_;
   std::uint64_t editions_heard_ = 0;
 };

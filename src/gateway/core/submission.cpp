@@ -45,6 +45,7 @@ constexpr auto wordings = std::to_array<Wording>({
     {"stopped_since",
      "it may have been sent before the last stop; look at the turbine, and send it anew if it "
      "should run"},
+    {"retired", "the turbine has been retired"},
 });
 static_assert(wordings.size() == static_cast<std::size_t>(Reason::last) + 1);
 

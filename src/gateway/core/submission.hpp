@@ -77,7 +77,8 @@ enum class Reason : std::uint8_t {
   key_unchecked,
   other_law,
   stopped_since,
-  last = stopped_since,
+  retired,
+  last = retired,
 };
 
 struct TurbineResult {

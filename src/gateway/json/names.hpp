@@ -16,7 +16,7 @@ constexpr std::string_view name_of(Condition condition) {
 constexpr std::string_view name_of(TurbineState state) {
   return name_among(state, "unheard", "no_samples", "held", "safe_stop", "not_commanded",
                     "switched_off", "parked", "starting", "generating", "stopping",
-                    "riding_through");
+                    "riding_through", "retired");
 }
 
 // A name from a newer gateway is taken for `otherwise`.

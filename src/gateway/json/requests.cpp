@@ -15,16 +15,16 @@ using Json = nlohmann::json;
 
 constexpr std::size_t id_digits = 16;
 
-std::vector<TurbineId> take_turbines(Fields& fields, TurbineId turbines) {
+std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbines) {
   const Json list = fields.take("turbines").value_or(Json{});
-  if (list == "all") return every_turbine(turbines);
+  if (list == "all") return turbines.in_service();
   if (!list.is_array() || list.empty()) reject("turbines", "must be \"all\" or a list of numbers");
 
   std::vector<TurbineId> chosen;
-  std::vector<bool> is_chosen(turbines);
+  std::vector<bool> is_chosen(turbines.count);
   for (const Json& item : list) {
-    if (!Fields::is_integer_within(item, 0, turbines - 1U)) {
-      reject("turbines", fmt::format("may hold only numbers from 0 to {}", turbines - 1));
+    if (!Fields::is_integer_within(item, 0, turbines.count - 1U)) {
+      reject("turbines", fmt::format("may hold only numbers from 0 to {}", turbines.count - 1));
     }
     const auto turbine = item.get<TurbineId>();
     if (is_chosen[turbine]) reject("turbines", fmt::format("names {} twice", turbine));
@@ -74,7 +74,7 @@ std::optional<Label> take_label(Fields& fields, std::size_t count) {
   return label;
 }
 
-Submission complete(Fields& fields, const Change& change, TurbineId turbines) {
+Submission complete(Fields& fields, const Change& change, const TurbineNumbers& turbines) {
   Submission submission{take_turbines(fields, turbines), change};
   const std::size_t count = submission.turbines.size();
   submission.label = take_label(fields, count);
@@ -88,7 +88,7 @@ Submission complete(Fields& fields, const Change& change, TurbineId turbines) {
 
 }  // namespace
 
-Submission parse_setpoints(std::string_view body, TurbineId turbines) {
+Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines) {
   Fields fields{body};
   const Change change{.power_limit_w = fields.integer("power_limit_w", 0, rated_power_w),
                       .speed_limit_urad_s = fields.integer(
@@ -99,7 +99,7 @@ Submission parse_setpoints(std::string_view body, TurbineId turbines) {
   return submission;
 }
 
-Submission parse_curtailment(std::string_view body, TurbineId turbines) {
+Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines) {
   Fields fields{body};
   const Json given = fields.take("percent").value_or(Json{});
   const double percent = given.is_number() ? given.get<double>() : -1;
@@ -107,13 +107,13 @@ Submission parse_curtailment(std::string_view body, TurbineId turbines) {
   return complete(fields, curtailment(percent), turbines);
 }
 
-Submission parse_restart(std::string_view body, TurbineId turbines) {
+Submission parse_restart(std::string_view body, const TurbineNumbers& turbines) {
   Fields fields{body};
   const Cycle stop = fields.ordinal<Cycle>("stop", 1).value_or(the_latched_stop);
   return complete(fields, {.release_stop = stop}, turbines);
 }
 
-Submission parse_parameters(std::string_view body, TurbineId turbines) {
+Submission parse_parameters(std::string_view body, const TurbineNumbers& turbines) {
   Fields fields{body};
   const Tuning tuning = tuning_from(fields.take("parameters").value_or(Json{}));
   return complete(fields, {.tuning = tuning}, turbines);

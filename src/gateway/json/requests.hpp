@@ -6,14 +6,14 @@
 #include <string_view>
 
 #include "gateway/core/submission.hpp"
+#include "gateway/core/turbine_numbers.hpp"
 
 namespace tidal::gateway {
 
-// `turbines` is how many the array has.
-Submission parse_setpoints(std::string_view body, TurbineId turbines);
-Submission parse_curtailment(std::string_view body, TurbineId turbines);
-Submission parse_restart(std::string_view body, TurbineId turbines);
-Submission parse_parameters(std::string_view body, TurbineId turbines);
+Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines);
+Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines);
+Submission parse_restart(std::string_view body, const TurbineNumbers& turbines);
+Submission parse_parameters(std::string_view body, const TurbineNumbers& turbines);
 Version parse_reform(std::string_view body);
 
 // The end of the path that takes such a change, and the body to post there.

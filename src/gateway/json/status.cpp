@@ -167,6 +167,18 @@ std::optional<Summary> summary_from(std::string_view json) try {
   return std::nullopt;
 }
 
+std::optional<TurbineNumbers> numbers_from(std::string_view array_json) try {
+  const auto body = nlohmann::json::parse(array_json);
+  TurbineNumbers numbers;
+  for (const auto& turbine : body.at("turbines")) {
+    if (turbine.at("state") == name_of(TurbineState::retired)) numbers.retired.push_back(numbers.count);
+    ++numbers.count;
+  }
+  return numbers;
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
 std::vector<Latch> latches_from(std::string_view array_json) try {
   const auto body = nlohmann::json::parse(array_json);
   std::vector<Latch> latches;

@@ -31,6 +31,7 @@ std::string turbine_json(const ArrayView& array, TurbineId turbine, const UnitPl
 // What clients read back from these. Each gives nothing if the text does not have it.
 std::optional<Cycles> cycles_from(std::string_view json);
 std::optional<Summary> summary_from(std::string_view json);
+std::optional<TurbineNumbers> numbers_from(std::string_view array_json);
 std::vector<Latch> latches_from(std::string_view array_json);
 std::optional<Version> held_version_from(std::string_view turbine_json);
 

@@ -31,7 +31,8 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
   for (int number = 0; number <= static_cast<int>(Condition::last); ++number) {
     const auto condition = static_cast<Condition>(number);
     out.value("condition", name_of(condition),
-              std::ranges::count(turbines, condition, &TurbineView::condition));
+              std::ranges::count_if(turbines, [&](const TurbineView& it) {
+      return it.condition == condition && it.state != TurbineState::retired; }));
   }
   out.metric("turbines_losing_records", "Turbines whose log of commands has a recent hole.")
       .value(std::ranges::count_if(turbines, [](const TurbineView& it) {

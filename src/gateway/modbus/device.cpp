@@ -62,7 +62,7 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
   LastWrite& last = last_writes_[place->owner];
   last = {static_cast<std::uint16_t>(last.number + 1), WriteOutcome::pending};
   const Submission submission{
-      place->owner ? std::vector{*place->owner} : every_turbine(array_.turbines()), *change};
+      place->owner ? std::vector{*place->owner} : array_.numbers().in_service(), *change};
   const HttpRequest call{.method = "POST",
                          .target = change->release_stop ? "/api/v1/restart" : "/api/v1/setpoints",
                          .body = to_json(submission),

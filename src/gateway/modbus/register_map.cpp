@@ -57,7 +57,7 @@ constexpr std::int32_t pitch_step_mdeg = 10;
 
 // Enumerators go out as their numbers.
 static_assert(static_cast<int>(Condition::commanded) == 5 &&
-              static_cast<int>(TurbineState::riding_through) == 10 &&
+              static_cast<int>(TurbineState::retired) == 11 &&
               static_cast<int>(Mode::stopping) == 3 &&
               static_cast<int>(StopCause::bad_sensor) == 4);
 

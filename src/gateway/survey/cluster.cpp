@@ -49,10 +49,10 @@ Json host_json(std::size_t index, const HostConfig& config, const HostSurvey& ho
 
 }  // namespace
 
-Cluster::Cluster(const Schedule& schedule)
-    : schedule_(schedule), readings_(schedule.units.size()) {}
+Cluster::Cluster(const Schedule& schedule) : schedule_(schedule) {}
 
 void Cluster::hear_time(NodeId replica, ArrayTime sent, LocalTime arrived) {
+  readings_.resize(schedule_.units.size());
   readings_[replica.unit][replica.seat] = {sent.time_since_epoch() - arrived.time_since_epoch(),
                                            arrived};
 }

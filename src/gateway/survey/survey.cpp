@@ -79,6 +79,7 @@ Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now
     const TurbineView& turbine = survey.turbines.emplace_back(array.turbine(id, now));
     const Reports reports = fresh_reports(array, id, now);
     auto& health = survey.health.emplace_back();
+    if (turbine.state == TurbineState::retired) continue;
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       HostSurvey& host = survey.hosts[schedule.units[id].replicas[seat].host];
       health[seat] = health_of(seat, reports);

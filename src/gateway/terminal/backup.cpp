@@ -63,7 +63,8 @@ Json patiently(Client& client, const std::string& method, const std::string& pat
 
 std::string ledger_path(std::string_view name) { return fmt::format("/api/v1/ledgers/{}", name); }
 
-// For each turbine {"setpoints": ..., "parameters": ...}, or null if they are not known.
+// For each turbine {"setpoints": ..., "parameters": ...}, or null if they are not known. A
+// retired one has neither.
 Json values_in_force(Client& client) {
   const Json status = patiently(client, "GET", status_path).at("turbines");
   const Json tunings = patiently(client, "GET", "/api/v1/parameters").at("turbines");
@@ -71,6 +72,7 @@ Json values_in_force(Client& client) {
   for (std::size_t turbine = 0; turbine < status.size(); ++turbine) {
     const Json& shown = status[turbine];
     Json& values = all[turbine];
+    if (shown.value("state", "") == "retired") values = Json::object();
     // A unit that is held shows what is on some disk, which may be older than what was saved.
     const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold");
     if (!is_known || !tunings.at(turbine).contains("parameters")) continue;
@@ -85,12 +87,13 @@ Json values_in_force(Client& client) {
 // Turbines that need the same change get it together.
 void restore_values(Client& client, const Json& wanted, Tallies& tallies) {
   const Json present = values_in_force(client);
-  if (present.size() != wanted.size()) {
+  if (present.size() < wanted.size()) {
     throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
                                  wanted.size(), present.size()));
   }
   std::map<Json, std::vector<TurbineId>> by_change;
   for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(wanted.size()); ++turbine) {
+    if (present[turbine] == Json::object()) continue;
     if (wanted[turbine].is_null()) tallies.left_out.insert(turbine);
     for (const auto& part : wanted[turbine].items()) {
       if (present[turbine].is_null() || present[turbine].at(part.key()) != part.value()) {
@@ -103,7 +106,7 @@ void restore_values(Client& client, const Json& wanted, Tallies& tallies) {
     Json body = values;
     body["turbines"] = turbines;
     const auto parse = values.contains("parameters") ? parse_parameters : parse_setpoints;
-    submissions.push_back(parse(body.dump(), static_cast<TurbineId>(wanted.size())));
+    submissions.push_back(parse(body.dump(), {static_cast<TurbineId>(wanted.size())}));
   }
   for (const Submission& submission : submissions) {
     for (const TurbineResult& one : client.submit(submission).turbines) {

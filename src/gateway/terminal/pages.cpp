@@ -22,6 +22,7 @@ constexpr std::size_t most_rows = 20;
 constexpr std::size_t map_columns = 50;
 
 std::string remark_on(const Json& turbine) {
+  if (turbine.value("state", "") == name_of(TurbineState::retired)) return "";
   if (turbine.contains("hold")) return "held: " + plain(turbine.at("hold"), "reason");
   if (turbine.contains("stop")) {
     const Json& stop = turbine.at("stop");
@@ -72,6 +73,7 @@ char mark_of(const Json& turbine) {
   switch (named(turbine.value("state", ""), unheard)) {
     case unheard:
     case no_samples: return '?';
+    case retired: return ' ';
     case safe_stop: return 'S';
     case riding_through: return 'R';
     case held:
@@ -170,13 +172,14 @@ std::string array_page(std::string_view array_json) {
   const Json status = Json::parse(array_json);
   const Json& summary = status.at("summary");
   const Json& turbines = status.at("turbines");
+  const std::size_t in_service = summary.at("turbines");
   const Json states = summary.value("states", Json::object());
   std::string text = fmt::format(
       "cycle {}   {} of {} turbines commanded   {} stopped   {} of {} replicas whole\n"
       "{} generating   {} switched off   {} riding through   {} MW, limit {}\n",
-      plain(summary, "cycle"), plain(summary, "commanded"), turbines.size(),
+      plain(summary, "cycle"), plain(summary, "commanded"), in_service,
       plain(summary, "stopped"), plain(summary, "whole_replicas"),
-      turbines.size() * replicas_per_unit, plain(states, "generating"),
+      in_service * replicas_per_unit, plain(states, "generating"),
       plain(states, "switched_off"), plain(states, "riding_through"),
       scaled(summary, "power_w", 1e6, 2), scaled(summary, "power_limit_w", 1e6, 2));
   text += counts_line(summary);

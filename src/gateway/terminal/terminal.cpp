@@ -89,10 +89,10 @@ void Terminal::watch(const std::string& path, Page page) {
 
 bool Terminal::order(std::vector<TurbineId> turbines, const Change& change,
                      std::optional<Revision> seen) {
-  const std::size_t count =
-      summary_from(body_of(client_.get(summary_path))).value_or(Summary{}).turbines;
+  const auto numbers = numbers_from(body_of(client_.get(status_path))).value_or(TurbineNumbers{});
+  const std::size_t count = numbers.count;
   if (count == 0) throw InputError("that is no Tidal gateway; check its URL");
-  if (turbines.empty()) turbines = every_turbine(count);
+  if (turbines.empty()) turbines = numbers.in_service();
   std::ranges::sort(turbines);
   turbines.erase(std::unique(turbines.begin(), turbines.end()), turbines.end());
   if (turbines.back() >= count) {
