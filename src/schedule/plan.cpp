@@ -156,10 +156,16 @@ Hash fingerprint_of(const Schedule& schedule) {
   Hash hash = hash_of(schedule.config.timing);
   for (UnitPlan unit : schedule.units) {
     unit.turbine_address = {};
-    for (ReplicaPlan& replica : unit.replicas) replica.address = {};
+    for (ReplicaPlan& replica : unit.replicas) {
+      replica.address = {};
+      if (replica.previous) replica.previous->address = {};
+    }
     hash = hash_of(std::array{hash, hash_of(unit)});
   }
-  return hash_of(std::array{hash, hash_of(schedule.gateways.size())});
+  for (const Location& spare : schedule.spares)
+    hash = hash_of(std::array{hash, hash_of(spare.host)});
+  return hash_of(
+      std::array{hash, hash_of(schedule.gateways.size()), hash_of(step_of(schedule.config))});
 }
 
 }  // namespace

@@ -16,15 +16,13 @@ void require_in_service(bool in_service, std::string_view kind, std::size_t numb
   throw InputError{fmt::format("{} {} is not in service, so it cannot be retired", kind, number)};
 }
 
-bool changes_nothing(const Stage& stage) {
-  return stage.new_turbines == 0 && stage.new_hosts.empty() && stage.retired_turbines.empty() &&
-         stage.retired_hosts.empty() && stage.worst_pair == 0;
-}
-
 }  // namespace
 
 ArrayConfig with_stage(ArrayConfig config, const Stage& stage) {
-  if (changes_nothing(stage)) throw InputError{"a stage must add or retire turbines or hosts"};
+  if (stage.is_empty()) throw InputError{"a stage must add or retire turbines or hosts"};
+  if (stage.new_plants.size() > stage.new_turbines) {
+    throw InputError{"each new plant needs a new turbine to run"};
+  }
   require_count("turbines", std::size_t{config.turbines} + stage.new_turbines, 1, limits::turbines);
 
   EarlierStage& earlier = config.earlier_stages.emplace_back();
@@ -82,6 +80,28 @@ Stage last_stage(const ArrayConfig& config) {
     stage.retired_hosts.push_back(static_cast<HostId>(host));
   }
   return stage;
+}
+
+ArrayConfig after_stages(ArrayConfig config, std::size_t stages) {
+  while (config.earlier_stages.size() > stages) config = before_last_stage(std::move(config));
+  config.stage_in_progress = false;
+  return config;
+}
+
+std::size_t step_of(const ArrayConfig& config) {
+  return 2 * config.earlier_stages.size() - (config.stage_in_progress ? 1 : 0);
+}
+
+void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
+  if (step_of(next) < step_of(now)) {
+    throw InputError{"the config is older than the one in force, and no stage can be taken back"};
+  }
+  const std::size_t stages = now.earlier_stages.size();
+  if (plan(after_stages(next, stages)).fingerprint != plan(after_stages(now, stages)).fingerprint) {
+    throw InputError{
+        "the config changes the timing, the gateways or an earlier stage, which takes a stop of "
+        "the whole array"};
+  }
 }
 
 }  // namespace tidal

@@ -1,4 +1,4 @@
-tidal_library(site tidal_roll_call tidal_config tidal_gateway_client tidal_gateway_tls
+tidal_library(site tidal_roll_call tidal_config tidal_gateway_maintenance tidal_gateway_tls
               nlohmann_json::nlohmann_json)
 
 # `tidal init` fills in the example config, so that its comments are written only once.

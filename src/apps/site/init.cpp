@@ -14,13 +14,12 @@
 #include "schedule/config/config.hpp"
 #include "schedule/config/toml_table.hpp"
 #include "schedule/plan.hpp"
+#include "schedule/stage.hpp"
 
 namespace tidal {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::string_view config_name = "array.toml";
 
 std::string inventory_of(const Schedule& schedule) {
   std::string text =
@@ -72,17 +71,20 @@ os::SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
 }
 
 bool plans_otherwise(const fs::path& config, const Schedule& schedule) {
+  std::optional<ArrayConfig> deployed;
   try {
-    return plan(read_config(config).array).fingerprint != schedule.fingerprint;
+    deployed = plan(read_config(config).array).config;
+    require_successor(*deployed, schedule.config);
+    return false;
   } catch (const InputError&) {
-    return false;  // it is missing or damaged, and so plans nothing
+    return deployed.has_value();  // or else it is missing or damaged, and plans nothing
   }
 }
 
 }  // namespace
 
 WrittenSite init_site(const fs::path& site, const std::optional<SiteSketch>& sketch) {
-  const fs::path file = site / config_name;
+  const fs::path file = site / site_config_name;
   if (std::error_code absent; fs::exists(file, absent) == sketch.has_value()) {
     const char* trouble = sketch
                               ? "exists; edit it, and run `tidal init` with only the folder"
@@ -99,9 +101,14 @@ WrittenSite init_site(const fs::path& site, const std::optional<SiteSketch>& ske
   }
   os::write_keyrings(site, schedule, site_keys_of(site, schedule.config));
   WrittenSite written{os::machine_addresses(schedule.config)};
+  bool is_compared = false;
   for (const std::string& address : written.machines) {
-    const fs::path copy = os::machine_folder(site, address) / config_name;
-    written.schedule_changed = written.schedule_changed || plans_otherwise(copy, schedule);
+    const fs::path copy = os::machine_folder(site, address) / site_config_name;
+    // All copies are alike, and planning takes a while.
+    if (std::error_code absent; !is_compared && fs::exists(copy, absent)) {
+      written.schedule_changed = plans_otherwise(copy, schedule);
+      is_compared = true;
+    }
     os::write_private_file(copy, text);
   }
   equip_gateways(site, schedule.config);

@@ -9,8 +9,7 @@ namespace tidal::gateway {
 namespace {
 
 BuildFacts build_of(const std::filesystem::path& program) {
-  const std::string quoted = boost::replace_all_copy(program.string(), "'", R"('\'')");
-  const auto build = build_from(output_of(fmt::format("'{}' --version", quoted)).value_or(""));
+  const auto build = build_from(output_of(shell_quoted(program) + " --version").value_or(""));
   if (!build) {
     throw InputError(fmt::format(
         "{} does not tell its version; keep all of a build's programs together", program.string()));
@@ -58,6 +57,10 @@ std::optional<std::string> objection_to(const Candidate& candidate, const Fleet&
         planned, fleet.schedule);
   }
   return std::nullopt;
+}
+
+std::string shell_quoted(const std::string& word) {
+  return '\'' + boost::replace_all_copy(word, "'", R"('\'')") + '\'';
 }
 
 std::optional<std::string> output_of(const std::string& command) {

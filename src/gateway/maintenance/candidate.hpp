@@ -20,6 +20,8 @@ Candidate candidate_in(const std::filesystem::path& programs, Schedule schedule)
 // Why it cannot serve beside what runs now, if there is a reason.
 std::optional<std::string> objection_to(const Candidate& candidate, const Fleet& fleet);
 
+std::string shell_quoted(const std::string& word);
+
 // What a shell command prints, if it succeeds.
 std::optional<std::string> output_of(const std::string& command);
 

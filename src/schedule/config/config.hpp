@@ -9,6 +9,9 @@
 
 namespace tidal {
 
+inline constexpr const char* site_config_name = "array.toml";  // in the folder of `tidal init`
+inline constexpr const char* up_config_name = "up.toml";  // in that of `tidal up`, which writes it
+
 // Where a machine keeps things. These are no part of the schedule, so machines may differ in them.
 struct SiteFiles {
   std::filesystem::path keyring = "keyring";
