@@ -185,6 +185,7 @@ Schedule plan(const ArrayConfig& config) {
     schedule.spares.push_back({host, ports.take_range(1U + config.turbines)});
   }
   schedule.fingerprint = fingerprint_of(schedule);
+  schedule.timing_fingerprint = hash_of(config.timing);
 
   verify(schedule);
   return schedule;

@@ -2,6 +2,7 @@
 
 #include "gateway/api/api.hpp"
 #include "gateway/described.hpp"
+#include "gateway/json/requests.hpp"
 #include "gateway/manual_loop.hpp"
 #include "gateway/scripted_array.hpp"
 
@@ -65,6 +66,41 @@ class TheWatch : public testing::Test, protected ScriptedArray {
   std::string token = "secret";
   const std::string alarm = "alarms/safe_stop-1-1000";
 };
+
+TEST_F(TheWatch, FollowsNewTurbinesWithoutARestart) {
+  pass(450ms);  // so that one second of history has surveys of both sizes
+  take_stage({.new_turbines = 1});
+  api.follow(schedule);
+  pass(3s);
+  EXPECT_EQ(get("summary")["turbines"], 3);
+  EXPECT_EQ(get("turbines/2")["condition"], "commanded");
+  EXPECT_EQ(get("schedule")["units"].size(), 3);
+  EXPECT_EQ(get("cluster")["hosts"][0]["replicas"], 3);
+  EXPECT_THAT(get("turbines/2/history?last_s=3")["power_w"], testing::Contains(0));
+}
+
+TEST_F(TheWatch, CountsARetiredTurbineNowhereAndClearsItsAlarms) {
+  gateway.submit({{1}, curtailment(50)}, now);
+  gateway.advance(now);  // its requests are yet to be sent
+  take_stage({.retired_turbines = {1}});
+  api.follow(schedule);
+  pass(15s);
+  const Json status = get("status");
+  EXPECT_EQ(status["turbines"][1]["state"], "retired");
+  EXPECT_THAT(status["summary"].dump(), testing::HasSubstr(R"("stale":0)"));
+  EXPECT_EQ(status["summary"]["turbines"], 1);
+  const Json alarms = get("alarms")["alarms"];
+  ASSERT_EQ(alarms.size(), 1);
+  EXPECT_EQ(alarms[0]["state"], "returned");
+  EXPECT_EQ(get("stops?turbine=1")["stops"].size(), 1);
+
+  const Json refused =
+      Json::parse(*call("POST", "curtail", R"({"turbines":[1],"percent":5})").body);
+  EXPECT_EQ(refused["results"][0]["reason"], "retired");
+  EXPECT_EQ(
+      parse_curtailment(R"({"turbines":"all","percent":5})", gateway.view().numbers()).turbines,
+      std::vector<TurbineId>{0});
+}
 
 TEST_F(TheWatch, WritesEachFrameOnceForAllWatchersAndSendsReplicasNothing) {
   const std::uint64_t sent = gateway.traffic().sent;

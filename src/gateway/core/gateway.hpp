@@ -21,6 +21,7 @@
 #include "control/fingerprint.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/drainer.hpp"
+#include "gateway/core/reconfigurer.hpp"
 #include "gateway/core/tally.hpp"
 
 namespace tidal::gateway {
@@ -33,8 +34,11 @@ struct GatewayCharter {
   TurbineId turbines = 0;
   std::vector<Peer> peers;
   std::size_t gateways = 0;
+  std::vector<TurbineId> retired_turbines;
 };
 
+GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
+                                  std::vector<Peer> peers);
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
                                   const SiteKey& site_key);
 
@@ -69,6 +73,7 @@ class Gateway {
 
   // Takes engineers' orders to drain hosts, and gives their results. `advance` carries them out.
   Drainer& drainer() { return drainer_; }
+  Reconfigurer& reconfigurer() { return reconfigurer_; }  // likewise
 
   // When to call again. Work is done in small batches, so that may be at once.
   LocalTime advance(LocalTime now);
@@ -78,6 +83,9 @@ class Gateway {
   [[nodiscard]] const ArrayView& view() const { return view_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
   void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
+
+  // Takes a new plan's turbines and links.
+  void relink(const GatewayCharter& charter);
 
  private:
   struct Job {
@@ -104,7 +112,7 @@ class Gateway {
 
   struct Outgoing {
     NodeId to;
-    std::variant<Request, Override, DrainOrder> message;
+    std::variant<Request, Override, DrainOrder, Reconfiguration> message;
   };
 
   void tell_unit(TurbineId turbine, const auto& message);
@@ -124,6 +132,7 @@ class Gateway {
   Endpoint endpoint_;
   ArrayView view_;
   Drainer drainer_;
+  Reconfigurer reconfigurer_;
   Listener listener_;
   std::size_t share_;  // of a replica's room for waiting requests
   Random ids_;

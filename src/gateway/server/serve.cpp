@@ -32,12 +32,6 @@ constexpr Duration totals_period = 100ms;  // short, as a gateway is ended witho
 constexpr Duration shortest_farewell = 20ms;
 constexpr Duration longest_farewell = 2s;
 
-GatewayCharter charter_from(const os::GatewayBrief& brief) {
-  const Schedule& schedule = brief.schedule;
-  return {NodeId::gateway(brief.index), schedule.fingerprint, schedule.config.timing.cycle,
-          schedule.config.turbines,     brief.peers,          schedule.gateways.size()};
-}
-
 class Shell : public Loop {
  public:
   Shell(const os::GatewayBrief& brief, const os::Inheritance& inheritance)
@@ -45,7 +39,7 @@ class Shell : public Loop {
         records_(os::Descriptor{os::inherited::records}, brief.records),
         port_(self_, brief.schedule.gateways.at(brief.index), inheritance.lab()),
         keys_(inheritance.keys(), self_),
-        gateway_(charter_from(brief), incarnation_),
+        gateway_(gateway_charter_of(brief.index, brief.schedule, brief.peers), incarnation_),
         api_(gateway_, *this,
              {brief.index, brief.schedule, brief.token, brief.data_folder, inheritance.demo(),
               std::bind_front(&Shell::ask_gateway, this)}),

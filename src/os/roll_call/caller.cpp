@@ -21,13 +21,14 @@ constexpr std::size_t most_named = 3;
 class Caller {
  public:
   Caller(const Schedule& schedule, const Share& share, const Keyring& keyring)
-      : schedule_(schedule.fingerprint),
+      : plan_(PlanVersion::of(schedule)),
         socket_({parts_of(schedule, share).at(0).roll_call.ip, 0}) {
     const std::vector<NodeId> own = share.nodes(schedule);
     std::map<NodeId, const LinkKeys*> link_to;
     for (const NodeId node : own) {
-      for (const NodeId peer : partners_of(node, schedule)) {
-        link_to[peer] = keyring.find(node, peer);
+      const Instance self = schedule.planned(node);
+      for (const Instance peer : partners_of(self, schedule)) {
+        if (peer == schedule.planned(peer.node)) link_to[peer.node] = keyring.find(self, peer);
       }
     }
     for (const NodeId node : own) link_to.erase(node);
@@ -78,7 +79,7 @@ class Caller {
 
   [[nodiscard]] Stance stance_of(const RollAnswer& answer) const {
     if (answer.build != build_) return Stance::other_build;
-    return answer.schedule == schedule_ ? Stance::agrees : Stance::other_schedule;
+    return answer.plan.works_with(plan_) ? Stance::agrees : Stance::other_schedule;
   }
 
   void hear(const Arrival& arrival) {
@@ -103,7 +104,7 @@ class Caller {
     hearing.round_trips.push_back(waited - std::clamp(answer.held, 0ns, waited));
   }
 
-  Hash schedule_;
+  PlanVersion plan_;
   Hash build_ = kind_of_this_build();
   UdpSocket socket_;
   Inbox inbox_;

@@ -7,6 +7,8 @@
 #include "base/hash.hpp"
 #include "os/this_build.hpp"
 #include "schedule/address.hpp"
+#include "schedule/plan.hpp"
+#include "schedule/stage.hpp"
 
 namespace tidal::os {
 namespace {
@@ -38,6 +40,11 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share) {
         part_at("gateway", gateway, config.gateways.at(gateway).ports, {NodeId::gateway(gateway)}));
   }
   return parts;
+}
+
+PlanVersion PlanVersion::of(const Schedule& schedule) {
+  return {plan(after_stages(schedule.config, 0)).fingerprint,
+          static_cast<std::uint16_t>(step_of(schedule.config))};
 }
 
 Hash kind_of_this_build() {

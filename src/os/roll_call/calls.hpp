@@ -6,6 +6,7 @@
 // the key of some link between the two, so the roll call has no keys of its own to look after.
 #pragma once
 
+#include <cstdlib>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,18 @@ bool lacks_its_port(const Part& part, const Schedule& schedule);
 // The same for all builds that can serve in one array.
 Hash kind_of_this_build();
 
+// Which plan a machine runs. While a stage is handed out, machines are up to one step apart.
+struct PlanVersion {
+  Hash first_plan{};  // the fingerprint of the array before any stage
+  std::uint16_t step = 0;
+
+  static PlanVersion of(const Schedule& schedule);
+
+  [[nodiscard]] bool works_with(PlanVersion other) const {
+    return first_plan == other.first_plan && std::abs(step - other.step) <= 1;
+  }
+};
+
 // Frames begin with 'T', so neither of these can pass for one.
 enum class RollCallKind : std::uint8_t { call = 'C', answer = 'A' };
 enum class Nonce : std::uint64_t {};
@@ -38,16 +51,16 @@ enum class Nonce : std::uint64_t {};
 struct RollCall {
   RollCallKind kind = RollCallKind::call;
   Nonce nonce{};
-  NodeId from;
-  NodeId to;
+  Instance from;
+  Instance to;
   Address reply_to;
-  std::array<std::uint8_t, 12> padding{};  // so that no answer is longer than its call
+  std::array<std::uint8_t, 10> padding{};  // so that no answer is longer than its call
 };
 
 struct RollAnswer {
   RollCallKind kind = RollCallKind::answer;
   Nonce nonce{};
-  Hash schedule{};
+  PlanVersion plan;
   Hash build{};
   Duration held{};  // from the call's arrival until this left
 };

@@ -12,7 +12,7 @@ constexpr Duration wait_for_port = 100ms;
 }  // namespace
 
 Responder::Responder(const Schedule& schedule, const Share& share, Keyring keyring)
-    : schedule_(schedule.fingerprint), keyring_(std::move(keyring)) {
+    : plan_(PlanVersion::of(schedule)), keyring_(std::move(keyring)) {
   for (const Part& part : parts_of(schedule, Share::whole(schedule.config))) {
     site_ips_.insert(part.roll_call.ip);
   }
@@ -45,10 +45,8 @@ void Responder::answer(const Arrival& arrival, const UdpSocket& socket) const {
   const RollCall& call = message->body;
   const LinkKeys* keys = keyring_.find(call.to, call.from);
   if (keys != nullptr && message->is_by(*keys)) {
-    const RollAnswer answer{.nonce = call.nonce,
-                            .schedule = schedule_,
-                            .build = build_,
-                            .held = true_now() - arrival.at};
+    const RollAnswer answer{
+        .nonce = call.nonce, .plan = plan_, .build = build_, .held = true_now() - arrival.at};
     socket.send(call.reply_to, Encoded{Signed<RollAnswer>::with(*keys, answer)}.bytes());
   } else if (site_ips_.contains(call.reply_to.ip)) {
     socket.send(call.reply_to, Encoded{Signed<RollAnswer>{{.nonce = call.nonce}}}.bytes());
