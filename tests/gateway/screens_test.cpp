@@ -22,9 +22,9 @@ using testing::ContainsRegex;
 using testing::HasSubstr;
 
 // In the order of docs/modbus.md. Turbine N is put in state N.
-const std::vector<std::string> states{"unheard",       "no_samples",   "held",          "safe_stop",
-                                      "not_commanded", "switched_off", "parked",        "starting",
-                                      "generating",    "stopping",     "riding_through"};
+const std::vector<std::string> states{
+    "unheard", "no_samples", "held",       "safe_stop", "not_commanded",  "switched_off",
+    "parked",  "starting",   "generating", "stopping",  "riding_through", "retired"};
 const std::vector<std::string> modes{"parked", "starting", "generating", "stopping"};
 
 class EveryScreen : public testing::Test, protected ScriptedArray {
@@ -33,6 +33,7 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
     for (TurbineId id = 0; id < states.size(); ++id) {
       for_unit(id, [&](Replica& one) { put_in(states[id], one); });
     }
+    take_stage({.retired_turbines = {static_cast<TurbineId>(states.size() - 1)}});
     run(1s);
   }
 
@@ -175,9 +176,9 @@ TEST_F(EveryScreen, SaysSoWhenTheWholeFarmIsSwitchedOff) {
     });
   }
   run(1s);
-  EXPECT_EQ(frame()["summary"]["states"]["switched_off"], states.size());
-  EXPECT_EQ(metric(R"(turbine_states{state="switched_off"})"), states.size());
-  EXPECT_EQ(totals()[11], states.size());
+  EXPECT_EQ(frame()["summary"]["states"]["switched_off"], states.size() - 1);
+  EXPECT_EQ(metric(R"(turbine_states{state="switched_off"})"), states.size() - 1);
+  EXPECT_EQ(totals()[11], states.size() - 1);
   EXPECT_EQ(totals()[14], 0);
   EXPECT_THAT(page(), ContainsRegex("0 generating +11 switched off"));
 }

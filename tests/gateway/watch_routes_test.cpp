@@ -80,8 +80,15 @@ TEST_F(TheWatch, FollowsNewTurbinesWithoutARestart) {
 }
 
 TEST_F(TheWatch, CountsARetiredTurbineNowhereAndClearsItsAlarms) {
-  gateway.submit({{1}, curtailment(50)}, now);
-  gateway.advance(now);  // its requests are yet to be sent
+  api.handle({"POST",
+              "/api/v1/curtail",
+              {{"Authorization", "Bearer " + token}},
+              R"({"turbines":[1],"percent":5})"},
+             [](const HttpResponse&) {});
+  ASSERT_TRUE(loop.turn_until([&] {
+    pass(1ms);
+    return !replica(1, 0).requests.empty();  // and it is asked again, as it does not answer
+  }));
   take_stage({.retired_turbines = {1}});
   api.follow(schedule);
   pass(15s);

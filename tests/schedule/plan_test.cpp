@@ -118,7 +118,7 @@ TEST(Plan, KeepsEveryUnitOfALargeArrayAFewTimeLinksAway) {
 
 // Hosts plan for themselves, so a build that planned differently could not join a running array.
 TEST(Plan, IsTheSameWithEveryCompiler) {
-  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0xd392da7f43a5646c});
+  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0x46225c6ee1032d3c});
 }
 
 TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {

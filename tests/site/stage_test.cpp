@@ -72,7 +72,7 @@ TEST_F(SiteStage, IsTakenOnByARunningMachineOnlyForwards) {
   EXPECT_THAT(refusal(finished(begun), begun), HasSubstr("older"));
   EXPECT_THAT(refusal(begun, after({.turbines = 13})), HasSubstr("an earlier stage"));
   ArrayConfig slower = begun;
-  slower.timing.cycle = 20ms;
+  slower.timing.cycle = 11ms;
   EXPECT_THAT(refusal(first_, slower), HasSubstr("takes a stop of the whole array"));
 }
 
