@@ -7,6 +7,7 @@
 #include "gateway/core/gateway.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
+#include "schedule/stage.hpp"
 
 namespace tidal::gateway {
 
@@ -32,12 +33,14 @@ class ScriptedArray {
   explicit ScriptedArray(TurbineId turbines = 2, HostId spares = 0)
       : schedule(plan(config_of(turbines, spares))),
         gateway(gateway_charter_of(0, schedule, site_key), Incarnation{7}) {
-    for (const Peer& peer : peers_of(NodeId::gateway(0), schedule, site_key)) {
-      if (!peer.holds_at_first) continue;
-      const Endpoint endpoint{peer.id, Incarnation{9}, schedule.timing_fingerprint,
-                              peers_of(peer.id, schedule, site_key)};
-      replicas_.emplace(peer.id, Replica{endpoint});
-    }
+    add_replicas();
+  }
+
+  // For one that moves no seat. The replicas of a retired turbine go on reporting.
+  void take_stage(const Stage& stage) {
+    schedule = plan(with_stage(schedule.config, stage));
+    gateway.relink(gateway_charter_of(0, schedule, site_key));
+    add_replicas();
   }
 
   Replica& replica(TurbineId turbine, Seat seat) { return replicas_.at({turbine, seat}); }
@@ -122,6 +125,15 @@ class ScriptedArray {
     ArrayConfig config = loopback_config(turbines, 3 + turbines / 10 + spares);
     for (HostConfig& host : std::span{config.hosts}.last(spares)) host.role = HostRole::spare;
     return config;
+  }
+
+  void add_replicas() {
+    for (const Peer& peer : peers_of(NodeId::gateway(0), schedule, site_key)) {
+      if (!peer.holds_at_first) continue;
+      const Endpoint endpoint{peer.id, Incarnation{9}, schedule.timing_fingerprint,
+                              peers_of(peer.id, schedule, site_key)};
+      replicas_.emplace(peer.id, Replica{endpoint});
+    }
   }
 
   void say(Replica& sender, const Message& message) {

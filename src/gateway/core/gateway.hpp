@@ -34,8 +34,11 @@ struct GatewayCharter {
   TurbineId turbines = 0;
   std::vector<Peer> peers;
   std::size_t gateways = 0;
+  std::vector<TurbineId> retired_turbines;
 };
 
+GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
+                                  std::vector<Peer> peers);
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
                                   const SiteKey& site_key);
 
@@ -80,7 +83,9 @@ class Gateway {
   [[nodiscard]] const ArrayView& view() const { return view_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
   void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
-  void relink(const GatewayCharter& charter) { endpoint_.relink(charter.peers); }
+
+  // Takes a new plan's turbines and links.
+  void relink(const GatewayCharter& charter);
 
  private:
   struct Job {

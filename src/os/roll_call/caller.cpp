@@ -21,7 +21,7 @@ constexpr std::size_t most_named = 3;
 class Caller {
  public:
   Caller(const Schedule& schedule, const Share& share, const Keyring& keyring)
-      : schedule_(schedule.fingerprint),
+      : plan_(PlanVersion::of(schedule)),
         socket_({parts_of(schedule, share).at(0).roll_call.ip, 0}) {
     const std::vector<NodeId> own = share.nodes(schedule);
     std::map<NodeId, const LinkKeys*> link_to;
@@ -79,7 +79,7 @@ class Caller {
 
   [[nodiscard]] Stance stance_of(const RollAnswer& answer) const {
     if (answer.build != build_) return Stance::other_build;
-    return answer.schedule == schedule_ ? Stance::agrees : Stance::other_schedule;
+    return answer.plan.works_with(plan_) ? Stance::agrees : Stance::other_schedule;
   }
 
   void hear(const Arrival& arrival) {
@@ -104,7 +104,7 @@ class Caller {
     hearing.round_trips.push_back(waited - std::clamp(answer.held, 0ns, waited));
   }
 
-  Hash schedule_;
+  PlanVersion plan_;
   Hash build_ = kind_of_this_build();
   UdpSocket socket_;
   Inbox inbox_;
