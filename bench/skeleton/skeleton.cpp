@@ -33,10 +33,10 @@ class Controller {
  public:
   Controller(const Schedule& schedule, NodeId node, os::Core core) {
     const BareBrief brief{schedule.config.timing, schedule.units[node.unit], node.seat, core};
-    os::Recipe recipe{replica_program()};
-    os::pack(brief, recipe.brief);
-    const os::Descriptor program{::open(recipe.program.c_str(), O_RDONLY | O_CLOEXEC)};
-    const auto started = os::spawn(recipe, program);
+    os::BriefBoard board{0};
+    board.post(Encoded{brief}.bytes(), {});
+    const os::Descriptor program{::open(replica_program().c_str(), O_RDONLY | O_CLOEXEC)};
+    const auto started = os::spawn({replica_program(), "", program.number(), board.descriptor()});
     if (!started) os::fail_to("start a controller", os::raise_limits);
     process_ = *started;
     ::clock_getcpuclockid(process_, &cpu_clock_);

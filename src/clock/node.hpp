@@ -21,11 +21,10 @@ struct Wake {
 };
 
 template <typename T>
-concept Node = requires(T node, Bytes bytes, LocalTime now, LinkKeys keys, Charter charter) {
+concept Node = requires(T node, Bytes bytes, LocalTime now, Charter charter) {
   node.receive(bytes, now);
   { node.advance(now) } -> std::same_as<Wake>;
   { node.transmit(now) } -> std::same_as<std::optional<Datagram>>;
-  node.rekey(keys);
   node.relink(charter);
   node.notes();
   node.clear_notes();

@@ -2,7 +2,6 @@
 
 #include <sys/prctl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <cstdio>
 
@@ -19,18 +18,20 @@ bool was_handed_down(int descriptor) {
 }  // namespace
 
 Inheritance::Inheritance() {
-  const Descriptor file{inherited::brief};
-  struct stat status {};
-  if (::fstat(file.number(), &status) != 0) refuse();
-  brief_.resize(static_cast<std::size_t>(status.st_size));
-  if (::pread(file.number(), brief_.data(), brief_.size(), 0) != status.st_size) refuse();
-  keys_.emplace(Descriptor{inherited::keys});
+  if (!was_handed_down(inherited::brief)) refuse();
+  board_.emplace(Descriptor{inherited::brief});
   if (was_handed_down(inherited::lab)) {
     lab_ = std::make_unique<LabBlock>(Descriptor{inherited::lab});
   }
   if (was_handed_down(inherited::demo)) {
     demo_ = std::make_unique<DemoBlock>(Descriptor{inherited::demo});
   }
+}
+
+RecordRing& Inheritance::ring(Window records) const {
+  const Mapping& mapping = rings_.emplace_back(inherited::records, records);
+  mapping.populate();
+  return RecordRing::in(mapping.bytes());
 }
 
 void Inheritance::refuse() {

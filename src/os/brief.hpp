@@ -1,15 +1,16 @@
-// What a supervisor hands each child as it starts it. The supervisor has planned already, so a
+// What a supervisor hands each child. The supervisor has planned already, so a
 // child parses no config, and it is given the keys of its own links only.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "os/demo_block.hpp"
-#include "os/key_board.hpp"
+#include "os/brief_board.hpp"
 #include "os/lab_block.hpp"
-#include "os/shared_memory.hpp"
+#include "os/record_ring.hpp"
 
 namespace tidal::os {
 
@@ -17,9 +18,8 @@ namespace tidal::os {
 namespace inherited {
 inline constexpr int brief = 3;
 inline constexpr int records = 4;
-inline constexpr int keys = 5;
-inline constexpr int lab = 6;   // only in a drill
-inline constexpr int demo = 7;  // only for the gateways of `tidal up`
+inline constexpr int lab = 5;   // only in a drill
+inline constexpr int demo = 6;  // only for the gateways of `tidal up`
 }  // namespace inherited
 
 struct GatewayBrief {
@@ -69,15 +69,24 @@ class Inheritance {
  public:
   Inheritance();
 
+  // The one now in force.
   template <typename Brief>
   [[nodiscard]] Brief brief() const {
-    Decoder decoder{brief_};
+    const BriefBoard::Copy copy = board_->read();
+    edition_read_ = copy.edition;
+    Decoder decoder{copy.brief};
     Brief brief;
     if (!unpack(decoder, brief) || !decoder.rest().empty()) refuse();
     return brief;
   }
 
-  [[nodiscard]] const KeyBoard& keys() const { return *keys_; }
+  // Since `brief` was last called. These two and `ring` are for one thread only.
+  [[nodiscard]] bool has_new_brief() const { return board_->edition() != edition_read_; }
+
+  // Maps it, for as long as the process lives.
+  [[nodiscard]] RecordRing& ring(Window records) const;
+
+  [[nodiscard]] const BriefBoard& board() const { return *board_; }
 
   // Null except in a drill.
   [[nodiscard]] const LabBlock* lab() const { return lab_.get(); }
@@ -88,8 +97,9 @@ class Inheritance {
  private:
   [[noreturn]] static void refuse();
 
-  std::vector<std::byte> brief_;
-  std::optional<KeyBoard> keys_;
+  std::optional<BriefBoard> board_;
+  mutable BriefBoard::Edition edition_read_ = 0;
+  mutable std::deque<Mapping> rings_;
   std::unique_ptr<LabBlock> lab_;
   std::unique_ptr<DemoBlock> demo_;
 };

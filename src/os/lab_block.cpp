@@ -1,5 +1,7 @@
 #include "os/lab_block.hpp"
 
+#include <algorithm>
+
 namespace tidal::os {
 namespace {
 
@@ -7,54 +9,68 @@ static_assert(std::atomic<Duration>::is_always_lock_free);
 static_assert(std::atomic<SensorFault>::is_always_lock_free);
 static_assert(std::atomic<Route>::is_always_lock_free);
 
-constexpr std::size_t nodes_per_unit = replicas_per_unit + 1;
-
-std::size_t index_of(NodeId node) {
-  return node.is_gateway() ? node.unit : limits::gateways + node.unit * nodes_per_unit + node.seat;
-}
-
-constexpr std::size_t panels_offset = LabBlock::most_impairments * sizeof(Impairment);
-static_assert(panels_offset % alignof(LabPanel) == 0);
-
-std::size_t routes_offset(std::size_t nodes) { return panels_offset + nodes * sizeof(LabPanel); }
-
-std::size_t bytes_for(std::size_t nodes) {
-  return routes_offset(nodes) + nodes * nodes * sizeof(std::atomic<Route>);
-}
-
-std::size_t nodes_in(const SharedMemory& memory) {
-  std::size_t nodes = 0;
-  while (bytes_for(nodes) < memory.bytes().size()) ++nodes;
-  return nodes;
+template <typename T>
+std::span<T> take(std::span<std::byte>& memory, std::size_t count) {
+  const std::span<T> part{reinterpret_cast<T*>(memory.data()), count};
+  memory = memory.subspan(part.size_bytes());
+  return part;
 }
 
 }  // namespace
 
-LabBlock::LabBlock(TurbineId turbines)
-    : memory_(bytes_for(limits::gateways + turbines * nodes_per_unit)), nodes_(nodes_in(memory_)) {}
+struct alignas(LabPanel) LabBlock::Head {
+  std::size_t nodes = 0;
+  std::atomic<bool> has_routes;  // until then a sender need not look for its own
+  std::array<Impairment, most_impairments> impairments;
+};
 
-LabBlock::LabBlock(Descriptor inherited)
-    : memory_(std::move(inherited)), nodes_(nodes_in(memory_)) {}
-
-LabPanel& LabBlock::panel(NodeId node) const {
-  return reinterpret_cast<LabPanel*>(memory_.bytes().data() + panels_offset)[index_of(node)];
+LabBlock::LabBlock(const std::set<Instance>& nodes)
+    : memory_(sizeof(Head) +
+              nodes.size() * (sizeof(LabPanel) + nodes.size() * sizeof(Route) + sizeof(Instance))) {
+  head().nodes = nodes.size();
+  find_parts();
+  std::ranges::copy(nodes, nodes_.begin());
 }
 
-std::atomic<Route>& LabBlock::route(NodeId from, NodeId to) const {
-  std::byte* routes = memory_.bytes().data() + routes_offset(nodes_);
-  return reinterpret_cast<std::atomic<Route>*>(routes)[index_of(from) * nodes_ + index_of(to)];
+LabBlock::LabBlock(Descriptor inherited) : memory_(std::move(inherited)) { find_parts(); }
+
+void LabBlock::set_route(Instance from, Instance to, Route route) const {
+  std::atomic<Route>& cell = routes_[index_of(from) * nodes_.size() + index_of(to)];
+  // Most routes stay as they are, and a write would evict them from their sender's cache.
+  if (cell.load() == route) return;
+  cell = route;
+  if (!head().has_routes) head().has_routes = true;
 }
 
-Impairment& LabBlock::impairment(std::size_t number) const {
-  return reinterpret_cast<Impairment*>(memory_.bytes().data())[number];
+Route LabBlock::route(Instance from, Instance to) const {
+  if (!head().has_routes) return {};
+  return routes_[index_of(from) * nodes_.size() + index_of(to)];
 }
 
-void LabBlock::send(const UdpSocket& socket, NodeId from, const Datagram& datagram) const {
-  const Route taken = route(from, datagram.to);
+Impairment& LabBlock::impairment(std::size_t number) const { return head().impairments[number]; }
+
+void LabBlock::send(const UdpSocket& socket, Instance from, const Datagram& datagram) const {
+  const Route taken = route(from, {datagram.to, datagram.host});
   if (taken == Route{}) return socket.send(datagram.address, datagram.bytes);
   const Arrivals copies = draw_arrivals(impairment(taken.impairment), panel(from).link_random);
   for (const Duration delay : copies) send_delayed(socket, datagram.address, datagram.bytes, delay);
   if (taken.overheard && !copies.empty()) socket.send(panel(from).forger, datagram.bytes);
+}
+
+void LabBlock::find_parts() {
+  std::span<std::byte> rest = memory_.bytes().subspan(sizeof(Head));
+  const std::size_t count = head().nodes;
+  panels_ = take<LabPanel>(rest, count);
+  routes_ = take<std::atomic<Route>>(rest, count * count);
+  nodes_ = take<Instance>(rest, count);
+}
+
+LabBlock::Head& LabBlock::head() const { return *reinterpret_cast<Head*>(memory_.bytes().data()); }
+
+std::size_t LabBlock::index_of(Instance node) const {
+  const auto found = std::ranges::lower_bound(nodes_, node);
+  ensure(found != nodes_.end() && *found == node, "a node is no part of the drill");
+  return static_cast<std::size_t>(found - nodes_.begin());
 }
 
 }  // namespace tidal::os

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "os/impairment.hpp"
 #include "os/shared_memory.hpp"
@@ -33,6 +34,9 @@ struct alignas(64) LabPanel {
   std::atomic<std::uint32_t> flipped_bit;
   std::atomic<bool> flips_anywhere;
 
+  // SIGKILL or SIGSTOP, while such a fault lasts. A process that is started meanwhile gets it too.
+  std::atomic<int> held_by;
+
   // These take effect at once.
   std::atomic<SensorFault> sensor_fault;
   std::atomic<DiskFault> disk_fault;
@@ -55,22 +59,32 @@ class LabBlock {
  public:
   static constexpr std::size_t most_impairments = 1U << 15U;
 
-  explicit LabBlock(TurbineId turbines);
+  // For all that may ever run in the drill.
+  explicit LabBlock(const std::set<Instance>& nodes);
   explicit LabBlock(Descriptor inherited);
 
-  [[nodiscard]] LabPanel& panel(NodeId node) const;
-  [[nodiscard]] std::atomic<Route>& route(NodeId from, NodeId to) const;
+  [[nodiscard]] LabPanel& panel(Instance node) const { return panels_[index_of(node)]; }
+  void set_route(Instance from, Instance to, Route route) const;
+  [[nodiscard]] Route route(Instance from, Instance to) const;
   // Written once, before any route names it.
   [[nodiscard]] Impairment& impairment(std::size_t number) const;
 
   // Sends the datagram as its route says.
-  void send(const UdpSocket& socket, NodeId from, const Datagram& datagram) const;
+  void send(const UdpSocket& socket, Instance from, const Datagram& datagram) const;
 
   [[nodiscard]] int descriptor() const { return memory_.descriptor(); }
 
  private:
-  SharedMemory memory_;  // the impairments, a panel for each node, and a route for each pair
-  std::size_t nodes_;
+  struct Head;
+
+  void find_parts();
+  [[nodiscard]] Head& head() const;
+  [[nodiscard]] std::size_t index_of(Instance node) const;
+
+  SharedMemory memory_;  // the head, and then these three
+  std::span<LabPanel> panels_;
+  std::span<std::atomic<Route>> routes_;  // one for each pair
+  std::span<Instance> nodes_;             // sorted
 };
 
 }  // namespace tidal::os

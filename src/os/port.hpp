@@ -13,11 +13,11 @@ namespace tidal::os {
 class Port {
  public:
   // `lab` is null except in a drill. Throws InputError.
-  Port(NodeId self, Address address, const LabBlock* lab)
+  Port(Instance self, Address address, const LabBlock* lab)
       : socket_(address),
         self_(self),
         lab_(lab),
-        delayed_(lab != nullptr ? std::make_unique<DelayQueue>(most_delayed(self)) : nullptr) {}
+        delayed_(lab != nullptr ? std::make_unique<DelayQueue>(most_delayed(self.node)) : nullptr) {}
 
   void send(const Datagram& datagram) const {
     if (lab_ != nullptr) return lab_->send(socket_, self_, datagram);
@@ -34,10 +34,10 @@ class Port {
 
  private:
   // About ten seconds of what a node hears in an array of 400 turbines.
-  static std::size_t most_delayed(NodeId node) { return node.is_gateway() ? 131'072 : 4096; }
+  static std::size_t most_delayed(NodeId node) { return node.is_gateway() || node.is_monitor() ? 131'072 : 4096; }
 
   UdpSocket socket_;
-  NodeId self_;
+  Instance self_;
   const LabBlock* lab_;
   std::unique_ptr<DelayQueue> delayed_;
 };

@@ -4,10 +4,6 @@
 
 namespace tidal::os {
 
-std::span<RecordRing> RecordRing::all_in(std::span<std::byte> memory) {
-  return {reinterpret_cast<RecordRing*>(memory.data()), memory.size() / footprint};
-}
-
 void RecordRing::push(Bytes record) {
   const std::uint64_t written = written_.load(std::memory_order_relaxed);
   if (written - read_.load(std::memory_order_acquire) + record.size() > capacity) {

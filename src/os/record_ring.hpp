@@ -20,8 +20,9 @@ class RecordRing {
  public:
   static constexpr std::size_t footprint = std::size_t{64} << 10U;  // some five seconds' worth
 
-  // The rings that lie end to end in some shared memory.
-  static std::span<RecordRing> all_in(std::span<std::byte> memory);
+  static RecordRing& in(std::span<std::byte> memory) {
+    return *reinterpret_cast<RecordRing*>(memory.data());
+  }
 
   void push(Bytes record);
 

@@ -1,9 +1,8 @@
 // Zeroed memory that a supervisor shares with its children. It has no name, so nobody else can
-// reach it and nothing is left behind.
+// reach it and nothing is left behind. Whatever fails here throws InputError.
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <span>
 
 #include "os/descriptor.hpp"
@@ -11,28 +10,42 @@
 namespace tidal::os {
 
 struct Window {
-  std::size_t offset = 0;
+  std::size_t offset = 0;  // at a page boundary
   std::size_t bytes = 0;
 };
 
-class SharedMemory {
+Descriptor create_memory(std::size_t bytes, const char* label);  // the label is shown in /proc
+void reserve_memory(const Descriptor& memory, std::size_t bytes);  // never shrinks it
+
+// A window on such memory. It may reach beyond the end, for memory that is yet to grow.
+class Mapping {
  public:
-  explicit SharedMemory(std::size_t bytes, const char* label = "tidal");  // shown in /proc
-  // Maps all of it, or only a window, which begins at a page boundary.
-  explicit SharedMemory(Descriptor inherited, std::optional<Window> window = std::nullopt);
-  SharedMemory(const SharedMemory&) = delete;
-  SharedMemory& operator=(const SharedMemory&) = delete;
-  ~SharedMemory();
+  Mapping(int descriptor, Window window);
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping();
 
   // Takes the page faults now, so that no cycle has to.
   void populate() const;
 
   [[nodiscard]] std::span<std::byte> bytes() const { return bytes_; }
+
+ private:
+  std::span<std::byte> bytes_;
+};
+
+// Memory of a fixed size, all mapped.
+class SharedMemory {
+ public:
+  explicit SharedMemory(std::size_t bytes) : SharedMemory(create_memory(bytes, "tidal")) {}
+  explicit SharedMemory(Descriptor inherited);
+
+  [[nodiscard]] std::span<std::byte> bytes() const { return mapping_.bytes(); }
   [[nodiscard]] int descriptor() const { return file_.number(); }
 
  private:
   Descriptor file_;
-  std::span<std::byte> bytes_;
+  Mapping mapping_;
 };
 
 }  // namespace tidal::os

@@ -118,6 +118,8 @@ void lay_out(std::vector<UnitPlan>& units, const ArrayConfig& config, const Plac
       if (turbine < old_units) {
         if (host == replica.host) continue;
         if (config.stage_in_progress) replica.previous = {replica.host, replica.address};
+      } else {
+        replica.first_host = host;
       }
       replica.host = host;
       replica.address = ports[host].take();

@@ -97,6 +97,7 @@ struct ReplicaPlan {
   Address address;
   Bounded<NodeId, limits::distant_peers> distant_peers;  // mutual: each of them lists this one
   std::optional<Location> previous;  // where the last plan had it, until the seat has moved
+  HostId first_host = 0;             // which no later stage changes
 };
 
 struct UnitPlan {

@@ -49,7 +49,6 @@ class Turbine {
   void clear_notes() { notes_.clear(); }
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
-  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
   void relink(const Charter& charter) { endpoint_.relink(charter.peers); }
 
   // The shell saves this before the first advance. After that it may do so lazily, off the cycle's

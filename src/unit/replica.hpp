@@ -46,7 +46,6 @@ class Replica {
   void clear_notes() { notes_.clear(); }
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
-  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
   void relink(const Charter& charter);
 
   // After each advance the shell asks for a state to save, copies it, and saves it off the cycle's

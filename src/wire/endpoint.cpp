@@ -193,12 +193,6 @@ bool Endpoint::is_signed_by(NodeId peer, const Command& command, const Tag& sign
   return link_to(peer).peer.has_sealed(Encoded{command}.bytes(), signature);
 }
 
-void Endpoint::rekey(const LinkKeys& keys) {
-  Peer& peer = link_to(keys.peer).peer;
-  peer.key = keys.key;
-  peer.spare_key = keys.spare_key;
-}
-
 // To the seat's holder, if it is a seat.
 Endpoint::Link& Endpoint::link_to(NodeId peer) {
   auto link =

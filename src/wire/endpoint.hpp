@@ -108,10 +108,7 @@ class Endpoint {
   Tag sign(NodeId peer, const Command& command);
   bool is_signed_by(NodeId peer, const Command& command, const Tag& signature);
 
-  // From now on the link has these keys. Nothing else about it changes.
-  void rekey(const LinkKeys& keys);
-
-  // For a new plan. A link that stays keeps all that it has heard.
+  // For new keys or a new plan. A link that stays keeps all that it has heard.
   void relink(std::span<const Peer> peers);
 
   // Of this node's unit or, at a gateway or a monitor, of any. One that is no newer is not adopted,

@@ -10,9 +10,9 @@ namespace {
 
 // A replica saves revision 1, writes revision 2, and is killed before or after syncing it.
 std::optional<std::uint64_t> revision_found(DiskFate fate, bool synced) {
-  const NodeId replica = NodeId::replica(0, 0);
+  const Instance replica{NodeId::replica(0, 0), 0};
   const ScratchFolder folder;
-  const os::LabBlock lab{1};
+  const os::LabBlock lab{std::set{replica}};
   const auto open = [&] {
     return os::DiskFile{folder / "store", os::StoreOf<DiskState>::file_bytes(),
                         &lab.panel(replica)};

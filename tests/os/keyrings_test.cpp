@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include "os/key_board.hpp"
+#include "os/brief_board.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "schedule/loopback.hpp"
@@ -61,21 +61,28 @@ TEST_F(Keyrings, OnlyNeighbouringStepsOfARotationUnderstandEachOther) {
 
 TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
   struct {
-    std::vector<LinkKeys> given;
-    void rekey(const LinkKeys& link) { given.push_back(link); }
+    std::vector<Charter> given;
+    void relink(const Charter& charter) { given.push_back(charter); }
   } node;
   const std::vector<Instance> nodes = host.instances(schedule);
-  KeyBoard board{nodes, ring()};
-  KeyBoard::Reader reader{board, nodes[1].node};
+  BriefBoard board{nodes.size()};
+  BriefBoard::CharterReader reader{board, nodes[1].node};
   for (int step = 0; step < 2; ++step) {
     keys.rotate();
-    board.post(ring());
+    std::vector<Charter> charters;
+    charters.reserve(nodes.size());
+    for (const Instance each : nodes) charters.push_back(charter_of(each, schedule, ring()));
+    board.post(Encoded{step}.bytes(), charters);
   }
   reader.update(node);
   reader.update(node);
-  ASSERT_EQ(node.given.size(), partners_of(nodes[1], schedule).size());
+  ASSERT_EQ(node.given.size(), 1U);
+  EXPECT_EQ(decode<int>(board.read().brief), 1);
   const Keyring last = ring();
-  for (const LinkKeys& link : node.given) EXPECT_EQ(link.key, last.find(nodes[1], link.peer)->key);
+  ASSERT_EQ(node.given[0].peers.size(), partners_of(nodes[1], schedule).size());
+  for (const Peer& peer : node.given[0].peers) {
+    EXPECT_EQ(peer.key, last.find(nodes[1], peer.instance())->key);
+  }
 }
 
 }  // namespace

@@ -70,24 +70,25 @@ TEST(UdpSocket, RefusesAPortInUse) {
 }
 
 TEST(LabBlock, RoutesEachDirectionOfEachLinkByItself) {
-  const LabBlock lab{2};
   UdpSocket socket{any_port};
   UdpSocket forger{any_port};
   Inbox inbox;
-  const std::array nodes{NodeId::gateway(1), NodeId::replica(0, 1), NodeId::turbine(1)};
+  const std::array<Instance, 4> nodes{{{NodeId::gateway(1)}, {NodeId::replica(0, 1), 7}, {NodeId::turbine(1)}, {NodeId::replica(0, 1), 8}}};
+  const LabBlock lab{std::set<Instance>{nodes.begin(), nodes.end()}};
   lab.impairment(1) = Impairment::cut();
-  lab.route(nodes[0], nodes[2]) = Route{.impairment = 1};
-  lab.route(nodes[2], nodes[1]) = Route{.overheard = true};
+  lab.set_route(nodes[0], nodes[2], {.impairment = 1});
+  lab.set_route(nodes[2], nodes[1], {.overheard = true});
   lab.panel(nodes[2]).forger = forger.address();
 
-  const auto delivered_and_overheard = [&](NodeId from, NodeId to) {
-    lab.send(socket, from, {to, socket.address(), payload});
+  const auto delivered_and_overheard = [&](Instance from, Instance to) {
+    lab.send(socket, from, {to.node, socket.address(), payload, to.host});
     forger.await(true_now() + 20ms);
     return std::pair<int, int>(socket.receive(inbox).size(), forger.receive(inbox).size());
   };
   EXPECT_EQ(delivered_and_overheard(nodes[0], nodes[2]), std::pair(0, 0));
   EXPECT_EQ(delivered_and_overheard(nodes[2], nodes[0]), std::pair(1, 0));
   EXPECT_EQ(delivered_and_overheard(nodes[2], nodes[1]), std::pair(1, 1));
+  EXPECT_EQ(delivered_and_overheard(nodes[2], nodes[3]), std::pair(1, 0));
   EXPECT_EQ(delivered_and_overheard(nodes[1], nodes[2]), std::pair(1, 0));
 }
 
@@ -127,7 +128,7 @@ TEST(DelayQueue, LosesWhatItHasNoRoomForAndThenCarriesOn) {
 
 TEST(Port, OutsideADrillTakesADelayedDatagramForPlainBytes) {
   const Address address = UdpSocket{any_port}.address();
-  Port port{NodeId::turbine(0), address, nullptr};
+  Port port{{NodeId::turbine(0)}, address, nullptr};
   Inbox inbox;
   send_delayed(UdpSocket{any_port}, address, payload, 1h);
   port.await(true_now() + 10s);

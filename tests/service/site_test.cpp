@@ -230,7 +230,7 @@ TEST_F(Site, AHostAmongPeersOfAnotherKindOfBuildSaysSo) {
   peers.answer_for_three_roll_calls([&](const os::Signed<os::RollCall>& call) {
     return os::Signed<os::RollAnswer>::with(
         *keys.find(call.body.to, call.body.from),
-        {.nonce = call.body.nonce, .schedule = schedule.fingerprint});
+        {.nonce = call.body.nonce, .plan = os::PlanVersion::of(schedule)});
   });
   EXPECT_EQ(stranger.end_with(0), 1);
   EXPECT_THAT(stranger.output(), HasSubstr("build has other frames, disk records or control law"));
@@ -325,7 +325,7 @@ TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade
                              .data = folder_ / "data",
                              .run = folder_ / "data",
                              .restart_dead = true}};
-  const NodeId node = supervisor.processes().front();
+  const Instance node = supervisor.processes().front();
   ASSERT_TRUE(eventually([&] { return supervisor.pid_of(node).has_value(); }));
   const pid_t first = supervisor.pid_of(node).value();
   os::write_private_file(folder_ / "bin" / "tidal-controller", "another build");

@@ -16,19 +16,21 @@
 namespace tidal::os {
 namespace {
 
-constexpr NodeId replica = NodeId::replica(0, 1);
-
 class Supervised : public ::testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(eventually([&] { return supervisor_.all_commanded_at().has_value(); }));
   }
 
+  [[nodiscard]] Instance in_seat(Seat seat) const { return schedule_.planned({0, seat}); }
+
   const ScratchFolder folder_;
   const LoopbackLease lease_{loopback_config(1, 3, 0, 0)};
-  const LabBlock lab_{1};
   const Schedule schedule_ = plan(lease_.config());
   const Share share_ = Share::whole(lease_.config());
+  const std::vector<Instance> instances_ = share_.instances(schedule_);
+  const LabBlock lab_{std::set<Instance>{instances_.begin(), instances_.end()}};
+  const Instance replica_ = in_seat(1);
   Supervisor supervisor_{{.schedule = schedule_,
                           .share = share_,
                           .keyring = SiteKeys::drawn().keyring_for(share_, schedule_),
@@ -39,21 +41,21 @@ class Supervised : public ::testing::Test {
 };
 
 TEST_F(Supervised, ARestartIsPreparedBetweenOneLifeAndTheNext) {
-  const pid_t first = supervisor_.pid_of(replica).value();
-  const Duration cpu_time = supervisor_.cpu_time(replica);
+  const pid_t first = supervisor_.pid_of(replica_).value();
+  const Duration cpu_time = supervisor_.cpu_times().at(replica_);
   std::atomic<bool> prepared_while_dead = false;
-  supervisor_.signal(replica, SIGKILL);
+  supervisor_.signal(replica_, SIGKILL);
   supervisor_.restart(
-      replica, [&] { prepared_while_dead = !is_alive(first) && !supervisor_.pid_of(replica); });
-  ASSERT_TRUE(eventually([&] { return supervisor_.pid_of(replica).value_or(first) != first; }));
+      replica_, [&] { prepared_while_dead = !is_alive(first) && !supervisor_.pid_of(replica_); });
+  ASSERT_TRUE(eventually([&] { return supervisor_.pid_of(replica_).value_or(first) != first; }));
   EXPECT_TRUE(prepared_while_dead);
-  EXPECT_GE(supervisor_.cpu_time(replica), cpu_time);
+  EXPECT_GE(supervisor_.cpu_times().at(replica_), cpu_time);
 }
 
 TEST_F(Supervised, AControllerWhoseDiskIsGoneStillTakesPart) {
-  const std::filesystem::path data = supervisor_.store_file(replica).parent_path();
-  supervisor_.signal(replica, SIGKILL);
-  supervisor_.restart(replica, [&] {
+  const std::filesystem::path data = supervisor_.store_file(replica_).parent_path();
+  supervisor_.signal(replica_, SIGKILL);
+  supervisor_.restart(replica_, [&] {
     std::filesystem::remove_all(data);
     std::ofstream{data} << "no longer a folder";
   });
@@ -72,16 +74,16 @@ TEST_F(Supervised, AControllerWhoseDiskIsGoneStillTakesPart) {
 TEST_F(Supervised, ALeaderKilledJustBeforeItsCommandHasAlreadyRecordedTheCycle) {
   std::optional<NodeId> leader;
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    lab_.panel({0, seat}).stop_before_command = true;
+    lab_.panel(in_seat(seat)).stop_before_command = true;
   }
   ASSERT_TRUE(eventually([&] {
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      if (lab_.panel({0, seat}).stopped_itself_at.load() != TrueTime{}) leader = {0, seat};
+      if (lab_.panel(in_seat(seat)).stopped_itself_at.load() != TrueTime{}) leader = {0, seat};
     }
     return leader.has_value();
   }));
   std::this_thread::sleep_for(50ms);  // its proposal has left, and its followers second that
-  supervisor_.signal(*leader, SIGKILL);
+  supervisor_.signal(schedule_.planned(*leader), SIGKILL);
   supervisor_.stop();
 
   Cycle stepped;

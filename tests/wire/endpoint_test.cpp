@@ -54,11 +54,11 @@ TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
   constexpr LinkKey new_key{2};
   shake_hands();
   const Packet under_old_key = to_bob();
-  for (LinkKeys step : {LinkKeys{.key = old_key, .spare_key = new_key},
-                        LinkKeys{.key = new_key, .spare_key = old_key}, LinkKeys{.key = new_key}}) {
+  for (Peer step : {Peer{.key = old_key, .spare_key = new_key},
+                        Peer{.key = new_key, .spare_key = old_key}, Peer{.key = new_key}}) {
     for (Endpoint* end : {&alice, &bob}) {
-      step.peer.node = end == &alice ? bob_id : alice_id;
-      end->rekey(step);
+      step.id = end == &alice ? bob_id : alice_id;
+      end->relink({&step, 1});
       EXPECT_TRUE(bob_takes(to_bob()));
       EXPECT_NE(alice.open(from(bob, alice_id), now), nullptr);
       EXPECT_TRUE(bob.is_signed_by(alice_id, {}, alice.sign(bob_id, {})));

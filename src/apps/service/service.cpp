@@ -23,8 +23,10 @@
 #include "record/run_info.hpp"
 #include "schedule/address.hpp"
 #include "schedule/config/config.hpp"
+#include "schedule/config/toml_table.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
+#include "schedule/stage.hpp"
 #include "schedule/verify.hpp"
 
 namespace tidal {
@@ -122,8 +124,43 @@ bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs
   return true;
 }
 
-void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Access& access,
-                            std::uint16_t modbus_port, const fs::path& folder) {
+// The array's config lies in its folder, and a stage that is added there is put in force.
+class LiveConfig {
+ public:
+  LiveConfig(const fs::path& folder, const SiteConfig& site, Schedule schedule)
+      : folder_(folder), text_(to_toml(site)), schedule_(std::move(schedule)) {
+    os::write_private_file(folder / up_config_name, text_);
+  }
+
+  [[nodiscard]] const Schedule& schedule() const { return schedule_; }
+
+  void follow(os::Supervisor& supervisor) {
+    const fs::path file = folder_ / up_config_name;
+    try {
+      if (std::error_code absent; !fs::exists(file, absent)) return;
+      if (const std::string text = read_text_file(file); std::exchange(text_, text) == text) return;
+      const ArrayConfig next = parse_config(text_, file).array;
+      require_successor(schedule_.config, next);
+      Schedule schedule = plan(next);
+      const os::Share share = os::Share::whole(next);
+      const auto keys = os::SiteKeys::read(folder_ / os::site_key_file_name);
+      supervisor.reload(schedule, share, keys.keyring_for(share, schedule));
+      schedule_ = std::move(schedule);
+      say("The new plan is in force.");
+    } catch (const InputError& error) {
+      say(fmt::format("Keeping the old plan: {}", error.what()));
+    }
+  }
+
+ private:
+  fs::path folder_;
+  std::string text_;  // as last read
+  Schedule schedule_;
+};
+
+void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config, const gateway::Access& access,
+const fs::path& folder) {
+  const std::uint16_t modbus_port = config.schedule().config.gateways.front().modbus.port;
   gateway::Client client{access};
   StatusLine line;
   int attempts = 0;
@@ -132,6 +169,7 @@ void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Acc
       announced = announce(access, modbus_port, folder, ++attempts < login_attempts);
     }
     if (supervisor.any_refused_to_start()) throw InputError("the array cannot start without it");
+    config.follow(supervisor);
     os::sleep_until(os::true_now() + glance_period);
     line.show(client.summary());
   }
@@ -157,18 +195,19 @@ void run_array(const UpOptions& options) {
   const os::DemoBlock demo;
   launch.demo = &demo;
 
-  RunInfo info = describe_run("tidal up", RunKind::service, launch.schedule);
-  write_run_info(folder, info);
+  LiveConfig live{folder, site, launch.schedule};
+  write_run_info(folder, describe_run("tidal up", RunKind::service, launch.schedule));
   const gateway::Access access{os::gateway_urls(config), launch.token,
                                certify_gateways(config, folder)};
   os::Supervisor supervisor{launch};
-  const os::Saboteur saboteur{demo, launch.schedule, supervisor};
+  const os::Saboteur saboteur{demo, supervisor};
   say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", config.turbines,
                   config.turbines * replicas_per_unit, config.hosts.size(),
                   fmt::join(access.gateways, " ")));
-  watch_until_terminated(supervisor, access, config.gateways.front().modbus.port, folder);
+  watch_until_terminated(supervisor, live, access, folder);
 
   fs::remove(folder / "access.json");
+  RunInfo info = describe_run("tidal up", RunKind::service, live.schedule());
   info.judged_until = os::true_now();
   os::sleep_until(*info.judged_until + last_records_wait);
   supervisor.stop();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "apps/service/status_line.hpp"
+#include "base/hash.hpp"
 #include "base/random.hpp"
 #include "os/entropy.hpp"
 #include "os/realtime.hpp"
@@ -30,8 +31,9 @@ os::Launch service_launch(const SiteConfig& site, os::Share share) {
       .restart_dead = true};
 }
 
-std::function<os::Crystal(NodeId)> made_up_crystals(const Timing& timing) {
-  return [random = Random{os::random_bits()}, drift_ppm = timing.drift_ppm](NodeId) mutable {
+std::function<os::Crystal(Instance)> made_up_crystals(const Timing& timing) {
+  return [all = Random{os::random_bits()}, drift_ppm = timing.drift_ppm](Instance node) {
+    Random random = all.stream(static_cast<std::uint64_t>(hash_of(node)));
     return os::Crystal{.offset = Duration{random.below(largest_clock_offset.count())},
                        .drift_ppm = random.between(-drift_ppm, drift_ppm)};
   };

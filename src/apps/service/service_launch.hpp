@@ -10,6 +10,6 @@ namespace tidal {
 os::Launch service_launch(const SiteConfig& site, os::Share share);
 
 // For nodes on one machine, which would otherwise all have the same, perfect clock.
-std::function<os::Crystal(NodeId)> made_up_crystals(const Timing& timing);
+std::function<os::Crystal(Instance)> made_up_crystals(const Timing& timing);
 
 }  // namespace tidal

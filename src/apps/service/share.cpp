@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "apps/service/service_launch.hpp"
@@ -16,7 +17,9 @@
 #include "os/termination.hpp"
 #include "os/true_clock.hpp"
 #include "record/run_info.hpp"
+#include "schedule/config/toml_table.hpp"
 #include "schedule/plan.hpp"
+#include "schedule/stage.hpp"
 
 namespace tidal {
 namespace {
@@ -49,14 +52,9 @@ class RunningShare {
  public:
   explicit RunningShare(const ShareOptions& options)
       : config_file_(options.config),
-        site_(read_config(config_file_)),
-        launch_(launch_for(options, site_)) {
-    publish_keyring();
-    try {
-      write_run_info(launch_.run, describe_run("tidal host", RunKind::site, launch_.schedule));
-    } catch (const InputError& error) {
-      say(error.what());  // only `tidal export` needs it, and a full disk must stop no turbine
-    }
+        config_text_(read_text_file(config_file_)),
+        launch_(launch_for(options, parse_config(config_text_, config_file_))) {
+    publish();
   }
 
   // The processes start before the roll call has been answered. With the wrong keys or schedule,
@@ -71,15 +69,21 @@ class RunningShare {
       if (supervisor_.any_refused_to_start()) return false;
       if (!std::exchange(announced, true)) {
         const std::size_t count = supervisor_.processes().size();
-        say(fmt::format("Running {} process{}.", count, count == 1 ? "" : "es"));
+        say(fmt::format("Running {} process{}{}.", count, count == 1 ? "" : "es",
+                        has_spare() ? ", and standing by as a spare" : ""));
         os::notify_service_manager("READY=1");
       }
-      if (os::take_reload_request()) reload_keyring();
+      if (os::take_reload_request()) reload();
     }
     return true;
   }
 
  private:
+  [[nodiscard]] bool has_spare() const {
+    return std::ranges::any_of(launch_.share.hosts,
+                               [&](HostId host) { return launch_.schedule.is_spare(host); });
+  }
+
   void call_roll() {
     const auto hearings =
         os::call_roll(launch_.schedule, launch_.share, launch_.keyring, roll_call_span);
@@ -92,44 +96,56 @@ class RunningShare {
     belongs_ = belonging == os::Belonging::belongs || hearings.empty();
   }
 
-  void reload_keyring() {
-    const std::filesystem::path& file = site_.files.keyring;
+  void reload() {
+    std::string text = config_text_;
     try {
-      Keyring keyring = os::read_keyring(file, launch_.share, launch_.schedule);
+      text = read_text_file(config_file_);
+      const SiteConfig site = parse_config(text, config_file_);
+      require_successor(launch_.schedule.config, site.array);
+      Schedule schedule = plan(site.array);
+      Keyring keyring = os::read_keyring(site.files.keyring, launch_.share, schedule);
       if (!os::is_within_one_step(launch_.keyring, keyring)) {
-        throw InputError(file.string() + " skips a step of a rotation, or is another site's");
+        throw InputError(site.files.keyring.string() +
+                         " skips a step of a rotation, or is another site's");
       }
-      require_peers_to_understand(keyring);
-      supervisor_.rekey(keyring);
+      require_peers_to_understand(schedule, keyring);
+      supervisor_.reload(schedule, launch_.share, keyring);
+      const bool is_new_plan = schedule.fingerprint != launch_.schedule.fingerprint;
+      config_text_ = std::move(text);
+      launch_.schedule = std::move(schedule);
       launch_.keyring = std::move(keyring);
-      publish_keyring();
-      say("The new keyring is in force.");
+      publish();
+      say(is_new_plan ? "The new plan is in force." : "The new keyring is in force.");
     } catch (const InputError& error) {
-      say(fmt::format("Keeping the old keyring: {}", error.what()));
+      say(fmt::format("Keeping the old {}: {}", text == config_text_ ? "keyring" : "config and keyring", error.what()));
     }
   }
 
   // Peers are sought where the config now says, so a machine that was replaced cannot object.
-  void require_peers_to_understand(const Keyring& keyring) const {
-    Schedule schedule = plan(read_config(config_file_).array);
-    if (schedule.fingerprint != launch_.schedule.fingerprint) schedule = launch_.schedule;
+  void require_peers_to_understand(const Schedule& schedule, const Keyring& keyring) const {
     const std::string behind = os::who_takes(
         os::Stance::other_keys, os::call_roll(schedule, launch_.share, keyring, key_trial_span));
     if (behind.empty()) return;
-    throw InputError(behind + " would not understand the new one; finish the last step there");
+    throw InputError(behind + " would not understand the new keyring; finish the last step there");
   }
 
-  // Answers roll calls with it, and leaves a copy. A signal has no reply, so deploy/reload looks at
-  // that copy to learn whether the new keyring was taken.
-  void publish_keyring() {
+  // Answers roll calls with what is in force, and leaves a copy. A signal has no reply, so
+  // deploy/reload looks at that copy to learn whether the new files were taken.
+  void publish() {
     responder_.emplace(launch_.schedule, launch_.share, launch_.keyring);
-    if (const char* folder = ::secure_getenv("RUNTIME_DIRECTORY")) {
-      os::write_keyring(std::filesystem::path{folder} / "keyring", launch_.keyring);
+    try {
+      if (const char* folder = ::secure_getenv("RUNTIME_DIRECTORY")) {
+        os::write_keyring(std::filesystem::path{folder} / "keyring", launch_.keyring);
+        os::write_private_file(std::filesystem::path{folder} / site_config_name, config_text_);
+      }
+      write_run_info(launch_.run, describe_run("tidal host", RunKind::site, launch_.schedule));
+    } catch (const InputError& error) {
+      say(error.what());  // a full disk must stop no turbine
     }
   }
 
   std::filesystem::path config_file_;
-  SiteConfig site_;
+  std::string config_text_;
   os::Launch launch_;
   os::Supervisor supervisor_{launch_};
   std::optional<os::Responder> responder_;

@@ -1,5 +1,5 @@
 // Runs one machine's share of a site around the clock, as systemd's units do. It restarts what
-// dies, and takes a new keyring on SIGHUP.
+// dies, and takes a new config and keyring on SIGHUP.
 #pragma once
 
 #include <filesystem>

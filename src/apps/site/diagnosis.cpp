@@ -39,7 +39,7 @@ Spread one_way_delay(const std::vector<os::Hearing>& hearings) {
   std::vector<Duration> trips;
   Duration slowest_median{};
   for (const os::Hearing& hearing : hearings) {
-    if (hearing.peer.nodes.front().is_gateway()) continue;
+    if (hearing.peer.is_gateway()) continue;
     for (const Duration round_trip : hearing.round_trips) trips.push_back(round_trip / 2);
     slowest_median = std::max(slowest_median, Spread::of(hearing.round_trips).median / 2);
   }
@@ -109,7 +109,7 @@ std::vector<std::string> delays_in(const Vitals& vitals, const Timing& timing) {
   std::size_t lost = 0;
   std::size_t calls = 0;
   for (const os::Hearing& hearing : vitals.hearings) {
-    if (hearing.peer.nodes.front().is_gateway()) continue;
+    if (hearing.peer.is_gateway()) continue;
     lost += hearing.lost_calls;
     calls += hearing.lost_calls + hearing.round_trips.size();
   }

@@ -84,7 +84,7 @@ std::vector<Address> taken_ports(const Schedule& schedule, const os::Share& shar
   std::vector<Address> taken;
   for (const os::Part& part : os::parts_of(schedule, share)) {
     const bool is_running = used.contains(part.roll_call);
-    for (const NodeId node : part.nodes) {
+    for (const Instance node : part.nodes) {
       const Address address = schedule.address_of(node);
       if (used.contains({INADDR_ANY, address.port}) || (used.contains(address) && !is_running)) {
         taken.push_back(address);

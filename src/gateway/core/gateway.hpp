@@ -82,9 +82,8 @@ class Gateway {
 
   [[nodiscard]] const ArrayView& view() const { return view_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
-  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
 
-  // Takes a new plan's turbines and links.
+  // Takes new keys, or a new plan's turbines and links.
   void relink(const GatewayCharter& charter);
 
  private:

@@ -35,10 +35,10 @@ constexpr Duration longest_farewell = 2s;
 class Shell : public Loop {
  public:
   Shell(const os::GatewayBrief& brief, const os::Inheritance& inheritance)
-      : self_(NodeId::gateway(brief.index)),
-        records_(os::Descriptor{os::inherited::records}, brief.records),
-        port_(self_, brief.schedule.gateways.at(brief.index), inheritance.lab()),
-        keys_(inheritance.keys(), self_),
+      : inheritance_(inheritance),
+        self_(NodeId::gateway(brief.index)),
+        records_(inheritance.ring(brief.records)),
+        port_({self_}, brief.schedule.gateways.at(brief.index), inheritance.lab()),
         gateway_(gateway_charter_of(brief.index, brief.schedule, brief.peers), incarnation_),
         api_(gateway_, *this,
              {brief.index, brief.schedule, brief.token, brief.data_folder, inheritance.demo(),
@@ -99,8 +99,13 @@ class Shell : public Loop {
     }
   }
 
+  void follow(os::GatewayBrief brief) {
+    gateway_.relink(gateway_charter_of(brief.index, brief.schedule, std::move(brief.peers)));
+    api_.follow(std::move(brief.schedule));
+  }
+
   void on_beat() {
-    keys_.update(gateway_);
+    if (inheritance_.has_new_brief()) follow(inheritance_.brief<os::GatewayBrief>());
     read_port();
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
     if (os::termination_requested()) wind_down();
@@ -142,18 +147,18 @@ class Shell : public Loop {
   void record_totals() {
     totals_recorded_ = os::true_now();
     const Entry entry{totals_recorded_, self_, TrafficTotals{incarnation_, gateway_.traffic()}};
-    os::RecordRing::all_in(records_.bytes()).front().push(Encoded<Entry>{entry}.bytes());
+    records_.push(Encoded<Entry>{entry}.bytes());
   }
 
+  const os::Inheritance& inheritance_;
   NodeId self_;
   Incarnation incarnation_ = os::draw_incarnation();
-  os::SharedMemory records_;
+  os::RecordRing& records_;
   TrueTime totals_recorded_;
   std::optional<LocalTime> closed_at_;
   boost::asio::io_context io_{1};
   boost::asio::steady_timer timer_{io_};
   os::Port port_;
-  os::KeyBoard::Reader keys_;
   os::Inbox inbox_;
   Gateway gateway_;
   Api api_;

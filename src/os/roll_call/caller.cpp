@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <deque>
 #include <map>
 #include <set>
 
@@ -18,37 +19,45 @@ namespace {
 constexpr Duration call_period = 40ms;
 constexpr std::size_t most_named = 3;
 
+bool is_settled(Instance each, const Schedule& schedule) {
+  return each == schedule.planned(each.node) && each == schedule.first_holder(each.node);
+}
+
 class Caller {
  public:
   Caller(const Schedule& schedule, const Share& share, const Keyring& keyring)
       : plan_(PlanVersion::of(schedule)),
         socket_({parts_of(schedule, share).at(0).roll_call.ip, 0}) {
-    const std::vector<NodeId> own = share.nodes(schedule);
-    std::map<NodeId, const LinkKeys*> link_to;
-    for (const NodeId node : own) {
-      const Instance self = schedule.planned(node);
+    const std::vector<Instance> own = share.instances(schedule);
+    std::map<Instance, std::vector<const LinkKeys*>> links_to;
+    for (const Instance self : own) {
       for (const Instance peer : partners_of(self, schedule)) {
-        if (peer == schedule.planned(peer.node)) link_to[peer.node] = keyring.find(self, peer);
+        links_to[peer].push_back(keyring.find(self, peer));
       }
     }
-    for (const NodeId node : own) link_to.erase(node);
+    for (const Instance self : own) links_to.erase(self);
     for (const Part& part : parts_of(schedule, Share::whole(schedule.config))) {
-      const auto linked =
-          std::ranges::find_if(part.nodes, [&](NodeId node) { return link_to.contains(node); });
-      if (linked == part.nodes.end() || lacks_its_port(part, schedule)) continue;
-      links_.push_back(*link_to.at(*linked));
+      std::deque<const LinkKeys*> links;
+      for (const Instance node : part.nodes) std::ranges::copy(links_to[node], back_inserter(links));
+      if (links.empty() || lacks_its_port(part, schedule)) continue;
+      // These are the likeliest to be in a plan that is one step away.
+      std::ranges::stable_partition(links, [&](const LinkKeys* link) {
+        return is_settled(link->self, schedule) && is_settled(link->peer, schedule);
+      });
+      links_.push_back(std::move(links));
       hearings_.push_back({part});
     }
   }
 
   void call_everyone() {
     for (std::size_t peer = 0; peer < links_.size(); ++peer) {
+      const LinkKeys& link = *links_[peer].front();
       const RollCall call{.nonce = Nonce{random_bits()},
-                          .from = links_[peer].self,
-                          .to = links_[peer].peer,
+                          .from = link.self,
+                          .to = link.peer,
                           .reply_to = socket_.address()};
-      const Encoded message{Signed<RollCall>::with(links_[peer], call)};
-      unanswered_[call.nonce] = {peer, true_now()};
+      const Encoded message{Signed<RollCall>::with(link, call)};
+      unanswered_[call.nonce] = {peer, &link, true_now()};
       socket_.send(hearings_[peer].peer.roll_call, message.bytes());
     }
   }
@@ -74,6 +83,7 @@ class Caller {
  private:
   struct Sent {
     std::size_t peer = 0;
+    const LinkKeys* link = nullptr;
     TrueTime at;
   };
 
@@ -82,9 +92,18 @@ class Caller {
     return answer.plan.works_with(plan_) ? Stance::agrees : Stance::other_schedule;
   }
 
+  void try_next_link(const Sent& sent, PlanVersion theirs) {
+    Stance& stance = hearings_[sent.peer].stance;
+    if (!theirs.works_with(plan_)) stance = std::max(stance, Stance::other_links);
+    std::deque<const LinkKeys*>& links = links_[sent.peer];
+    if (links.front() != sent.link) return;
+    links.pop_front();
+    links.push_back(sent.link);
+  }
+
   void hear(const Arrival& arrival) {
     const auto message = decode<Signed<RollAnswer>>(arrival.bytes);
-    if (!message || message->body.kind != RollCallKind::answer) return;
+    if (!message || message->body.kind == RollCallKind::call) return;
     const RollAnswer& answer = message->body;
     const auto found = unanswered_.find(answer.nonce);
     if (found == unanswered_.end()) return;
@@ -92,7 +111,8 @@ class Caller {
     Hearing& hearing = hearings_[sent.peer];
 
     // The call stays open, so a forger who is quicker than the peer does not drown it out.
-    if (!message->is_by(links_[sent.peer])) {
+    if (answer.kind == RollCallKind::no_such_link) return try_next_link(sent, answer.plan);
+    if (!message->is_by(*sent.link)) {
       hearing.stance = std::max(hearing.stance, Stance::other_keys);
       return;
     }
@@ -108,7 +128,7 @@ class Caller {
   Hash build_ = kind_of_this_build();
   UdpSocket socket_;
   Inbox inbox_;
-  std::vector<LinkKeys> links_;  // one for each hearing
+  std::vector<std::deque<const LinkKeys*>> links_;  // for each hearing; the first is in use
   std::vector<Hearing> hearings_;
   std::map<Nonce, Sent> unanswered_;
   std::map<std::size_t, std::pair<TrueTime, TrueTime>>
@@ -157,7 +177,8 @@ std::string describe_dissent(std::span<const Hearing> hearings) {
         "that of {}; install the same package on both",
         build);
   }
-  const std::string schedule = who_takes(Stance::other_schedule, hearings);
+  std::string schedule = who_takes(Stance::other_schedule, hearings);
+  if (schedule.empty()) schedule = who_takes(Stance::other_links, hearings);
   const std::string keys = who_takes(Stance::other_keys, hearings);
   if (schedule.empty() && keys.empty()) return "";
   return fmt::format(
@@ -168,7 +189,7 @@ std::string describe_dissent(std::span<const Hearing> hearings) {
 
 Belonging judge_belonging(std::span<const Hearing> hearings) {
   const std::size_t agreeing = machines_between(Stance::agrees, Stance::agrees, hearings);
-  const Stance weakest_dissent = agreeing == 0 ? Stance::other_keys : Stance::other_build;
+  const Stance weakest_dissent = agreeing == 0 ? Stance::other_links : Stance::other_build;
   const std::size_t dissenting =
       machines_between(weakest_dissent, Stance::other_schedule, hearings);
   if (dissenting >= 2 && dissenting > agreeing) return Belonging::stranger;

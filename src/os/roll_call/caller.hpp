@@ -8,7 +8,14 @@
 namespace tidal::os {
 
 // In rising order of weight, so that a signed answer outweighs one that anybody could have sent.
-enum class Stance : std::uint8_t { silent, other_keys, other_build, other_schedule, agrees };
+enum class Stance : std::uint8_t {
+  silent,
+  other_links,  // says that it has another plan, and has none of the links that were tried
+  other_keys,
+  other_build,
+  other_schedule,
+  agrees,
+};
 
 // What was heard from a part that one of the caller's nodes has a link to.
 struct Hearing {

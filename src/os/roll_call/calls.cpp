@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "base/hash.hpp"
 #include "os/this_build.hpp"
@@ -14,7 +15,7 @@ namespace tidal::os {
 namespace {
 
 Part part_at(std::string kind, std::uint16_t number, const PortRange& ports,
-             std::vector<NodeId> nodes) {
+             std::vector<Instance> nodes) {
   const Address roll_call{parse_ip(ports.address).value_or(0),
                           static_cast<std::uint16_t>(ports.first_port - 1)};
   return {std::move(kind), number, roll_call, std::move(nodes)};
@@ -26,18 +27,21 @@ std::string Part::name() const { return fmt::format("{} {}", kind, number); }
 
 std::vector<Part> parts_of(const Schedule& schedule, const Share& share) {
   const ArrayConfig& config = schedule.config;
+  std::map<HostId, std::vector<Instance>> on_host;
+  for (const Instance each : Share{share.hosts}.instances(schedule)) {
+    if (each.node.is_monitor() || !schedule.is_spare(each.host)) on_host[each.host].push_back(each);
+  }
   std::vector<Part> parts;
   for (const std::uint16_t host : share.hosts) {
-    parts.push_back(
-        part_at("host", host, config.hosts.at(host).ports, Share{.hosts = {host}}.nodes(schedule)));
+    parts.push_back(part_at("host", host, config.hosts.at(host).ports, on_host[host]));
   }
   for (const std::uint16_t plant : share.plants) {
     parts.push_back(part_at("plant", plant, config.plants.at(plant).ports,
-                            Share{.plants = {plant}}.nodes(schedule)));
+                            Share{.plants = {plant}}.instances(schedule)));
   }
   for (const std::uint16_t gateway : share.gateways) {
-    parts.push_back(
-        part_at("gateway", gateway, config.gateways.at(gateway).ports, {NodeId::gateway(gateway)}));
+    parts.push_back(part_at("gateway", gateway, config.gateways.at(gateway).ports,
+                            {{NodeId::gateway(gateway)}}));
   }
   return parts;
 }
@@ -53,7 +57,7 @@ Hash kind_of_this_build() {
 }
 
 bool lacks_its_port(const Part& part, const Schedule& schedule) {
-  return std::ranges::any_of(Share::whole(schedule.config).nodes(schedule), [&](NodeId node) {
+  return std::ranges::any_of(Share::at(schedule.config, format_ip(part.roll_call.ip)).instances(schedule), [&](Instance node) {
     return schedule.address_of(node) == part.roll_call;
   });
 }

@@ -3,7 +3,8 @@
 // is their supervisors that tell each other.
 //
 // Every host, plant and gateway answers on the UDP port just below its first. A call is signed with
-// the key of some link between the two, so the roll call has no keys of its own to look after.
+// the key of some link between the two, so the roll call has no keys of its own to look after. Which
+// links there are depends on the plan, so a caller tries its links in turn until the other has one.
 #pragma once
 
 #include <cstdlib>
@@ -19,8 +20,9 @@ struct Part {
   std::string kind;
   std::uint16_t number = 0;
   Address roll_call;
-  std::vector<NodeId> nodes;
+  std::vector<Instance> nodes;  // those that always run; on a spare, only its monitor
 
+  [[nodiscard]] bool is_gateway() const { return kind == "gateway"; }
   [[nodiscard]] std::string name() const;  // "host 7"
 };
 
@@ -44,8 +46,12 @@ struct PlanVersion {
   }
 };
 
-// Frames begin with 'T', so neither of these can pass for one.
-enum class RollCallKind : std::uint8_t { call = 'C', answer = 'A' };
+// Frames begin with 'T', so none of these can pass for one.
+enum class RollCallKind : std::uint8_t {
+  call = 'C',
+  answer = 'A',
+  no_such_link = 'N',  // an answer too: its plan has no link between those two instances
+};
 enum class Nonce : std::uint64_t {};
 
 struct RollCall {

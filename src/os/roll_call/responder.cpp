@@ -49,7 +49,8 @@ void Responder::answer(const Arrival& arrival, const UdpSocket& socket) const {
         .nonce = call.nonce, .plan = plan_, .build = build_, .held = true_now() - arrival.at};
     socket.send(call.reply_to, Encoded{Signed<RollAnswer>::with(*keys, answer)}.bytes());
   } else if (site_ips_.contains(call.reply_to.ip)) {
-    socket.send(call.reply_to, Encoded{Signed<RollAnswer>{{.nonce = call.nonce}}}.bytes());
+    const RollCallKind kind = keys != nullptr ? RollCallKind::answer : RollCallKind::no_such_link;
+    socket.send(call.reply_to, Encoded{Signed<RollAnswer>{{kind, call.nonce, plan_}}}.bytes());
   }
 }
 

@@ -106,12 +106,10 @@ class Controller {
 
 void run_controller(const Inheritance& inheritance) {
   catch_termination();
-  const auto brief = inheritance.brief<ControllerBrief>();
-  const SharedMemory records{Descriptor{inherited::records}, brief.records};
-  records.populate();
-  RecordRing& ring = RecordRing::all_in(records.bytes()).front();
+  RecordRing& ring = inheritance.ring(inheritance.brief<ControllerBrief>().node.records);
   const std::vector<Core> cores = allowed_cores();
   while (!termination_requested()) {
+    const auto brief = inheritance.brief<ControllerBrief>();
     Controller{brief, ring, inheritance, cores}.run(brief.node.core);
     pin_to(cores);
   }

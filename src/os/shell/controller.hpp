@@ -10,7 +10,6 @@ namespace tidal::os {
 
 struct ControllerBrief {
   NodeBrief node;
-  Window records;
   std::string data_folder;
   std::uint8_t disk_turn = 0;
 };

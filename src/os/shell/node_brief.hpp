@@ -4,6 +4,7 @@
 #include "clock/array_clock.hpp"
 #include "os/oscillator.hpp"
 #include "os/realtime.hpp"
+#include "os/shared_memory.hpp"
 
 namespace tidal::os {
 
@@ -13,6 +14,7 @@ struct NodeBrief {
   TrueTime origin;  // of its oscillator, which runs on through restarts
   Sync sync = Sync::on;
   Core core = 0;
+  Window records;
 };
 
 // The one file in a data folder.

@@ -136,15 +136,12 @@ bool save(std::deque<Berth>& berths, PlantMemory& memory) {
 void run_plant(const Inheritance& inheritance) {
   catch_termination();
   const auto brief = inheritance.brief<PlantBrief>();
-  const SharedMemory records{Descriptor{inherited::records}, brief.records};
-  records.populate();
   PlantMemory memory{brief.data_folder, brief.turbines.size()};
 
   std::deque<Berth> berths;
   Crews crews;
   for (const NodeBrief& turbine : brief.turbines) {
-    RecordRing& ring = RecordRing::all_in(records.bytes())[berths.size()];
-    berths.emplace_back(turbine, brief, memory, ring, inheritance);
+    berths.emplace_back(turbine, brief, memory, inheritance.ring(turbine.records), inheritance);
     crews[turbine.core].push_back({&berths.back()});
   }
   add_stand_ins(crews);

@@ -13,7 +13,6 @@ namespace tidal::os {
 
 struct PlantBrief {
   std::vector<NodeBrief> turbines;  // those with the same core share a thread
-  Window records;                   // a ring for each
   std::string data_folder;
   SeaState sea;
   Cycle first_cycle;

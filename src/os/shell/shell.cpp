@@ -28,10 +28,10 @@ bool is_command(const Datagram& datagram) {
 }  // namespace
 
 Shell::Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inheritance)
-    : self_(brief.charter.self),
+    : self_{brief.charter.self, brief.charter.host},
       incarnation_(draw_incarnation()),
       port_(self_, brief.charter.address, inheritance.lab()),
-      keys_(inheritance.keys(), self_),
+      charters_(inheritance.board(), self_.node),
       oscillator_(brief.crystal, brief.origin),
       records_(records),
       next_probe_(first_probe_after(true_now())),
@@ -41,7 +41,7 @@ Shell::Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inh
 }
 
 [[gnu::flatten]] void Shell::record(TrueTime at, const Record& record) {
-  records_.push(Encoded<Entry>{{at, self_, record}}.bytes());
+  records_.push(Encoded<Entry>{{at, self_.node, record, self_.host}}.bytes());
 }
 
 void Shell::record_totals(const Traffic& traffic, TrueTime at) {

@@ -35,7 +35,7 @@ class Shell {
     if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
     node.set_losing_records(records_.is_losing());
     if (panel_ != nullptr) follow_lab_clock();
-    keys_.update(node);
+    charters_.update(node);  // while the outbox is empty
     for (int batch = 0; batch < batches_per_wake; ++batch) {
       const auto arrivals = port_.receive(inbox);
       for (const auto& [bytes, at] : arrivals) node.receive(bytes, oscillator_.read(at));
@@ -78,10 +78,10 @@ class Shell {
   void follow_lab_clock();
   void stop_if_command(const Datagram& datagram);
 
-  NodeId self_;
+  Instance self_;
   Incarnation incarnation_;
   Port port_;
-  KeyBoard::Reader keys_;
+  BriefBoard::CharterReader charters_;
   Oscillator oscillator_;
   RecordRing& records_;
   TrueTime advanced_at_;

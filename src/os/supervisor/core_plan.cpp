@@ -42,7 +42,7 @@ Division divide(std::span<const Core> cores, bool any_turbines, std::size_t repl
 using Thirds = std::array<int, replicas_per_unit>;  // by seat
 
 // Gives a unit's seats different thirds, and each host about as many of each. Every supervisor
-// comes to the same answer, as it depends on the schedule alone.
+// comes to the same answer, as it depends on the schedule alone, and on no later stage.
 std::vector<Thirds> deal_thirds(const Schedule& schedule) {
   std::map<std::pair<HostId, int>, int> dealt;
   std::vector<Thirds> all;
@@ -50,14 +50,14 @@ std::vector<Thirds> deal_thirds(const Schedule& schedule) {
     const auto crowding = [&](const Thirds& thirds) {
       int sum = 0;
       for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        sum += dealt[{unit.replicas[seat].host, thirds[seat]}];
+        sum += dealt[{unit.replicas[seat].first_host, thirds[seat]}];
       }
       return sum;
     };
     const auto best = std::min<Thirds>({{0, 1, 2}, {1, 2, 0}, {2, 0, 1}},
                                        [&](auto a, auto b) { return crowding(a) < crowding(b); });
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      ++dealt[{unit.replicas[seat].host, best[seat]}];
+      ++dealt[{unit.replicas[seat].first_host, best[seat]}];
     }
     all.push_back(best);
   }
@@ -117,7 +117,6 @@ void find_refuges(CorePlan& plan, const Division& division, bool by_thirds) {
 
 CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
                     const std::vector<Core>& cores) {
-  std::erase_if(nodes, [](NodeId node) { return node.is_gateway(); });
   const auto replicas = static_cast<std::size_t>(std::ranges::count_if(nodes, &NodeId::is_replica));
   const Division division = divide(cores, replicas < nodes.size(), replicas);
   const std::size_t seat_stride =

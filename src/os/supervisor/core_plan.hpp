@@ -23,12 +23,12 @@ struct CorePlan {
 // A replica went to its refuge, or came home.
 struct Move {
   TrueTime at;  // by when it had
-  NodeId node;
+  Instance node;
   Core from = 0;
   Core to = 0;
 };
 
-// `nodes` are the replicas and turbines that run on this machine.
+// `nodes` are the replicas and turbines that may run on this machine.
 CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
                     const std::vector<Core>& cores);
 

@@ -1,6 +1,5 @@
 #include "os/supervisor/keeper.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/syscall.h>
@@ -55,10 +54,9 @@ std::string await_exit(pid_t pid) {
 
 }  // namespace
 
-Keeper::Keeper(Recipe recipe, std::vector<Core> cores, bool restart_dead, StartPace& pace)
+Keeper::Keeper(Recipe recipe, std::vector<Core> cores, Rules rules, StartPace& pace)
     : recipe_(std::move(recipe)),
-      program_(::open(recipe_.program.c_str(), O_PATH | O_CLOEXEC)),
-      restart_dead_(restart_dead),
+      rules_(rules),
       pace_(pace),
       thread_([this, on = std::move(cores)] {
         pin_to(on);
@@ -141,17 +139,17 @@ void Keeper::keep() {
     if (retired_) return;
     const TrueTime born = true_now();
     const std::string end = live(lock);
-    if (retired_ || starting_ || (killed_ && !restart_dead_)) continue;
-    refused_to_start_ = is_first_life && end == refusal && true_now() - born < longest_start;
+    if (retired_ || starting_ || (killed_ && !rules_.restart_dead)) continue;
+    refused_to_start_ = rules_.may_refuse && is_first_life && end == refusal && true_now() - born < longest_start;
     if (refused_to_start_) continue;
 
     lock.unlock();
     (void)std::fputs(fmt::format("tidal: {} {}{}\n", recipe_.title, end,
-                                 restart_dead_ ? "; starting it again" : "")
+                                 rules_.restart_dead ? "; starting it again" : "")
                          .c_str(),
                      stderr);
     lock.lock();
-    if (!restart_dead_) continue;
+    if (!rules_.restart_dead) continue;
     pause = true_now() - born > healthy_life ? shortest_pause : std::min(2 * pause, longest_pause);
     changed_.wait_until(lock, std::max(std::chrono::steady_clock::now() + pause, dead_until_),
                         [this] { return retired_; });
@@ -168,7 +166,7 @@ std::string Keeper::live(std::unique_lock<std::mutex>& lock) {
     lock.lock();
   }
   lock.unlock();
-  const std::optional<pid_t> pid = spawn(recipe_, program_);
+  const std::optional<pid_t> pid = spawn(recipe_);
   lock.lock();
   pid_ = pid;
   starting_ = false;

@@ -18,8 +18,13 @@ namespace tidal::os {
 
 class Keeper {
  public:
+  struct Rules {
+    bool restart_dead = false;
+    bool may_refuse = false;  // see `refused_to_start`; otherwise that is a death like any other
+  };
+
   // Starts the process, on `cores` until it pins itself.
-  Keeper(Recipe recipe, std::vector<Core> cores, bool restart_dead, StartPace& pace);
+  Keeper(Recipe recipe, std::vector<Core> cores, Rules rules, StartPace& pace);
   ~Keeper();  // kills it
 
   void signal(int number);
@@ -41,8 +46,7 @@ class Keeper {
   std::string live(std::unique_lock<std::mutex>& lock);
 
   const Recipe recipe_;
-  const Descriptor program_;  // held open, as an upgrade may put another build at its path
-  const bool restart_dead_;
+  const Rules rules_;
   StartPace& pace_;
 
   mutable std::mutex mutex_;

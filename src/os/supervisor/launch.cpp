@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 namespace tidal::os {
 namespace {
@@ -44,16 +45,18 @@ std::vector<NodeId> Share::nodes(const Schedule& schedule) const {
 }
 
 std::vector<Instance> Share::instances(const Schedule& schedule) const {
-  const auto is_here = [&](HostId host) { return std::ranges::count(hosts, host) > 0; };
+  const std::set<HostId> here{hosts.begin(), hosts.end()};
   std::vector<Instance> instances;
   for (const NodeId node : Share{{}, plants, gateways}.nodes(schedule)) instances.push_back({node});
-  for (const NodeId node : Share{whole(schedule.config).hosts}.nodes(schedule)) {
-    for (const Instance instance : schedule.instances_of(node)) {
-      if (is_here(instance.host)) instances.push_back(instance);
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      for (const Instance instance : schedule.instances_of({turbine, seat})) {
+        if (here.contains(instance.host)) instances.push_back(instance);
+      }
     }
   }
   for (const Location& spare : schedule.spares) {
-    if (is_here(spare.host)) instances.push_back({NodeId::monitor(spare.host), spare.host});
+    if (here.contains(spare.host)) instances.push_back({NodeId::monitor(spare.host), spare.host});
   }
   return instances;
 }

@@ -16,18 +16,13 @@ constexpr int cycles_to_give_up = 3;
 
 }  // namespace
 
-Lifeguard::Lifeguard(const CorePlan& plan, const std::vector<NodeId>& nodes,
-                     std::span<RecordRing> rings, const Timing& timing, bool keep_log)
-    : timing_(timing), keep_log_(keep_log) {
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    const auto refuge = plan.refuge_of.find(nodes[i]);
-    if (refuge == plan.refuge_of.end()) continue;
-    wards_.push_back(
-        {nodes[i], &rings[i].appointment(), plan.core_of.at(nodes[i]), refuge->second});
+void Lifeguard::watch(Instance replica, const Appointment& appointment, Core home, Core refuge) {
+  {
+    const std::scoped_lock lock{mutex_};
+    wards_.push_back({replica, &appointment, home, refuge});
   }
-  if (wards_.empty()) return;
-  for (int turn = 0; turn < guard_count; ++turn) {
-    const Core core = plan.spare[plan.spare.size() - 1 - turn % plan.spare.size()];
+  for (int turn = static_cast<int>(guards_.size()); turn < guard_count; ++turn) {
+    const Core core = own_cores_[own_cores_.size() - 1 - turn % own_cores_.size()];
     guards_.emplace_back([this, core, turn](const std::stop_token& stop) {
       if (raise_to_real_time(lifeguard_priority) && pin_to({core})) guard(stop, turn);
     });

@@ -13,16 +13,18 @@
 #include <mutex>
 #include <thread>
 
-#include "os/record_ring.hpp"
+#include "os/appointment.hpp"
 #include "os/supervisor/core_plan.hpp"
 
 namespace tidal::os {
 
 class Lifeguard {
  public:
-  // `rings` are those of `nodes`. It guards the ones that have a refuge.
-  Lifeguard(const CorePlan& plan, const std::vector<NodeId>& nodes, std::span<RecordRing> rings,
-            const Timing& timing, bool keep_log);
+  Lifeguard(std::vector<Core> own_cores, const Timing& timing, bool keep_log)
+      : own_cores_(std::move(own_cores)), timing_(timing), keep_log_(keep_log) {}
+
+  // From now on, in all its lives. One thread at a time may call this or `finish`.
+  void watch(Instance replica, const Appointment& appointment, Core home, Core refuge);
 
   void finish() { guards_.clear(); }
 
@@ -31,7 +33,7 @@ class Lifeguard {
 
  private:
   struct Ward {
-    NodeId node;
+    Instance node;
     const Appointment* appointment = nullptr;
     Core core = 0;
     Core other_core = 0;
@@ -48,10 +50,11 @@ class Lifeguard {
   void enqueue(Ward& ward);
   void note_move(Ward& ward, TrueTime at);
 
+  std::vector<Core> own_cores_;
   Timing timing_;
   bool keep_log_;
   std::mutex mutex_;  // over all below but the guards
-  std::vector<Ward> wards_;
+  std::deque<Ward> wards_;
   std::deque<Ward*> queue_;
   std::deque<Move> log_;
   std::vector<std::jthread> guards_;

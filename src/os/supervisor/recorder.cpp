@@ -31,11 +31,8 @@ bool shows_service(const Record& record) {
 Recorder::Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path& run,
                    std::string name, std::optional<std::uint64_t> cap_bytes,
                    std::vector<Core> cores)
-    : memory_(std::max<std::size_t>(nodes.size(), 1) * RecordRing::footprint),
-      rings_(RecordRing::all_in(memory_.bytes())),
-      writer_(run, std::move(name), cap_bytes) {
+    : writer_(run, std::move(name), cap_bytes) {
   (void)std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is one more full disk
-  memory_.populate();
   for (const NodeId node : nodes) {
     if (node.is_turbine()) uncommanded_.insert(node);
   }
@@ -49,9 +46,26 @@ Recorder::Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path
   }};
 }
 
+std::pair<Window, RecordRing&> Recorder::add_ring() {
+  const std::scoped_lock lock{mutex_};
+  const Window window{rings_.size() * RecordRing::footprint, RecordRing::footprint};
+  reserve_memory(memory_, window.offset + window.bytes);
+  const Mapping& mapping = rings_.emplace_back(descriptor(), window);
+  mapping.populate();
+  return {window, RecordRing::in(mapping.bytes())};
+}
+
+std::vector<RecordRing*> Recorder::rings() const {
+  const std::scoped_lock lock{mutex_};
+  std::vector<RecordRing*> rings;
+  rings.reserve(rings_.size());
+  for (const Mapping& mapping : rings_) rings.push_back(&RecordRing::in(mapping.bytes()));
+  return rings;
+}
+
 std::uint64_t Recorder::dropped() const {
   std::uint64_t total = 0;
-  for (const RecordRing& ring : rings_) total += ring.dropped();
+  for (const RecordRing* ring : rings()) total += ring->dropped();
   return total;
 }
 
@@ -61,9 +75,9 @@ std::optional<TrueTime> Recorder::all_commanded_at() const {
 
 void Recorder::drain() {
   writer_.note_overrun(dropped() - writer_.lost().overrun);
-  for (RecordRing& ring : rings_) {
+  for (RecordRing* ring : rings()) {
     drained_.clear();
-    ring.drain_into(drained_);
+    ring->drain_into(drained_);
     if (!uncommanded_.empty()) look_for_commands(drained_);
     writer_.append_encoded(drained_);
   }
@@ -79,7 +93,7 @@ void Recorder::tell_of_losses() {
   if (last_loss_ && true_now() > *last_loss_ + loss_shown_for) last_loss_.reset();
   if (last_loss_.has_value() == was_losing) return;
 
-  for (RecordRing& ring : rings_) ring.set_losing(!was_losing);
+  for (RecordRing* ring : rings()) ring->set_losing(!was_losing);
   const std::string news =
       was_losing ? fmt::format("tidal: records are kept again; {} were lost in all\n", lost.total())
                  : "tidal: records are being lost, as their disk is full, failing or slow; control "

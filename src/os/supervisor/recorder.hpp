@@ -2,6 +2,8 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
+#include <mutex>
 #include <set>
 #include <thread>
 
@@ -14,25 +16,29 @@ namespace tidal::os {
 
 class Recorder {
  public:
-  // One ring for each of `nodes`, in that order. Throws InputError.
+  // It looks out for the first commands of the turbines among `nodes`. Throws InputError.
   Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path& run, std::string name,
            std::optional<std::uint64_t> cap_bytes, std::vector<Core> cores);
+
+  // For one more node, and for good. The window is in the memory that `descriptor` names.
+  std::pair<Window, RecordRing&> add_ring();
 
   // Takes what is left. Call when every child has ended.
   void finish() { thread_ = {}; }
 
-  [[nodiscard]] int descriptor() const { return memory_.descriptor(); }
-  [[nodiscard]] std::span<RecordRing> rings() const { return rings_; }
+  [[nodiscard]] int descriptor() const { return memory_.number(); }
   [[nodiscard]] std::uint64_t dropped() const;
   [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;
 
  private:
+  [[nodiscard]] std::vector<RecordRing*> rings() const;
   void drain();
   void tell_of_losses();
   void look_for_commands(Bytes records);
 
-  SharedMemory memory_;
-  std::span<RecordRing> rings_;
+  Descriptor memory_ = create_memory(0, "tidal");
+  mutable std::mutex mutex_;   // over the list of rings, and never held while a file is written
+  std::deque<Mapping> rings_;
   RecordWriter writer_;
   std::vector<std::byte> drained_;
   std::uint64_t lost_seen_ = 0;

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "os/disk_file.hpp"
-#include "os/record_ring.hpp"
 #include "os/shell/controller.hpp"
 #include "os/shell/plant.hpp"
 #include "os/socket_address.hpp"
@@ -48,23 +47,19 @@ Post plant_post(std::uint16_t plant, const Launch& launch) {
             .data_folder = launch.data / fmt::format("plant-{}", plant)};
   for (const TurbineId turbine : launch.schedule.config.turbines_in_service()) {
     if (launch.schedule.units[turbine].plant == plant) {
-      post.nodes.push_back(NodeId::turbine(turbine));
+      post.nodes.push_back({NodeId::turbine(turbine)});
     }
   }
   return post;
 }
 
-void add_controller_posts(HostId host, const Launch& launch, std::vector<Post>& posts) {
-  for (const TurbineId turbine : launch.schedule.config.turbines_in_service()) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      if (launch.schedule.units[turbine].replicas[seat].host != host) continue;
-      posts.push_back(
-          {.nodes = {NodeId::replica(turbine, seat)},
-           .title = fmt::format("turbine {} seat {} host {}", turbine, seat, host),
-           .program = launch.programs / "tidal-controller",
-           .data_folder = launch.data / fmt::format("turbine-{}-seat-{}", turbine, seat)});
-    }
-  }
+// The folder is named for its host only away from the seat's first, where it has always been.
+std::string folder_name(Instance replica, const Schedule& schedule) {
+  const auto [node, host] = replica;
+  const std::string seat = fmt::format("turbine-{}-seat-{}", node.unit, node.seat);
+  const bool is_first = node.unit < schedule.units.size() &&
+                        host == schedule.units[node.unit].replicas[node.seat].first_host;
+  return is_first ? seat : fmt::format("{}-host-{}", seat, host);
 }
 
 // Seat by seat, so that every unit has its two disks before any has its third. A real host's
@@ -74,7 +69,7 @@ void deal_disk_turns(std::vector<Post>& posts) {
   std::size_t dealt = 0;
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     for (Post& post : posts) {
-      if (post.nodes.front().seat != seat) continue;
+      if (post.first().seat != seat) continue;
       post.disk_turn = static_cast<std::uint8_t>(dealt++ / saves_per_turn % limits::disk_turns);
     }
   }
@@ -82,39 +77,45 @@ void deal_disk_turns(std::vector<Post>& posts) {
 
 }  // namespace
 
-Roster roster_of(const Launch& launch) {
+std::vector<Post> planned_posts(const Launch& launch) {
   const ArrayConfig& config = launch.schedule.config;
   require_in_config("host", launch.share.hosts, config.hosts.size());
   require_in_config("plant", launch.share.plants, config.plants.size());
   require_in_config("gateway", launch.share.gateways, config.gateways.size());
 
   // Plants go first, as theirs is the saved time that the rest must find.
-  Roster roster;
-  for (const auto plant : launch.share.plants) roster.posts.push_back(plant_post(plant, launch));
-  for (const HostId host : launch.share.hosts) add_controller_posts(host, launch, roster.posts);
-  std::erase_if(roster.posts, [](const Post& post) { return post.nodes.empty(); });
-  deal_disk_turns(roster.posts);
+  std::vector<Post> posts;
+  for (const auto plant : launch.share.plants) posts.push_back(plant_post(plant, launch));
+  for (const Instance each : launch.share.instances(launch.schedule)) {
+    if (!each.node.is_replica() || launch.schedule.is_spare(each.host)) continue;
+    posts.push_back(controller_post(each, launch));
+  }
+  std::erase_if(posts, [](const Post& post) { return post.nodes.empty(); });
+  deal_disk_turns(posts);
   for (const auto gateway : launch.share.gateways) {
     require_certificate(gateway, launch);
-    roster.posts.push_back({.nodes = {NodeId::gateway(gateway)},
-                            .title = fmt::format("gateway {}", gateway),
-                            .program = launch.programs / "tidal-gateway",
-                            .data_folder = launch.data / fmt::format("gateway-{}", gateway)});
+    posts.push_back({.nodes = {{NodeId::gateway(gateway)}},
+                     .title = fmt::format("gateway {}", gateway),
+                     .program = launch.programs / "tidal-gateway",
+                     .data_folder = launch.data / fmt::format("gateway-{}", gateway)});
   }
-  for (Post& post : roster.posts) {
-    post.records = {roster.recording.size() * RecordRing::footprint,
-                    post.nodes.size() * RecordRing::footprint};
-    roster.recording.insert(roster.recording.end(), post.nodes.begin(), post.nodes.end());
-  }
-  return roster;
+  return posts;
+}
+
+Post controller_post(Instance replica, const Launch& launch) {
+  const auto [node, host] = replica;
+  return {.nodes = {replica},
+          .title = fmt::format("turbine {} seat {} host {}", node.unit, node.seat, host),
+          .program = launch.programs / "tidal-controller",
+          .data_folder = launch.data / folder_name(replica, launch.schedule)};
 }
 
 void prepare(const Post& post, const Schedule& schedule) {
   if (::access(post.program.c_str(), X_OK) != 0) {
     fail_to("run " + post.program.string(), "build all of Tidal with `make`");
   }
-  for (const NodeId node : post.nodes) UdpSocket{schedule.address_of(node)};
-  if (const NodeId node = post.nodes.front(); node.is_gateway()) {
+  for (const Instance node : post.nodes) UdpSocket{schedule.address_of(node)};
+  if (const NodeId node = post.first(); node.is_gateway()) {
     const GatewayConfig& gateway = schedule.config.gateways[node.unit];
     reserve_tcp({parse_ip(gateway.http_address).value_or(0), gateway.http_port});
     if (gateway.modbus.port != 0) {
@@ -125,32 +126,35 @@ void prepare(const Post& post, const Schedule& schedule) {
     return;
   }
   lock_folder(post.data_folder);
-  if (post.nodes.front().is_replica()) {
+  if (post.first().is_replica()) {
     DiskFile file{post.data_folder / store_file_name, StoreOf<DiskState>::file_bytes()};
     require_readable(post.data_folder, StoreOf<DiskState>{file}.foreign_version());
   }
 }
 
-std::vector<std::byte> brief_for(const Post& post, const Launch& launch, const CorePlan& cores,
-                                 TrueTime origin) {
-  const auto node_brief = [&](NodeId node) {
-    return NodeBrief{charter_of(node, launch.schedule, launch.keyring), launch.crystal_of(node),
-                     origin, launch.sync, cores.core_of.at(node)};
+void post_brief(BriefBoard& board, const Post& post, const Launch& launch, TrueTime origin,
+                const std::function<Allotment(Instance)>& allotment_of) {
+  std::vector<Charter> charters;
+  const auto node_brief = [&](Instance self) {
+    const auto [records, core] = allotment_of(self);
+    return NodeBrief{charters.emplace_back(charter_of(self, launch.schedule, launch.keyring)),
+                     launch.crystal_of(self), origin, launch.sync, core, records};
   };
   std::vector<std::byte> bytes;
-  if (const NodeId node = post.nodes.front(); node.is_replica()) {
-    pack(ControllerBrief{node_brief(node), post.records, post.data_folder, post.disk_turn}, bytes);
-  } else if (node.is_gateway()) {
-    pack(GatewayBrief{node.unit, launch.schedule, peers_of(node, launch.schedule, launch.keyring),
-                      launch.token, post.records, post.data_folder,
-                      certificate_of(node.unit, launch)},
+  if (const Instance self = post.nodes.front(); self.node.is_replica()) {
+    pack(ControllerBrief{node_brief(self), post.data_folder, post.disk_turn}, bytes);
+  } else if (self.node.is_gateway()) {
+    pack(GatewayBrief{self.node.unit, launch.schedule,
+                      peers_of(self, launch.schedule, launch.keyring), launch.token,
+                      allotment_of(self).records, post.data_folder,
+                      certificate_of(self.node.unit, launch)},
          bytes);
   } else {
-    PlantBrief brief{{}, post.records, post.data_folder, launch.sea, launch.first_cycle};
-    for (const NodeId turbine : post.nodes) brief.turbines.push_back(node_brief(turbine));
+    PlantBrief brief{{}, post.data_folder, launch.sea, launch.first_cycle};
+    for (const Instance turbine : post.nodes) brief.turbines.push_back(node_brief(turbine));
     pack(brief, bytes);
   }
-  return bytes;
+  board.post(bytes, charters);
 }
 
 }  // namespace tidal::os

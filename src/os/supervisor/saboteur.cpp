@@ -12,9 +12,8 @@ constexpr Duration recovery = 1s;
 
 }  // namespace
 
-Saboteur::Saboteur(const DemoBlock& block, const Schedule& schedule, Supervisor& supervisor)
-    : schedule_(schedule),
-      supervisor_(supervisor),
+Saboteur::Saboteur(const DemoBlock& block, Supervisor& supervisor)
+    : supervisor_(supervisor),
       thread_([this, &block](const std::stop_token& stop) {
         for (; !stop.stop_requested(); rest(glance_period, stop)) {
           if (const std::optional<DemoFault> fault = block.playing()) {
@@ -29,9 +28,9 @@ void Saboteur::play(const DemoFault& fault, const std::stop_token& stop) {
   const Duration span = 1ms * std::min(fault.for_ms, DemoFault::longest_ms);
   const bool stalls = fault.kind == DemoFault::Kind::stall_host;
   if (stalls) signal_host(fault.target, SIGSTOP);
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (fault.kills(seat) && fault.target < schedule_.units.size()) {
-      supervisor_.kill_for(NodeId::replica(fault.target, seat), span);
+  for (const Instance each : supervisor_.processes()) {
+    if (each.node.is_replica() && each.node.unit == fault.target && fault.kills(each.node.seat)) {
+      supervisor_.kill_for(each, span);
     }
   }
   rest(span, stop);
@@ -40,7 +39,9 @@ void Saboteur::play(const DemoFault& fault, const std::stop_token& stop) {
 }
 
 void Saboteur::signal_host(HostId host, int number) {
-  for (const NodeId node : schedule_.replicas_on(host)) supervisor_.signal(node, number);
+  for (const Instance each : supervisor_.processes()) {
+    if (each.node.is_replica() && each.host == host) supervisor_.signal(each, number);
+  }
 }
 
 void Saboteur::rest(Duration span, const std::stop_token& stop) {

@@ -12,15 +12,14 @@ namespace tidal::os {
 
 class Saboteur {
  public:
-  // All three must outlive it.
-  Saboteur(const DemoBlock& block, const Schedule& schedule, Supervisor& supervisor);
+  // Both must outlive it.
+  Saboteur(const DemoBlock& block, Supervisor& supervisor);
 
  private:
   void play(const DemoFault& fault, const std::stop_token& stop);
   void signal_host(HostId host, int number);
   void rest(Duration span, const std::stop_token& stop);
 
-  const Schedule& schedule_;
   Supervisor& supervisor_;
   std::mutex mutex_;
   std::condition_variable_any stopped_;

@@ -1,7 +1,6 @@
 #include "os/supervisor/spawn.hpp"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -18,7 +17,7 @@ constexpr int first_unused_descriptor = executable_descriptor + 1;
 
 // Runs in the parent's memory while the parent waits, so it may only make system calls. posix_spawn
 // would do, if it could ask for the death signal; fork would copy the supervisor's page tables.
-[[noreturn]] void become(char* const* arguments, std::array<int, 6> descriptors, pid_t parent) {
+[[noreturn]] void become(char* const* arguments, std::array<int, 5> descriptors, pid_t parent) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(1);
   ::setpgid(0, 0);
@@ -43,18 +42,11 @@ constexpr int first_unused_descriptor = executable_descriptor + 1;
 
 }  // namespace
 
-std::optional<pid_t> spawn(const Recipe& recipe, const Descriptor& executable) {
-  const Descriptor brief{::memfd_create("brief", MFD_CLOEXEC)};
-  if (::write(brief.number(), recipe.brief.data(), recipe.brief.size()) !=
-      std::ssize(recipe.brief)) {
-    return std::nullopt;
-  }
+std::optional<pid_t> spawn(const Recipe& recipe) {
   std::string program = recipe.program;
   std::string title = recipe.title;
   const std::array<char*, 3> arguments{program.data(), title.data(), nullptr};
-  const std::array descriptors{
-      brief.number(),          recipe.records,           recipe.keys,
-      recipe.lab.value_or(-1), recipe.demo.value_or(-1), executable.number()};
+  const std::array descriptors{recipe.brief, recipe.records, recipe.lab.value_or(-1), recipe.demo.value_or(-1), recipe.executable};
   const pid_t parent = ::getpid();
 
   const pid_t child = ::vfork();                                  // NOLINT(*vfork*): see `become`

@@ -1,6 +1,9 @@
 // Runs a share of an array as real processes, and collects their records.
 //
-// A process is named by a node that it runs: a replica, a gateway, or any turbine of a plant.
+// A host runs the replicas that the plan gives it, and while a stage is in progress those that it
+// had before. A spare runs a monitor, and the replicas that the monitor asks for.
+//
+// A process is named by an instance that it runs: a replica, a gateway, or any turbine of a plant.
 // Children die with the supervisor however it ends. Any thread may call anything here.
 #pragma once
 
@@ -25,26 +28,29 @@ class Supervisor {
   // Stops plants first, so that no turbine sees its controllers go. The records are then complete.
   void stop();
 
-  // Never blocks. Does nothing to a process that is not running.
-  void signal(NodeId node, int number);
+  // Puts a new plan or new keys in force. Processes are started and ended to match, and the rest
+  // are given their new briefs as they run. The keyring must hold every link of the share. Throws
+  // InputError, with nothing changed, for what would also have kept a supervisor from starting.
+  void reload(Schedule schedule, Share share, Keyring keyring);
+
+  // Never blocks. Does nothing to a process that is not running. A monitor counts as a process.
+  void signal(Instance node, int number);
 
   // Where the dead are restarted, this one stays dead for `span` first.
-  void kill_for(NodeId node, Duration span);
+  void kill_for(Instance node, Duration span);
 
   // Returns at once. The process starts as soon as any killed predecessor has gone, and `prepare`
   // is called in between, on another thread. Does nothing to a process that has not been killed.
-  void restart(NodeId node, std::function<void()> prepare = {});
+  void restart(Instance node, std::function<void()> prepare = {});
 
-  // Gives every process its part of a new keyring, which must hold all the links of the first.
-  void rekey(const Keyring& keyring);
+  // One instance for each process that is meant to be running.
+  [[nodiscard]] std::vector<Instance> processes() const;
+  [[nodiscard]] std::optional<pid_t> pid_of(Instance node) const;
+  [[nodiscard]] std::map<Instance, Duration> cpu_times() const;  // of all that have ever run
+  [[nodiscard]] std::filesystem::path store_file(Instance replica) const;
 
-  // One node for each process.
-  [[nodiscard]] std::vector<NodeId> processes() const;
-  [[nodiscard]] std::optional<pid_t> pid_of(NodeId node) const;
-  [[nodiscard]] Duration cpu_time(NodeId node) const;  // over all its lives
-  [[nodiscard]] std::filesystem::path store_file(NodeId node) const;
-
-  // These are empty without the right to real-time priority, when nothing is pinned.
+  // These are empty without the right to real-time priority, when nothing is pinned. All instances
+  // of a seat have the same cores.
   [[nodiscard]] std::optional<Core> core_of(NodeId node) const;  // of a replica or a turbine
   [[nodiscard]] std::optional<Core> refuge_of(NodeId node) const;
   [[nodiscard]] std::vector<Core> spare_cores() const;  // for everything else
@@ -52,10 +58,10 @@ class Supervisor {
   // Of replicas between their two cores, in order. Only for a drill, once it has stopped.
   [[nodiscard]] const std::deque<Move>& moves() const;
 
-  // When the last of this share's turbines took its first command, or woke to a latched stop.
+  // When the last of its first turbines took its first command, or woke to a latched stop.
   [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;
 
-  // Such a process has said why, and is not started again.
+  // Of its first processes. Such a one has said why, and is not started again.
   [[nodiscard]] bool any_refused_to_start() const;
 
   [[nodiscard]] std::uint64_t records_dropped() const;

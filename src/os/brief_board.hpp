@@ -1,0 +1,74 @@
+// How a process gets its brief, and a new one when the plan or the keys change: memory that only it
+// and its supervisor share. The board always shows the brief now in force, so a process that was
+// paused or restarted misses nothing, and the supervisor never waits for it.
+//
+// To unpack a brief allocates. So the board also shows each node's charter as it is, for the thread
+// that runs its cycle. While nothing changes, a look costs one load.
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "os/shared_memory.hpp"
+#include "wire/keys.hpp"
+
+namespace tidal::os {
+
+class BriefBoard {
+ public:
+  using Edition = std::uint64_t;  // odd while the board is being written
+
+  struct Copy {
+    Edition edition = 0;
+    std::vector<std::byte> brief;
+  };
+
+  explicit BriefBoard(std::size_t most_charters);
+  explicit BriefBoard(Descriptor inherited);
+
+  // `charters` are sorted by node. Throws InputError, and then shows what it did before.
+  void post(Bytes brief, std::span<const Charter> charters);
+
+  [[nodiscard]] Edition edition() const { return head().edition; }
+  [[nodiscard]] Copy read() const;  // waits while the board is being written
+  [[nodiscard]] int descriptor() const { return file_.number(); }
+
+  // Never waits or allocates.
+  class CharterReader {
+   public:
+    CharterReader(const BriefBoard& board, NodeId self) : board_(board), self_(self) {}
+
+    void update(auto& node) {
+      const Edition edition = board_.edition();
+      if (edition == seen_ || edition % 2 != 0) return;
+      const std::optional<Charter> charter = board_.charter_of(self_);
+      std::atomic_thread_fence(std::memory_order_acquire);
+      if (board_.edition() != edition) return;  // that copy may be torn
+      if (charter) node.relink(*charter);
+      seen_ = edition;
+    }
+
+   private:
+    const BriefBoard& board_;
+    NodeId self_;
+    Edition seen_ = 0;
+  };
+
+ private:
+  // The charters follow it, and then the brief. The file grows as they need.
+  struct Head {
+    std::atomic<Edition> edition;
+    std::atomic<std::size_t> charters;
+    std::atomic<std::size_t> brief_bytes;
+    std::size_t most_charters;
+  };
+
+  static Window window_for(std::size_t charters);
+  [[nodiscard]] Head& head() const { return *reinterpret_cast<Head*>(mapping_.bytes().data()); }
+  [[nodiscard]] std::optional<Charter> charter_of(NodeId node) const;
+
+  Descriptor file_;
+  Mapping mapping_;  // of the head, and of room for the charters
+};
+
+}  // namespace tidal::os

@@ -1,0 +1,57 @@
+// The shell of a spare's SpareMonitor. It needs no real time, so it is an ordinary thread of the
+// supervisor, which it tells what to run.
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "os/port.hpp"
+#include "os/realtime.hpp"
+#include "unit/spare_monitor.hpp"
+
+namespace tidal::os {
+
+class MonitorThread {
+ public:
+  struct Setup {
+    Address address;
+    const LabBlock* lab = nullptr;
+    std::vector<Core> cores;
+    // Both are called on its thread.
+    std::function<std::vector<NodeId>()> places_on_disk;
+    std::function<void(const std::set<NodeId>&)> run_places;  // may throw InputError
+  };
+
+  // Throws InputError if its port is taken.
+  MonitorThread(MonitorCharter charter, Setup setup);
+
+  void relink(MonitorCharter charter);
+
+  // For drills. It takes SIGKILL, SIGSTOP and SIGCONT as a process would.
+  void signal(int number);
+  void restart();
+
+ private:
+  void look();
+  bool follow_orders(LocalTime now);
+
+  const Setup setup_;
+  Port port_;
+  Inbox inbox_;
+  std::optional<SpareMonitor> monitor_;
+  std::optional<std::set<NodeId>> running_;  // none until this life has first said
+  LocalTime next_advance_;
+  bool is_failing_ = false;
+
+  std::mutex mutex_;  // over the orders that follow
+  MonitorCharter charter_;
+  bool has_new_charter_ = false;
+  bool is_killed_ = false;
+  bool is_paused_ = false;
+  bool must_start_ = true;
+
+  std::jthread thread_;
+};
+
+}  // namespace tidal::os
