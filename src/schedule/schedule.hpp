@@ -27,6 +27,10 @@ enum class HostRole : std::uint8_t {
   last = retired,
 };
 
+constexpr std::string_view name_of(HostRole role) {
+  return std::array{"active", "spare", "retired"}.at(static_cast<std::size_t>(role));
+}
+
 struct HostConfig {
   PortRange ports;   // one for each replica that it runs
   std::string zone;  // empty if zones are not used

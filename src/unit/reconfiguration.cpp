@@ -167,12 +167,13 @@ Configuration Replica::founding_configuration() const {
 
 // ---- Candidates and spares ----
 
-// A candidate keeps no timetable. It only lets its unit know that it is there.
+// A candidate keeps no timetable. It only lets its unit and the gateways know that it is there.
 Wake Replica::stand_by(LocalTime now) {
   if (clock_state_ != ClockState::cold) keep_time(now);
   if (idle_wakes_++ % call_period_cycles == 0) {
     outbox_.post(other_replicas_, TimeOnly{});
     outbox_.post(NodeId::turbine(self_.unit), TimeOnly{});
+    outbox_.post(gateways_, TimeOnly{});
     if (is_spare(host_)) outbox_.post(NodeId::monitor(host_), TimeOnly{});
   }
   return {now + timetable_.timing.cycle};

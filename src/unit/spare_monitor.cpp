@@ -38,8 +38,11 @@ void SpareMonitor::relink(const MonitorCharter& charter) {
   charter_ = charter;
   endpoint_.relink(charter.peers);
   seats_.clear();
+  gateways_.clear();
+  heartbeats_.clear();
   for (const Peer& peer : charter.peers) {
-    if (peer.holds_at_first) seats_.push_back(peer.instance());
+    if (peer.id.is_gateway()) gateways_.push_back(peer.id);
+    if (peer.id.is_replica() && peer.holds_at_first) seats_.push_back(peer.instance());
   }
 }
 
@@ -76,7 +79,16 @@ LocalTime SpareMonitor::advance(LocalTime now) {
     replacing_ = replacing_.value_or(first_holder);
   }
   if (places_.empty()) replacing_.reset();
+  heartbeats_ = gateways_;
   return now + look_period_cycles * charter_.cycle_length;
+}
+
+std::optional<Datagram> SpareMonitor::transmit(LocalTime now) {
+  if (auto greeting = endpoint_.next_greeting(now)) return greeting;
+  if (heartbeats_.empty()) return std::nullopt;
+  const NodeId gateway = heartbeats_.back();
+  heartbeats_.pop_back();
+  return endpoint_.seal(gateway, TimeOnly{}, now);
 }
 
 HostId SpareMonitor::holder_of(NodeId place) const {

@@ -5,6 +5,7 @@
 // takes the reports of many to tell a dead host from a dead process or a broken network.
 //
 // It remembers nothing across a restart, as the replicas keep telling it who holds their seats.
+// It sends the gateways a heartbeat, since nobody else would miss an idle spare.
 // A shell drives it as it would a gateway: receive, advance, transmit, and then look at `places`.
 #pragma once
 
@@ -34,7 +35,7 @@ class SpareMonitor {
 
   void receive(Bytes bytes, LocalTime arrived);
   LocalTime advance(LocalTime now);
-  std::optional<Datagram> transmit(LocalTime now) { return endpoint_.next_greeting(now); }
+  std::optional<Datagram> transmit(LocalTime now);
   void relink(const MonitorCharter& charter);
 
   // Those that this host holds, and those for which it is a candidate.
@@ -60,7 +61,9 @@ class SpareMonitor {
 
   MonitorCharter charter_;
   Endpoint endpoint_;
-  std::vector<Instance> seats_;             // each with its first holder
+  std::vector<Instance> seats_;  // each with its first holder
+  std::vector<NodeId> gateways_;
+  std::vector<NodeId> heartbeats_;          // those of them to which one is due
   std::map<NodeId, Heard> reports_;         // by sender, and only fresh ones
   std::map<NodeId, LocalTime> candidates_;  // until when
   std::optional<HostId> replacing_;

@@ -35,16 +35,18 @@ std::vector<NodeId> nodes_known_to(NodeId node, const Schedule& schedule) {
         nodes.push_back(NodeId::replica(unit, seat));
       }
     }
-    return nodes;
-  }
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-    if (seat != node.seat) nodes.push_back({node.unit, seat});
+  } else {
+    for (Seat seat = 0; seat <= turbine_seat; ++seat) {
+      if (seat != node.seat) nodes.push_back({node.unit, seat});
+    }
   }
   if (node.is_turbine()) return nodes;
   for (std::size_t gateway = 0; gateway < schedule.gateways.size(); ++gateway) {
-    nodes.push_back(NodeId::gateway(static_cast<std::uint16_t>(gateway)));
+    if (!node.is_gateway()) nodes.push_back(NodeId::gateway(static_cast<std::uint16_t>(gateway)));
   }
-  for (const Location& spare : schedule.spares) nodes.push_back(NodeId::monitor(spare.host));
+  for (const Location& spare : schedule.spares) {
+    if (!node.is_monitor()) nodes.push_back(NodeId::monitor(spare.host));
+  }
   return nodes;
 }
 

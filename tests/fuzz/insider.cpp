@@ -173,7 +173,7 @@ std::size_t play(const std::vector<Move>& moves) {
   insider.run(2 * cycle);
 
   const gateway::ArrayView& view = insider.gateway().view();
-  gateway::turbine_json(view, Rig::unit, Rig::schedule().units[Rig::unit], insider.now());
+  gateway::turbine_json(view, Rig::unit, Rig::schedule(), insider.now());
   gateway::Exposition metrics;
   add_survey(metrics, survey_of(view, Rig::schedule(), insider.now(), {}));
   return insider.forged();

@@ -19,7 +19,7 @@ class TheView : public testing::Test, protected ScriptedArray {
     run(warm_up);
   }
 
-  std::string detail() { return turbine_json(gateway.view(), 0, schedule.units[0], now); }
+  std::string detail() { return turbine_json(gateway.view(), 0, schedule, now); }
 };
 
 TEST_F(TheView, CountsNoStopTwiceThatAReplicaWithAnOldSampleLeavesOut) {

@@ -3,6 +3,7 @@
 
 #include "gateway/json/drains.hpp"
 #include "gateway/scripted_array.hpp"
+#include "gateway/survey/survey.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -87,7 +88,8 @@ TEST_F(ADrain, ThatLosesOneUnitGivesBackTheOthersAndNamesTheWinner) {
   EXPECT_EQ(replica(1, 0).drain_orders.back().seat, own(1));
   decide(0, {}, other(0));
 
-  const DrainAnswer answer = answer_for(result_after(200ms).value(), 0, true, schedule);
+  const DrainAnswer answer = answer_for(result_after(200ms).value(), 0, true,
+                                        survey_of(gateway.view(), schedule, now, {}).holders);
   EXPECT_EQ(answer.status, HttpStatus::conflict);
   const HostId winner = schedule.units[1].replicas[other(1)].host;
   EXPECT_NE(answer.detail.find("host " + std::to_string(winner) + " is drained"),

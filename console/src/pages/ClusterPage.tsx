@@ -35,7 +35,7 @@ export function ClusterPage({ host }: { host: number }) {
           onSelect={([chosen = host]) => go("cluster", chosen)}
         />
       </Panel>
-      {schedule && <Timetable schedule={schedule} host={host} />}
+      {schedule && hosts[host] && <Timetable schedule={schedule} host={hosts[host]} />}
       <aside>
         {hosts[host] && <HostPanel host={hosts[host]} source={cluster} />}
         <WithoutMajority cluster={cluster} />

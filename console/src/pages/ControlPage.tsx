@@ -17,8 +17,8 @@ export function ControlPage() {
   const source = useResource<Schema<"Law">>("/parameters", each_second_ms);
   const selected = [...selection.value].sort((a, b) => a - b);
   const [isForAll, setForAll] = useState(selected.length === 0);
-  const chosen = source.value?.turbines.filter(
-    (one) => (isForAll ? isInService(one.turbine) : selection.value.has(one.turbine)),
+  const chosen = source.value?.turbines.filter((one) =>
+    isForAll ? isInService(one.turbine) : selection.value.has(one.turbine),
   );
   const scopes = {
     "All turbines": true,

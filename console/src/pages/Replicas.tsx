@@ -40,7 +40,15 @@ export function Replicas({ unit }: { unit: Resource<Unit> }) {
         rows={unit.value?.replicas}
         columns={[
           ["Replica", (one) => one.replica],
-          ["Host", (one) => <a href={linkTo("cluster", one.host)}>Host {one.host}</a>],
+          [
+            "Host",
+            (one) => (
+              <>
+                <a href={linkTo("cluster", one.host)}>Host {one.host}</a>
+                {one.host !== one.planned_host && `, for ${one.planned_host}`}
+              </>
+            ),
+          ],
           [
             "Role",
             (one) =>

@@ -4,6 +4,7 @@ import { number, words } from "../format";
 import { Panel } from "../parts/Panel";
 import { linkTo } from "../route";
 import { upTo } from "../up_to";
+import type { Host } from "./Host";
 
 type Schedule = Schema<"Schedule">;
 
@@ -21,7 +22,7 @@ function rowsOf(slots: Schedule["slots"]) {
   return rows.sort((a, b) => senders.indexOf(a.sender) - senders.indexOf(b.sender));
 }
 
-export function Timetable({ schedule, host }: { schedule: Schedule; host: number }) {
+export function Timetable({ schedule, host }: { schedule: Schedule; host: Host }) {
   const { cycle_us, slot_us, units } = schedule;
   const starts_us = upTo(Math.round(cycle_us / slot_us)).map((slot) => slot * slot_us);
   const column = (at_us: number) => 2 + Math.floor(at_us / slot_us);
@@ -62,11 +63,11 @@ export function Timetable({ schedule, host }: { schedule: Schedule; host: number
           ))}
         </div>
         <div>
-          <h3>Those on host {host}</h3>
+          <h3>Those on host {host.host}</h3>
           {starts_us.map((at_us) => (
             <span class="units">
               {beginning(at_us)
-                .filter((unit) => unit.hosts.includes(host))
+                .filter((unit) => host.turbines.includes(unit.turbine))
                 .map(({ turbine }) => (
                   <a href={linkTo("turbine", turbine)}>{turbine}</a>
                 ))}

@@ -36,6 +36,8 @@ const eventTexts: Record<Event["kind"], (event: Event) => string> = {
   restart: () => "Restarted",
   ride_through: (event) => `${count(event.count ?? 1, "stop")} ridden through`,
   deputy: (event) => `${count(event.count ?? 1, "command")} from a deputy`,
+  moved: (event) =>
+    `Replica ${event.replica} moved from host ${event.from_host} to host ${event.host}`,
 };
 const eventSeverities: Partial<Record<Event["kind"], Severity>> = {
   missed: "medium",
@@ -132,7 +134,7 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
         .filter(({ kind }) => kind !== "setpoint" && kind !== "deputy")
         .map((event) => event.utc_ms)}
       strips={[
-        strip("Leader changes", "leader"),
+        strip("Leader changes, moves", "leader", "moved"),
         strip("Missed cycles, stops", "missed", "ride_through", "stop"),
         strip("Deputy commands", "deputy"),
         strip("Setpoints", "setpoint", "restart"),

@@ -28,6 +28,8 @@ enum class AlarmKind : std::uint8_t {
   host_records_lost,
   plant_records_lost,
   frequent_stops,
+  host_replaced,
+  spare_lost,
 };
 
 enum class Priority : std::uint8_t { high, medium, low, last = low };
@@ -63,7 +65,8 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
     {AlarmKind::plant_lost, "plant_lost", Subject::plant, Priority::high, 1s,
      "no samples from any turbine", "Check the plant's machine and its link."},
     {AlarmKind::host_lost, "host_lost", Subject::host, Priority::medium, 1s, "lost",
-     "Restore or replace the host. Its turbines run on two replicas meanwhile."},
+     "Restore or replace the host. Its turbines run on two replicas, unless a spare takes its "
+     "places."},
     {AlarmKind::zone_lost, "zone_lost", Subject::zone, Priority::high, 1s, "every host lost",
      "Check the zone's power and switch. Losing any other host now stops turbines."},
     {AlarmKind::disk_failing, "disk_failing", Subject::host, Priority::medium, 1s,
@@ -84,6 +87,12 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
      "turbines keep riding through stops",
      "Find what stalls their hosts or links. If it goes on, the stops will "
      "latch."},
+    {AlarmKind::host_replaced, "host_replaced", Subject::host, Priority::low, 0s,
+     "a spare has taken its places",
+     "Repair the host, and hand its places back. Until then that spare is not free for another."},
+    {AlarmKind::spare_lost, "spare_lost", Subject::host, Priority::low, 10s,
+     "an idle spare is lost",
+     "Restore the spare. No turbine needs it now, but it could not take a dead host's places."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {

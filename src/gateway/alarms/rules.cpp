@@ -92,7 +92,7 @@ Opinion AlarmRules::on_replicas_of(TurbineId id) const {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const bool is_drained = survey_.turbines[id].drain.seat == seat;
     if (survey_.health[id][seat] != Health::down || is_drained) continue;
-    const HostSurvey& host = survey_.hosts[schedule_.units[id].replicas[seat].host];
+    const HostSurvey& host = survey_.hosts[survey_.holders[id][seat]];
     if (host.state != HostState::lost) return Opinion::abnormal;
     opinion = Opinion::unknown;
   }
@@ -101,15 +101,16 @@ Opinion AlarmRules::on_replicas_of(TurbineId id) const {
 
 Opinion AlarmRules::on_host(AlarmKind kind, HostId id) const {
   const HostSurvey& host = survey_.hosts[id];
-  if (host.replicas.empty() && schedule_.config.hosts[id].role == HostRole::retired) {
-    return Opinion::normal;
-  }
+  if (host.replicas.empty() && host.role == HostRole::retired) return Opinion::normal;
+  if (host.state == HostState::unknown) return Opinion::unknown;
+  if (kind == AlarmKind::host_replaced) return abnormal_if(host.replaced_replicas > 0);
   const bool is_lost = host.state == HostState::lost;
   const bool is_drained = host.drained_replicas == std::ssize(host.replicas);
-  if (host.state == HostState::unknown || (is_lost && is_drained)) return Opinion::unknown;
-  if (kind == AlarmKind::host_lost) {
+  if (is_lost && is_drained && !host.replicas.empty()) return Opinion::unknown;
+  if (kind == AlarmKind::host_lost || kind == AlarmKind::spare_lost) {
     const auto zone = std::ranges::find(zones_, schedule_.config.hosts[id].zone, &Zone::name);
-    return unless(zone != zones_.end() && on_zone(*zone) == Opinion::abnormal,
+    const bool is_explained = zone != zones_.end() && on_zone(*zone) == Opinion::abnormal;
+    return unless(is_explained || host.is_idle_spare() != (kind == AlarmKind::spare_lost),
                   abnormal_if(is_lost));
   }
   if (is_lost) return Opinion::unknown;

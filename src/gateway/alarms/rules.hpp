@@ -4,7 +4,8 @@
 // stays one alarm: the replicas of a lost host, the hosts of a lost zone, the turbines of a lost
 // plant, and everything behind a gateway that is cut off, are unknown. So is a drained host
 // that is down: that was planned. Frequent stops are one alarm for the whole array, since the same
-// stalls bring each turbine to the threshold at another time.
+// stalls bring each turbine to the threshold at another time. A host that a spare has replaced
+// stays lost until it is heard again, and replaced until its places are handed back.
 #pragma once
 
 #include <string>

@@ -76,6 +76,12 @@ void HostRoutes::set_drained(bool draining, const Call& call) {
     throw HttpError(HttpStatus::too_many_requests,
                     "too many drains are under way; take one host at a time");
   }
+  if (const auto turbine = unit_in_doubt(host, gateway_.view(), watch_.schedule(), call.now)) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    fmt::format("host {} may hold a replica of turbine {}, whose unit does not "
+                                "answer; try again when it does",
+                                host, *turbine));
+  }
   const HostSurvey before = watch_.survey().hosts[host];
   call.audit({.action = draining ? "host.drain" : "host.undrain",
               .subject = fmt::format("host {}", host),
@@ -86,10 +92,11 @@ void HostRoutes::set_drained(bool draining, const Call& call) {
 
 void HostRoutes::carry_out(HostId host, bool draining, const Respond& respond,
                            const AuditTrail::Conclude& conclude) {
-  const DrainTicket ticket =
-      gateway_.drainer().begin(watch_.schedule().replicas_on(host), draining, loop_.now());
+  const LocalTime now = loop_.now();
+  const DrainTicket ticket = gateway_.drainer().begin(
+      replicas_held_by(host, gateway_.view(), watch_.schedule(), now), draining, now);
   waiting_[ticket] = [this, host, draining, respond, conclude](const DrainResult& result) {
-    const DrainAnswer answer = answer_for(result, host, draining, watch_.schedule());
+    const DrainAnswer answer = answer_for(result, host, draining, watch_.survey().holders);
     conclude({outcome_of(result), answer.detail});
     respond(json_response(answer.json, answer.status));
   };

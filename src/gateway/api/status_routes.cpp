@@ -19,7 +19,8 @@ StatusRoutes::StatusRoutes(Router& router, const ArrayView& array, Watch& watch)
   router.add("GET", "/api/v1/turbines/{turbine}", Right::view, &StatusRoutes::get_turbine, this);
   router.add("GET", "/api/v1/cluster", Right::view, &StatusRoutes::get_cluster, this);
   router.add("GET", "/api/v1/stream", Right::view, &StatusRoutes::get_stream, this);
-  router.add({"GET", "/api/v1/schedule", Right::view, [this](const Call& call) { call.respond(schedule_); }});
+  router.add({"GET", "/api/v1/schedule", Right::view,
+              [this](const Call& call) { call.respond(schedule_); }});
   describe_schedule();
 }
 
@@ -50,8 +51,7 @@ void StatusRoutes::get_status(const Call& call) {
 
 void StatusRoutes::get_turbine(const Call& call) const {
   const auto turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
-  const UnitPlan& plan = watch_.schedule().units[turbine];
-  call.respond(json_response(turbine_json(array_, turbine, plan, call.now)));
+  call.respond(json_response(turbine_json(array_, turbine, watch_.schedule(), call.now)));
 }
 
 void StatusRoutes::get_cluster(const Call& call) const {

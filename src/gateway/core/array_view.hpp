@@ -169,6 +169,7 @@ class ArrayView {
   [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(units_.size()); }
   [[nodiscard]] const TurbineNumbers& numbers() const { return numbers_; }
   [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
+  [[nodiscard]] Duration stale_after() const;
 
  private:
   struct Unit {
@@ -198,7 +199,6 @@ class ArrayView {
   void note_decisions(Unit& unit, const Report& report, LocalTime arrived) const;
 
   [[nodiscard]] Condition condition_of(TurbineId turbine, LocalTime now) const;
-  [[nodiscard]] Duration stale_after() const;
   [[nodiscard]] Cycle median_cycle(LocalTime now) const;
   [[nodiscard]] bool is_heard(const Unit& unit, LocalTime now) const;
   [[nodiscard]] bool is_heard_deciding(const Unit& unit, LocalTime now) const;

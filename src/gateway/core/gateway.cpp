@@ -151,6 +151,11 @@ std::optional<Datagram> Gateway::transmit(LocalTime now) {
                     next.message);
 }
 
+bool Gateway::hears(Instance instance, LocalTime now) const {
+  const std::optional<LocalTime> heard = endpoint_.last_heard(instance);
+  return heard && now - *heard < view_.stale_after();
+}
+
 std::vector<Finished> Gateway::take_finished() { return std::exchange(finished_, {}); }
 
 // A retry may meet its first attempt here, so an answer can belong to several errands.

@@ -81,6 +81,8 @@ class Gateway {
   std::vector<Finished> take_finished();
 
   [[nodiscard]] const ArrayView& view() const { return view_; }
+  // Whether it has sent anything lately. That is all that a candidate or a spare's monitor tells.
+  [[nodiscard]] bool hears(Instance instance, LocalTime now) const;
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
 
   // Takes new keys, or a new plan's turbines and links.

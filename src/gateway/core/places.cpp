@@ -1,5 +1,7 @@
 #include "gateway/core/places.hpp"
 
+#include <algorithm>
+
 namespace tidal::gateway {
 
 // A unit may name a host that this gateway will know only from its next plan.
@@ -14,10 +16,24 @@ UnitHosts holders_of(TurbineId turbine, const TurbineView& view, const Schedule&
   return hosts;
 }
 
+std::optional<TurbineId> unit_in_doubt(HostId host, const ArrayView& array,
+                                       const Schedule& schedule, LocalTime now) {
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+    const TurbineView view = array.turbine(turbine, now);
+    if (view.condition != Condition::stale && view.configuration != Configuration{}) continue;
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      const auto instances = schedule.instances_of({turbine, seat});
+      if (instances.size() > 1 && std::ranges::count(instances, host, &Instance::host) > 0)
+        return turbine;
+    }
+  }
+  return std::nullopt;
+}
+
 std::vector<NodeId> replicas_held_by(HostId host, const ArrayView& array, const Schedule& schedule,
                                      LocalTime now) {
   std::vector<NodeId> replicas;
-  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     const UnitHosts holders = holders_of(turbine, array.turbine(turbine, now), schedule);
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       if (holders[seat] == host) replicas.push_back({turbine, seat});
@@ -31,7 +47,7 @@ std::vector<NodeId> replicas_held_by(HostId host, const ArrayView& array, const 
 std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& array,
                                 const Schedule& schedule, LocalTime now) {
   std::vector<Goal> goals;
-  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     const TurbineView view = array.turbine(turbine, now);
     const UnitHosts holders = holders_of(turbine, view, schedule);
     const bool is_known = view.configuration != Configuration{};

@@ -12,6 +12,11 @@ namespace tidal::gateway {
 // By seat. The plan stands in until the unit has been heard deciding.
 UnitHosts holders_of(TurbineId turbine, const TurbineView& view, const Schedule& schedule);
 
+// A unit in which the host may hold a seat for all that this gateway knows, since it does not hear
+// it.
+std::optional<TurbineId> unit_in_doubt(HostId host, const ArrayView& array,
+                                       const Schedule& schedule, LocalTime now);
+
 std::vector<NodeId> replicas_held_by(HostId host, const ArrayView& array, const Schedule& schedule,
                                      LocalTime now);
 

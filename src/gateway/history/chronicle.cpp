@@ -60,7 +60,10 @@ Chapter Chronicle::take(const Survey& survey) {
     if (!turbine.is_measured() || turbine.sample.echo.accepted_cycle == Cycle{}) continue;
     // A ride-through is told once it is over, so that its missed cycles are one event.
     if (turbine.sample.echo.latch.recoverable) continue;
-    if (last_measured_[id].is_measured()) compare(id, last_measured_[id], turbine);
+    if (last_measured_[id].is_measured()) {
+      compare(id, last_measured_[id], turbine);
+      compare(id, last_measured_[id].configuration, turbine.configuration);
+    }
     last_measured_[id] = turbine;
   }
   if (survey.calendar.local >= forget_at_) {
@@ -102,6 +105,17 @@ void Chronicle::compare(TurbineId id, const TurbineView& before, const TurbineVi
           {"power_limit_w", setpoints.power_limit_w},
           {"speed_limit_urad_s", setpoints.speed_limit_urad_s},
           {"run", setpoints.run}});
+  }
+}
+
+void Chronicle::compare(TurbineId id, const Configuration& before, const Configuration& after) {
+  const auto& [since, hosts] = after.assignment;
+  if (before == Configuration{} || since <= before.assignment.since) return;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const HostId from = before.assignment.hosts[seat];
+    if (hosts[seat] == from) continue;
+    next_.events.push_back(
+        {id, "moved", since, {{"replica", seat}, {"from_host", from}, {"host", hosts[seat]}}});
   }
 }
 

@@ -32,6 +32,7 @@ class Chronicle {
  private:
   void hear_of(TurbineId turbine, const Latch& latch);
   void compare(TurbineId id, const TurbineView& before, const TurbineView& after);
+  void compare(TurbineId id, const Configuration& before, const Configuration& after);
 
   Chapter next_;
   std::vector<TurbineView> last_measured_;

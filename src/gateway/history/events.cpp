@@ -9,8 +9,8 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr std::array event_kinds{"leader",  "missed",       "setpoint",
-                                 "restart", "ride_through", "deputy"};
+constexpr std::array event_kinds{"leader",       "missed", "setpoint", "restart",
+                                 "ride_through", "deputy", "moved"};
 constexpr std::int64_t events_kept = 250'000;  // of each kind, so that none crowds out another
 constexpr std::int64_t events_shown = 500;
 

@@ -1,5 +1,5 @@
 // What happened to each turbine: changes of leader and of setpoints, missed cycles, deputies'
-// commands, stops that were ridden through, and restarts.
+// commands, stops that were ridden through, restarts, and replicas that moved to another host.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "record/names.hpp"
@@ -37,19 +38,28 @@ std::string explain(const Obstacle& obstacle, HostId other) {
                      obstacle.turbine);
 }
 
+std::string_view state_after(bool draining, bool holds_replicas) {
+  if (!holds_replicas)
+    return draining ? "holds no replica, and may be stopped" : "holds no replica";
+  return draining ? "is drained, and may be stopped" : "is back in service";
+}
+
 }  // namespace
 
 DrainAnswer answer_for(const DrainResult& result, HostId host, bool draining,
-                       const Schedule& schedule) {
+                       std::span<const UnitHosts> holders) {
   if (result.outcome == DrainOutcome::done) {
-    std::string detail = fmt::format("host {} is {}", host,
-                                     draining ? "drained, and may be stopped" : "back in service");
+    const auto holds_one = [&](const UnitHosts& hosts) {
+      return std::ranges::count(hosts, host) > 0;
+    };
+    std::string detail = fmt::format(
+        "host {} {}", host, state_after(draining, std::ranges::any_of(holders, holds_one)));
     const Json json{{"host", host}, {"outcome", "done"}, {"detail", detail}};
     return {HttpStatus::ok, std::move(detail), json.dump()};
   }
 
   const auto host_in = [&](const Obstacle& obstacle) {
-    return schedule.units[obstacle.turbine].replicas[obstacle.seat].host;
+    return holders[obstacle.turbine][obstacle.seat];
   };
   const bool refused = result.outcome == DrainOutcome::refused;
   DrainAnswer answer{refused ? HttpStatus::conflict : HttpStatus::gateway_timeout};

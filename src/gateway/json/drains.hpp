@@ -5,7 +5,6 @@
 
 #include "gateway/core/drainer.hpp"
 #include "gateway/json/problem.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::gateway {
 
@@ -16,6 +15,6 @@ struct DrainAnswer {
 };
 
 DrainAnswer answer_for(const DrainResult& result, HostId host, bool draining,
-                       const Schedule& schedule);
+                       std::span<const UnitHosts> holders /* by turbine */);
 
 }  // namespace tidal::gateway

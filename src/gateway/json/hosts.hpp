@@ -27,10 +27,21 @@ struct HostFacts {
   int drained = 0;
   int leading = 0;
   int planned_leading = 0;
+  HostRole role = HostRole::active;
+  bool lost = false;
+  std::set<HostId> standing_in_for;
+  std::set<HostId> replaced_by;
   std::set<std::string> builds;  // of those that are heard
 
-  [[nodiscard]] bool is_whole() const { return whole == replicas; }
+  [[nodiscard]] bool is_whole() const { return whole == replicas && !lost; }
+
+  // It is dead, and no unit misses it.
+  [[nodiscard]] bool is_absent() const { return replicas == 0 && lost; }
 };
+
+// Like "spare, standing in for host 7". Empty for a host that is in its planned use.
+std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
+                   const std::set<HostId>& replaced_by);
 
 struct Fleet {
   std::uint16_t gateway = 0;  // the one that tells this

@@ -5,6 +5,7 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 
+#include "gateway/core/places.hpp"
 #include "gateway/json/names.hpp"
 #include "gateway/json/values.hpp"
 #include "os/this_build.hpp"
@@ -106,17 +107,19 @@ std::string array_json(const ArrayView& array, LocalTime now) {
   return text;
 }
 
-std::string turbine_json(const ArrayView& array, TurbineId turbine, const UnitPlan& plan,
+std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
                          LocalTime now) {
   std::string text;
   const TurbineView view = array.turbine(turbine, now);
   put_turbine(text, turbine, view);
+  const UnitHosts holders = holders_of(turbine, view, schedule);
   text += R"(,"replicas":[)";
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const std::optional<Heard>& heard = array.replica(turbine, seat);
     const bool is_fresh = array.is_fresh(heard, now);
-    put(text, R"({}{{"replica":{},"host":{},"stale":{})", seat == 0 ? "" : ",", seat,
-        plan.replicas[seat].host, !is_fresh);
+    put(text, R"({}{{"replica":{},"host":{},"stale":{})", seat == 0 ? "" : ",", seat, holders[seat],
+        !is_fresh);
+    put(text, R"(,"planned_host":{})", schedule.planned({turbine, seat}).host);
     put(text, R"(,"drained":{})", view.drain.seat == seat);
     if (heard) put(text, R"(,"age_ms":{})", std::max(now - heard->arrived, 0ns) / 1ms);
     if (heard && is_fresh) put_report(text, heard->report);
@@ -171,7 +174,8 @@ std::optional<TurbineNumbers> numbers_from(std::string_view array_json) try {
   const auto body = nlohmann::json::parse(array_json);
   TurbineNumbers numbers;
   for (const auto& turbine : body.at("turbines")) {
-    if (turbine.at("state") == name_of(TurbineState::retired)) numbers.retired.push_back(numbers.count);
+    if (turbine.at("state") == name_of(TurbineState::retired))
+      numbers.retired.push_back(numbers.count);
     ++numbers.count;
   }
   return numbers;

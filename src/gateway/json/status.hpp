@@ -25,7 +25,7 @@ std::string to_json(const Summary& summary);
 std::string array_json(const ArrayView& array, LocalTime now);
 
 // That line, and what each of the turbine's replicas says.
-std::string turbine_json(const ArrayView& array, TurbineId turbine, const UnitPlan& plan,
+std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
                          LocalTime now);
 
 // What clients read back from these. Each gives nothing if the text does not have it.

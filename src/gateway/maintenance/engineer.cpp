@@ -16,21 +16,24 @@ constexpr Duration look_period = 50ms;
 constexpr std::int64_t steady_cycles = 60;
 
 std::string_view service_of(const HostFacts& host) {
+  if (host.replicas == 0) return host.lost ? "lost" : "no replicas";
   if (host.drained == 0) return "in service";
   return host.drained == host.replicas ? "drained" : "partly drained";
 }
 
 std::string builds_of(const HostFacts& host) {
+  if (host.replicas == 0) return "-";
   return host.builds.empty() ? "unheard" : fmt::to_string(fmt::join(host.builds, " "));
 }
 
 std::string page_of(const Fleet& fleet) {
-  constexpr std::string_view row = "{:>4}  {:<14}  {:>8}  {:>5}  {:>7}  {:>7}  {}\n";
+  constexpr std::string_view row = "{:>4}  {:<14}  {:>8}  {:>5}  {:>7}  {:>7}  {}{}\n";
   std::string page =
-      fmt::format(row, "host", "", "replicas", "whole", "leading", "planned", "build");
+      fmt::format(row, "host", "", "replicas", "whole", "leading", "planned", "build", "");
   for (const HostFacts& host : fleet.hosts) {
+    const std::string use = use_of(host.role, host.standing_in_for, host.replaced_by);
     page += fmt::format(row, host.host, service_of(host), host.replicas, host.whole, host.leading,
-                        host.planned_leading, builds_of(host));
+                        host.planned_leading, builds_of(host), use.empty() ? "" : "  " + use);
   }
   return page +
          fmt::format("as seen by gateway {}, on {}\n", fleet.gateway, fleet.gateway_build.name);
@@ -60,6 +63,7 @@ bool await_steady(Client& client, Duration patience,
 }
 
 std::string describe(const HostFacts& host) {
+  if (host.replicas == 0) return host.lost ? "not heard" : "holds no replica";
   return fmt::format("{} of {} replicas whole ({})", host.whole, host.replicas, builds_of(host));
 }
 

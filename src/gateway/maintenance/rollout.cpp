@@ -84,6 +84,11 @@ class Rollout {
            (host.replicas == 0 || host.builds == std::set{candidate_.controller.name});
   }
 
+  // No replica tells of its build. On an old one it might be unable to take a place.
+  static bool is_standing_by(const HostFacts& host) {
+    return host.replicas == 0 && (host.role == HostRole::spare || !host.replaced_by.empty());
+  }
+
   // Those in trouble go first, since no host that shares a unit with them can be drained. But a
   // host that was late for a moment is in no trouble, and may not need a restart at all.
   std::vector<HostId> hosts_to_do() {
@@ -97,9 +102,15 @@ class Rollout {
     std::vector<HostId> troubled;
     std::vector<HostId> others;
     for (const HostFacts& host : hosts) {
-      if (!host.is_whole() || host.drained > 0) {
+      if (host.replicas == 0 && host.role == HostRole::retired) continue;
+      if (host.is_absent()) {
+        has_skipped_ = true;
+        tell("skipped",
+             fmt::format("host {} is lost, and holds no replica; give it {} before it starts again",
+                         host.host, candidate_.controller.name));
+      } else if (!host.is_whole() || host.drained > 0) {
         troubled.push_back(host.host);
-      } else if (options_.even_if_current || !is_current(host)) {
+      } else if (options_.even_if_current || !is_current(host) || is_standing_by(host)) {
         others.push_back(host.host);
       }
     }
@@ -151,7 +162,9 @@ class Rollout {
     Client client{alone};
     const bool serves = await_steady(client, options_.patience, [&](const Fleet& fleet) {
       return fleet.gateway_build.name == candidate_.gateway.name &&
-             std::ranges::all_of(fleet.hosts, &HostFacts::is_whole);
+             std::ranges::all_of(fleet.hosts, [](const HostFacts& host) {
+               return host.is_whole() || host.is_absent();
+             });
     });
     if (!serves) {
       throw Trouble(fmt::format("gateway {} does not show the whole array from {}", gateway,
@@ -173,8 +186,8 @@ class Rollout {
       return home == planned;
     });
     tell("done",
-         fmt::format("every host runs {}, and {} of {} leaders are where the schedule wants them",
-                     candidate_.controller.name, home, planned));
+         fmt::format("every {}host runs {}, and {} of {} leaders are where the schedule wants them",
+                     has_skipped_ ? "living " : "", candidate_.controller.name, home, planned));
   }
 
   void set_drained(HostId host, bool drained) {
@@ -218,6 +231,7 @@ class Rollout {
   Client client_;
   std::size_t step_ = 0;
   std::size_t steps_ = 0;
+  bool has_skipped_ = false;
 };
 
 }  // namespace

@@ -32,7 +32,8 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
     const auto condition = static_cast<Condition>(number);
     out.value("condition", name_of(condition),
               std::ranges::count_if(turbines, [&](const TurbineView& it) {
-      return it.condition == condition && it.state != TurbineState::retired; }));
+                return it.condition == condition && it.state != TurbineState::retired;
+              }));
   }
   out.metric("turbines_losing_records", "Turbines whose log of commands has a recent hole.")
       .value(std::ranges::count_if(turbines, [](const TurbineView& it) {
@@ -68,7 +69,7 @@ void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
       }
     }
   };
-  each("host_up", "Whether any of its replicas is at work.",
+  each("host_up", "Whether any of its replicas is at work or, if it holds none, it is heard.",
        [](const HostSurvey& it) { return it.state != HostState::lost; });
   each("host_replicas", "Replicas that it should run.",
        [](const HostSurvey& it) { return it.replicas.size(); });
@@ -81,6 +82,12 @@ void add_hosts(Exposition& out, std::span<const HostSurvey> hosts) {
   each("host_failing_disks", "Those that cannot save setpoints.", &HostSurvey::failing_disks);
   each("host_losing_records", "Whether its records have a recent hole.",
        &HostSurvey::is_losing_records);
+  each("host_replaced_replicas", "Its planned places that a spare holds.",
+       &HostSurvey::replaced_replicas);
+  out.metric("idle_spares", "Spares that are heard, and free to take a dead host's places.")
+      .value(std::ranges::count_if(hosts, [](const HostSurvey& it) {
+        return it.is_idle_spare() && it.state == HostState::up;
+      }));
   out.metric("host_clock_error_seconds", "The widest bound on the error of its sure clocks.");
   for (std::size_t id = 0; id < hosts.size(); ++id) {
     if (const auto bound = hosts[id].clock_bound) out.value("host", id, in_s(*bound));

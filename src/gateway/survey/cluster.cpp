@@ -38,6 +38,10 @@ Json host_json(std::size_t index, const HostConfig& config, const HostSurvey& ho
           {"address", config.ports.address},
           {"zone", config.zone},
           {"state", name_among(host.state, "up", "degraded", "lost", "unknown")},
+          {"role", name_of(host.role)},
+          {"standing_in_for", host.standing_in_for},
+          {"replaced_by", host.replaced_by},
+          {"turbines", host.turbines},
           {"replicas", host.replicas.size()},
           {"whole_replicas", host.whole_replicas},
           {"leaders", host.leaders},
@@ -67,7 +71,7 @@ std::string Cluster::json(const Survey& survey, const GatewayStates& gateways) c
       const ClockReading& reading = readings_[unit][seat];
       if (reading.arrived < oldest) continue;
       by_unit[unit].push_back(reading.offset);
-      by_host[schedule_.units[unit].replicas[seat].host].push_back(reading.offset);
+      by_host[survey.holders[unit][seat]].push_back(reading.offset);
     }
   }
 

@@ -16,7 +16,11 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
                     .whole = host.sound_replicas,
                     .drained = host.drained_replicas,
                     .leading = host.leaders,
-                    .planned_leading = host.planned_leaders};
+                    .planned_leading = host.planned_leaders,
+                    .role = host.role,
+                    .lost = host.state == HostState::lost,
+                    .standing_in_for = host.standing_in_for,
+                    .replaced_by = host.replaced_by};
     for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
     fleet.hosts.push_back(std::move(facts));
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/core/places.hpp"
 #include "unit/membership.hpp"
 
 namespace tidal::gateway {
@@ -59,6 +60,37 @@ HostState state_of(const HostSurvey& host) {
   return is_lost ? HostState::lost : HostState::degraded;
 }
 
+void count_place(Survey& survey, HostId planned, HostId holder) {
+  if (survey.hosts[holder].role != HostRole::spare) return;
+  survey.hosts[holder].standing_in_for.insert(planned);
+  survey.hosts[planned].replaced_by.insert(holder);
+  ++survey.hosts[planned].replaced_replicas;
+}
+
+// Of a host that holds no seat. A spare runs its monitor, and any other a candidate for each of its
+// places.
+HostState idle_state_of(HostId host, const Schedule& schedule, const Hears& hears) {
+  const std::vector<NodeId> nodes =
+      schedule.is_spare(host) ? std::vector{NodeId::monitor(host)} : schedule.replicas_on(host);
+  if (nodes.empty()) return HostState::unknown;
+  const bool is_heard = std::ranges::any_of(nodes, [&](NodeId node) {
+    return hears({node, host});
+  });
+  return is_heard ? HostState::up : HostState::lost;
+}
+
+void add_host_states(Survey& survey, const Schedule& schedule, const Hears& hears) {
+  const bool is_cut_off = survey.summary.count(TurbineState::unheard) == survey.summary.turbines;
+  for (std::size_t id = 0; id < survey.hosts.size(); ++id) {
+    HostSurvey& host = survey.hosts[id];
+    if (!host.replicas.empty()) {
+      host.state = state_of(host);
+    } else if (!is_cut_off) {
+      host.state = idle_state_of(static_cast<HostId>(id), schedule, hears);
+    }
+  }
+}
+
 void add_mean_flow(Survey& survey) {
   std::int64_t measured = 0;
   std::int64_t flow_mm_s = 0;
@@ -72,16 +104,20 @@ void add_mean_flow(Survey& survey) {
 
 }  // namespace
 
-Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc) {
+Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc,
+                 const Hears& hears) {
   Survey survey{array.calendar(now, utc), array.summary(now)};
-  survey.hosts.resize(schedule.config.hosts.size());
+  for (const HostConfig& host : schedule.config.hosts) survey.hosts.push_back({.role = host.role});
   for (TurbineId id = 0; id < array.turbines(); ++id) {
     const TurbineView& turbine = survey.turbines.emplace_back(array.turbine(id, now));
     const Reports reports = fresh_reports(array, id, now);
     auto& health = survey.health.emplace_back();
+    const UnitHosts& holders = survey.holders.emplace_back(holders_of(id, turbine, schedule));
     if (turbine.state == TurbineState::retired) continue;
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      HostSurvey& host = survey.hosts[schedule.units[id].replicas[seat].host];
+      HostSurvey& host = survey.hosts[holders[seat]];
+      count_place(survey, schedule.planned({id, seat}).host, holders[seat]);
+      host.turbines.push_back(id);
       health[seat] = health_of(seat, reports);
       host.replicas.push_back(health[seat]);
       count_seat(host, seat, turbine);
@@ -90,7 +126,7 @@ Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now
       if (turbine.sound[seat]) survey.sound_builds.insert(reports[seat]->build);
     }
   }
-  for (HostSurvey& host : survey.hosts) host.state = state_of(host);
+  add_host_states(survey, schedule, hears);
   add_mean_flow(survey);
   return survey;
 }

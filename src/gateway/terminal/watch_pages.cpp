@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "gateway/json/hosts.hpp"
+#include "gateway/json/names.hpp"
 #include "gateway/terminal/cells.hpp"
 
 namespace tidal::gateway {
@@ -35,6 +37,10 @@ std::string event_text(const Json& event) {
   if (kind == "missed") return fmt::format("{} missed", plain(event, "count"));
   if (kind == "ride_through") return fmt::format("{} ridden through", plain(event, "count"));
   if (kind == "deputy") return fmt::format("{} commanded by a deputy", plain(event, "count"));
+  if (kind == "moved") {
+    return fmt::format("replica {} moved from host {} to host {}", plain(event, "replica"),
+                       plain(event, "from_host"), plain(event, "host"));
+  }
   if (kind == "stop") return "safe stop: " + plain(event, "cause");
   if (kind != "setpoint") return plain(event, "kind");
   return fmt::format("revision {}: {} kW, {} rad/s, {}", plain(event, "revision"),
@@ -153,6 +159,9 @@ std::string cluster_page(std::string_view json) {
         row, plain(host, "host"), plain(host, "address"), plain(host, "zone"), plain(host, "state"),
         plain(host, "whole_replicas") + '/' + plain(host, "replicas"), plain(host, "leaders"),
         plain(host, "clock_bound_us"), plain(host, "clock_offset_us"));
+    const std::string use = use_of(named(plain(host, "role"), HostRole::active),
+                                   host.at("standing_in_for"), host.at("replaced_by"));
+    if (!use.empty()) text += "  " + use;
   }
   return text + '\n';
 }

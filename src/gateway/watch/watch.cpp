@@ -10,7 +10,7 @@ constexpr Duration survey_period = 100ms;
 }  // namespace
 
 Watch::Watch(Gateway& gateway, Loop& loop, Ledger& ledger, const Place& place)
-    : array_(gateway.view()),
+    : gateway_(gateway),
       loop_(loop),
       ledger_(ledger),
       index_(place.index),
@@ -45,7 +45,11 @@ void Watch::hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime
 
 std::string Watch::cluster_json() const { return cluster_.json(survey(), gateway_states()); }
 
-Survey Watch::survey() const { return survey_of(array_, schedule_, loop_.now(), loop_.utc()); }
+Survey Watch::survey() const {
+  const LocalTime now = loop_.now();
+  return survey_of(gateway_.view(), schedule_, now, loop_.utc(),
+                   [&](Instance instance) { return gateway_.hears(instance, now); });
+}
 
 GatewayStates Watch::gateway_states() const {
   GatewayStates gateways{index_};

@@ -25,7 +25,9 @@ class Watch {
   void advance();
 
   // Each of these is worked out anew.
-  [[nodiscard]] Calendar calendar() const { return array_.calendar(loop_.now(), loop_.utc()); }
+  [[nodiscard]] Calendar calendar() const {
+    return gateway_.view().calendar(loop_.now(), loop_.utc());
+  }
   [[nodiscard]] Survey survey() const;
   [[nodiscard]] std::string cluster_json() const;
 
@@ -38,7 +40,7 @@ class Watch {
   void hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived);
   [[nodiscard]] GatewayStates gateway_states() const;
 
-  const ArrayView& array_;
+  const Gateway& gateway_;
   Loop& loop_;
   const Ledger& ledger_;
   std::uint16_t index_;

@@ -21,10 +21,6 @@ std::string fingerprint_text(const Schedule& schedule) {
   return fmt::format("{:016x}", static_cast<std::uint64_t>(schedule.fingerprint));
 }
 
-std::string_view name_of(HostRole role) {
-  return std::array{"active", "spare", "retired"}.at(static_cast<std::size_t>(role));
-}
-
 std::string summary_text(const Schedule& schedule, const Figures& figures) {
   const ArrayConfig& config = schedule.config;
   const Timing& timing = config.timing;
