@@ -96,7 +96,7 @@ Membership next_membership(Membership membership, const Inputs& inputs) {
     Member& member = members[seat];
     const bool admitted = inputs.admission && inputs.admission->seat == seat;
     if (admitted) member.incarnation = inputs.admission->incarnation;
-    member.present = inputs.present[seat] && !admitted && !is_vacant(member);
+    member.present = inputs.present[seat] && !admitted;
     if (!member.present) member.steady_since = inputs.sample.cycle;
     if (!member.present && member.excused) strike(member);
   }

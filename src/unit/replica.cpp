@@ -319,6 +319,9 @@ Inputs Replica::gather_inputs() const {
                 .earlier = sample_.earlier,
                 .proposer = self_.seat,
                 .present = roster_.present(base.cycle)};
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    if (is_vacant(base.membership.members[seat])) inputs.present[seat] = false;
+  }
   inputs.earlier.erase_if([&](const PlantInput& each) { return each.cycle <= base.cycle; });
   // One change of members at a time, each decided before the next.
   if (agreement_.has_firm_members()) inputs.admission = roster_.applicant(base.membership, cycle());
