@@ -96,3 +96,15 @@ Again the reader wrote none of them.
 | `APausedReplicaKeepsItsMemory…` compares with a muted replica | As strict: the margin is the same, and the two runs now differ only in whether the replica reads |
 | `ALeaderCutFromItsTurbine…` | Restored to three commands |
 | `Deputies.ServeNineTenths…HeavyLossCosts` spares the samples, and runs twice as long | The old test was wrong. It allowed 3 misses, but at 5% about 5 of its 40,000 samples reach nobody. Its run has 4 misses and 4 such samples, and before the calm unit it already failed with four of seeds 1 to 6. The new one keeps the ratio and holds with all six, but is **weaker**: no replica ever lacks a sample now. The old loss, less the cycles whose sample reached nobody, would be as strict. That is what it now does, on the old workload and seed, counting a sample as lost if nobody proposed or commanded for it |
+
+## Three false alarms, a leap, and heavy loss again
+
+Read by someone who wrote none of them, and who looked for a real violation that each lets through.
+
+| Change | Verdict |
+|---|---|
+| P4 waits for a turbine whose clock went far back (`deadline`) | Sound. It adds at most eleven cycles, and only if the very next cycle opens over 1.9 s after the fault. A turbine that hangs and then skips cycles gains nothing. Only a unit that is slow to resume within those cycles gets through |
+| P5 counts the time to notice in true time (`blind_cycles`) | Sound for a step forward: skipped cycles have no probes. An older gap remains. The excuse is a set of cycles, so when a turbine's clock goes back 10 s, its one long cycle excuses every clock of the unit for those 10 s |
+| A keyed order is dated by its second attempt if the first dies unread (`put_off_record`) | As strict as the promise now is. It does let an order undo a stop that came between those two attempts, which is the [documented gap](stops-and-starts.md#what-is-left). A first attempt that is read, or is still waiting, dates the order as before, and no later attempt than the second can. Its test asserts only that the checker is silent |
+| `leaps_before` in `latest_sending` | Slightly weaker, and no better bound is on record. In the last cycle before a leap, a replica that commands while unsure, or deputises before its admission, gets through if it is sure or admitted by the time that the turbine reads the command. The last cycle of every run had that slack already. Its proposal or vote is still judged exactly |
+| `Deputies.ServeNineTenths…HeavyLossCosts`, counting a sample as lost if nobody answered it | Was weaker. A replica that had the sample and stayed silent, or whose command was lost, counted as a lost sample too. So up to ten failures of deputies were forgiven, beside the three allowed. **Tightened:** it now forgives only samples of which the network lost all three copies. Those are 2 of 32 misses at horizon 0, and 4 of 4 at horizon 3 |

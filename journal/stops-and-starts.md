@@ -135,6 +135,31 @@ Reading for this showed a real hole beside it. `busy` was answered at once, and 
 most 5 ms, whether or not a disk had the note. Both now wait for the ledger, as a claim does.
 The simulator cannot show this, since its notes are on disk at once.
 
+## A stop that expired in an outage
+
+A request lives for 45 cycles, and an outage may be ridden through for a second. A stop that was sent
+in between was refused, and the turbine then ran again by itself.
+
+| Option | |
+|---|---|
+| a longer life for stops | A unit takes a request only in the last 50 cycles before its expiry. More needs longer receipts, and a new frame version. |
+| hold the stop until a report shows a majority | Up to ten cycles late, and no help to a stop that was sent before the outage showed. |
+| the same id with a later expiry | An answer names only the id. A late `expired` for the old request would refuse the new one, which might then apply. |
+| a new id once the old has expired | Chosen. The gateway does it for its own ids, and the command line for its. |
+
+A gateway also waits 1.2 s for a stop's answers, not 0.9 s, and refuses none unsent unless the turbine
+is latched. So a stop for a unit that stays away is now `unknown` in the first second, not `no_majority`.
+A key is left to its client: two gateways would have to agree on the new expiry, and a stop waits for no
+ledger.
+
+`Stops.OutlastAnOutageThatIsRiddenThrough` has 36 outages of 480 to 930 ms, in virtual time. Before,
+142 stops were refused and one was unknown. Now all are saved. Half the drawn scenarios with races send
+their stops without an id.
+
+The console already sent a failed stop again, without an id, and to a second gateway if the first was
+slow. It took one gateway's `expired` as final while the other's request could still apply. It no longer
+does.
+
 ## What is left
 
 A gateway that is killed before it writes a key down leaves no trace of the first attempt, and a key

@@ -147,6 +147,71 @@ TEST_F(Requests, ThatAnotherGatewayMayHaveSentAreNotRefusedOnThisOnesWord) {
   EXPECT_EQ(replica(0, 2).requests.at(0).id, RequestId{42});
 }
 
+class Stops : public Requests {
+ protected:
+  static constexpr Change stop{.run = false};
+
+  Request last_sent() { return replica(0, 2).requests.back(); }
+};
+
+TEST_F(Stops, ThatExpiredAreIssuedAgainUnderANewId) {
+  submit(stop);
+  const Request first = last_sent();
+  run(limits::longest_ride_through);
+  answer({0, 1}, Outcome::expired);
+  answer({0, 2}, Outcome::expired);
+  run(1ms);
+  ASSERT_THAT(results(), IsEmpty());
+  EXPECT_NE(last_sent().id, first.id);
+  EXPECT_GT(last_sent().expiry, cycle());
+
+  answer({0, 0}, Outcome::on_disk);
+  answer({0, 1}, Outcome::on_disk);
+  EXPECT_THAT(results(), Ended(saved, Reason::none));
+}
+
+TEST_F(Stops, AreNotIssuedAgainForEver) {
+  submit(stop);
+  for (int issue = 0; issue < 3; ++issue) {
+    ASSERT_THAT(results(), IsEmpty());
+    run(450ms);
+    answer({0, 1}, Outcome::expired);
+  }
+  EXPECT_THAT(results(), Ended(refused, Reason::expired));
+}
+
+TEST_F(Stops, AreNotIssuedAgainIfTheyMayHaveBeenApplied) {
+  submit(stop);
+  const RequestId first = last_sent().id;
+  answer({0, 0}, Outcome::on_disk);
+  answer({0, 1}, Outcome::expired);
+  run(2s);
+  EXPECT_THAT(results(), Ended(unknown, Reason::one_disk));
+  EXPECT_EQ(last_sent().id, first);
+}
+
+// Another gateway may be refusing the same id at this moment.
+TEST_F(Stops, WithALabelAreLeftToTheirClientToIssueAgain) {
+  submit(stop, Label{RequestId{42}, {cycle() + 45}, /*first_attempt=*/true});
+  run(limits::longest_ride_through);
+  answer({0, 1}, Outcome::expired);
+  EXPECT_THAT(results(), Ended(refused, Reason::expired));
+}
+
+TEST_F(Stops, AreRefusedForWantOfAMajorityOnlyIfTheTurbineIsLatched) {
+  Latch& latch = replica(0, 2).report.sample.echo.latch;
+  latch = {cycle(), StopCause::no_majority, /*recoverable=*/true};
+  lose_majority();
+  submit(stop);
+  EXPECT_THAT(results(), IsEmpty());
+  EXPECT_THAT(replica(0, 2).requests, SizeIs(1));
+
+  latch.recoverable = false;
+  run(100ms);
+  submit(stop);
+  EXPECT_THAT(results(), Ended(refused, Reason::no_majority));
+}
+
 TEST_F(Requests, ThatMeetTheirOwnRetryShareItsAnswers) {
   const Label label = retry();
   submit(less_power, label);

@@ -99,5 +99,12 @@ TEST(Results, AreProblemsUnlessSavedWhereverThereWasSomethingToDo) {
   EXPECT_EQ(to_json(result_from(to_json(mixed)).value()), to_json(mixed));
 }
 
+TEST(Results, GiveTheExpiryOfAReissuedStopOnlyAlongWithItsNewId) {
+  const Result result{RequestId{0xa1}, {{.expiry = Cycle{50}, .reissued_as = RequestId{0xb2}}}};
+  EXPECT_THAT(to_json(result),
+              HasSubstr(R"("reissued":{"id":"00000000000000b2","expires_cycle":50}})"));
+  EXPECT_EQ(to_json(result_from(to_json(result)).value()), to_json(result));
+}
+
 }  // namespace
 }  // namespace tidal::gateway

@@ -12,6 +12,8 @@
 #include <thread>
 
 #include "gateway/client/client.hpp"
+#include "gateway/json/requests.hpp"
+#include "gateway/json/results.hpp"
 #include "gateway/server/gateway_link.hpp"
 #include "gateway/server/http_server.hpp"
 #include "gateway/storage/loop.hpp"
@@ -91,6 +93,40 @@ TEST(AClient, AsksTheNextGatewayForWhatOneLacks) {
   Client client{{{url_of(first), url_of(second)}, "token"}};
   EXPECT_EQ(client.get(fmt::format("/at/{}", second.port())).status, 200);
   EXPECT_EQ(client.get("/at/neither").status, 404);
+}
+
+// Through a gateway at which turbine 1 lets the first `expiries` requests expire.
+Result submit_amid_expiries(const Change& change, int expiries, std::vector<Submission>& heard) {
+  const auto handle = [&](const HttpRequest& request, const Respond& respond) {
+    if (request.method == "GET") {
+      return respond(json_response(R"({"cycle_us": 10000, "cycles": [1000, 1000]})"));
+    }
+    Result result =
+        unsent(heard.emplace_back(parse_setpoints(request.body, 2)), RequestOutcome::saved, {});
+    if (expiries-- > 0) result.turbines.back() = {1, RequestOutcome::refused, Reason::expired};
+    respond(json_response(to_json(result), status_of(result)));
+  };
+  asio::io_context io;
+  const HttpServer server{io, test_address, 0, handle};
+  const std::jthread thread{[&] { io.run(); }};
+  Client client{{{fmt::format("http://{}:{}", test_address, server.port())}, "token"}};
+  Result result = client.submit({{0, 1}, change});
+  io.stop();
+  return result;
+}
+
+TEST(AClient, IssuesAStopAgainUnderANewIdWhereItExpired) {
+  std::vector<Submission> heard;
+  EXPECT_TRUE(submit_amid_expiries({.run = false}, 1, heard).succeeded());
+  ASSERT_EQ(heard.size(), 2);
+  EXPECT_THAT(heard[1].turbines, testing::ElementsAre(1));
+  EXPECT_NE(heard[1].label.value().id, heard[0].label.value().id);
+}
+
+TEST(AClient, GivesUpOnAStopThatKeepsExpiringAndIssuesNothingElseAgain) {
+  std::vector<Submission> heard;
+  EXPECT_EQ(submit_amid_expiries({.run = false}, 99, heard).count(Reason::expired), 1);
+  EXPECT_EQ(submit_amid_expiries({.run = true}, 1, heard).count(Reason::expired), 1);
 }
 
 // A server that is paused while a request comes, and while its client does `afterwards`.

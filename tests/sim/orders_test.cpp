@@ -101,6 +101,33 @@ TEST(Stops, MayBeUndoneByAKeyWhoseFirstAttemptIsLostAfterItsSecondWasAnswered) {
   play(scenario);
 }
 
+// With the majority, the whole unit or the turbine away for almost as long as can be ridden
+// through.
+TEST(Stops, OutlastAnOutageThatIsRiddenThrough) {
+  for (const auto* fault :
+       {R"(do = "pause", target = "hosts-of:0:2")", R"(do = "pause", target = "unit:0")",
+        R"(do = "cut", target = "plant")"}) {
+    for (const int for_ms : {480, 700, 930}) {
+      Scenario scenario = scenario_with(
+          fmt::format("{{at_s = 0.5, {}, for_ms = {}, every_s = 7, times = 4}}", fault, for_ms),
+          {.duration_s = 26, .setpoints_per_s = 0, .ride_through_ms = 1000});
+      scenario.operators.races_per_s = 10;
+      scenario.operators.plain_stops = true;
+      const auto run = play(scenario);
+      const auto stops = [&](RequestOutcome outcome) {
+        return count_requests(run, [&](const Requested& one) {
+          return one.change.run == false && one.outcome == outcome;
+        });
+      };
+      SCOPED_TRACE(fmt::format("{} for {} ms", fault, for_ms));
+      EXPECT_EQ(run.report.figures.released_stops, 4);
+      EXPECT_GT(stops(RequestOutcome::saved), 100);
+      EXPECT_EQ(stops(RequestOutcome::refused), 0);
+      EXPECT_EQ(stops(RequestOutcome::unknown), 0);
+    }
+  }
+}
+
 TEST(SafeStops, AreNotReleasedByRestartsThatAPausedGatewayHeld) {
   Scenario scenario = scenario_with(R"(
       {at_s = 0.5, do = "pause", target = "gateway:0", for_ms = 900, every_s = 2, times = 50},

@@ -2,6 +2,7 @@
 // twentieth of the array, without deputies and at their longest horizon.
 #include <gmock/gmock.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -116,32 +117,29 @@ TEST(Deputies, ServeEveryCycleThatAShortPauseCostsAUnitWithNoReplicaToSpare) {
   EXPECT_EQ(play_kept("no-replica-to-spare", 3).figures.unserved, 0);
 }
 
-// No replica proposed for these cycles, and none sent the turbine a command.
-std::uint64_t unanswered_samples(const UnitEvidence& unit, const Figures& figures) {
-  std::set<Cycle> cycles;
-  for (const Sampled& sample : unit.samples) {
-    if (figures.first_cycle <= sample.cycle && sample.cycle <= figures.last_cycle) {
-      cycles.insert(sample.cycle);
-    }
-  }
-  for (const Stepped& step : unit.steps) cycles.erase(step.cycle);
-  for (const Judged& command : unit.commands) cycles.erase(command.cycle);
-  return cycles.size();
-}
-
 // At 1% an array this small may lose no cycle even without them. At 5%, one sample in 8,000 reaches
 // nobody. That is beyond any deputy, and is left out at both horizons.
 TEST(Deputies, ServeNineTenthsOfTheCyclesThatHeavyLossCosts) {
   const auto unserved_at = [](int horizon_cycles) {
-    const auto run = play(
+    const Scenario scenario = scenario_with(
         R"({at_s = 0, do = "degrade", target = ["host:all", "plant"], loss_percent = 5})",
         {.turbines = turbines, .hosts = 8, .duration_s = 20, .horizon_cycles = horizon_cycles});
-    std::uint64_t unanswered = 0;
-    for (const UnitEvidence& unit : run.evidence.units) {
-      unanswered += unanswered_samples(unit, run.report.figures);
-    }
-    EXPECT_LE(unanswered, 10) << "twice as many as chance explains";
-    return run.report.figures.unserved - unanswered;
+    std::map<std::pair<TurbineId, Cycle>, std::set<Seat>> missed_by;
+    const auto note_lost_sample = [&](const Frame& frame) {
+      const auto* sample = std::get_if<Sample>(&frame.message);
+      const NodeId to = frame.header.to;
+      if (sample != nullptr) missed_by[{to.unit, sample->cycle}].insert(to.seat);
+    };
+    const auto run = simulate(scenario, {.on_loss = note_lost_sample});
+    EXPECT_TRUE(run.passed()) << summarize(run);
+    const Figures& figures = run.report.figures;
+    const auto reached_nobody = std::ranges::count_if(missed_by, [&](const auto& each) {
+      const Cycle cycle = each.first.second;
+      return each.second.size() == replicas_per_unit && figures.first_cycle <= cycle &&
+             cycle <= figures.last_cycle;
+    });
+    EXPECT_LE(reached_nobody, 10) << "twice as many as chance explains";
+    return figures.unserved - static_cast<std::uint64_t>(reached_nobody);
   };
   const std::uint64_t without = unserved_at(0);
   EXPECT_GT(without, 20);

@@ -30,19 +30,23 @@ const randomId = () =>
     byte.toString(16).padStart(2, "0"),
   ).join("");
 
+/** Without an id each gateway makes a request of its own, so no refusal speaks for another's. */
+const isFinal = ({ reason }: Outcome, hasId: boolean) => hasId && finalReasons.includes(reason);
+
 /** Where two gateways differ, the heavier outcome is the true one. */
-function weight({ outcome, reason }: Outcome): number {
-  if (outcome === "saved") return 4;
-  if (outcome === "refused") return finalReasons.includes(reason) ? 3 : 0;
-  return reason === "no_gateway" ? 1 : 2;
+function weight(one: Outcome, hasId: boolean): number {
+  if (one.outcome === "saved") return 4;
+  if (one.outcome === "refused") return isFinal(one, hasId) ? 3 : 0;
+  return one.reason === "no_gateway" ? 1 : 2;
 }
 
-const weightier = (one: Outcome, other: Outcome) => (weight(other) > weight(one) ? other : one);
+const weightier = (one: Outcome, other: Outcome, hasId: boolean) =>
+  weight(other, hasId) > weight(one, hasId) ? other : one;
 
 /** Whether no other gateway could say otherwise. `isAlone` means that no other has been asked. */
-function isSettled({ outcome, reason }: Outcome, isAlone: boolean): boolean {
-  if (outcome !== "refused") return outcome === "saved";
-  return isAlone ? reason !== "unheard" : finalReasons.includes(reason);
+function isSettled(one: Outcome, isAlone: boolean, hasId: boolean): boolean {
+  if (one.outcome !== "refused") return one.outcome === "saved";
+  return isAlone ? one.reason !== "unheard" : isFinal(one, hasId);
 }
 
 async function ask(gateway: string, path: string, body: { turbines: readonly number[] }) {
@@ -75,6 +79,7 @@ export async function send(
   fields: object,
 ): Promise<Outcome[]> {
   const body = { ...fields, turbines };
+  const hasId = "id" in body;
   const head_start_ms =
     cycle_ms.value * ("start_cycle" in body ? timed_head_start_cycles : head_start_cycles);
 
@@ -84,11 +89,11 @@ export async function send(
   const settled = new Promise<"settled">((resolve) => (settle = () => resolve("settled")));
 
   for (const gateway of gateways.value) {
-    const mayRefuseAlone = attempts.length === 0 && "id" in body && { first_attempt: true };
+    const mayRefuseAlone = attempts.length === 0 && hasId && { first_attempt: true };
     const attempt = ask(gateway, path, { ...body, ...mayRefuseAlone }).then((heard) => {
-      known = heard.map((one, place) => (known ? weightier(known[place]!, one) : one));
+      known = heard.map((one, place) => (known ? weightier(known[place]!, one, hasId) : one));
       const isAlone = attempts.length === 1;
-      if (known.every((one) => isSettled(one, isAlone))) settle();
+      if (known.every((one) => isSettled(one, isAlone, hasId))) settle();
     });
     attempts.push(attempt);
     if ((await Promise.race([settled, attempt, sleep(head_start_ms)])) === "settled") break;

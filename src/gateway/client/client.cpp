@@ -8,6 +8,7 @@
 #include "gateway/client/cycle_estimate.hpp"
 #include "gateway/client/submit.hpp"
 #include "gateway/json/requests.hpp"
+#include "unit/order_book.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -17,6 +18,9 @@ using asio::awaitable;
 
 constexpr std::int64_t drain_patience_cycles = 400;  // as long as a gateway can take over a host
 constexpr Duration send_patience = 15s;              // for a queue of passwords, and two disks
+
+// A unit says that a stop has expired only when it has a majority again, so one is usually enough.
+constexpr int stop_reissues = 2;
 
 // Hands a finished coroutine's value to `done`. Only a bug can make one throw.
 template <typename T>
@@ -55,8 +59,11 @@ class Client::Engine {
   }
 
   awaitable<Result> submit(Submission submission) {
-    Cycles now = co_await cycles_.current();
-    co_return co_await submit_through(doors_, std::move(submission), std::move(now));
+    Result result = co_await issue(submission);
+    for (int left = is_stop(submission.change) ? stop_reissues : 0; left > 0; --left) {
+      co_await reissue_where_expired(result);
+    }
+    co_return result;
   }
 
   awaitable<Reply> set_drained(HostId host, bool drained) {
@@ -75,6 +82,27 @@ class Client::Engine {
   }
 
  private:
+  awaitable<Result> issue(Submission submission) {
+    Cycles now = co_await cycles_.current();
+    co_return co_await submit_through(doors_, std::move(submission), std::move(now));
+  }
+
+  // What has expired never applies, through any gateway, so a new id cannot apply it twice.
+  awaitable<void> reissue_where_expired(Result& result) {
+    Submission again{.change = result.change};
+    for (const TurbineResult& one : result.turbines) {
+      if (one.has_expired()) again.turbines.push_back(one.turbine);
+    }
+    if (again.turbines.empty()) co_return;
+    const Result later = co_await issue(std::move(again));
+    auto next = later.turbines.begin();
+    for (TurbineResult& one : result.turbines) {
+      if (!one.has_expired() || next == later.turbines.end()) continue;
+      one = *next++;
+      one.reissued_as = later.id;
+    }
+  }
+
   asio::thread_pool thread_{1};
   Doors doors_;
   CycleEstimate cycles_{doors_};

@@ -13,6 +13,9 @@ constexpr std::int64_t news_wait_cycles = 100;  // for a first report, which tak
 constexpr std::int64_t least_wait_cycles = 15;  // for answers, however late a retry comes
 constexpr std::int64_t most_wait_cycles = 90;   // outlasts the receipt of a prompt decision
 
+// A safe stop may begin this long after its outage, and an answer may need a resend.
+constexpr std::int64_t ride_through_margin_cycles = limits::late_watchdog_cycles + resend_cycles;
+
 // An array-wide request leaves in batches, a cycle's length for 320 turbines. That gives the socket
 // time to be read in between, and lets a request for one turbine pass it.
 constexpr std::size_t errands_per_batch = 16;
@@ -30,6 +33,10 @@ Reason objection_to_restart(Cycle named, const TurbineView& view, Cycle known) {
   if (!latch.is_set()) return Reason::not_stopped;
   const bool is_meant = latch.since == (named == the_latched_stop ? known : named);
   return is_meant ? Reason::none : Reason::other_stop;
+}
+
+bool is_latched(const TurbineView& view) {
+  return view.is_measured() && view.sample.echo.latch.needs_restart();
 }
 
 }  // namespace
@@ -65,7 +72,7 @@ void Gateway::receive(Bytes bytes, LocalTime arrived) {
     if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
   } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
     view_.hear(delivery->from.unit, answer->newest, arrived);
-    count(delivery->from, *answer);
+    count(delivery->from, *answer, arrived);
   }
 }
 
@@ -76,7 +83,7 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
   ensure(submission.seen.empty() || submission.seen.size() == submission.turbines.size(),
          "the revisions seen do not fit");
   last_ticket_ = last_ticket_ + 1;
-  Job job{.result = {.id = label ? label->id : RequestId{ids_.next() | 1U}},
+  Job job{.result = {.id = label ? label->id : new_id()},
           .submitted = now,
           .open_errands = submission.turbines.size()};
   job.result.change = submission.change;
@@ -137,15 +144,35 @@ std::optional<Datagram> Gateway::transmit(LocalTime now) {
 std::vector<Finished> Gateway::take_finished() { return std::exchange(finished_, {}); }
 
 // A retry may meet its first attempt here, so an answer can belong to several errands.
-void Gateway::count(NodeId replica, const Answer& answer) {
+void Gateway::count(NodeId replica, const Answer& answer, LocalTime now) {
   auto next = errands_.lower_bound({replica.unit, Ticket{}});
   while (next != errands_.end() && next->first.first == replica.unit) {
     const auto entry = next++;
     Errand& errand = entry->second;
     if (!errand.request || errand.request->id != answer.request) continue;
     errand.tally.count(replica.seat, answer);
-    if (errand.tally.is_final()) finish(entry, errand.tally.result());
+    if (errand.tally.is_final()) finish_or_reissue(entry, now);
   }
+}
+
+// A stop must outlast an outage that is ridden through, or the turbine would run again. One that
+// has expired never applies, so whoever made its id may issue it again. That takes a new id, since
+// a late answer to the old request would be counted for the new.
+void Gateway::finish_or_reissue(Errands::iterator entry, LocalTime now) {
+  Errand& errand = entry->second;
+  const Job& job = jobs_.at(entry->first.second);
+  const TurbineResult result = errand.tally.result();
+  const bool is_own_stop = is_stop(job.submission.change) && !job.submission.label;
+  if (!is_own_stop || !result.has_expired() || now >= end_of_ride_through(job)) {
+    return finish(entry, result);
+  }
+  errand = {.place = errand.place, .due = errand.due, .reissued_as = new_id()};
+  postpone(entry, now);
+}
+
+// By then, an outage that had begun when the job was submitted is over, or has latched its stop.
+LocalTime Gateway::end_of_ride_through(const Job& job) const {
+  return job.submitted + limits::longest_ride_through + cycles(ride_through_margin_cycles);
 }
 
 void Gateway::settle_start(Job& job, LocalTime now) const {
@@ -187,6 +214,9 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   const Cycle last_answer = errand.expiry + limits::start_lead_cycles + limits::receipt_kept_cycles;
   errand.deadline =
       now + cycles(std::clamp(last_answer - view.cycle, least_wait_cycles, most_wait_cycles));
+  if (is_stop(job.submission.change)) {
+    errand.deadline = std::max(errand.deadline, end_of_ride_through(job));
+  }
   ask(entry, now);
 }
 
@@ -204,6 +234,7 @@ KnownStops Gateway::known_to(const Job& job, std::size_t place) const {
 
 Request Gateway::request_for(const Job& job, const Errand& errand, const TurbineView& view) {
   Request request{job.result.id, errand.expiry, job.submission.change};
+  if (errand.reissued_as != RequestId{}) request.id = errand.reissued_as;
   // A unit whose clocks have jumped may be so far behind that it would never reach the start.
   if (job.result.start <= std::max(view.cycle + lifetime_cycles, request.expiry)) {
     request.start = job.result.start;
@@ -244,6 +275,7 @@ void Gateway::finish(Errands::iterator entry, TurbineResult result) {
   Job& job = jobs_.at(ticket);
   result.turbine = turbine;
   result.expiry = errand.expiry;
+  result.reissued_as = errand.reissued_as;
   // A retry may be answered for an earlier attempt, which found another stop latched.
   result.released_stop = job.submission.change.release_stop.value_or(Cycle{});
   if (errand.request && is_first_attempt(job.submission)) {
@@ -264,11 +296,13 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
   const Submission& submission = job.submission;
   const Change& change = submission.change;
   if (!is_valid(change)) return Reason::out_of_range;
-  // A retry is sent all the same: the replicas that are left may know what became of it.
-  if (is_first_attempt(submission) && view_.surely_lacks_majority(turbine, now)) {
+  const TurbineView view = view_.turbine(turbine, now);
+  // A retry is sent all the same: the replicas that are left may know what became of it. So is a
+  // stop, while the turbine may yet run again by itself.
+  if (is_first_attempt(submission) && view_.surely_lacks_majority(turbine, now) &&
+      (!is_stop(change) || is_latched(view))) {
     return Reason::no_majority;
   }
-  const TurbineView view = view_.turbine(turbine, now);
   if (view.cycle == Cycle{}) return Reason::unheard;
   if (errand.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;

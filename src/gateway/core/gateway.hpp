@@ -97,6 +97,7 @@ class Gateway {
     std::optional<Request> request;  // once it has been sent
     LocalTime deadline;              // likewise
     Tally tally;
+    RequestId reissued_as{};  // zero while it has the job's id
   };
 
   using ErrandKey = std::pair<TurbineId, Ticket>;
@@ -108,7 +109,10 @@ class Gateway {
   };
 
   void tell_unit(TurbineId turbine, const auto& message);
-  void count(NodeId replica, const Answer& answer);
+  void count(NodeId replica, const Answer& answer, LocalTime now);
+  void finish_or_reissue(Errands::iterator entry, LocalTime now);
+  [[nodiscard]] LocalTime end_of_ride_through(const Job& job) const;
+  RequestId new_id() { return RequestId{ids_.next() | 1U}; }
   void settle_start(Job& job, LocalTime now) const;
   void begin(Errands::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops known_to(const Job& job, std::size_t place) const;

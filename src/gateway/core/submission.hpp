@@ -90,6 +90,11 @@ struct TurbineResult {
   Cycle expiry;                     // zero if the gateway was to choose it, and sent nothing
   std::optional<Setpoints> before;  // if saved, and a replica that answered saw the decision
   std::optional<Edition> current;   // on a conflict
+  RequestId reissued_as{};          // of a stop that expired here; the rest is about this request
+
+  [[nodiscard]] bool has_expired() const {
+    return outcome == RequestOutcome::refused && reason == Reason::expired;
+  }
 
   // A restart found it running. That is refused, but it is no failure.
   [[nodiscard]] bool is_passed_over() const {

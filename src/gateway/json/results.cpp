@@ -31,7 +31,10 @@ Json entry_of(const TurbineResult& one, const Result& result) {
     entry["current"]["revision"] = one.current->version.revision.value;
   }
   if (one.released_stop != Cycle{}) entry["stop"] = one.released_stop.value;
-  if (one.expiry != Cycle{}) entry["expires_cycle"] = one.expiry.value;
+  // A client that knows nothing of this must not pair the new expiry with the old id.
+  if (one.reissued_as != RequestId{}) entry["reissued"] = {{"id", to_text(one.reissued_as)}};
+  Json& request = entry.contains("reissued") ? entry["reissued"] : entry;
+  if (one.expiry != Cycle{}) request["expires_cycle"] = one.expiry.value;
   return entry;
 }
 
@@ -44,6 +47,10 @@ TurbineResult from_entry(const Json& entry) {
                     .start = {entry.value("start_cycle", none)},
                     .released_stop = {entry.value("stop", none)},
                     .expiry = {entry.value("expires_cycle", none)}};
+  if (const auto reissued = entry.find("reissued"); reissued != entry.end()) {
+    one.reissued_as = request_id_from(reissued->at("id").get<std::string>()).value_or(RequestId{});
+    one.expiry = {reissued->value("expires_cycle", none)};
+  }
   if (entry.contains("previous")) one.before = values_from(entry["previous"]);
   if (const auto current = entry.find("current"); current != entry.end()) {
     one.current = {{.revision = {current->at("revision")}}, values_from(*current)};

@@ -72,6 +72,7 @@ void describe(Form& form, Operators& operators) {
   form.number("dispatch_hz", operators.dispatch_hz, 0, 100);
   form.number("variety", operators.variety, 0, 1);
   form.number("races_per_s", operators.races_per_s, 0, 1000);
+  form.flag("plain_stops", operators.plain_stops);
   form.whole("auto_restarts", operators.auto_restarts, 0, 1'000'000);
   form.span("auto_restart_after_ms", operators.auto_restart_after, 1ms, 0s, longest);
 }

@@ -38,7 +38,8 @@ struct Operators {
   double watch_hz = 0;
   double dispatch_hz = 0;  // array-wide power limits
   double variety = 0;  // the share of their setpoints that are something else: see Workload::vary
-  double races_per_s = 0;  // orders to run with a stop close behind: see Workload::plan_race
+  double races_per_s = 0;    // orders to run with a stop close behind: see Workload::plan_race
+  bool plain_stops = false;  // the stops in those races have no id
   // They restart each stopped turbine at most this many times, this long after they see the stop.
   std::uint32_t auto_restarts = 0;
   Duration auto_restart_after = 1s;

@@ -27,6 +27,7 @@ std::vector<Requested> Shift::conclude(const OperatorRequest& request,
                      .named_start = result.start <= each.expiry ? result.start : Cycle{},
                      .before = each.before,
                      .conflict = each.current.has_value()};
+    if (each.reissued_as != RequestId{}) record.request = each.reissued_as;
     if (!sent.seen.empty()) record.seen = sent.seen[records.size()];
     if (each.released_stop != Cycle{}) record.change.release_stop = each.released_stop;
     records.push_back(record);

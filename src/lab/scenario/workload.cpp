@@ -131,7 +131,8 @@ void Workload::plan_race(TrueTime after) {
   if (first.curtailment) first.turbines = turbines_;
   if (races_.chance(0.3)) first.lead_cycles = static_cast<std::int64_t>(1 + races_.below(30));
   if (restarts && races_.chance(0.5)) return;  // it races only with safe stops
-  plan(from_s(races_.between(0.0001, races_.chance(0.5) ? 0.005 : 0.1)), {.run = false});
+  const Duration gap = from_s(races_.between(0.0001, races_.chance(0.5) ? 0.005 : 0.1));
+  plan(gap, {.run = false}).plain = operators_.plain_stops;
   plan(from_s(races_.between(0.1, 0.8)), {.run = true});
 }
 

@@ -161,6 +161,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   if (!tolerated && dice.chance(0.03)) scenarios.push_back(with_budget_spent(scenario, dice));
   for (Scenario& each : scenarios) add_recovery(each, !tolerated && needs_engineer(each));
   if (dice.chance(0.04)) scenarios.push_back(with_a_busy_turbine(scenarios.front(), dice));
+  for (Scenario& each : scenarios) each.operators.plain_stops = dice.chance(0.5);
   return scenarios;
 }
 

@@ -28,6 +28,9 @@ std::optional<Frame> peek(Bytes datagram) {
 }
 
 void Trace::frame(TrueTime sent, Bytes datagram, const Arrivals& arrivals) const {
+  if (on_loss && arrivals.empty()) {
+    if (const auto lost = peek(datagram)) on_loss(*lost);
+  }
   const auto seen = covers(*this, sent) ? peek(datagram) : std::nullopt;
   if (!seen || !(concerns(*this, seen->header.from) || concerns(*this, seen->header.to))) return;
   std::string text = fmt::format("> {:<4} {}  [{}]", describe(seen->header.to),

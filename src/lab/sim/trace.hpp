@@ -1,6 +1,7 @@
 // Prints what one unit sent, noted and suffered, line by line, for someone hunting a bug.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <ostream>
 #include <string_view>
@@ -24,6 +25,7 @@ struct Trace {
   TurbineId unit = 0;
   TrueTime from;
   TrueTime until = TrueTime::max();
+  std::function<void(const Frame&)> on_loss;  // if set, shown each frame of any unit that is lost
 
   void frame(TrueTime sent, Bytes datagram, const Arrivals& arrivals) const;
   void record(TrueTime now, const Entry& entry) const;
