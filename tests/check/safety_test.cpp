@@ -303,5 +303,18 @@ TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineSkipsCycles) {
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
 }
 
+// The turbine's clock goes back 10 s. A second into that long cycle, a replica is sure and wrong.
+TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineDrawsACycleOut) {
+  fault(turbine_seat, FaultKind::clock, 1ms);
+  serve();
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const ArrayTime time{now().time_since_epoch() + (seat == 1 ? 5ms : 0ms)};
+    add(seat, 1s, ClockProbe{time, ClockState::sure});
+  }
+  turbine_ahead = -10s;
+  serve(5);
+  EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
+}
+
 }  // namespace
 }  // namespace tidal::lab

@@ -40,16 +40,23 @@ void check_speech(const UnitRun& run, Findings& findings) {
   }
 }
 
-// No node can know at once that a clock has broken its bound, nor while it does not hear the rest.
-// The cycles that a turbine's clock jumps over are no time in which to notice.
-CycleSet blind_cycles(const UnitRun& run, const std::vector<Outage>& outages) {
-  const Duration time_to_notice = cycles_to_notice * run.info.timing.cycle;
+// No node can know at once that a clock has broken its bound. It has until the end of the cycle in
+// which its time to notice runs out. That is true time, as a turbine's clock may skip many cycles
+// or draw one out.
+bool is_too_soon(const UnitRun& run, const Outage& clock, TrueTime instant) {
+  if (!clock.is(FaultKind::clock)) return false;
+  const TrueTime noticed = clock.fault->at + cycles_to_notice * run.info.timing.cycle;
+  return instant < noticed + run.info.timing.cycle &&
+         contains(run.timeline.during(clock.fault->at, noticed),
+                  number_of(run.timeline.cycle_at(instant)));
+}
+
+// Nor can it know while it does not hear the rest.
+CycleSet blind_cycles(const std::vector<Outage>& outages) {
   CycleSet blind;
   for (const Outage& clock : outages) {
     if (!clock.is(FaultKind::clock)) continue;
     const CycleRun hurt{clock.lost.lower(), clock.lost.upper() + cycles_to_notice};
-    const Cycle noticed = run.timeline.cycle_at(clock.fault->at + time_to_notice);
-    blind += through(first_of(hurt), std::max(first_of(hurt) + cycles_to_notice, noticed));
     for (const Outage& other : outages) {
       if (&other == &clock || !intersects(other.lost, hurt)) continue;
       blind += CycleRun{std::max(hurt.lower(), other.lost.lower()),
@@ -60,11 +67,13 @@ CycleSet blind_cycles(const UnitRun& run, const std::vector<Outage>& outages) {
 }
 
 // Two clocks that are each within the bound of the unit's time are within twice it of each other.
-void check_clocks(const UnitRun& run, const CycleSet& blind, Findings& findings) {
+void check_clocks(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
+  const CycleSet blind = blind_cycles(outages);
   const Duration furthest = 2 * run.info.timing.clock_bound;
   for (const auto& [instant, clocks] : sure_clocks(run.evidence)) {
     const Cycle cycle = run.timeline.cycle_at(instant);
-    if (clocks.size() < 2 || holds(blind, cycle)) continue;
+    const auto excuses = [&, at = instant](const Outage& one) { return is_too_soon(run, one, at); };
+    if (clocks.size() < 2 || holds(blind, cycle) || std::ranges::any_of(outages, excuses)) continue;
     for (const SureClock& own : clocks) {
       if (own.seat == turbine_seat) continue;
       const auto strangers = std::ranges::count_if(
@@ -96,7 +105,7 @@ TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command) {
 
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
   check_speech(run, findings);
-  if (run.info.has_one_clock()) check_clocks(run, blind_cycles(run, outages), findings);
+  if (run.info.has_one_clock()) check_clocks(run, outages, findings);
 }
 
 }  // namespace tidal::lab
