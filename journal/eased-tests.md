@@ -104,7 +104,7 @@ Read by someone who wrote none of them, and who looked for a real violation that
 | Change | Verdict |
 |---|---|
 | P4 waits for a turbine whose clock went far back (`deadline`) | Sound. It adds at most eleven cycles, and only if the very next cycle opens over 1.9 s after the fault. A turbine that hangs and then skips cycles gains nothing. Only a unit that is slow to resume within those cycles gets through |
-| P5 counts the time to notice in true time (`blind_cycles`) | Sound for a step forward: skipped cycles have no probes. An older gap remains. The excuse is a set of cycles, so when a turbine's clock goes back 10 s, its one long cycle excuses every clock of the unit for those 10 s |
+| P5 counts the time to notice in true time (`blind_cycles`) | Sound for a step forward: skipped cycles have no probes. But it left an older gap. The excuse was a set of cycles, so when a turbine's clock went back 10 s, its one long cycle excused every clock of the unit for those 10 s. **Tightened** in `is_too_soon`, with a test that failed before; 13,500 fresh seeds raised no false alarm. The excuse for a second fault at the same time is still in cycles |
 | A keyed order is dated by its second attempt if the first dies unread (`put_off_record`) | As strict as the promise now is. It does let an order undo a stop that came between those two attempts, which is the [documented gap](stops-and-starts.md#what-is-left). A first attempt that is read, or is still waiting, dates the order as before, and no later attempt than the second can. Its test asserts only that the checker is silent |
 | `leaps_before` in `latest_sending` | Slightly weaker, and no better bound is on record. In the last cycle before a leap, a replica that commands while unsure, or deputises before its admission, gets through if it is sure or admitted by the time that the turbine reads the command. The last cycle of every run had that slack already. Its proposal or vote is still judged exactly |
 | `Deputies.ServeNineTenths…HeavyLossCosts`, counting a sample as lost if nobody answered it | Was weaker. A replica that had the sample and stayed silent, or whose command was lost, counted as a lost sample too. So up to ten failures of deputies were forgiven, beside the three allowed. **Tightened:** it now forgives only samples of which the network lost all three copies. Those are 2 of 32 misses at horizon 0, and 4 of 4 at horizon 3 |

@@ -154,7 +154,7 @@ ledger.
 
 `Stops.OutlastAnOutageThatIsRiddenThrough` has 36 outages of 480 to 930 ms, in virtual time. Before,
 142 stops were refused and one was unknown. Now all are saved. Half the drawn scenarios with races send
-their stops without an id.
+their stops without an id, and `tidal campaign --count` passed 15,000 fresh seeds.
 
 The console already sent a failed stop again, without an id, and to a second gateway if the first was
 slow. It took one gateway's `expired` as final while the other's request could still apply. It no longer
