@@ -126,12 +126,20 @@ Charter charter_of(Instance self, const Schedule& schedule, const Keyring& keyri
   return charter;
 }
 
-std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const SiteKey& site_key) {
-  return peers_of(self, schedule, keyring_of({&self, 1}, schedule, site_key));
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {
+  return peers_of(schedule.planned(node), schedule, keyring);
 }
 
-Charter charter_of(Instance self, const Schedule& schedule, const SiteKey& site_key) {
-  return charter_of(self, schedule, keyring_of({&self, 1}, schedule, site_key));
+Charter charter_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {
+  return charter_of(schedule.planned(node), schedule, keyring);
+}
+
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
+  return peers_of(schedule.planned(node), schedule, site_key);
+}
+
+Charter charter_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
+  return charter_of(schedule.planned(node), schedule, site_key);
 }
 
 }  // namespace tidal

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <array>
+#include <concepts>
 #include <optional>
 #include <span>
 #include <vector>
@@ -83,15 +84,20 @@ struct Charter {
 std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyring& keyring);
 Charter charter_of(Instance self, const Schedule& schedule, const Keyring& keyring);
 
-std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const SiteKey& site_key);
-Charter charter_of(Instance self, const Schedule& schedule, const SiteKey& site_key);
-
 // For the node's planned instance.
-std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const auto& keys) {
-  return peers_of(schedule.planned(node), schedule, keys);
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring);
+Charter charter_of(NodeId node, const Schedule& schedule, const Keyring& keyring);
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
+Charter charter_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
+
+// These are templates only so that `{unit, seat}` cannot be taken for an Instance.
+std::vector<Peer> peers_of(std::same_as<Instance> auto self, const Schedule& schedule,
+                           const SiteKey& site_key) {
+  return peers_of(self, schedule, keyring_of({&self, 1}, schedule, site_key));
 }
-Charter charter_of(NodeId node, const Schedule& schedule, const auto& keys) {
-  return charter_of(schedule.planned(node), schedule, keys);
+Charter charter_of(std::same_as<Instance> auto self, const Schedule& schedule,
+                   const SiteKey& site_key) {
+  return charter_of(self, schedule, keyring_of({&self, 1}, schedule, site_key));
 }
 
 }  // namespace tidal
