@@ -44,6 +44,7 @@ Acceptance Agreement::consider(const Proposal& proposal) {
 bool Agreement::promise(const Claim& claim) {
   if (claim.epoch <= promised_ || !may_take_part(claim)) return false;
   bind_to(claim.epoch);
+  if (claim.founding) offered_ = claim.epoch;
   return true;
 }
 
@@ -111,6 +112,8 @@ Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
 // proposal has left still shows that a forebear of the accepted value was decided.
 void Agreement::count(const Vote& vote) {
   if (!accepted_ || owner_of(vote.epoch) != seat_ || vote.epoch != accepted_->epoch) return;
+  // An offer leaves out what is undecided, so that must not be acknowledged after it.
+  if (vote.epoch < offered_) return;
   if (vote.hash == accepted_->hash) know_decided();
   if (vote.cycle < accepted_->state.cycle) decided_cycle_ = std::max(decided_cycle_, vote.cycle);
 }

@@ -125,6 +125,7 @@ class Agreement {
 
   std::optional<Cycle> first_sample_;
   Epoch promised_;
+  Epoch offered_;  // the last founding claim that it promised
   std::optional<Value> accepted_;
   bool decided_ = false;  // of the accepted value, as far as this replica knows
   Cycle decided_cycle_;   // the last that it knows of; the accepted value may have gone further

@@ -108,6 +108,7 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
         if (consent_ && offer.book.version > consent_->seen) consent_.reset();
         const auto& claim = agreement_.open_claim();
         if (!claim || !claim->founding || claim->epoch != offer.epoch) return;
+        if (offer.assigned != assignment_.since) return;
         founding_.add(from, frame.incarnation, offer);
         roster_.heard_taking_part(from, now, true);
       },

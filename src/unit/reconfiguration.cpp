@@ -149,6 +149,7 @@ bool Replica::is_moving(const GroundState& state) const {
 }
 
 bool Replica::may_fill(Seat seat, const GroundState& base) const {
+  if (base.book.configuration.assignment.since != assignment_.since) return false;
   return !is_vacant(base.membership.members[seat]) || !is_moving(base);
 }
 

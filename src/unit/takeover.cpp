@@ -156,7 +156,10 @@ void Replica::try_founding() {
   founding_.add(self_.seat, endpoint_.incarnation(), offer(claim->epoch));
   if (founding_.offers() < std::max(2, 1 + roster_.audible(cycle()))) return;
 
-  const Hold hold = founding_.hold(sample_.echo.secured);
+  // The newest setpoints may be on a host that the plan no longer has.
+  const Assignment& saved = founding_.best_configuration().assignment;
+  const bool lost_a_host = saved.since > assignment_.since && !is_plan_for(saved.hosts);
+  const Hold hold = lost_a_host ? Hold::setpoints_lost : founding_.hold(sample_.echo.secured);
   setpoints_lost_ = hold == Hold::setpoints_lost;
   const bool overridden = hold != Hold::none && has_consent() && consent_->seen == founding_.best();
   if (hold != Hold::none && !overridden) {
@@ -194,7 +197,7 @@ Hold Replica::hold() const {
 Offer Replica::offer(Epoch epoch) const {
   const Cycle horizon_end = agreement_.end_of_horizon(timetable_.timing.horizon_cycles);
   return {epoch, std::max({sample_.cycle, keeper_.cycle(), horizon_end}), keeper_.book(),
-          last_decided_.membership.drain};
+          last_decided_.membership.drain, assignment_.since};
 }
 
 // Starts over as a restart would, but keeps the clock and the last decided setpoints.

@@ -166,7 +166,8 @@ struct Offer {
   Epoch epoch;
   Cycle latest;  // no life of the sender has voted in a later cycle, or can be deputy in one
   OrderBook book;
-  Drain drain;  // as it last knew
+  Drain drain;     // as it last knew
+  Cycle assigned;  // the Assignment::since that it goes by
 };
 
 // What a replica says in a cycle in which it has nothing else to say.

@@ -84,6 +84,15 @@ TEST_F(Unit, ALeaderKnowsItsValueDecidedOnlyFromAMatchingVote) {
   EXPECT_TRUE(replicas[a].is_decided());
 }
 
+// Its offer lacked that value, and the unit may be founded from the offers alone.
+TEST_F(Unit, ALeaderThatHasMadeAnOfferCountsNoLateVote) {
+  const Proposal proposal = propose(a, 2);
+  ASSERT_EQ(replicas[b].consider(proposal), Acceptance::accepted);
+  ASSERT_TRUE(replicas[a].promise(replicas[c].claim(now, proposal.epoch + 1, true).value()));
+  replicas[a].count(Vote{proposal.epoch, cycle_of(proposal), proposal.hash});
+  EXPECT_FALSE(replicas[a].is_decided());
+}
+
 TEST_F(Unit, NobodyElseLearnsFromAVote) {
   const Proposal proposal = propose(a, 2);
   ASSERT_TRUE(take_over(b, a));
