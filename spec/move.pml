@@ -63,14 +63,14 @@ bool disk_lost, learnt_late;
 #define disk disks[host]
 #define configured books[head].configuration
 #define current configurations[configured]
-#define both_have(saved) ((current.saved & current.stayers) == current.stayers)
+#define both_have(saved, n) (configurations[n].saved == configurations[n].stayers)
 
 /* ---- The rules that a variant leaves out, to show that each is needed ---- */
 
 #ifdef WITHOUT_SAVED_CONFIGURATION
-#define may_announce has(current.saved_in_book, host)
+#define may_announce(n) has(configurations[n].saved_in_book, host)
 #else
-#define may_announce both_have(saved_in_book)
+#define may_announce(n) both_have(saved_in_book, n)
 #endif
 
 #ifdef WITHOUT_SEPARATE_ASSIGNMENT
@@ -88,7 +88,13 @@ bool disk_lost, learnt_late;
 #ifdef WITHOUT_SAVED_ASSIGNMENT
 #define may_fill_vacancy has(announced, configured)
 #else
-#define may_fill_vacancy both_have(saved_as_assignment)
+#define may_fill_vacancy both_have(saved_as_assignment, configured)
+#endif
+
+#ifdef WITHOUT_FINISHING
+#define may_move_again has(announced, configured)
+#else
+#define may_move_again (!is_vacant || both_have(saved_as_assignment, configured))
 #endif
 
 #ifdef WITHOUT_SAVING_TO_OFFER
@@ -171,7 +177,7 @@ inline order() {
 
 inline move_here() {
   d_step {
-    moves < MOVES && !has(current.hosts, host) && seats_in(other_members) == 2 ->
+    moves < MOVES && !has(current.hosts, host) && seats_in(other_members) == 2 && may_move_again ->
     moves++;
     members = other_members;
     is_vacant = true;
@@ -207,12 +213,14 @@ inline save_book() {
   }
 }
 
-/* Only a leader does, and one that has made an offer leads no more. */
-inline announce() {
+/* It need not lead, or even be a member any more. */
+inline announce(n) {
   d_step {
-    has(members & ~offered, host) && !has(announced, configured) && may_announce ->
-    printf("%d announces assignment %d\n", host, configured);
-    announced = announced | 1 << configured
+    n <= newest_configuration && has(configurations[n].stayers, host) && !has(announced, n) &&
+    may_announce(n) ->
+    printf("%d announces assignment %d\n", host, n);
+    announced = announced | 1 << n;
+    check()
   }
 }
 
@@ -300,9 +308,9 @@ proctype on_host(byte host) provided (foundings < FOUNDINGS) {
   :: move_here()
   :: admit()
   :: save_book()
-  :: announce()
   :: restart()
   :: lose_disk()
+  under_any_assignment(announce)
   under_any_assignment(save_assignment)
   under_any_assignment(offer_under)
   od

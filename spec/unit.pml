@@ -23,8 +23,21 @@
 #define ACTUATOR 0
 #endif
 
+#ifndef SPARES /* processes on other hosts, which stand for the seat MOVED while its holder lives */
+#define SPARES 0
+#endif
+#ifndef MOVED
+#define MOVED 2
+#endif
+#ifndef LAWS /* the configuration may change, and with it the control law */
+#define LAWS 0
+#endif
+
 #define SEATS 3
+#define PROCESSES (SEATS + SPARES)
 #define after(seat, n) (((seat) + (n)) % SEATS)
+#define seat_of(process) ((process) < SEATS -> (process) : MOVED)
+#define last_life(seat) ((seat) == MOVED -> 2 - SPARES : 2) /* the spares have the rest */
 
 /* A value stands for a ground state, and its history for the hash chain: an octal digit for each
  * cycle, which is 0 if no step ended there, and else one more than the epoch that took the step.
@@ -34,8 +47,15 @@ typedef Value {
   byte cycle;
   byte lives; /* two bits a seat: the incarnation that may vote */
   byte samples; /* the law's memory: a bit for each cycle that it ran in; bit 0 is a founding */
+#if LAWS
+  byte since; /* the cycle of the last change of configuration, or 0 */
+  bit configured_law;
+  bit running_law;
+  byte laws; /* a bit for each cycle: the law that ran in it */
+#endif
   short history
 }
+#define VACANT 3 /* as a life */
 #define NOBODY 63 /* as lives */
 #define FORGOTTEN 7 /* the digit of a cycle before the unit was last founded */
 #define digit(value, cycle) ((value.history >> 3 * (cycle)) & 7)
@@ -70,9 +90,9 @@ typedef Promise { /* or an Offer, of which only `latest` counts */
   Value accepted
 }
 
-Replica replicas[SEATS]; /* all members at first, with cycle 0 decided and seat 0 leading */
+Replica replicas[PROCESSES]; /* three members at first, with cycle 0 decided and seat 0 leading */
 Proposal proposals[EPOCHS * CYCLES];
-Promise promises[EPOCHS * SEATS];
+Promise promises[EPOCHS * PROCESSES];
 bool votes[EPOCHS * CYCLES];
 bool commands[EPOCHS * CYCLES]; /* with two backers */
 bool deputy_commands[EPOCHS * CYCLES];
@@ -162,6 +182,42 @@ hidden byte i, j;
 #define withdraws FORCED /* a founding from three offers is safe without it */
 #endif
 
+#ifdef WITHOUT_VACATING_FIRM
+#define may_move true
+#else
+#define may_move has_firm_members
+#endif
+
+#ifdef WITHOUT_HANDOVER
+#define has_handed_over true
+#else
+#define has_handed_over (seat != MOVED)
+#endif
+
+#ifdef WITHOUT_EVICTION
+#define stays(value) true
+#else
+#define stays(value) names(value.lives, seat, me.life)
+#endif
+
+#ifdef WITHOUT_LAW_LEAD
+#define switch_cycle(value) (value.since + LEAD - 1)
+#else
+#define switch_cycle(value) (value.since + LEAD)
+#endif
+
+#ifdef WITHOUT_SWITCH_BY_SAMPLE
+#define is_due_to_switch(value, sample, last) ((last) >= switch_cycle(value))
+#else
+#define is_due_to_switch(value, sample, last) ((sample) >= switch_cycle(value))
+#endif
+
+#ifdef WITHOUT_SETTLING
+#define may_reconfigure true
+#else
+#define may_reconfigure (!me.accepted.since || me.accepted.cycle >= switch_cycle(me.accepted))
+#endif
+
 /* Without a wait, it still offers the newest sample that anyone has had. */
 #ifdef WITHOUT_WAIT_AFTER_VALUE
 #define after_value max(me.accepted.cycle, latest_cycle)
@@ -189,8 +245,14 @@ inline assert_descends(later, earlier) {
   }
 }
 
-/* A command depends on the samples that the law has run through, and on the orders in force. */
-#define command_of(value, n) (value.samples & through(n) | \
+#if LAWS
+#define laws_of(value) value.laws
+#else
+#define laws_of(value) 0
+#endif
+
+/* A command depends on the samples that each law has run through, and on the orders in force. */
+#define command_of(value, n) (value.samples & through(n) | (laws_of(value) & through(n)) << 20 | \
                               (n > LEAD -> digits_through(value, n - LEAD) : 0) << 5)
 
 /* Deputies agree with each other, and with the decided history wherever it runs the law. */
@@ -222,6 +284,10 @@ inline decide(value) {
 #define newcomer_leads (me.accepted.lives >> 2 * after(reign, 0) & 3)
 #define unit_forms_anew (decided[1].cycle && digit(me.accepted, 1) == FORGOTTEN)
 
+#define spare_leads (SPARES && reign % SEATS == MOVED && \
+                     names(me.accepted.lives, MOVED, replicas[SEATS].life))
+#define both_spares_have_voted (!replicas[SEATS].joining && !replicas[PROCESSES - 1].joining)
+
 /* Likewise for NEVER_LEADING: it adopts another's founding, and vouches for a newcomer at once. */
 #define is_named_newcomer(other) (replicas[other].joining && \
                                   names(me.accepted.lives, other, replicas[other].life))
@@ -235,35 +301,51 @@ inline decide(value) {
                                      me.accepted.cycle + HORIZON > me.horizon)
 #define serves_a_unit_formed_without_it (decided[CYCLES].samples & 1 && \
                                          !names(decided[CYCLES].lives, seat, me.life))
+#define was_displaced (process == MOVED && !replicas[SEATS].joining)
+#define switches_laws (scratch.running_law != me.accepted.running_law && decided[n].cycle)
 
 /* ---- Housekeeping ---- */
 
 inline copy(to, from) {
   to.epoch = from.epoch; to.cycle = from.cycle; to.lives = from.lives;
   to.samples = from.samples; to.history = from.history
+#if LAWS
+  to.since = from.since; to.configured_law = from.configured_law;
+  to.running_law = from.running_law; to.laws = from.laws
+#endif
 }
 
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define raise(number, to) number = max(number, to)
 #define is_past(replica, value) (has_promised_above(replica, value.epoch) || \
                                  !replica.joining && !outranks(value, replica.accepted))
+#define is_of_use_to(spare, proposal) ((spare) >= SEATS && !is_past(replicas[spare], proposal.value) && \
+                                       names(proposal.base_lives, MOVED, replicas[spare].life))
+#define spares_may_accept(epoch, proposal) ((epoch) % SEATS != MOVED && \
+    (is_of_use_to(PROCESSES - 1, proposal) || is_of_use_to(PROCESSES - 2, proposal)))
+#define may_lead(spare, epoch) ((spare) >= SEATS && (epoch) % SEATS == MOVED && \
+                                replicas[spare].promised < (epoch))
+#define spares_may_lead(epoch) (may_lead(PROCESSES - 1, epoch) || may_lead(PROCESSES - 2, epoch))
 
 /* Frames that their receivers must refuse from now on would only tell equal states apart. */
 inline drop_dead_frames() {
   for (i : 0 .. EPOCHS * CYCLES - 1) {
     if
     :: proposals[i].sent && is_past(replicas[after(i / CYCLES, 1)], proposals[i].value) &&
-       is_past(replicas[after(i / CYCLES, 2)], proposals[i].value) ->
+       is_past(replicas[after(i / CYCLES, 2)], proposals[i].value) &&
+       !spares_may_accept(i / CYCLES, proposals[i]) ->
        proposals[i].sent = false; proposals[i].members_are_firm = false;
        proposals[i].base_lives = 0; copy(proposals[i].value, blank)
     :: else
     fi;
-    votes[i] = votes[i] && replicas[i / CYCLES % SEATS].accepted.epoch <= i / CYCLES &&
-               replicas[i / CYCLES % SEATS].horizon <= i % CYCLES + HORIZON
+    votes[i] = votes[i] && (SPARES && i / CYCLES % SEATS == MOVED ||
+                            replicas[i / CYCLES % SEATS].accepted.epoch <= i / CYCLES &&
+                            replicas[i / CYCLES % SEATS].horizon <= i % CYCLES + HORIZON)
   }
-  for (i : 0 .. EPOCHS * SEATS - 1) {
+  for (i : 0 .. EPOCHS * PROCESSES - 1) {
     if
-    :: promises[i].sent && replicas[i / SEATS % SEATS].promised >= i / SEATS ->
+    :: promises[i].sent && replicas[i / PROCESSES % SEATS].promised >= i / PROCESSES &&
+       !spares_may_lead(i / PROCESSES) ->
        promises[i].sent = false; promises[i].joining = false; promises[i].may_found = false;
        promises[i].life = 0; promises[i].latest = 0; copy(promises[i].accepted, blank)
     :: else
@@ -272,14 +354,14 @@ inline drop_dead_frames() {
   skip
 }
 
-/* ---- A replica. `seat` and `reign`, an epoch, are those of the calling process. ---- */
+/* ---- A replica. `process`, `seat` and `reign`, an epoch, are those of the caller. ---- */
 
-#define me replicas[seat]
+#define me replicas[process]
 #define proposal(n) proposals[reign * CYCLES + n - 1]
 #define vote(n) votes[reign * CYCLES + n - 1]
 #define command(n) commands[reign * CYCLES + n - 1]
 #define deputy_command(epoch, n) deputy_commands[epoch * CYCLES + n - 1]
-#define promise(from) promises[reign * SEATS + from]
+#define promise(from) promises[reign * PROCESSES + from]
 #define is_founding (me.accepted.cycle == 0 || is_founded(me.accepted))
 
 #define has_firm_members (me.accepted.lives == me.admitted)
@@ -290,7 +372,7 @@ inline drop_dead_frames() {
 inline count_vote(n) {
   d_step {
     !me.joining && !has_firm_members && keeps_members_of(n) ->
-    printf("%d learns that cycle %d is decided\n", seat, n);
+    printf("%d learns that cycle %d is decided\n", process, n);
     me.admitted = me.accepted.lives
   }
 }
@@ -299,7 +381,7 @@ inline count_vote(n) {
 inline extend_horizon(n) {
   d_step {
     n <= CYCLES && vote(n) && !me.joining && me.accepted.epoch == reign ->
-    printf("%d counts a vote for cycle %d\n", seat, n);
+    printf("%d counts a vote for cycle %d\n", process, n);
     raise(me.horizon, n + HORIZON);
     drop_dead_frames()
   }
@@ -307,8 +389,8 @@ inline extend_horizon(n) {
 
 /* A replica that takes part in a decision gives up its claim to found the unit. */
 inline withdraw_founding_claim() {
-  for (i : 0 .. EPOCHS * SEATS - 1) {
-    promises[i].may_found = promises[i].may_found && !(withdraws && i / SEATS % SEATS == seat)
+  for (i : 0 .. EPOCHS * PROCESSES - 1) {
+    promises[i].may_found = promises[i].may_found && !(withdraws && i / PROCESSES % SEATS == seat)
   }
 }
 
@@ -316,9 +398,9 @@ inline withdraw_founding_claim() {
 inline consider(n) {
   d_step {
     n <= CYCLES && proposal(n).sent && !is_past(me, proposal(n).value) &&
-    names(proposal(n).base_lives, seat, me.life) && names(proposal(n).value.lives, seat, me.life) &&
+    names(proposal(n).base_lives, seat, me.life) && stays(proposal(n).value) &&
     (!me.joining || admits(proposal(n))) ->
-    printf("%d accepts cycle %d in epoch %d\n", seat, n, reign);
+    printf("%d accepts cycle %d in epoch %d\n", process, n, reign);
     me.promised = reign;
     me.joining = false;
     copy(me.accepted, proposal(n).value);
@@ -343,14 +425,14 @@ inline consider(n) {
 inline grant() {
   d_step {
     reign > me.promised ->
-    printf("%d promises epoch %d\n", seat, reign);
+    printf("%d promises epoch %d\n", process, reign);
     me.promised = reign;
-    promise(seat).sent = true;
-    promise(seat).joining = me.joining;
-    promise(seat).may_found = FOUNDING && (!me.joining || is_above_floor);
-    promise(seat).life = me.life;
-    promise(seat).latest = FOUNDING * latest_to_offer;
-    copy(promise(seat).accepted, me.accepted);
+    promise(process).sent = true;
+    promise(process).joining = me.joining;
+    promise(process).may_found = FOUNDING && (!me.joining || is_above_floor);
+    promise(process).life = me.life;
+    promise(process).latest = FOUNDING * latest_to_offer;
+    copy(promise(process).accepted, me.accepted);
     drop_dead_frames()
   }
 }
@@ -362,9 +444,9 @@ inline take_lead(from) {
   d_step {
     reign > me.promised && promise(from).sent && !me.joining &&
     (!promise(from).joining || can_vouch) &&
-    names(later_lives(promise(from)), from, promise(from).life) &&
+    names(later_lives(promise(from)), seat_of(from), promise(from).life) &&
     names(later_lives(promise(from)), seat, me.life) ->
-    printf("%d leads epoch %d, on the promise of %d\n", seat, reign, from);
+    printf("%d leads epoch %d, on the promise of %d\n", process, reign, from);
     me.promised = reign;
     if
     :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted); forget_decision()
@@ -385,14 +467,14 @@ inline found(a, b) {
     me.accepted.cycle = latest_to_offer;
     raise(me.accepted.cycle, promise(a).latest);
     raise(me.accepted.cycle, promise(b).latest);
-    printf("%d founds the unit anew in epoch %d after cycle %d, with %d and %d\n", seat, reign,
+    printf("%d founds the unit anew in epoch %d after cycle %d, with %d and %d\n", process, reign,
            me.accepted.cycle, a, b);
     me.promised = reign;
     me.joining = false;
     me.accepted.epoch = reign;
     me.accepted.lives = with_life(NOBODY, seat, me.life);
-    me.accepted.lives = with_life(me.accepted.lives, a, promise(a).life);
-    me.accepted.lives = with_life(me.accepted.lives, b, promise(b).life);
+    me.accepted.lives = with_life(me.accepted.lives, seat_of(a), promise(a).life);
+    me.accepted.lives = with_life(me.accepted.lives, seat_of(b), promise(b).life);
     me.admitted = me.accepted.lives;
     me.accepted.samples = HORIZON > 0;
     me.accepted.history = (1 << 3 * me.accepted.cycle) - 1 << 3;
@@ -402,11 +484,21 @@ inline found(a, b) {
 }
 
 /* The law runs through every sample since the value's own, or jumps and runs in cycle n alone. */
-#define run_law(value, n) value.samples = value.samples | \
-    (is_jump(value.cycle, n) -> 1 << n : in_sample(n) & ~through(value.cycle))
+inline run_law(value, n) {
+  value.samples = value.samples |
+                  (is_jump(value.cycle, n) -> 1 << n : in_sample(n) & ~through(value.cycle));
+#if LAWS
+  for (j : value.cycle + 1 .. n) {
+    value.running_law = (is_due_to_switch(value, j, n) -> value.configured_law : value.running_law);
+    value.laws = value.laws | value.samples & value.running_law << j
+  }
+  skip
+#endif
+}
 
-/* Any life that ever asked to join, even one that has died since. */
-#define may_admit(other, n) :: has_firm_members && replicas[other].life >= n -> \
+/* Any life that ever asked to join, even one that has died since, or is only a candidate. */
+#define has_asked(other, n) (n > last_life(other) || replicas[other].life >= n)
+#define may_admit(other, n) :: has_firm_members && has_asked(other, n) -> \
                                me.accepted.lives = with_life(me.accepted.lives, other, n)
 
 /* Steps to cycle n, or proposes again what the last leader made of it. */
@@ -422,16 +514,25 @@ inline lead(n) {
        if
        may_admit(after(seat, 1), 1) may_admit(after(seat, 1), 2)
        may_admit(after(seat, 2), 1) may_admit(after(seat, 2), 2)
+       :: SPARES && may_move && has_handed_over ->
+          me.accepted.lives = with_life(me.accepted.lives, MOVED, VACANT)
        :: true
        fi;
-       run_law(me.accepted, n);
+       d_step { run_law(me.accepted, n) };
+#if LAWS
+       if
+       :: may_reconfigure -> me.accepted.since = n; me.accepted.configured_law = !me.accepted.configured_law
+       :: may_reconfigure -> me.accepted.since = n /* of the hosts or the format */
+       :: true
+       fi;
+#endif
        me.accepted.history = me.accepted.history | reign + 1 << 3 * n
     :: else
     fi;
     d_step {
       me.accepted.epoch = reign;
       me.accepted.cycle = n;
-      printf("%d proposes cycle %d in epoch %d: history %o, lives %d %d %d\n", seat, n, reign,
+      printf("%d proposes cycle %d in epoch %d: history %o, lives %d %d %d\n", process, n, reign,
              me.accepted.history >> 3, me.accepted.lives & 3, me.accepted.lives >> 2 & 3,
              me.accepted.lives >> 4);
       proposal(n).sent = true;
@@ -447,7 +548,7 @@ inline lead(n) {
 inline act_as_deputy(n) {
   d_step {
     n <= CYCLES && is_within_horizon(n) && me.accepted.cycle <= n ->
-    printf("%d is deputy in cycle %d, from cycle %d of epoch %d\n", seat, n, me.accepted.cycle,
+    printf("%d is deputy in cycle %d, from cycle %d of epoch %d\n", process, n, me.accepted.cycle,
            me.accepted.epoch);
     copy(scratch, me.accepted);
     run_law(scratch, n);
@@ -463,8 +564,8 @@ inline act_as_deputy(n) {
 /* It forgets all, but will hear a sample, which is no older than any that was used so far. */
 inline restart() {
   d_step {
-    restarts < RESTARTS && me.life < 2 ->
-    printf("%d restarts\n", seat);
+    restarts < RESTARTS && me.life < last_life(seat) ->
+    printf("%d restarts\n", process);
     restarts++;
     me.life++;
     me.joining = true;
@@ -522,11 +623,21 @@ inline judge_deputy(n) {
 
 #define in_any_cycle(rule) :: rule(1) :: rule(2) :: rule(3) :: rule(4)
 
-proctype as_owner(byte seat, reign) {
+/* A spare promises nothing to its own seat, so there these never run. */
+#define with_spare(spare) :: take_lead(spare) :: found(spare, third_seat)
+#define third_seat (0 + 1 + 2 - seat - MOVED)
+
+proctype as_owner(byte process, seat, reign) {
   do
   :: take_lead(after(seat, 1))
   :: take_lead(after(seat, 2))
   :: found(after(seat, 1), after(seat, 2))
+#if SPARES
+  with_spare(SEATS)
+#endif
+#if SPARES > 1
+  with_spare((SEATS + 1))
+#endif
 #if FORCED
   :: found(after(seat, 1), after(seat, 1))
   :: found(after(seat, 2), after(seat, 2))
@@ -542,14 +653,14 @@ proctype as_owner(byte seat, reign) {
   od
 }
 
-proctype as_follower(byte seat, reign) {
+proctype as_follower(byte process, seat, reign) {
   do
   :: grant()
   in_any_cycle(consider)
   od
 }
 
-proctype in_any_epoch(byte seat) {
+proctype in_any_epoch(byte process, seat) {
   do
   :: restart()
   in_any_cycle(act_as_deputy)
@@ -557,16 +668,23 @@ proctype in_any_epoch(byte seat) {
 }
 
 init {
-  byte n;
+  byte process, reign;
   atomic {
-    for (n : 0 .. EPOCHS - 1) {
-      run as_owner(after(n, 0), n);
-      run as_follower(after(n, 1), n);
-      run as_follower(after(n, 2), n)
+    for (reign : 0 .. EPOCHS - 1) {
+      for (process : 0 .. PROCESSES - 1) {
+        if
+        :: seat_of(process) == reign % SEATS -> run as_owner(process, seat_of(process), reign)
+        :: else -> run as_follower(process, seat_of(process), reign)
+        fi
+      }
     }
-    for (n : 0 .. SEATS - 1) {
-      replicas[n].horizon = HORIZON;
-      run in_any_epoch(n)
+    for (process : 0 .. PROCESSES - 1) {
+      if
+      :: process < SEATS -> me.horizon = HORIZON
+      :: else -> me.life = last_life(MOVED) + 1 + process - SEATS; me.joining = true;
+                 me.admitted = NOBODY
+      fi;
+      run in_any_epoch(process, seat_of(process))
     }
   }
 }
