@@ -136,12 +136,10 @@ inline check() {
 #endif
 }
 
-/* A model in which little can happen breaks nothing. With NEVER set to one of these, the search
+/* A model in which little can happen breaks nothing. With NEVER set to this, the search
  * must find a cold start that gets this far. */
 #define only_a_spare_has_the_setpoint (answered == PLAN && has(members, 3) && \
                                        !books[max(disks[0].book, disks[1].book)].has_setpoint)
-#define a_move_is_rolled_forward is_vacant
-#define two_seats_have_moved (members == (1 | 3 << 3))
 
 /* ---- Housekeeping ---- */
 

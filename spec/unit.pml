@@ -22,7 +22,6 @@
 #ifndef ACTUATOR
 #define ACTUATOR 0
 #endif
-
 #ifndef SPARES /* processes on other hosts, which stand for the seat MOVED while its holder lives */
 #define SPARES 0
 #endif
@@ -85,6 +84,7 @@ typedef Promise { /* or an Offer, of which only `latest` counts */
   bool sent;
   bool joining; /* it has no value */
   bool may_found;
+  byte to; /* a process: only the one on that host has the link's key */
   byte life;
   byte latest;
   Value accepted
@@ -96,6 +96,7 @@ Promise promises[EPOCHS * PROCESSES];
 bool votes[EPOCHS * CYCLES];
 bool commands[EPOCHS * CYCLES]; /* with two backers */
 bool deputy_commands[EPOCHS * CYCLES];
+byte holder = MOVED; /* the process that the newest assignment gives that seat */
 byte fence, obeyed_cycle;
 Value obeyed; /* the last that had two backers */
 
@@ -182,10 +183,16 @@ hidden byte i, j;
 #define withdraws FORCED /* a founding from three offers is safe without it */
 #endif
 
-#ifdef WITHOUT_VACATING_FIRM
-#define may_move true
+#ifdef WITHOUT_HOST_KEYS
+#define is_for_me(promise) promise.sent
 #else
-#define may_move has_firm_members
+#define is_for_me(promise) (promise.sent && promise.to == process)
+#endif
+
+#ifdef WITHOUT_CANDIDACY
+#define holds_seat(process) true
+#else
+#define holds_seat(process) (seat_of(process) != MOVED || (process) == holder)
 #endif
 
 #ifdef WITHOUT_HANDOVER
@@ -279,14 +286,17 @@ inline decide(value) {
   decided[value.cycle].epoch = 0
 }
 
+/* Both that decide a value hold their seats in it. With one history, that leaves out a displaced
+ * holder from the step that moves its seat, and a candidate until the step that admits it. */
+#define assert_is_holder() \
+    assert(!SPARES || with_life(me.accepted.lives, seat, me.life) == me.accepted.lives)
+
 /* A model in which little can happen breaks nothing. With NEVER set to one of these, the search
  * must find a run that gets this far. */
 #define newcomer_leads (me.accepted.lives >> 2 * after(reign, 0) & 3)
 #define unit_forms_anew (decided[1].cycle && digit(me.accepted, 1) == FORGOTTEN)
 
-#define spare_leads (SPARES && reign % SEATS == MOVED && \
-                     names(me.accepted.lives, MOVED, replicas[SEATS].life))
-#define both_spares_have_voted (!replicas[SEATS].joining && !replicas[PROCESSES - 1].joining)
+#define spare_leads (reign % SEATS == MOVED && names(me.accepted.lives, MOVED, replicas[SEATS].life))
 
 /* Likewise for NEVER_LEADING: it adopts another's founding, and vouches for a newcomer at once. */
 #define is_named_newcomer(other) (replicas[other].joining && \
@@ -301,8 +311,7 @@ inline decide(value) {
                                      me.accepted.cycle + HORIZON > me.horizon)
 #define serves_a_unit_formed_without_it (decided[CYCLES].samples & 1 && \
                                          !names(decided[CYCLES].lives, seat, me.life))
-#define was_displaced (process == MOVED && !replicas[SEATS].joining)
-#define switches_laws (scratch.running_law != me.accepted.running_law && decided[n].cycle)
+#define was_displaced (process == MOVED && holder != MOVED)
 
 /* ---- Housekeeping ---- */
 
@@ -319,13 +328,11 @@ inline copy(to, from) {
 #define raise(number, to) number = max(number, to)
 #define is_past(replica, value) (has_promised_above(replica, value.epoch) || \
                                  !replica.joining && !outranks(value, replica.accepted))
-#define is_of_use_to(spare, proposal) ((spare) >= SEATS && !is_past(replicas[spare], proposal.value) && \
-                                       names(proposal.base_lives, MOVED, replicas[spare].life))
+#define is_of_use_to(spare, proposal) \
+    ((spare) >= SEATS && !is_past(replicas[spare], proposal.value) && \
+     names(proposal.base_lives, MOVED, replicas[spare].life))
 #define spares_may_accept(epoch, proposal) ((epoch) % SEATS != MOVED && \
     (is_of_use_to(PROCESSES - 1, proposal) || is_of_use_to(PROCESSES - 2, proposal)))
-#define may_lead(spare, epoch) ((spare) >= SEATS && (epoch) % SEATS == MOVED && \
-                                replicas[spare].promised < (epoch))
-#define spares_may_lead(epoch) (may_lead(PROCESSES - 1, epoch) || may_lead(PROCESSES - 2, epoch))
 
 /* Frames that their receivers must refuse from now on would only tell equal states apart. */
 inline drop_dead_frames() {
@@ -344,10 +351,10 @@ inline drop_dead_frames() {
   }
   for (i : 0 .. EPOCHS * PROCESSES - 1) {
     if
-    :: promises[i].sent && replicas[i / PROCESSES % SEATS].promised >= i / PROCESSES &&
-       !spares_may_lead(i / PROCESSES) ->
+    :: promises[i].sent && replicas[promises[i].to].promised >= i / PROCESSES ->
        promises[i].sent = false; promises[i].joining = false; promises[i].may_found = false;
-       promises[i].life = 0; promises[i].latest = 0; copy(promises[i].accepted, blank)
+       promises[i].to = 0; promises[i].life = 0; promises[i].latest = 0;
+       copy(promises[i].accepted, blank)
     :: else
     fi
   }
@@ -390,7 +397,7 @@ inline extend_horizon(n) {
 /* A replica that takes part in a decision gives up its claim to found the unit. */
 inline withdraw_founding_claim() {
   for (i : 0 .. EPOCHS * PROCESSES - 1) {
-    promises[i].may_found = promises[i].may_found && !(withdraws && i / PROCESSES % SEATS == seat)
+    promises[i].may_found = promises[i].may_found && !(withdraws && promises[i].to == process)
   }
 }
 
@@ -406,6 +413,7 @@ inline consider(n) {
     copy(me.accepted, proposal(n).value);
     me.admitted = me.accepted.lives;
     decide(me.accepted);
+    assert_is_holder();
     me.horizon = (HORIZON -> n + HORIZON : 0);
     vote(n) = HORIZON > 0;
     command(n) = ACTUATOR && passes_fence(fence, n);
@@ -422,14 +430,16 @@ inline consider(n) {
                          (is_founded(me.accepted) -> after_founding : after_value))
 
 /* A claim binds nobody, so every epoch is taken as claimed, and as vouching for any newcomer. */
-inline grant() {
+inline grant(claimant) {
   d_step {
-    reign > me.promised ->
-    printf("%d promises epoch %d\n", process, reign);
+    reign > me.promised && seat_of(claimant) == reign % SEATS ->
+    printf("%d promises epoch %d to %d\n", process, reign, claimant);
     me.promised = reign;
     promise(process).sent = true;
+    promise(process).to = claimant;
     promise(process).joining = me.joining;
-    promise(process).may_found = FOUNDING && (!me.joining || is_above_floor);
+    promise(process).may_found = FOUNDING && (!me.joining || is_above_floor) &&
+                                 (process < SEATS || holds_seat(process));
     promise(process).life = me.life;
     promise(process).latest = FOUNDING * latest_to_offer;
     copy(promise(process).accepted, me.accepted);
@@ -442,7 +452,7 @@ inline grant() {
 
 inline take_lead(from) {
   d_step {
-    reign > me.promised && promise(from).sent && !me.joining &&
+    reign > me.promised && is_for_me(promise(from)) && !me.joining &&
     (!promise(from).joining || can_vouch) &&
     names(later_lives(promise(from)), seat_of(from), promise(from).life) &&
     names(later_lives(promise(from)), seat, me.life) ->
@@ -459,10 +469,14 @@ inline take_lead(from) {
   }
 }
 
+/* An offer may come from a holder that does not yet know of a move. The cold start carries it on. */
+#define life_to_name(from) (holds_seat(from) -> promise(from).life : VACANT)
+
 /* From the offers of a and b. They are the same seat if the third is left out. */
 inline found(a, b) {
   d_step {
-    reign > me.promised && promise(a).may_found && promise(b).may_found && is_above_floor &&
+    reign > me.promised && is_for_me(promise(a)) && is_for_me(promise(b)) &&
+    promise(a).may_found && promise(b).may_found && is_above_floor && holds_seat(process) &&
     latest_to_offer <= CYCLES && promise(a).latest <= CYCLES && promise(b).latest <= CYCLES ->
     me.accepted.cycle = latest_to_offer;
     raise(me.accepted.cycle, promise(a).latest);
@@ -473,8 +487,8 @@ inline found(a, b) {
     me.joining = false;
     me.accepted.epoch = reign;
     me.accepted.lives = with_life(NOBODY, seat, me.life);
-    me.accepted.lives = with_life(me.accepted.lives, seat_of(a), promise(a).life);
-    me.accepted.lives = with_life(me.accepted.lives, seat_of(b), promise(b).life);
+    me.accepted.lives = with_life(me.accepted.lives, seat_of(a), life_to_name(a));
+    me.accepted.lives = with_life(me.accepted.lives, seat_of(b), life_to_name(b));
     me.admitted = me.accepted.lives;
     me.accepted.samples = HORIZON > 0;
     me.accepted.history = (1 << 3 * me.accepted.cycle) - 1 << 3;
@@ -496,8 +510,10 @@ inline run_law(value, n) {
 #endif
 }
 
-/* Any life that ever asked to join, even one that has died since, or is only a candidate. */
-#define has_asked(other, n) (n > last_life(other) || replicas[other].life >= n)
+/* Any life that ever asked to join, even one that has died since. */
+#define process_of(seat, life) (life > last_life(seat) -> SEATS + life - last_life(seat) - 1 : seat)
+#define has_asked(seat, n) (replicas[process_of(seat, n)].life >= n && \
+                            holds_seat(process_of(seat, n)))
 #define may_admit(other, n) :: has_firm_members && has_asked(other, n) -> \
                                me.accepted.lives = with_life(me.accepted.lives, other, n)
 
@@ -514,7 +530,7 @@ inline lead(n) {
        if
        may_admit(after(seat, 1), 1) may_admit(after(seat, 1), 2)
        may_admit(after(seat, 2), 1) may_admit(after(seat, 2), 2)
-       :: SPARES && may_move && has_handed_over ->
+       :: SPARES && has_firm_members && has_handed_over ->
           me.accepted.lives = with_life(me.accepted.lives, MOVED, VACANT)
        :: true
        fi;
@@ -535,6 +551,7 @@ inline lead(n) {
       printf("%d proposes cycle %d in epoch %d: history %o, lives %d %d %d\n", process, n, reign,
              me.accepted.history >> 3, me.accepted.lives & 3, me.accepted.lives >> 2 & 3,
              me.accepted.lives >> 4);
+      assert_is_holder();
       proposal(n).sent = true;
       copy(proposal(n).value, me.accepted);
       raise(latest_cycle, FOUNDING * n);
@@ -558,6 +575,18 @@ inline act_as_deputy(n) {
 #endif
     deputy_command(deputy_epoch, n) = ACTUATOR && passes_fence(deputy_epoch, n);
     raise(latest_cycle, FOUNDING * n)
+  }
+}
+
+/* move.pml has the disks that this waits for, and the nodes that hear of it late. */
+#define knows_of_vacancy(stayer) (replicas[stayer].admitted == replicas[stayer].accepted.lives && \
+                                  (replicas[stayer].admitted >> 2 * MOVED & 3) == VACANT)
+inline be_announced() {
+  d_step {
+    SPARES && !holds_seat(process) && knows_of_vacancy(after(MOVED, 1)) &&
+    knows_of_vacancy(after(MOVED, 2)) ->
+    printf("%d is given its seat\n", process);
+    holder = process
   }
 }
 
@@ -655,7 +684,13 @@ proctype as_owner(byte process, seat, reign) {
 
 proctype as_follower(byte process, seat, reign) {
   do
-  :: grant()
+  :: grant(reign % SEATS)
+#if SPARES
+  :: grant(SEATS)
+#endif
+#if SPARES > 1
+  :: grant((SEATS + 1))
+#endif
   in_any_cycle(consider)
   od
 }
@@ -663,6 +698,7 @@ proctype as_follower(byte process, seat, reign) {
 proctype in_any_epoch(byte process, seat) {
   do
   :: restart()
+  :: be_announced()
   in_any_cycle(act_as_deputy)
   od
 }
