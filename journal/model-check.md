@@ -93,3 +93,70 @@ counterexample, but the last ran out of memory, and so proves nothing.
 | 3 | 3 | 2 | 1 | `FOUNDING` | unfinished at 49,264,102 |
 
 Four cycles are too few for a founding at a horizon of 3 to follow a decision, so founding was searched at 0, 1 and 2.
+
+## Moving a seat, and changing the law
+
+The design was modelled before its code was written. Agreement held as designed, and so did the law's switch. The disks did not.
+
+### Two models
+
+Disks in `unit.pml` would not have finished, for it has millions of states without them. So `unit.pml` gained only spares and laws,
+and its older searches have exactly as many states as before. `move.pml` has the disks, and takes agreement as one step.
+
+| `move.pml` with one cold start, and one move unless it says two | States |
+|---|---|
+| each process has a book and an assignment in memory, and restarts | over 6,800,000, and two moves did not fit in 5 GB |
+| no memory: a process may act on whatever it could have heard | 546,767; two moves 21,358,052 |
+| no restarts, which then only take choices away, and a run ends at its last cold start | two moves 541,600 |
+
+### What the first design lost
+
+Seats are on hosts A, B and C, and the third moves to D. Each run loses one disk, and with it an acknowledged setpoint. The first
+five were found on paper while writing the model, which then confirmed them. The search found the last two.
+
+| The design said | The run | The rule now |
+|---|---|---|
+| The old holder is evicted as if it had restarted. | It rejoins before the links turn, and acknowledges with A. A's disk is lost, and A, B and D start. | Only the named host is admitted. |
+| A start adopts the hosts on its disk. | The setpoint is on A and C. Only A saves the move, restarts and spreads it. A's disk is lost. | The announced assignment is saved apart from the book. |
+| The new host is admitted once the links turn. | It acknowledges with A before B has saved the assignment. A's disk is lost, and A, B and C start. | Admission waits for both disks, and an offer for its own. |
+| A cold start keeps the founder's hosts. | A, B and C start, and A and C acknowledge. A late header then turns B to D. | A cold start carries the move on. |
+| Nothing of an open claim. | The founder has C's offer, turns to D, and counts it still. | Offers count under one assignment. |
+| Nothing of a second move. | The seat moves to D and back before A saves either assignment. A cold start under the oldest lets C in, and the one in between arrives late. | A move finishes before the next. |
+| Nothing: this needs no move. | The leader offers its book. It then counts a vote from a life that has since lost its disk, and acknowledges. | An offer is final. |
+
+The last needs a vote to be delayed for longer than a restart takes, and the fourth needs that of a header.
+
+The other cure for the second was to let one disk announce a move, but to propose it only once both disks held every earlier setpoint.
+That holds requests back under load, and still needs the rule for offers, so it was not modelled.
+
+### Wrong guesses
+
+**That agreement would be safe whoever the links reached.** A spare looked like any other new life, and takeover and admission
+are indeed safe with it. Founding is not. A restart kills the old life, so three offers end the old formation. A spare's offer kills
+nobody: B founds with A's offer and D's, and decides with D, while A goes on with C. So a candidate must keep out of a founding until
+its move is decided, and an offer must reach one host only. Both are now variants that must fail.
+
+**That the old holder must not decide its own move, or histories would fork.** With 3 epochs and 3 cycles they do not, whether it
+follows or leads. The rule is kept, and checked directly, because `move.pml` assumes that the old holder never saves the move.
+Moving only on firm members has no variant: a search without it found nothing in 9.2 million states, and then ran out of memory.
+
+### Larger searches of a move
+
+Each was run once, with `MEMORY_MB=7000`, and none found a counterexample.
+
+| Settings | States |
+|---|---|
+| `move.pml MOVES=2 FOUNDINGS=2 SPARES=2`, which compete | 7,715,316 |
+| `move.pml MOVES=2 FOUNDINGS=2 SPARES=2 LAST_SEAT=1` | 5,768,096 |
+| `move.pml MOVES=3 FOUNDINGS=1 SPARES=2 LAST_SEAT=1` | 5,146,789 |
+| `move.pml MOVES=2 FOUNDINGS=3` | 11,550,258 |
+| `move.pml MOVES=3 FOUNDINGS=2` | 13,480,203 |
+| `EPOCHS=3 CYCLES=4 RESTARTS=0 SPARES=1` | 1,677,428 |
+| `EPOCHS=3 CYCLES=3 RESTARTS=0 SPARES=2` | 786,989 |
+| `EPOCHS=3 CYCLES=3 RESTARTS=1 SPARES=1` | 5,679,134 |
+| `EPOCHS=4 CYCLES=3 RESTARTS=0 SPARES=1 MOVED=0` | 2,238,538 |
+| `EPOCHS=2 CYCLES=3 RESTARTS=0 SPARES=1 MOVED=0 HORIZON=3 ACTUATOR` | 3,823,189 |
+| `EPOCHS=3 CYCLES=2 RESTARTS=2 SPARES=1 FOUNDING` | 6,969,565 |
+| `EPOCHS=3 CYCLES=3 RESTARTS=0 SPARES=1 FOUNDING HORIZON=1` | 1,130,437 |
+| `EPOCHS=2 CYCLES=3 RESTARTS=0 SPARES=1 MOVED=0 HORIZON=2 LAWS` | 1,193,399 |
+| `EPOCHS=2 CYCLES=4 RESTARTS=0 HORIZON=3 LAWS` | 1,469,374 |

@@ -4,8 +4,8 @@
  * left to go wrong is who is a member, and which three disks a cold start reads. A disk may lag
  * without limit, and one may be lost or go back to an earlier record.
  *
- * A process may act on anything that it could have heard, so a restart would only take choices away,
- * and needs no step. A power cut is a cold start from the disks alone, which may come at any moment.
+ * A process may act on anything that it could have heard, so a restart only takes choices away. A
+ * power cut is therefore just a cold start from the disks alone, which may come at any moment.
  */
 
 /* The bounds come from spec/check: MOVES and FOUNDINGS. */
@@ -16,7 +16,7 @@
 #define LAST_SEAT 2
 #endif
 
-/* Hosts 0, 1 and 2 are planned for those seats, and host 3 stands for seat 2. A set is a bit mask. */
+/* Hosts 0, 1 and 2 are planned for those seats, and host 3 stands for seat 2. Sets are bit masks. */
 #define HOSTS (3 + SPARES)
 #define PLAN 7
 #define seat_of(host) ((host) < 3 -> (host) : ((host) == 3 -> 2 : LAST_SEAT))
@@ -52,7 +52,7 @@ byte members = PLAN; /* the hosts whose present life the decided state names */
 bool is_vacant; /* it names no life for the seat that moved last */
 byte announced = 1; /* every assignment that a header has carried; any may yet reach any node */
 
-/* The open claim to found the unit: who has offered, the best book, and the founder's assignment. */
+/* The open claim to found the unit: who has offered, their best book, and their assignment. */
 byte offered, best, claimed_under;
 
 /* Known to no replica. */
@@ -275,7 +275,10 @@ inline offer_under(n) {
 inline found() {
   atomic {
     seats_in(offered) == 3 ->
-    assert(seats_in(members & ~offered) < 2); /* P2: or the old formation could go on beside it */
+#ifndef ONLY_SETPOINTS
+    /* P2: a member that has promised nothing could keep the old formation going beside the new. */
+    assert((members & ~offered) == 0);
+#endif
     if
     :: members & offered -> best = head /* a member's offer may be newer than its disk */
     :: true

@@ -295,8 +295,8 @@ inline decide(value) {
  * must find a run that gets this far. */
 #define newcomer_leads (me.accepted.lives >> 2 * after(reign, 0) & 3)
 #define unit_forms_anew (decided[1].cycle && digit(me.accepted, 1) == FORGOTTEN)
-
-#define spare_leads (reign % SEATS == MOVED && names(me.accepted.lives, MOVED, replicas[SEATS].life))
+#define spare_leads (reign % SEATS == MOVED && \
+                     names(me.accepted.lives, MOVED, replicas[SEATS].life))
 
 /* Likewise for NEVER_LEADING: it adopts another's founding, and vouches for a newcomer at once. */
 #define is_named_newcomer(other) (replicas[other].joining && \
@@ -469,7 +469,7 @@ inline take_lead(from) {
   }
 }
 
-/* An offer may come from a holder that does not yet know of a move. The cold start carries it on. */
+/* An offer may come from a holder that knows nothing of its move. The founding carries that on. */
 #define life_to_name(from) (holds_seat(from) -> promise(from).life : VACANT)
 
 /* From the offers of a and b. They are the same seat if the third is left out. */
@@ -537,7 +537,8 @@ inline lead(n) {
        d_step { run_law(me.accepted, n) };
 #if LAWS
        if
-       :: may_reconfigure -> me.accepted.since = n; me.accepted.configured_law = !me.accepted.configured_law
+       :: may_reconfigure -> me.accepted.since = n;
+                             me.accepted.configured_law = !me.accepted.configured_law
        :: may_reconfigure -> me.accepted.since = n /* of the hosts or the format */
        :: true
        fi;

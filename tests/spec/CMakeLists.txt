@@ -79,7 +79,7 @@ model_check(ALawMustWaitForTheStartLead breaks ${laws} WITHOUT_LAW_LEAD)
 model_check(ALawMustSwitchWithinAStep breaks ${laws} WITHOUT_SWITCH_BY_SAMPLE)
 model_check(NoChangeMayOvertakeALaw breaks ${laws} WITHOUT_SETTLING)
 
-# Each broken variant of move.pml must lose a setpoint, and not merely break a rule on the way there.
+# Each broken variant of move.pml must lose a setpoint, and not merely break a rule.
 set(one_move move.pml MOVES=1 FOUNDINGS=2 ONLY_SETPOINTS)
 set(two_moves move.pml MOVES=2 FOUNDINGS=2)
 model_check(SetpointsSurviveAMoveAndItsReturn holds ${two_moves})
