@@ -21,6 +21,7 @@
 #include "control/fingerprint.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/drainer.hpp"
+#include "gateway/core/reconfigurer.hpp"
 #include "gateway/core/tally.hpp"
 
 namespace tidal::gateway {
@@ -69,6 +70,7 @@ class Gateway {
 
   // Takes engineers' orders to drain hosts, and gives their results. `advance` carries them out.
   Drainer& drainer() { return drainer_; }
+  Reconfigurer& reconfigurer() { return reconfigurer_; }  // likewise
 
   // When to call again. Work is done in small batches, so that may be at once.
   LocalTime advance(LocalTime now);
@@ -78,6 +80,7 @@ class Gateway {
   [[nodiscard]] const ArrayView& view() const { return view_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
   void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
+  void relink(const GatewayCharter& charter) { endpoint_.relink(charter.peers); }
 
  private:
   struct Job {
@@ -97,6 +100,7 @@ class Gateway {
     std::optional<Request> request;  // once it has been sent
     LocalTime deadline;              // likewise
     Tally tally;
+    RequestId reissued_as{};  // zero while it has the job's id
   };
 
   using ErrandKey = std::pair<TurbineId, Ticket>;
@@ -104,11 +108,14 @@ class Gateway {
 
   struct Outgoing {
     NodeId to;
-    std::variant<Request, Override, DrainOrder> message;
+    std::variant<Request, Override, DrainOrder, Reconfiguration> message;
   };
 
   void tell_unit(TurbineId turbine, const auto& message);
-  void count(NodeId replica, const Answer& answer);
+  void count(NodeId replica, const Answer& answer, LocalTime now);
+  void finish_or_reissue(Errands::iterator entry, LocalTime now);
+  [[nodiscard]] LocalTime end_of_ride_through(const Job& job) const;
+  RequestId new_id() { return RequestId{ids_.next() | 1U}; }
   void settle_start(Job& job, LocalTime now) const;
   void begin(Errands::iterator entry, LocalTime now);
   [[nodiscard]] KnownStops known_to(const Job& job, std::size_t place) const;
@@ -124,6 +131,7 @@ class Gateway {
   Endpoint endpoint_;
   ArrayView view_;
   Drainer drainer_;
+  Reconfigurer reconfigurer_;
   Listener listener_;
   std::size_t share_;  // of a replica's room for waiting requests
   Random ids_;
