@@ -117,11 +117,11 @@ five were found on paper while writing the model, which then confirmed them. The
 | The design said | The run | The rule now |
 |---|---|---|
 | The old holder is evicted as if it had restarted. | It rejoins before the links turn, and acknowledges with A. A's disk is lost, and A, B and D start. | Only the named host is admitted. |
-| A start adopts the hosts on its disk. | The setpoint is on A and C. Only A saves the move, restarts and spreads it. A's disk is lost. | The announced assignment is saved apart from the book. |
+| A start adopts the hosts on its disk. | The setpoint is on A and C. Only A saves the move, restarts and spreads it. A's disk is lost. | The announced assignment is saved beside the book's. |
 | The new host is admitted once the links turn. | It acknowledges with A before B has saved the assignment. A's disk is lost, and A, B and C start. | Admission waits for both disks, and an offer for its own. |
 | A cold start keeps the founder's hosts. | A, B and C start, and A and C acknowledge. A late header then turns B to D. | A cold start carries the move on. |
 | Nothing of an open claim. | The founder has C's offer, turns to D, and counts it still. | Offers count under one assignment. |
-| Nothing of a second move. | The seat moves to D and back before A saves either assignment. A cold start under the oldest lets C in, and the one in between arrives late. | A move finishes before the next. |
+| Nothing of a second move. | The seat moves to D and back before A saves either assignment. A cold start under the oldest lets C in, and the one in between arrives late. | A move is announced before the next, and book and assignment share one record. |
 | Nothing: this needs no move. | The leader offers its book. It then counts a vote from a life that has since lost its disk, and acknowledges. | An offer is final. |
 
 The last needs a vote to be delayed for longer than a restart takes, and the fourth needs that of a header.
@@ -140,17 +140,21 @@ its move is decided, and an offer must reach one host only. Both are now variant
 follows or leads. The rule is kept, and checked directly, because `move.pml` assumes that the old holder never saves the move.
 Moving only on firm members has no variant: a search without it found nothing in 9.2 million states, and then ran out of memory.
 
+**That the code had the flaw of the second move.** It waits only for the first to be announced, and the model lost a setpoint that way.
+But the model saved a book without the assignment that came with it, which one record cannot do. With that mended the code's rule
+holds, and the one record is now a safeguard with a variant of its own.
+
 ### Larger searches of a move
 
-Each was run once, with `MEMORY_MB=7000`, and none found a counterexample.
+Each was run once, with up to `MEMORY_MB=7000`, and none found a counterexample.
 
 | Settings | States |
 |---|---|
-| `move.pml MOVES=2 FOUNDINGS=2 SPARES=2`, which compete | 7,715,316 |
-| `move.pml MOVES=2 FOUNDINGS=2 SPARES=2 LAST_SEAT=1` | 5,768,096 |
-| `move.pml MOVES=3 FOUNDINGS=1 SPARES=2 LAST_SEAT=1` | 5,146,789 |
-| `move.pml MOVES=2 FOUNDINGS=3` | 11,550,258 |
-| `move.pml MOVES=3 FOUNDINGS=2` | 13,480,203 |
+| `move.pml MOVES=2 FOUNDINGS=2 SPARES=2`, which compete | 8,249,580 |
+| `move.pml MOVES=2 FOUNDINGS=2 SPARES=2 LAST_SEAT=1` | 6,127,044 |
+| `move.pml MOVES=3 FOUNDINGS=1 SPARES=2 LAST_SEAT=1` | 3,874,025 |
+| `move.pml MOVES=2 FOUNDINGS=3` | 14,304,990 |
+| `move.pml MOVES=3 FOUNDINGS=2` | 13,446,563 |
 | `EPOCHS=3 CYCLES=4 RESTARTS=0 SPARES=1` | 1,677,428 |
 | `EPOCHS=3 CYCLES=3 RESTARTS=0 SPARES=2` | 786,989 |
 | `EPOCHS=3 CYCLES=3 RESTARTS=1 SPARES=1` | 5,679,134 |

@@ -30,7 +30,8 @@
  * and of their `since`. Number 0 is the plan's, and is what an empty disk holds. */
 typedef Book {
   bool has_setpoint; /* one is enough: if any can be lost, this one can */
-  byte configuration
+  byte configuration;
+  byte assignment /* whoever has this book has had a header with this one, or a newer */
 }
 typedef Configuration {
   byte hosts;
@@ -62,6 +63,7 @@ bool disk_lost, learnt_late;
 
 #define disk disks[host]
 #define configured books[head].configuration
+#define on_disk configurations[disk.assignment]
 #define current configurations[configured]
 #define both_have(saved, n) (configurations[n].saved == configurations[n].stayers)
 
@@ -92,9 +94,15 @@ bool disk_lost, learnt_late;
 #endif
 
 #ifdef WITHOUT_FINISHING
-#define may_move_again has(announced, configured)
+#define may_move_again true
 #else
-#define may_move_again (!is_vacant || both_have(saved_as_assignment, configured))
+#define may_move_again has(announced, configured)
+#endif
+
+#ifdef WITHOUT_ONE_RECORD
+#define saved_with(book) 0
+#else
+#define saved_with(book) books[book].assignment
 #endif
 
 #ifdef WITHOUT_SAVING_TO_OFFER
@@ -146,9 +154,10 @@ inline check() {
 inline withdraw_claim() { offered = 0; best = 0; claimed_under = 0 }
 
 /* Whatever is decided outranks an open claim, or the claim would have prevented it. */
-inline decide_book(from) {
+inline decide_book(from, under) {
   books[head + 1].has_setpoint = books[from].has_setpoint;
   books[head + 1].configuration = books[from].configuration;
+  books[head + 1].assignment = max(books[from].assignment, under);
   head++;
   withdraw_claim()
 }
@@ -165,7 +174,7 @@ inline configure(new_hosts, staying) {
 inline order() {
   d_step {
     seats_in(members) >= 2 ->
-    decide_book(head);
+    decide_book(head, 0);
     printf("the setpoint is decided, in book %d\n", head);
     books[head].has_setpoint = true
   }
@@ -179,7 +188,7 @@ inline move_here() {
     moves++;
     members = other_members;
     is_vacant = true;
-    decide_book(head);
+    decide_book(head, has(announced, configured) * configured);
     configure(members | 1 << host, members);
     printf("the move of seat %d to %d is decided, in book %d\n", seat_of(host), host, head)
   }
@@ -199,12 +208,18 @@ inline admit() {
 
 /* ---- One process ---- */
 
+inline write_assignment(n) {
+  disk.assignment = max(disk.assignment, n);
+  on_disk.saved_as_assignment = on_disk.saved_as_assignment | 1 << host & on_disk.stayers
+}
+
 inline save_book() {
   d_step {
     has(members, host) && disk.book != head && may_learn ->
     printf("%d saves book %d\n", host, head);
     learnt_late = learnt_late || has(offered, host);
     disk.book = head;
+    write_assignment(saved_with(head));
     current.saved_in_book = current.saved_in_book | 1 << host & current.stayers;
     answered = answered | books[head].has_setpoint << host;
     check()
@@ -227,9 +242,7 @@ inline save_assignment(n) {
   d_step {
     has(announced, n) && n > disk.assignment && has(configurations[n].hosts, host) ->
     printf("%d saves assignment %d\n", host, n);
-    disk.assignment = n;
-    configurations[n].saved_as_assignment =
-        configurations[n].saved_as_assignment | 1 << host & configurations[n].stayers
+    write_assignment(n)
   }
 }
 
@@ -251,7 +264,7 @@ inline lose_disk() {
     do
     :: disk.book > 0 -> disk.book--
     :: disk.assignment > 0 -> disk.assignment--
-    :: has(announced, disk.assignment) -> break
+    :: has(announced, disk.assignment) && disk.assignment >= saved_with(disk.book) -> break
     od;
     printf("%d restarts, with its disk back at book %d and assignment %d\n", host, disk.book,
            disk.assignment)
@@ -280,14 +293,15 @@ inline found() {
     assert((members & ~offered) == 0);
 #endif
     if
-    :: members & offered -> best = head /* a member's offer may be newer than its disk */
+    /* A member's offer may be newer than its disk. */
+    :: members & offered && claimed_under >= saved_with(head) -> best = head
     :: true
     fi;
     d_step {
       printf("the unit is founded on book %d, as book %d\n", best, head + 1);
       foundings++;
       members = offered;
-      decide_book(best);
+      decide_book(best, claimed_under);
       keep_configuration();
       is_vacant = (members & ~current.hosts) != 0;
       members = members & current.hosts;

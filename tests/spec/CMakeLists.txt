@@ -92,6 +92,7 @@ model_check(AnAssignmentMustBeSavedToOffer breaks ${one_move} WITHOUT_SAVING_TO_
 model_check(OffersMustShareOneAssignment breaks ${one_move} WITHOUT_FRESH_OFFERS)
 model_check(AColdStartMustCarryAMoveOn breaks ${one_move} WITHOUT_ROLLING_FORWARD)
 model_check(AnOfferMustBeFinal breaks ${one_move} WITHOUT_FINAL_OFFER)
-model_check(AMoveMustFinishBeforeTheNext breaks ${two_moves} ONLY_SETPOINTS WITHOUT_FINISHING)
+model_check(AMoveMustBeAnnouncedBeforeTheNext breaks ${two_moves} ONLY_SETPOINTS WITHOUT_FINISHING)
+model_check(BookAndAssignmentMustShareARecord breaks ${two_moves} ONLY_SETPOINTS WITHOUT_ONE_RECORD)
 model_check(TheSearchReachesASetpointOnlyOnASpare breaks ${one_move}
             NEVER=only_a_spare_has_the_setpoint)
