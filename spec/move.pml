@@ -16,7 +16,7 @@
 #define LAST_SEAT 2
 #endif
 
-/* Hosts 0, 1 and 2 are planned for those seats, and host 3 stands for seat 2. Sets are bit masks. */
+/* Hosts 0, 1 and 2 are planned for those seats, and host 3 stands for seat 2. Sets are masks. */
 #define HOSTS (3 + SPARES)
 #define PLAN 7
 #define seat_of(host) ((host) < 3 -> (host) : ((host) == 3 -> 2 : LAST_SEAT))
