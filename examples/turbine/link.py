@@ -1,8 +1,8 @@
-"""One replica's link: it delivers each fresh frame once, and never a replayed one."""
+"""The link to one seat on one host: it admits each fresh frame once, and never a replayed one."""
 
 from collections import namedtuple
 
-from frames import GREETING
+from frames import GREETING, parse_address
 
 WINDOW = 64
 REMEMBERED_SENDS = 16
@@ -12,11 +12,13 @@ Heard = namedtuple("Heard", "incarnation sequence address arrived_ns")
 
 
 class Link:
-    def __init__(self, own_incarnation, address):
+    def __init__(self, own_incarnation, replica):
         self.own_incarnation = own_incarnation
+        self.seat, self.on_spare = replica["seat"], replica["on_spare"]
+        self.keys = [bytes.fromhex(replica[key]) for key in ("key", "spare_key") if key in replica]
         self.sent = 0
         self.left_ns = {}  # by sequence
-        self.newest = Heard(0, 0, address, 0)
+        self.newest = Heard(0, 0, parse_address(replica["address"]), 0)
         self.switched_at = 0
         self.delivered = 0  # bit n stands for the sequence n behind the newest
         self.to_greet = None
@@ -31,7 +33,7 @@ class Link:
         return self.newest.incarnation != 0 and now_ns - self.newest.arrived_ns < span_ns
 
     def admit(self, frame, arrived_ns):
-        """Returns whether to deliver the frame."""
+        """Returns whether the frame is fresh."""
         header = frame.header
         heard = Heard(header.incarnation, header.sequence, (header.ip, header.port), arrived_ns)
         if heard.address != self.newest.address and self.heard_within(ADDRESS_HOLD_NS, arrived_ns):
