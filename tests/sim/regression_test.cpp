@@ -87,7 +87,9 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    5130270105102327,
                                                    6140270105030804,
                                                    6140270105064864,
-                                                   7150270105121169});
+                                                   7150270105121169,
+                                                   7140270105051855,
+                                                   7140270105253423});
   for (const std::uint64_t seed : seeds) {
     for (const sim::Run& run : run_seed(seed)) {
       EXPECT_TRUE(run.passed()) << replay_command(seed) << '\n' << summarize(run);

@@ -196,9 +196,11 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   const TurbineView view = view_.turbine(turbine, now);
   // A gateway that has just started can name no cycle until it has heard of one.
   if (!job.is_timed && view.cycle != Cycle{}) settle_start(job, now);
-  const Reason reason = objection(turbine, job, errand, now);
+  Reason reason = objection(turbine, job, errand, now);
   if (reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles)) {
-    return postpone(entry, now + cycles(1));
+    errand.has_room = has_room(turbine, job, errand);
+    if (errand.has_room) return postpone(entry, now + cycles(1));
+    reason = Reason::busy;
   }
   if (reason != Reason::none) {
     // This gateway has sent nothing, but on a retry another may have.
@@ -207,6 +209,7 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
                           .reason = reason});
   }
 
+  errand.has_room = true;
   if (!job.submission.label) errand.expiry = view.cycle + lifetime_cycles;
   errand.request = request_for(job, errand, view);
   errand.request->known_stop = known_to(job, errand.place).saved;
@@ -311,10 +314,14 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
     return Reason::other_law;
   }
   if (job.starts_too_far) return Reason::start_too_far;
-  const std::size_t most = is_first_attempt(submission) ? share_for_new(share_) : share_;
-  if (!is_stop(change) && waiting_at(turbine) >= most) return Reason::busy;
+  if (!has_room(turbine, job, errand)) return Reason::busy;
   if (!change.release_stop) return Reason::none;
   return objection_to_restart(*change.release_stop, view, known_to(job, errand.place).latched);
+}
+
+bool Gateway::has_room(TurbineId turbine, const Job& job, const Errand& errand) const {
+  const std::size_t most = is_first_attempt(job.submission) ? share_for_new(share_) : share_;
+  return errand.has_room || is_stop(job.submission.change) || waiting_at(turbine) < most;
 }
 
 bool Gateway::has_no_room_for(const Submission& submission) const {
@@ -327,7 +334,7 @@ bool Gateway::has_no_room_for(const Submission& submission) const {
 std::size_t Gateway::waiting_at(TurbineId turbine) const {
   return std::count_if(errands_.lower_bound({turbine, Ticket{}}),
                        errands_.upper_bound({turbine, last_ticket_}),
-                       [](const auto& entry) { return entry.second.request.has_value(); });
+                       [](const auto& entry) { return entry.second.has_room; });
 }
 
 }  // namespace tidal::gateway

@@ -98,6 +98,7 @@ class Gateway {
     LocalTime deadline;              // likewise
     Tally tally;
     RequestId reissued_as{};  // zero while it has the job's id
+    bool has_room = false;    // it has been sent, or waits for the unit's first report
   };
 
   using ErrandKey = std::pair<TurbineId, Ticket>;
@@ -123,6 +124,7 @@ class Gateway {
   [[nodiscard]] Reason objection(TurbineId turbine, const Job& job, const Errand& errand,
                                  LocalTime now) const;
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
+  [[nodiscard]] bool has_room(TurbineId turbine, const Job& job, const Errand& errand) const;
   [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
   Endpoint endpoint_;
