@@ -68,3 +68,10 @@ None expired. In a drill at 3,300 a second, whose clients hedge, what was saved 
 
 The shorter queue has a price: when disks stall, a turbine that gets 600 a second starts to refuse after about 160 ms, and not 210 ms.
 That is by arithmetic, with every request hedged. With four gateways it is half as long.
+
+## Requests for a unit that has not been heard
+
+300,000 fresh seeds on `1fd7268` (from 7140270105000000) broke no promise, but four failed because a gateway never went back to sleep.
+It had just started under 1,500 requests a second, and its units had no time to tell. Only requests that had been sent counted against a
+turbine's share, so about 1,800 waited for a first report, and each was looked at in every cycle. They now count too, and the rest are
+refused as `busy`.

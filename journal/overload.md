@@ -38,10 +38,3 @@ safety. Without the intruder, the same array passed (two minutes, 37 missed per 
 
 The soak also showed a leader standing down every three cycles at a stopped turbine, on an echo that could no longer
 change. That cost nothing but noise, and is mended.
-
-## Requests for a unit that has not been heard
-
-300,000 fresh seeds on `1fd7268` (from 7140270105000000) broke no promise, but four failed because a gateway never went back to sleep.
-It had just started under 1,500 requests a second, and its units had no time to tell. Only requests that had been sent counted against a
-turbine's share, so about 1,800 waited for a first report, and each was looked at in every cycle. They now count too, and the rest are
-refused as `busy`.
