@@ -22,6 +22,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 **Around it**
 - [control-law](control-law.md): a law that never stops a healthy turbine
 - [ride-through](ride-through.md): what a released stop does to the rotor, and an overspeed trip that needed torque
+- [reconfiguration](reconfiguration.md): one way to change a unit's hosts, law and format, and five ways in which the first design lost a setpoint
 - [setpoint-gateway](setpoint-gateway.md): how a gateway can truthfully say saved, refused or unknown
 - [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram
 - [busy-turbines](busy-turbines.md): 1,000 requests a second at one turbine, and refusing the rest at once

@@ -1,0 +1,53 @@
+# Changing a unit while it runs
+
+A dead host left 30 turbines without a third replica until a person came. Adding a turbine, changing the law or changing the frame format
+stopped all 400. Each of these is a change to one unit at a time, so we looked for one mechanism. `src/unit/reconfiguration.hpp` has the result.
+
+## Where the change is kept
+
+| Option | Why not, or why |
+|---|---|
+| Nowhere: a spare starts the dead host's processes, and is admitted like a restart | The spare needs the dead host's keys, so it can act for any seat at any time. And when the old host returns, two processes fight over each seat, and a cold start may take the old disk for the seat's own |
+| As a setpoint, with a revision | Saving, the start lead and the audit trail would come free. But a spare's move has no client, so revisions would appear that nobody asked for, and every request and pending order would grow |
+| **A `Configuration` in the saved state, changed by an input of its own** | Chosen. The hosts, the law and the format change by one rule: every replica that stays says in its vote that it is ready |
+
+We built only the third. The first two fell on paper.
+
+Putting readiness in the vote was what made one mechanism enough. "I hold that law", "I read that format" and "I hear the new host, and have not
+heard the old one for 20 s" are all facts that only the replica itself knows. For a spare it also means that both survivors decide.
+
+## Who may speak for a seat
+
+A link's key now depends on the host at each end. So a node has one link for each host that may hold a seat, and uses only the holder's. All the
+others are candidates, whose frames are dropped in the endpoint, before any protocol code sees them. Every header carries the unit's assignment,
+which costs 16 bytes a frame and no new message: the turbine, the gateways and a returning host all learn of a move from frames that they get anyway.
+
+A spare that does not hold a seat is not believed about who does. Any other host of the plan is, even a displaced one. Otherwise a gateway that
+restarts after all three seats have moved would have nobody to believe. For the same reason a unit keeps one seat off the spares.
+
+## Wrong guesses
+
+The first design said that a move is only a restart at another address. That is true of the agreement and false of the disks. The model lost an
+acknowledged setpoint in five ways, each with one lost disk and a power cut ([model-check.md](model-check.md)). We had seen two of them on paper
+and judged them too unlikely to matter.
+
+- The evicted holder applied again, and was admitted, before the links had turned.
+- A replica that restarted took the new hosts from its own disk, which announced a move that only one disk knew of.
+- The new host acknowledged a setpoint before both others had saved that it was the holder.
+- A cold start went back to the old hosts, and a late header then went forward again.
+- An offer from the old host still counted after the founder had heard of the new one.
+
+Hence the four steps, with two disk writes, and the rule that a cold start carries a move on. The model also found an older hole that needs no move:
+a leader could count a late vote after it had made its offer, and acknowledge what the offer lacked.
+
+We also meant to announce a new assignment with every change of law or format. Then a failing disk would have blocked every admission after a
+change of law. An assignment now has a date of its own, which stays zero on a site that has never moved a seat.
+
+## When a spare steps in
+
+A unit cannot tell a dead host from a dead process, or one dead host from a broken switch. So replicas report silent peers to each spare, whose
+monitor adds the reports up by host. It only starts candidates, so a monitor that is wrong or dead can cost a spare but never a right answer.
+It counts a host among the dead when a quarter of its places are silent, but replaces it only at half. With one threshold, a failure of many hosts could
+pass for the failure of one, since it also takes away those who would report it.
+
+Left as it is: a replica on a spare reads no distant clocks, and a spare ignores zones.
