@@ -48,9 +48,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_del
                                    horizon_cycles, ride_through)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResourceUse, controller_cores, plant_cores,
                                                 gateway_cores, controller_pss_kib, steal_s)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, timing, phases,
-                                   sync_off, law, judged_from, judged_until, records_dropped,
-                                   resources)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, spares, spare_after,
+                                   timing, phases, sync_off, law, judged_from, judged_until,
+                                   records_dropped, resources)
 
 namespace {
 
@@ -77,7 +77,8 @@ bool is_possible(const RunInfo& info) {
   return !info.phases.empty() && info.phases.size() <= limits::turbines && 1us <= timing.cycle &&
          timing.cycle <= 1min && fits_a_cycle(timing.slot) && fits_a_cycle(timing.clock_bound) &&
          fits_a_cycle(timing.network_delay) && std::ranges::all_of(info.phases, fits_a_cycle) &&
-         is_a_time(info.judged_from) && is_a_time(info.judged_until);
+         is_within_a_run(info.spare_after) && is_a_time(info.judged_from) &&
+         is_a_time(info.judged_until);
 }
 
 }  // namespace
@@ -89,6 +90,8 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule) {
                .commit = this_commit(),
                .kind = kind,
                .hosts = static_cast<HostId>(schedule.config.hosts.size()),
+               .spares = schedule.config.hosts_that_are(HostRole::spare),
+               .spare_after = schedule.config.spare_after,
                .timing = schedule.config.timing};
   for (const UnitPlan& unit : schedule.units) info.phases.push_back(unit.phase);
   return info;
@@ -108,7 +111,9 @@ RunInfo read_run_info(const std::filesystem::path& run) {
   if (!file) throw refuse("cannot be read");
   try {
     nlohmann::json written = parse_without_stray_fractions(file);
-    written.emplace("commit", RunInfo{}.commit);  // older builds wrote none
+    for (const char* key : {"commit", "spares", "spare_after"}) {  // older builds wrote none
+      written.emplace(key, nlohmann::json(RunInfo{}).at(key));
+    }
     auto info = written.get<RunInfo>();
     if (!is_possible(info)) throw refuse("describes no possible array");
     return info;

@@ -35,6 +35,8 @@ struct RunInfo {
   std::uint64_t seed = 0;
   RunKind kind = RunKind::service;
   HostId hosts = 0;
+  std::vector<HostId> spares;
+  Duration spare_after{};
   Timing timing;
   std::vector<Duration> phases;  // one for each turbine
   bool sync_off = false;
@@ -62,7 +64,7 @@ constexpr bool is_within_a_run(Duration span) { return -horizon / 4 < span && sp
 // With "-dirty" after it if the tree had changes. Only `tidal` knows: see cmake/commit.cmake.
 const char* this_commit();
 
-// With commit, hosts, timing and phases filled in.
+// With commit, hosts, spares, timing and phases filled in.
 RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule);
 
 // Both throw InputError.

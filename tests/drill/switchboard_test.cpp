@@ -21,7 +21,10 @@ class Switchboards : public testing::Test {
  protected:
   void impair(Impairment impairment, bool one_way = false) {
     LinkTable links;
-    links.add({.target = {near}, .others = {far}, .one_way = one_way, .impairment = impairment});
+    links.add({.target = {schedule_.planned(near)},
+               .others = {{far}},
+               .one_way = one_way,
+               .impairment = impairment});
     switchboard_.set_links(links, crew_);
   }
 
@@ -86,7 +89,7 @@ TEST_F(Switchboards, ADelayIsExactAndIsThatOfTheMomentOfSending) {
 
 TEST_F(Switchboards, ALinkWithTargetsAtBothEndsLosesItsShareOnce) {
   LinkTable links;
-  const Nodes all = all_nodes(schedule_);
+  const Instances all = all_instances(schedule_);
   links.add({.target = all, .others = all, .impairment = {.loss_percent = 20}});
   switchboard_.set_links(links, crew_);
   std::size_t arrived = 0;

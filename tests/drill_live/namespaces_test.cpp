@@ -10,7 +10,7 @@
 #include "drill_live/drill_fixture.hpp"
 #include "lab/drill/control_room.hpp"
 #include "lab/drill/witness.hpp"
-#include "lab/scenario/selection.hpp"
+#include "lab/scenario/nodes.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -99,17 +99,13 @@ class Namespaces : public Drills {
     os::pin_to(cores);
   }
 
-  Nodes select(const Selector& selector) const {
-    Random unused{0};
-    return Selection{{turbines, hosts}, schedule_, unused, {}, 0}.resolve({&selector, 1});
-  }
-
   void start_array() {
-    start_share({"--plant", "0", "--gateway", "0"}, select({Selector::Kind::plant}));
+    Nodes plant = all_nodes(schedule_);
+    std::erase_if(plant, [](NodeId node) { return !node.is_turbine(); });
+    start_share({"--plant", "0", "--gateway", "0"}, plant);
     for (HostId host = 0; host < hosts; ++host) {
       const Excursion inside{namespaces_[host]};
-      start_share({"--host", std::to_string(host)},
-                  select({.kind = Selector::Kind::host, .number = host}));
+      start_share({"--host", std::to_string(host)}, schedule_.replicas_on(host));
     }
   }
 
@@ -126,7 +122,7 @@ class Namespaces : public Drills {
     std::this_thread::sleep_for(500ms);
     ASSERT_TRUE(inside.runs("nft delete table ip cut"));
     const Fault fault{.event = host, .kind = FaultKind::cut, .until = os::true_now()};
-    for (const NodeId replica : select({.kind = Selector::Kind::host, .number = host})) {
+    for (const NodeId replica : schedule_.replicas_on(host)) {
       logbook.add({from, replica, fault});
     }
     std::this_thread::sleep_for(2s);

@@ -26,9 +26,11 @@ constexpr NodeId turbine = NodeId::turbine(2);
 // like "1000 kill 6": the millisecond, what was done, and how many nodes or how much.
 class Play : Executor {
  public:
-  explicit Play(const std::string& events, const std::string& keys = "")
+  explicit Play(const std::string& events, const std::string& keys = "", int spares = 0)
       : scenario(parse_scenario(
-            keys + "\narray = { turbines = 12, hosts = 6 }\nevent = [" + events + "]", "play")),
+            fmt::format("{}\narray = {{ turbines = 12, hosts = 6, spares = {} }}\nevent = [{}]",
+                        keys, spares, events),
+            "play")),
         schedule(plan(array_config(scenario))),
         director(scenario, schedule, *this) {}
 
@@ -45,42 +47,55 @@ class Play : Executor {
     return std::get<Fault>(faults.at(nth).record);
   }
 
+  [[nodiscard]] Instance holder(NodeId node) const {
+    return moved && moved->node == node ? *moved : schedule.planned(node);
+  }
+  [[nodiscard]] Impairment link(NodeId from, NodeId to) const {
+    return links.between(holder(from), holder(to));
+  }
+
  private:
   TrueTime now() override { return now_; }
   std::optional<Seat> leader_of(TurbineId /*turbine*/) override { return leader.seat; }
+  UnitHosts holders_of(TurbineId id) override {
+    UnitHosts hosts{};
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) hosts[seat] = holder({id, seat}).host;
+    return hosts;
+  }
   void record(const Entry& entry) override { faults.push_back(entry); }
-  void kill(const Nodes& nodes) override { hit("kill", nodes); }
-  void start(const Nodes& nodes, DiskFate disk) override {
+  void kill(const Instances& nodes) override { hit("kill", nodes); }
+  void start(const Instances& nodes, DiskFate disk) override {
     hit(disk == DiskFate::empty ? "start empty" : "start", nodes);
   }
-  void pause(const Nodes& nodes) override { hit("pause", nodes); }
-  void pause_before_send(const Nodes& nodes) override { hit("arm", nodes); }
-  void resume(const Nodes& nodes) override { hit("resume", nodes); }
-  void flip_state_bit(NodeId node, std::size_t /*bit*/, bool /*anywhere*/) override {
+  void pause(const Instances& nodes) override { hit("pause", nodes); }
+  void pause_before_send(const Instances& nodes) override { hit("arm", nodes); }
+  void resume(const Instances& nodes) override { hit("resume", nodes); }
+  void flip_state_bit(Instance node, std::size_t /*bit*/, bool /*anywhere*/) override {
     hit("flip", {node});
   }
   void set_links(const LinkTable& table) override { links = table; }
-  void step_clock(NodeId /*node*/, Duration step) override { note("step", in_us(step)); }
-  void set_drift(NodeId /*node*/, double ppm) override { note("drift", ppm); }
-  void set_disk(NodeId /*node*/, const DiskTrouble& disk) override {
+  void step_clock(Instance /*node*/, Duration step) override { note("step", in_us(step)); }
+  void set_drift(Instance /*node*/, double ppm) override { note("drift", ppm); }
+  void set_disk(Instance /*node*/, const DiskTrouble& disk) override {
     note("disk", in_ms(disk.delay));
   }
   void set_sensor(TurbineId id, SensorFault /*fault*/) override { note("sensor", id); }
-  void set_hog(NodeId /*node*/, std::optional<verb::CpuHog> hog) override {
+  void set_hog(Instance /*node*/, std::optional<verb::CpuHog> hog) override {
     note("hog", hog.has_value());
   }
-  void set_garbage(NodeId /*node*/, double per_s) override { note("garbage", per_s); }
+  void set_garbage(Instance /*node*/, double per_s) override { note("garbage", per_s); }
   void request(const OperatorRequest& asked) override {
     note("limit", *asked.change.power_limit_w);
   }
   void restart_turbine(TurbineId id) override { note("restart", id); }
   void reform(TurbineId id) override { note("reform", id); }
   void set_drained(HostId id, bool drained) override { note(drained ? "drain" : "undrain", id); }
+  void hand_back(const std::vector<HostId>& hosts) override { note("hand back", hosts.at(0)); }
 
   void note(std::string_view what, auto amount) {
     diary.push_back(fmt::format("{} {} {}", in_ms(now_.time_since_epoch()), what, amount));
   }
-  void hit(std::string_view what, const Nodes& nodes) {
+  void hit(std::string_view what, const Instances& nodes) {
     note(what, nodes.size());
     hits.push_back(nodes);
   }
@@ -92,9 +107,10 @@ class Play : Executor {
   Schedule schedule;
   Director director;
   std::vector<std::string> diary;
-  std::vector<Nodes> hits;
+  std::vector<Instances> hits;
   std::vector<Entry> faults;
   LinkTable links;
+  std::optional<Instance> moved;
 };
 
 TEST(Director, RepeatsAnEventAndUndoesItOnTheSameNodes) {
@@ -204,17 +220,17 @@ TEST(Director, ADriftIsUndoneToTheCrystalsOwnButAStepStays) {
 
 TEST(Director, ACutFromEverythingElseLeavesTheTargetConnectedWithin) {
   Play play{"{ at_s = 1, do = 'cut', target = 'unit:2', one_way = true, for_ms = 10 }"};
-  EXPECT_TRUE(play.until(1s).links.between(leader, turbine).is_cut());
-  EXPECT_FALSE(play.links.between(turbine, leader).is_cut());
-  EXPECT_FALSE(play.links.between(leader, follower).is_cut());
+  EXPECT_TRUE(play.until(1s).link(leader, turbine).is_cut());
+  EXPECT_FALSE(play.link(turbine, leader).is_cut());
+  EXPECT_FALSE(play.link(leader, follower).is_cut());
   EXPECT_TRUE(play.until(2s).links.empty());
   EXPECT_TRUE(play.fault(0).silenced);
 }
 
 TEST(Director, ADegradedTargetsLinksAreAllDegradedOnce) {
   Play play{"{ at_s = 1, do = 'degrade', target = 'unit:2', delay_ms = 3 }"};
-  EXPECT_EQ(play.until(1s).links.between(leader, follower).delay, 3ms);
-  EXPECT_EQ(play.links.between(turbine, follower).delay, 3ms);
+  EXPECT_EQ(play.until(1s).link(leader, follower).delay, 3ms);
+  EXPECT_EQ(play.link(turbine, follower).delay, 3ms);
 }
 
 TEST(Director, RecordsWhetherADegradeIsNothingButLightLoss) {
@@ -233,7 +249,7 @@ TEST(Director, ATurbineCutFromAnyLeaderLosesItsOwnWhichIsCharged) {
   play.director.finish();
   ASSERT_THAT(play.faults, SizeIs(1));
   const NodeId charged = play.faults[0].node;
-  EXPECT_TRUE(play.links.between(charged, NodeId::turbine(charged.unit)).is_cut());
+  EXPECT_TRUE(play.link(charged, NodeId::turbine(charged.unit)).is_cut());
   EXPECT_TRUE(play.fault(0).was_leader);
   EXPECT_FALSE(play.fault(0).silenced);
   EXPECT_FALSE(play.fault(0).until);
@@ -245,7 +261,39 @@ TEST(Director, AnEventCanWaitForAnAcknowledgement) {
   play.until(1500ms).director.acknowledged(2);
   play.until(2500ms).director.acknowledged(3);
   EXPECT_THAT(play.diary, ElementsAre("1500 kill 1"));
-  EXPECT_THAT(play.hits, ElementsAre(Nodes{leader}));
+  EXPECT_THAT(play.hits, ElementsAre(Instances{play.holder(leader)}));
+}
+
+TEST(Director, AFaultOfASpareHoldsAllThatItMayComeToRun) {
+  Play play{
+      "{ at_s = 1, do = 'kill', target = 'host:6' }, { at_s = 2, do = 'pause', target = 'spare:1' "
+      "}",
+      "", 2};
+  play.until(10s).director.finish();
+  EXPECT_THAT(play.diary, ElementsAre("1000 kill 37", "2000 pause 37"));  // with its monitor
+  EXPECT_THAT(hosts_of(play.hits.at(1)), ElementsAre(7));
+  ASSERT_THAT(play.faults, SizeIs(72));
+  EXPECT_EQ(play.faults.front().host, 6);
+  EXPECT_FALSE(play.fault(1).was_leader);
+}
+
+TEST(Director, ASeatStandsForItsPresentHolder) {
+  Play play{"{ at_s = 1, do = 'pause', target = 'leader:2' }", "", 1};
+  play.moved = {leader, 6};
+  EXPECT_THAT(play.until(10s).hits, ElementsAre(Instances{{leader, 6}}));
+}
+
+TEST(Director, AnyHostIsASpareOnlyWhileThatHoldsASeat) {
+  const auto hits_the_spare = [](std::optional<Instance> moved) {
+    Play play{
+        "{ at_s = 0, do = 'kill', target = 'host:any', for_ms = 1, every_s = 0.1, times = 60 }", "",
+        1};
+    play.moved = moved;
+    return std::ranges::any_of(play.until(10s).hits,
+                               [](const Instances& hit) { return hit.front().host == 6; });
+  };
+  EXPECT_FALSE(hits_the_spare(std::nullopt));
+  EXPECT_TRUE(hits_the_spare(Instance{leader, 6}));
 }
 
 TEST(Director, WhatOperatorsDoIsNoFault) {

@@ -13,8 +13,8 @@ using Payload = std::vector<std::byte>;
 // Asks for the same wake every time, and counts its turns.
 class Sleeper final : public Process {
  public:
-  Sleeper(Stage& stage, Wake wake) : Process(stage, NodeId::replica(0, 0)), asked(wake) {
-    start(DiskFate::keep);
+  Sleeper(Stage& stage, Wake wake) : Process(stage, {NodeId::replica(0, 0)}), asked(wake) {
+    set_wanted(true);
   }
 
   Wake asked;
@@ -31,9 +31,7 @@ class Sleeper final : public Process {
   std::optional<Datagram> transmit(LocalTime /*now*/) override { return std::nullopt; }
   void write_notes() override {}
   [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
-  [[nodiscard]] const Traffic& traffic() const override { return traffic_; }
-
-  Traffic traffic_;
+  [[nodiscard]] const Traffic* traffic() const override { return nullptr; }
 };
 
 class Shell : public testing::Test {
@@ -43,7 +41,7 @@ class Shell : public testing::Test {
   int turns_with_one_datagram(Wake wake) {
     const Sleeper sleeper{stage, wake};
     pass(10ms);
-    stage.network.send(NodeId::turbine(0), NodeId::replica(0, 0), stage.network.pack(Payload(8)));
+    stage.network.send({NodeId::turbine(0)}, sleeper.instance(), stage.network.pack(Payload(8)));
     pass(10ms);
     return sleeper.turns;
   }

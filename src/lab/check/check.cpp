@@ -63,6 +63,7 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   check_silence(run, outages, findings);
   check_safe_stops(run, outages, votes, stops, findings);
   check_admission(run, history, wholeness, findings);
+  check_moves(run, wholeness, findings);
   if (can_judge_gaps(run.info)) {
     check_continuity(service, findings);
     check_recovery(run, history, wholeness, findings);
@@ -72,6 +73,7 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   verdict.measures.add_service(run, service);
   verdict.measures.add_stops(run, stops);
   verdict.measures.add_returns(run, outages);
+  verdict.measures.add_moves(run, wholeness);
   verdict.measures.add_requests(run, stops);
   if (run.info.has_one_clock()) {
     verdict.measures.add_skew(run);

@@ -12,7 +12,7 @@ bool whole_until_stalled(const UnitRun& run, const CycleSet& whole) {
   const Cycle last_whole = last_of(*whole.rbegin());
   const CycleRun lapse = through(last_whole - discovery_cycles, last_whole + 2);
   bool struck = false;
-  for (const auto& fault : run.evidence.faults) {
+  for (const auto& fault : run.faults) {
     const CycleRun cycles = cycles_of(fault, run.timeline);
     if (fault.kind == FaultKind::machine_stall) {
       struck = struck || intersects(CycleSet{lapse}, cycles);

@@ -71,7 +71,7 @@ void Evidence::add(const Entry& entry) {
   std::visit(
       [&]<typename T>(const T& record) {
         std::get<Notes<T>&>(lists_of(unit))
-            .push_back({record, entry.at, unit.count++, entry.node.seat});
+            .push_back({record, entry.at, unit.count++, entry.node.seat, entry.host});
       },
       entry.record);
 }

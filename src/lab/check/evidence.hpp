@@ -10,12 +10,13 @@
 
 namespace tidal::lab {
 
-// A record with its entry's time and seat.
+// A record with its entry's time, seat and host.
 template <typename T>
 struct Noted : T {
   TrueTime at;
   std::uint32_t order = 0;  // grows within a unit, so it tells which of a node's notes came first
   Seat seat = 0;
+  HostId host = no_host;
 };
 
 template <typename T>

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "lab/check/archive.hpp"
 #include "lab/check/unit_run.hpp"
 #include "record/names.hpp"
 #include "record/run_info.hpp"
@@ -43,7 +44,8 @@ class Table {
 
 class Exporter {
  public:
-  Exporter(const fs::path& run, const RunInfo& info, const Evidence& samples)
+  Exporter(const fs::path& run, const RunInfo& info, const Evidence& samples,
+           std::vector<Holders> holders)
       : commands_(run / "commands.csv",
                   "turbine,cycle,arrival_cycle,epoch,replica,kind,accepted,reason,pitch_deg,brake,"
                   "revision"),
@@ -56,7 +58,9 @@ class Exporter {
         gaps_(run / "gaps.csv", "turbine,from_cycle,to_cycle,from_us,until_us,plant_late"),
         late_samples_(run / "late_samples.csv", "turbine,from_cycle,to_cycle"),
         clocks_(run / "clocks.csv", "turbine,replica,machine_us,array_us"),
-        commanded_(samples.units.size()) {
+        moves_(run / "moves.csv", "turbine,cycle,replica,from_host,to_host"),
+        commanded_(samples.units.size()),
+        holders_(std::move(holders)) {
     for (const UnitEvidence& unit : samples.units) {
       timelines_.emplace_back(unit.samples, info.timing.cycle);
       CycleRun& sampled = sampled_.emplace_back();
@@ -73,19 +77,41 @@ class Exporter {
 
   void add(const Entry& entry) {
     if (entry.node.is_gateway() || entry.node.unit >= timelines_.size()) return;
-    std::visit([&](const auto& record) { this->add_row(entry.node, entry.at, record); },
-               entry.record);
+    std::visit([&](const auto& record) { this->add_of_holder(entry, record); }, entry.record);
   }
 
   void finish() {
-    for (std::size_t turbine = 0; turbine < commanded_.size(); ++turbine) add_gaps(turbine);
+    for (std::size_t turbine = 0; turbine < commanded_.size(); ++turbine) {
+      add_gaps(turbine);
+      add_moves(turbine);
+    }
     for (Table* table : {&commands_, &hashes_, &setpoints_, &events_, &faults_, &plant_faults_,
-                         &gaps_, &late_samples_, &clocks_}) {
+                         &gaps_, &late_samples_, &clocks_, &moves_}) {
       table->finish();
     }
   }
 
  private:
+  // The tables are about seats. Of other processes they show only decisions, which must not be.
+  template <typename T>
+  void add_of_holder(const Entry& entry, const T& record) {
+    const Holders& holders = holders_[entry.node.unit];
+    const Noted<T> note{record, entry.at, 0, entry.node.seat, entry.host};
+    if constexpr (std::is_same_v<T, Fault>) {
+      for (const auto& part : holders.suffered({note})) add_row(entry.node, part.at, Fault{part});
+    } else if (std::is_same_v<T, Decided> || holders.is_by_holder(note)) {
+      add_row(entry.node, entry.at, record);
+    }
+  }
+
+  // The seat's new holder is a replica from then on, as if it had just started.
+  void add_moves(std::size_t turbine) {
+    for (const Move& move : holders_[turbine].moves()) {
+      moves_.add(turbine, move.cycle.value, move.seat, move.from, move.to);
+      events_.add(turbine, move.cycle.value, move.seat, name_of(EventKind::started));
+    }
+  }
+
   void add_row(NodeId node, TrueTime /*at*/, const Judged& command) {
     const bool accepted = command.verdict == Verdict::accepted;
     commands_.add(node.unit, command.cycle.value, command.arrival_cycle.value, command.epoch.value,
@@ -160,8 +186,27 @@ class Exporter {
   Table gaps_;
   Table late_samples_;
   Table clocks_;
+  Table moves_;
   std::vector<CycleGatherer> commanded_;  // by turbine
+  std::vector<Holders> holders_;          // likewise
 };
+
+// If a seat has moved, this takes all the records and not only the configurations in `outline`.
+std::vector<Holders> find_holders(const fs::path& run, const Evidence& outline) {
+  std::vector<Holders> holders;
+  const auto turbines = static_cast<TurbineId>(outline.units.size());
+  const auto make = [](TurbineId /*turbine*/, const UnitEvidence& unit) { return Holders{unit}; };
+  const auto take = [&](TurbineId /*turbine*/, Holders made) {
+    holders.push_back(std::move(made));
+  };
+  if (std::ranges::any_of(outline.units, has_moved)) {
+    const Archive archive{run, turbines};
+    const std::size_t on_record = std::min(outline.units.size(), archive.outline().units.size());
+    archive.read(static_cast<TurbineId>(on_record), make, take);
+  }
+  while (holders.size() < turbines) holders.emplace_back(outline.units[holders.size()]);
+  return holders;
+}
 
 }  // namespace
 
@@ -171,10 +216,13 @@ RecordLosses export_csv(const fs::path& run, const Progress& progress) {
   read_records(
       run,
       [&](const Entry& entry) {
-        if (std::holds_alternative<Sampled>(entry.record)) samples.add(entry);
+        if (std::holds_alternative<Sampled>(entry.record) ||
+            std::holds_alternative<Configured>(entry.record)) {
+          samples.add(entry);
+        }
       },
       progress.stage("reading the records"));
-  Exporter exporter{run, info, samples};
+  Exporter exporter{run, info, samples, find_holders(run, samples)};
   RecordLosses losses = read_records(
       run, [&](const Entry& entry) { exporter.add(entry); }, progress.stage("writing CSV"));
   exporter.finish();

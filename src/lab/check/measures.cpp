@@ -41,7 +41,7 @@ std::optional<TrueTime> took_effect(const UnitRun& run, std::span<const Judged* 
 // How much of a gap is left from the cycle in which the last injected fault within it ended.
 std::uint64_t cycles_to_resume(const UnitRun& run, CycleRun gap) {
   Cycle ended;
-  for (const Fault& fault : run.evidence.faults) {
+  for (const Fault& fault : run.faults) {
     if (!fault.until || fault.kind == FaultKind::machine_stall) continue;
     const Cycle cycle = run.timeline.cycle_at(*fault.until);
     if (first_of(gap) <= cycle && cycle <= last_of(gap) + 1) ended = std::max(ended, cycle);
@@ -79,7 +79,7 @@ void Measures::add_service(const UnitRun& run, const Service& service) {
   }
   counts_.machine_stall_gaps += stalled.iterative_size();
 
-  for (const auto& fault : run.evidence.faults) {
+  for (const auto& fault : run.faults) {
     if (!fault.was_leader || fault.kind == FaultKind::machine_stall) continue;
     const Cycle hit = run.timeline.cycle_at(fault.at);
     ++counts_.leader_faults;
@@ -105,7 +105,7 @@ void Measures::add_stops(const UnitRun& run, std::span<const Stop> stops) {
 void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outages) {
   std::vector<const Outage*> injected;
   for (const Outage& outage : outages) {
-    if (outage.seat() != turbine_seat && !outage.is(FaultKind::machine_stall)) {
+    if (outage.seat() != turbine_seat && !outage.is(FaultKind::machine_stall) && !outage.is_move) {
       injected.push_back(&outage);
     }
   }
@@ -121,8 +121,22 @@ void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outage
   }
 }
 
+// A spare is due spare_after from when the old holder was last whole.
+void Measures::add_moves(const UnitRun& run, const Wholeness& wholeness) {
+  for (const Move& move : run.holders.moves()) {
+    ++counts_.moves;
+    const std::optional<Cycle> heard = wholeness.last_before(move.seat, move.cycle);
+    if (!run.is_to_spare(move) || !heard) continue;
+    const CycleSet whole = wholeness.cycles(move.seat) - through({}, move.cycle);
+    const Cycle filled = whole.empty() ? last_of(run.window) : first_of(*whole.begin());
+    const Cycle due = *heard + run.cycles_in(run.info.spare_after);
+    const auto waited = static_cast<double>(count(run.timeline.lived(through(due + 1, filled))));
+    counts_.spare_ms_max = std::max(counts_.spare_ms_max, waited * in_ms(run.info.timing.cycle));
+  }
+}
+
 void Measures::add_skew(const UnitRun& run) {
-  for (const auto& [instant, clocks] : sure_clocks(run.evidence)) {
+  for (const auto& [instant, clocks] : sure_clocks(run)) {
     if (!run.in_window(instant)) continue;
     Spread spread;
     for (const SureClock& clock : clocks) spread.include({clock.time, clock.time});
@@ -179,7 +193,7 @@ void Measures::merge(const Measures& other) {
         &Figures::plant_late_cycles, &Figures::deputy_commands, &Figures::released_stops,
         &Figures::machine_stall_gaps, &Figures::leader_faults, &Figures::safe_stops,
         &Figures::needless_stops, &Figures::setpoints_saved, &Figures::setpoints_refused,
-        &Figures::setpoints_unknown}) {
+        &Figures::setpoints_unknown, &Figures::moves}) {
     counts_.*sum += other.counts_.*sum;
   }
   for (const auto most : {&Figures::worst_gap, &Figures::longest_unserved,
@@ -193,6 +207,7 @@ void Measures::merge(const Measures& other) {
   }
   std::ranges::transform(counts_.ride_throughs_ended, other.counts_.ride_throughs_ended,
                          counts_.ride_throughs_ended.begin(), std::plus{});
+  counts_.spare_ms_max = std::max(counts_.spare_ms_max, other.counts_.spare_ms_max);
   missed_at_leader_faults_ += other.missed_at_leader_faults_;
   datagrams_ += other.datagrams_;
   time_datagrams_ += other.time_datagrams_;

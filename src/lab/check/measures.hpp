@@ -25,6 +25,7 @@ class Measures {
   void add_stops(const UnitRun& run, std::span<const Stop> stops);
   void add_returns(const UnitRun& run, const std::vector<Outage>& outages);
   void add_rejoin(Duration wait) { rejoin_waits_.push_back(wait); }
+  void add_moves(const UnitRun& run, const Wholeness& wholeness);
   void add_skew(const UnitRun& run);
   void add_requests(const UnitRun& run, std::span<const Stop> stops);
   void add_traffic(const RunInfo& run, const UnitEvidence& evidence);

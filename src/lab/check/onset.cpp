@@ -25,7 +25,7 @@ std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault)
       if (command.is_solo()) commands(command.replica, run.timeline.start_of(command.cycle));
     }
   }
-  for (const auto& other : run.evidence.faults) {
+  for (const auto& other : run.faults) {
     const bool halts =
         other.kind == FaultKind::kill || (other.kind == FaultKind::pause && !other.deferred);
     const bool meanwhile = other.at < until && other.until.value_or(TrueTime::max()) > fault.at;
@@ -38,7 +38,7 @@ std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault)
 std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& fault) {
   const std::optional<TrueTime> own = own_start(run, fault);
   std::multimap<TrueTime, const Noted<Fault>*> ending_before;
-  for (const auto& other : run.evidence.faults) {
+  for (const auto& other : run.faults) {
     const bool ends_before = other.until && *other.until < fault.until.value_or(TrueTime::max());
     if (other.deferred && other.seat == fault.seat && ends_before) {
       ending_before.emplace(*other.until, &other);

@@ -105,7 +105,26 @@ CycleSet lost_to_stall(const Noted<Fault>& stall, CycleRun active, const CycleSe
   return stall.seat == turbine_seat ? cycles - on_time : cycles;
 }
 
+// The seat is filled only once both others have saved the move, so their disks can hold it up.
+Outage vacancy(const UnitRun& run, const Wholeness& wholeness, const FaultsByStart& faults,
+               const Move& move) {
+  TrueTime unhindered = move.at;
+  for (const Noted<Fault>& fault : faults) {
+    if (!is_of_disk(fault) || fault.at > unhindered + recovery_allowance) continue;
+    unhindered = std::max(unhindered, fault.until.value_or(*run.info.judged_until));
+  }
+  const auto back = wholeness.first_from(move.seat, move.at, move.cycle);
+  const TrueTime end = std::min(back.value_or(TrueTime::max()), unhindered + recovery_allowance);
+  return {&move.restart, only(move.cycle), back, through(move.cycle, run.timeline.cycle_at(end)),
+          true};
+}
+
 }  // namespace
+
+bool is_of_disk(const Fault& fault) {
+  using enum FaultKind;
+  return fault.kind == slow_disk || fault.kind == full_disk || fault.kind == failing_disk;
+}
 
 Wholeness::Wholeness(const UnitEvidence& evidence) {
   std::array<CycleGatherer, replicas_per_unit> cycles;
@@ -114,6 +133,7 @@ Wholeness::Wholeness(const UnitEvidence& evidence) {
     notes_.at(decision.seat).push_back(&decision);
     cycles.at(decision.seat).add(decision.cycle);
   }
+  for (auto& notes : notes_) std::ranges::stable_sort(notes, {}, &Noted<Decided>::at);
   std::ranges::transform(cycles, cycles_.begin(), &CycleGatherer::finish);
 }
 
@@ -122,6 +142,11 @@ std::optional<TrueTime> Wholeness::first_from(Seat seat, TrueTime time, Cycle cy
   auto note = std::ranges::lower_bound(notes, time, {}, &Noted<Decided>::at);
   while (note != notes.end() && (*note)->cycle < cycle) ++note;
   return note == notes.end() ? std::nullopt : std::optional{(*note)->at};
+}
+
+std::optional<Cycle> Wholeness::last_before(Seat seat, Cycle cycle) const {
+  const CycleSet before = cycles_.at(seat) & through({}, cycle - 1);
+  return before.empty() ? std::nullopt : std::optional{last_of(*before.rbegin())};
 }
 
 PlantRestarts::PlantRestarts(const UnitRun& run, const std::vector<Outage>& outages)
@@ -145,11 +170,11 @@ CycleRun cycles_of(const Noted<Fault>& fault, const Timeline& timeline) {
 
 std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
                                  const CycleSet& served) {
-  FaultsByStart by_start{run.evidence.faults.begin(), run.evidence.faults.end()};
+  FaultsByStart by_start{run.faults.begin(), run.faults.end()};
   std::ranges::sort(by_start, {}, &Noted<Fault>::at);
   const CycleSet on_time = cycles_where(run.evidence.samples, &Sampled::on_time);
   std::vector<Outage> outages;
-  for (const auto& fault : run.evidence.faults) {
+  for (const auto& fault : run.faults) {
     const auto first = first_lost(run, fault);
     if (!first || !disables(fault, run.info.kind)) continue;
     const CycleRun active = cycles_of(fault, run.timeline);
@@ -167,6 +192,9 @@ std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
     for (const auto end : {outage.back, deadline(run, by_start, fault, *fault.until)}) {
       if (end) outage.lost = outage.lost & through(*first, run.timeline.cycle_at(*end));
     }
+  }
+  for (const Move& move : run.holders.moves()) {
+    outages.push_back(vacancy(run, wholeness, by_start, move));
   }
   return outages;
 }

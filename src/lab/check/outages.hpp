@@ -25,6 +25,7 @@ class Wholeness {
   // The first such note from `time` on that is not about a cycle before `cycle`.
   [[nodiscard]] std::optional<TrueTime> first_from(Seat seat, TrueTime time,
                                                    Cycle cycle = {}) const;
+  [[nodiscard]] std::optional<Cycle> last_before(Seat seat, Cycle cycle) const;
   [[nodiscard]] const CycleSet& cycles(Seat seat) const { return cycles_.at(seat); }
 
  private:
@@ -37,10 +38,13 @@ struct Outage {
   CycleRun active;               // while the fault itself lasted
   std::optional<TrueTime> back;  // when the node was of use again, if ever
   CycleRun lost;
+  bool is_move = false;  // no fault, but the seat is as empty as if its holder had restarted
 
   [[nodiscard]] bool is(FaultKind kind) const { return fault->kind == kind; }
   [[nodiscard]] Seat seat() const { return fault->seat; }
 };
+
+bool is_of_disk(const Fault& fault);
 
 // Faults of disks and sensors, and garbage, make no outage: control must go on through them.
 std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,

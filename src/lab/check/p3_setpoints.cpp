@@ -71,11 +71,13 @@ std::optional<Place> find_place(const Places& places, std::span<const Book> book
 // A setpoint is on two disks, so nothing can keep it if two are destroyed before either is whole
 // again. One after another is no excuse, and nor is an engineer's override, for which there is
 // only the replica's word.
-bool two_disks_were_lost(const UnitEvidence& evidence, TrueTime since, const Founded& founding) {
+bool two_disks_were_lost(const UnitRun& run, TrueTime since, const Founded& founding) {
+  const UnitEvidence& evidence = run.evidence;
   const TrueTime formed = std::ranges::find(evidence.foundings, founding.hash, &Founded::hash)->at;
   std::array<bool, turbine_seat + 1> lost{};
   for (const auto& fault : evidence.faults) {
     if (!destroys(fault.disk) || fault.at < since || fault.at > formed) continue;
+    if (!run.holders.has_held(fault.seat, fault.host, formed)) continue;
     const auto mends = [&](const Noted<Decided>& note) {
       return note.whole && note.seat == fault.seat && note.at > fault.at && note.at < formed;
     };
@@ -95,7 +97,7 @@ void check_saved(const UnitRun& run, const Requested& request, Place place,
     if (later.founding() == nullptr) return;
     const bool kept = place.amendment < later.inherited &&
                       later.amendments[place.amendment].enrolled.request == request.request;
-    if (!kept && two_disks_were_lost(run.evidence, request.sent, *later.founding())) return;
+    if (!kept && two_disks_were_lost(run, request.sent, *later.founding())) return;
     if (!findings.expect(kept, p3, later.first_cycle(), "formed again without saved revision {}",
                          request.revision.value)) {
       return;

@@ -12,7 +12,7 @@ constexpr PromiseId p5 = PromiseId::p5;
 // A turbine whose clock goes back within a cycle may date its command before that cycle began.
 bool is_backdated(const UnitRun& run, const Noted<Judged>& command) {
   return command.arrival_cycle < command.cycle &&
-         std::ranges::any_of(run.evidence.faults, [&](const Noted<Fault>& fault) {
+         std::ranges::any_of(run.faults, [&](const Noted<Fault>& fault) {
            return fault.kind == FaultKind::clock && fault.seat == turbine_seat &&
                   fault.at >= run.timeline.start_of(command.cycle) && fault.at <= command.at;
          });
@@ -34,7 +34,7 @@ void check_speech(const UnitRun& run, Findings& findings) {
   for (const auto& command : run.evidence.commands) {
     if (command.kind != CommandKind::control || command.replica >= replicas_per_unit) continue;
     // This is the leader or a deputy. A follower that sends a command has voted, as judged above.
-    findings.expect(sure.held_sometime(command.replica, run.timeline.start_of(command.cycle),
+    findings.expect(sure.held_sometime(command, run.timeline.start_of(command.cycle),
                                        latest_sending(run, command)),
                     p5, command.cycle, "replica {} commanded while unsure", command.replica);
   }
@@ -62,7 +62,7 @@ CycleSet blind_cycles(const UnitRun& run, const std::vector<Outage>& outages) {
 // Two clocks that are each within the bound of the unit's time are within twice it of each other.
 void check_clocks(const UnitRun& run, const CycleSet& blind, Findings& findings) {
   const Duration furthest = 2 * run.info.timing.clock_bound;
-  for (const auto& [instant, clocks] : sure_clocks(run.evidence)) {
+  for (const auto& [instant, clocks] : sure_clocks(run)) {
     const Cycle cycle = run.timeline.cycle_at(instant);
     if (clocks.size() < 2 || holds(blind, cycle)) continue;
     for (const SureClock& own : clocks) {

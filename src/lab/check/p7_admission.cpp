@@ -1,5 +1,7 @@
 // P7, for safety: a returning replica takes no part until the other two have admitted it, agrees
 // with them from then on, and is not whole until it has saved.
+#include <map>
+
 #include "lab/check/promises.hpp"
 #include "lab/check/spells.hpp"
 
@@ -16,10 +18,10 @@ bool is_birth(const Event& event) {
 bool founded_in_this_life(const UnitEvidence& evidence, const Noted<Stepped>& step) {
   return std::ranges::any_of(evidence.foundings, [&](const Noted<Founded>& founding) {
     const auto reborn = [&](const Noted<Event>& event) {
-      return is_birth(event) && event.seat == step.seat && event.order > founding.order &&
+      return is_birth(event) && is_same_writer(event, step) && event.order > founding.order &&
              event.order < step.order;
     };
-    return founding.seat == step.seat && founding.order < step.order &&
+    return is_same_writer(founding, step) && founding.order < step.order &&
            std::ranges::none_of(evidence.events, reborn);
   });
 }
@@ -55,7 +57,7 @@ void check_deputies_admitted(const UnitRun& run, Findings& findings) {
       return step.seat == command.replica && step.cycle >= command.decided &&
              step.cycle <= command.cycle && founded_in_this_life(run.evidence, step);
     };
-    findings.expect(admitted.held_sometime(command.replica, run.timeline.start_of(command.cycle),
+    findings.expect(admitted.held_sometime(command, run.timeline.start_of(command.cycle),
                                            latest_sending(run, command)) ||
                         std::ranges::any_of(run.evidence.steps, is_founders_step),
                     p7, command.cycle, "replica {} was a deputy before it was admitted",
@@ -87,11 +89,12 @@ bool proposed_again(const UnitEvidence& evidence, Seat seat, TrueTime since, Cyc
 // have had a hand in some earlier cycle, or the unit has formed anew.
 void check_sponsors(const UnitRun& run, Findings& findings) {
   const UnitEvidence& evidence = run.evidence;
-  std::array<std::optional<TrueTime>, replicas_per_unit> born;
+  std::map<std::pair<Seat, HostId>, TrueTime> born;
   for (const auto& event : evidence.events) {
-    if (is_birth(event)) born.at(event.seat) = event.at;
-    if (event.kind != EventKind::admitted || !born.at(event.seat)) continue;
-    const TrueTime birth = *born.at(event.seat);
+    const std::pair writer{event.seat, event.host};
+    if (is_birth(event)) born[writer] = event.at;
+    if (event.kind != EventKind::admitted || !born.contains(writer)) continue;
+    const TrueTime birth = born.at(writer);
     const auto sponsored = [&](int places_on) {
       const auto other = static_cast<Seat>((event.seat + places_on) % replicas_per_unit);
       return took_part(evidence.steps, other, birth, event.cycle) ||
@@ -110,10 +113,11 @@ void check_sponsors(const UnitRun& run, Findings& findings) {
 
 // Nor is its word that it is whole. That takes a save, so it cannot be while every save has failed.
 void check_wholeness(const UnitRun& run, const Wholeness& wholeness, Findings& findings) {
-  for (const auto& fault : run.evidence.faults) {
+  for (const auto& fault : run.faults) {
     if (fault.kind != FaultKind::full_disk && fault.kind != FaultKind::failing_disk) continue;
     for (const auto& event : run.evidence.events) {
-      if (event.kind != EventKind::started || event.seat != fault.seat || event.at < fault.at) {
+      if (event.kind != EventKind::started || !is_same_writer(event, fault) ||
+          event.at < fault.at) {
         continue;
       }
       const auto whole = wholeness.first_from(event.seat, event.at);

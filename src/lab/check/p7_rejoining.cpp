@@ -1,5 +1,5 @@
 // P7, for service: a returning replica is soon whole, and costs nobody a cycle. Nor does draining
-// it beforehand, or undraining it afterwards.
+// it beforehand, or undraining it afterwards, or moving its seat.
 #include "lab/check/promises.hpp"
 
 namespace tidal::lab {
@@ -11,10 +11,18 @@ constexpr PromiseId p7 = PromiseId::p7;
 // majority goes without deciding.
 constexpr std::int64_t aftermath_cycles = 5;
 
+// A move waits for the disks of both other replicas.
+bool moves_during(const UnitRun& run, Seat seat, const Noted<Fault>& fault) {
+  return std::ranges::any_of(run.holders.moves(), [&](const Move& move) {
+    return move.seat == seat && fault.at < move.at + recovery_allowance &&
+           move.at < fault.until.value_or(TrueTime::max());
+  });
+}
+
 // The cycles in which the unit was deciding, and nothing stood in this replica's way.
 CycleSet left_alone(const UnitRun& run, const CycleSet& deciding, Seat seat) {
   CycleSet cycles = deciding;
-  for (const auto& fault : run.evidence.faults) {
+  for (const auto& fault : run.faults) {
     switch (fault.kind) {
       case FaultKind::garbage:
       case FaultKind::sensor: continue;
@@ -24,7 +32,7 @@ CycleSet left_alone(const UnitRun& run, const CycleSet& deciding, Seat seat) {
       case FaultKind::slow_disk:
       case FaultKind::full_disk:
       case FaultKind::failing_disk:
-        if (fault.seat != seat) continue;
+        if (fault.seat != seat && !moves_during(run, seat, fault)) continue;
         break;
       default: break;  // it takes both of the others to admit a replica
     }
@@ -57,9 +65,14 @@ CycleSet handing_over(const UnitRun& run) {
 std::vector<Rejoin> find_rejoins(const UnitRun& run, const Wholeness& wholeness) {
   std::vector<Rejoin> rejoins;
   for (const auto& event : run.evidence.events) {
-    if (event.kind == EventKind::started && run.in_window(event.at)) {
+    if (event.kind == EventKind::started && run.in_window(event.at) &&
+        run.holders.is_by_holder(event)) {
       rejoins.push_back({event.at, wholeness.first_from(event.seat, event.at)});
     }
+  }
+  for (const Move& move : run.holders.moves()) {
+    if (run.in_window(move.at))
+      rejoins.push_back({move.at, wholeness.first_from(move.seat, move.at)});
   }
   return rejoins;
 }
@@ -90,6 +103,7 @@ void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,
   CycleSet explained =
       service.plant_late + beyond_promise(outages, [](const Outage&) { return true; });
   for (const Outage& outage : outages) {
+    if (outage.is_move) continue;
     if (outage.is(FaultKind::machine_stall)) {
       explained += outage.lost;
       continue;

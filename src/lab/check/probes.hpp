@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "lab/check/evidence.hpp"
+#include "lab/check/unit_run.hpp"
 
 namespace tidal::lab {
 
@@ -14,10 +14,10 @@ struct SureClock {
 
 using SureClocks = Bounded<SureClock, turbine_seat + 1>;
 
-inline std::map<TrueTime, SureClocks> sure_clocks(const UnitEvidence& evidence) {
+inline std::map<TrueTime, SureClocks> sure_clocks(const UnitRun& run) {
   std::map<TrueTime, SureClocks> instants;
-  for (const auto& probe : evidence.probes) {
-    if (probe.state != ClockState::sure) continue;
+  for (const auto& probe : run.evidence.probes) {
+    if (probe.state != ClockState::sure || !run.holders.is_by_holder(probe)) continue;
     SureClocks& clocks = instants[probe.at];
     if (!clocks.full()) clocks.push_back({probe.seat, probe.time});
   }

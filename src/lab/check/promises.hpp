@@ -9,7 +9,7 @@
 
 namespace tidal::lab {
 
-// From a restarted replica's start until it is whole.
+// From a restarted replica's start, or a seat's move, until it is whole.
 struct Rejoin {
   TrueTime started;
   std::optional<TrueTime> whole;
@@ -43,6 +43,7 @@ void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, co
                       std::span<const Stop> stops, Findings& findings);
 void check_admission(const UnitRun& run, const History& history, const Wholeness& wholeness,
                      Findings& findings);
+void check_moves(const UnitRun& run, const Wholeness& wholeness, Findings& findings);
 void check_recovery(const UnitRun& run, const History& history, const Wholeness& wholeness,
                     Findings& findings);
 

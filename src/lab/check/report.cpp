@@ -66,6 +66,8 @@ json figures_json(const Figures& figures) {
           {"safe_stop_cycles_max", figures.safe_stop_cycles_max},
           {"rejoins", figures.rejoins},
           {"rejoin_ms_p99", figures.rejoin_ms_p99},
+          {"moves", figures.moves},
+          {"spare_ms_max", figures.spare_ms_max},
           {"skew_unit_us_p999", figures.skew_unit_us_p999},
           {"skew_array_us_p999", figures.skew_array_us_p999},
           {"setpoints_saved", figures.setpoints_saved},
@@ -122,6 +124,11 @@ std::string summarize_figures(const Report& report) {
       figures.setpoint_ack_ms_p99, figures.setpoint_effect_ms_p99,
       report.uncommanded_turbines.size(), report.stopped_turbines.size(),
       report.unwhole_turbines.size(), report.stalled_turbines.size());
+  if (figures.moves > 0) {
+    text += fmt::format(
+        "  moves      {} seats; spares were whole at most {:.0f} ms after they were due\n",
+        figures.moves, figures.spare_ms_max);
+  }
   if (const auto& used = report.run.resources) {
     text += fmt::format(
         "  cost       controllers {:.2f} cores and {:.0f} KiB each, plant {:.2f}, gateways "

@@ -80,6 +80,8 @@ struct Figures {
   std::uint64_t safe_stop_cycles_max = 0;
   std::uint64_t rejoins = 0;
   double rejoin_ms_p99 = 0;
+  std::uint64_t moves = 0;
+  double spare_ms_max = 0;
   double skew_unit_us_p999 = 0;
   double skew_array_us_p999 = 0;
   std::uint64_t setpoints_saved = 0;

@@ -14,10 +14,11 @@ constexpr std::uint64_t ample_cycles_to_release = 20;
 
 // The cycles in which two replicas had been killed, and neither had decided anything since. The
 // unit can then only form anew, without the law's memory.
-CycleSet without_memory(const UnitRun& run) {
+CycleSet without_memory(const UnitRun& run, const std::vector<Outage>& outages) {
   const Notes<Decided>& decisions = run.evidence.decisions;
   std::array<CycleSet, replicas_per_unit> blank;
-  for (const Noted<Fault>& fault : run.evidence.faults) {
+  for (const Outage& outage : outages) {
+    const Noted<Fault>& fault = *outage.fault;
     if (fault.kind != FaultKind::kill || fault.seat == turbine_seat) continue;
     const auto next = std::ranges::find_if(decisions, [&](const Noted<Decided>& decision) {
       return decision.seat == fault.seat && fault.until && decision.at > *fault.until;
@@ -35,7 +36,7 @@ class Excuses {
         injected_(beyond_promise(
             outages, [](const Outage& outage) { return !outage.is(FaultKind::machine_stall); })),
         with_stalls_(beyond_promise(outages, [](const Outage&) { return true; })),
-        without_memory_(without_memory(run)) {}
+        without_memory_(without_memory(run, outages)) {}
 
   [[nodiscard]] Excuse of(CycleRun gap) const {
     if (!judged_ || covers(injected_, gap)) return Excuse::injected_faults;
@@ -91,7 +92,7 @@ bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
       sample->sensors.rotor_speed_urad_s != before->sensors.rotor_speed_urad_s) {
     return false;
   }
-  return std::ranges::any_of(run.evidence.faults, [&](const Noted<Fault>& fault) {
+  return std::ranges::any_of(run.faults, [&](const Noted<Fault>& fault) {
     return fault.kind == FaultKind::sensor &&
            holds(CycleSet{cycles_of(fault, run.timeline)}, cycle);
   });

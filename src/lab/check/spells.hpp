@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <initializer_list>
+#include <map>
 
 #include "lab/check/unit_run.hpp"
 
@@ -10,24 +11,27 @@ namespace tidal::lab {
 
 class Spells {
  public:
-  Spells(const UnitRun& run, EventKind begins, std::initializer_list<EventKind> ends) {
-    // Where the oldest records were dropped, a replica has the benefit of the doubt.
-    for (auto& switches : switches_) switches.push_back({TrueTime::min(), 0, run.begins_late});
+  // Where the oldest records were dropped, a replica has the benefit of the doubt.
+  Spells(const UnitRun& run, EventKind begins, std::initializer_list<EventKind> ends)
+      : holders_(run.holders), blank_{{TrueTime::min(), 0, run.begins_late}} {
     for (const auto& event : run.evidence.events) {
-      if (event.kind == begins || std::ranges::count(ends, event.kind) > 0) {
-        switches_.at(event.seat).push_back({event.at, event.order, event.kind == begins});
-      }
+      if (event.kind != begins && std::ranges::count(ends, event.kind) == 0) continue;
+      Switches& switches = switches_.try_emplace({event.seat, event.host}, blank_).first->second;
+      switches.push_back({event.at, event.order, event.kind == begins});
     }
   }
 
   template <typename T>
   [[nodiscard]] bool held_at(const Noted<T>& note) const {
-    const auto& switches = switches_.at(note.seat);
+    const Switches& switches = switches_of(note.seat, note.host);
     return std::prev(std::ranges::upper_bound(switches, note.order, {}, &Switch::order))->on;
   }
 
-  [[nodiscard]] bool held_sometime(Seat seat, TrueTime from, TrueTime until) const {
-    const auto& switches = switches_.at(seat);
+  // Of the replica that made this command. A deputy is the holder of the decision that it names.
+  [[nodiscard]] bool held_sometime(const Judged& command, TrueTime from, TrueTime until) const {
+    const Seat seat = command.replica;
+    const Switches& switches =
+        switches_of(seat, holders_.in(seat, command.is_solo() ? command.decided : command.cycle));
     return std::any_of(std::prev(std::ranges::lower_bound(switches, from, {}, &Switch::at)),
                        std::ranges::upper_bound(switches, std::max(from, until), {}, &Switch::at),
                        [](const Switch& change) { return change.on; });
@@ -39,8 +43,18 @@ class Spells {
     std::uint32_t order = 0;
     bool on = false;
   };
+  using Switches = std::vector<Switch>;
 
-  std::array<std::vector<Switch>, replicas_per_unit> switches_;
+  [[nodiscard]] const Switches& switches_of(Seat seat, HostId host) const {
+    for (const auto& [writer, switches] : switches_) {
+      if (writer.first == seat && Holders::may_be_same(writer.second, host)) return switches;
+    }
+    return blank_;
+  }
+
+  const Holders& holders_;
+  Switches blank_;
+  std::map<std::pair<Seat, HostId>, Switches> switches_;
 };
 
 }  // namespace tidal::lab

@@ -1,6 +1,7 @@
 // One unit's part of a run: what every rule starts from.
 #pragma once
 
+#include "lab/check/holders.hpp"
 #include "lab/check/timeline.hpp"
 #include "record/run_info.hpp"
 
@@ -19,6 +20,8 @@ struct UnitRun {
   CycleRun window;
   bool begins_late = false;  // a cap dropped the oldest records
   CycleSet holes;            // in a site's records
+  Holders holders{evidence};
+  Notes<Fault> faults = holders.suffered(evidence.faults);
 
   [[nodiscard]] bool in_window(Cycle cycle) const {
     return boost::icl::contains(window, number_of(cycle));
@@ -33,6 +36,11 @@ struct UnitRun {
     if (!info.is_experiment() && cycle > last_of(window)) return false;
     if (holds(holes, cycle)) return false;
     return !begins_late || cycle >= first_of(window);
+  }
+
+  // No engineer orders a seat to a spare.
+  [[nodiscard]] bool is_to_spare(const Move& move) const {
+    return !move.is_by_founding && std::ranges::count(info.spares, move.to) > 0;
   }
 
   [[nodiscard]] std::int64_t cycles_in(Duration span) const { return span / info.timing.cycle; }

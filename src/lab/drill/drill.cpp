@@ -129,7 +129,8 @@ class Drill {
     disks_.keep_copies(supervisor_);
     Acknowledgements acknowledgements;
     ControlRoom control_room{scenario_, access_, logbook_, acknowledgements};
-    ProcessExecutor executor{{lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
+    ProcessExecutor executor{
+        {schedule_, lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
     setting_.began(access_);
     const ResourceMeter meter{supervisor_};
     Director director{scenario_, schedule_, executor};
@@ -181,6 +182,7 @@ class Drill {
 }  // namespace
 
 void run_drill(const Scenario& scenario, const DrillSetting& setting) {
+  if (scenario.array.spares > 0) throw InputError{"a drill has no spares: use `tidal sim`"};
   Drill{scenario, setting}.run();
 }
 

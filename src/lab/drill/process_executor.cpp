@@ -31,11 +31,17 @@ std::optional<Seat> ProcessExecutor::leader_of(TurbineId turbine) {
   return std::nullopt;
 }
 
+UnitHosts ProcessExecutor::holders_of(TurbineId turbine) {
+  const auto& replicas = rig_.schedule.units[turbine].replicas;
+  return {replicas[0].host, replicas[1].host, replicas[2].host};
+}
+
 void ProcessExecutor::signal(const Nodes& nodes, int number) {
   crew_.for_each(nodes, [&](NodeId node) { rig_.supervisor.signal(node, number); });
 }
 
-void ProcessExecutor::kill(const Nodes& nodes) {
+void ProcessExecutor::kill(const Instances& instances) {
+  const Nodes nodes = nodes_of(instances);
   const TrueTime time = now();
   signal(nodes, SIGKILL);
   for (const NodeId node : nodes) {
@@ -46,7 +52,8 @@ void ProcessExecutor::kill(const Nodes& nodes) {
   }
 }
 
-void ProcessExecutor::start(const Nodes& nodes, DiskFate disk) {
+void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
+  const Nodes nodes = nodes_of(instances);
   crew_.for_each(nodes, [&](NodeId node) {
     if (!node.is_replica()) return rig_.supervisor.restart(node);
     rig_.lab.panel(node).leading = false;
@@ -57,17 +64,20 @@ void ProcessExecutor::start(const Nodes& nodes, DiskFate disk) {
   for (const NodeId node : nodes) killed_at_.erase(node);
 }
 
-void ProcessExecutor::pause(const Nodes& nodes) {
+void ProcessExecutor::pause(const Instances& instances) {
+  const Nodes nodes = nodes_of(instances);
   signal(nodes, SIGSTOP);
   paused_.insert(nodes.begin(), nodes.end());
 }
 
-void ProcessExecutor::pause_before_send(const Nodes& replicas) {
+void ProcessExecutor::pause_before_send(const Instances& instances) {
+  const Nodes replicas = nodes_of(instances);
   for (const NodeId replica : replicas) rig_.lab.panel(replica).stop_before_command = true;
   armed_.insert(replicas.begin(), replicas.end());
 }
 
-void ProcessExecutor::resume(const Nodes& nodes) {
+void ProcessExecutor::resume(const Instances& instances) {
+  const Nodes nodes = nodes_of(instances);
   for (const NodeId node : nodes) {
     if (armed_.erase(node) != 0) disarm(node);
   }
@@ -82,29 +92,29 @@ void ProcessExecutor::disarm(NodeId replica) {
   if (const auto process = rig_.supervisor.pid_of(replica)) await_stop(*process);
 }
 
-void ProcessExecutor::flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) {
-  os::LabPanel& panel = rig_.lab.panel(replica);
+void ProcessExecutor::flip_state_bit(Instance instance, std::size_t bit, bool anywhere) {
+  os::LabPanel& panel = rig_.lab.panel(instance.node);
   panel.flipped_bit = static_cast<std::uint32_t>(bit);
   panel.flips_anywhere = anywhere;
   ++panel.flips;
   ++panel.changes;
 }
 
-void ProcessExecutor::step_clock(NodeId node, Duration step) {
-  os::LabPanel& panel = rig_.lab.panel(node);
+void ProcessExecutor::step_clock(Instance instance, Duration step) {
+  os::LabPanel& panel = rig_.lab.panel(instance.node);
   panel.clock_stepped = panel.clock_stepped.load() + step;
   ++panel.changes;
 }
 
-void ProcessExecutor::set_drift(NodeId node, double drift_ppm) {
-  os::LabPanel& panel = rig_.lab.panel(node);
+void ProcessExecutor::set_drift(Instance instance, double drift_ppm) {
+  os::LabPanel& panel = rig_.lab.panel(instance.node);
   panel.drift_ppm = drift_ppm;
   panel.drift_forced = true;
   ++panel.changes;
 }
 
-void ProcessExecutor::set_disk(NodeId replica, const DiskTrouble& trouble) {
-  os::LabPanel& panel = rig_.lab.panel(replica);
+void ProcessExecutor::set_disk(Instance instance, const DiskTrouble& trouble) {
+  os::LabPanel& panel = rig_.lab.panel(instance.node);
   panel.disk_delay = trouble.delay;
   panel.disk_fault = trouble.full      ? os::DiskFault::full
                      : trouble.failing ? os::DiskFault::failing
@@ -116,7 +126,8 @@ void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
 }
 
 // An ordinary hog is on every core that the node can use. A thief makes just one core slow.
-void ProcessExecutor::set_hog(NodeId node, std::optional<verb::CpuHog> hog) {
+void ProcessExecutor::set_hog(Instance instance, std::optional<verb::CpuHog> hog) {
+  const NodeId node = instance.node;
   auto& cores = hogged_[node];
   for (const auto core : std::exchange(cores, {})) hogs_.set(core, std::nullopt);
   if (!hog) return;

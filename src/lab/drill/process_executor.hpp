@@ -18,6 +18,7 @@ namespace tidal::lab {
 
 // What an executor works with.
 struct Rig {
+  const Schedule& schedule;
   const os::LabBlock& lab;
   os::Supervisor& supervisor;
   Switchboard& switchboard;
@@ -32,23 +33,24 @@ class ProcessExecutor final : public Executor {
 
   TrueTime now() override { return os::true_now(); }
   std::optional<Seat> leader_of(TurbineId turbine) override;
+  UnitHosts holders_of(TurbineId turbine) override;
   void record(const Entry& fault) override { rig_.logbook.add(fault); }
 
-  void kill(const Nodes& nodes) override;
-  void start(const Nodes& nodes, DiskFate disk) override;
-  void pause(const Nodes& nodes) override;
-  void pause_before_send(const Nodes& replicas) override;
-  void resume(const Nodes& nodes) override;
-  void flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) override;
+  void kill(const Instances& instances) override;
+  void start(const Instances& instances, DiskFate disk) override;
+  void pause(const Instances& instances) override;
+  void pause_before_send(const Instances& instances) override;
+  void resume(const Instances& instances) override;
+  void flip_state_bit(Instance instance, std::size_t bit, bool anywhere) override;
 
   void set_links(const LinkTable& links) override { rig_.switchboard.set_links(links, crew_); }
-  void step_clock(NodeId node, Duration step) override;
-  void set_drift(NodeId node, double drift_ppm) override;
-  void set_disk(NodeId replica, const DiskTrouble& trouble) override;
+  void step_clock(Instance instance, Duration step) override;
+  void set_drift(Instance instance, double drift_ppm) override;
+  void set_disk(Instance instance, const DiskTrouble& trouble) override;
   void set_sensor(TurbineId turbine, SensorFault fault) override;
-  void set_hog(NodeId node, std::optional<verb::CpuHog> hog) override;
-  void set_garbage(NodeId node, double per_s) override {
-    rig_.switchboard.set_garbage(node, per_s);
+  void set_hog(Instance instance, std::optional<verb::CpuHog> hog) override;
+  void set_garbage(Instance instance, double per_s) override {
+    rig_.switchboard.set_garbage(instance.node, per_s);
   }
 
   void request(const OperatorRequest& request) override { rig_.control_room.request(request); }
@@ -57,6 +59,7 @@ class ProcessExecutor final : public Executor {
   void set_drained(HostId host, bool drained) override {
     rig_.control_room.set_drained(host, drained);
   }
+  void hand_back(const std::vector<HostId>& /*hosts*/) override {}  // a drill has no spares
 
  private:
   void signal(const Nodes& nodes, int number);

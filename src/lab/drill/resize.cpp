@@ -10,8 +10,8 @@ namespace {
 void wrap_numbers(std::vector<Selector>& selectors, const ArraySize& array) {
   using Kind = Selector::Kind;
   for (Selector& selector : selectors) {
-    if (selector.kind == Kind::zone || selector.kind == Kind::gateway) continue;
-    selector.number %= selector.kind == Kind::host ? array.hosts : array.turbines;
+    if (selector.kind == Kind::zone) continue;
+    selector.number %= static_cast<std::uint16_t>(population(selector.kind, array));
   }
 }
 

@@ -8,14 +8,15 @@
 
 namespace tidal::lab {
 
-void Conditions::impose(std::uint64_t id, const Verb& verb, const Nodes& nodes) {
-  for (const NodeId node : nodes) nodes_[node].holds[id] = {&verb, nodes.size()};
-  update(nodes);
+void Conditions::impose(std::uint64_t id, const Verb& verb, const Instances& instances) {
+  for (const Instance instance : instances)
+    instances_[instance].holds[id] = {&verb, instances.size()};
+  update(instances);
 }
 
-void Conditions::lift(std::uint64_t id, const Nodes& nodes) {
-  for (const NodeId node : nodes) nodes_[node].holds.erase(id);
-  update(nodes);
+void Conditions::lift(std::uint64_t id, const Instances& instances) {
+  for (const Instance instance : instances) instances_[instance].holds.erase(id);
+  update(instances);
 }
 
 // Amounts add up. Of two drifts, hogs or sensor faults the newer holds, and of two disk fates the
@@ -53,14 +54,14 @@ Conditions::Condition Conditions::sum(const Held& held) {
   return total;
 }
 
-void Conditions::update(const Nodes& nodes) {
-  std::map<std::tuple<Life, Life, DiskFate>, Nodes> changes;
-  for (const NodeId node : nodes) {
-    Held& held = nodes_[node];
+void Conditions::update(const Instances& instances) {
+  std::map<std::tuple<Life, Life, DiskFate>, Instances> changes;
+  for (const Instance instance : instances) {
+    Held& held = instances_[instance];
     Condition after = sum(held);
-    update_surroundings(node, held.condition, after);
+    update_surroundings(instance, held.condition, after);
     if (after.life != held.condition.life) {
-      changes[{held.condition.life, after.life, after.fate}].push_back(node);
+      changes[{held.condition.life, after.life, after.fate}].push_back(instance);
     }
     if (after.life != Life::dead) after.fate = DiskFate::keep;
     held.condition = after;
@@ -71,23 +72,26 @@ void Conditions::update(const Nodes& nodes) {
   }
 }
 
-void Conditions::update_surroundings(NodeId node, const Condition& before, const Condition& after) {
+void Conditions::update_surroundings(Instance instance, const Condition& before,
+                                     const Condition& after) {
   if (after.drift_ppm != before.drift_ppm) {
-    executor_.set_drift(node, after.drift_ppm.value_or(crystal_of(scenario_, node).drift_ppm));
+    executor_.set_drift(instance,
+                        after.drift_ppm.value_or(crystal_of(scenario_, instance.node).drift_ppm));
   }
-  if (after.disk != before.disk) executor_.set_disk(node, after.disk);
-  if (after.sensor != before.sensor) executor_.set_sensor(node.unit, after.sensor);
-  if (after.hog != before.hog) executor_.set_hog(node, after.hog);
-  if (after.garbage_per_s != before.garbage_per_s) executor_.set_garbage(node, after.garbage_per_s);
+  if (after.disk != before.disk) executor_.set_disk(instance, after.disk);
+  if (after.sensor != before.sensor) executor_.set_sensor(instance.node.unit, after.sensor);
+  if (after.hog != before.hog) executor_.set_hog(instance, after.hog);
+  if (after.garbage_per_s != before.garbage_per_s)
+    executor_.set_garbage(instance, after.garbage_per_s);
 }
 
-void Conditions::change_life(const Nodes& nodes, Life from, Life to, DiskFate fate) {
+void Conditions::change_life(const Instances& instances, Life from, Life to, DiskFate fate) {
   switch (to) {
     case Life::running:
-      return from == Life::dead ? executor_.start(nodes, fate) : executor_.resume(nodes);
-    case Life::pausing_before_send: return executor_.pause_before_send(nodes);
-    case Life::paused: return executor_.pause(nodes);
-    case Life::dead: return executor_.kill(nodes);
+      return from == Life::dead ? executor_.start(instances, fate) : executor_.resume(instances);
+    case Life::pausing_before_send: return executor_.pause_before_send(instances);
+    case Life::paused: return executor_.pause(instances);
+    case Life::dead: return executor_.kill(instances);
   }
 }
 

@@ -16,10 +16,12 @@ class Conditions {
       : scenario_(scenario), executor_(executor) {}
 
   // `verb` must stay where it is until it is lifted.
-  void impose(std::uint64_t id, const Verb& verb, const Nodes& nodes);
-  void lift(std::uint64_t id, const Nodes& nodes);
+  void impose(std::uint64_t id, const Verb& verb, const Instances& instances);
+  void lift(std::uint64_t id, const Instances& instances);
 
-  [[nodiscard]] bool is_dead(NodeId node) { return nodes_[node].condition.life == Life::dead; }
+  [[nodiscard]] bool is_dead(Instance instance) {
+    return instances_[instance].condition.life == Life::dead;
+  }
 
  private:
   enum class Life : std::uint8_t { running, pausing_before_send, paused, dead };
@@ -45,13 +47,13 @@ class Conditions {
   };
 
   static Condition sum(const Held& held);
-  void update(const Nodes& nodes);
-  void update_surroundings(NodeId node, const Condition& before, const Condition& after);
-  void change_life(const Nodes& nodes, Life from, Life to, DiskFate fate);
+  void update(const Instances& instances);
+  void update_surroundings(Instance instance, const Condition& before, const Condition& after);
+  void change_life(const Instances& instances, Life from, Life to, DiskFate fate);
 
   const Scenario& scenario_;
   Executor& executor_;
-  std::map<NodeId, Held> nodes_;
+  std::map<Instance, Held> instances_;
 };
 
 }  // namespace tidal::lab

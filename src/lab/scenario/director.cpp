@@ -1,7 +1,6 @@
 #include "lab/scenario/director.hpp"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/overloaded.hpp"
@@ -11,29 +10,31 @@
 namespace tidal::lab {
 namespace {
 
-Nodes within_reach(Nodes selected, Reach reach) {
-  if (reach == Reach::clocks) {
-    std::erase_if(selected, [](NodeId node) { return node.is_gateway(); });
-  }
+Instances within_reach(Instances selected, Reach reach, Executor& executor) {
+  if (reach == Reach::nodes || reach == Reach::processes || reach == Reach::hosts) return selected;
+  std::erase_if(selected,
+                [](Instance each) { return each.node.is_gateway() || each.node.is_monitor(); });
   if (reach != Reach::turbines) return selected;
-  Nodes turbines;
-  for (const TurbineId turbine : turbines_of(selected)) {
-    turbines.push_back(NodeId::turbine(turbine));
+  Instances turbines;
+  for (const auto& [node, host] : selected) {
+    if (node.is_turbine() || executor.holders_of(node.unit)[node.seat] == host) {
+      turbines.push_back({NodeId::turbine(node.unit)});
+    }
   }
-  return turbines;
+  return as_set(std::move(turbines));
 }
 
-std::optional<LinkRule> rule_for(const Verb& verb, const Nodes& target, Selection& selection,
-                                 const Schedule& schedule) {
+std::optional<LinkRule> rule_for(const Verb& verb, const Instances& target, Selection& selection,
+                                 const Instances& everyone) {
   if (const auto* cut = std::get_if<verb::Cut>(&verb)) {
-    Nodes others = cut->from.empty() ? all_nodes(schedule) : selection.resolve(cut->from);
+    Instances others = cut->from.empty() ? everyone : selection.resolve(cut->from);
     if (cut->from.empty()) {
-      std::erase_if(others, [&](NodeId node) { return contains(target, node); });
+      std::erase_if(others, [&](Instance each) { return contains(target, each); });
     }
     return LinkRule{0, target, std::move(others), cut->one_way, Impairment::cut()};
   }
   if (const auto* degrade = std::get_if<verb::Degrade>(&verb)) {
-    Nodes others = degrade->from.empty() ? all_nodes(schedule) : selection.resolve(degrade->from);
+    Instances others = degrade->from.empty() ? everyone : selection.resolve(degrade->from);
     return LinkRule{0, target, std::move(others), degrade->one_way, degrade->impairment};
   }
   return std::nullopt;
@@ -51,6 +52,7 @@ bool is_momentary(const Verb& verb) {
 Director::Director(const Scenario& scenario, const Schedule& schedule, Executor& executor)
     : scenario_(scenario),
       schedule_(schedule),
+      everyone_(all_instances(schedule)),
       executor_(executor),
       end_(executor.now() + scenario.duration),
       random_(random_for(scenario, Purpose::events)),
@@ -103,15 +105,13 @@ void Director::cue(const Fire& due, TrueTime at) {
 
 void Director::fire(const Fire& due, TrueTime at, TurbineId acknowledged) {
   const ScenarioEvent& event = scenario_.events[due.event];
-  const auto leader_of = [this](TurbineId turbine) {
-    return executor_.leader_of(turbine).value_or(0);
-  };
-  Selection selection{scenario_.array, schedule_, random_, leader_of, acknowledged};
-  const Nodes target = within_reach(selection.resolve(event.target), traits_of(event.verb).reach);
+  Selection selection{scenario_.array, schedule_, everyone_, executor_, random_, acknowledged};
+  const Instances target =
+      within_reach(selection.resolve(event.target), traits_of(event.verb).reach, executor_);
   if (std::holds_alternative<verb::Stall>(event.verb)) {
     start_stalls(due, at, target);
   } else {
-    begin(due.event, {&event.verb, target, rule_for(event.verb, target, selection, schedule_)},
+    begin(due.event, {&event.verb, target, rule_for(event.verb, target, selection, everyone_)},
           is_momentary(event.verb) ? event.lasts.value_or(0s) : event.lasts);
   }
   // A director that runs late does not make the next firing any later.
@@ -119,11 +119,11 @@ void Director::fire(const Fire& due, TrueTime at, TurbineId acknowledged) {
 }
 
 // Each machine draws from a stream of its own, so a drill has the same pauses as the simulator.
-void Director::start_stalls(const Fire& due, TrueTime at, const Nodes& target) {
+void Director::start_stalls(const Fire& due, TrueTime at, const Instances& target) {
   const ScenarioEvent& event = scenario_.events[due.event];
   const TrueTime until = event.lasts ? at + *event.lasts : end_;
   Random seeds = random_for(scenario_, Purpose::stalls).stream(due.event).stream(due.times_left);
-  for (Nodes& machine : by_machine(target, schedule_)) {
+  for (Instances& machine : by_machine(target)) {
     const StallSeries series{std::get<verb::Stall>(event.verb), Random{seeds.next()}, at, until};
     cue_next({due.event, std::move(machine), series});
   }
@@ -160,22 +160,26 @@ std::vector<Entry> Director::faults_of(std::uint32_t index, const Firing& firing
   if (!kind) return faults;
   const auto* kill = std::get_if<verb::Kill>(firing.verb);
   const auto* pause = std::get_if<verb::Pause>(firing.verb);
-  for (const NodeId node : firing.links ? at_fault(*firing.links) : firing.target) {
-    const Fault fault{
-        .event = index,
-        .kind = *kind,
-        .disk = kill != nullptr ? kill->disk : DiskFate::keep,
-        .was_leader = node.is_replica() && executor_.leader_of(node.unit) == node.seat,
-        .deferred = pause != nullptr && pause->before_send,
-        .silenced = firing.links && silences(*firing.links, node),
-        .light_loss = firing.links && firing.links->impairment.is_light_loss()};
-    faults.push_back({.node = node, .record = fault});
+  const auto holders_of = [this](TurbineId turbine) { return executor_.holders_of(turbine); };
+  for (const Instance hit : firing.links ? at_fault(*firing.links, holders_of) : firing.target) {
+    const NodeId node = hit.node;
+    if (node.is_monitor()) continue;
+    const Fault fault{.event = index,
+                      .kind = *kind,
+                      .disk = kill != nullptr ? kill->disk : DiskFate::keep,
+                      .was_leader = node.is_replica() &&
+                                    holders_of(node.unit)[node.seat] == hit.host &&
+                                    executor_.leader_of(node.unit) == node.seat,
+                      .deferred = pause != nullptr && pause->before_send,
+                      .silenced = firing.links && silences(*firing.links, hit, everyone_),
+                      .light_loss = firing.links && firing.links->impairment.is_light_loss()};
+    faults.push_back({.node = node, .record = fault, .host = hit.host});
   }
   return faults;
 }
 
 void Director::apply(FiringId id, const Firing& firing) {
-  const Nodes& target = firing.target;
+  const Instances& target = firing.target;
   if (firing.links) {
     links_.add(*firing.links);
     executor_.set_links(links_);
@@ -183,24 +187,25 @@ void Director::apply(FiringId id, const Firing& firing) {
   const auto act = Overloaded{
       [&](const verb::Clock& clock) {
         if (clock.step == 0ns) return;
-        for (const NodeId node : target) executor_.step_clock(node, clock.step);
+        for (const Instance each : target) executor_.step_clock(each, clock.step);
       },
       [&](const verb::CorruptState& corrupt) {
-        for (const NodeId node : target) {
-          if (conditions_.is_dead(node)) continue;
-          executor_.flip_state_bit(node, random_.next(), corrupt.anywhere);
+        for (const Instance replica : target) {
+          if (conditions_.is_dead(replica)) continue;
+          executor_.flip_state_bit(replica, random_.next(), corrupt.anywhere);
         }
       },
       [&](const verb::Curtail& curtail) {
         executor_.request(curtailment(executor_.now(), turbines_of(target), curtail.percent));
       },
       [&](const verb::RestartTurbine&) {
-        for (const NodeId node : target) executor_.restart_turbine(node.unit);
+        for (const TurbineId turbine : turbines_of(target)) executor_.restart_turbine(turbine);
       },
       [&](const verb::Reform&) {
-        for (const NodeId node : target) executor_.reform(node.unit);
+        for (const TurbineId turbine : turbines_of(target)) executor_.reform(turbine);
       },
       [&](const verb::Drain&) { set_drained(target, true); },
+      [&](const verb::HandBack&) { executor_.hand_back(hosts_of(target)); },
       [](const auto&) {}};
   conditions_.impose(id, *firing.verb, target);
   std::visit(act, *firing.verb);
@@ -220,12 +225,8 @@ void Director::undo(FiringId id) {
   record(firing, executor_.now());
 }
 
-void Director::set_drained(const Nodes& replicas, bool drained) {
-  std::set<HostId> hosts;
-  for (const NodeId node : replicas) {
-    hosts.insert(schedule_.units[node.unit].replicas[node.seat].host);
-  }
-  for (const HostId host : hosts) executor_.set_drained(host, drained);
+void Director::set_drained(const Instances& target, bool drained) {
+  for (const HostId host : hosts_of(target)) executor_.set_drained(host, drained);
 }
 
 void Director::record(Firing& firing, std::optional<TrueTime> until) {

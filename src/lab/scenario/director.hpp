@@ -42,7 +42,7 @@ class Director {
   // One machine's next pause under a `stall` event.
   struct Stall {
     std::uint32_t event = 0;
-    Nodes machine;
+    Instances machine;
     StallSeries series;
     Duration length{};
   };
@@ -50,25 +50,26 @@ class Director {
   // One firing of an event, until it is undone.
   struct Firing {
     const Verb* verb = nullptr;
-    Nodes target;
+    Instances target;
     std::optional<LinkRule> links;
     std::vector<Entry> faults;
   };
 
   void cue(const Fire& due, TrueTime at);
   void fire(const Fire& due, TrueTime at, TurbineId acknowledged);
-  void start_stalls(const Fire& due, TrueTime at, const Nodes& target);
+  void start_stalls(const Fire& due, TrueTime at, const Instances& target);
   void cue_next(Stall stall);
   void pause(Stall stall);
   void begin(std::uint32_t index, Firing firing, std::optional<Duration> lasts);
   std::vector<Entry> faults_of(std::uint32_t index, const Firing& firing);
   void apply(FiringId id, const Firing& firing);
   void undo(FiringId id);
-  void set_drained(const Nodes& replicas, bool drained);
+  void set_drained(const Instances& target, bool drained);
   void record(Firing& firing, std::optional<TrueTime> until);
 
   const Scenario& scenario_;
   const Schedule& schedule_;
+  Instances everyone_;
   Executor& executor_;
   TrueTime end_;
   Random random_;

@@ -4,6 +4,10 @@
 // pauses only the running and resumes only the paused; a paused node may be killed. Turbines are
 // killed and paused only all together, as the plant. Clocks, disks, sensors, hogs and garbage are
 // settings of a node's surroundings: they may change while it is dead, and outlive its restart.
+//
+// A spare runs only some of its instances, and which ones changes. The director does not ask. So an
+// instance that is killed is not run until it is started, and then only if its host has a use for
+// it. One that is paused, and that its host starts meanwhile, stands still until it is resumed.
 #pragma once
 
 #include <optional>
@@ -31,23 +35,26 @@ class Executor {
   [[nodiscard]] virtual TrueTime now() = 0;
   // A live replica that takes itself for the leader, the likeliest if there are two.
   [[nodiscard]] virtual std::optional<Seat> leader_of(TurbineId turbine) = 0;
+  // As last announced.
+  [[nodiscard]] virtual UnitHosts holders_of(TurbineId turbine) = 0;
   virtual void record(const Entry& fault) = 0;
 
-  virtual void kill(const Nodes& nodes) = 0;
-  virtual void start(const Nodes& nodes, DiskFate disk) = 0;
-  virtual void pause(const Nodes& nodes) = 0;
+  virtual void kill(const Instances& instances) = 0;
+  virtual void start(const Instances& instances, DiskFate disk) = 0;
+  virtual void pause(const Instances& instances) = 0;
   // Each runs on until it is about to send a command. `pause` and `resume` may come before that.
-  virtual void pause_before_send(const Nodes& replicas) = 0;
-  virtual void resume(const Nodes& nodes) = 0;
-  virtual void flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) = 0;
+  virtual void pause_before_send(const Instances& replicas) = 0;
+  virtual void resume(const Instances& instances) = 0;
+  virtual void flip_state_bit(Instance replica, std::size_t bit, bool anywhere) = 0;
 
   virtual void set_links(const LinkTable& links) = 0;
-  virtual void step_clock(NodeId node, Duration step) = 0;    // never of a gateway
-  virtual void set_drift(NodeId node, double drift_ppm) = 0;  // likewise; the clock does not jump
-  virtual void set_disk(NodeId replica, const DiskTrouble& trouble) = 0;
+  virtual void step_clock(Instance instance, Duration step) = 0;  // a replica or a turbine
+  virtual void set_drift(Instance instance,
+                         double drift_ppm) = 0;  // likewise; the clock does not jump
+  virtual void set_disk(Instance replica, const DiskTrouble& trouble) = 0;
   virtual void set_sensor(TurbineId turbine, SensorFault fault) = 0;
-  virtual void set_hog(NodeId node, std::optional<verb::CpuHog> hog) = 0;  // on its core
-  virtual void set_garbage(NodeId node, double per_s) = 0;
+  virtual void set_hog(Instance instance, std::optional<verb::CpuHog> hog) = 0;  // on its core
+  virtual void set_garbage(Instance instance, double per_s) = 0;
 
   // Through a gateway, as an operator would. A restart or a reform leaves a running turbine alone.
   virtual void request(const OperatorRequest& request) = 0;
@@ -56,6 +63,8 @@ class Executor {
 
   // Hosts take turns at the gateways, so that two drains at once race. Either may be refused.
   virtual void set_drained(HostId host, bool drained) = 0;
+  // Asks a gateway, once, to move to these hosts all seats that the plan gives them.
+  virtual void hand_back(const std::vector<HostId>& hosts) = 0;
 };
 
 }  // namespace tidal::lab

@@ -22,6 +22,8 @@ void describe(Form& form, ArraySize& array) {
   form.require("hosts");
   form.whole("turbines", array.turbines, 1, limits::turbines);
   form.whole("hosts", array.hosts, replicas_per_unit, limits::hosts);
+  form.whole("spares", array.spares, 0, limits::spares);
+  form.span("spare_after_s", array.spare_after, 1s, 500ms, longest);
   form.whole("zones", array.zones, 0, array.hosts);
   form.whole("gateways", array.gateways, 1, limits::gateways);
   form.whole("first_cycle", array.first_cycle.value, 0, std::int64_t{1} << 36);

@@ -16,35 +16,39 @@ Impairment in_series(const Impairment& a, const Impairment& b) {
           .reorder_percent = either_percent(a.reorder_percent, b.reorder_percent)};
 }
 
-bool covers(const LinkRule& rule, NodeId from, NodeId to) {
+bool covers(const LinkRule& rule, Instance from, Instance to) {
   return (contains(rule.target, from) && contains(rule.others, to)) ||
          (!rule.one_way && contains(rule.target, to) && contains(rule.others, from));
 }
 
 }  // namespace
 
-Nodes at_fault(const LinkRule& rule) {
-  Nodes charged;
-  for (const NodeId node : rule.target) {
-    Nodes lost;
-    for (Seat seat = 0; node.is_turbine() && seat < replicas_per_unit; ++seat) {
-      if (contains(rule.others, {node.unit, seat})) lost.push_back({node.unit, seat});
+Instances at_fault(const LinkRule& rule, const std::function<UnitHosts(TurbineId)>& holders_of) {
+  Instances charged;
+  for (const Instance instance : rule.target) {
+    const NodeId node = instance.node;
+    Instances lost{instance};
+    if (node.is_turbine()) {
+      lost = in_unit(rule.others, node.unit);
+      std::erase(lost, instance);
+      const UnitHosts holders = holders_of(node.unit);
+      const auto holds = [&](Instance each) { return holders[each.node.seat] == each.host; };
+      if (std::ranges::count_if(lost, holds) == replicas_per_unit) lost = {instance};
     }
-    if (!node.is_turbine() || lost.size() == replicas_per_unit) lost = {node};
     charged.insert(charged.end(), lost.begin(), lost.end());
   }
   return charged;
 }
 
-bool silences(const LinkRule& rule, NodeId node) {
-  if (!rule.impairment.is_cut() || !node.is_replica() || !contains(rule.target, node)) return false;
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-    const NodeId peer{node.unit, seat};
-    if (!contains(rule.others, peer) && !(peer.is_replica() && contains(rule.target, peer))) {
-      return false;
-    }
+bool silences(const LinkRule& rule, Instance replica, const Instances& everyone) {
+  const NodeId node = replica.node;
+  if (!rule.impairment.is_cut() || !node.is_replica() || !contains(rule.target, replica)) {
+    return false;
   }
-  return true;
+  return std::ranges::all_of(in_unit(everyone, node.unit), [&](Instance peer) {
+    return peer.node == node || contains(rule.others, peer) ||
+           (peer.node.is_replica() && contains(rule.target, peer));
+  });
 }
 
 void LinkTable::add(LinkRule rule) { rules_.push_back(std::move(rule)); }
@@ -53,7 +57,7 @@ void LinkTable::remove(std::uint64_t id) {
   std::erase_if(rules_, [id](const LinkRule& rule) { return rule.id == id; });
 }
 
-Impairment LinkTable::between(NodeId from, NodeId to) const {
+Impairment LinkTable::between(Instance from, Instance to) const {
   Impairment total;
   for (const LinkRule& rule : rules_) {
     if (covers(rule, from, to)) total = in_series(total, rule.impairment);

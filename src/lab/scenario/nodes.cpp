@@ -12,31 +12,63 @@ std::vector<T> sorted_uniquely(std::vector<T> items) {
   return items;
 }
 
+bool is_in_a_unit(NodeId node) { return node.is_replica() || node.is_turbine(); }
+
 }  // namespace
 
-Nodes as_set(std::vector<NodeId> nodes) { return sorted_uniquely(std::move(nodes)); }
+Instances as_set(std::vector<Instance> instances) { return sorted_uniquely(std::move(instances)); }
 
-bool contains(const Nodes& nodes, NodeId node) {
-  return std::binary_search(nodes.begin(), nodes.end(), node);
+bool contains(const Instances& instances, Instance instance) {
+  return std::binary_search(instances.begin(), instances.end(), instance);
 }
 
-std::vector<TurbineId> turbines_of(const Nodes& nodes) {
+Nodes nodes_of(const Instances& instances) {
+  Nodes nodes;
+  for (const Instance instance : instances) nodes.push_back(instance.node);
+  return sorted_uniquely(std::move(nodes));
+}
+
+std::vector<HostId> hosts_of(const Instances& instances) {
+  std::vector<HostId> hosts;
+  for (const Instance instance : instances) {
+    if (instance.host != no_host) hosts.push_back(instance.host);
+  }
+  return sorted_uniquely(std::move(hosts));
+}
+
+std::vector<TurbineId> turbines_of(const Instances& instances) {
   std::vector<TurbineId> turbines;
-  for (const NodeId node : nodes) {
-    if (!node.is_gateway()) turbines.push_back(node.unit);
+  for (const Instance instance : instances) {
+    if (is_in_a_unit(instance.node)) turbines.push_back(instance.node.unit);
   }
   return sorted_uniquely(std::move(turbines));
 }
 
+Instances in_unit(const Instances& instances, TurbineId turbine) {
+  return {std::ranges::lower_bound(instances, NodeId::replica(turbine, 0), {}, &Instance::node),
+          std::ranges::upper_bound(instances, NodeId::turbine(turbine), {}, &Instance::node)};
+}
+
+Instances all_instances(const Schedule& schedule) {
+  Instances instances;
+  for (const NodeId node : all_nodes(schedule)) {
+    std::ranges::copy(schedule.instances_of(node), std::back_inserter(instances));
+  }
+  for (const Location& spare : schedule.spares) {
+    instances.push_back(schedule.planned(NodeId::monitor(spare.host)));
+  }
+  return as_set(std::move(instances));
+}
+
 Nodes all_nodes(const Schedule& schedule) {
   Nodes nodes;
-  for (TurbineId turbine = 0; turbine < schedule.config.turbines; ++turbine) {
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     for (Seat seat = 0; seat <= turbine_seat; ++seat) nodes.push_back({turbine, seat});
   }
   for (std::size_t index = 0; index < schedule.gateways.size(); ++index) {
     nodes.push_back(NodeId::gateway(static_cast<std::uint16_t>(index)));
   }
-  return as_set(std::move(nodes));
+  return sorted_uniquely(std::move(nodes));
 }
 
 }  // namespace tidal::lab

@@ -1,4 +1,5 @@
-// Sets of nodes, as faults take them.
+// Sets of nodes, as faults take them. A fault is aimed at instances, since a seat may have a
+// process on each of several hosts.
 #pragma once
 
 #include <vector>
@@ -7,15 +8,26 @@
 
 namespace tidal::lab {
 
-using Nodes = std::vector<NodeId>;  // sorted, without repeats
+// Both are sorted, without repeats.
+using Nodes = std::vector<NodeId>;
+using Instances = std::vector<Instance>;
 
 // Puts them in order, and drops repeats.
-Nodes as_set(std::vector<NodeId> nodes);
+Instances as_set(std::vector<Instance> instances);
 
-bool contains(const Nodes& nodes, NodeId node);
+bool contains(const Instances& instances, Instance instance);
 
-// The turbines whose units these nodes belong to.
-std::vector<TurbineId> turbines_of(const Nodes& nodes);
+Nodes nodes_of(const Instances& instances);
+std::vector<HostId> hosts_of(const Instances& instances);
+
+// The turbines whose units these belong to.
+std::vector<TurbineId> turbines_of(const Instances& instances);
+
+// Those that are this turbine, or its replicas.
+Instances in_unit(const Instances& instances, TurbineId turbine);
+
+// Every turbine, gateway and monitor, and every replica on each host that may come to run it.
+Instances all_instances(const Schedule& schedule);
 
 // Every replica, turbine and gateway.
 Nodes all_nodes(const Schedule& schedule);

@@ -27,7 +27,8 @@ ArrayConfig array_config(const Scenario& scenario) {
   const ArraySize& size = scenario.array;
   ArrayConfig config = loopback_config(size.turbines, size.hosts, size.zones, size.gateways);
   config.timing = scenario.timing;
-  return config;
+  config.spare_after = size.spare_after;
+  return with_loopback_spares(std::move(config), size.spares);
 }
 
 }  // namespace tidal::lab

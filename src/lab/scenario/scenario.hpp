@@ -93,15 +93,17 @@ struct Curtail {
   double percent = 100;  // undone by asking for 100
 };
 struct RestartTurbine {};
-struct Reform {};  // an engineer overrides the hold of a unit that will not form by itself
-struct Drain {};   // undone by an undrain
+struct Reform {};    // an engineer overrides the hold of a unit that will not form by itself
+struct Drain {};     // undone by an undrain
+struct HandBack {};  // the seats that the plan gives a host, from the spares that took them
 
 }  // namespace verb
 
-using Verb = std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade,
-                          verb::Clock, verb::CorruptState, verb::Garbage, verb::SlowDisk,
-                          verb::FullDisk, verb::FailingDisk, verb::Sensor, verb::CpuHog,
-                          verb::Curtail, verb::RestartTurbine, verb::Reform, verb::Drain>;
+using Verb =
+    std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
+                 verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
+                 verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
+                 verb::Reform, verb::Drain, verb::HandBack>;
 
 struct ScenarioEvent {
   Duration at{};

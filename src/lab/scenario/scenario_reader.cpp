@@ -99,7 +99,8 @@ std::optional<std::string_view> remedy_for(const Verb& verb, const Selector& sel
   if (reach == Reach::processes && is_turbine && selector.pick != Selector::Pick::all) {
     return "one turbine is no process, so name the plant, or unit:N for its controllers";
   }
-  if (reach == Reach::hosts && selector.kind != Kind::host && selector.kind != Kind::hosts_of) {
+  if (reach == Reach::hosts && selector.kind != Kind::host && selector.kind != Kind::spare &&
+      selector.kind != Kind::hosts_of) {
     return "name hosts, such as host:0 or hosts-of:0:2";
   }
   if (reach == Reach::turbines && is_gateway) {

@@ -15,15 +15,16 @@ bool share_numbers(Kind a, Kind b) {
 
 }  // namespace
 
-Selection::Selection(const ArraySize& array, const Schedule& schedule, Random& random,
-                     LeaderOf leader_of, TurbineId acknowledged)
+Selection::Selection(const ArraySize& array, const Schedule& schedule, const Instances& everyone,
+                     Executor& executor, Random& random, TurbineId acknowledged)
     : array_(array),
       schedule_(schedule),
+      everyone_(everyone),
+      executor_(executor),
       random_(random),
-      leader_of_(std::move(leader_of)),
       acknowledged_(acknowledged) {}
 
-Nodes Selection::resolve(std::span<const Selector> selectors) {
+Instances Selection::resolve(std::span<const Selector> selectors) {
   drawn_for_earlier_lists_ = drawn_.size();
   for (const Selector& selector : selectors) {
     // What the list names by number is not drawn as well.
@@ -32,7 +33,7 @@ Nodes Selection::resolve(std::span<const Selector> selectors) {
   for (const Selector& selector : selectors) {
     for (const std::uint16_t number : numbers_for(selector)) add(selector, number);
   }
-  return as_set(std::exchange(nodes_, {}));
+  return as_set(std::exchange(selected_, {}));
 }
 
 std::vector<std::uint16_t> Selection::numbers_for(const Selector& selector) {
@@ -42,16 +43,40 @@ std::vector<std::uint16_t> Selection::numbers_for(const Selector& selector) {
     case Pick::acknowledged: return {acknowledged_};
     case Pick::all: break;
   }
-  std::vector<std::uint16_t> all(population(selector.kind, array_));
-  std::iota(all.begin(), all.end(), 0);
-  return all;
+  return all_of(selector.kind);
+}
+
+std::vector<std::uint16_t> Selection::all_of(Kind kind) const {
+  const ArrayConfig& config = schedule_.config;
+  const auto up_to = [](std::size_t count) {
+    std::vector<std::uint16_t> numbers(count);
+    std::iota(numbers.begin(), numbers.end(), 0);
+    return numbers;
+  };
+  switch (kind) {
+    case Kind::host: return up_to(config.hosts.size());
+    case Kind::spare: return up_to(array_.spares);
+    case Kind::zone: return up_to(array_.zones);
+    case Kind::gateway: return up_to(array_.gateways);
+    default: return config.turbines_in_service();
+  }
+}
+
+// A fault that is drawn should hit something, so `any` passes over a host that controls nothing.
+bool Selection::is_out_of_use(HostId host) const {
+  const ArrayConfig& config = schedule_.config;
+  return config.hosts[host].role != HostRole::active &&
+         std::ranges::none_of(config.turbines_in_service(), [&](TurbineId turbine) {
+           return std::ranges::count(executor_.holders_of(turbine), host) > 0;
+         });
 }
 
 std::uint16_t Selection::draw(Kind kind) {
   for (const Selector& earlier : std::span{drawn_}.first(drawn_for_earlier_lists_)) {
     if (earlier.kind != kind && share_numbers(earlier.kind, kind)) return earlier.number;
   }
-  std::vector<std::uint16_t> left = numbers_for({.kind = kind, .pick = Pick::all});
+  std::vector<std::uint16_t> left = all_of(kind);
+  if (kind == Kind::host) std::erase_if(left, [this](HostId host) { return is_out_of_use(host); });
   for (const Selector& earlier : drawn_) {
     if (share_numbers(earlier.kind, kind) && left.size() > 1) std::erase(left, earlier.number);
   }
@@ -60,42 +85,44 @@ std::uint16_t Selection::draw(Kind kind) {
 }
 
 void Selection::add(const Selector& selector, std::uint16_t number) {
-  const auto seat = [](std::uint64_t nth) { return static_cast<Seat>(nth % replicas_per_unit); };
+  const auto leader = [&] { return executor_.leader_of(number).value_or(0); };
   switch (selector.kind) {
     case Kind::host: return add_host(number);
+    case Kind::spare: return add_host(array_.hosts + number);
     case Kind::zone:
-      for (std::size_t host = number; host < array_.hosts; host += array_.zones) add_host(host);
+      for (const HostId host : all_of(Kind::host)) {
+        if (host % array_.zones == number) add_host(host);
+      }
       return;
     case Kind::plant:
-    case Kind::turbine: return nodes_.push_back(NodeId::turbine(number));
-    case Kind::leader: return nodes_.push_back(NodeId::replica(number, leader_of_(number)));
+    case Kind::turbine: return selected_.push_back({NodeId::turbine(number)});
+    case Kind::leader: return selected_.push_back(holder(number, leader()));
     case Kind::follower:
-      return nodes_.push_back(
-          NodeId::replica(number, seat(leader_of_(number) + 1 + random_.below(2))));
+      return selected_.push_back(holder(number, leader() + 1 + random_.below(2)));
     case Kind::unit:
-      for (Seat place = 0; place < replicas_per_unit; ++place) {
-        nodes_.push_back(NodeId::replica(number, place));
+      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+        selected_.push_back(holder(number, seat));
       }
       return;
     case Kind::hosts_of: {
       const std::uint64_t first = random_.below(replicas_per_unit);
       for (std::uint64_t nth = first; nth < first + selector.count; ++nth) {
-        add_host(schedule_.units[number].replicas.at(seat(nth)).host);
+        add_host(holder(number, nth).host);
       }
       return;
     }
-    case Kind::gateway: return nodes_.push_back(NodeId::gateway(number));
+    case Kind::gateway: return selected_.push_back({NodeId::gateway(number)});
   }
 }
 
-void Selection::add_host(std::size_t host) {
-  for (TurbineId turbine = 0; turbine < array_.turbines; ++turbine) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      if (schedule_.units[turbine].replicas.at(seat).host == host) {
-        nodes_.push_back(NodeId::replica(turbine, seat));
-      }
-    }
-  }
+Instance Selection::holder(TurbineId turbine, std::uint64_t nth_seat) {
+  const auto seat = static_cast<Seat>(nth_seat % replicas_per_unit);
+  return {NodeId::replica(turbine, seat), executor_.holders_of(turbine)[seat]};
+}
+
+void Selection::add_host(HostId host) {
+  std::ranges::copy_if(everyone_, std::back_inserter(selected_),
+                       [host](Instance instance) { return instance.host == host; });
 }
 
 }  // namespace tidal::lab

@@ -15,8 +15,9 @@ namespace {
 using Kind = Selector::Kind;
 using Pick = Selector::Pick;
 
-constexpr std::array<std::string_view, 9> kind_names{
-    "host", "zone", "turbine", "leader", "follower", "unit", "hosts-of", "gateway", "plant"};
+constexpr std::array<std::string_view, 10> kind_names{"host",     "zone", "turbine",  "leader",
+                                                      "follower", "unit", "hosts-of", "gateway",
+                                                      "plant",    "spare"};
 constexpr std::array<std::string_view, 4> pick_names{"", "any", "all", "acknowledged"};
 
 std::string_view take_word(std::string_view& text) {
@@ -44,7 +45,8 @@ bool is_numbered_by_turbine(Kind kind) { return kind >= Kind::turbine && kind <=
 
 std::size_t population(Kind kind, const ArraySize& array) {
   switch (kind) {
-    case Kind::host: return array.hosts;
+    case Kind::host: return array.hosts + array.spares;
+    case Kind::spare: return array.spares;
     case Kind::zone: return array.zones;
     case Kind::gateway: return array.gateways;
     default: return array.turbines;
@@ -64,15 +66,18 @@ Selector parse_selector(std::string_view text, const ArraySize& array) {
   const bool pick_fits =
       selector.pick != Pick::acknowledged || is_numbered_by_turbine(selector.kind);
   if (to_string(selector) != text || !count_fits || !pick_fits) {
-    throw InputError{fmt::format(
-        "\"{}\" is no selector: write host:N, zone:N, turbine:N, leader:N, follower:N, unit:N, "
-        "hosts-of:N:COUNT, gateway:N or plant, where N is a number, any or all, "
-        "and COUNT is 1 to 3",
-        text)};
+    throw InputError{
+        fmt::format("\"{}\" is no selector: write host:N, spare:N, zone:N, turbine:N, leader:N, "
+                    "follower:N, unit:N, "
+                    "hosts-of:N:COUNT, gateway:N or plant, where N is a number, any or all, "
+                    "and COUNT is 1 to 3",
+                    text)};
   }
   const std::size_t choices = population(selector.kind, array);
   if (choices == 0) {
-    throw InputError{fmt::format("\"{}\" needs zones: add zones = 3 to [array]", text)};
+    throw InputError{fmt::format(
+        "\"{}\" needs {} to [array]", text,
+        selector.kind == Kind::zone ? "zones: add zones = 3" : "spares: add spares = 1")};
   }
   if (selector.number >= choices) {
     throw InputError{

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/ids.hpp"
+#include "schedule/schedule.hpp"
 
 namespace tidal::lab {
 
@@ -14,11 +14,13 @@ struct ArraySize {
   std::uint16_t zones = 0;  // host n is in zone n % zones; zero for none
   std::uint16_t gateways = 2;
   Cycle first_cycle;  // the array starts no earlier than this
+  HostId spares = 0;  // numbered after the other hosts
+  Duration spare_after = ArrayConfig{}.spare_after;
 };
 
 struct Selector {
   enum class Kind : std::uint8_t {
-    host,      // its replicas
+    host,      // all that runs there
     zone,      // the replicas of its hosts
     turbine,   // the plant's end of a unit
     leader,    // this and the next three are numbered by turbine
@@ -27,6 +29,7 @@ struct Selector {
     hosts_of,  // every replica on `count` of the unit's hosts
     gateway,
     plant,  // every turbine; it takes no number
+    spare,  // like a host, but counted from the first spare
   };
   enum class Pick : std::uint8_t {
     numbered,

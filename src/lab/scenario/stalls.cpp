@@ -44,15 +44,14 @@ std::optional<StallSeries::Pause> StallSeries::next() {
   return Pause{at, running_from_ - at};
 }
 
-std::vector<Nodes> by_machine(const Nodes& nodes, const Schedule& schedule) {
-  std::map<std::size_t, Nodes> machines;
-  for (const NodeId node : nodes) {
-    std::size_t machine = limits::hosts;  // the plant comes after the hosts, and then the gateways
-    if (node.is_replica()) machine = schedule.units[node.unit].replicas[node.seat].host;
-    if (node.is_gateway()) machine += 1U + node.unit;
-    machines[machine].push_back(node);
+std::vector<Instances> by_machine(const Instances& instances) {
+  std::map<std::size_t, Instances> machines;
+  for (const Instance instance : instances) {
+    // The plant comes after the hosts, and then the gateways.
+    const std::size_t gateway = instance.node.is_gateway() ? 1U + instance.node.unit : 0;
+    machines[instance.host + gateway].push_back(instance);
   }
-  std::vector<Nodes> groups;
+  std::vector<Instances> groups;
   groups.reserve(machines.size());
   for (auto& [machine, group] : machines) groups.push_back(std::move(group));
   return groups;

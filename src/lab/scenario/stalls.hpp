@@ -28,7 +28,7 @@ class StallSeries {
   TrueTime until_;
 };
 
-// The nodes that stall together: the replicas of each host, the plant, and each gateway.
-std::vector<Nodes> by_machine(const Nodes& nodes, const Schedule& schedule);
+// Those that stall together: all on each host, the plant, and each gateway.
+std::vector<Instances> by_machine(const Instances& instances);
 
 }  // namespace tidal::lab

@@ -12,7 +12,7 @@ namespace tidal::lab {
 enum class Reach : std::uint8_t {
   nodes,
   processes,  // replicas, gateways and the whole plant
-  clocks,     // gateways keep no array time, and are passed over
+  clocks,     // gateways and monitors keep no array time, and are passed over
   replicas,
   hosts,
   turbines,  // whatever is selected stands for the turbines of its units
@@ -43,6 +43,7 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"restart_turbine", Reach::turbines},
     {"reform", Reach::turbines},
     {"drain", Reach::hosts},
+    {"hand_back", Reach::hosts},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

@@ -73,6 +73,19 @@ void ControlRoom::set_drained(HostId host, bool drained) {
   if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(host, drained);
 }
 
+void ControlRoom::hand_back(const std::vector<HostId>& hosts) {
+  std::vector<gateway::Goal> goals;
+  for (const TurbineId turbine : stage_.schedule.config.turbines_in_service()) {
+    gateway::Goal goal{.turbine = turbine};
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      const HostId planned = stage_.schedule.planned({turbine, seat}).host;
+      if (std::ranges::count(hosts, planned) > 0) goal.hosts[seat] = planned;
+    }
+    if (goal.hosts != gateway::Goal{}.hosts) goals.push_back(goal);
+  }
+  if (GatewayProcess* asked = running_gateway(0)) asked->reconfigure(goals);
+}
+
 void ControlRoom::finish() {
   for (const auto& [id, call] : std::exchange(calls_, {})) give_up(call, RequestOutcome::unknown);
   while (!unread_.empty()) settle_unread(unread_.begin()->first);

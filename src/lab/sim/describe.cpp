@@ -62,9 +62,13 @@ std::string text(const T& value) {
 
 }  // namespace
 
-std::string describe(NodeId node) {
-  if (node.is_replica()) return fmt::format("r{}.{}", node.unit, node.seat);
-  return fmt::format("{}{}", node.is_turbine() ? 't' : 'g', node.unit);
+std::string describe(Instance instance) {
+  const auto [node, host] = instance;
+  if (node.is_replica()) {
+    return fmt::format("r{}.{}{}", node.unit, node.seat,
+                       host == no_host ? "" : fmt::format("@{}", host));
+  }
+  return fmt::format("{}{}", node.is_turbine() ? 't' : node.is_gateway() ? 'g' : 'm', node.unit);
 }
 
 std::string describe(const Stamp& stamp) { return text(stamp.time) + " " + text(stamp.state); }

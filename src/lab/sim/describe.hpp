@@ -7,8 +7,9 @@
 
 namespace tidal::lab::sim {
 
-// Like r7.2 for seat 2 of unit 7, t7 for its turbine, and g0 for a gateway.
-std::string describe(NodeId node);
+// Like r7.2@5 for seat 2 of unit 7 on host 5, t7 for its turbine, g0 for a gateway, and m9 for the
+// monitor of host 9. A host that is not known is left out.
+std::string describe(Instance instance);
 
 std::string describe(const Stamp& stamp);
 std::string describe(const Message& message);

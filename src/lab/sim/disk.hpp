@@ -28,6 +28,12 @@ class Disk final : public os::File {
   // What the next process is to find.
   void suffer(DiskFate fate);
 
+  // The file is deleted, and no backup will bring it back.
+  void erase() {
+    suffer(DiskFate::empty);
+    backups_.clear();
+  }
+
  private:
   using Image = std::vector<std::byte>;
 

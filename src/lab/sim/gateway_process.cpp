@@ -2,9 +2,9 @@
 
 namespace tidal::lab::sim {
 
-GatewayProcess::GatewayProcess(Stage& stage, NodeId id)
+GatewayProcess::GatewayProcess(Stage& stage, Instance id)
     : Process(stage, id),
-      charter_(gateway::gateway_charter_of(id.unit, stage.schedule, site_key)) {}
+      charter_(gateway::gateway_charter_of(id.node.unit, stage.schedule, site_key)) {}
 
 void GatewayProcess::when_awake(std::function<void()> call) {
   if (is_running()) return call();
@@ -22,7 +22,12 @@ void GatewayProcess::reform(TurbineId turbine, Version seen) {
 }
 
 void GatewayProcess::set_drained(HostId host, bool drained) {
-  gateway_->drainer().begin(stage().schedule.replicas_on(host), drained, local_now());
+  gateway_->drainer().begin(stage().assignments.seats_on(host), drained, local_now());
+  interrupt();
+}
+
+void GatewayProcess::reconfigure(const std::vector<gateway::Goal>& goals) {
+  gateway_->reconfigurer().begin(goals, local_now());
   interrupt();
 }
 
@@ -54,7 +59,8 @@ Wake GatewayProcess::advance(LocalTime now) {
 
 // The answer takes a moment to reach its caller, and is lost if the gateway dies in that moment.
 void GatewayProcess::write_notes() {
-  gateway_->drainer().take_finished();  // the units' own notes tell what came of them
+  gateway_->drainer().take_finished();  // the units' own notes tell what came of these
+  gateway_->reconfigurer().take_finished();
   for (const gateway::Finished& finished : gateway_->take_finished()) {
     later(stage().scenario.network.delay,
           [this, finished] { callers_.extract(finished.ticket).mapped()(finished.result); });

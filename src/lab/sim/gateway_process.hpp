@@ -13,7 +13,7 @@ class GatewayProcess final : public Process {
  public:
   using Done = std::function<void(const gateway::Result&)>;
 
-  GatewayProcess(Stage& stage, NodeId id);
+  GatewayProcess(Stage& stage, Instance id);
 
   // Does `call` now or, if paused, on waking and after the datagrams that came meanwhile.
   void when_awake(std::function<void()> call);
@@ -24,6 +24,7 @@ class GatewayProcess final : public Process {
   void submit(const gateway::Submission& submission, Done done);
   void reform(TurbineId turbine, Version seen);
   void set_drained(HostId host, bool drained);
+  void reconfigure(const std::vector<gateway::Goal>& goals);
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
   gateway::KeyBook& keys() { return *keys_; }
   void write_down(const gateway::KeyClaim& claim);
@@ -37,7 +38,7 @@ class GatewayProcess final : public Process {
   std::optional<Datagram> transmit(LocalTime now) override { return gateway_->transmit(now); }
   void write_notes() override;
   [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
-  [[nodiscard]] const Traffic& traffic() const override { return gateway_->traffic(); }
+  [[nodiscard]] const Traffic* traffic() const override { return &gateway_->traffic(); }
 
   gateway::GatewayCharter charter_;
   std::optional<gateway::Gateway> gateway_;

@@ -12,17 +12,25 @@ bool has_garbage(const Scenario& scenario) {
 }
 
 std::size_t index_of(NodeId node) {
-  return std::size_t{node.unit} * (gateway_seat + 1) + node.seat;
+  return std::size_t{node.unit} * (monitor_seat + 1) + node.seat;
 }
 
 }  // namespace
 
-void Network::bind(NodeId node, Handler& socket) {
+void Network::bind(Instance instance, Handler& socket) {
+  const NodeId node = instance.node;
   sockets_.resize(std::max(sockets_.size(), index_of(node) + 1));
-  sockets_[index_of(node)] = &socket;
+  sockets_[index_of(node)].emplace_back(instance.host, &socket);
   if (has_garbage(stage_.scenario)) {
-    strangers_.emplace(node, Stranger{{stage_.schedule, node, Random{stage_.random.next()}}});
+    strangers_.emplace(instance, Stranger{{stage_.schedule, node, Random{stage_.random.next()}}});
   }
+}
+
+Handler& Network::socket_of(Instance instance) const {
+  const auto& sockets = sockets_.at(index_of(instance.node));
+  const auto found = std::ranges::find(sockets, instance.host, &Socket::first);
+  ensure(found != sockets.end(), "a datagram for an instance that no plan has");
+  return *found->second;
 }
 
 void Network::prefetch_socket(NodeId node) const { __builtin_prefetch(&sockets_[index_of(node)]); }
@@ -36,9 +44,9 @@ Packet& Network::pack(Bytes bytes) {
   return packet;
 }
 
-void Network::send(NodeId from, NodeId to, Packet& packet) {
+void Network::send(Instance from, Instance to, Packet& packet) {
   const Arrivals arrivals = draw_arrivals(links_.between(from, to), stage_.random);
-  stage_.trace.frame(stage_.now(), packet.bytes(), arrivals);
+  stage_.trace.frame(stage_.now(), to, packet.bytes(), arrivals);
   if (arrivals.empty()) return recycle(packet);
 
   if (!strangers_.empty()) strangers_.at(to).maker.capture(packet.bytes());
@@ -47,23 +55,23 @@ void Network::send(NodeId from, NodeId to, Packet& packet) {
     const Duration trip =
         healthy.delay + draw_between(stage_.random, 0ns, healthy.jitter) + arrivals[copy];
     const Packet& sent = copy == 0 ? packet : pack(packet.bytes());
-    stage_.agenda.at(stage_.now() + trip, *sockets_.at(index_of(to)), sent.token());
+    stage_.agenda.at(stage_.now() + trip, socket_of(to), sent.token());
   }
 }
 
-void Network::set_garbage(NodeId victim, double per_s) {
+void Network::set_garbage(Instance victim, double per_s) {
   const auto stranger = strangers_.find(victim);
   if (stranger == strangers_.end()) return;
   const std::uint64_t number = ++stranger->second.flood;
   if (per_s > 0) flood(victim, number, duration_cast<Duration>(1s / per_s));
 }
 
-void Network::flood(NodeId victim, std::uint64_t number, Duration mean_gap) {
+void Network::flood(Instance victim, std::uint64_t number, Duration mean_gap) {
   const Duration gap = draw_between(stage_.random, 1ns, 2 * mean_gap + 1ns);
   stage_.agenda.after(gap, [this, victim, number, mean_gap] {
     Stranger& stranger = strangers_.at(victim);
     if (stranger.flood != number) return;
-    sockets_.at(index_of(victim))->handle(pack(stranger.maker.next()).token());
+    socket_of(victim).handle(pack(stranger.maker.next()).token());
     flood(victim, number, mean_gap);
   });
 }

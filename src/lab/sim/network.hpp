@@ -36,15 +36,15 @@ class Network {
   explicit Network(Stage& stage) : stage_(stage) {}
 
   // The socket is handed the token of each packet as it arrives.
-  void bind(NodeId node, Handler& socket);
+  void bind(Instance instance, Handler& socket);
   void prefetch_socket(NodeId node) const;
 
   Packet& pack(Bytes bytes);
-  void send(NodeId from, NodeId to, Packet& packet);
+  void send(Instance from, Instance to, Packet& packet);
   void recycle(Packet& packet) { unused_.push_back(&packet); }
 
   void set_links(const LinkTable& links) { links_ = links; }
-  void set_garbage(NodeId victim, double per_s);
+  void set_garbage(Instance victim, double per_s);
 
  private:
   struct Stranger {
@@ -52,11 +52,15 @@ class Network {
     std::uint64_t flood = 0;  // counts changes of rate; each ends the flood before
   };
 
-  void flood(NodeId victim, std::uint64_t number, Duration mean_gap);
+  using Socket = std::pair<HostId, Handler*>;
+
+  [[nodiscard]] Handler& socket_of(Instance instance) const;
+  void flood(Instance victim, std::uint64_t number, Duration mean_gap);
 
   Stage& stage_;
-  std::vector<Handler*> sockets_;
-  std::map<NodeId, Stranger> strangers_;  // they listen all along, if the scenario has any garbage
+  std::vector<boost::container::small_vector<Socket, 2>> sockets_;  // by node
+  std::map<Instance, Stranger>
+      strangers_;  // they listen all along, if the scenario has any garbage
   LinkTable links_;
   std::deque<Packet> packets_;
   std::vector<Packet*> unused_;  // the last is taken first, since it is still in the cache

@@ -21,29 +21,46 @@ bool is_command(Bytes datagram) {
 
 }  // namespace
 
-Process::Process(Stage& stage, NodeId id)
+Process::Process(Stage& stage, Instance id)
     : stage_(stage),
       id_(id),
-      crystal_(crystal_of(stage.scenario, id)),
+      crystal_(crystal_of(stage.scenario, id.node)),
       oscillator_(crystal_, stage.now()) {
   stage.network.bind(id, receiver_);
 }
 
+void Process::set_wanted(bool wanted) {
+  if (std::exchange(wanted_, wanted) == wanted || killed_) return;
+  wanted ? begin_life() : end_life();
+}
+
 void Process::start(DiskFate disk) {
+  killed_ = false;
+  fate_ = std::max(fate_, disk);
+  if (wanted_) begin_life();
+}
+
+void Process::kill() {
+  killed_ = true;
+  paused_ = pause_at_command_ = false;
+  if (is_alive()) end_life();
+}
+
+void Process::begin_life() {
   stage_.trace.fault(stage_.now(), id_, "starts");
   const bool rebooted = stage_.random.chance(0.5);  // and so its clock begins again
   if (rebooted) oscillator_ = {crystal_, stage_.now()};
   incarnation_ = Incarnation{stage_.random.next() | 1U};
-  boot(disk);
+  boot(std::exchange(fate_, DiskFate::keep));
   plan(Step::wake, stage_.now() + draw_between(stage_.random, 100us, 3ms));
 }
 
-void Process::kill() {
-  stage_.trace.fault(stage_.now(), id_, "is killed");
+void Process::end_life() {
+  stage_.trace.fault(stage_.now(), id_, killed_ ? "is killed" : "is ended by its host");
   record_traffic();
   halt();
   incarnation_ = {};
-  paused_ = pause_at_command_ = wake_on_datagram_ = false;
+  wake_on_datagram_ = false;
   clear_socket();
   if (sealed_ != nullptr) stage_.network.recycle(*std::exchange(sealed_, nullptr));
   ++plans_;
@@ -58,7 +75,7 @@ void Process::pause() {
 
 void Process::resume() {
   pause_at_command_ = false;
-  if (!std::exchange(paused_, false)) return;
+  if (!std::exchange(paused_, false) || !is_alive()) return;
   stage_.trace.fault(stage_.now(), id_, "resumes");
   plan(step_, std::max(step_at_, stage_.now() + draw_lateness()));
 }
@@ -71,15 +88,16 @@ void Process::set_drift(double ppm) {
 void Process::record_clock() {
   if (!is_alive() || clock() == nullptr) return;
   const Stamp stamp = clock()->stamp(local_now());
-  stage_.record({stage_.now(), id_, ClockProbe{stamp.time, stamp.state}});
+  record(ClockProbe{stamp.time, stamp.state});
 }
 
 void Process::record_traffic() {
-  if (is_alive()) stage_.record({stage_.now(), id_, TrafficTotals{incarnation_, traffic()}});
+  if (is_alive() && traffic() != nullptr) record(TrafficTotals{incarnation_, *traffic()});
 }
 
 void Process::arrive(Packet& packet) {
-  const std::size_t room = id_.is_gateway() ? gateway_socket_datagrams : socket_datagrams;
+  const bool hears_everyone = id().is_gateway() || id().is_monitor();
+  const std::size_t room = hears_everyone ? gateway_socket_datagrams : socket_datagrams;
   if (!is_alive() || socket_.size() == room) return stage_.network.recycle(packet);
   socket_.push_back({&packet, stage_.now()});
   if (wake_on_datagram_ && step_ == Step::wake) interrupt();
@@ -107,7 +125,7 @@ void Process::prefetch(std::uint64_t token) const {
     for (const Queued& queued : socket_) prefetch_bytes(queued.packet, usual_packet_bytes);
   } else if (step_ == Step::send) {
     __builtin_prefetch(sealed_);
-    stage_.network.prefetch_socket(sealed_for_);
+    stage_.network.prefetch_socket(sealed_for_.node);
   }
   prefetch_node(step_);
 }
@@ -164,10 +182,10 @@ void Process::seal_next() {
   const auto datagram = transmit(local_now());
   if (!datagram) return sleep();
   idle_turns_ = 0;
-  sealed_for_ = datagram->to;
+  sealed_for_ = {datagram->to, datagram->host};
   sealed_ = &stage_.network.pack(datagram->bytes);
   if (pause_at_command_ && is_command(datagram->bytes)) {
-    stage_.record({stage_.now(), id_, HeldCommand{}});
+    record(HeldCommand{});
     pause();
   }
   plan(Step::send, stage_.now() + draw_between(stage_.random, 4us, 16us));
@@ -177,7 +195,7 @@ void Process::sleep() {
   write_notes();
   roused_ = interrupted_ || (wake_on_datagram_ && !socket_.empty());
   const bool at_once = roused_ || alarm_ <= stage_.now();
-  const bool on_tick = id_.is_replica() && !wake_on_datagram_;
+  const bool on_tick = id().is_replica() && !wake_on_datagram_;
   const TrueTime due = on_tick ? rounded_up(alarm_, stage_.schedule.config.timing.tick()) : alarm_;
   plan(Step::wake, at_once ? stage_.now() + 1us : due + draw_lateness());
 }
@@ -192,7 +210,7 @@ Duration Process::draw_lateness() {
 }
 
 Duration Process::draw_hold_up(double chance) {
-  const bool held = stage_.overload.strikes(id_) && stage_.random.chance(chance);
+  const bool held = stage_.overload.strikes(id()) && stage_.random.chance(chance);
   return held ? draw_between(stage_.random, 50us, stage_.overload.longest) : 0ns;
 }
 

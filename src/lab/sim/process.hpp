@@ -20,7 +20,11 @@ class Spinning : public std::runtime_error {
 
 class Process : private Handler {
  public:
-  Process(Stage& stage, NodeId id);
+  Process(Stage& stage, Instance id);
+
+  // It runs while its host has a use for it, unless a fault has killed it. At first it is neither.
+  void set_wanted(bool wanted);
+  [[nodiscard]] bool is_wanted() const { return wanted_; }
 
   void start(DiskFate disk);
   void kill();
@@ -35,6 +39,7 @@ class Process : private Handler {
   void record_clock();
   void record_traffic();
 
+  [[nodiscard]] Instance instance() const { return id_; }
   [[nodiscard]] bool is_alive() const { return incarnation_ != Incarnation{}; }
   [[nodiscard]] bool is_running() const { return is_alive() && !paused_; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
@@ -53,14 +58,18 @@ class Process : private Handler {
   virtual void write_notes() = 0;
   virtual void prefetch_node(Step /*next*/) const {}  // only while it is alive
   [[nodiscard]] virtual const ArrayClock* clock() const = 0;
-  [[nodiscard]] virtual const Traffic& traffic() const = 0;
+  [[nodiscard]] virtual const Traffic* traffic() const = 0;  // null if it goes unrecorded
 
   // For input that does not come through the socket.
   void interrupt();
 
   void write_notes_of(Node auto& node) {
     for (const auto& note : node.notes()) {
-      std::visit([this](const auto& record) { stage_.record({advanced_, id_, record}); }, note);
+      std::visit(
+          [this](const auto& record) {
+            stage_.record({advanced_, id(), record, id_.host});
+          },
+          note);
     }
     node.clear_notes();
   }
@@ -73,7 +82,8 @@ class Process : private Handler {
   }
 
   [[nodiscard]] Stage& stage() const { return stage_; }
-  [[nodiscard]] NodeId id() const { return id_; }
+  [[nodiscard]] NodeId id() const { return id_.node; }
+  void record(const Record& record) { stage_.record({stage_.now(), id(), record, id_.host}); }
 
  private:
   struct Queued {
@@ -87,6 +97,8 @@ class Process : private Handler {
     Process& process;
   };
 
+  void begin_life();
+  void end_life();
   void arrive(Packet& packet);
   void handle(std::uint64_t token) final;
   void prefetch(std::uint64_t token) const final;
@@ -104,13 +116,16 @@ class Process : private Handler {
   Stage& stage_;
   Incarnation incarnation_{};  // zero while dead
   std::uint64_t plans_ = 0;    // only the latest plan is carried out
-  NodeId id_;
+  Instance id_;
   Step step_ = Step::wake;
   bool wake_on_datagram_ = false;
   bool interrupted_ = false;
   bool roused_ = false;  // input has already cut this sleep short
   boost::container::small_vector<Queued, 4> socket_;
 
+  bool wanted_ = false;
+  bool killed_ = false;
+  DiskFate fate_ = DiskFate::keep;  // what its next life will find
   bool paused_ = false;
   bool pause_at_command_ = false;
   bool hogged_ = false;
@@ -118,7 +133,7 @@ class Process : private Handler {
   TrueTime step_at_;
   TrueTime advanced_;
   TrueTime alarm_;
-  NodeId sealed_for_;
+  Instance sealed_for_;
   Packet* sealed_ = nullptr;  // until it is sent
   os::Crystal crystal_;
   os::Oscillator oscillator_;

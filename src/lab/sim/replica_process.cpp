@@ -10,12 +10,17 @@ std::uint8_t disk_turn_of(NodeId replica) {
 
 }  // namespace
 
-ReplicaProcess::ReplicaProcess(Stage& stage, NodeId id)
+ReplicaProcess::ReplicaProcess(Stage& stage, Instance id)
     : Process(stage, id), disk_(stage, Store::file_bytes()) {}
 
+void ReplicaProcess::remove() {
+  set_wanted(false);
+  disk_.erase();
+}
+
 void ReplicaProcess::flip_state_bit(std::size_t bit, bool anywhere) {
-  stage().trace.fault(stage().now(), id(), "has a bit flipped");
   if (!replica_) return;
+  stage().trace.fault(stage().now(), instance(), "has a bit flipped");
   if (anywhere) return flips_.push_back(bit);
   replica_->flip_state_bit(bit, false);  // as if during a wake, unseen by the checksum
 }
@@ -28,7 +33,7 @@ bool ReplicaProcess::finds_memory_corrupt() {
   for (const std::size_t bit : std::exchange(flips_, {})) {
     replica_->flip_state_bit(bit, true);
     if (replica_->checksum() == at_sleep) continue;
-    stage().record({stage().now(), id(), Event{{}, EventKind::corrupt, id().seat}});
+    record(Event{{}, EventKind::corrupt, id().seat});
     return true;
   }
   return false;
@@ -42,7 +47,7 @@ std::optional<Epoch> ReplicaProcess::reign() const {
 void ReplicaProcess::boot(DiskFate disk) {
   disk_.suffer(disk);
   store_.emplace(disk_);
-  replica_ = std::make_unique<Replica>(charter_of(id(), stage().schedule, site_key),
+  replica_ = std::make_unique<Replica>(charter_of(instance(), stage().schedule, site_key),
                                        ReplicaStart{.incarnation = incarnation(),
                                                     .disk = store_->found(),
                                                     .now = local_now(),
@@ -84,13 +89,13 @@ void ReplicaProcess::prefetch_node(Step next) const {
 
 // As on the saving thread: a kill can come before the write, or between it and the sync.
 void ReplicaProcess::save(const DiskState& state) {
+  stage().assignments.hear(id().unit, state.assignment);
   later(draw_between(stage().random, 20us, 300us), [this, state] {
     const bool written = store_->write(state);
     const Duration latency = disk_.draw_latency();
     later(latency, [this, written, latency] {
       synced_ = written && store_->sync();
-      const TrueTime now = stage().now();
-      if (latency > 1s) stage().record({now, id(), HeldSave{now - latency}});
+      if (latency > 1s) record(HeldSave{stage().now() - latency});
     });
   });
 }

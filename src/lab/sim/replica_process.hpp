@@ -11,7 +11,10 @@ namespace tidal::lab::sim {
 
 class ReplicaProcess final : public Process {
  public:
-  ReplicaProcess(Stage& stage, NodeId id);
+  ReplicaProcess(Stage& stage, Instance id);
+
+  // Its host ends it, and deletes its file.
+  void remove();
 
   void set_disk(const DiskTrouble& trouble) { disk_.set_trouble(trouble); }
   void flip_state_bit(std::size_t bit, bool anywhere);
@@ -31,7 +34,7 @@ class ReplicaProcess final : public Process {
   void write_notes() override;
   void prefetch_node(Step next) const override;
   [[nodiscard]] const ArrayClock* clock() const override { return &replica_->clock(); }
-  [[nodiscard]] const Traffic& traffic() const override { return replica_->traffic(); }
+  [[nodiscard]] const Traffic* traffic() const override { return &replica_->traffic(); }
 
   void save(const DiskState& state);
 

@@ -5,6 +5,7 @@
 
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/agenda.hpp"
+#include "lab/sim/assignments.hpp"
 #include "lab/sim/dice.hpp"
 #include "lab/sim/network.hpp"
 #include "lab/sim/trace.hpp"
@@ -39,6 +40,7 @@ struct Stage {
   BranchCounts branches{};  // of every replica that has ended
   Agenda agenda{scenario.array.turbines};
   Network network{*this};
+  Assignments assignments{schedule};
 
   [[nodiscard]] TrueTime now() const { return agenda.now(); }
 };

@@ -25,9 +25,9 @@ struct Trace {
   TrueTime from;
   TrueTime until = TrueTime::max();
 
-  void frame(TrueTime sent, Bytes datagram, const Arrivals& arrivals) const;
+  void frame(TrueTime sent, Instance to, Bytes datagram, const Arrivals& arrivals) const;
   void record(TrueTime now, const Entry& entry) const;
-  void fault(TrueTime now, NodeId node, std::string_view what) const;
+  void fault(TrueTime now, Instance instance, std::string_view what) const;
 };
 
 }  // namespace tidal::lab::sim

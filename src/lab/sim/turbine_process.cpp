@@ -2,7 +2,7 @@
 
 namespace tidal::lab::sim {
 
-TurbineProcess::TurbineProcess(Stage& stage, NodeId id) : Process(stage, id) {
+TurbineProcess::TurbineProcess(Stage& stage, Instance id) : Process(stage, id) {
   stage.agenda.every(1s, [this] { save_soon(); });
 }
 

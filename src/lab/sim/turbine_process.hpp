@@ -11,7 +11,7 @@ namespace tidal::lab::sim {
 
 class TurbineProcess final : public Process {
  public:
-  TurbineProcess(Stage& stage, NodeId id);
+  TurbineProcess(Stage& stage, Instance id);
 
   void set_sensor(SensorFault fault);
 
@@ -24,7 +24,7 @@ class TurbineProcess final : public Process {
   void write_notes() override;
   void prefetch_node(Step next) const override;
   [[nodiscard]] const ArrayClock* clock() const override { return &turbine_->clock(); }
-  [[nodiscard]] const Traffic& traffic() const override { return turbine_->traffic(); }
+  [[nodiscard]] const Traffic* traffic() const override { return &turbine_->traffic(); }
 
   void save_soon();
 

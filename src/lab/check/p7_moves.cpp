@@ -1,0 +1,84 @@
+// P7, for a seat that moves: only its holder counts, and a spare is given it only for good reason.
+#include <map>
+
+#include "lab/check/promises.hpp"
+
+namespace tidal::lab {
+namespace {
+
+constexpr PromiseId p7 = PromiseId::p7;
+
+// A replica is still marked present for a few cycles after it was last heard.
+constexpr std::int64_t cycles_present_unheard = 10;
+
+// A command is obeyed only with two decisions behind it, or one and a deputy's right (P6). So this
+// also keeps every other process from being behind a command.
+void check_deciders(const UnitRun& run, Findings& findings) {
+  for (const auto& decision : run.evidence.decisions) {
+    const HostId holder = run.holders.in(decision.seat, decision.cycle);
+    if (Holders::may_be_same(decision.host, holder) || !run.is_on_record(decision.cycle)) continue;
+    findings.expect(false, p7, decision.cycle,
+                    "replica {} decided on host {}, but {} held its seat", decision.seat,
+                    decision.host, holder);
+  }
+  findings.credit(p7, run.holders.moves().size());
+}
+
+// A replica answers only for what it has decided. So before a client is told, the holders of two
+// seats have decided the step that took its request, or a later one.
+void check_acknowledgers(const UnitRun& run, Findings& findings) {
+  std::map<Hash, Cycle> cycles;
+  for (const Stepped& step : run.evidence.steps) cycles.emplace(step.hash, step.cycle);
+  std::map<RequestId, Cycle> taken;
+  for (const Enrolled& note : run.evidence.enrolments) {
+    Cycle& first = taken.try_emplace(note.request, cycles[note.step]).first->second;
+    first = std::min(first, cycles[note.step]);
+  }
+  std::array<std::map<Cycle, TrueTime>, replicas_per_unit> decided;
+  for (const auto& note : run.evidence.decisions) {
+    if (!Holders::may_be_same(note.host, run.holders.in(note.seat, note.cycle))) continue;
+    decided.at(note.seat).emplace(note.cycle, note.at);
+  }
+  for (const auto& request : run.evidence.requests) {
+    if (request.outcome != RequestOutcome::saved || !taken.contains(request.request)) continue;
+    const auto had_decided = [&](const std::map<Cycle, TrueTime>& seat) {
+      const auto first = seat.lower_bound(taken.at(request.request));
+      return first != seat.end() && first->second <= request.at;
+    };
+    findings.expect(std::ranges::count_if(decided, had_decided) >= 2, p7, request.start,
+                    "revision {} was acknowledged before two holders of seats had decided it",
+                    request.revision.value);
+  }
+}
+
+// The step that moves a seat also ends its drain, and no other order shares that step.
+bool was_drained(const UnitRun& run, const Move& move) {
+  return std::ranges::any_of(run.evidence.events, [&](const Noted<Event>& event) {
+    return event.kind == EventKind::undrained && event.subject == move.seat &&
+           event.seat == move.proposer && event.at == move.at;
+  });
+}
+
+void check_spare(const UnitRun& run, const Wholeness& wholeness, const Move& move,
+                 Findings& findings) {
+  findings.expect(!was_drained(run, move), p7, move.cycle,
+                  "spare {} was given seat {}, whose host was drained", move.to, move.seat);
+  const std::optional<Cycle> heard = wholeness.last_before(move.seat, move.cycle);
+  if (!heard) return;
+  findings.expect(
+      move.cycle - *heard + cycles_present_unheard >= run.cycles_in(run.info.spare_after), p7,
+      move.cycle, "spare {} was given seat {}, which was whole {} cycles before", move.to,
+      move.seat, move.cycle - *heard);
+}
+
+}  // namespace
+
+void check_moves(const UnitRun& run, const Wholeness& wholeness, Findings& findings) {
+  check_deciders(run, findings);
+  if (run.info.has_one_clock() && !run.holders.moves().empty()) check_acknowledgers(run, findings);
+  for (const Move& move : run.holders.moves()) {
+    if (run.is_to_spare(move)) check_spare(run, wholeness, move, findings);
+  }
+}
+
+}  // namespace tidal::lab

@@ -1,0 +1,28 @@
+#include "lab/sim/monitor_process.hpp"
+
+namespace tidal::lab::sim {
+
+void MonitorProcess::boot(DiskFate disk) {
+  if (disk == DiskFate::empty) run_only({});
+  const Instance self = instance();
+  const Schedule& schedule = stage().schedule;
+  monitor_.emplace(
+      monitor_charter_of(self.host, schedule, keyring_of({&self, 1}, schedule, site_key)),
+      incarnation(), std::vector(places_.begin(), places_.end()), local_now());
+}
+
+Wake MonitorProcess::advance(LocalTime now) {
+  const LocalTime due = monitor_->advance(now);
+  run_only(monitor_->places());
+  return {due};
+}
+
+void MonitorProcess::run_only(const std::set<NodeId>& places) {
+  const HostId host = instance().host;
+  for (const NodeId place : std::exchange(places_, places)) {
+    if (!places.contains(place)) replica_of_({place, host}).remove();
+  }
+  for (const NodeId place : places) replica_of_({place, host}).set_wanted(true);
+}
+
+}  // namespace tidal::lab::sim
