@@ -92,7 +92,7 @@ void check_sponsors(const UnitRun& run, Findings& findings) {
   std::map<std::pair<Seat, HostId>, TrueTime> born;
   for (const auto& event : evidence.events) {
     const std::pair writer{event.seat, event.host};
-    if (is_birth(event)) born[writer] = event.at;
+    if (is_birth(event) || event.kind == EventKind::seated) born[writer] = event.at;
     if (event.kind != EventKind::admitted || !born.contains(writer)) continue;
     const TrueTime birth = born.at(writer);
     const auto sponsored = [&](int places_on) {

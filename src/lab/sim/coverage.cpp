@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/check/holders.hpp"
 #include "record/names.hpp"
 
 namespace tidal::lab::sim {
@@ -79,6 +80,21 @@ void count_service(Coverage& coverage, const Figures& figures) {
   }
 }
 
+void count_moves(Coverage& coverage, const Run& run) {
+  std::array<std::uint64_t, 3> moves{};
+  auto& [to_spare, ordered, undone] = moves;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    const Holders holders{unit};
+    for (const Move& move : holders.moves()) {
+      const bool is_spare = std::ranges::count(run.report.run.spares, move.to) > 0;
+      ++(move.is_by_founding ? undone : is_spare ? to_spare : ordered);
+    }
+  }
+  count(coverage, "move: to a spare", to_spare);
+  count(coverage, "move: ordered", ordered);
+  count(coverage, "move: undone by a cold start", undone);
+}
+
 void count_run(Coverage& coverage, const Run& run) {
   const Evidence& evidence = run.evidence;
   count_notes(coverage, "command", evidence, &UnitEvidence::commands, &Judged::verdict);
@@ -91,6 +107,7 @@ void count_run(Coverage& coverage, const Run& run) {
     count(coverage, fmt::format("replica: {}", branch_names.at(index)), run.branches.at(index));
   }
   count_reformations(coverage, run);
+  count_moves(coverage, run);
   count_terms(coverage, evidence);
   count_service(coverage, run.report.figures);
   count(coverage, "checker: left a part not judged", run.report.not_judged.size());

@@ -148,7 +148,10 @@ Verb FaultMix::draw_verb(Dice& dice) const {
 
 bool hits_one_per_unit(const Targets& targets) {
   const std::vector<Targets> tolerated = one_per_unit();
-  return std::find(tolerated.begin(), tolerated.end(), targets) != tolerated.end();
+  const bool is_one_host =
+      targets.size() == 1 && targets[0].pick != Selector::Pick::all &&
+      (targets[0].kind == Selector::Kind::host || targets[0].kind == Selector::Kind::spare);
+  return is_one_host || std::find(tolerated.begin(), tolerated.end(), targets) != tolerated.end();
 }
 
 }  // namespace tidal::lab::sim

@@ -4,6 +4,7 @@
 
 #include "lab/sim/drawn_ambush.hpp"
 #include "lab/sim/drawn_fault.hpp"
+#include "lab/sim/drawn_moves.hpp"
 
 namespace tidal::lab::sim {
 namespace {
@@ -110,6 +111,13 @@ Scenario with_budget_spent(Scenario scenario, Dice& dice) {
   return scenario;
 }
 
+Scenario with_moves(Scenario scenario, Dice& dice, bool tolerated) {
+  if (dice.chance(0.2)) draw_races(scenario, dice);
+  if (dice.chance(0.25)) return with_a_move_cut_short(scenario, dice);
+  if (tolerated && dice.chance(0.3)) return with_a_host_lost(scenario, dice, fault_span);
+  return with_spares(scenario, dice, fault_span);
+}
+
 // An engineer is called only if more than one disk of some unit may have been destroyed.
 bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
@@ -162,6 +170,10 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   for (Scenario& each : scenarios) add_recovery(each, !tolerated && needs_engineer(each));
   if (dice.chance(0.04)) scenarios.push_back(with_a_busy_turbine(scenarios.front(), dice));
   for (Scenario& each : scenarios) each.operators.plain_stops = dice.chance(0.5);
+  if (dice.chance(0.5)) {
+    Scenario& moves = scenarios.emplace_back(with_moves(scenario, dice, tolerated));
+    add_recovery(moves, needs_engineer(moves));
+  }
   return scenarios;
 }
 
