@@ -30,9 +30,9 @@ auto ends_of(const LinkKeys& link) { return std::pair{link.self, link.peer}; }
 std::vector<NodeId> nodes_known_to(NodeId node, const Schedule& schedule) {
   std::vector<NodeId> nodes;
   if (node.is_gateway() || node.is_monitor()) {
-    for (std::size_t unit = 0; unit < schedule.units.size(); ++unit) {
+    for (const TurbineId unit : schedule.config.turbines_in_service()) {
       for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        nodes.push_back(NodeId::replica(static_cast<TurbineId>(unit), seat));
+        nodes.push_back(NodeId::replica(unit, seat));
       }
     }
     return nodes;

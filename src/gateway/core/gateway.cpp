@@ -42,21 +42,33 @@ bool is_latched(const TurbineView& view) {
 }  // namespace
 
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
-                                  const SiteKey& site_key) {
-  const NodeId self = NodeId::gateway(index);
-  return {.self = self,
+                                  std::vector<Peer> peers) {
+  return {.self = NodeId::gateway(index),
           .schedule = schedule.timing_fingerprint,
           .cycle_length = schedule.config.timing.cycle,
           .turbines = schedule.config.turbines,
-          .peers = peers_of(self, schedule, site_key),
-          .gateways = schedule.gateways.size()};
+          .peers = std::move(peers),
+          .gateways = schedule.gateways.size(),
+          .retired_turbines = schedule.config.retired_turbines};
+}
+
+GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
+                                  const SiteKey& site_key) {
+  return gateway_charter_of(index, schedule, peers_of(NodeId::gateway(index), schedule, site_key));
 }
 
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
       view_(charter.turbines, charter.cycle_length),
       share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
-      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {}
+      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {
+  view_.follow({charter.turbines, charter.retired_turbines});
+}
+
+void Gateway::relink(const GatewayCharter& charter) {
+  endpoint_.relink(charter.peers);
+  view_.follow({charter.turbines, charter.retired_turbines});
+}
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
@@ -136,6 +148,9 @@ LocalTime Gateway::advance(LocalTime now) {
 
 std::optional<Datagram> Gateway::transmit(LocalTime now) {
   if (auto greeting = endpoint_.next_greeting(now)) return greeting;
+  // Work that was under way as a turbine was retired runs out of time.
+  while (!outbox_.empty() && view_.numbers().is_retired(outbox_.front().to.unit))
+    outbox_.pop_front();
   if (outbox_.empty()) return std::nullopt;
   const Outgoing next = outbox_.front();
   outbox_.pop_front();
@@ -301,6 +316,7 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
   const Submission& submission = job.submission;
   const Change& change = submission.change;
   if (!is_valid(change)) return Reason::out_of_range;
+  if (view_.numbers().is_retired(turbine)) return Reason::retired;
   const TurbineView view = view_.turbine(turbine, now);
   // A retry is sent all the same: the replicas that are left may know what became of it. So is a
   // stop, while the turbine may yet run again by itself.

@@ -21,7 +21,7 @@ class Responder {
   void serve(Address address, const std::stop_token& stop) const;
   void answer(const Arrival& arrival, const UdpSocket& socket) const;
 
-  Hash schedule_;
+  PlanVersion plan_;
   Hash build_ = kind_of_this_build();
   Keyring keyring_;
   std::set<std::uint32_t> site_ips_;
