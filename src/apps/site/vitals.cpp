@@ -78,14 +78,26 @@ std::set<Address> udp_ports_in_use() {
   return used;
 }
 
+// With those that a spare may come to need.
+std::set<Address> addresses_of(const os::Part& part, const Schedule& schedule) {
+  std::set<Address> addresses;
+  for (const NodeId node : part.nodes) {
+    addresses.insert(schedule.address_of(node));
+    if (!node.is_monitor()) continue;
+    for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+      addresses.insert(schedule.address_of(Instance{NodeId::replica(turbine, 0), part.number}));
+    }
+  }
+  return addresses;
+}
+
 // A part whose roll call port is in use is running, and has its ports by right.
 std::vector<Address> taken_ports(const Schedule& schedule, const os::Share& share) {
   const std::set<Address> used = udp_ports_in_use();
   std::vector<Address> taken;
   for (const os::Part& part : os::parts_of(schedule, share)) {
     const bool is_running = used.contains(part.roll_call);
-    for (const NodeId node : part.nodes) {
-      const Address address = schedule.address_of(node);
+    for (const Address address : addresses_of(part, schedule)) {
       if (used.contains({INADDR_ANY, address.port}) || (used.contains(address) && !is_running)) {
         taken.push_back(address);
       }

@@ -23,7 +23,10 @@ class Caller {
   Caller(const Schedule& schedule, const Share& share, const Keyring& keyring)
       : plan_(PlanVersion::of(schedule)),
         socket_({parts_of(schedule, share).at(0).roll_call.ip, 0}) {
-    const std::vector<NodeId> own = share.nodes(schedule);
+    std::vector<NodeId> own;
+    for (const Part& part : parts_of(schedule, share)) {
+      own.insert(own.end(), part.nodes.begin(), part.nodes.end());
+    }
     std::map<NodeId, const LinkKeys*> link_to;
     for (const NodeId node : own) {
       const Instance self = schedule.planned(node);

@@ -28,8 +28,9 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share) {
   const ArrayConfig& config = schedule.config;
   std::vector<Part> parts;
   for (const std::uint16_t host : share.hosts) {
-    parts.push_back(
-        part_at("host", host, config.hosts.at(host).ports, Share{.hosts = {host}}.nodes(schedule)));
+    const std::vector<NodeId> nodes =
+        schedule.is_spare(host) ? std::vector{NodeId::monitor(host)} : schedule.replicas_on(host);
+    parts.push_back(part_at("host", host, config.hosts.at(host).ports, nodes));
   }
   for (const std::uint16_t plant : share.plants) {
     parts.push_back(part_at("plant", plant, config.plants.at(plant).ports,

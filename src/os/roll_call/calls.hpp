@@ -19,7 +19,7 @@ struct Part {
   std::string kind;
   std::uint16_t number = 0;
   Address roll_call;
-  std::vector<NodeId> nodes;
+  std::vector<NodeId> nodes;  // as planned; of a spare, its monitor
 
   [[nodiscard]] std::string name() const;  // "host 7"
 };
