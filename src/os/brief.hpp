@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "os/demo_block.hpp"
 #include "os/brief_board.hpp"
+#include "os/demo_block.hpp"
 #include "os/lab_block.hpp"
 #include "os/record_ring.hpp"
 

@@ -24,11 +24,12 @@ struct alignas(LabPanel) LabBlock::Head {
   std::array<Impairment, most_impairments> impairments;
 };
 
-LabBlock::LabBlock(const std::set<Instance>& nodes)
+LabBlock::LabBlock(std::vector<Instance> nodes)
     : memory_(sizeof(Head) +
               nodes.size() * (sizeof(LabPanel) + nodes.size() * sizeof(Route) + sizeof(Instance))) {
   head().nodes = nodes.size();
   find_parts();
+  std::ranges::sort(nodes);
   std::ranges::copy(nodes, nodes_.begin());
 }
 

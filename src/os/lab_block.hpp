@@ -5,7 +5,7 @@
 #pragma once
 
 #include <atomic>
-#include <set>
+#include <vector>
 
 #include "os/impairment.hpp"
 #include "os/shared_memory.hpp"
@@ -60,7 +60,7 @@ class LabBlock {
   static constexpr std::size_t most_impairments = 1U << 15U;
 
   // For all that may ever run in the drill.
-  explicit LabBlock(const std::set<Instance>& nodes);
+  explicit LabBlock(std::vector<Instance> nodes);
   explicit LabBlock(Descriptor inherited);
 
   [[nodiscard]] LabPanel& panel(Instance node) const { return panels_[index_of(node)]; }

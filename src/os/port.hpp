@@ -17,7 +17,8 @@ class Port {
       : socket_(address),
         self_(self),
         lab_(lab),
-        delayed_(lab != nullptr ? std::make_unique<DelayQueue>(most_delayed(self.node)) : nullptr) {}
+        delayed_(lab != nullptr ? std::make_unique<DelayQueue>(most_delayed(self.node)) : nullptr) {
+  }
 
   void send(const Datagram& datagram) const {
     if (lab_ != nullptr) return lab_->send(socket_, self_, datagram);
@@ -34,7 +35,9 @@ class Port {
 
  private:
   // About ten seconds of what a node hears in an array of 400 turbines.
-  static std::size_t most_delayed(NodeId node) { return node.is_gateway() || node.is_monitor() ? 131'072 : 4096; }
+  static std::size_t most_delayed(NodeId node) {
+    return node.is_gateway() || node.is_monitor() ? 131'072 : 4096;
+  }
 
   UdpSocket socket_;
   Instance self_;

@@ -14,7 +14,7 @@ struct Window {
   std::size_t bytes = 0;
 };
 
-Descriptor create_memory(std::size_t bytes, const char* label);  // the label is shown in /proc
+Descriptor create_memory(std::size_t bytes, const char* label);    // the label is shown in /proc
 void reserve_memory(const Descriptor& memory, std::size_t bytes);  // never shrinks it
 
 // A window on such memory. It may reach beyond the end, for memory that is yet to grow.

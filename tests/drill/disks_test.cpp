@@ -12,7 +12,7 @@ namespace {
 std::optional<std::uint64_t> revision_found(DiskFate fate, bool synced) {
   const Instance replica{NodeId::replica(0, 0), 0};
   const ScratchFolder folder;
-  const os::LabBlock lab{std::set{replica}};
+  const os::LabBlock lab{std::vector{replica}};
   const auto open = [&] {
     return os::DiskFile{folder / "store", os::StoreOf<DiskState>::file_bytes(),
                         &lab.panel(replica)};

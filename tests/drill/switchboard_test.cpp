@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "os/port.hpp"
+#include "os/supervisor/launch.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/true_clock.hpp"
 #include "schedule/loopback.hpp"
@@ -25,6 +26,10 @@ class Switchboards : public testing::Test {
     switchboard_.set_links(links, crew_);
   }
 
+  os::Route route(NodeId from, NodeId to) const {
+    return lab_.route(schedule_.planned(from), schedule_.planned(to));
+  }
+
   void send() { near_.send({far, schedule_.address_of(far), frame_.bytes()}); }
 
   // When each of the next `count` copies of the frame arrived; fewer if they never do.
@@ -41,10 +46,10 @@ class Switchboards : public testing::Test {
 
   os::LoopbackLease lease_{loopback_config(1, 3)};
   Schedule schedule_ = plan(lease_.config());
-  os::LabBlock lab_{1};
+  os::LabBlock lab_{os::Share::whole(schedule_.config).instances(schedule_)};
   Switchboard switchboard_{schedule_, lab_, {}, Random{1}};
-  os::Port near_{near, schedule_.address_of(near), &lab_};
-  os::Port far_{far, schedule_.address_of(far), &lab_};
+  os::Port near_{schedule_.planned(near), schedule_.address_of(near), &lab_};
+  os::Port far_{{far}, schedule_.address_of(far), &lab_};
   Crew crew_{{}};
   os::Inbox inbox_;
   Encoded<Header> frame_{Header{.from = near, .to = far}};
@@ -52,12 +57,12 @@ class Switchboards : public testing::Test {
 
 TEST_F(Switchboards, ACutIsMadeAtTheSenderAndLeavesOtherLinksAlone) {
   impair(Impairment::cut(), true);
-  EXPECT_TRUE(lab_.impairment(lab_.route(near, far).load().impairment).is_cut());
-  EXPECT_EQ(lab_.route(far, near).load(), os::Route{});
-  EXPECT_EQ(lab_.route(near, bystander).load(), os::Route{});
+  EXPECT_TRUE(lab_.impairment(route(near, far).impairment).is_cut());
+  EXPECT_EQ(route(far, near), os::Route{});
+  EXPECT_EQ(route(near, bystander), os::Route{});
 
   switchboard_.set_links({}, crew_);
-  EXPECT_EQ(lab_.route(near, far).load(), os::Route{});
+  EXPECT_EQ(route(near, far), os::Route{});
 }
 
 TEST_F(Switchboards, ADegradedLinkDelaysAndDuplicates) {
@@ -103,7 +108,7 @@ TEST_F(Switchboards, GarbageReplaysWhatItsVictimWasSent) {
   EXPECT_GE(arrivals(3).size(), 3U);
 
   switchboard_.set_garbage(far, 0);
-  EXPECT_EQ(lab_.route(near, far).load(), os::Route{});
+  EXPECT_EQ(route(near, far), os::Route{});
 }
 
 }  // namespace

@@ -73,8 +73,11 @@ TEST(LabBlock, RoutesEachDirectionOfEachLinkByItself) {
   UdpSocket socket{any_port};
   UdpSocket forger{any_port};
   Inbox inbox;
-  const std::array<Instance, 4> nodes{{{NodeId::gateway(1)}, {NodeId::replica(0, 1), 7}, {NodeId::turbine(1)}, {NodeId::replica(0, 1), 8}}};
-  const LabBlock lab{std::set<Instance>{nodes.begin(), nodes.end()}};
+  const std::vector<Instance> nodes{{NodeId::gateway(1)},
+                                    {NodeId::replica(0, 1), 7},
+                                    {NodeId::turbine(1)},
+                                    {NodeId::replica(0, 1), 8}};
+  const LabBlock lab{nodes};
   lab.impairment(1) = Impairment::cut();
   lab.set_route(nodes[0], nodes[2], {.impairment = 1});
   lab.set_route(nodes[2], nodes[1], {.overheard = true});

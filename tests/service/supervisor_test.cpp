@@ -28,8 +28,7 @@ class Supervised : public ::testing::Test {
   const LoopbackLease lease_{loopback_config(1, 3, 0, 0)};
   const Schedule schedule_ = plan(lease_.config());
   const Share share_ = Share::whole(lease_.config());
-  const std::vector<Instance> instances_ = share_.instances(schedule_);
-  const LabBlock lab_{std::set<Instance>{instances_.begin(), instances_.end()}};
+  const LabBlock lab_{share_.instances(schedule_)};
   const Instance replica_ = in_seat(1);
   Supervisor supervisor_{{.schedule = schedule_,
                           .share = share_,

@@ -55,7 +55,7 @@ TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
   shake_hands();
   const Packet under_old_key = to_bob();
   for (Peer step : {Peer{.key = old_key, .spare_key = new_key},
-                        Peer{.key = new_key, .spare_key = old_key}, Peer{.key = new_key}}) {
+                    Peer{.key = new_key, .spare_key = old_key}, Peer{.key = new_key}}) {
     for (Endpoint* end : {&alice, &bob}) {
       step.id = end == &alice ? bob_id : alice_id;
       end->relink({&step, 1});

@@ -158,8 +158,8 @@ class LiveConfig {
   Schedule schedule_;
 };
 
-void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config, const gateway::Access& access,
-const fs::path& folder) {
+void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config,
+                            const gateway::Access& access, const fs::path& folder) {
   const std::uint16_t modbus_port = config.schedule().config.gateways.front().modbus.port;
   gateway::Client client{access};
   StatusLine line;

@@ -117,7 +117,8 @@ class RunningShare {
       publish();
       say(is_new_plan ? "The new plan is in force." : "The new keyring is in force.");
     } catch (const InputError& error) {
-      say(fmt::format("Keeping the old {}: {}", text == config_text_ ? "keyring" : "config and keyring", error.what()));
+      say(fmt::format("Keeping the old {}: {}",
+                      text == config_text_ ? "keyring" : "config and keyring", error.what()));
     }
   }
 

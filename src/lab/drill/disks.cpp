@@ -45,8 +45,8 @@ Disks::Disks(const Scenario& scenario, const os::LabBlock& lab) : lab_(lab) {
 void Disks::keep_copies(const os::Supervisor& supervisor) {
   if (os::true_now() < next_copy_) return;
   next_copy_ = os::true_now() + stale_disk_age;
-  for (const NodeId node : supervisor.processes()) {
-    if (!node.is_replica()) continue;
+  for (const Instance node : supervisor.processes()) {
+    if (!node.node.is_replica()) continue;
     Image image = read_image(supervisor.store_file(node));
     const std::scoped_lock lock{mutex_};
     auto& copies = copies_[node];
@@ -56,14 +56,14 @@ void Disks::keep_copies(const os::Supervisor& supervisor) {
   }
 }
 
-Disks::Image Disks::image_before(NodeId replica, TrueTime time) {
+Disks::Image Disks::image_before(Instance replica, TrueTime time) {
   const std::scoped_lock lock{mutex_};
   const auto& copies = copies_.at(replica);
   const auto too_new = copies.upper_bound(time);
   return (too_new == copies.begin() ? too_new : std::prev(too_new))->second;
 }
 
-void Disks::spoil(NodeId replica, const std::filesystem::path& file, DiskFate fate,
+void Disks::spoil(Instance replica, const std::filesystem::path& file, DiskFate fate,
                   TrueTime killed_at) {
   if (fate == DiskFate::keep) return;  // an unsynced slot stays so, for a later kill to lose
   // One more than the slot's offset, or zero if all is synced.

@@ -23,17 +23,18 @@ class Disks {
   void keep_copies(const os::Supervisor& supervisor);
 
   // Call once the replica's process has gone.
-  void spoil(NodeId replica, const std::filesystem::path& file, DiskFate fate, TrueTime killed_at);
+  void spoil(Instance replica, const std::filesystem::path& file, DiskFate fate,
+             TrueTime killed_at);
 
  private:
   using Image = std::string;
 
-  Image image_before(NodeId replica, TrueTime time);
+  Image image_before(Instance replica, TrueTime time);
 
   const os::LabBlock& lab_;
   TrueTime next_copy_;
-  std::mutex mutex_;                                    // of copies_
-  std::map<NodeId, std::map<TrueTime, Image>> copies_;  // each replica's first, and its last few
+  std::mutex mutex_;                                      // of copies_
+  std::map<Instance, std::map<TrueTime, Image>> copies_;  // each replica's first, and its last few
 };
 
 }  // namespace tidal::lab

@@ -100,7 +100,7 @@ class Drill {
         .programs = setting_.programs,
         .data = setting_.out / "data",
         .run = setting_.out,
-        .crystal_of = [this](NodeId node) { return crystal_of(scenario_, node); },
+        .crystal_of = [this](Instance each) { return crystal_of(scenario_, each.node); },
         .sea = sea_of(scenario_),
         .first_cycle = scenario_.array.first_cycle,
         .lab = &lab_,
@@ -129,7 +129,8 @@ class Drill {
     disks_.keep_copies(supervisor_);
     Acknowledgements acknowledgements;
     ControlRoom control_room{scenario_, access_, logbook_, acknowledgements};
-    ProcessExecutor executor{{lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
+    ProcessExecutor executor{
+        {schedule_, lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
     setting_.began(access_);
     const ResourceMeter meter{supervisor_};
     Director director{scenario_, schedule_, executor};
@@ -172,7 +173,7 @@ class Drill {
   gateway::Access access_{os::gateway_urls(schedule_.config), os::random_secret()};
   RunInfo info_ = claim_folder(scenario_, schedule_, setting_.out);
   Logbook logbook_{setting_.out};
-  os::LabBlock lab_{scenario_.array.turbines};
+  os::LabBlock lab_{os::Share::whole(schedule_.config).instances(schedule_)};
   Disks disks_{scenario_, lab_};
   os::Supervisor supervisor_{launch()};  // after all that its processes use
   Switchboard switchboard_{schedule_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};

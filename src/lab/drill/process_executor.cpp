@@ -23,7 +23,7 @@ void await_stop(pid_t process) {
 std::optional<Seat> ProcessExecutor::leader_of(TurbineId turbine) {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const NodeId replica = NodeId::replica(turbine, seat);
-    const os::LabPanel& panel = rig_.lab.panel(replica);
+    const os::LabPanel& panel = rig_.lab.panel(rig_.schedule.planned(replica));
     const bool halted = killed_at_.contains(replica) || paused_.contains(replica) ||
                         (armed_.contains(replica) && !panel.stop_before_command);
     if (panel.leading && !halted) return seat;
@@ -32,7 +32,8 @@ std::optional<Seat> ProcessExecutor::leader_of(TurbineId turbine) {
 }
 
 void ProcessExecutor::signal(const Nodes& nodes, int number) {
-  crew_.for_each(nodes, [&](NodeId node) { rig_.supervisor.signal(node, number); });
+  crew_.for_each(nodes,
+                 [&](NodeId node) { rig_.supervisor.signal(rig_.schedule.planned(node), number); });
 }
 
 void ProcessExecutor::kill(const Nodes& nodes) {
@@ -42,17 +43,20 @@ void ProcessExecutor::kill(const Nodes& nodes) {
     killed_at_[node] = time;
     paused_.erase(node);
     armed_.erase(node);
-    rig_.lab.panel(node).stop_before_command = false;
+    rig_.lab.panel(rig_.schedule.planned(node)).stop_before_command = false;
   }
 }
 
 void ProcessExecutor::start(const Nodes& nodes, DiskFate disk) {
   crew_.for_each(nodes, [&](NodeId node) {
-    if (!node.is_replica()) return rig_.supervisor.restart(node);
-    rig_.lab.panel(node).leading = false;
+    if (!node.is_replica()) return rig_.supervisor.restart(rig_.schedule.planned(node));
+    rig_.lab.panel(rig_.schedule.planned(node)).leading = false;
     rig_.supervisor.restart(
-        node, [&disks = rig_.disks, file = rig_.supervisor.store_file(node), node, disk,
-               killed_at = killed_at_.at(node)] { disks.spoil(node, file, disk, killed_at); });
+        rig_.schedule.planned(node),
+        [this, &disks = rig_.disks, file = rig_.supervisor.store_file(rig_.schedule.planned(node)),
+         node, disk, killed_at = killed_at_.at(node)] {
+          disks.spoil(rig_.schedule.planned(node), file, disk, killed_at);
+        });
   });
   for (const NodeId node : nodes) killed_at_.erase(node);
 }
@@ -63,7 +67,8 @@ void ProcessExecutor::pause(const Nodes& nodes) {
 }
 
 void ProcessExecutor::pause_before_send(const Nodes& replicas) {
-  for (const NodeId replica : replicas) rig_.lab.panel(replica).stop_before_command = true;
+  for (const NodeId replica : replicas)
+    rig_.lab.panel(rig_.schedule.planned(replica)).stop_before_command = true;
   armed_.insert(replicas.begin(), replicas.end());
 }
 
@@ -78,12 +83,13 @@ void ProcessExecutor::resume(const Nodes& nodes) {
 // A replica that has already read the order is about to stop itself. A SIGCONT that came before
 // that would be lost, and it would stay stopped.
 void ProcessExecutor::disarm(NodeId replica) {
-  if (rig_.lab.panel(replica).stop_before_command.exchange(false)) return;
-  if (const auto process = rig_.supervisor.pid_of(replica)) await_stop(*process);
+  if (rig_.lab.panel(rig_.schedule.planned(replica)).stop_before_command.exchange(false)) return;
+  if (const auto process = rig_.supervisor.pid_of(rig_.schedule.planned(replica)))
+    await_stop(*process);
 }
 
 void ProcessExecutor::flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) {
-  os::LabPanel& panel = rig_.lab.panel(replica);
+  os::LabPanel& panel = rig_.lab.panel(rig_.schedule.planned(replica));
   panel.flipped_bit = static_cast<std::uint32_t>(bit);
   panel.flips_anywhere = anywhere;
   ++panel.flips;
@@ -91,20 +97,20 @@ void ProcessExecutor::flip_state_bit(NodeId replica, std::size_t bit, bool anywh
 }
 
 void ProcessExecutor::step_clock(NodeId node, Duration step) {
-  os::LabPanel& panel = rig_.lab.panel(node);
+  os::LabPanel& panel = rig_.lab.panel(rig_.schedule.planned(node));
   panel.clock_stepped = panel.clock_stepped.load() + step;
   ++panel.changes;
 }
 
 void ProcessExecutor::set_drift(NodeId node, double drift_ppm) {
-  os::LabPanel& panel = rig_.lab.panel(node);
+  os::LabPanel& panel = rig_.lab.panel(rig_.schedule.planned(node));
   panel.drift_ppm = drift_ppm;
   panel.drift_forced = true;
   ++panel.changes;
 }
 
 void ProcessExecutor::set_disk(NodeId replica, const DiskTrouble& trouble) {
-  os::LabPanel& panel = rig_.lab.panel(replica);
+  os::LabPanel& panel = rig_.lab.panel(rig_.schedule.planned(replica));
   panel.disk_delay = trouble.delay;
   panel.disk_fault = trouble.full      ? os::DiskFault::full
                      : trouble.failing ? os::DiskFault::failing
@@ -112,7 +118,7 @@ void ProcessExecutor::set_disk(NodeId replica, const DiskTrouble& trouble) {
 }
 
 void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
-  rig_.lab.panel(NodeId::turbine(turbine)).sensor_fault = fault;
+  rig_.lab.panel(rig_.schedule.planned(NodeId::turbine(turbine))).sensor_fault = fault;
 }
 
 // An ordinary hog is on every core that the node can use. A thief makes just one core slow.

@@ -18,6 +18,7 @@ namespace tidal::lab {
 
 // What an executor works with.
 struct Rig {
+  const Schedule& schedule;
   const os::LabBlock& lab;
   os::Supervisor& supervisor;
   Switchboard& switchboard;

@@ -49,8 +49,8 @@ ResourceUse ResourceMeter::read() const {
 
 ResourceMeter::Spent ResourceMeter::spent() const {
   Spent total{.by = os::true_now(), .steal_s = steal_so_far_s()};
-  for (const NodeId node : supervisor_.processes()) {
-    const Duration time = supervisor_.cpu_time(node);
+  for (const auto& [process, time] : supervisor_.cpu_times()) {
+    const NodeId node = process.node;
     if (node.is_replica()) total.controllers += time;
     if (node.is_turbine()) total.plants += time;
     if (node.is_gateway()) total.gateways += time;
@@ -61,8 +61,8 @@ ResourceMeter::Spent ResourceMeter::spent() const {
 double ResourceMeter::mean_controller_pss_kib() const {
   double total_kib = 0;
   int counted = 0;
-  for (const NodeId node : supervisor_.processes()) {
-    const auto process = node.is_replica() ? supervisor_.pid_of(node) : std::nullopt;
+  for (const Instance each : supervisor_.processes()) {
+    const auto process = each.node.is_replica() ? supervisor_.pid_of(each) : std::nullopt;
     if (const auto kib = process ? pss_kib(*process) : std::nullopt) {
       total_kib += *kib;
       ++counted;

@@ -4,10 +4,13 @@ namespace tidal::lab {
 
 Switchboard::Switchboard(const Schedule& schedule, const os::LabBlock& lab,
                          const std::vector<os::Core>& spare_cores, Random random)
-    : lab_(lab), nodes_(all_nodes(schedule)), flood_(schedule, spare_cores, Random{random.next()}) {
+    : schedule_(schedule),
+      lab_(lab),
+      nodes_(all_nodes(schedule)),
+      flood_(schedule, spare_cores, Random{random.next()}) {
   for (const NodeId node : nodes_) {
-    lab_.panel(node).forger = flood_.address();
-    lab_.panel(node).link_random = Random{random.next()};
+    lab_.panel(schedule.planned(node)).forger = flood_.address();
+    lab_.panel(schedule.planned(node)).link_random = Random{random.next()};
     for (const Peer& peer : peers_of(node, schedule, SiteKey{})) peers_[node].push_back(peer.id);
   }
 }
@@ -26,8 +29,7 @@ void Switchboard::set_garbage(NodeId victim, double per_s) {
 
 void Switchboard::reroute(NodeId from, NodeId to) {
   const os::Route route{number_of(links_.between(from, to)), flood_.is_aimed_at(to)};
-  // Most routes stay as they are, and a write would evict them from their sender's cache.
-  if (lab_.route(from, to).load() != route) lab_.route(from, to) = route;
+  lab_.set_route(schedule_.planned(from), schedule_.planned(to), route);
 }
 
 // Adds it to the block if it is new. The whole crew asks at once, nearly always for a known one.

@@ -25,6 +25,7 @@ class Switchboard {
   void reroute(NodeId from, NodeId to);
   std::uint16_t number_of(const Impairment& impairment);
 
+  const Schedule& schedule_;
   const os::LabBlock& lab_;
   Nodes nodes_;
   std::map<NodeId, Nodes> peers_;

@@ -53,9 +53,9 @@ Stalls Witness::testify(Logbook& logbook, const RunInfo& run, const std::deque<o
   constexpr std::size_t moves_per_flush = 10'000;
   for (std::size_t done = 0; const os::Move& move : moves) {
     if (++done % moves_per_flush == 0) logbook.flush();
-    end_stay(posts_.at(move.from), move.node, move.at);
-    posts_.at(move.from).tenants.erase(move.node);
-    posts_.at(move.to).tenants[move.node] = move.at;
+    end_stay(posts_.at(move.from), move.node.node, move.at);
+    posts_.at(move.from).tenants.erase(move.node.node);
+    posts_.at(move.to).tenants[move.node.node] = move.at;
   }
   Stalls seen;
   for (const auto& [core, post] : posts_) {

@@ -38,7 +38,8 @@ class Caller {
     for (const Instance self : own) links_to.erase(self);
     for (const Part& part : parts_of(schedule, Share::whole(schedule.config))) {
       std::deque<const LinkKeys*> links;
-      for (const Instance node : part.nodes) std::ranges::copy(links_to[node], back_inserter(links));
+      for (const Instance node : part.nodes)
+        std::ranges::copy(links_to[node], back_inserter(links));
       if (links.empty() || lacks_its_port(part, schedule)) continue;
       // These are the likeliest to be in a plan that is one step away.
       std::ranges::stable_partition(links, [&](const LinkKeys* link) {

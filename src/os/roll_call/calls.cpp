@@ -57,9 +57,9 @@ Hash kind_of_this_build() {
 }
 
 bool lacks_its_port(const Part& part, const Schedule& schedule) {
-  return std::ranges::any_of(Share::at(schedule.config, format_ip(part.roll_call.ip)).instances(schedule), [&](Instance node) {
-    return schedule.address_of(node) == part.roll_call;
-  });
+  return std::ranges::any_of(
+      Share::at(schedule.config, format_ip(part.roll_call.ip)).instances(schedule),
+      [&](Instance node) { return schedule.address_of(node) == part.roll_call; });
 }
 
 }  // namespace tidal::os

@@ -3,8 +3,9 @@
 // is their supervisors that tell each other.
 //
 // Every host, plant and gateway answers on the UDP port just below its first. A call is signed with
-// the key of some link between the two, so the roll call has no keys of its own to look after. Which
-// links there are depends on the plan, so a caller tries its links in turn until the other has one.
+// the key of some link between the two, so the roll call has no keys of its own to look after.
+// Which links there are depends on the plan, so a caller tries its links in turn until the other
+// has one.
 #pragma once
 
 #include <cstdlib>

@@ -1,7 +1,8 @@
 // Answers the roll call for the parts of a share, on threads of ordinary priority.
 //
 // It remembers nothing, answers at a bounded rate, and sends no more bytes than it was sent. A
-// caller without a key learns only that it has none and which plan runs here, and only at an address that is in the config.
+// caller without a key learns only that it has none and which plan runs here, and only at an
+// address that is in the config.
 #pragma once
 
 #include <set>

@@ -46,7 +46,8 @@ struct Launch {
   std::filesystem::path run;   // gets records/
   std::optional<std::uint64_t> records_cap_bytes;
 
-  // Of each replica and turbine, and the same each time it is asked. All count from when the supervisor was made.
+  // Of each replica and turbine, and the same each time it is asked. All count from when the
+  // supervisor was made.
   std::function<Crystal(Instance)> crystal_of = [](Instance) { return Crystal{}; };
 
   SeaState sea;

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <utility>
+
 #include "os/true_clock.hpp"
 
 namespace tidal::os {

@@ -37,7 +37,7 @@ class Recorder {
   void look_for_commands(Bytes records);
 
   Descriptor memory_ = create_memory(0, "tidal");
-  mutable std::mutex mutex_;   // over the list of rings, and never held while a file is written
+  mutable std::mutex mutex_;  // over the list of rings, and never held while a file is written
   std::deque<Mapping> rings_;
   RecordWriter writer_;
   std::vector<std::byte> drained_;

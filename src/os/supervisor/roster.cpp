@@ -138,7 +138,11 @@ void post_brief(BriefBoard& board, const Post& post, const Launch& launch, TrueT
   const auto node_brief = [&](Instance self) {
     const auto [records, core] = allotment_of(self);
     return NodeBrief{charters.emplace_back(charter_of(self, launch.schedule, launch.keyring)),
-                     launch.crystal_of(self), origin, launch.sync, core, records};
+                     launch.crystal_of(self),
+                     origin,
+                     launch.sync,
+                     core,
+                     records};
   };
   std::vector<std::byte> bytes;
   if (const Instance self = post.nodes.front(); self.node.is_replica()) {

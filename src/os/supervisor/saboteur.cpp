@@ -13,8 +13,7 @@ constexpr Duration recovery = 1s;
 }  // namespace
 
 Saboteur::Saboteur(const DemoBlock& block, Supervisor& supervisor)
-    : supervisor_(supervisor),
-      thread_([this, &block](const std::stop_token& stop) {
+    : supervisor_(supervisor), thread_([this, &block](const std::stop_token& stop) {
         for (; !stop.stop_requested(); rest(glance_period, stop)) {
           if (const std::optional<DemoFault> fault = block.playing()) {
             play(*fault, stop);

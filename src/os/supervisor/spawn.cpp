@@ -46,7 +46,8 @@ std::optional<pid_t> spawn(const Recipe& recipe) {
   std::string program = recipe.program;
   std::string title = recipe.title;
   const std::array<char*, 3> arguments{program.data(), title.data(), nullptr};
-  const std::array descriptors{recipe.brief, recipe.records, recipe.lab.value_or(-1), recipe.demo.value_or(-1), recipe.executable};
+  const std::array descriptors{recipe.brief, recipe.records, recipe.lab.value_or(-1),
+                               recipe.demo.value_or(-1), recipe.executable};
   const pid_t parent = ::getpid();
 
   const pid_t child = ::vfork();                                  // NOLINT(*vfork*): see `become`

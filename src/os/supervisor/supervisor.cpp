@@ -85,17 +85,18 @@ struct Supervisor::Parts {
     process->post = post;
     post_brief(process->board, post, launch, origin, std::bind_front(&Parts::allotment_of, this));
     if (process->keeper) return table.enter(process);
-      Recipe recipe{post.program, post.title, programs.at(post.program).number(),
-                    process->board.descriptor(), recorder.descriptor()};
-      if (launch.lab != nullptr) recipe.lab = launch.lab->descriptor();
-      if (launch.demo != nullptr && post.first().is_gateway()) {
-        recipe.demo = launch.demo->descriptor();
-      }
-      process->keeper.emplace(std::move(recipe), ordinary_cores,
-                              Keeper::Rules{launch.restart_dead, !has_started}, pace);
+    Recipe recipe{post.program, post.title, programs.at(post.program).number(),
+                  process->board.descriptor(), recorder.descriptor()};
+    if (launch.lab != nullptr) recipe.lab = launch.lab->descriptor();
+    if (launch.demo != nullptr && post.first().is_gateway()) {
+      recipe.demo = launch.demo->descriptor();
+    }
+    process->keeper.emplace(std::move(recipe), ordinary_cores,
+                            Keeper::Rules{launch.restart_dead, !has_started}, pace);
     table.enter(process);
     if (launch.lab == nullptr) return;
-    if (const int number = launch.lab->panel(post.nodes.front()).held_by) process->keeper->signal(number);
+    if (const int number = launch.lab->panel(post.nodes.front()).held_by)
+      process->keeper->signal(number);
   }
 
   Allotment allotment_of(Instance self) {
@@ -179,14 +180,17 @@ struct Supervisor::Parts {
     for (const auto& kept : table.where([&](const Post& post) { return stays(post, launch); })) {
       posts.push_back(kept->post);
     }
-    std::ranges::stable_partition(posts, [](const Post& post) { return post.first().is_replica(); });
+    std::ranges::stable_partition(posts,
+                                  [](const Post& post) { return post.first().is_replica(); });
     std::set<std::string> titles;
     for (const Post& post : posts) {
       run(post);
       titles.insert(post.title);
     }
     for (const HostId spare : spares_of(launch)) run_monitor(spare);
-    end_where([&](const Post& post) { return post.first().is_turbine() && !titles.contains(post.title); });
+    end_where([&](const Post& post) {
+      return post.first().is_turbine() && !titles.contains(post.title);
+    });
     end_where([&](const Post& post) { return !titles.contains(post.title); });
   }
 
