@@ -182,6 +182,7 @@ class Drill {
 }  // namespace
 
 void run_drill(const Scenario& scenario, const DrillSetting& setting) {
+  if (scenario.array.spares > 0) throw InputError{"a drill has no spares: use `tidal sim`"};
   Drill{scenario, setting}.run();
 }
 

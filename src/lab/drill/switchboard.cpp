@@ -9,8 +9,8 @@ Switchboard::Switchboard(const Schedule& schedule, const os::LabBlock& lab,
       nodes_(all_nodes(schedule)),
       flood_(schedule, spare_cores, Random{random.next()}) {
   for (const NodeId node : nodes_) {
-    lab_.panel(schedule.planned(node)).forger = flood_.address();
-    lab_.panel(schedule.planned(node)).link_random = Random{random.next()};
+    lab_.panel(node).forger = flood_.address();
+    lab_.panel(node).link_random = Random{random.next()};
     for (const Peer& peer : peers_of(node, schedule, SiteKey{})) peers_[node].push_back(peer.id);
   }
 }
@@ -28,8 +28,10 @@ void Switchboard::set_garbage(NodeId victim, double per_s) {
 }
 
 void Switchboard::reroute(NodeId from, NodeId to) {
-  const os::Route route{number_of(links_.between(from, to)), flood_.is_aimed_at(to)};
-  lab_.set_route(schedule_.planned(from), schedule_.planned(to), route);
+  const os::Route route{number_of(links_.between(schedule_.planned(from), schedule_.planned(to))),
+                        flood_.is_aimed_at(to)};
+  // Most routes stay as they are, and a write would evict them from their sender's cache.
+  if (lab_.route(from, to).load() != route) lab_.route(from, to) = route;
 }
 
 // Adds it to the block if it is new. The whole crew asks at once, nearly always for a known one.
