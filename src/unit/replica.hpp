@@ -64,6 +64,7 @@ class Replica {
   // of what the checksum covers.
   void flip_state_bit(std::size_t bit, bool anywhere);
   [[nodiscard]] bool is_leading() const;
+  [[nodiscard]] const Assignment& assignment() const { return assignment_; }
   [[nodiscard]] bool holds_seat() const { return holds_seat_; }
   [[nodiscard]] const BranchCounts& branches() const { return branches_; }
 

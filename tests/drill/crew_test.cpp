@@ -7,11 +7,11 @@ namespace {
 
 TEST(Crew, HasDoneEachNodeOnceWhenItReturns) {
   Crew crew{os::allowed_cores()};
-  Nodes nodes;
-  for (TurbineId turbine = 0; turbine < 100; ++turbine) nodes.push_back(NodeId::turbine(turbine));
+  Instances nodes;
+  for (TurbineId turbine = 0; turbine < 100; ++turbine) nodes.push_back({NodeId::turbine(turbine)});
   std::vector<int> visits(nodes.size());
   for (int round = 1; round <= 200; ++round) {
-    crew.for_each(nodes, [&](NodeId node) { ++visits[node.unit]; });
+    crew.for_each(nodes, [&](Instance each) { ++visits[each.node.unit]; });
     ASSERT_EQ(visits, std::vector(nodes.size(), round));
   }
 }

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "os/port.hpp"
-#include "os/supervisor/launch.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/true_clock.hpp"
 #include "schedule/loopback.hpp"
@@ -49,7 +48,7 @@ class Switchboards : public testing::Test {
 
   os::LoopbackLease lease_{loopback_config(1, 3)};
   Schedule schedule_ = plan(lease_.config());
-  os::LabBlock lab_{os::Share::whole(schedule_.config).instances(schedule_)};
+  os::LabBlock lab_{all_instances(schedule_)};
   Switchboard switchboard_{schedule_, lab_, {}, Random{1}};
   os::Port near_{schedule_.planned(near), schedule_.address_of(near), &lab_};
   os::Port far_{{far}, schedule_.address_of(far), &lab_};
@@ -106,11 +105,11 @@ TEST_F(Switchboards, ALinkWithTargetsAtBothEndsLosesItsShareOnce) {
 }
 
 TEST_F(Switchboards, GarbageReplaysWhatItsVictimWasSent) {
-  switchboard_.set_garbage(far, 2000);
+  switchboard_.set_garbage({far}, 2000);
   send();
   EXPECT_GE(arrivals(3).size(), 3U);
 
-  switchboard_.set_garbage(far, 0);
+  switchboard_.set_garbage({far}, 0);
   EXPECT_EQ(route(near, far), os::Route{});
 }
 

@@ -58,7 +58,8 @@ void Disks::keep_copies(const os::Supervisor& supervisor) {
 
 Disks::Image Disks::image_before(Instance replica, TrueTime time) {
   const std::scoped_lock lock{mutex_};
-  const auto& copies = copies_.at(replica);
+  const auto& copies = copies_[replica];
+  if (copies.empty()) return Image(os::StoreOf<DiskState>::file_bytes(), '\0');  // it is that new
   const auto too_new = copies.upper_bound(time);
   return (too_new == copies.begin() ? too_new : std::prev(too_new))->second;
 }

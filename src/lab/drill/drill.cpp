@@ -32,15 +32,16 @@ RunInfo claim_folder(const Scenario& scenario, const Schedule& schedule,
 }
 
 // Where each replica and turbine begins. A refuge is watched too, even if it has no tenant yet.
-std::map<os::Core, Nodes> tenants_of_cores(const Schedule& schedule,
+std::map<os::Core, Instances> tenants_of_cores(const Schedule& schedule,
                                            const os::Supervisor& supervisor) {
   const std::vector<os::Core> anywhere = os::allowed_cores();
-  std::map<os::Core, Nodes> tenants;
-  for (const NodeId node : all_nodes(schedule)) {
-    if (node.is_gateway()) continue;
+  std::map<os::Core, Instances> tenants;
+  for (const Instance each : all_instances(schedule)) {
+    const NodeId node = each.node;
+    if (node.is_gateway() || node.is_monitor()) continue;
     const auto pinned = supervisor.core_of(node);
     for (const os::Core core : pinned ? std::vector{*pinned} : anywhere) {
-      tenants[core].push_back(node);
+      tenants[core].push_back(each);
     }
     if (const auto refuge = supervisor.refuge_of(node)) tenants.try_emplace(*refuge);
   }
@@ -173,7 +174,7 @@ class Drill {
   gateway::Access access_{os::gateway_urls(schedule_.config), os::random_secret()};
   RunInfo info_ = claim_folder(scenario_, schedule_, setting_.out);
   Logbook logbook_{setting_.out};
-  os::LabBlock lab_{os::Share::whole(schedule_.config).instances(schedule_)};
+  os::LabBlock lab_{all_instances(schedule_)};
   Disks disks_{scenario_, lab_};
   os::Supervisor supervisor_{launch()};  // after all that its processes use
   Switchboard switchboard_{schedule_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};
@@ -182,7 +183,6 @@ class Drill {
 }  // namespace
 
 void run_drill(const Scenario& scenario, const DrillSetting& setting) {
-  if (scenario.array.spares > 0) throw InputError{"a drill has no spares: use `tidal sim`"};
   Drill{scenario, setting}.run();
 }
 

@@ -21,79 +21,83 @@ void await_stop(pid_t process) {
 }  // namespace
 
 std::optional<Seat> ProcessExecutor::leader_of(TurbineId turbine) {
+  const UnitHosts holders = holders_of(turbine);
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const NodeId replica = NodeId::replica(turbine, seat);
+    const Instance replica{{turbine, seat}, holders[seat]};
     const os::LabPanel& panel = rig_.lab.panel(replica);
-    const bool halted = killed_at_.contains(replica) || paused_.contains(replica) ||
-                        (armed_.contains(replica) && !panel.stop_before_command);
+    const bool halted =
+        panel.held_by != 0 || (armed_.contains(replica) && !panel.stop_before_command);
     if (panel.leading && !halted) return seat;
   }
   return std::nullopt;
 }
 
 UnitHosts ProcessExecutor::holders_of(TurbineId turbine) {
-  const auto& replicas = rig_.schedule.units[turbine].replicas;
-  return {replicas[0].host, replicas[1].host, replicas[2].host};
+  UnitHosts holders{};
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const NodeId node{turbine, seat};
+    const auto claim = [&](Instance each) {
+      return std::pair{rig_.lab.panel(each).seated_since.load(),
+                       each == rig_.schedule.first_holder(node)};
+    };
+    holders[seat] = std::ranges::max(rig_.schedule.instances_of(node), {}, claim).host;
+  }
+  return holders;
 }
 
-void ProcessExecutor::signal(const Nodes& nodes, int number) {
-  crew_.for_each(nodes, [&](NodeId node) { rig_.supervisor.signal(node, number); });
+void ProcessExecutor::signal(const Instances& instances, int number) {
+  crew_.for_each(instances, [&](Instance each) {
+    rig_.lab.panel(each).held_by = number == SIGCONT ? 0 : number;
+    rig_.supervisor.signal(each, number);
+  });
 }
 
 void ProcessExecutor::kill(const Instances& instances) {
-  const Nodes nodes = nodes_of(instances);
   const TrueTime time = now();
-  signal(nodes, SIGKILL);
-  for (const NodeId node : nodes) {
-    killed_at_[node] = time;
-    paused_.erase(node);
-    armed_.erase(node);
-    rig_.lab.panel(node).stop_before_command = false;
+  signal(instances, SIGKILL);
+  for (const Instance each : instances) {
+    killed_at_[each] = time;
+    armed_.erase(each);
+    rig_.lab.panel(each).stop_before_command = false;
   }
 }
 
 void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
-  const Nodes nodes = nodes_of(instances);
-  crew_.for_each(nodes, [&](NodeId node) {
-    if (!node.is_replica()) return rig_.supervisor.restart(node);
-    rig_.lab.panel(node).leading = false;
-    rig_.supervisor.restart(
-        node, [&disks = rig_.disks, file = rig_.supervisor.store_file(node), node, disk,
-               killed_at = killed_at_.at(node)] { disks.spoil(node, file, disk, killed_at); });
+  crew_.for_each(instances, [&](Instance each) {
+    rig_.lab.panel(each).held_by = 0;
+    if (!each.node.is_replica()) return rig_.supervisor.restart(each);
+    rig_.lab.panel(each).leading = false;
+    rig_.supervisor.restart(each, [&disks = rig_.disks, &supervisor = rig_.supervisor, each, disk,
+                                   killed_at = killed_at_.at(each)] {
+      disks.spoil(each, supervisor.store_file(each), disk, killed_at);
+    });
   });
-  for (const NodeId node : nodes) killed_at_.erase(node);
+  for (const Instance each : instances) killed_at_.erase(each);
 }
 
-void ProcessExecutor::pause(const Instances& instances) {
-  const Nodes nodes = nodes_of(instances);
-  signal(nodes, SIGSTOP);
-  paused_.insert(nodes.begin(), nodes.end());
-}
+void ProcessExecutor::pause(const Instances& instances) { signal(instances, SIGSTOP); }
 
 void ProcessExecutor::pause_before_send(const Instances& instances) {
-  const Nodes replicas = nodes_of(instances);
-  for (const NodeId replica : replicas) rig_.lab.panel(replica).stop_before_command = true;
-  armed_.insert(replicas.begin(), replicas.end());
+  for (const Instance replica : instances) rig_.lab.panel(replica).stop_before_command = true;
+  armed_.insert(instances.begin(), instances.end());
 }
 
 void ProcessExecutor::resume(const Instances& instances) {
-  const Nodes nodes = nodes_of(instances);
-  for (const NodeId node : nodes) {
-    if (armed_.erase(node) != 0) disarm(node);
+  for (const Instance each : instances) {
+    if (armed_.erase(each) != 0) disarm(each);
   }
-  signal(nodes, SIGCONT);
-  for (const NodeId node : nodes) paused_.erase(node);
+  signal(instances, SIGCONT);
 }
 
 // A replica that has already read the order is about to stop itself. A SIGCONT that came before
 // that would be lost, and it would stay stopped.
-void ProcessExecutor::disarm(NodeId replica) {
+void ProcessExecutor::disarm(Instance replica) {
   if (rig_.lab.panel(replica).stop_before_command.exchange(false)) return;
   if (const auto process = rig_.supervisor.pid_of(replica)) await_stop(*process);
 }
 
 void ProcessExecutor::flip_state_bit(Instance instance, std::size_t bit, bool anywhere) {
-  os::LabPanel& panel = rig_.lab.panel(instance.node);
+  os::LabPanel& panel = rig_.lab.panel(instance);
   panel.flipped_bit = static_cast<std::uint32_t>(bit);
   panel.flips_anywhere = anywhere;
   ++panel.flips;
@@ -101,20 +105,20 @@ void ProcessExecutor::flip_state_bit(Instance instance, std::size_t bit, bool an
 }
 
 void ProcessExecutor::step_clock(Instance instance, Duration step) {
-  os::LabPanel& panel = rig_.lab.panel(instance.node);
+  os::LabPanel& panel = rig_.lab.panel(instance);
   panel.clock_stepped = panel.clock_stepped.load() + step;
   ++panel.changes;
 }
 
 void ProcessExecutor::set_drift(Instance instance, double drift_ppm) {
-  os::LabPanel& panel = rig_.lab.panel(instance.node);
+  os::LabPanel& panel = rig_.lab.panel(instance);
   panel.drift_ppm = drift_ppm;
   panel.drift_forced = true;
   ++panel.changes;
 }
 
 void ProcessExecutor::set_disk(Instance instance, const DiskTrouble& trouble) {
-  os::LabPanel& panel = rig_.lab.panel(instance.node);
+  os::LabPanel& panel = rig_.lab.panel(instance);
   panel.disk_delay = trouble.delay;
   panel.disk_fault = trouble.full      ? os::DiskFault::full
                      : trouble.failing ? os::DiskFault::failing
@@ -122,17 +126,16 @@ void ProcessExecutor::set_disk(Instance instance, const DiskTrouble& trouble) {
 }
 
 void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
-  rig_.lab.panel(NodeId::turbine(turbine)).sensor_fault = fault;
+  rig_.lab.panel({NodeId::turbine(turbine)}).sensor_fault = fault;
 }
 
 // An ordinary hog is on every core that the node can use. A thief makes just one core slow.
 void ProcessExecutor::set_hog(Instance instance, std::optional<verb::CpuHog> hog) {
-  const NodeId node = instance.node;
-  auto& cores = hogged_[node];
+  auto& cores = hogged_[instance];
   for (const auto core : std::exchange(cores, {})) hogs_.set(core, std::nullopt);
   if (!hog) return;
-  cores.push_back(rig_.supervisor.core_of(node));
-  const auto refuge = rig_.supervisor.refuge_of(node);
+  cores.push_back(rig_.supervisor.core_of(instance.node));
+  const auto refuge = rig_.supervisor.refuge_of(instance.node);
   if (refuge && hog->steal_percent == 0) cores.push_back(refuge);
   for (const auto core : cores) hogs_.set(core, hog);
 }
