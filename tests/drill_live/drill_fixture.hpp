@@ -29,7 +29,7 @@ class Drills : public testing::Test {
 
   [[nodiscard]] virtual bool is_simulated() const { return false; }
 
-  [[nodiscard]] ArraySize array_size() const {
+  [[nodiscard]] virtual ArraySize array_size() const {
     if (is_simulated()) return {.turbines = TIDAL_TWIN_TURBINES, .hosts = TIDAL_TWIN_TURBINES / 10};
     const std::size_t cores = os::allowed_cores().size();
     if (cores >= 32) return {.turbines = 400, .hosts = 40};
@@ -47,11 +47,10 @@ class Drills : public testing::Test {
       duration_s = {}
       event = [{}]
       timing = {{{}}}
-      array = {{turbines = {}, hosts = {}}}
+      array = {{turbines = {}, hosts = {}, spares = {}, spare_after_s = {}}}
       clocks = {{drift_ppm = 200, pattern = "extremes"}}
       operators = {{count = {}, setpoints_per_s = {}, zipf = 1.1, watch_hz = 10}})",
-                                           duration_s, events, timing, size.turbines, size.hosts,
-                                           size.hosts, std::max(size.turbines / 2, 20)),
+                                           duration_s, events, timing, size.turbines, size.hosts, size.spares, in_s(size.spare_after), size.hosts, std::max(size.turbines / 2, 20)),
                                "the test's scenario");
     if (is_simulated()) {
       EXPECT_THAT(sim::simulate_into(out_, scenario_).failures, testing::IsEmpty());

@@ -80,13 +80,10 @@ std::set<Address> udp_ports_in_use() {
 
 // With those that a spare may come to need.
 std::set<Address> addresses_of(const os::Part& part, const Schedule& schedule) {
+  const bool is_spare = part.kind == "host" && schedule.is_spare(part.number);
   std::set<Address> addresses;
-  for (const NodeId node : part.nodes) {
+  for (const Instance node : is_spare ? os::Share{{part.number}}.instances(schedule) : part.nodes) {
     addresses.insert(schedule.address_of(node));
-    if (!node.is_monitor()) continue;
-    for (const TurbineId turbine : schedule.config.turbines_in_service()) {
-      addresses.insert(schedule.address_of(Instance{NodeId::replica(turbine, 0), part.number}));
-    }
   }
   return addresses;
 }

@@ -8,6 +8,7 @@
 #include "gateway/client/cycle_estimate.hpp"
 #include "gateway/client/submit.hpp"
 #include "gateway/json/requests.hpp"
+#include "unit/order_book.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -16,7 +17,16 @@ namespace asio = boost::asio;
 using asio::awaitable;
 
 constexpr std::int64_t drain_patience_cycles = 400;  // as long as a gateway can take over a host
-constexpr Duration send_patience = 15s;              // for a queue of passwords, and two disks
+// A gateway changes 32 units at a time, and gives each three hundred cycles for each change.
+constexpr std::int64_t reconfiguration_patience_cycles = 12'000;
+constexpr Duration send_patience = 15s;  // for a queue of passwords, and two disks
+
+// A unit says that a stop has expired only when it has a majority again, so one is usually enough.
+constexpr int stop_reissues = 2;
+
+std::string move_order(std::optional<HostId> host) {
+  return host ? R"({"host":)" + std::to_string(*host) + '}' : "{}";
+}
 
 // Hands a finished coroutine's value to `done`. Only a bug can make one throw.
 template <typename T>
@@ -55,8 +65,11 @@ class Client::Engine {
   }
 
   awaitable<Result> submit(Submission submission) {
-    Cycles now = co_await cycles_.current();
-    co_return co_await submit_through(doors_, std::move(submission), std::move(now));
+    Result result = co_await issue(submission);
+    for (int left = is_stop(submission.change) ? stop_reissues : 0; left > 0; --left) {
+      co_await reissue_where_expired(result);
+    }
+    co_return result;
   }
 
   awaitable<Reply> set_drained(HostId host, bool drained) {
@@ -64,6 +77,13 @@ class Client::Engine {
     std::string path = "/api/v1/hosts/" + std::to_string(host) + (drained ? "/drain" : "/undrain");
     co_return co_await doors_.ask("POST", std::move(path), "{}",
                                   one_at_a_time(now.length * drain_patience_cycles));
+  }
+
+  awaitable<Reply> reconfigure(std::string path, std::string body) {
+    co_await ask("GET", "/healthz", {});
+    const Duration patience = cycles_.cycle_length() * reconfiguration_patience_cycles;
+    co_return co_await doors_.ask("POST", std::move(path), std::move(body),
+                                  one_at_a_time(patience));
   }
 
   awaitable<void> reform(TurbineId turbine) {
@@ -75,6 +95,27 @@ class Client::Engine {
   }
 
  private:
+  awaitable<Result> issue(Submission submission) {
+    Cycles now = co_await cycles_.current();
+    co_return co_await submit_through(doors_, std::move(submission), std::move(now));
+  }
+
+  // What has expired never applies, through any gateway, so a new id cannot apply it twice.
+  awaitable<void> reissue_where_expired(Result& result) {
+    Submission again{.change = result.change};
+    for (const TurbineResult& one : result.turbines) {
+      if (one.has_expired()) again.turbines.push_back(one.turbine);
+    }
+    if (again.turbines.empty()) co_return;
+    const Result later = co_await issue(std::move(again));
+    auto next = later.turbines.begin();
+    for (TurbineResult& one : result.turbines) {
+      if (!one.has_expired() || next == later.turbines.end()) continue;
+      one = *next++;
+      one.reissued_as = later.id;
+    }
+  }
+
   asio::thread_pool thread_{1};
   Doors doors_;
   CycleEstimate cycles_{doors_};
@@ -99,6 +140,24 @@ void Client::set_drained(HostId host, bool drained, std::function<void(Reply)> d
 
 Reply Client::set_drained(HostId host, bool drained) {
   return engine_->start(engine_->set_drained(host, drained), asio::use_future).get();
+}
+
+void Client::reconfigure(std::string path, std::string json, std::function<void(Reply)> done) {
+  engine_->start(engine_->reconfigure(std::move(path), std::move(json)),
+                 passing_to(std::move(done)));
+}
+
+Reply Client::reconfigure(std::string path, std::string json) {
+  return engine_->start(engine_->reconfigure(std::move(path), std::move(json)), asio::use_future)
+      .get();
+}
+
+void Client::move_places(HostId host, std::function<void(Reply)> done) {
+  reconfigure(move_path, move_order(host), std::move(done));
+}
+
+Reply Client::move_places(std::optional<HostId> host) {
+  return reconfigure(move_path, move_order(host));
 }
 
 void Client::reform(TurbineId turbine) { engine_->start(engine_->reform(turbine), asio::detached); }

@@ -59,6 +59,10 @@ void ControlRoom::set_drained(HostId host, bool drained) {
   clients_[host % clients_.size()].set_drained(host, drained, [](const gateway::Reply&) {});
 }
 
+void ControlRoom::hand_back(HostId host) {
+  clients_[host % clients_.size()].move_places(host, [](const gateway::Reply&) {});
+}
+
 Views ControlRoom::finish() {
   watcher_ = {};
   restarter_ = {};

@@ -32,15 +32,16 @@ RunInfo claim_folder(const Scenario& scenario, const Schedule& schedule,
 }
 
 // Where each replica and turbine begins. A refuge is watched too, even if it has no tenant yet.
-std::map<os::Core, Nodes> tenants_of_cores(const Schedule& schedule,
+std::map<os::Core, Instances> tenants_of_cores(const Schedule& schedule,
                                            const os::Supervisor& supervisor) {
   const std::vector<os::Core> anywhere = os::allowed_cores();
-  std::map<os::Core, Nodes> tenants;
-  for (const NodeId node : all_nodes(schedule)) {
-    if (node.is_gateway()) continue;
+  std::map<os::Core, Instances> tenants;
+  for (const Instance each : all_instances(schedule)) {
+    const NodeId node = each.node;
+    if (node.is_gateway() || node.is_monitor()) continue;
     const auto pinned = supervisor.core_of(node);
     for (const os::Core core : pinned ? std::vector{*pinned} : anywhere) {
-      tenants[core].push_back(node);
+      tenants[core].push_back(each);
     }
     if (const auto refuge = supervisor.refuge_of(node)) tenants.try_emplace(*refuge);
   }
@@ -100,7 +101,7 @@ class Drill {
         .programs = setting_.programs,
         .data = setting_.out / "data",
         .run = setting_.out,
-        .crystal_of = [this](NodeId node) { return crystal_of(scenario_, node); },
+        .crystal_of = [this](Instance each) { return crystal_of(scenario_, each.node); },
         .sea = sea_of(scenario_),
         .first_cycle = scenario_.array.first_cycle,
         .lab = &lab_,
@@ -129,7 +130,8 @@ class Drill {
     disks_.keep_copies(supervisor_);
     Acknowledgements acknowledgements;
     ControlRoom control_room{scenario_, access_, logbook_, acknowledgements};
-    ProcessExecutor executor{{lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
+    ProcessExecutor executor{
+        {schedule_, lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
     setting_.began(access_);
     const ResourceMeter meter{supervisor_};
     Director director{scenario_, schedule_, executor};
@@ -172,7 +174,7 @@ class Drill {
   gateway::Access access_{os::gateway_urls(schedule_.config), os::random_secret()};
   RunInfo info_ = claim_folder(scenario_, schedule_, setting_.out);
   Logbook logbook_{setting_.out};
-  os::LabBlock lab_{scenario_.array.turbines};
+  os::LabBlock lab_{all_instances(schedule_)};
   Disks disks_{scenario_, lab_};
   os::Supervisor supervisor_{launch()};  // after all that its processes use
   Switchboard switchboard_{schedule_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};

@@ -42,7 +42,7 @@ std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, bool a
 class Witness {
  public:
   // Watches each of these cores on behalf of the nodes that begin there.
-  Witness(const std::map<os::Core, Nodes>& tenants, Duration slot);
+  Witness(const std::map<os::Core, Instances>& tenants, Duration slot);
 
   // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
   // long as they were. Sums up the stalls in the run's judged window.
@@ -50,8 +50,8 @@ class Witness {
 
  private:
   struct Post {
-    Nodes residents;                     // whose home it is
-    std::map<NodeId, TrueTime> tenants;  // and since when
+    Instances residents;                     // whose home it is
+    std::map<Instance, TrueTime> tenants;  // and since when
     std::vector<Span> stalls;
     std::jthread thread;
   };

@@ -22,6 +22,8 @@ void describe(Form& form, ArraySize& array) {
   form.require("hosts");
   form.whole("turbines", array.turbines, 1, limits::turbines);
   form.whole("hosts", array.hosts, replicas_per_unit, limits::hosts);
+  form.whole("spares", array.spares, 0, limits::spares);
+  form.span("spare_after_s", array.spare_after, 1s, 500ms, longest);
   form.whole("zones", array.zones, 0, array.hosts);
   form.whole("gateways", array.gateways, 1, limits::gateways);
   form.whole("first_cycle", array.first_cycle.value, 0, std::int64_t{1} << 36);
@@ -72,6 +74,7 @@ void describe(Form& form, Operators& operators) {
   form.number("dispatch_hz", operators.dispatch_hz, 0, 100);
   form.number("variety", operators.variety, 0, 1);
   form.number("races_per_s", operators.races_per_s, 0, 1000);
+  form.flag("plain_stops", operators.plain_stops);
   form.whole("auto_restarts", operators.auto_restarts, 0, 1'000'000);
   form.span("auto_restart_after_ms", operators.auto_restart_after, 1ms, 0s, longest);
 }

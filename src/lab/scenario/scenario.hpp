@@ -38,7 +38,8 @@ struct Operators {
   double watch_hz = 0;
   double dispatch_hz = 0;  // array-wide power limits
   double variety = 0;  // the share of their setpoints that are something else: see Workload::vary
-  double races_per_s = 0;  // orders to run with a stop close behind: see Workload::plan_race
+  double races_per_s = 0;    // orders to run with a stop close behind: see Workload::plan_race
+  bool plain_stops = false;  // the stops in those races have no id
   // They restart each stopped turbine at most this many times, this long after they see the stop.
   std::uint32_t auto_restarts = 0;
   Duration auto_restart_after = 1s;
@@ -93,15 +94,17 @@ struct Curtail {
   double percent = 100;  // undone by asking for 100
 };
 struct RestartTurbine {};
-struct Reform {};  // an engineer overrides the hold of a unit that will not form by itself
-struct Drain {};   // undone by an undrain
+struct Reform {};    // an engineer overrides the hold of a unit that will not form by itself
+struct Drain {};     // undone by an undrain
+struct HandBack {};  // the seats that the plan gives a host, from the spares that took them
 
 }  // namespace verb
 
-using Verb = std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade,
-                          verb::Clock, verb::CorruptState, verb::Garbage, verb::SlowDisk,
-                          verb::FullDisk, verb::FailingDisk, verb::Sensor, verb::CpuHog,
-                          verb::Curtail, verb::RestartTurbine, verb::Reform, verb::Drain>;
+using Verb =
+    std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
+                 verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
+                 verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
+                 verb::Reform, verb::Drain, verb::HandBack>;
 
 struct ScenarioEvent {
   Duration at{};
