@@ -29,7 +29,8 @@ MonitorCharter monitor_charter_of(HostId spare, const Schedule& schedule, const 
 
 SpareMonitor::SpareMonitor(const MonitorCharter& charter, Incarnation incarnation,
                            std::span<const NodeId> on_disk, LocalTime now)
-    : endpoint_(NodeId::monitor(charter.host), incarnation, charter.schedule, {}) {
+    : endpoint_(NodeId::monitor(charter.host), incarnation, charter.schedule, {}),
+      unheard_(on_disk.begin(), on_disk.end()) {
   relink(charter);
   for (const NodeId place : on_disk) candidates_[place] = now + candidacy;
 }
@@ -55,7 +56,13 @@ LocalTime SpareMonitor::advance(LocalTime now) {
   std::erase_if(reports_, [&](const auto& each) {
     return abs(now - each.second.arrived) > report_lifetime_cycles * charter_.cycle_length;
   });
-  std::erase_if(candidates_, [&](const auto& each) { return each.second < now; });
+  // A replica that has not been heard yet may have a disk which says that it holds its seat.
+  std::erase_if(unheard_, [&](NodeId place) {
+    return endpoint_.last_heard({place, charter_.host});
+  });
+  std::erase_if(candidates_, [&](const auto& each) {
+    return each.second < now && !unheard_.contains(each.first);
+  });
 
   const std::map<HostId, HostState> hosts = survey();
   if (const std::optional<HostId> dead = choose(hosts)) {

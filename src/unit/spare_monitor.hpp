@@ -63,6 +63,7 @@ class SpareMonitor {
   std::vector<Instance> seats_;             // each with its first holder
   std::map<NodeId, Heard> reports_;         // by sender, and only fresh ones
   std::map<NodeId, LocalTime> candidates_;  // until when
+  std::set<NodeId> unheard_;                // of those on disk
   std::optional<HostId> replacing_;
   std::set<NodeId> places_;
 };
