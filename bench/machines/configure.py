@@ -20,13 +20,17 @@ def main():
     parser.add_argument("--data", required=True, help="each machine's data folder")
     for machines in ("--hosts", "--plants", "--gateways"):
         parser.add_argument(machines, nargs="+", required=True, metavar="IP")
+    parser.add_argument("--spares", nargs="+", default=[], metavar="IP", help="follow the hosts")
+    parser.add_argument("--spare-after-s", type=float, default=20)
     flags = parser.parse_args()
 
-    print(f"turbines = {flags.turbines}\n")
+    print(f"turbines = {flags.turbines}\nspare_after_s = {flags.spare_after_s}\n")
     print(timing(flags.cycle_ms))
     print(f'[files]\ndata = "{flags.data}"\n')
     for address in flags.hosts:
         print(f'[[host]]\naddress = "{address}"\nfirst_port = 10000\n')
+    for address in flags.spares:
+        print(f'[[host]]\naddress = "{address}"\nfirst_port = 10000\nspare = true\n')
     for address in flags.plants:
         print(f'[[plant]]\naddress = "{address}"\nfirst_port = 12000\n')
     for address in flags.gateways:

@@ -42,7 +42,8 @@ class Drills : public testing::Test {
     const ArraySize size = array_size();
     fmt::print("This machine has {} cores. The drill has {} turbines on {} hosts.\n",
                os::allowed_cores().size(), size.turbines, size.hosts);
-    scenario_ = parse_scenario(fmt::format(R"(
+    scenario_ = parse_scenario(
+        fmt::format(R"(
       name = "test"
       duration_s = {}
       event = [{}]
@@ -50,8 +51,9 @@ class Drills : public testing::Test {
       array = {{turbines = {}, hosts = {}, spares = {}, spare_after_s = {}}}
       clocks = {{drift_ppm = 200, pattern = "extremes"}}
       operators = {{count = {}, setpoints_per_s = {}, zipf = 1.1, watch_hz = 10}})",
-                                           duration_s, events, timing, size.turbines, size.hosts, size.spares, in_s(size.spare_after), size.hosts, std::max(size.turbines / 2, 20)),
-                               "the test's scenario");
+                    duration_s, events, timing, size.turbines, size.hosts, size.spares,
+                    in_s(size.spare_after), size.hosts, std::max(size.turbines / 2, 20)),
+        "the test's scenario");
     if (is_simulated()) {
       EXPECT_THAT(sim::simulate_into(out_, scenario_).failures, testing::IsEmpty());
     } else {

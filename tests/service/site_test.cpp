@@ -25,6 +25,7 @@
 #include "schedule/config/toml_table.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
+#include "schedule/stage.hpp"
 #include "service/running_tidal.hpp"
 
 namespace tidal {
@@ -61,7 +62,9 @@ class Impostors {
 
 class Site : public ::testing::Test {
  protected:
-  Site() { make_site("site"); }
+  explicit Site(const ArrayConfig& config = loopback_config(2, 3, 0, 1)) : lease_(config) {
+    make_site("site");
+  }
 
   void make_site(const char* name) const {
     fs::create_directory(folder_ / name);
@@ -138,7 +141,7 @@ class Site : public ::testing::Test {
   }
 
   const ScratchFolder folder_;
-  const os::LoopbackLease lease_{loopback_config(2, 3, 0, 1)};
+  const os::LoopbackLease lease_;
   const ArrayConfig& config_ = lease_.config();
   std::deque<RunningTidal> machines_;
   std::vector<std::map<std::string, pid_t>> children_;
@@ -337,6 +340,159 @@ TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade
            fs::read_symlink(fs::path{"/proc"} / std::to_string(next) / "exe", not_running)
                    .filename() == "tidal-controller (deleted)";
   }));
+}
+
+// What host 0 makes of all other hosts, when they run `theirs`.
+std::set<os::Stance> stances_between(const ArrayConfig& ours, const os::SiteKeys& our_keys,
+                                     const ArrayConfig& theirs, const os::SiteKeys& their_keys) {
+  const os::Share caller{.hosts = {0}};
+  os::Share others{os::Share::whole(theirs).hosts};
+  std::erase(others.hosts, 0);
+  const os::Responder responder{plan(theirs), others, their_keys.keyring_for(others, plan(theirs))};
+  std::set<os::Stance> stances;
+  for (const os::Hearing& hearing :
+       os::call_roll(plan(ours), caller, our_keys.keyring_for(caller, plan(ours)), 400ms)) {
+    if (hearing.stance != os::Stance::silent) stances.insert(hearing.stance);
+  }
+  return stances;
+}
+
+TEST(RollCall, TellsOtherKeysFromAnotherPlanAndTakesOneThatIsAStepAway) {
+  using enum os::Stance;
+  using ::testing::AnyOf;
+  const os::LoopbackLease lease{with_loopback_spares(loopback_config(20, 5), 1)};
+  const ArrayConfig& first = lease.config();
+  const ArrayConfig begun = with_stage(first, {6, more_loopback_hosts(first, 3)});
+  const ArrayConfig finished = after_stages(begun, 1);
+  ArrayConfig another = first;
+  another.turbines = 13;
+  const os::SiteKeys keys = os::SiteKeys::drawn();
+
+  EXPECT_EQ(stances_between(first, keys, first, os::SiteKeys::drawn()), std::set{other_keys});
+  EXPECT_THAT(stances_between(first, keys, another, keys),
+              testing::AllOf(testing::Contains(other_schedule),
+                             testing::Each(AnyOf(other_schedule, other_links))));
+  for (const ArrayConfig& neighbour : {first, finished}) {
+    EXPECT_EQ(stances_between(begun, keys, neighbour, keys), std::set{agrees});
+    EXPECT_EQ(stances_between(neighbour, keys, begun, keys), std::set{agrees});
+  }
+}
+
+class SiteWithASpare : public Site {
+ protected:
+  static constexpr HostId spare = 3;
+
+  SiteWithASpare() : Site(with_a_spare()) {}
+
+  static ArrayConfig with_a_spare() {
+    ArrayConfig config = with_loopback_spares(loopback_config(2, 3, 0, 1), 1);
+    config.spare_after = 1s;
+    return config;
+  }
+
+  void start(std::initializer_list<HostId> hosts) {
+    for (const HostId index : hosts) hosts_.try_emplace(index, host(index));
+  }
+
+  void kill(std::initializer_list<HostId> hosts) {
+    for (const HostId index : hosts) {
+      const auto children = hosts_.at(index).children();
+      hosts_.at(index).end_with(SIGKILL);
+      hosts_.erase(index);
+      for (const auto& child : children)
+        EXPECT_TRUE(eventually([&] { return !is_alive(child.second); }));
+    }
+  }
+
+  // Host 0 dies once a setpoint is saved, and the spare takes over.
+  void SetUp() override {
+    start({0, 1, 2, spare});
+    machines_.emplace_back(run(folder_of(config_.gateways[0].ports), "--gateway", 0));
+    machines_.emplace_back(run(folder_of(config_.plants[0].ports), "--plant", 0));
+    ASSERT_TRUE(becomes_healthy(access()));
+    ASSERT_EQ(tidal({"set", "--turbine", "1", "--power-kw", "123"}), 0);
+    EXPECT_THAT(hosts_.at(spare).children(), testing::IsEmpty());
+    kill({0});
+    ASSERT_TRUE(comes_to_serve_with(spare));
+  }
+
+  int tidal(std::vector<std::string> command) const {
+    command.insert(command.end(), {"--dir", folder_ / "site"});
+    return RunningTidal{command}.end_with(0);
+  }
+
+  [[nodiscard]] nlohmann::json get(const char* path) const {
+    return nlohmann::json::parse(gateway::Client{access()}.get(path).body);
+  }
+
+  // Reports from before the call may still be on show, so they do not count.
+  [[nodiscard]] bool comes_to_serve_with(HostId holder) const {
+    const Cycle began = gateway::Client{access()}.summary().value().cycle;
+    return eventually([&] {
+      return gateway::Client{access()}.summary().value().cycle > began + 50 &&
+             get("/api/v1/hosts").at("hosts").at(holder).at("replicas") == 2 &&
+             is_healthy(access());
+    });
+  }
+
+  [[nodiscard]] std::ptrdiff_t folders_on_the_spare() const {
+    return std::ranges::count_if(
+        fs::directory_iterator{host_folder(spare) / "data"},
+        [](const fs::path& each) { return each.filename().string().starts_with("turbine-"); });
+  }
+
+  void expect_the_setpoint() const {
+    EXPECT_EQ(get("/api/v1/turbines/1").at("power_limit_w"), 123'000);
+  }
+
+  std::map<HostId, RunningTidal> hosts_;
+};
+
+TEST_F(SiteWithASpare, ItKeepsItsPlacesThroughARestartAndGivesThemUpWhenTheyAreHandedBack) {
+  kill({spare});
+  start({spare, 0});
+  ASSERT_TRUE(comes_to_serve_with(spare));
+  EXPECT_EQ(folders_on_the_spare(), 2);
+  RunningTidal beside_spare{doctor(spare)};
+
+  EXPECT_EQ(tidal({"hand-back", "--host", "0"}), 0);
+  EXPECT_TRUE(comes_to_serve_with(0));
+  EXPECT_TRUE(eventually([&] { return folders_on_the_spare() == 0; }));
+  EXPECT_THAT(hosts_.at(spare).children(), testing::IsEmpty());
+  expect_the_setpoint();
+  const nlohmann::json findings = findings_of(beside_spare);
+  EXPECT_THAT(findings.at("peers").at("seen"), HasSubstr("5 of 5 answer"));
+  EXPECT_FALSE(findings.at("ports").contains("remedy"));
+}
+
+TEST_F(SiteWithASpare, UnitsFormAgainWithTheSparesDisksWhenAllHostsRestart) {
+  kill({1, 2, spare});
+  start({0, 1, 2, spare});
+  EXPECT_TRUE(eventually([&] {
+    tidal({"restart", "--all"});
+    return is_healthy(access());
+  }));
+  EXPECT_TRUE(comes_to_serve_with(spare));
+  expect_the_setpoint();
+}
+
+TEST_F(SiteWithASpare, ItsKeysRotateWhileItHoldsPlaces) {
+  const auto children = hosts_.at(spare).children();
+  for (int step = 1; step <= 3; ++step) {
+    ASSERT_EQ(tidal({"keys", "rotate"}), 0);
+    for (const RunningTidal* machine :
+         {&hosts_.at(1), &hosts_.at(2), &hosts_.at(spare), &machines_[0], &machines_[1]}) {
+      const std::size_t said = machine->output().size();
+      machine->signal(SIGHUP);
+      ASSERT_TRUE(eventually([&] {
+        return machine->output().find("in force", said) != std::string::npos;
+      })) << machine->output();
+    }
+  }
+  EXPECT_EQ(hosts_.at(spare).children(), children);
+  start({0});  // and the monitor must hear that they are handed back
+  EXPECT_TRUE(eventually([&] { return tidal({"hand-back"}) == 0; }));
+  EXPECT_TRUE(eventually([&] { return hosts_.at(spare).children().empty(); }));
 }
 
 }  // namespace

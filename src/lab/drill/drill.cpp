@@ -33,7 +33,7 @@ RunInfo claim_folder(const Scenario& scenario, const Schedule& schedule,
 
 // Where each replica and turbine begins. A refuge is watched too, even if it has no tenant yet.
 std::map<os::Core, Instances> tenants_of_cores(const Schedule& schedule,
-                                           const os::Supervisor& supervisor) {
+                                               const os::Supervisor& supervisor) {
   const std::vector<os::Core> anywhere = os::allowed_cores();
   std::map<os::Core, Instances> tenants;
   for (const Instance each : all_instances(schedule)) {

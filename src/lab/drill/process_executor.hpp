@@ -71,7 +71,7 @@ class ProcessExecutor final : public Executor {
   Crew crew_;
   Hogs hogs_;
   std::map<Instance, TrueTime> killed_at_;  // of the dead
-  std::set<Instance> armed_;  // told to stop before their next command
+  std::set<Instance> armed_;                // told to stop before their next command
   std::map<Instance, std::vector<std::optional<os::Core>>> hogged_;
 };
 

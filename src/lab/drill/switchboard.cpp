@@ -4,7 +4,9 @@ namespace tidal::lab {
 
 Switchboard::Switchboard(const Schedule& schedule, const os::LabBlock& lab,
                          const std::vector<os::Core>& spare_cores, Random random)
-    : lab_(lab), nodes_(all_instances(schedule)), flood_(schedule, spare_cores, Random{random.next()}) {
+    : lab_(lab),
+      nodes_(all_instances(schedule)),
+      flood_(schedule, spare_cores, Random{random.next()}) {
   for (const Instance node : nodes_) {
     lab_.panel(node).forger = flood_.address();
     lab_.panel(node).link_random = Random{random.next()};
@@ -21,7 +23,8 @@ void Switchboard::set_links(const LinkTable& links, Crew& crew) {
 
 void Switchboard::set_garbage(Instance victim, double per_s) {
   flood_.set_rate(victim, per_s);
-  for (const auto& [peer, route] : routes_.at(victim)) reroute(peer, *routes_.at(peer).find(victim));
+  for (const auto& [peer, route] : routes_.at(victim))
+    reroute(peer, *routes_.at(peer).find(victim));
 }
 
 // Most routes stay as they are, and a write would evict them from their sender's cache.

@@ -47,7 +47,8 @@ Stalls Witness::testify(Logbook& logbook, const RunInfo& run, const std::deque<o
     const Span stay{post.tenants.at(node), at};
     const bool at_home = std::ranges::count(post.residents, node) != 0;
     for (const auto [from, until] : stalls_felt(post.stalls, stay, at_home, stall_slots * slot_)) {
-      logbook.add({from, node.node, Fault{.kind = FaultKind::machine_stall, .until = until}, node.host});
+      logbook.add(
+          {from, node.node, Fault{.kind = FaultKind::machine_stall, .until = until}, node.host});
     }
   };
   constexpr std::size_t moves_per_flush = 10'000;

@@ -50,7 +50,7 @@ class Witness {
 
  private:
   struct Post {
-    Instances residents;                     // whose home it is
+    Instances residents;                   // whose home it is
     std::map<Instance, TrueTime> tenants;  // and since when
     std::vector<Span> stalls;
     std::jthread thread;

@@ -1,0 +1,56 @@
+#include "drill_live/drill_fixture.hpp"
+#include "schedule/plan.hpp"
+
+namespace tidal::lab {
+namespace {
+
+class Spares : public Drills, public testing::WithParamInterface<bool> {
+ protected:
+  [[nodiscard]] bool is_simulated() const override { return GetParam(); }
+
+  [[nodiscard]] ArraySize array_size() const override {
+    ArraySize size = size_.value_or(Drills::array_size());
+    size.spares = 1;
+    size.spare_after = 1s;
+    return size;
+  }
+
+  [[nodiscard]] std::size_t places_of(HostId host) const {
+    return plan(array_config(scenario_)).replicas_on(host).size();
+  }
+
+  std::optional<ArraySize> size_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, Spares, testing::Bool(), [](const auto& simulated) {
+  return simulated.param ? "simulated" : "real";
+});
+
+TEST_P(Spares, OneTakesTheDeadHostsPlacesAndHandsThemBack) {
+  drill(5, R"({at_s = 0.2013, do = "kill", target = "host:1", for_ms = 2500},
+              {at_s = 3.5, do = "hand_back", target = "host:1"})");
+  EXPECT_EQ(report_.figures.moves, 2 * places_of(1));
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Spares, OnThreeHostsTwoMayDieInTurn) {
+  size_ = {.turbines = 10, .hosts = 3};
+  drill(4, R"({at_s = 0.2013, do = "kill", target = "host:0"},
+              {at_s = 3.2013, do = "kill", target = "host:1"})");
+  EXPECT_EQ(report_.figures.moves, 10U);
+  EXPECT_THAT(report_.stopped_turbines, testing::IsEmpty());
+  EXPECT_EQ(report_.figures.latched_stops, 0U);
+}
+
+// The spare dies too, and returns with empty disks. The host that was cut off still counts for
+// nothing.
+TEST_P(Spares, OneThatRestartsGetsItsPlacesBack) {
+  size_ = {.turbines = 10, .hosts = 3};
+  drill(5, R"({at_s = 0.2013, do = "cut", target = "host:0", for_ms = 2500},
+              {at_s = 3.2013, do = "kill", target = "host:3", disk = "empty", for_ms = 300})");
+  EXPECT_EQ(report_.figures.moves, 10U);
+  EXPECT_TRUE(recovered());
+}
+
+}  // namespace
+}  // namespace tidal::lab
