@@ -45,13 +45,18 @@ class BriefBoard {
       std::atomic_thread_fence(std::memory_order_acquire);
       if (board_.edition() != edition) return;  // that copy may be torn
       if (charter) node.relink(*charter);
+      is_withdrawn_ = !charter;
       seen_ = edition;
     }
+
+    // Whether the plan no longer has the node, as of the last update.
+    [[nodiscard]] bool is_withdrawn() const { return is_withdrawn_; }
 
    private:
     const BriefBoard& board_;
     NodeId self_;
     Edition seen_ = 0;
+    bool is_withdrawn_ = false;
   };
 
  private:

@@ -74,7 +74,8 @@ TEST_F(Growth, AnArrayGrowsAndShrinksAsItRunsAndStartsAgainAsItWasLeft) {
   EXPECT_THAT(array_->children(), Not(Contains(Key(EndsWith("host 0")))));
   EXPECT_EQ(array_->children().at("plant 0"), before.at("plant 0"));
   EXPECT_THAT(tidal({"curtail", "--all", "--percent", "100", "--json"}), Not(HasSubstr("retired")));
-  for (const TurbineId id : {0, 2, 3, 4}) give_each_turbine_a_limit_of_its_own(id, id + 1);
+  give_each_turbine_a_limit_of_its_own(0, 1);
+  give_each_turbine_a_limit_of_its_own(2, 5);
 
   ASSERT_EQ(array_->end_with(SIGTERM), 0);
   start(folder_ / "run", first_size);

@@ -23,7 +23,6 @@
 #include "record/run_info.hpp"
 #include "schedule/address.hpp"
 #include "schedule/config/config.hpp"
-#include "schedule/config/toml_table.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
 #include "schedule/stage.hpp"
@@ -48,6 +47,19 @@ ArrayConfig fitted_config(const UpOptions& options) {
   if (!options.turbines) say(fmt::format("Fitting the array to this machine's {} cores.", cores));
   const std::size_t hosts = options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6));
   return with_loopback_spares(loopback_config(turbines, hosts), options.spares);
+}
+
+// The disks of an array that has had stages fit no other plan.
+SiteConfig config_to_run(const UpOptions& options) {
+  const fs::path file = options.folder / up_config_name;
+  if (std::error_code absent; fs::exists(file, absent)) {
+    if (SiteConfig last = read_config(file); !last.array.earlier_stages.empty()) {
+      say(fmt::format("This array has been through stages, so its size is taken from {}.",
+                      file.string()));
+      return {last.array, {.records_cap_mib = last.files.records_cap_mib}};
+    }
+  }
+  return options.config ? read_config(*options.config) : SiteConfig{fitted_config(options)};
 }
 
 SiteConfig with_options(SiteConfig site, const UpOptions& options) {
@@ -128,8 +140,8 @@ bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs
 class LiveConfig {
  public:
   LiveConfig(const fs::path& folder, const SiteConfig& site, Schedule schedule)
-      : folder_(folder), text_(to_toml(site)), schedule_(std::move(schedule)) {
-    os::write_private_file(folder / up_config_name, text_);
+      : folder_(folder), schedule_(std::move(schedule)) {
+    os::write_private_file(folder / up_config_name, to_toml(site));
   }
 
   [[nodiscard]] const Schedule& schedule() const { return schedule_; }
@@ -137,11 +149,13 @@ class LiveConfig {
   void follow(os::Supervisor& supervisor) {
     const fs::path file = folder_ / up_config_name;
     try {
-      if (std::error_code absent; !fs::exists(file, absent)) return;
-      if (const std::string text = read_text_file(file); std::exchange(text_, text) == text) return;
-      const ArrayConfig next = parse_config(text_, file).array;
-      require_successor(schedule_.config, next);
+      std::error_code absent;
+      const fs::file_time_type written = fs::last_write_time(file, absent);
+      if (absent || std::exchange(written_, written) == written) return;
+      const ArrayConfig next = read_config(file).array;
       Schedule schedule = plan(next);
+      if (schedule.fingerprint == schedule_.fingerprint) return;
+      require_successor(schedule_.config, next);
       const os::Share share = os::Share::whole(next);
       const auto keys = os::SiteKeys::read(folder_ / os::site_key_file_name);
       supervisor.reload(schedule, share, keys.keyring_for(share, schedule));
@@ -154,7 +168,7 @@ class LiveConfig {
 
  private:
   fs::path folder_;
-  std::string text_;  // as last read
+  fs::file_time_type written_;  // of the file as last read
   Schedule schedule_;
 };
 
@@ -179,11 +193,10 @@ void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config,
 
 void run_array(const UpOptions& options) {
   os::catch_termination();
+  SiteConfig site = config_to_run(options);
   std::optional<os::LoopbackLease> lease;
-  const SiteConfig site =
-      with_options(options.config ? read_config(*options.config)
-                                  : SiteConfig{lease.emplace(fitted_config(options)).config()},
-                   options);
+  if (!options.config) site.array = lease.emplace(site.array).config();
+  site = with_options(std::move(site), options);
   const ArrayConfig& config = site.array;
   if (config.gateways.empty()) throw InputError("the config has no gateway; add a [[gateway]]");
   verify(config.timing);  // before the last run's records make way
@@ -201,8 +214,9 @@ void run_array(const UpOptions& options) {
                                certify_gateways(config, folder)};
   os::Supervisor supervisor{launch};
   const os::Saboteur saboteur{demo, supervisor};
-  say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", config.turbines,
-                  config.turbines * replicas_per_unit, config.hosts.size(),
+  const std::size_t turbines = config.turbines_in_service().size();
+  say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", turbines,
+                  turbines * replicas_per_unit, config.hosts_that_are(HostRole::active).size(),
                   fmt::join(access.gateways, " ")));
   watch_until_terminated(supervisor, live, access, folder);
 

@@ -47,7 +47,7 @@ void SiteFolder::claim() {
 bool SiteFolder::is_site() const { return config_file_.filename() == site_config_name; }
 
 void SiteFolder::hand_out(const Schedule& schedule) const {
-  if (!is_site()) return;
+  if (!is_site()) return fs::last_write_time(config_file_, fs::file_time_type::clock::now());
   init_site(folder_, std::nullopt);
   for (const std::string& address : reload_order(schedule.config)) {
     const fs::path folder = fs::absolute(os::machine_folder(folder_, address));

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "apps/site/site_folder.hpp"
 #include "gateway/json/names.hpp"
@@ -119,9 +120,21 @@ class StageRollout {
                               in_s(os::true_now() - began)));
   }
 
+  // Only the seats of this stage count. Others may have to stay on a spare.
   Remainder move_some(const Schedule& schedule) {
-    (void)schedule;
-    return {};
+    const gateway::Reply reply = client_.move_places(std::nullopt);
+    const Json answer = Json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
+    const bool was_tried = answer.contains("reached");
+    const auto reached =
+        was_tried ? answer["reached"].get<std::set<TurbineId>>() : std::set<TurbineId>{};
+    Remainder left{.first = gateway::detail_of(reply.body)};
+    for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+      const auto moves = [](const ReplicaPlan& seat) { return seat.previous.has_value(); };
+      if (std::ranges::any_of(schedule.units[turbine].replicas, moves) &&
+          !reached.contains(turbine))
+        ++left.count;
+    }
+    return left;
   }
 
   [[nodiscard]] Remainder gateways_behind(const Schedule& schedule) const {
@@ -166,7 +179,7 @@ class StageRollout {
       least = std::min(least, left.count);
       if (os::true_now() - progress < patience_) continue;
       throw std::runtime_error(left.first +
-                               (left.count > 1 ? fmt::format(" ({} in all)", left.count) : ""));
+                               (left.count > 1 ? fmt::format(" ({} are left)", left.count) : ""));
     }
   }
 

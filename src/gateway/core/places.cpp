@@ -17,7 +17,7 @@ UnitHosts holders_of(TurbineId turbine, const TurbineView& view, const Schedule&
 std::vector<NodeId> replicas_held_by(HostId host, const ArrayView& array, const Schedule& schedule,
                                      LocalTime now) {
   std::vector<NodeId> replicas;
-  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+  for (const TurbineId turbine : array.numbers().in_service()) {
     const UnitHosts holders = holders_of(turbine, array.turbine(turbine, now), schedule);
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       if (holders[seat] == host) replicas.push_back({turbine, seat});
@@ -31,7 +31,7 @@ std::vector<NodeId> replicas_held_by(HostId host, const ArrayView& array, const 
 std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& array,
                                 const Schedule& schedule, LocalTime now) {
   std::vector<Goal> goals;
-  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+  for (const TurbineId turbine : array.numbers().in_service()) {
     const TurbineView view = array.turbine(turbine, now);
     const UnitHosts holders = holders_of(turbine, view, schedule);
     const bool is_known = view.configuration != Configuration{};

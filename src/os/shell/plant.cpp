@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration save_period = 1s;
 constexpr Duration stand_in_grid = 500us;
+constexpr Duration retired_period = 100ms;  // a thread with only such berths must still see its end
 
 // One turbine in its shell.
 class Berth {
@@ -52,6 +53,10 @@ class Berth {
 
  private:
   void wake(Inbox& inbox, Doorbell& saver) {
+    if (shell_.is_retired()) {
+      due_ = true_now() + retired_period;
+      return;
+    }
     if (const LabPanel* panel = shell_.panel()) turbine_.set_sensor_fault(panel->sensor_fault);
     turbine_.memory_saved(saved_);
     shell_.listen(turbine_, inbox);
@@ -136,7 +141,7 @@ bool save(std::deque<Berth>& berths, PlantMemory& memory) {
 void run_plant(const Inheritance& inheritance) {
   catch_termination();
   const auto brief = inheritance.brief<PlantBrief>();
-  PlantMemory memory{brief.data_folder, brief.turbines.size()};
+  PlantMemory memory{brief.data_folder, brief.first_count};
 
   std::deque<Berth> berths;
   Crews crews;

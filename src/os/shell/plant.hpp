@@ -1,5 +1,6 @@
 // The process tidal-plant: many simulated turbines, each with a socket and an oscillator of its
-// own, on a few threads.
+// own, on a few threads. It can lose a turbine while it runs, but never gains one: those that a
+// stage adds to a plant get a process of their own.
 #pragma once
 
 #include <string>
@@ -16,6 +17,7 @@ struct PlantBrief {
   std::string data_folder;
   SeaState sea;
   Cycle first_cycle;
+  std::size_t first_count = 0;  // of turbines, before any was retired; it fixes the store's size
 };
 
 // Returns after SIGTERM. Throws InputError, and only while starting.

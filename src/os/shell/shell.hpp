@@ -28,6 +28,7 @@ class Shell {
   [[nodiscard]] LocalTime now() const { return oscillator_.read(true_now()); }
   [[nodiscard]] Incarnation first_incarnation() const { return incarnation_; }
   [[nodiscard]] const Port& port() const { return port_; }
+  [[nodiscard]] bool is_retired() const { return charters_.is_withdrawn(); }
   [[nodiscard]] LabPanel* panel() const { return panel_; }
 
   void listen(Node auto& node, Inbox& inbox) {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 
 #include "os/disk_file.hpp"
 #include "os/shell/controller.hpp"
@@ -41,16 +42,35 @@ void require_certificate(std::uint16_t gateway, const Launch& launch) {
       gateway, config.http_address, launch.certificate.string()));
 }
 
-Post plant_post(std::uint16_t plant, const Launch& launch) {
-  Post post{.title = fmt::format("plant {}", plant),
-            .program = launch.programs / "tidal-plant",
-            .data_folder = launch.data / fmt::format("plant-{}", plant)};
-  for (const TurbineId turbine : launch.schedule.config.turbines_in_service()) {
-    if (launch.schedule.units[turbine].plant == plant) {
-      post.nodes.push_back({NodeId::turbine(turbine)});
-    }
+// A plant's turbines, retired or not, by the stage that added them.
+std::map<std::size_t, std::vector<TurbineId>> turbines_by_stage(std::uint16_t plant,
+                                                                const Schedule& schedule) {
+  const std::vector<EarlierStage>& earlier = schedule.config.earlier_stages;
+  std::map<std::size_t, std::vector<TurbineId>> stages;
+  for (TurbineId turbine = 0; turbine < schedule.config.turbines; ++turbine) {
+    if (schedule.units[turbine].plant != plant) continue;
+    const auto first_with = std::ranges::upper_bound(earlier, turbine, {}, &EarlierStage::turbines);
+    stages[first_with - earlier.begin()].push_back(turbine);
   }
-  return post;
+  return stages;
+}
+
+void add_plant_posts(std::uint16_t plant, const Launch& launch, std::vector<Post>& posts) {
+  for (const auto& [stage, turbines] : turbines_by_stage(plant, launch.schedule)) {
+    Post post{.title = fmt::format("plant {}", plant),
+              .program = launch.programs / "tidal-plant",
+              .data_folder = launch.data / fmt::format("plant-{}", plant),
+              .first_count = turbines.size()};
+    if (stage > 0) {
+      post.title += fmt::format(" stage {}", stage);
+      post.data_folder += fmt::format("-stage-{}", stage);
+    }
+    for (const TurbineId turbine : turbines) {
+      if (launch.schedule.config.in_service(turbine))
+        post.nodes.push_back({NodeId::turbine(turbine)});
+    }
+    posts.push_back(std::move(post));
+  }
 }
 
 // The folder is named for its host only away from the seat's first, where it has always been.
@@ -85,7 +105,7 @@ std::vector<Post> planned_posts(const Launch& launch) {
 
   // Plants go first, as theirs is the saved time that the rest must find.
   std::vector<Post> posts;
-  for (const auto plant : launch.share.plants) posts.push_back(plant_post(plant, launch));
+  for (const auto plant : launch.share.plants) add_plant_posts(plant, launch, posts);
   for (const Instance each : launch.share.instances(launch.schedule)) {
     if (!each.node.is_replica() || launch.schedule.is_spare(each.host)) continue;
     posts.push_back(controller_post(each, launch));
@@ -154,7 +174,7 @@ void post_brief(BriefBoard& board, const Post& post, const Launch& launch, TrueT
                       certificate_of(self.node.unit, launch)},
          bytes);
   } else {
-    PlantBrief brief{{}, post.data_folder, launch.sea, launch.first_cycle};
+    PlantBrief brief{{}, post.data_folder, launch.sea, launch.first_cycle, post.first_count};
     for (const Instance turbine : post.nodes) brief.turbines.push_back(node_brief(turbine));
     pack(brief, bytes);
   }

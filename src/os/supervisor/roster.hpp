@@ -13,6 +13,7 @@ struct Post {
   std::filesystem::path program;
   std::filesystem::path data_folder;
   std::uint8_t disk_turn = 0;
+  std::size_t first_count = 0;  // of a plant: see PlantBrief
 
   [[nodiscard]] NodeId first() const { return nodes.front().node; }
 };
