@@ -46,7 +46,6 @@ class Replica {
   void clear_notes() { notes_.clear(); }
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
-  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
   void relink(const Charter& charter);
 
   // After each advance the shell asks for a state to save, copies it, and saves it off the cycle's
@@ -65,6 +64,7 @@ class Replica {
   // of what the checksum covers.
   void flip_state_bit(std::size_t bit, bool anywhere);
   [[nodiscard]] bool is_leading() const;
+  [[nodiscard]] const Assignment& assignment() const { return assignment_; }
   [[nodiscard]] bool holds_seat() const { return holds_seat_; }
   [[nodiscard]] const BranchCounts& branches() const { return branches_; }
 

@@ -92,7 +92,7 @@ class Namespaces : public Drills {
   void start_share(std::vector<std::string> flags, const Nodes& nodes) {
     const std::vector<os::Core> cores = os::allowed_cores();
     const os::Core core = cores[cores.size() - 1 - running_.size() % cores.size()];
-    tenants_[core].insert(tenants_[core].end(), nodes.begin(), nodes.end());
+    for (const NodeId node : nodes) tenants_[core].push_back(schedule_.planned(node));
     flags.insert(flags.begin(), {"host", "--config", out_ / "array.toml"});
     os::pin_to({core});
     running_.emplace_back(flags);
@@ -151,7 +151,7 @@ class Namespaces : public Drills {
   Schedule schedule_ = plan(bridged_config());
   RunInfo info_ = describe_run("nftables", RunKind::drill, schedule_);
   gateway::Access access_{os::gateway_urls(schedule_.config)};
-  std::map<os::Core, Nodes> tenants_;
+  std::map<os::Core, Instances> tenants_;
   std::deque<RunningTidal> running_;  // the plant first, so that it is stopped first
 };
 

@@ -21,17 +21,17 @@ class Crew {
   explicit Crew(const std::vector<os::Core>& spare_cores);
 
   // Returns when `task` has been called for each node, on several threads if there are many.
-  void for_each(const Nodes& nodes, const std::function<void(NodeId)>& task);
+  void for_each(const Instances& nodes, const std::function<void(Instance)>& task);
 
  private:
   // Shared, since a thread that wakes late may look at it after it is done.
   struct Job {
-    Job(const Nodes& all, const std::function<void(NodeId)>& each)
+    Job(const Instances& all, const std::function<void(Instance)>& each)
         : nodes(all), task(each), left(std::ssize(all)) {}
     void work();
 
-    std::span<const NodeId> nodes;
-    const std::function<void(NodeId)>& task;
+    std::span<const Instance> nodes;
+    const std::function<void(Instance)>& task;
     std::atomic<std::size_t> next = 0;
     std::latch left;
   };

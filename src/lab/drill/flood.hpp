@@ -17,16 +17,16 @@ class Flood {
  public:
   Flood(const Schedule& schedule, const std::vector<os::Core>& spare_cores, Random random);
 
-  void set_rate(NodeId victim, double per_s);
-  [[nodiscard]] bool is_aimed_at(NodeId node) const { return victims_.at(node).per_s > 0; }
+  void set_rate(Instance victim, double per_s);
+  [[nodiscard]] bool is_aimed_at(Instance node) const { return victims_.at(node).per_s > 0; }
 
   // Where to send copies of the genuine frames that a victim is sent. It may replay them.
   [[nodiscard]] Address address() const { return socket_.address(); }
 
  private:
   struct Victim {
-    Victim(const Schedule& schedule, NodeId node, Random random)
-        : address(schedule.address_of(node)), maker(schedule, node, random) {}
+    Victim(const Schedule& schedule, Instance node, Random random)
+        : address(schedule.address_of(node)), maker(schedule, node.node, random) {}
 
     Address address;
     std::atomic<double> per_s = 0;
@@ -38,7 +38,7 @@ class Flood {
   void overhear();
   void pelt(Victim& victim, Duration elapsed);
 
-  std::map<NodeId, Victim> victims_;  // every node, so that the map never changes
+  std::map<Instance, Victim> victims_;  // every node, so that the map never changes
   std::atomic<int> aimed_at_ = 0;
   os::UdpSocket socket_;
   os::Inbox inbox_;

@@ -50,7 +50,7 @@ class ProcessExecutor final : public Executor {
   void set_sensor(TurbineId turbine, SensorFault fault) override;
   void set_hog(Instance instance, std::optional<verb::CpuHog> hog) override;
   void set_garbage(Instance instance, double per_s) override {
-    rig_.switchboard.set_garbage(instance.node, per_s);
+    rig_.switchboard.set_garbage(instance, per_s);
   }
 
   void request(const OperatorRequest& request) override { rig_.control_room.request(request); }
@@ -59,19 +59,20 @@ class ProcessExecutor final : public Executor {
   void set_drained(HostId host, bool drained) override {
     rig_.control_room.set_drained(host, drained);
   }
-  void hand_back(const std::vector<HostId>& /*hosts*/) override {}  // a drill has no spares
+  void hand_back(const std::vector<HostId>& hosts) override {
+    for (const HostId host : hosts) rig_.control_room.hand_back(host);
+  }
 
  private:
-  void signal(const Nodes& nodes, int number);
-  void disarm(NodeId replica);
+  void signal(const Instances& nodes, int number);
+  void disarm(Instance replica);
 
   Rig rig_;
   Crew crew_;
   Hogs hogs_;
-  std::map<NodeId, TrueTime> killed_at_;  // of the dead
-  std::set<NodeId> paused_;
-  std::set<NodeId> armed_;  // told to stop before their next command
-  std::map<NodeId, std::vector<std::optional<os::Core>>> hogged_;
+  std::map<Instance, TrueTime> killed_at_;  // of the dead
+  std::set<Instance> armed_;                // told to stop before their next command
+  std::map<Instance, std::vector<std::optional<os::Core>>> hogged_;
 };
 
 }  // namespace tidal::lab

@@ -82,6 +82,9 @@ class Controller {
 
   void attend(LabPanel& panel) {
     panel.leading = replica_.is_leading();
+    if (replica_.holds_seat()) {
+      panel.seated_since = std::max(panel.seated_since.load(), replica_.assignment().since);
+    }
     const std::uint32_t flips = panel.flips;
     if (std::exchange(flips_seen_, flips) == flips) return;
     replica_.flip_state_bit(panel.flipped_bit, panel.flips_anywhere);
@@ -106,12 +109,10 @@ class Controller {
 
 void run_controller(const Inheritance& inheritance) {
   catch_termination();
-  const auto brief = inheritance.brief<ControllerBrief>();
-  const SharedMemory records{Descriptor{inherited::records}, brief.records};
-  records.populate();
-  RecordRing& ring = RecordRing::all_in(records.bytes()).front();
+  RecordRing& ring = inheritance.ring(inheritance.brief<ControllerBrief>().node.records);
   const std::vector<Core> cores = allowed_cores();
   while (!termination_requested()) {
+    const auto brief = inheritance.brief<ControllerBrief>();
     Controller{brief, ring, inheritance, cores}.run(brief.node.core);
     pin_to(cores);
   }
