@@ -75,7 +75,12 @@ class Site:
         machine = self.machine(role, index)
         command = programs / "tidal", "host", "--config", machine / "array.toml", f"--{role}", index
         command = tied(role, *command, index=index)
-        self.running[role, index] = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        (runtime := machine / "run").mkdir(exist_ok=True)  # as systemd's, for deploy/reload
+        environment = os.environ | {"RUNTIME_DIRECTORY": str(runtime)}
+        self.running[role, index] = subprocess.Popen(
+            command, stdout=subprocess.DEVNULL, env=environment
+        )
+        (runtime / "pid").write_text(str(self.running[role, index].pid))
 
     def stop(self, role, index):
         process = self.running.pop((role, index))

@@ -56,14 +56,14 @@ TEST_F(Growth, AnArrayGrowsAndShrinksAsItRunsAndStartsAgainAsItWasLeft) {
   const auto before = array_->children();
 
   EXPECT_THAT(tidal({"grow", "--turbines", "5", "--hosts", "5"}),
-              HasSubstr("3 replicas are on their new hosts"));
+              HasSubstr("4 replicas are on their new hosts"));
   give_each_turbine_a_limit_of_its_own(4, 5);
   expect_in_service({0, 1, 2, 3, 4});
   const auto restarted =
       std::ranges::count_if(before, [now = array_->children()](const auto& child) {
         return !now.contains(child.first) || now.at(child.first) != child.second;
       });
-  EXPECT_EQ(restarted, 3);
+  EXPECT_EQ(restarted, 4);
 
   tidal({"retire", "--host", "0"});
   tidal({"retire", "--turbine", "1"});

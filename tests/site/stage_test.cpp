@@ -13,7 +13,6 @@
 namespace tidal {
 namespace {
 
-using testing::ElementsAre;
 using testing::HasSubstr;
 
 class SiteStage : public testing::Test {
@@ -53,13 +52,16 @@ TEST_F(SiteStage, ThatWouldUndoOrRenumberIsRefused) {
 }
 
 TEST_F(SiteStage, ReachesOldHostsThenNewOnesThenPlantsThenGateways) {
-  EXPECT_THAT(reload_order(after(growth_)),
-              ElementsAre("10.0.3.1", "10.0.3.2", "10.0.3.3", "10.0.3.4", "10.0.4.1", "10.0.0.1",
-                          "10.0.2.1", "10.0.1.1"));
+  using Groups = std::vector<std::vector<std::string>>;
+  EXPECT_EQ(reload_order(after(growth_)),
+            (Groups{{"10.0.3.1", "10.0.3.2", "10.0.3.3", "10.0.3.4", "10.0.4.1"},
+                    {"10.0.0.1"},
+                    {"10.0.2.1"},
+                    {"10.0.1.1"}}));
   const ArrayConfig smaller =
       with_stage(after({.retired_hosts = {0, 4}}), {.retired_turbines = {0}});
-  EXPECT_THAT(reload_order(smaller),
-              ElementsAre("10.0.1.1", "10.0.2.1", "10.0.3.2", "10.0.3.3", "10.0.3.4"));
+  EXPECT_EQ(reload_order(smaller),
+            (Groups{{"10.0.1.1"}, {"10.0.2.1"}, {}, {"10.0.3.2", "10.0.3.3", "10.0.3.4"}}));
 }
 
 TEST_F(SiteStage, IsTakenOnByARunningMachineOnlyForwards) {

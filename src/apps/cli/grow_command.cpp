@@ -25,7 +25,8 @@ void add_stage_flags(CLI::App& command, const std::shared_ptr<StageFlags>& flags
   command
       .add_option("--reload", flags->options.reload,
                   "For a site: a shell command that gives one machine its folder, and reloads or "
-                  "starts its services. It is given TIDAL_ADDRESS and TIDAL_FOLDER")
+                  "starts its services. It is given TIDAL_ADDRESS and TIDAL_FOLDER, and runs for "
+                  "up to ten machines at once")
       ->type_name("COMMAND");
   command.add_option("--timeout", flags->timeout_s, "How long a step may go without progress")
       ->type_name("SECONDS")

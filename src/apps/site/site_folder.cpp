@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 
 #include "apps/site/init.hpp"
 #include "gateway/maintenance/candidate.hpp"
@@ -15,6 +16,8 @@ namespace tidal {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::size_t reloads_at_once = 10;
 
 bool is_retired(const std::string& address, const ArrayConfig& config) {
   const os::Share share = os::Share::at(config, address);
@@ -49,35 +52,48 @@ bool SiteFolder::is_site() const { return config_file_.filename() == site_config
 void SiteFolder::hand_out(const Schedule& schedule) const {
   if (!is_site()) return fs::last_write_time(config_file_, fs::file_time_type::clock::now());
   init_site(folder_, std::nullopt);
-  for (const std::string& address : reload_order(schedule.config)) {
-    const fs::path folder = fs::absolute(os::machine_folder(folder_, address));
-    if (gateway::output_of(fmt::format("export TIDAL_ADDRESS={} TIDAL_FOLDER={}; exec >&2; {}",
-                                       address, gateway::shell_quoted(folder),
-                                       reload_.value_or("")))) {
-      continue;
+  for (const std::vector<std::string>& group : reload_order(schedule.config)) {
+    std::vector<std::future<bool>> reloads;
+    for (const std::string& address : group) {
+      if (reloads.size() >= reloads_at_once) reloads[reloads.size() - reloads_at_once].wait();
+      reloads.push_back(std::async(std::launch::async, &SiteFolder::reload, this, address));
     }
-    if (!is_retired(address, schedule.config)) {
-      throw std::runtime_error(fmt::format("{} did not take the new config; see its log", address));
+    std::vector<std::string> failed;
+    for (std::size_t nth = 0; nth < group.size(); ++nth) {
+      if (!reloads[nth].get() && !is_retired(group[nth], schedule.config))
+        failed.push_back(group[nth]);
     }
-    fmt::print(stderr, "{} did not take the new config; it is retired, and not needed\n", address);
+    if (failed.empty()) continue;
+    throw std::runtime_error(
+        fmt::format("{} did not take the new config; see the log there", fmt::join(failed, ", ")));
   }
+}
+
+bool SiteFolder::reload(const std::string& address) const {
+  const fs::path folder = fs::absolute(os::machine_folder(folder_, address));
+  return gateway::output_of(fmt::format("export TIDAL_ADDRESS={} TIDAL_FOLDER={}; exec >&2; {}",
+                                        address, gateway::shell_quoted(folder),
+                                        reload_.value_or("")))
+      .has_value();
 }
 
 // A new unit takes the array's time from other units' replicas, so all of those must have their
 // links before its turbine starts. A new host calls the roll of the old ones, so it follows them.
 // Gateways come last, and never miss a turbine. For the same reason they are the first to lose one.
-std::vector<std::string> reload_order(const ArrayConfig& config) {
+std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config) {
+  enum Group : std::uint8_t { old_hosts, new_hosts, plants, gateways, count };
   const ArrayConfig before = before_last_stage(config);
-  std::vector<std::string> addresses = os::machine_addresses(config);
-  std::erase_if(addresses, [&](const std::string& address) { return is_retired(address, before); });
-  const bool retires_turbines = config.retired_turbines != before.retired_turbines;
-  std::ranges::stable_sort(addresses, {}, [&](const std::string& address) {
+  std::vector<std::vector<std::string>> groups(count);
+  for (const std::string& address : os::machine_addresses(config)) {
+    if (is_retired(address, before)) continue;
     const os::Share share = os::Share::at(config, address);
-    const bool is_new = os::Share::at(before, address).hosts.empty();
-    const int rank = !share.plants.empty() ? 2 : share.hosts.empty() ? 3 : is_new ? 1 : 0;
-    return retires_turbines ? -rank : rank;
-  });
-  return addresses;
+    Group group = os::Share::at(before, address).hosts.empty() ? new_hosts : old_hosts;
+    if (share.hosts.empty()) group = gateways;
+    if (!share.plants.empty()) group = plants;
+    groups[group].push_back(address);
+  }
+  if (config.retired_turbines != before.retired_turbines) std::ranges::reverse(groups);
+  return groups;
 }
 
 }  // namespace tidal

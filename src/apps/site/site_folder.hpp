@@ -23,11 +23,12 @@ class SiteFolder {
   [[nodiscard]] const std::filesystem::path& config_file() const { return config_file_; }
 
   // Gives every machine the config and its keys, and has it reload. `schedule` is what the config
-  // plans. Throws std::runtime_error at the first machine that fails, unless that is retired.
+  // plans. Throws std::runtime_error after a group in which a machine failed that is not retired.
   void hand_out(const Schedule& schedule) const;
 
  private:
   [[nodiscard]] bool is_site() const;
+  [[nodiscard]] bool reload(const std::string& address) const;
 
   std::filesystem::path folder_;
   std::filesystem::path config_file_;
@@ -35,7 +36,7 @@ class SiteFolder {
   os::Descriptor lock_;
 };
 
-// The machines that the config's last stage concerns, in the order in which they are to reload.
-std::vector<std::string> reload_order(const ArrayConfig& config);
+// The machines that the config's last stage concerns, in groups that reload one after another.
+std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config);
 
 }  // namespace tidal
