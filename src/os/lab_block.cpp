@@ -24,21 +24,19 @@ struct alignas(LabPanel) LabBlock::Head {
   std::array<Impairment, most_impairments> impairments;
 };
 
-LabBlock::LabBlock(const std::set<Instance>& nodes)
+LabBlock::LabBlock(std::vector<Instance> nodes)
     : memory_(sizeof(Head) +
               nodes.size() * (sizeof(LabPanel) + nodes.size() * sizeof(Route) + sizeof(Instance))) {
   head().nodes = nodes.size();
   find_parts();
+  std::ranges::sort(nodes);
   std::ranges::copy(nodes, nodes_.begin());
 }
 
 LabBlock::LabBlock(Descriptor inherited) : memory_(std::move(inherited)) { find_parts(); }
 
 void LabBlock::set_route(Instance from, Instance to, Route route) const {
-  std::atomic<Route>& cell = routes_[index_of(from) * nodes_.size() + index_of(to)];
-  // Most routes stay as they are, and a write would evict them from their sender's cache.
-  if (cell.load() == route) return;
-  cell = route;
+  routes_[index_of(from) * nodes_.size() + index_of(to)] = route;
   if (!head().has_routes) head().has_routes = true;
 }
 

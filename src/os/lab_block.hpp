@@ -5,7 +5,7 @@
 #pragma once
 
 #include <atomic>
-#include <set>
+#include <vector>
 
 #include "os/impairment.hpp"
 #include "os/shared_memory.hpp"
@@ -51,6 +51,7 @@ struct alignas(64) LabPanel {
 
   // Written by a replica. They go stale while it is dead or paused.
   std::atomic<bool> leading;
+  std::atomic<Cycle> seated_since;  // of the last Assignment that gave its host the seat
   std::atomic<TrueTime> stopped_itself_at;
   std::atomic<std::int64_t> unsynced_offset;  // of a write not yet synced, plus one; else zero
 };
@@ -60,7 +61,7 @@ class LabBlock {
   static constexpr std::size_t most_impairments = 1U << 15U;
 
   // For all that may ever run in the drill.
-  explicit LabBlock(const std::set<Instance>& nodes);
+  explicit LabBlock(std::vector<Instance> nodes);
   explicit LabBlock(Descriptor inherited);
 
   [[nodiscard]] LabPanel& panel(Instance node) const { return panels_[index_of(node)]; }

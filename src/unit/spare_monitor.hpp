@@ -66,6 +66,7 @@ class SpareMonitor {
   std::vector<NodeId> heartbeats_;          // those of them to which one is due
   std::map<NodeId, Heard> reports_;         // by sender, and only fresh ones
   std::map<NodeId, LocalTime> candidates_;  // until when
+  std::set<NodeId> unheard_;                // of those on disk
   std::optional<HostId> replacing_;
   std::set<NodeId> places_;
 };

@@ -24,6 +24,10 @@ constexpr Duration send_patience = 15s;  // for a queue of passwords, and two di
 // A unit says that a stop has expired only when it has a majority again, so one is usually enough.
 constexpr int stop_reissues = 2;
 
+std::string move_order(std::optional<HostId> host) {
+  return host ? R"({"host":)" + std::to_string(*host) + '}' : "{}";
+}
+
 // Hands a finished coroutine's value to `done`. Only a bug can make one throw.
 template <typename T>
 auto passing_to(std::function<void(T)> done) {
@@ -148,8 +152,12 @@ Reply Client::reconfigure(std::string path, std::string json) {
       .get();
 }
 
+void Client::move_places(HostId host, std::function<void(Reply)> done) {
+  reconfigure(move_path, move_order(host), std::move(done));
+}
+
 Reply Client::move_places(std::optional<HostId> host) {
-  return reconfigure(move_path, host ? R"({"host":)" + std::to_string(*host) + '}' : "{}");
+  return reconfigure(move_path, move_order(host));
 }
 
 void Client::reform(TurbineId turbine) { engine_->start(engine_->reform(turbine), asio::detached); }

@@ -47,6 +47,7 @@ class Client {
 
   // Posts a change of hosts, law or format, to one gateway at a time. It alone may take minutes.
   void reconfigure(std::string path, std::string json, std::function<void(Reply)> done);
+  void move_places(HostId host, std::function<void(Reply)> done);
 
   // Overrides a hold with whatever version it shows, unseen: for drills, not for people.
   void reform(TurbineId turbine);

@@ -27,9 +27,9 @@ struct Trace {
   TrueTime until = TrueTime::max();
   std::function<void(const Frame&)> on_loss;  // if set, shown each frame of any unit that is lost
 
-  void frame(TrueTime sent, Bytes datagram, const Arrivals& arrivals) const;
+  void frame(TrueTime sent, Instance to, Bytes datagram, const Arrivals& arrivals) const;
   void record(TrueTime now, const Entry& entry) const;
-  void fault(TrueTime now, NodeId node, std::string_view what) const;
+  void fault(TrueTime now, Instance instance, std::string_view what) const;
 };
 
 }  // namespace tidal::lab::sim

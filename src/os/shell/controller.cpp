@@ -82,6 +82,9 @@ class Controller {
 
   void attend(LabPanel& panel) {
     panel.leading = replica_.is_leading();
+    if (replica_.holds_seat()) {
+      panel.seated_since = std::max(panel.seated_since.load(), replica_.assignment().since);
+    }
     const std::uint32_t flips = panel.flips;
     if (std::exchange(flips_seen_, flips) == flips) return;
     replica_.flip_state_bit(panel.flipped_bit, panel.flips_anywhere);
