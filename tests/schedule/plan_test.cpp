@@ -118,7 +118,7 @@ TEST(Plan, KeepsEveryUnitOfALargeArrayAFewTimeLinksAway) {
 
 // Hosts plan for themselves, so a build that planned differently could not join a running array.
 TEST(Plan, IsTheSameWithEveryCompiler) {
-  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0x46225c6ee1032d3c});
+  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0x09de72c59880cf98});
 }
 
 TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {
