@@ -49,8 +49,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_del
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResourceUse, controller_cores, plant_cores,
                                                 gateway_cores, controller_pss_kib, steal_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, spares, spare_after,
-                                   timing, phases, sync_off, law, judged_from, judged_until,
-                                   records_dropped, resources)
+                                   timing, phases, added_turbines, retired_turbines, sync_off, law,
+                                   judged_from, judged_until, records_dropped, resources)
 
 namespace {
 
@@ -69,6 +69,7 @@ nlohmann::json parse_without_stray_fractions(std::istream& file) {
 }
 
 bool is_possible(const RunInfo& info) {
+  using Retired = decltype(info.retired_turbines)::value_type;
   const Timing& timing = info.timing;
   const auto fits_a_cycle = [&](Duration span) { return 0ns <= span && span <= timing.cycle; };
   const auto is_a_time = [](std::optional<TrueTime> time) {
@@ -77,8 +78,9 @@ bool is_possible(const RunInfo& info) {
   return !info.phases.empty() && info.phases.size() <= limits::turbines && 1us <= timing.cycle &&
          timing.cycle <= 1min && fits_a_cycle(timing.slot) && fits_a_cycle(timing.clock_bound) &&
          fits_a_cycle(timing.network_delay) && std::ranges::all_of(info.phases, fits_a_cycle) &&
-         is_within_a_run(info.spare_after) && is_a_time(info.judged_from) &&
-         is_a_time(info.judged_until);
+         is_within_a_run(info.spare_after) &&
+         std::ranges::all_of(info.retired_turbines, is_a_time, &Retired::second) &&
+         is_a_time(info.judged_from) && is_a_time(info.judged_until);
 }
 
 }  // namespace
@@ -111,7 +113,8 @@ RunInfo read_run_info(const std::filesystem::path& run) {
   if (!file) throw refuse("cannot be read");
   try {
     nlohmann::json written = parse_without_stray_fractions(file);
-    for (const char* key : {"commit", "spares", "spare_after"}) {  // older builds wrote none
+    for (const char* key : {"commit", "spares", "spare_after", "added_turbines",
+                            "retired_turbines"}) {  // older builds wrote none
       written.emplace(key, nlohmann::json(RunInfo{}).at(key));
     }
     auto info = written.get<RunInfo>();

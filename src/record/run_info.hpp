@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -39,6 +40,8 @@ struct RunInfo {
   Duration spare_after{};
   Timing timing;
   std::vector<Duration> phases;  // one for each turbine
+  TurbineId added_turbines = 0;  // the last so many, which are judged from their first commands
+  std::map<TurbineId, TrueTime> retired_turbines;  // and these only until then
   bool sync_off = false;
   std::string law{installed_law().name};
 

@@ -91,6 +91,7 @@ class Play : Executor {
   void reform(TurbineId id) override { note("reform", id); }
   void set_drained(HostId id, bool drained) override { note(drained ? "drain" : "undrain", id); }
   void hand_back(const std::vector<HostId>& hosts) override { note("hand back", hosts.at(0)); }
+  void begin_stage() override { note("stage", 1); }
 
   void note(std::string_view what, auto amount) {
     diary.push_back(fmt::format("{} {} {}", in_ms(now_.time_since_epoch()), what, amount));

@@ -23,6 +23,7 @@ class Sleeper final : public Process {
  private:
   void boot(DiskFate /*disk*/) override {}
   void halt() override {}
+  void relink() override {}
   void receive(Bytes /*bytes*/, LocalTime /*arrived*/) override {}
   Wake advance(LocalTime /*now*/) override {
     ++turns;

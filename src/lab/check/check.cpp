@@ -90,10 +90,12 @@ struct Survey {
   std::vector<Rejoin> rejoins;
 };
 
-Survey survey(const RunInfo& info, const Archive& archive, TurbineId turbines) {
+Survey survey(const RunInfo& whole_run, const Archive& archive, TurbineId turbines) {
   std::vector<CycleRun> own_windows;
   std::vector<Rejoin> rejoins;
-  const auto look = [&](TurbineId /*turbine*/, const UnitEvidence& evidence) {
+  const auto look = [&](TurbineId turbine, const UnitEvidence& evidence) {
+    const std::optional<RunInfo> shorter = shorter_run(whole_run, turbine, evidence);
+    const RunInfo& info = shorter ? *shorter : whole_run;
     const Timeline timeline{evidence.samples, info.timing.cycle};
     const UnitRun run{
         info, evidence, timeline,
@@ -104,7 +106,7 @@ Survey survey(const RunInfo& info, const Archive& archive, TurbineId turbines) {
     own_windows.push_back(seen.first);
     std::ranges::copy(seen.second, std::back_inserter(rejoins));
   });
-  return {cycle_windows(std::move(own_windows)), std::move(rejoins)};
+  return {cycle_windows(whole_run, std::move(own_windows)), std::move(rejoins)};
 }
 
 void add_ending(Report& report, TurbineId turbine, const Ending& ending) {
@@ -168,7 +170,9 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
   const auto judge = [&](TurbineId id, const UnitEvidence& unit) {
     const Timeline timeline{unit.samples, info.timing.cycle};
     const bool begins_late = evidence.losses.complete_from.has_value();
-    UnitRun unit_run{info, unit, timeline, array.windows.by_unit[id], begins_late};
+    const std::optional<RunInfo> shorter = shorter_run(info, id, unit);
+    UnitRun unit_run{shorter ? *shorter : info, unit, timeline, array.windows.by_unit[id],
+                     begins_late};
     if (!info.has_one_clock()) unit_run.holes = find_holes(unit, info.timing, begins_late);
     return check_unit(id, unit_run, array.rejoins, law);
   };
@@ -177,7 +181,7 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
   archive.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
     verdict.findings.add_to(report);
     measures.merge(verdict.measures);
-    add_ending(report, id, verdict.ending);
+    if (!info.retired_turbines.contains(id)) add_ending(report, id, verdict.ending);
     unreplayed += verdict.unreplayed;
   });
   if (unreplayed > 0) {

@@ -183,6 +183,10 @@ class Drill {
 
 void run_drill(const Scenario& scenario, const DrillSetting& setting) {
   if (scenario.array.spares > 0) throw InputError{"a drill has no spares: use `tidal sim`"};
+  if (std::ranges::any_of(scenario.events, is_stage)) {
+    throw InputError{
+        "a drill cannot grow or retire: use `tidal sim`, or `tidal up` and `tidal grow`"};
+  }
   Drill{scenario, setting}.run();
 }
 

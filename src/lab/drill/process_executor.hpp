@@ -60,6 +60,7 @@ class ProcessExecutor final : public Executor {
     rig_.control_room.set_drained(host, drained);
   }
   void hand_back(const std::vector<HostId>& /*hosts*/) override {}  // a drill has no spares
+  void begin_stage() override {}                                    // nor stages
 
  private:
   void signal(const Nodes& nodes, int number);

@@ -52,7 +52,7 @@ bool is_momentary(const Verb& verb) {
 Director::Director(const Scenario& scenario, const Schedule& schedule, Executor& executor)
     : scenario_(scenario),
       schedule_(schedule),
-      everyone_(all_instances(schedule)),
+      everyone_(all_instances(scenario, schedule)),
       executor_(executor),
       end_(executor.now() + scenario.duration),
       random_(random_for(scenario, Purpose::events)),
@@ -206,6 +206,8 @@ void Director::apply(FiringId id, const Firing& firing) {
       },
       [&](const verb::Drain&) { set_drained(target, true); },
       [&](const verb::HandBack&) { executor_.hand_back(hosts_of(target)); },
+      [&](const verb::Grow&) { executor_.begin_stage(); },
+      [&](const verb::Retire&) { executor_.begin_stage(); },
       [](const auto&) {}};
   conditions_.impose(id, *firing.verb, target);
   std::visit(act, *firing.verb);

@@ -14,7 +14,7 @@ namespace tidal::lab {
 class Director {
  public:
   // Make it when every turbine is first commanded: the scenario's times count from then. All three
-  // arguments must outlive it.
+  // arguments must outlive it. The executor may replace the schedule as a stage goes on.
   Director(const Scenario& scenario, const Schedule& schedule, Executor& executor);
 
   // When to call `run_due` next; at the latest, the scenario's end.

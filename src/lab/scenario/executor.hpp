@@ -65,6 +65,8 @@ class Executor {
   virtual void set_drained(HostId host, bool drained) = 0;
   // Asks a gateway, once, to move to these hosts all seats that the plan gives them.
   virtual void hand_back(const std::vector<HostId>& hosts) = 0;
+  // The next of `stage_configs`, as soon as the one before it is finished.
+  virtual void begin_stage() = 0;
 };
 
 }  // namespace tidal::lab

@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "base/overloaded.hpp"
-#include "lab/scenario/scenario.hpp"
+#include "lab/scenario/verbs.hpp"
 
 namespace tidal::lab::form {
 
@@ -128,6 +128,10 @@ void describe(Form& form, Verb& any_verb) {
         form.require("percent");
         form.number("percent", curtail.percent, 0, 100);
       },
+      [&](verb::Grow& grow) {
+        form.whole("new_turbines", grow.new_turbines, 0, limits::turbines);
+        form.whole("new_hosts", grow.new_hosts, 0, limits::hosts);
+      },
       [](auto&) {}};
   std::visit(own_keys, any_verb);
 }
@@ -138,8 +142,10 @@ void describe(Form& form, ScenarioEvent& event) {
   if (!event.on_acknowledgement) form.require("at_s");
   form.span("at_s", event.at, 1s, 0s, longest);
   form.verb("do", event.verb);
-  form.require("target");
-  form.selectors("target", event.target);
+  if (traits_of(event.verb).reach != Reach::nothing) {
+    form.require("target");
+    form.selectors("target", event.target);
+  }
   describe(form, event.verb);
   if (form.present("for_ms", event.lasts)) form.span("for_ms", *event.lasts, 1ms, 0s, longest);
   form.span("every_s", event.every, 1s, 0s, longest);

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "schedule/loopback.hpp"
+#include "schedule/plan.hpp"
+#include "schedule/stage.hpp"
 
 namespace tidal::lab {
 
@@ -29,6 +31,49 @@ ArrayConfig array_config(const Scenario& scenario) {
   config.timing = scenario.timing;
   config.spare_after = size.spare_after;
   return with_loopback_spares(std::move(config), size.spares);
+}
+
+bool is_stage(const ScenarioEvent& event) {
+  return std::holds_alternative<verb::Grow>(event.verb) ||
+         std::holds_alternative<verb::Retire>(event.verb);
+}
+
+std::vector<ArrayConfig> stage_configs(const Scenario& scenario) {
+  std::vector<ArrayConfig> configs;
+  for (const ScenarioEvent& event : scenario.events) {
+    if (!is_stage(event)) continue;
+    const ArrayConfig before = configs.empty() ? array_config(scenario) : configs.back();
+    Stage stage;
+    if (const auto* grow = std::get_if<verb::Grow>(&event.verb)) {
+      stage.new_turbines = grow->new_turbines;
+      stage.new_hosts = more_loopback_hosts(before, grow->new_hosts);
+    }
+    for (const Selector& retired : event.target) {
+      const bool is_host = retired.kind == Selector::Kind::host;
+      (is_host ? stage.retired_hosts : stage.retired_turbines).push_back(retired.number);
+    }
+    configs.push_back(with_stage(before, stage));
+  }
+  return configs;
+}
+
+Instances all_instances(const Scenario& scenario, const Schedule& first) {
+  Instances instances = all_instances(first);
+  for (const ArrayConfig& config : stage_configs(scenario)) {
+    std::ranges::copy(all_instances(plan(config)), std::back_inserter(instances));
+  }
+  return as_set(std::move(instances));
+}
+
+ArraySize full_size(const Scenario& scenario) {
+  ArraySize size = scenario.array;
+  for (const ScenarioEvent& event : scenario.events) {
+    const auto* grow = std::get_if<verb::Grow>(&event.verb);
+    if (grow == nullptr) continue;
+    size.turbines += grow->new_turbines;
+    size.hosts += grow->new_hosts;
+  }
+  return size;
 }
 
 }  // namespace tidal::lab

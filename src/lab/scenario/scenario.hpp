@@ -97,6 +97,11 @@ struct RestartTurbine {};
 struct Reform {};    // an engineer overrides the hold of a unit that will not form by itself
 struct Drain {};     // undone by an undrain
 struct HandBack {};  // the seats that the plan gives a host, from the spares that took them
+struct Grow {
+  TurbineId new_turbines = 0;
+  HostId new_hosts = 0;  // numbered after all others, spares included
+};
+struct Retire {};
 
 }  // namespace verb
 
@@ -104,7 +109,7 @@ using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::Reform, verb::Drain, verb::HandBack>;
+                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire>;
 
 struct ScenarioEvent {
   Duration at{};
@@ -159,5 +164,17 @@ SeaState sea_of(const Scenario& scenario);
 
 // The scenario's array on one machine, ready for `plan`.
 ArrayConfig array_config(const Scenario& scenario);
+
+// Whether it grows the array, or retires a part.
+bool is_stage(const ScenarioEvent& event);
+
+// The config as each such event leaves it, with its stage in progress. Throws InputError.
+std::vector<ArrayConfig> stage_configs(const Scenario& scenario);
+
+// Those of the first schedule, and of every stage.
+Instances all_instances(const Scenario& scenario, const Schedule& first);
+
+// With all that it grows to have, and all that it retires.
+ArraySize full_size(const Scenario& scenario);
 
 }  // namespace tidal::lab

@@ -8,6 +8,7 @@
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/scenario/verbs.hpp"
 #include "schedule/config/toml_table.hpp"
+#include "schedule/plan.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -103,6 +104,10 @@ std::optional<std::string_view> remedy_for(const Verb& verb, const Selector& sel
       selector.kind != Kind::hosts_of) {
     return "name hosts, such as host:0 or hosts-of:0:2";
   }
+  const bool is_numbered = selector.pick == Selector::Pick::numbered;
+  if (reach == Reach::plan && !(is_numbered && (is_turbine || selector.kind == Kind::host))) {
+    return "name turbines and hosts by number, such as turbine:0 or host:0";
+  }
   if (reach == Reach::turbines && is_gateway) {
     return "name turbines, such as turbine:0 or turbine:all";
   }
@@ -121,9 +126,30 @@ void check_target(const TomlTable& table, const ScenarioEvent& event) {
   }
 }
 
+// Each stage is planned from the one before it, and all of them before the run.
+void check_stage(const TomlTable& table, const ScenarioEvent& event, Scenario scenario) {
+  if (event.times > 1 || event.lasts || event.on_acknowledgement) {
+    table.refuse("do",
+                 "happens once, at at_s, and is never undone: leave out times, on and for_ms");
+  }
+  const auto is_later = [&](const ScenarioEvent& other) {
+    return is_stage(other) && other.at > event.at;
+  };
+  if (std::ranges::any_of(scenario.events, is_later)) {
+    table.refuse("at_s", "is before that of a grow or retire above it: list them in order");
+  }
+  scenario.events.push_back(event);
+  try {
+    plan(stage_configs(scenario).back());
+  } catch (const InputError& error) {
+    table.refuse("do", fmt::format("leaves no possible array: {}", error.what()));
+  }
+}
+
 ScenarioEvent read_event(TomlTable& table, const Scenario& scenario) {
   ScenarioEvent event;
-  Reader reader{table, scenario.array};
+  const ArraySize so_far = full_size(scenario);
+  Reader reader{table, so_far};
   form::describe(reader, event);
   table.refuse_other_keys();
   check_target(table, event);
@@ -140,6 +166,7 @@ ScenarioEvent read_event(TomlTable& table, const Scenario& scenario) {
       !table.has("drift_ppm")) {
     table.refuse("do", "would leave the clock as it is: add step_us or drift_ppm");
   }
+  if (is_stage(event)) check_stage(table, event, scenario);
   return event;
 }
 

@@ -16,6 +16,8 @@ enum class Reach : std::uint8_t {
   replicas,
   hosts,
   turbines,  // whatever is selected stands for the turbines of its units
+  plan,      // turbines and hosts, by number
+  nothing,   // it takes no target
 };
 
 struct VerbTraits {
@@ -44,6 +46,8 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"reform", Reach::turbines},
     {"drain", Reach::hosts},
     {"hand_back", Reach::hosts},
+    {"grow", Reach::nothing},
+    {"retire", Reach::plan},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

@@ -36,7 +36,7 @@ Workload::Workload(const Scenario& scenario, TrueTime start)
       random_(random_for(scenario, Purpose::operators)),
       variety_(random_for(scenario, Purpose::variety)),
       races_(random_for(scenario, Purpose::races)),
-      turbines_(scenario.array.turbines) {
+      turbines_(full_size(scenario).turbines) {
   std::iota(turbines_.begin(), turbines_.end(), 0);
   // Shuffled, or the busiest turbines would be neighbours in the schedule.
   by_rank_ = turbines_;

@@ -11,30 +11,21 @@ namespace tidal::lab::sim {
 
 class Assignments {
  public:
-  explicit Assignments(const Schedule& schedule) : schedule_(schedule), newest_(limits::turbines) {}
+  // A unit begins where the first plan that has it puts it.
+  void add_units_of(const Schedule& schedule) {
+    while (newest_.size() < schedule.units.size()) {
+      const auto& replicas = schedule.units[newest_.size()].replicas;
+      newest_.push_back({.hosts = {replicas[0].host, replicas[1].host, replicas[2].host}});
+    }
+  }
 
   void hear(TurbineId turbine, const Assignment& assignment) {
     if (assignment.since > newest_[turbine].since) newest_[turbine] = assignment;
   }
 
-  [[nodiscard]] UnitHosts holders_of(TurbineId turbine) const {
-    if (newest_[turbine].since != Cycle{}) return newest_[turbine].hosts;
-    const auto first = [&](Seat seat) { return schedule_.first_holder({turbine, seat}).host; };
-    return {first(0), first(1), first(2)};
-  }
-
-  [[nodiscard]] std::vector<NodeId> seats_on(HostId host) const {
-    std::vector<NodeId> seats;
-    for (const TurbineId turbine : schedule_.config.turbines_in_service()) {
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        if (holders_of(turbine)[seat] == host) seats.push_back({turbine, seat});
-      }
-    }
-    return seats;
-  }
+  [[nodiscard]] UnitHosts holders_of(TurbineId turbine) const { return newest_[turbine].hosts; }
 
  private:
-  const Schedule& schedule_;
   std::vector<Assignment> newest_;  // by turbine
 };
 

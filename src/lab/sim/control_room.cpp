@@ -28,12 +28,15 @@ ControlRoom::ControlRoom(Stage& stage, std::deque<GatewayProcess>& gateways)
     : stage_(stage),
       gateways_(gateways),
       ledger_(stage, gateways),
-      shift_(stage.scenario.array.turbines),
+      shift_(full_size(stage.scenario).turbines),
+      turbines_(stage.schedule.config.turbines_in_service()),
       auto_restart_(stage.scenario.operators) {
   stage.agenda.every(look_period, [this] { look_around(); });
 }
 
-void ControlRoom::request(const OperatorRequest& request) {
+void ControlRoom::request(OperatorRequest request) {
+  std::erase_if(request.turbines, [this](TurbineId turbine) { return !is_run(turbine); });
+  if (request.turbines.empty()) return;
   Call call{request, shift_.submission_for(request), RequestId{stage_.random.next()}, stage_.now()};
   const GatewayProcess* asked = running_gateway(request.sender);
   if (asked == nullptr) return give_up(call, RequestOutcome::refused);
@@ -51,6 +54,7 @@ void ControlRoom::request(const OperatorRequest& request) {
 }
 
 void ControlRoom::restart_turbine(TurbineId turbine) {
+  if (!is_run(turbine)) return;
   const Latch latch = latch_of(turbine);
   if (!latch.is_set()) return;
   request({.due = stage_.now(), .turbines = {turbine}, .change = {.release_stop = latch.since}});
@@ -59,7 +63,7 @@ void ControlRoom::restart_turbine(TurbineId turbine) {
 // The engineer vouches for the newest setpoints that any replica shows.
 void ControlRoom::reform(TurbineId turbine) {
   GatewayProcess* asked = running_gateway(0);
-  if (asked == nullptr) return;
+  if (asked == nullptr || !is_run(turbine)) return;
   Version newest;
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const auto& heard = asked->view().replica(turbine, seat);
@@ -70,12 +74,18 @@ void ControlRoom::reform(TurbineId turbine) {
 }
 
 void ControlRoom::set_drained(HostId host, bool drained) {
-  if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(host, drained);
+  std::vector<NodeId> seats;
+  for (const TurbineId turbine : turbines_) {
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      if (stage_.assignments.holders_of(turbine)[seat] == host) seats.push_back({turbine, seat});
+    }
+  }
+  if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(seats, drained);
 }
 
 void ControlRoom::hand_back(const std::vector<HostId>& hosts) {
   std::vector<gateway::Goal> goals;
-  for (const TurbineId turbine : stage_.schedule.config.turbines_in_service()) {
+  for (const TurbineId turbine : turbines_) {
     gateway::Goal goal{.turbine = turbine};
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       const HostId planned = stage_.schedule.planned({turbine, seat}).host;
@@ -131,7 +141,7 @@ void ControlRoom::look_around() {
   }
 
   if (stage_.scenario.operators.auto_restarts == 0) return;
-  for (TurbineId turbine = 0; turbine < stage_.scenario.array.turbines; ++turbine) {
+  for (const TurbineId turbine : turbines_) {
     if (auto_restart_.is_due(turbine, latch_of(turbine), stage_.now())) restart_turbine(turbine);
   }
 }

@@ -17,11 +17,17 @@ class ControlRoom {
  public:
   ControlRoom(Stage& stage, std::deque<GatewayProcess>& gateways);
 
-  void request(const OperatorRequest& request);
+  void request(OperatorRequest request);
   void restart_turbine(TurbineId turbine);
   void reform(TurbineId turbine);
   void set_drained(HostId host, bool drained);
   void hand_back(const std::vector<HostId>& hosts);
+
+  // They pass over what they are asked to do to any other. Every gateway must know of these.
+  void run_only(std::vector<TurbineId> turbines) { turbines_ = std::move(turbines); }
+
+  // Null if none is running.
+  GatewayProcess* running_gateway(std::size_t preferred);
 
   // Records every request that is still open as unknown.
   void finish();
@@ -54,13 +60,16 @@ class ControlRoom {
   void settle_unread(RequestId id);
   void record(const Call& call, const gateway::Result& result);
   void give_up(const Call& call, RequestOutcome outcome);
-  GatewayProcess* running_gateway(std::size_t preferred);
+  [[nodiscard]] bool is_run(TurbineId turbine) const {
+    return std::ranges::binary_search(turbines_, turbine);
+  }
   Latch latch_of(TurbineId turbine);
 
   Stage& stage_;
   std::deque<GatewayProcess>& gateways_;
   KeyLedger ledger_;
   Shift shift_;
+  std::vector<TurbineId> turbines_;
   std::map<RequestId, Call> calls_;
   std::map<RequestId, Unread> unread_;
   AutoRestart auto_restart_;

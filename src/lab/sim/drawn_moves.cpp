@@ -31,6 +31,21 @@ void aim_at_spares(Scenario& scenario, Dice& dice) {
   }
 }
 
+ScenarioEvent draw_stage(const Scenario& scenario, Dice& dice, Duration at) {
+  const std::vector<ArrayConfig> earlier = stage_configs(scenario);
+  const ArrayConfig config = earlier.empty() ? array_config(scenario) : earlier.back();
+  const std::vector<HostId> hosts = config.hosts_that_are(HostRole::active);
+  std::vector<TurbineId> turbines = config.turbines_in_service();
+  std::erase_if(turbines, [&](TurbineId id) { return id == 0 || id >= scenario.array.turbines; });
+  if (hosts.size() > replicas_per_unit && dice.chance(0.5)) {
+    return {at, verb::Retire{}, host(dice.one_of(hosts))};
+  }
+  if (!turbines.empty() && dice.chance(0.3)) {
+    return {at, verb::Retire{}, {{Selector::Kind::turbine, {}, dice.one_of(turbines)}}};
+  }
+  return {at, verb::Grow{dice.one_of<TurbineId>({0, 1, 2}), dice.one_of<HostId>({1, 1, 2, 3})}};
+}
+
 }  // namespace
 
 Scenario with_spares(Scenario scenario, Dice& dice, Duration span) {
@@ -55,6 +70,16 @@ Scenario with_a_host_lost(Scenario scenario, Dice& dice, Duration span) {
   std::erase_if(scenario.events, [&](const ScenarioEvent& event) { return event.at < settled; });
   scenario.events.push_back({dice.between(0ms, 50ms), draw_outage(dice), named({"host:any"})});
   if (dice.chance(0.3)) draw_hand_backs(scenario, dice, span);
+  return scenario;
+}
+
+Scenario with_stages(Scenario scenario, Dice& dice, Duration span) {
+  scenario.name += ", with stages";
+  const Duration first = dice.between(0ms, span / 2);
+  scenario.events.push_back(draw_stage(scenario, dice, first));
+  if (dice.chance(0.4)) {
+    scenario.events.push_back(draw_stage(scenario, dice, dice.between(first, span * 3 / 4)));
+  }
   return scenario;
 }
 

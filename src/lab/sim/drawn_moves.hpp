@@ -15,6 +15,9 @@ Scenario with_spares(Scenario scenario, Dice& dice, Duration span);
 // faults come after that, and must not have been more than one at a time.
 Scenario with_a_host_lost(Scenario scenario, Dice& dice, Duration span);
 
+// The array grows, or a turbine or a host is retired, or one after the other.
+Scenario with_stages(Scenario scenario, Dice& dice, Duration span);
+
 // The site loses its power, and one disk, in the middle of a move that a slow disk draws out.
 Scenario with_a_move_cut_short(Scenario scenario, Dice& dice);
 

@@ -2,10 +2,6 @@
 
 namespace tidal::lab::sim {
 
-GatewayProcess::GatewayProcess(Stage& stage, Instance id)
-    : Process(stage, id),
-      charter_(gateway::gateway_charter_of(id.node.unit, stage.schedule, site_key)) {}
-
 void GatewayProcess::when_awake(std::function<void()> call) {
   if (is_running()) return call();
   held_calls_.push_back(std::move(call));
@@ -21,13 +17,13 @@ void GatewayProcess::reform(TurbineId turbine, Version seen) {
   if (gateway_->reform(turbine, seen, local_now())) interrupt();
 }
 
-void GatewayProcess::set_drained(HostId host, bool drained) {
-  gateway_->drainer().begin(stage().assignments.seats_on(host), drained, local_now());
+void GatewayProcess::set_drained(const std::vector<NodeId>& seats, bool drained) {
+  gateway_->drainer().begin(seats, drained, local_now());
   interrupt();
 }
 
-void GatewayProcess::reconfigure(const std::vector<gateway::Goal>& goals) {
-  gateway_->reconfigurer().begin(goals, local_now());
+void GatewayProcess::reconfigure(const std::vector<gateway::Goal>& goals, Reconfigured done) {
+  engineers_[gateway_->reconfigurer().begin(goals, local_now())] = std::move(done);
   interrupt();
 }
 
@@ -39,8 +35,12 @@ bool GatewayProcess::has_written_down(Hash key) const {
   return std::ranges::count(claims_on_disk_, key, &gateway::KeyClaim::key) > 0;
 }
 
+gateway::GatewayCharter GatewayProcess::charter() const {
+  return gateway::gateway_charter_of(id().unit, schedule(), site_key);
+}
+
 void GatewayProcess::boot(DiskFate /*disk*/) {
-  gateway_.emplace(charter_, incarnation());
+  gateway_.emplace(charter(), incarnation());
   keys_.emplace(static_cast<std::uint8_t>(id().unit), stage().schedule.gateways.size(), view());
   for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->hear(claim, local_now());
 }
@@ -49,6 +49,7 @@ void GatewayProcess::halt() {
   keys_.reset();
   gateway_.reset();
   callers_.clear();
+  engineers_.clear();
   held_calls_.clear();
 }
 
@@ -59,8 +60,10 @@ Wake GatewayProcess::advance(LocalTime now) {
 
 // The answer takes a moment to reach its caller, and is lost if the gateway dies in that moment.
 void GatewayProcess::write_notes() {
-  gateway_->drainer().take_finished();  // the units' own notes tell what came of these
-  gateway_->reconfigurer().take_finished();
+  gateway_->drainer().take_finished();  // the units' own notes tell what came of them
+  for (const auto& result : gateway_->reconfigurer().take_finished()) {
+    if (const Reconfigured done = engineers_.extract(result.ticket).mapped()) done(result);
+  }
   for (const gateway::Finished& finished : gateway_->take_finished()) {
     later(stage().scenario.network.delay,
           [this, finished] { callers_.extract(finished.ticket).mapped()(finished.result); });

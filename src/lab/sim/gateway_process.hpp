@@ -12,8 +12,9 @@ namespace tidal::lab::sim {
 class GatewayProcess final : public Process {
  public:
   using Done = std::function<void(const gateway::Result&)>;
+  using Reconfigured = std::function<void(const gateway::ReconfigurationResult&)>;
 
-  GatewayProcess(Stage& stage, Instance id);
+  using Process::Process;
 
   // Does `call` now or, if paused, on waking and after the datagrams that came meanwhile.
   void when_awake(std::function<void()> call);
@@ -23,8 +24,8 @@ class GatewayProcess final : public Process {
   // These only while it is running. If it dies first, `done` is never called.
   void submit(const gateway::Submission& submission, Done done);
   void reform(TurbineId turbine, Version seen);
-  void set_drained(HostId host, bool drained);
-  void reconfigure(const std::vector<gateway::Goal>& goals);
+  void set_drained(const std::vector<NodeId>& seats, bool drained);
+  void reconfigure(const std::vector<gateway::Goal>& goals, Reconfigured done = {});
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
   gateway::KeyBook& keys() { return *keys_; }
   void write_down(const gateway::KeyClaim& claim);
@@ -33,6 +34,7 @@ class GatewayProcess final : public Process {
  private:
   void boot(DiskFate /*disk*/) override;
   void halt() override;
+  void relink() override { gateway_->relink(charter()); }
   void receive(Bytes bytes, LocalTime arrived) override { gateway_->receive(bytes, arrived); }
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return gateway_->transmit(now); }
@@ -40,12 +42,14 @@ class GatewayProcess final : public Process {
   [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic* traffic() const override { return &gateway_->traffic(); }
 
-  gateway::GatewayCharter charter_;
+  [[nodiscard]] gateway::GatewayCharter charter() const;
+
   std::optional<gateway::Gateway> gateway_;
   std::optional<gateway::KeyBook> keys_;
   std::vector<gateway::KeyClaim> claims_on_disk_;
   std::vector<std::function<void()>> held_calls_;
   std::map<gateway::Ticket, Done> callers_;
+  std::map<gateway::ReconfigurationTicket, Reconfigured> engineers_;
 };
 
 }  // namespace tidal::lab::sim

@@ -4,11 +4,13 @@ namespace tidal::lab::sim {
 
 void MonitorProcess::boot(DiskFate disk) {
   if (disk == DiskFate::empty) run_only({});
+  monitor_.emplace(charter(), incarnation(), std::vector(places_.begin(), places_.end()),
+                   local_now());
+}
+
+MonitorCharter MonitorProcess::charter() const {
   const Instance self = instance();
-  const Schedule& schedule = stage().schedule;
-  monitor_.emplace(
-      monitor_charter_of(self.host, schedule, keyring_of({&self, 1}, schedule, site_key)),
-      incarnation(), std::vector(places_.begin(), places_.end()), local_now());
+  return monitor_charter_of(self.host, schedule(), keyring_of({&self, 1}, schedule(), site_key));
 }
 
 Wake MonitorProcess::advance(LocalTime now) {
@@ -22,7 +24,10 @@ void MonitorProcess::run_only(const std::set<NodeId>& places) {
   for (const NodeId place : std::exchange(places_, places)) {
     if (!places.contains(place)) replica_of_({place, host}).remove();
   }
-  for (const NodeId place : places) replica_of_({place, host}).set_wanted(true);
+  for (const NodeId place : places) {
+    // The plan may have changed since this wake began.
+    if (schedule().config.in_service(place.unit)) replica_of_({place, host}).set_wanted(true);
+  }
 }
 
 }  // namespace tidal::lab::sim

@@ -34,6 +34,11 @@ void Process::set_wanted(bool wanted) {
   wanted ? begin_life() : end_life();
 }
 
+void Process::set_plan(const Schedule& schedule) {
+  schedule_ = &schedule;
+  has_new_plan_ = is_alive();
+}
+
 void Process::start(DiskFate disk) {
   killed_ = false;
   fate_ = std::max(fate_, disk);
@@ -60,7 +65,7 @@ void Process::end_life() {
   record_traffic();
   halt();
   incarnation_ = {};
-  wake_on_datagram_ = false;
+  wake_on_datagram_ = has_new_plan_ = false;
   clear_socket();
   if (sealed_ != nullptr) stage_.network.recycle(*std::exchange(sealed_, nullptr));
   ++plans_;
@@ -146,6 +151,10 @@ void Process::drain_socket() {
   if (finds_memory_corrupt()) {
     kill();
     return start(DiskFate::keep);
+  }
+  if (std::exchange(has_new_plan_, false)) {
+    stage_.trace.fault(stage_.now(), id_, "takes a new plan");
+    relink();
   }
   if (!socket_.empty()) idle_turns_ = 0;
   for (const auto& [packet, arrived] : socket_) receive(packet->bytes(), oscillator_.read(arrived));

@@ -24,7 +24,10 @@ class Process : private Handler {
 
   // It runs while its host has a use for it, unless a fault has killed it. At first it is neither.
   void set_wanted(bool wanted);
-  [[nodiscard]] bool is_wanted() const { return wanted_; }
+
+  // Its machine has this plan from now on. A living node takes it at its next wake.
+  void set_plan(const Schedule& schedule);
+  [[nodiscard]] bool has_new_plan() const { return has_new_plan_; }
 
   void start(DiskFate disk);
   void kill();
@@ -51,6 +54,7 @@ class Process : private Handler {
   // The node inside.
   virtual void boot(DiskFate disk) = 0;
   virtual void halt() = 0;
+  virtual void relink() = 0;
   virtual bool finds_memory_corrupt() { return false; }  // as it wakes; if so, it starts again
   virtual void receive(Bytes bytes, LocalTime arrived) = 0;
   virtual Wake advance(LocalTime now) = 0;
@@ -82,6 +86,7 @@ class Process : private Handler {
   }
 
   [[nodiscard]] Stage& stage() const { return stage_; }
+  [[nodiscard]] const Schedule& schedule() const { return *schedule_; }
   [[nodiscard]] NodeId id() const { return id_.node; }
   void record(const Record& record) { stage_.record({stage_.now(), id(), record, id_.host}); }
 
@@ -123,6 +128,7 @@ class Process : private Handler {
   bool roused_ = false;  // input has already cut this sleep short
   boost::container::small_vector<Queued, 4> socket_;
 
+  bool has_new_plan_ = false;
   bool wanted_ = false;
   bool killed_ = false;
   DiskFate fate_ = DiskFate::keep;  // what its next life will find
@@ -135,6 +141,7 @@ class Process : private Handler {
   TrueTime alarm_;
   Instance sealed_for_;
   Packet* sealed_ = nullptr;  // until it is sent
+  const Schedule* schedule_ = nullptr;
   os::Crystal crystal_;
   os::Oscillator oscillator_;
 };

@@ -47,7 +47,7 @@ std::optional<Epoch> ReplicaProcess::reign() const {
 void ReplicaProcess::boot(DiskFate disk) {
   disk_.suffer(disk);
   store_.emplace(disk_);
-  replica_ = std::make_unique<Replica>(charter_of(instance(), stage().schedule, site_key),
+  replica_ = std::make_unique<Replica>(charter_of(instance(), schedule(), site_key),
                                        ReplicaStart{.incarnation = incarnation(),
                                                     .disk = store_->found(),
                                                     .now = local_now(),

@@ -27,6 +27,7 @@ class ReplicaProcess final : public Process {
 
   void boot(DiskFate disk) override;
   void halt() override;
+  void relink() override { replica_->relink(charter_of(instance(), schedule(), site_key)); }
   bool finds_memory_corrupt() override;
   void receive(Bytes bytes, LocalTime arrived) override { replica_->receive(bytes, arrived); }
   Wake advance(LocalTime now) override;

@@ -56,7 +56,10 @@ class Simulation {
         world_(stage_) {}
 
   Run run() && {
-    RunInfo info = describe_run(stage_.scenario.name, RunKind::simulation, schedule_);
+    RunInfo info =
+        describe_run(stage_.scenario.name, RunKind::simulation, world_.rollout().plans().back());
+    info.spares = schedule_.config.hosts_that_are(HostRole::spare);
+    info.added_turbines = info.turbines() - schedule_.config.turbines;
     info.seed = stage_.scenario.seed;
     info.sync_off = stage_.scenario.clocks.sync == Sync::off;
     record_overload();
@@ -65,12 +68,14 @@ class Simulation {
       info.judged_from = stage_.now();
       play();
       info.judged_until = stage_.now();
+      if (!world_.rollout().is_finished()) run_.failures.emplace_back("a stage was not finished");
       stage_.agenda.run_until(stage_.now() + trailing_cycles * cycle());
     } catch (const Spinning& spinning) {
       run_.failures.emplace_back(spinning.what());
     }
     if (director_) director_->finish();
     world_.finish();
+    info.retired_turbines = world_.rollout().retired();
     run_.branches = stage_.branches;
     run_.simulated = stage_.now().time_since_epoch();
     run_.report = check(info, run_.evidence);
@@ -143,9 +148,10 @@ class Simulation {
 }  // namespace
 
 Run simulate(const Scenario& scenario, const Trace& trace, const Recorder& witness) {
-  if (trace.unit >= scenario.array.turbines) {
+  const TurbineId turbines = full_size(scenario).turbines;
+  if (trace.unit >= turbines) {
     throw InputError{fmt::format("--trace: there is no turbine {}; the last of this run is {}",
-                                 trace.unit, scenario.array.turbines - 1)};
+                                 trace.unit, turbines - 1)};
   }
   return Simulation{scenario, trace, witness}.run();
 }
@@ -158,7 +164,7 @@ Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
                   const Progress& progress) {
   claim_run_folder(folder,
                    describe_run(scenario.name, RunKind::simulation, plan(array_config(scenario))));
-  prepare_huge_pages(scenario.array.turbines);
+  prepare_huge_pages(full_size(scenario).turbines);
   RecordWriter writer{folder, "sim"};
   Run run = simulate(scenario, trace, [&](const Entry& entry) {
     writer.append(entry);

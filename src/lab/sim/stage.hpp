@@ -32,7 +32,7 @@ struct Overload {
 
 struct Stage {
   const Scenario& scenario;
-  const Schedule& schedule;
+  Schedule& schedule;  // the newest that any machine has
   Recorder record;
   const Trace& trace;
   Random random;
@@ -40,7 +40,7 @@ struct Stage {
   BranchCounts branches{};  // of every replica that has ended
   Agenda agenda{scenario.array.turbines};
   Network network{*this};
-  Assignments assignments{schedule};
+  Assignments assignments{};
 
   [[nodiscard]] TrueTime now() const { return agenda.now(); }
 };

@@ -13,7 +13,7 @@ void TurbineProcess::set_sensor(SensorFault fault) {
 
 void TurbineProcess::boot(DiskFate /*disk*/) {
   const Scenario& scenario = stage().scenario;
-  turbine_ = std::make_unique<Turbine>(charter_of(id(), stage().schedule, site_key),
+  turbine_ = std::make_unique<Turbine>(charter_of(id(), schedule(), site_key),
                                        TurbineStart{.incarnation = incarnation(),
                                                     .now = local_now(),
                                                     .sync = scenario.clocks.sync,

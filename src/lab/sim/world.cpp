@@ -8,10 +8,17 @@ constexpr Duration traffic_period = 1s;
 
 }  // namespace
 
-World::World(Stage& stage) : stage_(stage), control_room_(stage, gateways_) {
-  for (const Instance instance : all_instances(stage.schedule)) {
+World::World(Stage& stage)
+    : stage_(stage),
+      control_room_(stage, gateways_),
+      rollout_(stage, control_room_, gateways_, std::bind_front(&World::install, this)) {
+  for (const Schedule& each : rollout_.plans()) stage.assignments.add_units_of(each);
+  const Schedule& first = rollout_.plans().front();
+  const Instances at_first = all_instances(first);
+  for (const Instance instance : all_instances(stage.scenario, first)) {
     Process* added = processes_[instance] = &add_process(instance);
-    if (instance != stage.schedule.planned(instance.node)) continue;
+    added->set_plan(first);
+    if (!contains(at_first, instance) || instance != first.planned(instance.node)) continue;
     stage.agenda.after(draw_between(stage.random, 0ms, start_spread),
                        [added] { added->set_wanted(true); });
   }
@@ -44,6 +51,20 @@ Process& World::add_process(Instance instance) {
   }
   return monitors_.emplace_back(
       stage_, instance, [this](Instance place) -> auto& { return replica(place); });
+}
+
+// A spare's monitor says which of its replicas run. Any other machine runs all that is planned.
+void World::install(const Instances& machine, const Schedule& schedule) {
+  const Instances planned = all_instances(schedule);
+  for (const Instance instance : machine) {
+    const bool is_replica = instance.node.is_replica();
+    process(instance).set_plan(schedule);
+    if (!contains(planned, instance)) {
+      is_replica ? replica(instance).remove() : process(instance).set_wanted(false);
+    } else if (!is_replica || !schedule.is_spare(instance.host)) {
+      process(instance).set_wanted(true);
+    }
+  }
 }
 
 void World::every(Duration period, void (Process::*action)()) {

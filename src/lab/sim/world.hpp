@@ -8,6 +8,7 @@
 #include "lab/sim/control_room.hpp"
 #include "lab/sim/monitor_process.hpp"
 #include "lab/sim/replica_process.hpp"
+#include "lab/sim/rollout.hpp"
 #include "lab/sim/turbine_process.hpp"
 
 namespace tidal::lab::sim {
@@ -19,6 +20,8 @@ class World final : public Executor {
 
   // Ends every process, which writes its last records.
   void finish();
+
+  [[nodiscard]] const Rollout& rollout() const { return rollout_; }
 
   [[nodiscard]] TrueTime now() override { return stage_.now(); }
   [[nodiscard]] std::optional<Seat> leader_of(TurbineId turbine) override;
@@ -63,11 +66,13 @@ class World final : public Executor {
   void reform(TurbineId turbine) override { control_room_.reform(turbine); }
   void set_drained(HostId host, bool drained) override { control_room_.set_drained(host, drained); }
   void hand_back(const std::vector<HostId>& hosts) override { control_room_.hand_back(hosts); }
+  void begin_stage() override { rollout_.ask_for_stage(); }
 
  private:
   ReplicaProcess& replica(Instance instance) { return replicas_.at(instance); }
   Process& process(Instance instance) { return *processes_.at(instance); }
   Process& add_process(Instance instance);
+  void install(const Instances& machine, const Schedule& schedule);
 
   void each(const Instances& instances, auto action, auto... arguments) {
     for (const Instance instance : instances) (process(instance).*action)(arguments...);
@@ -81,6 +86,7 @@ class World final : public Executor {
   std::deque<TurbineProcess> turbines_;
   std::deque<GatewayProcess> gateways_;
   ControlRoom control_room_;
+  Rollout rollout_;
 };
 
 }  // namespace tidal::lab::sim
