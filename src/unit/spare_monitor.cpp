@@ -29,7 +29,8 @@ MonitorCharter monitor_charter_of(HostId spare, const Schedule& schedule, const 
 
 SpareMonitor::SpareMonitor(const MonitorCharter& charter, Incarnation incarnation,
                            std::span<const NodeId> on_disk, LocalTime now)
-    : endpoint_(NodeId::monitor(charter.host), incarnation, charter.schedule, {}) {
+    : endpoint_(NodeId::monitor(charter.host), incarnation, charter.schedule, {}),
+      unheard_(on_disk.begin(), on_disk.end()) {
   relink(charter);
   for (const NodeId place : on_disk) candidates_[place] = now + candidacy;
 }
@@ -38,8 +39,11 @@ void SpareMonitor::relink(const MonitorCharter& charter) {
   charter_ = charter;
   endpoint_.relink(charter.peers);
   seats_.clear();
+  gateways_.clear();
+  heartbeats_.clear();
   for (const Peer& peer : charter.peers) {
-    if (peer.holds_at_first) seats_.push_back(peer.instance());
+    if (peer.id.is_gateway()) gateways_.push_back(peer.id);
+    if (peer.id.is_replica() && peer.holds_at_first) seats_.push_back(peer.instance());
   }
 }
 
@@ -55,7 +59,13 @@ LocalTime SpareMonitor::advance(LocalTime now) {
   std::erase_if(reports_, [&](const auto& each) {
     return abs(now - each.second.arrived) > report_lifetime_cycles * charter_.cycle_length;
   });
-  std::erase_if(candidates_, [&](const auto& each) { return each.second < now; });
+  // A replica that has not been heard yet may have a disk which says that it holds its seat.
+  std::erase_if(unheard_, [&](NodeId place) {
+    return endpoint_.last_heard({place, charter_.host});
+  });
+  std::erase_if(candidates_, [&](const auto& each) {
+    return each.second < now && !unheard_.contains(each.first);
+  });
 
   const std::map<HostId, HostState> hosts = survey();
   if (const std::optional<HostId> dead = choose(hosts)) {
@@ -76,7 +86,16 @@ LocalTime SpareMonitor::advance(LocalTime now) {
     replacing_ = replacing_.value_or(first_holder);
   }
   if (places_.empty()) replacing_.reset();
+  heartbeats_ = gateways_;
   return now + look_period_cycles * charter_.cycle_length;
+}
+
+std::optional<Datagram> SpareMonitor::transmit(LocalTime now) {
+  if (auto greeting = endpoint_.next_greeting(now)) return greeting;
+  if (heartbeats_.empty()) return std::nullopt;
+  const NodeId gateway = heartbeats_.back();
+  heartbeats_.pop_back();
+  return endpoint_.seal(gateway, TimeOnly{}, now);
 }
 
 HostId SpareMonitor::holder_of(NodeId place) const {

@@ -81,10 +81,11 @@ class Gateway {
   std::vector<Finished> take_finished();
 
   [[nodiscard]] const ArrayView& view() const { return view_; }
+  // Whether it has sent anything lately. That is all that a candidate or a spare's monitor tells.
+  [[nodiscard]] bool hears(Instance instance, LocalTime now) const;
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
-  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
 
-  // Takes a new plan's turbines and links.
+  // Takes new keys, or a new plan's turbines and links.
   void relink(const GatewayCharter& charter);
 
  private:
@@ -106,6 +107,7 @@ class Gateway {
     LocalTime deadline;              // likewise
     Tally tally;
     RequestId reissued_as{};  // zero while it has the job's id
+    bool has_room = false;    // it has been sent, or waits for the unit's first report
   };
 
   using ErrandKey = std::pair<TurbineId, Ticket>;
@@ -131,6 +133,7 @@ class Gateway {
   [[nodiscard]] Reason objection(TurbineId turbine, const Job& job, const Errand& errand,
                                  LocalTime now) const;
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
+  [[nodiscard]] bool has_room(TurbineId turbine, const Job& job, const Errand& errand) const;
   [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
   Endpoint endpoint_;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "gateway/json/reconfigurations.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::gateway {
@@ -15,21 +16,24 @@ constexpr Duration look_period = 50ms;
 constexpr std::int64_t steady_cycles = 60;
 
 std::string_view service_of(const HostFacts& host) {
+  if (host.replicas == 0) return host.lost ? "lost" : "no replicas";
   if (host.drained == 0) return "in service";
   return host.drained == host.replicas ? "drained" : "partly drained";
 }
 
 std::string builds_of(const HostFacts& host) {
+  if (host.replicas == 0) return "-";
   return host.builds.empty() ? "unheard" : fmt::to_string(fmt::join(host.builds, " "));
 }
 
 std::string page_of(const Fleet& fleet) {
-  constexpr std::string_view row = "{:>4}  {:<14}  {:>8}  {:>5}  {:>7}  {:>7}  {}\n";
+  constexpr std::string_view row = "{:>4}  {:<14}  {:>8}  {:>5}  {:>7}  {:>7}  {}{}\n";
   std::string page =
-      fmt::format(row, "host", "", "replicas", "whole", "leading", "planned", "build");
+      fmt::format(row, "host", "", "replicas", "whole", "leading", "planned", "build", "");
   for (const HostFacts& host : fleet.hosts) {
+    const std::string use = use_of(host.role, host.standing_in_for, host.replaced_by);
     page += fmt::format(row, host.host, service_of(host), host.replicas, host.whole, host.leading,
-                        host.planned_leading, builds_of(host));
+                        host.planned_leading, builds_of(host), use.empty() ? "" : "  " + use);
   }
   return page +
          fmt::format("as seen by gateway {}, on {}\n", fleet.gateway, fleet.gateway_build.name);
@@ -59,7 +63,15 @@ bool await_steady(Client& client, Duration patience,
 }
 
 std::string describe(const HostFacts& host) {
+  if (host.replicas == 0) return host.lost ? "not heard" : "holds no replica";
   return fmt::format("{} of {} replicas whole ({})", host.whole, host.replicas, builds_of(host));
+}
+
+bool show_reconfiguration(Reply reply, Output output) {
+  const bool failed = HttpStatus{reply.status} == HttpStatus::conflict;
+  const std::string body = failed ? reply.body : body_of(std::move(reply));
+  fmt::print("{}", output == Output::json ? body + '\n' : reconfiguration_page(body));
+  return !failed;
 }
 
 void Engineer::show_hosts() {
@@ -74,6 +86,10 @@ bool Engineer::set_drained(HostId host, bool drained) {
   const std::string body = failed ? reply.body : body_of(std::move(reply));
   fmt::print("{}\n", output_ == Output::json ? body : detail_of(body));
   return !failed;
+}
+
+bool Engineer::hand_back(std::optional<HostId> host) {
+  return show_reconfiguration(client_.move_places(host), output_);
 }
 
 bool Engineer::await_whole(HostId host, Duration patience) {
