@@ -51,3 +51,19 @@ It counts a host among the dead when a quarter of its places are silent, but rep
 pass for the failure of one, since it also takes away those who would report it.
 
 Left as it is: a replica on a spare reads no distant clocks, and a spare ignores zones.
+
+## On separate machines
+
+One run of `f116052` on rented 4-core VMs: 20 turbines on four hosts and a spare, a cycle of 15 ms, `spare_after_s = 5`, and 100 setpoints a second
+([commands](../bench/machines/README.md)). The hypervisor withheld 73 s in all. Each power cut dropped that machine's unsynced writes.
+
+| Step | What came of it |
+|---|---|
+| Host 1 loses power | Its 15 places were whole on the spare 5.3 s later |
+| It returns with its disk | It is shown as up and replaced, and holds nothing |
+| `tidal hand-back` | Each seat was out for about six cycles |
+| Host 2 loses power | Its places were whole on the spare 5.3 s later |
+| Every host loses power. Host 2 returns with its old disk, and the spare 6 s after the rest | The 15 units waited for the spare, and did not form with host 2. All 20 turbines had stopped, and needed a restart |
+
+No cycle was missed from the first cut until the blackout. Before it, 26 were, one at a time and at two moments. `tidal check` found no broken promise, and none of 8,539 saved
+setpoints was lost. The 1,399 whose outcome was unknown were sent during the blackout.
