@@ -58,7 +58,7 @@ function(tidal_tests name)
 endfunction()
 
 # tidal_programs_with_law(NAME source...): Tidal's four programs again, as the target NAME and in a
-# folder of that name, with the control law that these sources define. They are only linked anew.
+# folder of that name, with the control laws that these sources define. They are only linked anew.
 function(tidal_programs_with_law name)
   add_library(${name}_objects OBJECT ${ARGN})
   target_link_libraries(${name}_objects PRIVATE tidal_control)
@@ -66,7 +66,7 @@ function(tidal_programs_with_law name)
   foreach(program tidal tidal-controller tidal-gateway tidal-plant)
     set(twin ${name}-${program})
     add_executable(${twin} $<TARGET_OBJECTS:${name}_objects>
-                           $<FILTER:$<TARGET_OBJECTS:${program}>,EXCLUDE,/installed_law[.]>)
+                           $<FILTER:$<TARGET_OBJECTS:${program}>,EXCLUDE,/linked_laws[.]>)
     foreach(property LINK_LIBRARIES LINK_OPTIONS INTERPROCEDURAL_OPTIMIZATION)
       get_property(value TARGET ${program} PROPERTY ${property})
       set_property(TARGET ${twin} PROPERTY ${property} ${value})

@@ -3,12 +3,9 @@
 // Torque always follows the curve that holds the best tip-speed ratio, so the rotor is never left
 // without load, and pitch alone keeps both of the operators' limits. The price is that it makes at
 // most two thirds of rated power.
-#include <bit>
-
 #include "control/arithmetic.hpp"
 #include "control/law.hpp"
 #include "control/protection.hpp"
-#include "control/ratings.hpp"
 
 namespace tidal {
 namespace {
@@ -22,18 +19,19 @@ struct State {
   std::int32_t pitch_mdeg;
   std::int32_t speed_urad_s;
   Protection protection;
-  std::array<std::uint64_t, 6> spare;
 };
 
-double best_torque_nm(double speed_rad_s) {
-  return ratings::best_torque_per_flow_squared / ratings::load_factor *
-         squared(ratings::matching_flow_m_s(speed_rad_s));
+double best_torque_nm(const Ratings& rated, double speed_rad_s) {
+  return rated.best_torque_per_flow_squared() / rated.load_factor() *
+         squared(rated.matching_flow_m_s(speed_rad_s));
 }
 
 // Power goes as the cube of speed, so a third of its excess is that of speed.
-double excess_rad_s(const Sensors& sensors, const Setpoints& setpoints) {
+double excess_rad_s(const LawInput& input) {
+  const Sensors& sensors = input.sensors;
+  const Setpoints& setpoints = input.setpoints;
   const double of_speed = (1.0 * sensors.rotor_speed_urad_s - setpoints.speed_limit_urad_s) / 1e6;
-  const double of_power = (1.0 * sensors.power_w - setpoints.power_limit_w) / ratings::power_w / 3;
+  const double of_power = (1.0 * sensors.power_w - setpoints.power_limit_w) / input.ratings.power_w / 3;
   return std::max(of_speed, of_power);
 }
 
@@ -43,28 +41,28 @@ double pitch_change_deg(const State& state, const LawInput& input, double step_s
   const double gained_rad_s = (1.0 * input.sensors.rotor_speed_urad_s - state.speed_urad_s) / 1e6;
   const double resets = step_s * 1e3 / reset.or_usual(tuning[1]);
   return gain.or_usual(tuning[0]) *
-         (gained_rad_s + excess_rad_s(input.sensors, input.setpoints) * resets);
+         (gained_rad_s + excess_rad_s(input) * resets);
 }
 
 Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
-  auto state = std::bit_cast<State>(memory);
+  auto state = load<State>(memory);
   const Sensors& sensors = input.sensors;
   const double speed_rad_s = std::clamp(sensors.rotor_speed_urad_s / 1e6, 0.0, 2.0);
   const bool run = input.setpoints.run;
-  const bool parked = !run && speed_rad_s < ratings::braking_speed_rad_s;
-  const Assessment assessment = state.protection.examine(sensors, input.elapsed, parked);
+  const bool parked = !run && speed_rad_s < Ratings::braking_speed_rad_s;
+  const Assessment assessment = state.protection.examine(sensors, input.ratings, input.elapsed, parked);
 
   if (input.elapsed == 0ns || input.stop_latched) state.pitch_mdeg = sensors.pitch_mdeg;
   const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ms, 100ms));
-  const double reach_deg = assessment.usable ? ratings::pitch_rate_deg_s * step_s : 0;
+  const double reach_deg = assessment.usable ? input.ratings.pitch_rate_deg_s * step_s : 0;
   const double change_deg = run ? pitch_change_deg(state, input, step_s) : reach_deg;
   const double pitch_deg = state.pitch_mdeg / 1e3 + std::clamp(change_deg, -reach_deg, reach_deg);
-  state.pitch_mdeg = rounded(std::clamp(pitch_deg, 0.0, ratings::feathered_deg) * 1e3);
+  state.pitch_mdeg = rounded(std::clamp(pitch_deg, 0.0, Ratings::feathered_deg) * 1e3);
   state.speed_urad_s = sensors.rotor_speed_urad_s;
 
-  memory = std::bit_cast<LawMemory>(state);
+  store(memory, state);
   return {.pitch_mdeg = state.pitch_mdeg,
-          .torque_nm = rounded(std::min(best_torque_nm(speed_rad_s), ratings::torque_nm)),
+          .torque_nm = rounded(std::min(best_torque_nm(input.ratings, speed_rad_s), input.ratings.torque_nm)),
           .brake = parked,
           .mode = run ? Mode::generating : (parked ? Mode::parked : Mode::stopping),
           .trip = assessment.trip};
@@ -72,6 +70,9 @@ Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
 
 }  // namespace
 
-ControlLaw installed_law() { return {"pitch_only", pitch_only_law, parameters}; }
+std::span<const ControlLaw> linked_laws() {
+  static constexpr std::array laws{ControlLaw{"pitch_only", pitch_only_law, parameters}};
+  return laws;
+}
 
 }  // namespace tidal

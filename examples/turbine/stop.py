@@ -2,8 +2,8 @@
 
 from collections import namedtuple
 
-NO_MAJORITY, WATCHDOG, OVERSPEED, BAD_SENSOR = range(1, 5)
-CAUSE_OF_TRIP = {1: OVERSPEED, 2: BAD_SENSOR}
+NO_MAJORITY, WATCHDOG, OVERSPEED, BAD_SENSOR, FAULTY_LAW = range(1, 6)
+CAUSE_OF_TRIP = {1: OVERSPEED, 2: BAD_SENSOR, 3: FAULTY_LAW}
 
 CYCLES_TO_RELEASE = 3
 FULL_BUDGET_NS = 10_000_000_000
@@ -39,7 +39,7 @@ class Stop:
             self._latch(Latch(cycle, cause, self.ride_through_ns > 0 and self.formation != 0))
 
     def trip(self, cycle, cause):
-        if self.latch.cause not in (OVERSPEED, BAD_SENSOR):
+        if self.latch.cause not in CAUSE_OF_TRIP.values():
             self._latch(Latch(cycle, cause, False))
 
     def lets_pass(self, command):

@@ -11,6 +11,7 @@ inline constexpr std::size_t datagram_bytes = 1472;  // one Ethernet frame, neve
 inline constexpr std::size_t turbines = 10'000;
 inline constexpr std::size_t hosts = 2'000;
 inline constexpr std::size_t gateways = 4;
+inline constexpr std::size_t laws = 8;  // in one build
 inline constexpr std::size_t spares = 4;
 inline constexpr std::size_t hosts_per_seat = 2 + spares;  // with the planned and the previous one
 inline constexpr std::size_t distant_peers = 4;  // replicas of other units whose clocks one reads

@@ -12,11 +12,9 @@ bool ControlLaw::allows(const Tuning& tuning) const {
   return true;
 }
 
-Hash ControlLaw::vocabulary() const {
-  const auto of_text = [](std::string_view text) { return hash_bytes(as_bytes(std::span{text})); };
-  Hash hash = of_text(name);
-  for (const Parameter& each : parameters) hash = hash_of(std::array{hash, of_text(each.name)});
-  return hash;
+LawFamily ControlLaw::family() const {
+  const std::string_view first = tuned_like.empty() ? name : tuned_like;
+  return static_cast<LawFamily>(static_cast<std::uint32_t>(hash_bytes(as_bytes(std::span{first}))));
 }
 
 }  // namespace tidal

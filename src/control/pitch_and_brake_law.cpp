@@ -7,28 +7,12 @@
 //   above rated speed       more torque, whatever the ceiling, until pitch has caught up
 //
 // Operators' limits are approached no faster than pitch can follow, so the last line is rare.
-#include <bit>
-
 #include "control/arithmetic.hpp"
-#include "control/law.hpp"
 #include "control/protection.hpp"
-#include "control/ratings.hpp"
+#include "control/shipped_laws.hpp"
 
 namespace tidal {
 namespace {
-
-// A new value causes no jump in the command, because none of these is part of the state and the PI
-// loop yields only changes of pitch. The gains are given for fine pitch (0 degrees). They fall as
-// the pitch rises, since each further degree then sheds more load.
-constexpr auto parameters = std::to_array<Parameter>({
-    {"proportional_gain", "Degrees of pitch for each rad/s of error", 120, 150, 250},
-    {"integral_gain_per_s", "The same, for each second that the error lasts", 100, 250, 350},
-    {"gain_halving_deg", "The pitch at which both gains have fallen to half", 15, 25, 40},
-    {"power_ramp_kw_s", "How fast a new power limit is approached", 10, 150, 150},
-    {"speed_ramp_mrad_s2", "How fast a new speed limit is approached", 10, 100, 100},
-    {"cut_in_mm_s", "The mean flow at which the turbine starts", 500, 500, 1'500},
-    {"cut_out_mm_s", "The mean flow at which it parks", 2'000, 3'000, 3'000},
-});
 
 struct Settings {
   double proportional_gain;
@@ -42,16 +26,16 @@ struct Settings {
 
 Settings settings_of(const Tuning& tuning) {
   const auto at = [&](std::size_t place) -> double {
-    return parameters[place].or_usual(tuning[place]);
+    return shipped_parameters[place].or_usual(tuning[place]);
   };
   return {at(0), at(1), at(2), at(3) * 1e3, at(4) / 1e3, at(5) / 1e3, at(6) / 1e3};
 }
 
-constexpr double torque_rate_nm_s = 40'000;
+constexpr double torque_rate_nm_s = 40'000;  // of the reference model; others in proportion
 
 // Torque is flat within this share of the target speed, and steep on either side.
 constexpr double speed_band = 0.04;
-constexpr double steep_nm_per_rad_s = ratings::torque_nm / 0.1;
+constexpr double steep_rad_s = 0.1;  // from no torque to rated
 
 // Anti-windup: the demand is never further than this from where the blades really are.
 constexpr double pitch_lead_deg = 1;
@@ -75,8 +59,9 @@ struct State {
   // These flags are bytes because memory may hold any bits, and most are not valid in a bool.
   std::uint8_t primed;  // zero in blank memory
   std::uint8_t flow_is_workable;
-  std::array<std::uint8_t, 5> spare;  // fills a LawMemory, leaving no padding
+  std::array<std::uint8_t, 5> spare;  // leaves no padding
 };
+static_assert(sizeof(State) == pitch_and_brake_bytes);
 
 // One step's input, in the law's own units and ranges.
 struct Situation {
@@ -89,38 +74,41 @@ struct Situation {
   double speed_limit_rad_s;
   double step_s;
   Settings tuned;
+  Ratings rated;
 };
 
 Situation situation_of(const LawInput& input) {
   const Sensors& sensors = input.sensors;
   const Setpoints& setpoints = input.setpoints;
+  const Ratings& rated = input.ratings;
   const auto speed_limit_urad_s =
-      std::clamp(setpoints.speed_limit_urad_s, lowest_speed_limit_urad_s, rated_speed_urad_s);
+      std::clamp(setpoints.speed_limit_urad_s, rated.lowest_speed_urad_s, rated.speed_urad_s);
   return {
       .flow_m_s = sensors.flow_mm_s / 1e3,
       .speed_rad_s = std::max(sensors.rotor_speed_urad_s / 1e6, 0.0),
-      .pitch_deg = std::clamp(sensors.pitch_mdeg / 1e3, 0.0, ratings::feathered_deg),
-      .torque_nm = std::min<double>(sensors.torque_nm, ratings::peak_torque_nm),
-      .power_w = std::min<double>(sensors.power_w, ratings::power_w),
-      .power_limit_w = std::clamp<double>(setpoints.power_limit_w, 0, ratings::power_w),
+      .pitch_deg = std::clamp(sensors.pitch_mdeg / 1e3, 0.0, Ratings::feathered_deg),
+      .torque_nm = std::min<double>(sensors.torque_nm, rated.peak_torque_nm()),
+      .power_w = std::min<double>(sensors.power_w, rated.power_w),
+      .power_limit_w = std::clamp<double>(setpoints.power_limit_w, 0, rated.power_w),
       .speed_limit_rad_s = speed_limit_urad_s / 1e6,
       .step_s = in_s(std::clamp(input.elapsed, 0ns, longest_step)),
       .tuned = settings_of(setpoints.tuning),
+      .rated = rated,
   };
 }
 
 // Memory comes off the wire, and may hold anything. What the law could not have left counts as
 // blank, and blank memory asks for a feathered rotor until the sensors say where things stand.
-State recall(const LawMemory& memory) {
-  const auto state = std::bit_cast<State>(memory);
+State recall(const LawMemory& memory, const Ratings& rated) {
+  const auto state = load<State>(memory);
   const bool sound = state.primed == 1 && state.mode <= Mode::last &&
-                     is_between(state.pitch_deg, 0, ratings::feathered_deg) &&
-                     is_between(state.torque_nm, 0, ratings::peak_torque_nm) &&
+                     is_between(state.pitch_deg, 0, Ratings::feathered_deg) &&
+                     is_between(state.torque_nm, 0, rated.peak_torque_nm()) &&
                      is_between(state.speed_rad_s, 0, 10) &&
-                     is_between(state.target_speed_rad_s, 0, ratings::speed_rad_s) &&
-                     is_between(state.power_ceiling_w, 0, ratings::power_w) &&
+                     is_between(state.target_speed_rad_s, 0, rated.speed_rad_s()) &&
+                     is_between(state.power_ceiling_w, 0, rated.power_w) &&
                      is_between(state.mean_flow_m_s, 0, 10);
-  return sound ? state : State{.pitch_deg = ratings::feathered_deg, .protection = state.protection};
+  return sound ? state : State{.pitch_deg = Ratings::feathered_deg, .protection = state.protection};
 }
 
 // After a safe stop or a loss of memory, carries on from whatever the machine is doing.
@@ -129,8 +117,21 @@ void take_over(State& state, const Situation& now) {
   state.torque_nm = now.torque_nm;
   state.speed_rad_s = now.speed_rad_s;
   state.target_speed_rad_s =
-      std::clamp(now.speed_rad_s, now.speed_limit_rad_s, ratings::speed_rad_s);
+      std::clamp(now.speed_rad_s, now.speed_limit_rad_s, now.rated.speed_rad_s());
   state.power_ceiling_w = now.power_w;
+}
+
+// The other law had averaged the flow, and a gust or a lull at the switch must not overrule it.
+void continue_from(const Actuation& last, State& state, const Situation& now) {
+  state.pitch_deg = last.pitch_mdeg / 1e3;
+  state.torque_nm = last.torque_nm;
+  state.mode = last.mode;
+  const bool running = last.mode == Mode::starting || last.mode == Mode::generating;
+  const double safe_m_s = now.tuned.cut_out_m_s * (1 - flow_hysteresis);
+  const bool calm = now.flow_m_s < (now.tuned.cut_in_m_s + safe_m_s) / 2;
+  const double idle_m_s = calm ? 0 : now.tuned.cut_out_m_s;
+  state.flow_is_workable = running ? 1 : 0;
+  state.mean_flow_m_s = running ? std::clamp(now.flow_m_s, now.tuned.cut_in_m_s, safe_m_s) : idle_m_s;
 }
 
 void watch_flow(State& state, const Situation& now) {
@@ -142,9 +143,9 @@ void watch_flow(State& state, const Situation& now) {
 }
 
 Mode next_mode(const State& state, const Situation& now, bool run) {
-  const bool at_rest = now.speed_rad_s < ratings::braking_speed_rad_s;
+  const bool at_rest = now.speed_rad_s < Ratings::braking_speed_rad_s;
   if (!run || state.flow_is_workable == 0) {
-    const bool feathered = now.pitch_deg >= ratings::feathered_deg - pitch_lead_deg;
+    const bool feathered = now.pitch_deg >= Ratings::feathered_deg - pitch_lead_deg;
     return at_rest && feathered ? Mode::parked : Mode::stopping;
   }
   const bool connected =
@@ -161,24 +162,22 @@ void approach_limits(State& state, const Situation& now) {
                                       now.tuned.speed_ramp_rad_s2 * now.step_s);
 }
 
-double steeply_above(double threshold_rad_s, double speed_rad_s) {
-  return std::max(speed_rad_s - threshold_rad_s, 0.0) * steep_nm_per_rad_s;
-}
-
 double next_torque_nm(const State& state, const Situation& now) {
-  const double speed_rad_s = std::max(now.speed_rad_s, ratings::braking_speed_rad_s);
-  const double best_nm = ratings::best_torque_per_flow_squared / ratings::load_factor *
-                         squared(ratings::matching_flow_m_s(speed_rad_s));
+  const double speed_rad_s = std::max(now.speed_rad_s, Ratings::braking_speed_rad_s);
+  const double steep_nm_per_rad_s = now.rated.torque_nm / steep_rad_s;
+  const double best_nm = now.rated.best_torque_per_flow_squared() / now.rated.load_factor() *
+                         squared(now.rated.matching_flow_m_s(speed_rad_s));
   const double holding_nm =
-      ratings::torque_nm +
+      now.rated.torque_nm +
       (speed_rad_s - state.target_speed_rad_s * (1 - speed_band)) * steep_nm_per_rad_s;
   const double allowed_nm =
-      state.power_ceiling_w / (ratings::watts_per_torque_and_speed * speed_rad_s);
+      state.power_ceiling_w / (now.rated.watts_per_torque_and_speed() * speed_rad_s);
   const double working_nm =
-      std::min({std::max(best_nm, holding_nm), allowed_nm, ratings::torque_nm});
-  const double guarding_nm = steeply_above(ratings::speed_rad_s * (1 + speed_band), speed_rad_s);
-  const double wanted_nm = std::min(working_nm + guarding_nm, ratings::peak_torque_nm);
-  return approach(state.torque_nm, wanted_nm, torque_rate_nm_s * now.step_s);
+      std::min({std::max(best_nm, holding_nm), allowed_nm, now.rated.torque_nm});
+  const double guarding_nm = std::max(speed_rad_s - now.rated.speed_rad_s() * (1 + speed_band), 0.0) * steep_nm_per_rad_s;
+  const double wanted_nm = std::min(working_nm + guarding_nm, now.rated.peak_torque_nm());
+  const double rate_nm_s = torque_rate_nm_s * (now.rated.torque_nm / reference_model.torque_nm);
+  return approach(state.torque_nm, wanted_nm, rate_nm_s * now.step_s);
 }
 
 // PI in velocity form: it yields a change of pitch, so at a limit there is nothing to wind up.
@@ -193,9 +192,9 @@ double next_pitch_deg(const State& state, const Situation& now) {
   const bool running = state.mode == Mode::starting || state.mode == Mode::generating;
   const double from_deg = approach(now.pitch_deg, state.pitch_deg, pitch_lead_deg);
   const double wanted_deg =
-      running ? from_deg + pitch_change_deg(state, now) : ratings::feathered_deg;
-  return std::clamp(approach(from_deg, wanted_deg, ratings::pitch_rate_deg_s * now.step_s), 0.0,
-                    ratings::feathered_deg);
+      running ? from_deg + pitch_change_deg(state, now) : Ratings::feathered_deg;
+  return std::clamp(approach(from_deg, wanted_deg, now.rated.pitch_rate_deg_s * now.step_s), 0.0,
+                    Ratings::feathered_deg);
 }
 
 void steer(State& state, const LawInput& input) {
@@ -206,6 +205,7 @@ void steer(State& state, const LawInput& input) {
     state.mean_flow_m_s = now.flow_m_s;
     state.flow_is_workable = now.flow_m_s >= now.tuned.cut_in_m_s ? 1 : 0;
   }
+  if (input.handover && !input.stop_latched) continue_from(*input.handover, state, now);
   watch_flow(state, now);
   state.mode = next_mode(state, now, input.setpoints.run);
   approach_limits(state, now);
@@ -217,12 +217,12 @@ void steer(State& state, const LawInput& input) {
 }  // namespace
 
 Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
-  State state = recall(memory);
+  State state = recall(memory, input.ratings);
   const Duration since_last_reading = state.primed == 1 ? input.elapsed : 0ns;
   const Assessment assessment =
-      state.protection.examine(input.sensors, since_last_reading, state.mode == Mode::parked);
+      state.protection.examine(input.sensors, input.ratings, since_last_reading, state.mode == Mode::parked);
   if (assessment.usable) steer(state, input);
-  memory = std::bit_cast<LawMemory>(state);
+  store(memory, state);
   return {
       .pitch_mdeg = rounded(state.pitch_deg * 1e3),
       .torque_nm = rounded(state.torque_nm),
@@ -231,7 +231,5 @@ Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
       .trip = assessment.trip,
   };
 }
-
-ControlLaw shipped_law() { return {"pitch_and_brake", pitch_and_brake_law, parameters}; }
 
 }  // namespace tidal

@@ -20,7 +20,7 @@ struct Protection {
 
   // `elapsed` is zero if there was no reading before. Unless the turbine is `parked`, a speed that
   // reads exactly as before is suspect: a live sensor has noise in its last digits.
-  Assessment examine(const Sensors& sensors, Duration elapsed, bool parked);
+  Assessment examine(const Sensors& sensors, const Ratings& rated, Duration elapsed, bool parked);
 };
 
 }  // namespace tidal

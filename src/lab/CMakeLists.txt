@@ -1,1 +1,1 @@
-tidal_folders(scenario check picture sim drill)
+tidal_folders(scenario check picture law sim drill)

@@ -25,7 +25,7 @@ struct Appointment {
   }
 };
 
-// Ends a replica's sleep, and does nothing else.
+// Ends a replica's sleep, or has its LawGuard look at a law that is running.
 inline constexpr int rousing_signal = SIGURG;
 
 }  // namespace tidal::os

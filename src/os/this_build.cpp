@@ -7,7 +7,7 @@
 #include <cstdio>
 #include <span>
 
-#include "control/fingerprint.hpp"
+#include "os/law_guard.hpp"
 #include "os/store.hpp"
 
 namespace tidal::os {
@@ -48,10 +48,10 @@ std::uint32_t build_id() {
 
 Build this_build() { return {.release = {TIDAL_RELEASE}, .id = build_id()}; }
 
-Build controller_build(const ControlLaw& law) {
+Build controller_build() {
   Build build = this_build();
   build.disk = disk_version;
-  build.law = fingerprint_of(law);
+  build.laws = fingerprints_of(installed_laws());
   return build;
 }
 
@@ -66,10 +66,15 @@ std::string name_of(const Build& build) {
 
 std::string to_json(const Build& build) {
   std::array<char, 128> text{};
-  (void)std::snprintf(
-      text.data(), text.size(), R"({"name":"%s","frames":%d,"disk":%d,"law":"%016)" PRIx64 R"("})",
-      name_of(build).c_str(), build.frames, build.disk, static_cast<std::uint64_t>(build.law));
-  return text.data();
+  (void)std::snprintf(text.data(), text.size(), R"({"name":"%s","frames":%d,"disk":%d,"laws":[)",
+                      name_of(build).c_str(), build.frames, build.disk);
+  std::string json = text.data();
+  for (const Hash law : build.laws) {
+    (void)std::snprintf(text.data(), text.size(), R"(%s"%016)" PRIx64 R"(")",
+                        json.ends_with('[') ? "" : ",", static_cast<std::uint64_t>(law));
+    json += text.data();
+  }
+  return json + "]}";
 }
 
 bool asks_for_version(int argc, char** argv) {

@@ -3,13 +3,12 @@
 
 #include <string>
 
-#include "control/law.hpp"
 #include "wire/build.hpp"
 
 namespace tidal::os {
 
 Build this_build();
-Build controller_build(const ControlLaw& law);
+Build controller_build();
 
 // Such as "0.1.0+3fa9c2d1". `readelf -n` shows the same digits.
 std::string name_of(const Build& build);

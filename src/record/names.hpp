@@ -28,7 +28,11 @@ constexpr std::string_view name_of(Mode mode) {
 }
 
 constexpr std::string_view name_of(StopCause cause) {
-  return name_among(cause, "none", "no_majority", "watchdog", "overspeed", "bad_sensor");
+  return name_among(cause, "none", "no_majority", "watchdog", "overspeed", "bad_sensor", "faulty_law");
+}
+
+constexpr std::string_view name_of(LawFault fault) {
+  return name_among(fault, "none", "out_of_range", "crashed", "overran", "diverged", "missing");
 }
 
 constexpr std::string_view name_of(Role role) {

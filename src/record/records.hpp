@@ -92,7 +92,7 @@ struct HeldCommand {};
 
 using Record =
     std::variant<Stepped, Enrolled, Founded, Decided, Event, Sampled, Judged, LatchChanged,
-                 ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
+                 ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand, LawFailed>;
 
 struct Entry {
   TrueTime at;  // for a node's note, the `now` of the advance after which it was collected

@@ -6,6 +6,8 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "schedule/config/ratings_keys.hpp"
+
 // Times are written as whole nanoseconds, and a missing value as null.
 namespace nlohmann {
 
@@ -46,13 +48,30 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunKind, {{RunKind::simulation, "simulation"},
                                        {RunKind::site, "site"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_delay, drift_ppm,
                                    horizon_cycles, ride_through)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ratings, power_w, speed_urad_s, lowest_speed_urad_s, torque_nm, pitch_rate_deg_s, gear_ratio, radius_m, inertia_kg_m2)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResourceUse, controller_cores, plant_cores,
                                                 gateway_cores, controller_pss_kib, steal_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, timing, phases,
-                                   sync_off, law, judged_from, judged_until, records_dropped,
+                                   sync_off, law, ratings, judged_from, judged_until, records_dropped,
                                    resources)
 
 namespace {
+
+bool is_fractional_rating(std::string_view name) {
+  bool found = false;
+  for_each_rating(reference_model, [&]<typename T>(std::string_view key, T /*value*/, auto... /*range*/) {
+    found = found || (key == name && std::is_floating_point_v<T>);
+  });
+  return found;
+}
+
+bool is_possible(const Ratings& ratings) {
+  bool possible = ratings.lowest_speed_urad_s <= ratings.speed_urad_s;
+  for_each_rating(ratings, [&](auto /*key*/, auto value, auto least, auto most) {
+    possible = possible && least <= value && value <= most;
+  });
+  return possible;
+}
 
 // The library would cast any fraction to an integer, even one too large to fit. So a fraction where
 // an integer belongs is made into a string, which the library then refuses.
@@ -62,7 +81,7 @@ nlohmann::json parse_without_stray_fractions(std::istream& file) {
   return Json::parse(file, [&key](int /*depth*/, Json::parse_event_t event, Json& value) {
     if (event == Json::parse_event_t::key) key = value;
     const bool takes_fractions = key.ends_with("_ppm") || key.ends_with("_cores") ||
-                                 key.ends_with("_kib") || key == "steal_s";
+                                 key.ends_with("_kib") || key == "steal_s" || is_fractional_rating(key);
     if (value.is_number_float() && !takes_fractions) value = "a fraction";
     return true;
   });
@@ -77,7 +96,7 @@ bool is_possible(const RunInfo& info) {
   return !info.phases.empty() && info.phases.size() <= limits::turbines && 1us <= timing.cycle &&
          timing.cycle <= 1min && fits_a_cycle(timing.slot) && fits_a_cycle(timing.clock_bound) &&
          fits_a_cycle(timing.network_delay) && std::ranges::all_of(info.phases, fits_a_cycle) &&
-         is_a_time(info.judged_from) && is_a_time(info.judged_until);
+         is_a_time(info.judged_from) && is_a_time(info.judged_until) && is_possible(info.ratings);
 }
 
 }  // namespace
@@ -89,7 +108,8 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule) {
                .commit = this_commit(),
                .kind = kind,
                .hosts = static_cast<HostId>(schedule.config.hosts.size()),
-               .timing = schedule.config.timing};
+               .timing = schedule.config.timing,
+.ratings = schedule.config.ratings};
   for (const UnitPlan& unit : schedule.units) info.phases.push_back(unit.phase);
   return info;
 }
@@ -109,6 +129,7 @@ RunInfo read_run_info(const std::filesystem::path& run) {
   try {
     nlohmann::json written = parse_without_stray_fractions(file);
     written.emplace("commit", RunInfo{}.commit);  // older builds wrote none
+    written.emplace("ratings", reference_model);  // likewise
     auto info = written.get<RunInfo>();
     if (!is_possible(info)) throw refuse("describes no possible array");
     return info;

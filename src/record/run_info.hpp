@@ -38,7 +38,8 @@ struct RunInfo {
   Timing timing;
   std::vector<Duration> phases;  // one for each turbine
   bool sync_off = false;
-  std::string law{installed_law().name};
+  std::string law{linked_laws().front().name};  // that its units began with
+  Ratings ratings;
 
   // Service is judged in this window; safety, wherever there are records. Left open, it runs from
   // when every turbine was first commanded until the first plant's records end. Close it before

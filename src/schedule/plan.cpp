@@ -68,10 +68,10 @@ std::vector<UnitPlan> lay_out_units(const ArrayConfig& config, const Placement& 
   return units;
 }
 
-// Covers all that nodes must agree on: the timing, and who sits where and talks to whom. Addresses
+// Covers all that nodes must agree on: the timing, the ratings, and who sits where and talks to whom. Addresses
 // are left out, so that a machine can be replaced by one with another while the rest run.
 Hash fingerprint_of(const Schedule& schedule) {
-  Hash hash = hash_of(schedule.config.timing);
+  Hash hash = hash_of(std::array{hash_of(schedule.config.timing), hash_of(schedule.config.ratings)});
   for (UnitPlan unit : schedule.units) {
     unit.turbine_address = {};
     for (ReplicaPlan& replica : unit.replicas) replica.address = {};

@@ -10,6 +10,7 @@
 #include "base/bounded.hpp"
 #include "base/ids.hpp"
 #include "base/limits.hpp"
+#include "schedule/ratings.hpp"
 #include "schedule/timing.hpp"
 
 namespace tidal {
@@ -58,6 +59,7 @@ struct ArrayConfig {
   std::vector<HostConfig> hosts;
   std::vector<PlantConfig> plants;
   std::vector<GatewayConfig> gateways;
+  Ratings ratings;
   Duration spare_after = 20s;  // how long a host must be dead before a spare takes its places
 };
 

@@ -55,6 +55,15 @@ void verify_fault_handling(const Timing& timing) {
           in_ms(timing.ride_through), in_ms(shortest), in_ms(limits::longest_ride_through));
 }
 
+void verify_ratings(const Ratings& ratings) {
+  require(ratings.lowest_speed_urad_s <= ratings.speed_urad_s,
+          "lowest_speed_urad_s is above the rated speed: lower it to {} or less", ratings.speed_urad_s);
+  const double needed_nm = ratings.power_w / ratings.watts_per_torque_and_speed() / ratings.speed_rad_s();
+  require(std::fabs(ratings.torque_nm / needed_nm - 1) <= 0.1,
+          "rated power at rated speed takes {:.0f} Nm at this gear ratio, but torque_nm is {}: "
+          "check all four against the data sheet", needed_nm, ratings.torque_nm);
+}
+
 void verify_unit(const ArrayConfig& config, const UnitPlan& unit, std::size_t turbine) {
   require(unit.plant < config.plants.size(), "turbine {} is in no plant", turbine);
   require(unit.phase >= 0ns && unit.phase < config.timing.cycle,
@@ -175,6 +184,7 @@ void verify(const Schedule& schedule) {
               schedule.gateways.size() == config.gateways.size(),
           "it does not have exactly the config's turbines and gateways");
   verify(config.timing);
+  verify_ratings(config.ratings);
   for (std::size_t turbine = 0; turbine < schedule.units.size(); ++turbine) {
     verify_unit(config, schedule.units[turbine], turbine);
   }

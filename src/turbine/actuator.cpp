@@ -7,14 +7,14 @@ namespace {
 
 // Where a safe stop ends.
 constexpr Actuation stop_actuation{
-    .pitch_mdeg = rounded(ratings::feathered_deg * 1e3), .brake = true, .mode = Mode::stopping};
+    .pitch_mdeg = rounded(Ratings::feathered_deg * 1e3), .brake = true, .mode = Mode::stopping};
 
 // The least torque during a stop, whose last command may have had none. It rises from nothing at a
 // speed that no healthy stop reaches to the generator's peak at the law's limit.
-double overspeed_torque_nm(double speed_rad_s) {
-  constexpr double from_rad_s = 1.1 * ratings::speed_rad_s;
-  const double share = (speed_rad_s - from_rad_s) / (ratings::overspeed_rad_s - from_rad_s);
-  return std::clamp(share, 0.0, 1.0) * ratings::peak_torque_nm;
+double overspeed_torque_nm(const Ratings& ratings, double speed_rad_s) {
+  const double from_rad_s = 1.1 * ratings.speed_rad_s();
+  const double share = (speed_rad_s - from_rad_s) / (ratings.overspeed_rad_s() - from_rad_s);
+  return std::clamp(share, 0.0, 1.0) * ratings.peak_torque_nm();
 }
 
 Judged command_row(const Command& command, const Arrival& arrival, Verdict verdict) {
@@ -28,8 +28,8 @@ bool agree(const Judged& one, const Judged& other) {
 
 }  // namespace
 
-Actuator::Actuator(const Timing& timing, Latch latch, Version secured)
-    : timing_(timing), echo_{.secured = secured}, stop_(timing, latch) {}
+Actuator::Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version secured)
+    : timing_(timing), ratings_(ratings), echo_{.secured = secured}, stop_(timing, latch) {}
 
 void Actuator::raise_fence(Epoch epoch) { echo_.fence = std::max(echo_.fence, epoch); }
 
@@ -116,7 +116,7 @@ void Actuator::judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes&
 }
 
 void Actuator::watch_speed(double speed_rad_s, Cycle next, TurbineNotes& notes) {
-  if (speed_rad_s > ratings::trip_speed_rad_s) stop_.trip(next, Trip::overspeed, notes);
+  if (speed_rad_s > ratings_.trip_speed_rad_s()) stop_.trip(next, Trip::overspeed, notes);
 }
 
 // Feathering takes nine seconds, and without its load the rotor would overspeed long before.
@@ -124,8 +124,8 @@ Demand Actuator::demand(double speed_rad_s) const {
   const Actuation& last = obeyed_.actuation;
   const auto torque_nm = static_cast<double>(last.torque_nm);
   if (is_armed()) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
-  if (speed_rad_s < ratings::braking_speed_rad_s) return Demand{};
-  return {ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(speed_rad_s)), false};
+  if (speed_rad_s < Ratings::braking_speed_rad_s) return Demand{};
+  return {Ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(ratings_, speed_rad_s)), false};
 }
 
 std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {

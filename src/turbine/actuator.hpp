@@ -30,7 +30,7 @@ struct Arrival {
 class Actuator {
  public:
   // Comes up parked, with whatever was saved before a restart.
-  Actuator(const Timing& timing, Latch latch, Version secured);
+  Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version secured);
 
   // Rejects every epoch below this one from now on.
   void raise_fence(Epoch epoch);
@@ -90,6 +90,7 @@ class Actuator {
   void count_empty_cycle(TurbineNotes& notes);
 
   Timing timing_;
+  Ratings ratings_;
   Echo echo_;  // but for what `echo` takes from the streaks and the stop
   std::optional<OpenCycle> open_;
   SafeStopLatch stop_;

@@ -11,8 +11,8 @@ constexpr std::uint64_t readings_per_spike = 25;
 
 }  // namespace
 
-Machine::Machine(const SeaState& sea, TurbineId turbine)
-    : sea_(sea, turbine), noise_(Random{sea.seed}.stream(limits::turbines + turbine)) {}
+Machine::Machine(const SeaState& sea, TurbineId turbine, const Ratings& ratings)
+    : sea_(sea, turbine), rotor_(ratings), noise_(Random{sea.seed}.stream(limits::turbines + turbine)) {}
 
 void Machine::advance(Duration cycle, const Demand& next) {
   for (Duration left = cycle; left > 0ns; left -= Rotor::longest_step) {
@@ -40,8 +40,8 @@ std::int32_t Machine::read_speed_urad_s() {
   const bool spike_due = ++readings_ % readings_per_spike == 0;
   switch (fault_) {
     case SensorFault::stuck: return speed_reading_urad_s_;
-    case SensorFault::out_of_range: return 10 * rated_speed_urad_s;
-    case SensorFault::spikes: return spike_due ? healthy + rated_speed_urad_s : healthy;
+    case SensorFault::out_of_range: return 10 * rotor_.ratings().speed_urad_s;
+    case SensorFault::spikes: return spike_due ? healthy + rotor_.ratings().speed_urad_s : healthy;
     case SensorFault::none: break;
   }
   return healthy;

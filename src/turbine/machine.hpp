@@ -20,7 +20,7 @@ enum class SensorFault : std::uint8_t {
 
 class Machine {
  public:
-  Machine(const SeaState& sea, TurbineId turbine);
+  Machine(const SeaState& sea, TurbineId turbine, const Ratings& ratings);
 
   // Lets one cycle pass under the previous demand, and only then obeys `next`. So a command always
   // acts at the end of its cycle, no matter when in that cycle it arrived.

@@ -22,8 +22,10 @@ void SafeStopLatch::begin(Cycle cycle, StopCause cause, TurbineNotes& notes) {
 
 void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineNotes& notes) {
   if (trip == Trip::none || is_trip(latch_.cause)) return;
-  set(cycle, {cycle, trip == Trip::overspeed ? StopCause::overspeed : StopCause::bad_sensor},
-      notes);
+  const StopCause cause = trip == Trip::overspeed    ? StopCause::overspeed
+                          : trip == Trip::bad_sensor ? StopCause::bad_sensor
+                                                     : StopCause::faulty_law;
+  set(cycle, {cycle, cause}, notes);
 }
 
 bool SafeStopLatch::lets_pass(const Command& command, TurbineNotes& notes) {

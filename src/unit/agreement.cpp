@@ -94,12 +94,16 @@ void Agreement::found(const GroundState& founding_state) {
 
 // Others adopt an undecided value, and build on it, with no way to check it. So its state and its
 // hash come from separate steps: if a bit flips during either, this replica is no longer intact.
+// But a law that is erratic would evict each leader in turn, so that is left to the followers.
 Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
   ensure(leading_ && accepted_, "only a leader proposes");
   Proposal proposal{promised_, has_firm_members(), false, accepted_->state, inputs};
   if (inputs) {
     accepted_->state = machine_.step(proposal.base, hash_of(proposal.base), *inputs);
-    accepted_->hash = hash_of(machine_.step(proposal.base, accepted_->hash, *inputs));
+    const GroundState again = machine_.step(proposal.base, accepted_->hash, *inputs);
+    const bool differs = again.law != accepted_->state.law || again.actuation != accepted_->state.actuation;
+    if (differs && machine_.is_erratic(proposal.base, *inputs)) accepted_->state = again;
+    accepted_->hash = hash_of(again);
   }
   accepted_->epoch = promised_;
   decided_ = false;
@@ -157,7 +161,8 @@ const Value& Agreement::accepted() const {
 
 void Agreement::flip_state_bit(std::size_t bit) {
   if (!accepted_) return;
-  LawMemory& words = accepted_->state.law;
+  auto& words = accepted_->state.law.memory;
+  if (words.empty()) words.push_back(0);
   words[bit / 64 % words.size()] ^= std::uint64_t{1} << (bit % 64);
 }
 

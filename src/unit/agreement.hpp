@@ -97,6 +97,7 @@ class Agreement {
 
   // ---- State ----
 
+  [[nodiscard]] const StateMachine& machine() const { return machine_; }
   [[nodiscard]] bool is_member() const { return accepted_.has_value(); }
   [[nodiscard]] bool is_leading() const { return leading_; }
   [[nodiscard]] bool is_decided() const { return decided_; }

@@ -12,8 +12,7 @@ namespace tidal {
 class BookKeeper {
  public:
   // What was read may never have been synced, so it counts as saved only once it is saved again.
-  explicit BookKeeper(const std::optional<OrderBook>& disk)
-      : book_(disk.value_or(OrderBook{})), log_(book_) {}
+  explicit BookKeeper(const OrderBook& disk) : book_(disk), log_(book_) {}
 
   // Only decided books: an undecided one could outrank, on disk, what was acknowledged instead.
   void keep(const OrderBook& decided, Cycle cycle, const Requests& requests = {}) {

@@ -1,11 +1,11 @@
 #include "unit/founding.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidal {
 
 void Founding::add(Seat seat, Incarnation incarnation, const Offer& offer) {
+  if (offers() == 0) best_ = offer.book;
   incarnations_[seat] = incarnation;
   latest_ = std::max({latest_, offer.latest, offer.book.version.formation + 1});
   if (offer.book.version > best_.version) best_ = offer.book;
@@ -22,13 +22,9 @@ Hold Founding::hold(Version secured) const {
   return best_.version < secured ? Hold::setpoints_lost : Hold::none;
 }
 
-GroundState Founding::state(Seat founder, Hash vocabulary) const {
-  GroundState state{.cycle = latest_, .book = best_};
+GroundState Founding::state(Seat founder, Hash law) const {
+  GroundState state{.cycle = latest_, .law = {law}, .book = best_};
   state.book.version.formation = latest_;
-  if (std::exchange(state.book.vocabulary, vocabulary) != vocabulary) {
-    state.book.in_force.setpoints.tuning = {};
-    for (PendingOrders& each : state.book.pending) each.orders.setpoints.tuning = {};
-  }
   state.membership.leader = founder;
   state.membership.drain = {drain_.seat, latest_};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {

@@ -22,9 +22,8 @@ class Founding {
   // Why the offers so far are not enough, if they are not.
   [[nodiscard]] Hold hold(Version secured) const;
 
-  // It lies after every cycle that any earlier formation can have decided. Parameters that
-  // were saved under another vocabulary go back to their usual values.
-  [[nodiscard]] GroundState state(Seat founder, Hash vocabulary) const;
+  // It lies after every cycle that any earlier formation can have decided.
+  [[nodiscard]] GroundState state(Seat founder, Hash law) const;
 
  private:
   std::array<Incarnation, replicas_per_unit> incarnations_{};

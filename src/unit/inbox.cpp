@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
+#include "unit/order_book.hpp"
 #include "unit/replica.hpp"
 
 namespace tidal {
@@ -111,7 +112,8 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       },
       [&](const Standing& standing) {
         highest_epoch_ = std::max(highest_epoch_, standing.promised);
-        if (standing.joining && standing.law == build_.law) {
+        if (standing.disagrees_with_both) divergence_.heard_refusing_both(from, now);
+        if (standing.joining && can_serve_with(standing.laws)) {
           roster_.heard_joining(from, frame.incarnation, frame.stamp.state == ClockState::sure,
                                 now);
         }
@@ -119,6 +121,10 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       [](const auto& /*only its time stamps matter*/) {},
   };
   std::visit(file, frame.message);
+}
+
+bool Replica::can_serve_with(const LawFingerprints& laws) const {
+  return contains(laws, agreement_.machine().laws.front().fingerprint);
 }
 
 void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
@@ -147,7 +153,8 @@ void Replica::file_claim(const Delivery& frame, const Claim& claim, Cycle now) {
 
 void Replica::file_from_gateway(const Delivery& frame, Cycle now) {
   if (const auto* request = std::get_if<Request>(&frame.message)) {
-    desk_.receive(*request, frame.from, now);
+    const StateMachine& machine = agreement_.machine();
+    if (is_valid(request->change, machine.ratings, machine.laws)) desk_.receive(*request, frame.from, now);
   }
   if (const auto* order = std::get_if<DrainOrder>(&frame.message)) drain_order_ = *order;
   const auto* word = std::get_if<Override>(&frame.message);

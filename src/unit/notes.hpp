@@ -34,6 +34,12 @@ struct Founded {
   bool overridden = false;
 };
 
+// In the step with this hash the law was found faulty. Comes after its Stepped.
+struct LawFailed {
+  Hash step{};
+  LawFault fault = LawFault::none;
+};
+
 // This replica holds this cycle's value and knows it decided. For a follower it is also its vote.
 struct Decided {
   Cycle cycle;
@@ -66,6 +72,6 @@ struct Event {
   Seat subject = 0;
 };
 
-using ReplicaNote = std::variant<Stepped, Enrolled, Founded, Decided, Event>;
+using ReplicaNote = std::variant<Stepped, Enrolled, Founded, Decided, Event, LawFailed>;
 
 }  // namespace tidal

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "control/law.hpp"
-
 namespace tidal {
 namespace {
 
@@ -47,6 +45,10 @@ Orders with(Orders orders, const Change& change) {
   setpoints.power_limit_w = change.power_limit_w.value_or(setpoints.power_limit_w);
   setpoints.speed_limit_urad_s = change.speed_limit_urad_s.value_or(setpoints.speed_limit_urad_s);
   setpoints.run = change.run.value_or(setpoints.run);
+  if (change.tuning != Tuning{}) {
+    setpoints.tuning = setpoints.tuning_for(change.tuned_for);
+    setpoints.tuned_for = change.tuned_for;
+  }
   for (std::size_t place = 0; place < change.tuning.size(); ++place) {
     if (change.tuning[place] != 0) setpoints.tuning[place] = change.tuning[place];
   }
@@ -54,11 +56,16 @@ Orders with(Orders orders, const Change& change) {
   return orders;
 }
 
-bool is_valid(const Change& change) {
-  const Setpoints asked = with({}, change).setpoints;
-  return 0 <= asked.power_limit_w && asked.power_limit_w <= rated_power_w &&
-         lowest_speed_limit_urad_s <= asked.speed_limit_urad_s &&
-         asked.speed_limit_urad_s <= rated_speed_urad_s && installed_law().allows(asked.tuning);
+bool is_within(const Ratings& ratings, const Change& change) {
+  const Setpoints asked = with({unlimited(ratings)}, change).setpoints;
+  return 0 <= asked.power_limit_w && asked.power_limit_w <= ratings.power_w &&
+         ratings.lowest_speed_urad_s <= asked.speed_limit_urad_s &&
+         asked.speed_limit_urad_s <= ratings.speed_urad_s;
+}
+
+bool is_valid(const Change& change, const Ratings& ratings, Laws laws) {
+  const auto takes_it = [&](const InstalledLaw& law) { return law.takes(change.tuning, change.tuned_for); };
+  return is_within(ratings, change) && std::ranges::any_of(laws, takes_it);
 }
 
 bool is_stop(const Change& change) { return !change.run.value_or(true); }
@@ -115,7 +122,7 @@ void turn_to(OrderBook& book, Cycle cycle) {
 }
 
 void enrol(OrderBook& book, const Request& request, Cycle cycle) {
-  if (!is_valid(request.change) || !is_due(book, request, cycle)) return;
+  if (!is_due(book, request, cycle)) return;
   const Cycle start = cycle + limits::start_lead_cycles;
   if (book.pending.empty() || book.pending.back().start != start) {
     if (book.pending.full()) return;

@@ -22,7 +22,9 @@
 namespace tidal {
 
 Orders with(Orders orders, const Change& change);
-bool is_valid(const Change& change);
+bool is_within(const Ratings& ratings, const Change& change);
+// Replicas may hold different laws, so a step must not ask this.
+bool is_valid(const Change& change, const Ratings& ratings, Laws laws);
 bool is_stop(const Change& change);
 bool is_start(const Change& change);  // an order to run, or a restart
 
@@ -52,7 +54,7 @@ bool postdates_formation(const OrderBook& book, const Request& request);
 // Puts in force what starts by `cycle`, and drops the receipts that nobody may ask about any more.
 void turn_to(OrderBook& book, Cycle cycle);
 
-// Makes the request the next revision, if it is valid and due.
+// Makes the request the next revision, if it is due.
 void enrol(OrderBook& book, const Request& request, Cycle cycle);
 
 struct Enrolment {

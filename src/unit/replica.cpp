@@ -42,13 +42,13 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
     : self_(charter.self),
       build_(start.build),
       timetable_(charter.timetable),
-      vocabulary_(start.law.vocabulary()),
       disk_turn_(start.disk_turn),
       clock_(charter, start.now, first_guess(timetable_, start), ArrayTime{}, start.sync),
       round_(timetable_, Cycle{}),
       roster_(self_.seat),
-      agreement_(self_.seat, start.incarnation, {start.law.step, timetable_.timing.cycle}),
-      keeper_(start.disk),
+      agreement_(self_.seat, start.incarnation, {start.laws, timetable_.timing.cycle, charter.ratings, start.guard}),
+      keeper_(start.disk.value_or(OrderBook{.in_force = {unlimited(charter.ratings)}})),
+ divergence_(self_.seat),
       endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address) {
   for (const Peer& peer : charter.peers) {
     if (peer.id.is_gateway()) gateways_.push_back(peer.id);
@@ -56,6 +56,7 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
       (peer.id.unit == self_.unit ? other_replicas_ : distant_peers_).push_back(peer.id);
     }
   }
+  build_.laws = fingerprints_of(start.laws);
   note(EventKind::started);
 }
 
@@ -156,7 +157,7 @@ Regions Replica::regions() {
   add_region(regions, round_);
   add_region(regions, roster_);
   add_region(regions, agreement_);
-  add_region(regions, last_decided_, last_decided_.actuation);
+  add_region(regions, last_decided_, last_decided_.law_fault);
   add_region(regions, to_be_whole_, drain_order_);
   if (proposal_) add_region(regions, proposal_);
   if (round_.proposed && !round_.closed) add_region(regions, own_proposal_);
@@ -212,6 +213,7 @@ void Replica::follow(Cycle latest) {
     case Acceptance::outranked: return count(Branch::refused_outranked);
     case Acceptance::mismatched:
       round_.miscomputed = proposer;
+      divergence_.refused_proposal_of(proposer, cycle());
       return count(Branch::refused_mismatch);
     case Acceptance::evicted: count(Branch::evicted); return rejoin();
   }
@@ -313,7 +315,8 @@ Inputs Replica::gather_inputs() const {
   Inputs inputs{.sample = sample_.input(),
                 .earlier = sample_.earlier,
                 .proposer = self_.seat,
-                .present = roster_.present(base.cycle)};
+                .present = roster_.present(base.cycle),
+ .law_diverged = divergence_.blames_law(cycle())};
   inputs.earlier.erase_if([&](const PlantInput& each) { return each.cycle <= base.cycle; });
   // One change of members at a time, each decided before the next.
   if (agreement_.has_firm_members()) inputs.admission = roster_.applicant(base.membership, cycle());
@@ -334,6 +337,11 @@ void Replica::note_step(const GroundState& base) {
   const OrderBook& book = state.book;
   notes_.push_back(
       Stepped{state.cycle, state.parent, hash, book.revision_in_force(), book.in_force.setpoints});
+  const bool was_tried = state.law != base.law ||
+                         book.in_force.released_stop != base.book.in_force.released_stop;
+  if (state.law.fault != LawFault::none && was_tried) {
+    notes_.push_back(LawFailed{hash, state.law.fault});
+  }
   for (std::int64_t back = book.version.revision - base.book.version.revision; back > 0; --back) {
     const Receipt& receipt = *(book.receipts.end() - back);
     notes_.push_back(Enrolled{hash, receipt.request, book.version.revision + (1 - back),
@@ -374,7 +382,9 @@ void Replica::learn(const Proposal& proposal) {
                    .epoch = epoch,
                    .hash = hash,
                    .membership = state.membership,
-                   .actuation = state.actuation};
+                   .actuation = state.actuation,
+ .law = state.law.fingerprint, .law_fault = state.law.fault};
+  if (state.law.fault != LawFault::none) divergence_.forget();
   notes_.push_back(Decided{state.cycle, epoch, hash, state.book.revision_in_force(), whole});
 }
 

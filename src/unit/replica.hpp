@@ -9,9 +9,9 @@
 #include <span>
 
 #include "clock/node.hpp"
-#include "control/law.hpp"
 #include "unit/agreement.hpp"
 #include "unit/branches.hpp"
+#include "unit/divergence.hpp"
 #include "unit/founding.hpp"
 #include "unit/newcomer_wait.hpp"
 #include "unit/notes.hpp"
@@ -25,7 +25,8 @@ struct ReplicaStart {
   Incarnation incarnation{};      // random, never zero
   std::optional<OrderBook> disk;  // what was found there, if anything was sound
   LocalTime now;
-  ControlLaw law = installed_law();
+  Laws laws;  // they outlive the replica
+  Guard guard = unguarded;
   Sync sync = Sync::on;
   std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
   Build build;
@@ -84,6 +85,7 @@ class Replica {
   void file_from_turbine(const Delivery& frame, LocalTime arrived);
   void count_seconds(const Seconded& seconded);
   void file_from_replica(const Delivery& frame, Cycle now);
+  [[nodiscard]] bool can_serve_with(const LawFingerprints& laws) const;
   void file_vote(const Delivery& frame, const Vote& vote, Cycle now);
   void file_claim(const Delivery& frame, const Claim& claim, Cycle now);
   void file_from_gateway(const Delivery& frame, Cycle now);
@@ -164,7 +166,6 @@ class Replica {
   NodeId self_;
   Build build_;
   Timetable timetable_;
-  Hash vocabulary_;  // of its law
   std::uint8_t disk_turn_;
   Recipients other_replicas_;
   Recipients distant_peers_;
@@ -186,6 +187,7 @@ class Replica {
   bool losing_records_ = false;
   bool has_more_answers_ = false;  // than the outbox could take
   NewcomerWait newcomer_wait_;
+  Divergence divergence_;
   Epoch highest_epoch_;  // that anyone is known to have promised or used
 
   // What has arrived and not been dealt with.

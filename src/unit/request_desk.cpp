@@ -63,7 +63,7 @@ void RequestDesk::receive(const Request& request, NodeId from, Cycle now, Cycle 
                             [&](const Waiting& each) { return each.request.id == request.id; });
   if (entry == waiting_.end()) {
     const bool full = waiting_.size() == limits::waiting_requests;
-    if (!is_valid(request.change) || (full && !is_stop(request.change))) return;
+    if (full && !is_stop(request.change)) return;
     if (full) waiting_.erase(waiting_.begin());
     entry = waiting_.insert(waiting_.end(), {request, now});
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/hash.hpp"
 #include "unit/membership.hpp"
 #include "unit/order_book.hpp"
 
@@ -10,10 +11,14 @@ namespace tidal {
 
 GroundState StateMachine::step(const GroundState& base, Hash base_hash,
                                const Inputs& inputs) const {
-  GroundState next = control(base, inputs.earlier, inputs.sample);
+  GroundState next = base;
+  if (inputs.law_diverged) next.law = {base.law.fingerprint, LawFault::diverged};
+  next = control(next, inputs.earlier, inputs.sample);
   next.parent = base_hash;
   next.membership = next_membership(base.membership, inputs);
-  for (const Request& request : inputs.requests) enrol(next.book, request, next.cycle);
+  for (const Request& request : inputs.requests) {
+    if (is_within(ratings, request.change)) enrol(next.book, request, next.cycle);
+  }
   return next;
 }
 
@@ -28,18 +33,49 @@ GroundState StateMachine::control(GroundState state, const EarlierSamples& earli
   return state;
 }
 
+bool StateMachine::is_erratic(const GroundState& base, const Inputs& inputs) const {
+  const auto result = [&] { return hash_of(control(base, inputs.earlier, inputs.sample)); };
+  const std::array results{result(), result(), result(), result()};
+  return results[0] != results[1] && results[2] != results[3];
+}
+
 // The command that carries a trip may never arrive, so the trip stays until a sample shows it.
 void StateMachine::run_law(GroundState& state, const PlantInput& sample) const {
   const std::int64_t cycles = std::clamp<std::int64_t>(sample.cycle - state.cycle, 0,
                                                        std::numeric_limits<std::int32_t>::max());
   const Trip unlatched = is_trip(sample.stop) ? Trip::none : state.actuation.trip;
+  const Cycle released_before = state.book.in_force.released_stop;
   state.cycle = sample.cycle;
   turn_to(state.book, sample.cycle);
-  state.actuation = law(state.law, {.sensors = sample.sensors,
-                                    .setpoints = state.book.in_force.setpoints,
-                                    .stop_latched = sample.stop != StopCause::none,
-                                    .elapsed = is_founding(state) ? 0ns : cycles * cycle_length});
+  LawInput input{.sensors = sample.sensors,
+                 .setpoints = state.book.in_force.setpoints,
+                 .stop_latched = sample.stop != StopCause::none,
+                 .elapsed = is_founding(state) ? 0ns : cycles * cycle_length,
+                 .ratings = ratings};
+  if (state.law.fault != LawFault::none && state.book.in_force.released_stop != released_before) {
+    state.law.fault = LawFault::none;
+    input.elapsed = 0ns;
+  }
+  state.actuation = call(state.law, input);
   if (unlatched != Trip::none) state.actuation.trip = unlatched;
+}
+
+Actuation StateMachine::call(LawState& state, const LawInput& input) const {
+  LawMemory memory{};
+  std::ranges::copy(state.memory, memory.begin());
+  state.memory.clear();
+  LawResult result{.fault = state.fault};
+  if (result.fault == LawFault::none) {
+    const InstalledLaw* law = find_law(laws, state.fingerprint);
+    result = law != nullptr ? law->run(memory, input, guard) : LawResult{{}, LawFault::missing};
+  }
+  state.fault = result.fault;
+  if (result.fault != LawFault::none) return trip_for_faulty_law(input.sensors, ratings);
+
+  std::span<const std::uint64_t> used{memory};
+  while (!used.empty() && used.back() == 0) used = used.first(used.size() - 1);
+  for (const std::uint64_t word : used) state.memory.push_back(word);
+  return result.actuation;
 }
 
 }  // namespace tidal

@@ -6,9 +6,13 @@
 // is no longer than that lead runs the law on every sample on its way, and a longer one lands
 // beyond it. So all states that descend from one of cycle d hold the same command for any cycle up
 // to d + start_lead_cycles, whoever proposed them, and whichever cycles were decided in between.
+//
+// A faulty law fails alike at every replica, so its fault is a result like any other: the step
+// trips the turbine and goes on without the law. A replica whose guard alone sees a fault merely
+// computes another hash, and is outvoted.
 #pragma once
 
-#include "control/law.hpp"
+#include "control/installed_law.hpp"
 #include "wire/ground_state.hpp"
 
 namespace tidal {
@@ -17,8 +21,10 @@ namespace tidal {
 inline bool is_founding(const GroundState& state) { return state.parent == Hash{}; }
 
 struct StateMachine {
-  Law law = nullptr;
+  Laws laws;
   Duration cycle_length{};
+  Ratings ratings;
+  Guard guard = unguarded;
 
   [[nodiscard]] GroundState step(const GroundState& base, Hash base_hash,
                                  const Inputs& inputs) const;
@@ -27,8 +33,12 @@ struct StateMachine {
   [[nodiscard]] GroundState control(GroundState state, const EarlierSamples& earlier,
                                     const PlantInput& sample) const;
 
+  // Whether the step gives two results twice over, which one flipped bit cannot explain.
+  [[nodiscard]] bool is_erratic(const GroundState& base, const Inputs& inputs) const;
+
  private:
   void run_law(GroundState& state, const PlantInput& sample) const;
+  Actuation call(LawState& state, const LawInput& input) const;
 };
 
 }  // namespace tidal

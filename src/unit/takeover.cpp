@@ -162,7 +162,7 @@ void Replica::try_founding() {
     return agreement_.withdraw_claim();
   }
 
-  agreement_.found(founding_.state(self_.seat, vocabulary_));
+  agreement_.found(founding_.state(self_.seat, agreement_.machine().laws.front().fingerprint));
   const Value& first = agreement_.accepted();
   notes_.push_back(Founded{first.hash, first.state.cycle, founding_.best(), overridden});
   begin_leading();

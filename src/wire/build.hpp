@@ -1,14 +1,15 @@
 // Which builds can serve in one array, and how they are told apart.
 //
-// Two builds are compatible if they have the same frame version, disk version and law, and plan the
-// same schedule from the site's config. All else may differ. Each of the four is also enforced
+// Two builds are compatible if they have the same frame version and disk version, hold the laws in
+// service, and plan the same schedule from the site's config. All else may differ. Each of the four is also enforced
 // where it matters: by an endpoint, a store, and a unit that is asked to admit a newcomer.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <tuple>
 
-#include "base/ids.hpp"
+#include "control/installed_law.hpp"
 
 namespace tidal {
 
@@ -21,9 +22,12 @@ struct Build {
   std::uint32_t id = 0;                   // the start of the digest that the linker gave it
   std::uint8_t frames = frame_version;
   std::uint16_t disk = 0;
-  Hash law{};  // see control/fingerprint.hpp; zero for a gateway
+  LawFingerprints laws;  // none for a gateway
 
-  friend constexpr auto operator<=>(const Build&, const Build&) = default;
+  friend bool operator==(const Build&, const Build&) = default;
+  friend bool operator<(const Build& a, const Build& b) {
+    return std::tie(a.release, a.id) < std::tie(b.release, b.id);
+  }
 };
 
 }  // namespace tidal

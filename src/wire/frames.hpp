@@ -172,7 +172,8 @@ struct Offer {
 struct Standing {
   Epoch promised;
   bool joining = false;  // it is no member
-  Hash law{};            // a newcomer that would compute differently is not admitted
+  LawFingerprints laws;  // a newcomer that lacks its unit's law is not admitted
+  bool disagrees_with_both = false;  // see unit/divergence.hpp
 };
 
 // ---- Between replicas and gateways; a gateway sends Request, Override or DrainOrder ----
@@ -236,6 +237,8 @@ struct Report {
   Hash hash{};
   Membership membership;
   Actuation actuation;
+  Hash law{};  // that is running
+  LawFault law_fault = LawFault::none;
   Edition newest;  // in force or about to be; what the sender would offer to form from
   SavedStop saved_stop;
   // What samples have brought since the last report.

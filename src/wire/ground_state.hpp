@@ -27,6 +27,7 @@ struct Change {
   std::optional<bool> run;
   std::optional<Cycle> release_stop;
   Tuning tuning{};  // a zero leaves that parameter as it is
+  LawFamily tuned_for{};  // if that is not the setpoints' own, their tuning is dropped first
 
   friend bool operator==(const Change&, const Change&) = default;
 };
@@ -108,7 +109,6 @@ struct OrderBook {
   LastSet last_set;
   StopId last_stop{};  // the newest, even if it found the turbine stopped or has been lifted
   LoneWork lone_work;
-  Hash vocabulary{};  // of the law that the tunings are meant for
 
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
@@ -160,11 +160,21 @@ struct Membership {
   Drain drain;
 };
 
+// The law that a unit runs, and how far it has got.
+struct LawState {
+  Hash fingerprint{};
+  LawFault fault = LawFault::none;  // it is not run again until a restart, or a switch to another
+  // Without the zeros at its end, so a law costs only the memory that it uses.
+  Bounded<std::uint64_t, LawMemory{}.size()> memory;
+
+  friend bool operator==(const LawState&, const LawState&) = default;
+};
+
 struct GroundState {
   Cycle cycle;
   Hash parent{};  // of the state before, so that one hash vouches for the whole history
   Membership membership;
-  LawMemory law{};
+  LawState law;
   Actuation actuation;  // this cycle's
   OrderBook book;
 };
@@ -180,11 +190,13 @@ enum class StopCause : std::uint8_t {
   watchdog,     // nobody was left to ask
   overspeed,
   bad_sensor,
-  last = bad_sensor,
+  faulty_law,
+  last = faulty_law,
 };
 
 constexpr bool is_trip(StopCause cause) {
-  return cause == StopCause::overspeed || cause == StopCause::bad_sensor;
+  return cause == StopCause::overspeed || cause == StopCause::bad_sensor ||
+ cause == StopCause::faulty_law;
 }
 
 // What the control law takes from one sample.
@@ -208,6 +220,7 @@ struct Inputs {
   std::optional<Admission> admission;
   std::optional<DrainOrder> drain;
   Requests requests;
+  bool law_diverged = false;  // see unit/divergence.hpp
 };
 
 }  // namespace tidal

@@ -90,7 +90,8 @@ Charter charter_of(NodeId node, const Schedule& schedule, const Keyring& keyring
   Charter charter{.self = node,
                   .address = schedule.address_of(node),
                   .schedule = schedule.fingerprint,
-                  .timetable = schedule.timetable(node.unit)};
+                  .timetable = schedule.timetable(node.unit),
+.ratings = schedule.config.ratings};
   for (const Peer& peer : peers_of(node, schedule, keyring)) charter.peers.push_back(peer);
   return charter;
 }

@@ -64,6 +64,7 @@ struct Charter {
   Hash schedule{};
   Timetable timetable;
   Bounded<Peer, limits::links> peers;
+  Ratings ratings;
 };
 
 // The ring must hold all the node's links.

@@ -201,7 +201,7 @@ TEST_F(MissingEvidence, IsExpectedOnlyAtTheVeryEndOfAKilledService) {
     RunInfo killed = info;
     killed.kind = RunKind::service;
     killed.judged_until.reset();
-    return check(killed, evidence, summing_law).passed();
+    return check(killed, evidence, summing).passed();
   };
   EXPECT_TRUE(passes_without_step(10));
   EXPECT_FALSE(passes_without_step(30));
@@ -214,7 +214,7 @@ TEST_F(MissingEvidence, DoesNotExcuseReplicasThatDisagreeAtTheVeryEnd) {
   info.judged_until.reset();
   Evidence evidence;
   for (const Entry& entry : entries) evidence.add(entry);
-  EXPECT_GT(check(info, evidence, summing_law).tally(PromiseId::p2).broken, 0);
+  EXPECT_GT(check(info, evidence, summing).tally(PromiseId::p2).broken, 0);
 }
 
 TEST_F(MissingEvidence, LeavesWhatACapKeptToBeJudged) {
@@ -224,7 +224,7 @@ TEST_F(MissingEvidence, LeavesWhatACapKeptToBeJudged) {
   for (const Entry& entry : entries) {
     if (entry.at > TrueTime{1400ms} + 20ms * entry.node.seat) evidence.add(entry);
   }
-  const Report verdict = check(info, evidence, summing_law);
+  const Report verdict = check(info, evidence, summing);
   ASSERT_EQ(verdict.violations.size(), 1);
   EXPECT_EQ(verdict.violations[0].cycle.value, 300);
   EXPECT_THAT(verdict.not_judged, Contains(testing::Field(&NotJudged::what, HasSubstr("cap"))));

@@ -14,7 +14,7 @@ class Site : public Story {
       evidence.add(entry);
     }
     info.kind = kind;
-    verdict = check(info, evidence, summing_law);
+    verdict = check(info, evidence, summing);
     return broken_in(verdict);
   }
 

@@ -12,8 +12,8 @@ constexpr Epoch epoch{900};  // seat 0's
 Actuation summing_law(LawMemory& memory, const LawInput& input) {
   memory[0] += input.sensors.flow_mm_s + input.elapsed / 1ms + (input.stop_latched ? 1 : 0) +
                input.setpoints.power_limit_w % 10;
-  return {.pitch_mdeg = static_cast<std::int32_t>(memory[0]),
-          .torque_nm = input.setpoints.power_limit_w,
+  return {.pitch_mdeg = static_cast<std::int32_t>(memory[0] % 90'000),
+          .torque_nm = input.setpoints.power_limit_w % 9'973,
           .trip = input.sensors.flow_mm_s < 0 ? Trip::bad_sensor : Trip::none};
 }
 
@@ -170,7 +170,7 @@ Report Story::report() {
   info.judged_until = now() + 6ms;
   Evidence evidence;
   for (const Entry& entry : entries) evidence.add(entry);
-  return check(info, evidence, summing_law);
+  return check(info, evidence, summing);
 }
 
 std::string broken_in(const Report& verdict) {

@@ -14,6 +14,7 @@ namespace tidal::lab {
 
 // Its output depends on every input, and on all earlier ones. A negative flow trips it.
 Actuation summing_law(LawMemory& memory, const LawInput& input);
+inline constexpr std::array summing{InstalledLaw{{.step = summing_law}}};
 
 std::string broken_in(const Report& verdict);  // such as "P1 P3"
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.hpp"
-#include "control/closed_loop.hpp"
+#include "turbine/closed_loop.hpp"
 
 namespace tidal {
 namespace {
@@ -18,7 +18,7 @@ class Abuse {
     if (random_.chance(0.0005)) frantic_ = !frantic_;
     if (frantic_ && random_.chance(0.4)) draw_limits(loop.setpoints);
     if (random_.chance(0.002)) loop.setpoints = Setpoints{};
-    if (random_.chance(0.001)) loop.setpoints.power_limit_w = draw(0, rated_power_w / 5);
+    if (random_.chance(0.001)) loop.setpoints.power_limit_w = draw(0, reference_model.power_w / 5);
     if (random_.chance(0.0005)) loop.setpoints.run = !loop.setpoints.run;
 
     if (random_.chance(0.02)) {
@@ -40,9 +40,9 @@ class Abuse {
   }
 
   void draw_limits(Setpoints& setpoints) {
-    setpoints.power_limit_w = draw(0, rated_power_w);
+    setpoints.power_limit_w = draw(0, reference_model.power_w);
     if (random_.chance(0.5)) {
-      setpoints.speed_limit_urad_s = draw(lowest_speed_limit_urad_s, rated_speed_urad_s);
+      setpoints.speed_limit_urad_s = draw(reference_model.lowest_speed_urad_s, reference_model.speed_urad_s);
     }
   }
 
@@ -67,7 +67,7 @@ TEST_P(UnderAbuse, TheLawNeverTripsAndKeepsAMarginToOverspeed) {
       generating += loop.actuation.mode == Mode::generating ? 1 : 0;
       abuse.disturb(loop);
     }
-    EXPECT_LT(loop.top_speed_rad_s, 1.15 * ratings::speed_rad_s) << "seed " << seed;
+    EXPECT_LT(loop.top_speed_rad_s, 1.15 * reference_model.speed_rad_s()) << "seed " << seed;
   }
   EXPECT_GT(generating, seeds * steps / 3) << "a parked turbine proves nothing";
 }
@@ -83,12 +83,12 @@ TEST(Determinism, AnHourOfAbuseGivesTheSameBitsInEveryBuild) {
   Abuse abuse{1};
   struct {
     Hash before{};
-    LawMemory memory{};
+    std::array<std::byte, pitch_and_brake_bytes> memory{};
     Actuation actuation;
   } link;
   for (int step = 0; step < 1h / 10ms; ++step) {
     loop.step();
-    link = {hash_of(link), loop.memory, loop.actuation};
+    link = {hash_of(link), load<decltype(link.memory)>(loop.memory), loop.actuation};
     abuse.disturb(loop);
   }
   EXPECT_EQ(static_cast<std::uint64_t>(hash_of(link)), 0x9039b99b2cac257bU);

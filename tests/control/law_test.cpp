@@ -3,7 +3,7 @@
 #include <boost/pfr/core.hpp>
 
 #include "control/arithmetic.hpp"
-#include "control/closed_loop.hpp"
+#include "turbine/closed_loop.hpp"
 
 namespace tidal {
 namespace {
@@ -31,7 +31,7 @@ struct Flume {
     }
   }
 
-  Rotor rotor;
+  Rotor rotor{reference_model};
   LawMemory memory{};
   Actuation actuation;
   Random noise{1};
@@ -87,14 +87,14 @@ TEST(Law, MeetsAnyPowerLimitWithinFiveSecondsAndWithoutRacing) {
     loop.setpoints.power_limit_w = limit_w;
     loop.run_for(5s);
     EXPECT_NEAR(loop.rotor().power_w(), limit_w, 500);
-    EXPECT_LT(loop.top_speed_rad_s, 1.04 * ratings::speed_rad_s);
+    EXPECT_LT(loop.top_speed_rad_s, 1.04 * reference_model.speed_rad_s());
   }
 }
 
 TEST(Law, MeetsTheLowestSpeedLimitWithOrWithoutLoad) {
-  for (const std::int32_t limit_w : {0, rated_power_w}) {
+  for (const std::int32_t limit_w : {0, reference_model.power_w}) {
     ClosedLoop loop = at_full_load();
-    loop.setpoints = {limit_w, lowest_speed_limit_urad_s};
+    loop.setpoints = {limit_w, reference_model.lowest_speed_urad_s};
     loop.run_for(20s);
     EXPECT_NEAR(loop.rotor().speed_rad_s(), 0.4, 0.002);
     EXPECT_LE(loop.rotor().power_w(), limit_w);
@@ -106,7 +106,7 @@ TEST(Law, StopsByFeatheringAndBrakesOnlyASlowRotor) {
   loop.setpoints.run = false;
   for (int step = 0; step < 1'500 && !loop.actuation.brake; ++step) loop.step();
   EXPECT_EQ(loop.actuation.mode, Mode::parked);
-  EXPECT_LT(loop.rotor().speed_rad_s(), ratings::braking_speed_rad_s);
+  EXPECT_LT(loop.rotor().speed_rad_s(), Ratings::braking_speed_rad_s);
   loop.run_for(1s);
   EXPECT_EQ(loop.actuation, (Actuation{90'000, 0, true, Mode::parked}));
   EXPECT_EQ(loop.rotor().speed_rad_s(), 0);
@@ -152,7 +152,7 @@ TEST(Law, MakesNoBumpFromBlankMemoryOnASpinningRotor) {
 Tuning corner_of_the_ranges(unsigned corner) {
   Tuning tuning{};
   std::size_t place = 0;
-  for (const Parameter& parameter : installed_law().parameters) {
+  for (const Parameter& parameter : pitch_and_brake.parameters) {
     tuning.at(place) = (corner >> place & 1U) != 0 ? parameter.maximum : parameter.minimum;
     ++place;
   }
@@ -175,13 +175,13 @@ TEST(Law, NeitherRacesNorHuntsAtAnyCornerOfItsParameters) {
     SCOPED_TRACE(corner);
     ClosedLoop loop = at_full_load();
     loop.setpoints.tuning = corner_of_the_ranges(corner | at_highest_cut_out);
-    for (const std::int32_t limit_w : {0, rated_power_w}) {
+    for (const std::int32_t limit_w : {0, reference_model.power_w}) {
       loop.setpoints.power_limit_w = limit_w;
       loop.run_for(60s);
       EXPECT_NEAR(loop.rotor().power_w(), limit_w, 500);
       expect_no_bump(loop);
     }
-    EXPECT_LT(loop.top_speed_rad_s, 1.1 * ratings::speed_rad_s);
+    EXPECT_LT(loop.top_speed_rad_s, 1.1 * reference_model.speed_rad_s());
   }
 }
 
@@ -203,7 +203,7 @@ TEST(Law, ResumesFromWhereASafeStopLeftTheBlades) {
   EXPECT_FALSE(loop.latch().is_set());
   EXPECT_NEAR(loop.actuation.pitch_mdeg, pitch_deg * 1e3, 101);
   loop.run_for(10s);
-  EXPECT_NEAR(loop.rotor().power_w(), rated_power_w, 1'000);
+  EXPECT_NEAR(loop.rotor().power_w(), reference_model.power_w, 1'000);
 }
 
 TEST(Law, RestartsATurbineThatIsSuddenlyParked) {
@@ -211,7 +211,7 @@ TEST(Law, RestartsATurbineThatIsSuddenlyParked) {
   loop.machine = Machine{calm_flood, 0};
   loop.run_for(15s);
   EXPECT_FALSE(loop.latch().is_set());
-  EXPECT_NEAR(loop.rotor().power_w(), rated_power_w, 1'000);
+  EXPECT_NEAR(loop.rotor().power_w(), reference_model.power_w, 1'000);
 }
 
 TEST(Protection, TripsOnOverspeedAtOnce) {
@@ -232,13 +232,13 @@ TEST(Protection, StopsSafelyOnADeadSensorAndRestartsOnlyOnceItIsMended) {
     loop.release_stop();
     loop.run_for(15s);
     EXPECT_EQ(loop.rotor().speed_rad_s(), 0);
-    EXPECT_LT(loop.top_speed_rad_s, 1.04 * ratings::speed_rad_s);
+    EXPECT_LT(loop.top_speed_rad_s, 1.04 * reference_model.speed_rad_s());
 
     loop.machine.set_sensor_fault(SensorFault::none);
     loop.run_for(1s);
     loop.release_stop();
     loop.run_for(15s);
-    EXPECT_NEAR(loop.rotor().power_w(), rated_power_w, 1'000);
+    EXPECT_NEAR(loop.rotor().power_w(), reference_model.power_w, 1'000);
   }
 }
 
@@ -275,7 +275,7 @@ TEST(Law, AnswersWithinRangeWhateverItsMemoryAndInput) {
 
     const Actuation actuation = pitch_and_brake_law(memory, input);
     ASSERT_TRUE(is_between(actuation.pitch_mdeg, 0, 90'000)) << "round " << round;
-    ASSERT_TRUE(is_between(actuation.torque_nm, 0, ratings::peak_torque_nm)) << "round " << round;
+    ASSERT_TRUE(is_between(actuation.torque_nm, 0, reference_model.peak_torque_nm())) << "round " << round;
     ASSERT_LE(actuation.mode, Mode::last) << "round " << round;
   }
 }

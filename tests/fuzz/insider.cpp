@@ -30,7 +30,7 @@ GroundState result_of(const Proposal& proposal) {
       std::max(proposal.base.membership.leader, proposal.inputs->proposer) >= replicas_per_unit) {
     return proposal.base;
   }
-  const StateMachine machine{pitch_and_brake_law, cycle};
+  const StateMachine machine{Rig::shipped_laws(), cycle};
   return machine.step(proposal.base, hash_of(proposal.base), *proposal.inputs);
 }
 

@@ -131,8 +131,8 @@ TEST_F(TheApi, SendsNothingForBadCallsOrForReaders) {
 }
 
 TEST_F(TheApi, SaysWhyAReplicaOfAnotherLawStaysOutAndSendsNoParametersToSuchAUnit) {
-  for_unit(1, [](Replica& one) { one.report.build.law = Hash{1}; });
-  replica(1, 2).report.build.law = Hash{2};
+  for_unit(1, [](Replica& one) { one.report.law = Hash{1}; });
+  replica(1, 2).report.build.laws.push_back(Hash{2});
   replica(1, 2).report.role = Role::joining;
   run(warm_up);
   const Json replicas = get("/api/v1/turbines/1")["replicas"];

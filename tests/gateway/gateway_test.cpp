@@ -125,7 +125,7 @@ TEST_F(Requests, ThatNobodyAnswersEndUnknownWithWhatARetryNeeds) {
 }
 
 TEST_F(Requests, ThatAreOutOfRangeAreRefusedUnsent) {
-  submit({.speed_limit_urad_s = lowest_speed_limit_urad_s - 1});
+  submit({.speed_limit_urad_s = reference_model.lowest_speed_urad_s - 1});
   EXPECT_THAT(results(), Ended(refused, Reason::out_of_range));
   submit(less_power, Label{RequestId{42}, {cycle() + 1000}, /*first_attempt=*/true});
   EXPECT_THAT(results(), Ended(refused, Reason::expiry_too_far));
@@ -420,7 +420,7 @@ TEST(AnArrayWideRequest, LeavesInBatchesThatOthersCanPass) {
   ScriptedArray array{400};
   array.run(ScriptedArray::warm_up);
   const std::uint64_t before = array.gateway.traffic().sent;
-  array.gateway.submit({every_turbine(400), curtailment(50)}, array.now);
+  array.gateway.submit({every_turbine(400), curtailment(50, reference_model)}, array.now);
   array.gateway.submit({{399}, less_power}, array.now);
   array.run(1ms);
   EXPECT_LT(array.gateway.traffic().sent - before, 100);

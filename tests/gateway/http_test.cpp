@@ -72,7 +72,7 @@ class FakeGateway {
       return respond(
           json_response(to_json(Cycles{10ms, {Cycle{1000}}, {{StopId{7}, Cycle{990}}}})));
     }
-    const Label label = parse_setpoints(request.body, 1).label.value();
+    const Label label = parse_setpoints(request.body, 1, reference_model).label.value();
     if (++submissions_ == 1) first_label_.set_value(label);
     const Result saved{label.id, {{.outcome = RequestOutcome::saved}}};
     if (manner_ == Manner::saves) respond(json_response(to_json(saved)));

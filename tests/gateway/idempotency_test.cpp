@@ -231,7 +231,7 @@ TEST_F(IdempotencyKeys, TheTrailDoesNotGuessAPreviousValueThatTheUnitNoLongerKno
 
 TEST(AGatewayJustStarted, NamesTheStartCycleOnceItHearsTheArray) {
   ScriptedArray array;
-  array.gateway.submit({.turbines = {0, 1}, .change = curtailment(50)}, array.now);
+  array.gateway.submit({.turbines = {0, 1}, .change = curtailment(50, reference_model)}, array.now);
   array.run(ScriptedArray::warm_up);
   const Cycle start = array.replica(0, 0).requests.at(0).start;
   EXPECT_NE(start, Cycle{});

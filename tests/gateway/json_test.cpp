@@ -6,6 +6,10 @@
 namespace tidal::gateway {
 namespace {
 
+auto rated(auto parse) {
+  return [=](std::string_view body, TurbineId turbines) { return parse(body, turbines, reference_model); };
+}
+
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
@@ -19,7 +23,7 @@ void expect_complaints(auto parse,
 
 TEST(Bodies, ThatAreWrongAreRefusedByName) {
   expect_complaints(
-      parse_setpoints,
+      rated(parse_setpoints),
       {{"", "one JSON object"},
        {"[1]", "one JSON object"},
        {R"({"turbines":[0],"run":true} x)", "one JSON object"},
@@ -46,7 +50,7 @@ TEST(Bodies, ThatAreWrongAreRefusedByName) {
        {R"({"turbines":[0],"run":true,"id":"00000000000000a1","expires_cycle":[9,9]})",
         "one for each"},
        {R"({"turbines":[0],"run":true,"expires_cycle":9})", "\"id\""}});
-  expect_complaints(parse_curtailment, {{R"({"turbines":"all"})", "percent"},
+  expect_complaints(rated(parse_curtailment), {{R"({"turbines":"all"})", "percent"},
                                         {R"({"turbines":"all","percent":"5"})", "percent"},
                                         {R"({"turbines":"all","percent":100.1})", "percent"}});
   expect_complaints(parse_restart, {{R"({"turbines":"all","stop":0})", "\"stop\""}});
@@ -54,12 +58,12 @@ TEST(Bodies, ThatAreWrongAreRefusedByName) {
 }
 
 TEST(Bodies, WithAnIdButNoExpiryAreRefusedBecauseARetryCouldApplyTwice) {
-  expect_complaints(parse_setpoints,
+  expect_complaints(rated(parse_setpoints),
                     {{R"({"turbines":[0],"run":true,"id":"00000000000000a1"})", "apply twice"}});
 }
 
 TEST(Bodies, AreTakenForRetriesUnlessTheySayOtherwise) {
-  const Submission submission = parse_curtailment(
+  const Submission submission = rated(parse_curtailment)(
       R"({"turbines":"all","percent":62.5,"id":"00000000000000a1","expires_cycle":9})", 3);
   EXPECT_EQ(submission.turbines, every_turbine(3));
   EXPECT_EQ(submission.change, Change{.power_limit_w = 312'500});
@@ -69,7 +73,7 @@ TEST(Bodies, AreTakenForRetriesUnlessTheySayOtherwise) {
 TEST(Bodies, CarryAllThatAClientSubmits) {
   const Submission sent{
       {3, 0}, {0, 400'000, false}, Label{RequestId{~0ULL}, {Cycle{1ULL << 33U}, Cycle{7}}, true}};
-  const Submission read = parse_setpoints(to_json(sent), 4);
+  const Submission read = parse_setpoints(to_json(sent), 4, reference_model);
   EXPECT_EQ(read.turbines, sent.turbines);
   EXPECT_EQ(read.change, sent.change);
   EXPECT_EQ(read.label.value().id, sent.label->id);

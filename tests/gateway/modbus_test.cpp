@@ -158,7 +158,7 @@ TEST_F(ModbusDevice, CallsAWriteRefusedOnlyIfNoTurbineCanHaveTakenIt) {
   EXPECT_THAT(curtail(RequestOutcome::refused), testing::Pair(Refusal::not_done, 3));
   EXPECT_THAT(curtail(RequestOutcome::unknown), testing::Pair(Refusal::no_answer, 4));
   EXPECT_THAT(curtail(RequestOutcome::saved), testing::Pair(Refusal::no_answer, 4));
-  EXPECT_EQ(calls.at(0).body, to_json(Submission{{0, 1}, curtailment(60)}));
+  EXPECT_EQ(calls.at(0).body, to_json(Submission{{0, 1}, curtailment(60, reference_model)}));
 }
 
 // Echoes every frame.

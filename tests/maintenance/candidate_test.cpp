@@ -11,9 +11,9 @@ class ACandidate : public testing::Test {
  protected:
   std::string objection() { return objection_to(candidate, fleet).value_or(""); }
 
-  Candidate candidate{{"new", 2, 2, "law"}, {"new", 2}, {.fingerprint = Hash{7}}};
+  Candidate candidate{{"new", 2, 2, {"law"}}, {"new", 2}, {.fingerprint = Hash{7}}};
   Fleet fleet{
-      .gateway_build = {"old", 2}, .schedule = text_of(Hash{7}), .builds = {{"old", 2, 2, "law"}}};
+      .gateway_build = {"old", 2}, .schedule = text_of(Hash{7}), .builds = {{"old", 2, 2, {"law"}}}, .laws = {"law"}};
 };
 
 TEST_F(ACandidate, MayDifferInNameAlone) { EXPECT_EQ(objection(), ""); }
@@ -33,9 +33,11 @@ TEST_F(ACandidate, IsRefusedForItsDiskRecords) {
   EXPECT_THAT(objection(), HasSubstr("disk version"));
 }
 
-TEST_F(ACandidate, IsRefusedIfAnyBuildThatServesHasAnotherLaw) {
-  fleet.builds.push_back({"odd", 2, 2, "other law"});
-  EXPECT_THAT(objection(), HasSubstr("different commands"));
+TEST_F(ACandidate, IsRefusedUnlessItHoldsEveryLawInService) {
+  fleet.laws.insert("other");
+  EXPECT_THAT(objection(), HasSubstr("new lacks the control law other"));
+  candidate.controller.laws = {"law", "other", "a new one"};
+  EXPECT_EQ(objection(), "");
 }
 
 TEST_F(ACandidate, IsRefusedForItsSchedule) {

@@ -10,6 +10,7 @@
 #include "os/shell/plant_memory.hpp"
 #include "unit/step.hpp"
 #include "wire/endpoint.hpp"
+#include "control/shipped_laws.hpp"
 
 namespace tidal {
 namespace {
@@ -99,7 +100,8 @@ Actuation law_that_remembers_its_inputs(LawMemory& memory, const LawInput& input
 }
 
 Hash history_of_a_busy_unit() {
-  const StateMachine machine{law_that_remembers_its_inputs, 10ms};
+  constexpr std::array laws{InstalledLaw{{.step = law_that_remembers_its_inputs}}};
+  const StateMachine machine{laws, 10ms};
   Random random{1};
   GroundState state{.cycle = Cycle{1}};
   for (int step = 0; step < 20'000; ++step) {
@@ -122,20 +124,20 @@ TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
 }
 
 TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {
-  EXPECT_EQ(pinned(law_version, fingerprint_of(installed_law())), "1: 34b72bc127b1b4b3");
+  EXPECT_EQ(pinned(law_version, fingerprint_of(pitch_and_brake)), "1: 34b72bc127b1b4b3");
 }
 
 TEST(AFingerprint, TellsALawFromOneThatDiffersByAMillidegreeAboveRatedSpeed) {
-  ControlLaw other = installed_law();
+  ControlLaw other = pitch_and_brake;
   other.step = [](LawMemory& memory, const LawInput& input) {
-    Actuation actuation = installed_law().step(memory, input);
-    if (input.sensors.rotor_speed_urad_s > rated_speed_urad_s &&
+    Actuation actuation = pitch_and_brake.step(memory, input);
+    if (input.sensors.rotor_speed_urad_s > reference_model.speed_urad_s &&
         actuation.mode == Mode::generating) {
       ++actuation.pitch_mdeg;
     }
     return actuation;
   };
-  EXPECT_NE(fingerprint_of(other), fingerprint_of(installed_law()));
+  EXPECT_NE(fingerprint_of(other), fingerprint_of(pitch_and_brake));
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ class Trial {
     };
     const Request request{.id = RequestId{random_.next()},
                           .expiry = rig_.last_obeyed().cycle + limits::request_lifetime_cycles,
-                          .change = {up_to(rated_power_w), up_to(rated_speed_urad_s)}};
+                          .change = {up_to(reference_model.power_w), up_to(reference_model.speed_urad_s)}};
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       send(gateway_.seal(NodeId::replica(Rig::unit, seat), request, now()));
     }

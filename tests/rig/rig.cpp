@@ -1,6 +1,7 @@
 #include "rig/rig.hpp"
 
 #include "base/hash.hpp"
+#include "control/shipped_laws.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
 
@@ -16,8 +17,13 @@ const Schedule& Rig::schedule() {
   return planned;
 }
 
-Rig::Rig(const SeaState& sea, int horizon_cycles, const ControlLaw& law)
-    : sea_(sea), horizon_cycles_(horizon_cycles), law_(law) {
+Laws Rig::shipped_laws() {
+  static const std::array laws{install(pitch_and_brake), install(gust_derating)};
+  return laws;
+}
+
+Rig::Rig(const SeaState& sea, int horizon_cycles, Laws laws)
+    : sea_(sea), horizon_cycles_(horizon_cycles), laws_(laws) {
   for (Seat seat = 0; seat <= turbine_seat; ++seat) restart(seat, false);
 }
 
@@ -50,7 +56,7 @@ void Rig::deliver(Seat to, Bytes bytes) {
   if (shells_[to].wakes_on_datagram) shells_[to].due = now_;
 }
 
-void Rig::restart(Seat seat, bool keeps_disk, const Build& build) {
+void Rig::restart(Seat seat, bool keeps_disk, std::optional<Laws> other_laws) {
   Shell& shell = shells_.at(seat);
   shell = {.born = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
   Charter charter = charter_of({unit, seat}, schedule(), site_key);
@@ -62,7 +68,7 @@ void Rig::restart(Seat seat, bool keeps_disk, const Build& build) {
   } else {
     replicas_[seat].emplace(
         charter,
-        ReplicaStart{.incarnation = life, .disk = shell.disk, .law = law_, .build = build});
+        ReplicaStart{.incarnation = life, .disk = shell.disk, .laws = other_laws.value_or(laws_)});
   }
 }
 

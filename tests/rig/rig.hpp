@@ -35,13 +35,16 @@ class Rig {
   // Of a few units, so that the replicas have distant peers. Only `unit` runs.
   static const Schedule& schedule();
 
+  static Laws shipped_laws();
+
+  // The laws must outlive it.
   explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0,
-               const ControlLaw& law = installed_law());
+               Laws laws = shipped_laws());
 
   void run(Duration span, const Network& network);
   void deliver(Seat to, Bytes bytes);
 
-  void restart(Seat seat, bool keeps_disk, const Build& build = {});
+  void restart(Seat seat, bool keeps_disk, std::optional<Laws> other_laws = {});
   void stall(Seat seat, Duration span) { shells_.at(seat).stalled_until = now_ + span; }
   void step_clock(Seat seat, Duration by) { shells_.at(seat).born -= by; }
 
@@ -73,7 +76,7 @@ class Rig {
 
   SeaState sea_;
   int horizon_cycles_;
-  ControlLaw law_;
+  Laws laws_;
   TrueTime now_;
   std::uint64_t lives_ = 0;
   std::array<Shell, turbine_seat + 1> shells_;

@@ -9,7 +9,7 @@
 #include <csignal>
 #include <deque>
 
-#include "control/fingerprint.hpp"
+#include "os/law_guard.hpp"
 #include "gateway/json/status.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
@@ -33,7 +33,7 @@ void flip_a_bit_in(pid_t controller) {
   const std::string maps = read_text_file(fmt::format("/proc/{}/maps", controller));
   const std::string line = maps.substr(maps.rfind('\n', maps.find("[stack]")) + 1);
   const std::int64_t end = std::stoll(line.substr(line.find('-') + 1), nullptr, 16);
-  const auto wanted = static_cast<std::uint64_t>(fingerprint_of(installed_law()));
+  const auto wanted = static_cast<std::uint64_t>(os::installed_laws().front().fingerprint);
   const std::uint64_t flipped = wanted ^ 1U;
   const os::Descriptor memory{::open(fmt::format("/proc/{}/mem", controller).c_str(), O_RDWR)};
   for (std::int64_t at = std::stoll(line, nullptr, 16); at < end; at += sizeof wanted) {
@@ -104,7 +104,7 @@ TEST_F(Host, SeparateSharesFormAnArrayAndAKilledControllerComesBack) {
   // With another host gone, a setpoint can be saved only if the new controller takes part.
   ASSERT_TRUE(becomes_healthy(access_));
   const auto is_saved = [&] {
-    return gateway::Client{access_}.submit({{0, 1}, gateway::curtailment(50)}).succeeded();
+    return gateway::Client{access_}.submit({{0, 1}, gateway::curtailment(50, reference_model)}).succeeded();
   };
   const Cycle restarted = gateway::Client{access_}.summary().value().cycle;
   ASSERT_TRUE(eventually([&] {

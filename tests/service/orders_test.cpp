@@ -73,7 +73,7 @@ TEST_F(Ordering, TheSecondOfTwoOperatorsGetsAConflictAndTheAuditTrailSaysFromWha
   EXPECT_EQ(post(1, edit({{"run", false}})).status, 200);
 
   EXPECT_TRUE(has_audited({{"outcome", "saved"},
-                           {"before", {{"power_limit_w", rated_power_w}}},
+                           {"before", {{"power_limit_w", reference_model.power_w}}},
                            {"after", {{"power_limit_w", 300'000}}}}));
 }
 

@@ -15,7 +15,7 @@ using testing::ElementsAre;
 using testing::FieldsAre;
 
 constexpr Cycle formation{50};
-constexpr double too_fast_rad_s = 1.001 * ratings::trip_speed_rad_s;
+constexpr double too_fast_rad_s = 1.001 * reference_model.trip_speed_rad_s();
 
 class ActuatorTest : public testing::Test {
  protected:
@@ -88,7 +88,7 @@ class ActuatorTest : public testing::Test {
   [[nodiscard]] Echo echo() const { return actuator.echo(); }
   [[nodiscard]] Latch latch() const { return echo().latch; }
 
-  Actuator actuator{{}, {}, {}};
+  Actuator actuator{{}, {}, {}, {}};
   Cycle cycle{100};
   TurbineNotes notes;
 };
@@ -319,19 +319,19 @@ TEST_F(ActuatorTest, AStopRaisesTheTorqueOfARotorThatIsTooFast) {
   unloaded.actuation.torque_nm = 1'000;
   serve(unloaded);
   const auto torque_at = [&](double share) {
-    return actuator.demand(share * ratings::speed_rad_s).torque_nm;
+    return actuator.demand(share * reference_model.speed_rad_s()).torque_nm;
   };
   EXPECT_EQ(torque_at(1.2), 1'000) << "until a stop, the law is in charge";
   lose_majority();
   EXPECT_EQ(torque_at(1.1), 1'000);
-  EXPECT_NEAR(torque_at(1.15), ratings::peak_torque_nm / 2, 1);
-  EXPECT_EQ(torque_at(2), ratings::peak_torque_nm);
+  EXPECT_NEAR(torque_at(1.15), reference_model.peak_torque_nm() / 2, 1);
+  EXPECT_EQ(torque_at(2), reference_model.peak_torque_nm());
 }
 
 TEST_F(ActuatorTest, TripsOnOverspeedByItselfAndOnlyOnce) {
   send(command());
   actuator.close(notes);
-  actuator.watch_speed(ratings::trip_speed_rad_s, cycle + 1, notes);
+  actuator.watch_speed(reference_model.trip_speed_rad_s(), cycle + 1, notes);
   EXPECT_FALSE(latch().is_set());
   actuator.watch_speed(too_fast_rad_s, cycle + 1, notes);
   next_cycle();

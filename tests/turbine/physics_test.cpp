@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "control/closed_loop.hpp"
+#include "turbine/closed_loop.hpp"
 
 namespace tidal {
 namespace {
@@ -10,7 +10,7 @@ namespace {
 TEST(Rotor, PeaksAtThePowerCoefficientOfTheDataSheet) {
   const auto coefficient = [](double tip_speed_ratio) {
     const double speed_rad_s = tip_speed_ratio / 10;
-    return water_torque_nm(1, speed_rad_s, 0) * speed_rad_s / (0.5 * 1'025 * 314.159);
+    return water_torque_nm(reference_model, 1, speed_rad_s, 0) * speed_rad_s / (0.5 * 1'025 * 314.159);
   };
   EXPECT_NEAR(coefficient(7), 0.447, 1e-4);
   EXPECT_LT(coefficient(6.9), coefficient(7));
@@ -23,27 +23,27 @@ TEST(Rotor, OverspeedsWithinHalfASecondOfLosingItsLoad) {
   Rotor rotor = loop.rotor();
   rotor.obey({rotor.pitch_deg(), 0, false});
   for (int step = 0; step < 50; ++step) rotor.advance(0.01, 2.3);
-  EXPECT_GT(rotor.speed_rad_s(), ratings::overspeed_rad_s);
+  EXPECT_GT(rotor.speed_rad_s(), reference_model.overspeed_rad_s());
 }
 
 TEST(Rotor, PitchesAtTenDegreesASecondAndOnlyWithinItsRange) {
-  Rotor rotor;
+  Rotor rotor{reference_model};
   rotor.obey({-1e6, 1e9, false});
   for (int step = 0; step < 100; ++step) rotor.advance(0.01, 2);
   EXPECT_NEAR(rotor.pitch_deg(), 80, 1e-6);
   for (int step = 0; step < 1'000; ++step) rotor.advance(0.01, 2);
   EXPECT_EQ(rotor.pitch_deg(), 0);
-  EXPECT_EQ(rotor.torque_nm(), ratings::peak_torque_nm);
+  EXPECT_EQ(rotor.torque_nm(), reference_model.peak_torque_nm());
 }
 
 TEST(SafeStop, ParksTheRotorFromAnyMomentOfAStormWithoutOverspeed) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     ClosedLoop loop{{SeaProfile::storm, 0.2, seed}};
-    loop.setpoints.power_limit_w = static_cast<std::int32_t>(seed % 3) * rated_power_w / 2;
+    loop.setpoints.power_limit_w = static_cast<std::int32_t>(seed % 3) * reference_model.power_w / 2;
     loop.run_for((seed + 1) * 100ms);
     loop.stop_safely();
     for (int cycle = 0; cycle < 1'200; ++cycle) loop.miss();
-    EXPECT_LT(loop.top_speed_rad_s, 1.1 * ratings::speed_rad_s) << "seed " << seed;
+    EXPECT_LT(loop.top_speed_rad_s, 1.1 * reference_model.speed_rad_s()) << "seed " << seed;
     EXPECT_EQ(loop.rotor().speed_rad_s(), 0) << "seed " << seed;
     EXPECT_EQ(loop.rotor().pitch_deg(), 90) << "seed " << seed;
   }

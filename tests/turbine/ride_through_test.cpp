@@ -5,7 +5,7 @@
 
 #include <cmath>
 
-#include "control/closed_loop.hpp"
+#include "turbine/closed_loop.hpp"
 
 namespace tidal {
 namespace {
@@ -30,9 +30,9 @@ constexpr auto all_conditions = std::to_array<Conditions>({
     {"flood", SeaProfile::flood, 0.1},
     {"rough_flood", SeaProfile::flood},
     {"storm", SeaProfile::storm},
-    {"curtailed", SeaProfile::storm, 0.2, {.power_limit_w = rated_power_w / 5}},
+    {"curtailed", SeaProfile::storm, 0.2, {.power_limit_w = reference_model.power_w / 5}},
     {"unloaded", SeaProfile::storm, 0.2, {.power_limit_w = 0}},
-    {"slowed", SeaProfile::storm, 0.2, {.speed_limit_urad_s = lowest_speed_limit_urad_s}},
+    {"slowed", SeaProfile::storm, 0.2, {.speed_limit_urad_s = reference_model.lowest_speed_urad_s}},
     {"low_flow", SeaProfile::slack, 0.2, {}, 40min},
 });
 
@@ -102,8 +102,8 @@ class Trial {
     loads_.time += cycle;
     loads_.energy_j += rotor.power_w() * in_s(cycle);
     loads_.travel_deg += std::abs(rotor.pitch_deg() - before_deg);
-    raise(loads_.top_speed, rotor.speed_rad_s() / ratings::speed_rad_s);
-    raise(loads_.top_torque, rotor.torque_nm() / ratings::torque_nm);
+    raise(loads_.top_speed, rotor.speed_rad_s() / reference_model.speed_rad_s());
+    raise(loads_.top_torque, rotor.torque_nm() / reference_model.torque_nm);
     const double onward_deg = (rotor.pitch_deg() - furthest_deg_) * direction_;
     if (onward_deg > 0 || onward_deg < -0.1) furthest_deg_ = rotor.pitch_deg();
     if (onward_deg < -0.1) {
@@ -114,7 +114,7 @@ class Trial {
 
   Loads& loads_;
   Duration left_ = SafeStopLatch::budget;
-  double furthest_deg_ = ratings::feathered_deg;
+  double furthest_deg_ = Ratings::feathered_deg;
   double direction_ = -1;
 };
 
@@ -181,7 +181,7 @@ TEST_P(RideThrough, KeepsTheRotorInItsLimitsWhateverTheBudgetAllows) {
     EXPECT_GT(loads.per_minute(loads.stops), 7);
     EXPECT_LT(loads.top_speed, outages.top_speed);
     // No more than the law asks for in any other cycle.
-    EXPECT_LE(loads.pitch_bump_deg, ratings::pitch_rate_deg_s * in_s(cycle) + 0.001);
+    EXPECT_LE(loads.pitch_bump_deg, reference_model.pitch_rate_deg_s * in_s(cycle) + 0.001);
     EXPECT_LE(loads.torque_bump_nm, 401);
     EXPECT_LT(loads.per_minute(loads.travel_deg), usual.per_minute(usual.travel_deg) + 200);
     EXPECT_LT(loads.per_minute(loads.reversals), usual.per_minute(usual.reversals) + 110);
@@ -201,7 +201,7 @@ TEST(RideThroughInASteadyFlood, IsBackAtFullPowerSoonAndDoesNotOvershoot) {
     trial.ride_through(length);
     trial.run_for(recovery);
     for (Duration left = 10s; left > 0ns; left -= cycle) {
-      ASSERT_NEAR(trial.loop.rotor().power_w(), ratings::power_w, 0.02 * ratings::power_w);
+      ASSERT_NEAR(trial.loop.rotor().power_w(), reference_model.power_w, 0.02 * reference_model.power_w);
       trial.run_for(cycle);
     }
     EXPECT_LT(loads.top_speed, 1.02);
@@ -226,7 +226,7 @@ double top_speed_after(auto mishap) {
     loop.run_for(20s + seed * 30ms);
     mishap(loop);
     const bool tripped = loop.latch().cause == StopCause::overspeed;
-    EXPECT_EQ(tripped, loop.top_speed_rad_s > ratings::trip_speed_rad_s) << "seed " << seed;
+    EXPECT_EQ(tripped, loop.top_speed_rad_s > reference_model.trip_speed_rad_s()) << "seed " << seed;
     if (!tripped) continue;
     ++trips;
     loop.run_for(12s);
@@ -234,9 +234,9 @@ double top_speed_after(auto mishap) {
     EXPECT_EQ(loop.rotor().speed_rad_s(), 0) << "seed " << seed;
     top_rad_s = std::max(top_rad_s, loop.top_speed_rad_s);
   }
-  fmt::print("{} trips; top {:.3f}\n", trips, top_rad_s / ratings::speed_rad_s);
+  fmt::print("{} trips; top {:.3f}\n", trips, top_rad_s / reference_model.speed_rad_s());
   EXPECT_GT(trips, seeds);
-  return top_rad_s / ratings::speed_rad_s;
+  return top_rad_s / reference_model.speed_rad_s();
 }
 
 auto steered_by(Law law) {
@@ -259,7 +259,7 @@ TEST(OverspeedTrip, CatchesALawThatNeverPitches) {
 TEST(OverspeedTrip, NeedsNoController) {
   const auto drop_the_load_and_die = [](ClosedLoop& loop) {
     loop.law = drops_the_load;
-    for (int step = 0; step < 500 && loop.rotor().speed_rad_s() < 1.23 * ratings::speed_rad_s;
+    for (int step = 0; step < 500 && loop.rotor().speed_rad_s() < 1.23 * reference_model.speed_rad_s();
          ++step) {
       loop.step();
     }
@@ -275,7 +275,7 @@ TEST(SafeStop, LoadsARotorThatItsLastCommandLeftUnloaded) {
     loop.law = drops_the_load;
     loop.step();
     for (int missed = 0; missed < 1'200; ++missed) loop.miss();
-    EXPECT_LT(loop.top_speed_rad_s, ratings::overspeed_rad_s) << "seed " << seed;
+    EXPECT_LT(loop.top_speed_rad_s, reference_model.overspeed_rad_s()) << "seed " << seed;
   }
 }
 

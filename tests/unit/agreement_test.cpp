@@ -20,6 +20,8 @@ Actuation summing_law(LawMemory& memory, const LawInput& input) {
   return {.pitch_mdeg = static_cast<std::int32_t>(memory[0])};
 }
 
+constexpr std::array summing{InstalledLaw{{.step = summing_law}}};
+
 class Unit : public testing::Test {
  protected:
   static constexpr Seat a = 0;
@@ -40,7 +42,7 @@ class Unit : public testing::Test {
     decide(a, propose(a, 1), {b, c});
   }
 
-  static Agreement blank(Seat seat, Incarnation life) { return {seat, life, {summing_law, 10ms}}; }
+  static Agreement blank(Seat seat, Incarnation life) { return {seat, life, {summing, 10ms}}; }
 
   Proposal propose(Seat leader, std::uint64_t cycle, std::optional<Admission> admission = {}) {
     return replicas[leader].propose(
@@ -309,9 +311,11 @@ TEST_F(Unit, AnOfferCoversTheHorizonOfEveryLife) {
 // Any difference in what it has been told, or in the order, shows in its command.
 Actuation hashing_law(LawMemory& memory, const LawInput& input) {
   memory[0] = static_cast<std::uint64_t>(hash_of(std::array{Hash{memory[0]}, hash_of(input)}));
-  return {.pitch_mdeg = static_cast<std::int32_t>(memory[0]),
+  return {.pitch_mdeg = static_cast<std::int32_t>(memory[0] % 90'000),
           .trip = input.sensors.flow_mm_s < 100 ? Trip::overspeed : Trip::none};
 }
+
+constexpr std::array hashing{InstalledLaw{{.step = hashing_law}}};
 
 class Descendants : public testing::Test {
  protected:
@@ -360,7 +364,7 @@ class Descendants : public testing::Test {
     }
   }
 
-  const StateMachine machine{hashing_law, 10ms};
+  const StateMachine machine{hashing, 10ms};
   Random random{1};
   std::map<Cycle, PlantInput> samples;
 };
@@ -376,7 +380,7 @@ TEST_F(Descendants, OfADecidedStateAgreeOnEveryCommandWithinTheStartLead) {
 }
 
 TEST(ATrip, StaysInTheStateUntilASampleShowsItLatched) {
-  const StateMachine machine{hashing_law, 10ms};
+  const StateMachine machine{hashing, 10ms};
   GroundState state{.parent = Hash{1}};
   const auto trip_after = [&](StopCause stop, const EarlierSamples& earlier = {}) {
     state = machine.control(state, earlier, {state.cycle + 2, {.flow_mm_s = 500}, stop});

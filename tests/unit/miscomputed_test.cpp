@@ -18,7 +18,7 @@ TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
   Insider sound = unit;
   sound.run(10ms, keep_proposal);
   ASSERT_TRUE(proposal && proposal->inputs);
-  const StateMachine machine{pitch_and_brake_law, 10ms};
+  const StateMachine machine{Rig::shipped_laws(), 10ms};
   GroundState wrong = machine.step(proposal->base, hash_of(proposal->base), *proposal->inputs);
   wrong.actuation.pitch_mdeg ^= 1024;
   proposal->hash = hash_of(wrong);

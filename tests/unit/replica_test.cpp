@@ -30,8 +30,8 @@ bool carries(const Rig::Frame& frame) {
 bool delivers(Rig::Frame& /*frame*/) { return true; }
 
 // Stopped just after a sample has left, with leadership at home.
-Rig running_unit(int horizon_cycles = 0, const ControlLaw& law = installed_law()) {
-  Rig rig{{}, horizon_cycles, law};
+Rig running_unit(int horizon_cycles = 0, Laws laws = Rig::shipped_laws()) {
+  Rig rig{{}, horizon_cycles, laws};
   rig.run(6s, delivers);
   for (bool sampled = false; !sampled;) {
     rig.run(100us, [&](Rig::Frame& frame) {
@@ -246,7 +246,7 @@ TEST(Replica, ANewcomerThatNeverJoinsSoonStopsMovingTheLead) {
 TEST(Replica, ANewcomerWithAnotherLawIsNotAdmittedAndDisturbsNobody) {
   Rig rig = running_unit();
   const Epoch epoch = rig.last_obeyed().epoch;
-  rig.restart(2, true, Build{.law = Hash{1}});
+  rig.restart(2, true, Rig::shipped_laws().last(1));
   int votes = 0;
   const auto count_votes = [&](Rig::Frame& frame) {
     if (frame.from.seat == 2 && carries<Vote>(frame)) ++votes;
@@ -425,17 +425,14 @@ TEST(Replica, VotesThatComeACycleLateDeposeNobody) {
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
 }
 
-ControlLaw law_with(Law step) {
-  ControlLaw law = installed_law();
-  law.step = step;
-  return law;
-}
+template <Law step>
+constexpr std::array only{InstalledLaw{{.step = step}}};
 
 TEST_P(AtEitherHorizon, ATripOfOneCycleLatchesThoughItsCommandsAreLost) {
-  const auto trips_once = [](LawMemory& memory, const LawInput& /*input*/) {
+  constexpr auto trips_once = [](LawMemory& memory, const LawInput& /*input*/) {
     return Actuation{.trip = ++memory[0] == 650 ? Trip::overspeed : Trip::none};
   };
-  const Rig healthy = running_unit(GetParam(), law_with(trips_once));
+  const Rig healthy = running_unit(GetParam(), only<+trips_once>);
   for (const Duration cut : {5ms, 100ms}) {
     Rig rig = healthy;
     std::optional<TrueTime> tripped;
@@ -488,7 +485,7 @@ Actuation law_that_forgets_nothing(LawMemory& memory, const LawInput& input) {
 
 // The first of its two steps gives the command that it signs, and the second the hash.
 TEST_P(AtEitherHorizon, ABitThatFlipsInEitherOfTheLeadersStepsCostsNoCycle) {
-  const Rig healthy = running_unit(GetParam(), law_with(law_that_forgets_nothing));
+  const Rig healthy = running_unit(GetParam(), only<law_that_forgets_nothing>);
   for (const int step : {1, 2}) {
     Rig rig = healthy;
     steps_until_flip = step;
@@ -499,7 +496,7 @@ TEST_P(AtEitherHorizon, ABitThatFlipsInEitherOfTheLeadersStepsCostsNoCycle) {
 
 // It proposes so late that it is at once time to stand in, and nobody is there to contradict it.
 TEST(Replica, ALateLeaderWhoseBitFlippedWhileItSteppedIsNoDeputy) {
-  Rig rig = running_unit(longest_horizon, law_with(law_that_forgets_nothing));
+  Rig rig = running_unit(longest_horizon, only<law_that_forgets_nothing>);
   rig.stall(leader, 2500us);
   rig.stall(1, 1h);
   rig.stall(2, 1h);
@@ -528,7 +525,7 @@ TEST_P(AtEitherHorizon, NoMixOfLossStallsAndRestartsOfOneReplicaCostsACycle) {
 }
 
 TEST(Replica, DeputiesAndMajoritiesAgreeUnderLossDelayStallsAndRestarts) {
-  const Rig healthy = running_unit(longest_horizon, law_with(law_that_forgets_nothing));
+  const Rig healthy = running_unit(longest_horizon, only<law_that_forgets_nothing>);
   std::uint32_t deputy_commands = 0;
   for (std::uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

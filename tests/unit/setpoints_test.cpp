@@ -5,6 +5,7 @@
 #include "fuzz/insider.hpp"
 #include "unit/order_book.hpp"
 #include "unit/request_desk.hpp"
+#include "unit/step.hpp"
 
 namespace tidal {
 namespace {
@@ -36,12 +37,15 @@ TEST(OrderBook, AppliesARequestOnceThoughItComesInEveryCycle) {
 }
 
 TEST(OrderBook, TakesNothingExpiredOrOutOfRange) {
-  OrderBook book;
-  enrol(book, limit(1, 1000, 99), Cycle{100});
-  enrol(book, limit(2, -1, 120), Cycle{100});
-  enrol(book, limit(3, rated_power_w + 1, 120), Cycle{100});
-  enrol(book, {RequestId{4}, Cycle{120}, {.speed_limit_urad_s = 1}}, Cycle{100});
-  EXPECT_EQ(book.version.revision, Revision{0});
+  const StateMachine machine{.ratings = {.power_w = 300'000}};
+  Inputs inputs{.sample = {Cycle{100}}};
+  inputs.requests.push_back(limit(1, 1000, 99));
+  inputs.requests.push_back(limit(2, -1, 120));
+  inputs.requests.push_back(limit(3, 300'001, 120));
+  inputs.requests.push_back({RequestId{4}, Cycle{120}, {.speed_limit_urad_s = 1}});
+  EXPECT_EQ(machine.step({}, {}, inputs).book.version.revision, Revision{0});
+  inputs.requests.push_back(limit(5, 300'000, 120));
+  EXPECT_EQ(machine.step({}, {}, inputs).book.version.revision, Revision{1});
 }
 
 TEST(OrderBook, DropsItsOldestReceiptsToTakeMoreAndSoTakesAStopWhenFull) {
@@ -74,7 +78,7 @@ class Desk : public testing::Test {
 
   const Request request = limit(1, 1000, 1020);
   OrderBook book{.version = {.formation = {10}}};
-  BookKeeper keeper{std::nullopt};
+  BookKeeper keeper{OrderBook{}};
   RequestDesk desk;
 };
 
@@ -160,7 +164,7 @@ TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
       for (std::size_t nth = 0; nth < limits::requests_per_cycle; ++nth) {
         const Request request{.id = RequestId{++sent},
                               .expiry = now + 45,
-                              .change = {1000, rated_speed_urad_s, false, now},
+                              .change = {1000, reference_model.speed_urad_s, false, now},
                               .seen = Revision{1},
                               .key = KeyCheck{}};
         for (Seat seat = 0; seat < replicas_per_unit; ++seat) {

@@ -1,7 +1,7 @@
 // What a request may ask beyond its values, and how a full book bears up.
 #include <gtest/gtest.h>
 
-#include "control/law.hpp"
+#include "control/shipped_laws.hpp"
 #include "unit/founding.hpp"
 #include "unit/order_book.hpp"
 #include "unit/request_desk.hpp"
@@ -61,7 +61,7 @@ class Terms : public testing::Test {
   std::uint64_t requests = 0;
   Cycle cycle{1000};
   OrderBook book{.version = {.formation = {10}}};
-  BookKeeper keeper{std::nullopt};
+  BookKeeper keeper{OrderBook{}};
   RequestDesk desk;
 };
 
@@ -85,7 +85,7 @@ TEST_F(Terms, AnEditOfAnotherValueIsNoConflict) {
 TEST_F(Terms, AConflictStandsThoughTheValueGoesBack) {
   const Request stale = if_unchanged(power, 0);
   step({request({.power_limit_w = 5}), stale});
-  step({request({.power_limit_w = rated_power_w})});
+  step({request({.power_limit_w = reference_model.power_w})});
   step({stale});
   EXPECT_EQ(start_of(stale), Cycle{});
 }
@@ -281,18 +281,23 @@ TEST_F(Terms, AKeyIsNotTakenFromAGatewayThatMissedAnothersLoneWork) {
   EXPECT_EQ(book.version.revision, Revision{3});
 }
 
-TEST_F(Terms, ParametersOutsideTheLawsRangesAreNotTaken) {
-  step({request({.tuning = {1}}), request({.tuning = {0, 0, 0, 0, 0, 0, 0, 200}})});
-  EXPECT_EQ(book.version.revision, Revision{0});
+TEST(AChange, IsInvalidIfNoLawTakesItsParameters) {
+  const std::array laws{install(pitch_and_brake)};
+  const auto is_taken = [&](Tuning tuning, LawFamily family) {
+    return is_valid({.tuning = tuning, .tuned_for = family}, reference_model, laws);
+  };
+  EXPECT_TRUE(is_taken({200}, pitch_and_brake.family()));
+  EXPECT_FALSE(is_taken({200}, LawFamily{1}));
+  EXPECT_FALSE(is_taken({1}, pitch_and_brake.family()));
+  EXPECT_FALSE(is_taken({0, 0, 0, 0, 0, 0, 0, 200}, pitch_and_brake.family()));
 }
 
 TEST_F(Terms, SavedParametersAreNotHandedToALawThatMeansOthers) {
-  book.vocabulary = installed_law().vocabulary();
-  step({request({.power_limit_w = 5, .tuning = {200}})});
-  Founding founding;
-  founding.add(0, Incarnation{1}, {.book = book});
-  EXPECT_EQ(founding.state(0, book.vocabulary).book.newest(), book.newest());
-  EXPECT_EQ(founding.state(0, Hash{1}).book.newest().setpoints, Setpoints{.power_limit_w = 5});
+  step({request({.power_limit_w = 5, .tuning = {200}, .tuned_for = LawFamily{1}})});
+  EXPECT_EQ(book.newest().setpoints.tuning_for(LawFamily{1}), Tuning{200});
+  EXPECT_EQ(book.newest().setpoints.tuning_for(LawFamily{2}), Tuning{});
+  step({request({.tuning = {0, 7}, .tuned_for = LawFamily{2}})});
+  EXPECT_EQ(book.newest().setpoints, (Setpoints{.power_limit_w = 5, .tuning = {0, 7}, .tuned_for = LawFamily{2}}));
 }
 
 }  // namespace

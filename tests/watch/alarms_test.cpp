@@ -212,7 +212,7 @@ TEST_F(Alarms, AFrameShowsNoValueThatIsHalfASecondOld) {
   EXPECT_EQ(columns["condition"][5], "stale");
   EXPECT_EQ(columns["power_w"][5], nullptr);
   EXPECT_EQ(columns["power_w"][6], 0);
-  EXPECT_EQ(frame["power_limit_w"], 399 * rated_power_w);
+  EXPECT_EQ(frame["power_limit_w"], 399 * reference_model.power_w);
 }
 
 }  // namespace

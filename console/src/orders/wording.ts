@@ -21,7 +21,7 @@ const reasons: Record<NonNullable<Progress["reason"]>, string> = {
   forgotten: "its controllers can no longer tell what became of it",
   no_answer: "its controllers did not answer in time",
   key_unchecked: "the gateway could not tell whether it was a repeat",
-  other_law: "its controllers run another control law than the gateway knows",
+  other_law: "it runs a control law that does not take these parameters",
   no_gateway: "no gateway answered",
   rejected: "the gateway rejected the request",
 };

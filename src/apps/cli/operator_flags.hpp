@@ -38,6 +38,9 @@ class OrderFlags {
   // For an order that could overwrite what someone else has set.
   void add_terms_to(CLI::App& command);
 
+  // As a gateway gives them.
+  [[nodiscard]] Ratings ratings() const { return gateway_.open().summary().ratings; }
+
   // Exits with 1 unless the change is saved.
   void order(const Change& change) const;
 

@@ -26,7 +26,7 @@ void add_parameters_command(CLI::App& app) {
     if (!set->parsed()) {
       return flags->gateway.open().get("/api/v1/parameters", gateway::parameters_page);
     }
-    flags->order.order({.tuning = gateway::tuning_from_words(flags->assignments)});
+    flags->order.order(gateway::tuning_from_words(flags->assignments));
   });
 }
 

@@ -3,6 +3,6 @@
 
 int main(int argc, char** argv) {
   using namespace tidal;
-  if (os::asks_for_version(argc, argv)) return os::print(os::controller_build(installed_law()));
+  if (os::asks_for_version(argc, argv)) return os::print(os::controller_build());
   return os::run_child("tidal-controller", os::run_controller);
 }

@@ -15,8 +15,13 @@ OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, Loop& loop, Ledger& l
                   post_order(action, parse(call.request.body, gateway_.view().turbines()), call);
                 }});
   };
-  add_order("setpoints", Right::operate, parse_setpoints);
-  add_order("curtail", Right::operate, parse_curtailment);
+  const auto rated = [this](auto parse) {
+    return [=, this](std::string_view body, TurbineId turbines) {
+      return parse(body, turbines, gateway_.view().ratings());
+    };
+  };
+  add_order("setpoints", Right::operate, rated(parse_setpoints));
+  add_order("curtail", Right::operate, rated(parse_curtailment));
   add_order("restart", Right::operate, parse_restart);
   add_order("parameters", Right::engineer, parse_parameters);
   router.add({"GET", "/api/v1/parameters", Right::view, [this](const Call& call) {

@@ -1,1 +1,1 @@
-tidal_library(gateway_core tidal_record)
+tidal_library(gateway_core tidal_record tidal_os)

@@ -58,8 +58,8 @@ std::int32_t power_limit_of(const TurbineView& turbine) {
   return setpoints.run ? setpoints.power_limit_w : 0;
 }
 
-ArrayView::ArrayView(TurbineId turbines, Duration cycle_length)
-    : units_(turbines), cycle_length_(cycle_length) {}
+ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings)
+    : units_(turbines), cycle_length_(cycle_length), ratings_(ratings) {}
 
 void ArrayView::hear(NodeId replica, const Report& report, LocalTime arrived) {
   Unit& unit = units_[replica.unit];
@@ -116,6 +116,8 @@ void ArrayView::note_decisions(Unit& unit, const Report& report, LocalTime arriv
   }
   if (report.decided > unit.membership_decided || arrived - unit.membership_told >= stale_after()) {
     unit.membership = report.membership;
+    unit.law = report.law;
+    unit.law_fault = report.law_fault;
     unit.membership_decided = report.decided;
     unit.membership_told = arrived;
   }
@@ -135,7 +137,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
                    .newest = unit.newest,
                    .sample = unit.sample,
                    .drain = unit.membership.drain,
-                   .leader = unit.membership.leader};
+                   .leader = unit.membership.leader, .law = unit.law, .law_fault = unit.law_fault};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const std::optional<Heard>& heard = unit.replicas[seat];
     if (!heard) continue;
@@ -179,7 +181,7 @@ Condition ArrayView::condition_of(TurbineId turbine, LocalTime now) const {
 
 Summary ArrayView::summary(LocalTime now) const {
   Summary summary{
-      .cycle = median_cycle(now), .cycle_length = cycle_length_, .turbines = turbines()};
+      .cycle = median_cycle(now), .cycle_length = cycle_length_, .turbines = turbines(), .ratings = ratings_};
   for (TurbineId id = 0; id < turbines(); ++id) {
     const TurbineView view = turbine(id, now);
     ++summary.turbines_by_state.at(static_cast<std::size_t>(view.state));
@@ -210,16 +212,8 @@ bool ArrayView::is_fresh(const std::optional<Heard>& heard, LocalTime now) const
 bool ArrayView::is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const {
   const std::optional<Heard>& own = replica(turbine, seat);
   if (!own || own->report.role != Role::joining) return false;
-  return std::ranges::any_of(units_[turbine].replicas, [&](const auto& heard) {
-    return is_fresh(heard, now) && heard->report.build.law != own->report.build.law;
-  });
-}
-
-bool ArrayView::runs_other_law(TurbineId turbine, Hash law, LocalTime now) const {
-  return std::ranges::any_of(units_[turbine].replicas, [&](const auto& heard) {
-    return is_fresh(heard, now) && heard->report.role != Role::joining &&
-           heard->report.build.law != Hash{} && heard->report.build.law != law;
-  });
+  const Unit& unit = units_[turbine];
+  return is_heard_deciding(unit, now) && !contains(own->report.build.laws, unit.law);
 }
 
 std::vector<Cycle> ArrayView::cycles(LocalTime now) const {

@@ -80,6 +80,8 @@ struct TurbineView {
   Edition at_hand;  // the newest among the replicas heard lately: what a held unit would form from
   Drain drain;      // as last decided. It stays while the drained replica is down
   Seat leader = 0;  // likewise
+  Hash law{};  // likewise; zero until a replica has told
+  LawFault law_fault = LawFault::none;
   std::array<bool, replicas_per_unit> whole{};  // by its own word, in a unit that decides
   std::array<bool, replicas_per_unit> sound{};  // whole, and with a disk that works
 
@@ -111,6 +113,7 @@ struct Summary {
   std::size_t stops_often = 0;
   std::array<std::size_t, turbine_states> turbines_by_state{};
   std::array<std::size_t, replicas_per_unit + 1> units_by_whole_replicas{};
+  Ratings ratings;
 
   [[nodiscard]] std::size_t count(TurbineState state) const {
     return turbines_by_state.at(static_cast<std::size_t>(state));
@@ -119,7 +122,7 @@ struct Summary {
 
 class ArrayView {
  public:
-  ArrayView(TurbineId turbines, Duration cycle_length);
+  ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings = {});
 
   void hear(NodeId replica, const Report& report, LocalTime arrived);
   void hear(TurbineId turbine, const Edition& edition, LocalTime arrived);
@@ -140,11 +143,8 @@ class ArrayView {
   }
   [[nodiscard]] bool is_fresh(const std::optional<Heard>& heard, LocalTime now) const;
 
-  // Whether it stays out of its unit because a replica there computes by another control law.
+  // Whether it stays out of its unit because it lacks the control law that runs there.
   [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const;
-
-  // Whether a member of the unit says that it runs another law than this.
-  [[nodiscard]] bool runs_other_law(TurbineId turbine, Hash law, LocalTime now) const;
 
   // Each turbine's cycle. The median stands in for any that is not known, and is zero if none is.
   [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
@@ -160,6 +160,7 @@ class ArrayView {
   [[nodiscard]] bool surely_lacks_majority(TurbineId turbine, LocalTime now) const;
 
   [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(units_.size()); }
+  [[nodiscard]] const Ratings& ratings() const { return ratings_; }
   [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
 
  private:
@@ -171,6 +172,8 @@ class ArrayView {
     LocalTime cycle_told;
     Mode mode{};
     Membership membership;  // the newest decided
+    Hash law{};             // likewise
+    LawFault law_fault{};
     Cycle membership_decided;
     LocalTime membership_told;
     Edition newest;
@@ -197,6 +200,7 @@ class ArrayView {
 
   std::vector<Unit> units_;
   Duration cycle_length_;
+  Ratings ratings_;
   std::uint64_t editions_heard_ = 0;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/law_guard.hpp"
 #include "unit/order_book.hpp"
 
 namespace tidal::gateway {
@@ -42,14 +43,16 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
           .cycle_length = schedule.config.timing.cycle,
           .turbines = schedule.config.turbines,
           .peers = peers_of(self, schedule, site_key),
-          .gateways = schedule.gateways.size()};
+          .gateways = schedule.gateways.size(),
+.ratings = schedule.config.ratings,
+.laws = os::installed_laws()};
 }
 
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
-      view_(charter.turbines, charter.cycle_length),
+      view_(charter.turbines, charter.cycle_length, charter.ratings),
       share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
-      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {}
+      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)), laws_(charter.laws) {}
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
@@ -263,7 +266,7 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
                           LocalTime now) const {
   const Submission& submission = job.submission;
   const Change& change = submission.change;
-  if (!is_valid(change)) return Reason::out_of_range;
+  if (!is_valid(change, view_.ratings(), laws_)) return Reason::out_of_range;
   // A retry is sent all the same: the replicas that are left may know what became of it.
   if (is_first_attempt(submission) && view_.surely_lacks_majority(turbine, now)) {
     return Reason::no_majority;
@@ -273,8 +276,10 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
   if (errand.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;
   }
-  if (change.tuning != Tuning{} && view_.runs_other_law(turbine, law_, now)) {
-    return Reason::other_law;
+  // An earlier attempt may have been taken before the law was switched.
+  if (change.tuning != Tuning{} && view.law != Hash{} && is_first_attempt(submission)) {
+    const InstalledLaw* law = find_law(laws_, view.law);
+    if (law == nullptr || !law->takes(change.tuning, change.tuned_for)) return Reason::other_law;
   }
   if (job.starts_too_far) return Reason::start_too_far;
   const std::size_t most = is_first_attempt(submission) ? share_for_new(share_) : share_;

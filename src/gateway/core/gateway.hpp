@@ -18,7 +18,6 @@
 #include <vector>
 
 #include "base/random.hpp"
-#include "control/fingerprint.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/drainer.hpp"
 #include "gateway/core/tally.hpp"
@@ -33,6 +32,8 @@ struct GatewayCharter {
   TurbineId turbines = 0;
   std::vector<Peer> peers;
   std::size_t gateways = 0;
+  Ratings ratings;
+  Laws laws;
 };
 
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
@@ -127,7 +128,7 @@ class Gateway {
   Listener listener_;
   std::size_t share_;  // of a replica's room for waiting requests
   Random ids_;
-  Hash law_ = fingerprint_of(installed_law());
+  Laws laws_;
   Ticket last_ticket_;
   std::map<Ticket, Job> jobs_;
   Errands errands_;

@@ -41,7 +41,7 @@ constexpr auto wordings = std::to_array<Wording>({
     {"key_unchecked",
      "it was not applied now, but this gateway cannot tell whether another has served that "
      "Idempotency-Key"},
-    {"other_law", "its controllers were built with another control law than this gateway"},
+    {"other_law", "it runs a control law that does not take these parameters"},
     {"stopped_since",
      "it may have been sent before the last stop; look at the turbine, and send it anew if it "
      "should run"},
@@ -128,8 +128,8 @@ Cycle middle_of(std::vector<Cycle> cycles) {
   return *middle;
 }
 
-Change curtailment(double percent) {
-  return {.power_limit_w = static_cast<std::int32_t>(std::lround(rated_power_w * percent / 100))};
+Change curtailment(double percent, const Ratings& ratings) {
+  return {.power_limit_w = static_cast<std::int32_t>(std::lround(ratings.power_w * percent / 100))};
 }
 
 std::string_view name_of(Reason reason) {

@@ -139,7 +139,7 @@ Cycle start_for(const Submission& submission, std::span<const Cycle> cycles);
 Cycle middle_of(std::vector<Cycle> cycles);
 
 // Limits power to `percent`, from 0 to 100, of rated.
-Change curtailment(double percent);
+Change curtailment(double percent, const Ratings& ratings);
 
 std::string_view name_of(Reason reason);
 std::string_view explain(Reason reason);

@@ -16,7 +16,7 @@ struct BuildFacts {
   std::string name;
   int frames = 0;
   int disk = 0;
-  std::string law;
+  std::set<std::string> laws;  // their fingerprints
 };
 
 // The numbers count the host's replicas.
@@ -39,6 +39,7 @@ struct Fleet {
   std::int64_t cycle_us = 0;
   std::vector<BuildFacts> builds;  // of whole replicas, which a newcomer must get on with
   std::vector<HostFacts> hosts;
+  std::set<std::string> laws;  // the fingerprints of those that units run
 };
 
 std::string text_of(Hash fingerprint);

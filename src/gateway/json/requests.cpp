@@ -88,23 +88,23 @@ Submission complete(Fields& fields, const Change& change, TurbineId turbines) {
 
 }  // namespace
 
-Submission parse_setpoints(std::string_view body, TurbineId turbines) {
+Submission parse_setpoints(std::string_view body, TurbineId turbines, const Ratings& ratings) {
   Fields fields{body};
-  const Change change{.power_limit_w = fields.integer("power_limit_w", 0, rated_power_w),
+  const Change change{.power_limit_w = fields.integer("power_limit_w", 0, ratings.power_w),
                       .speed_limit_urad_s = fields.integer(
-                          "speed_limit_urad_s", lowest_speed_limit_urad_s, rated_speed_urad_s),
+                          "speed_limit_urad_s", ratings.lowest_speed_urad_s, ratings.speed_urad_s),
                       .run = fields.flag("run")};
   Submission submission = complete(fields, change, turbines);
   if (change == Change{}) throw InputError("give power_limit_w, speed_limit_urad_s or run");
   return submission;
 }
 
-Submission parse_curtailment(std::string_view body, TurbineId turbines) {
+Submission parse_curtailment(std::string_view body, TurbineId turbines, const Ratings& ratings) {
   Fields fields{body};
   const Json given = fields.take("percent").value_or(Json{});
   const double percent = given.is_number() ? given.get<double>() : -1;
   if (percent < 0 || percent > 100) reject("percent", "must be a number from 0 to 100");
-  return complete(fields, curtailment(percent), turbines);
+  return complete(fields, curtailment(percent, ratings), turbines);
 }
 
 Submission parse_restart(std::string_view body, TurbineId turbines) {
@@ -115,8 +115,8 @@ Submission parse_restart(std::string_view body, TurbineId turbines) {
 
 Submission parse_parameters(std::string_view body, TurbineId turbines) {
   Fields fields{body};
-  const Tuning tuning = tuning_from(fields.take("parameters").value_or(Json{}));
-  return complete(fields, {.tuning = tuning}, turbines);
+  const Change tuning = tuning_from(fields.take("parameters").value_or(Json{}));
+  return complete(fields, tuning, turbines);
 }
 
 Version parse_reform(std::string_view body) {

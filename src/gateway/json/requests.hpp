@@ -10,8 +10,8 @@
 namespace tidal::gateway {
 
 // `turbines` is how many the array has.
-Submission parse_setpoints(std::string_view body, TurbineId turbines);
-Submission parse_curtailment(std::string_view body, TurbineId turbines);
+Submission parse_setpoints(std::string_view body, TurbineId turbines, const Ratings& ratings);
+Submission parse_curtailment(std::string_view body, TurbineId turbines, const Ratings& ratings);
 Submission parse_restart(std::string_view body, TurbineId turbines);
 Submission parse_parameters(std::string_view body, TurbineId turbines);
 Version parse_reform(std::string_view body);

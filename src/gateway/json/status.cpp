@@ -49,6 +49,8 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) 
 
   put_edition(text, view.newest);
   if (view.is_measured()) put_measurements(text, view.sample);
+  if (view.law != Hash{}) put(text, R"(,"law":"{}")", law_name(view.law));
+  if (view.law_fault != LawFault::none) put(text, R"(,"law_fault":"{}")", name_of(view.law_fault));
   if (view.stops_often) text += R"(,"stops_often":true)";
   if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
   if (view.hold != Hold::none) {
@@ -84,6 +86,8 @@ std::string to_json(const Summary& summary) {
       summary.cycle.value, summary.cycle_length / 1us, summary.turbines, summary.commanded,
       summary.stopped, summary.stale, summary.whole_replicas, summary.drained_replicas,
       summary.power_w, summary.power_limit_w);
+  put(text, R"("ratings":{{"power_w":{},"speed_urad_s":{},"lowest_speed_urad_s":{}}},)",
+      summary.ratings.power_w, summary.ratings.speed_urad_s, summary.ratings.lowest_speed_urad_s);
   put(text,
       R"("missed_cycles":{},"released_stops":{},"deputy_commands":{},"stops_often":{},"states":{{)",
       summary.missed_cycles, summary.released_stops, summary.deputy_commands, summary.stops_often);
@@ -157,6 +161,9 @@ std::optional<Summary> summary_from(std::string_view json) try {
                   .released_stops = body.value("released_stops", std::uint64_t{0}),
                   .deputy_commands = body.value("deputy_commands", std::uint64_t{0}),
                   .stops_often = body.value("stops_often", std::size_t{0})};
+  if (const auto rated = body.find("ratings"); rated != body.end()) {
+    summary.ratings = {rated->at("power_w"), rated->at("speed_urad_s"), rated->at("lowest_speed_urad_s")};
+  }
   const auto states = body.value("states", nlohmann::json::object());
   for (std::size_t number = 0; number < turbine_states; ++number) {
     summary.turbines_by_state.at(number) =

@@ -1,9 +1,11 @@
 #include "gateway/json/values.hpp"
 
+#include <map>
 #include <sstream>
 
-#include "control/law.hpp"
 #include "gateway/json/fields.hpp"
+#include "gateway/json/hosts.hpp"
+#include "os/law_guard.hpp"
 #include "unit/order_book.hpp"
 
 namespace tidal::gateway {
@@ -11,14 +13,41 @@ namespace {
 
 using Json = nlohmann::json;
 
-Json parameters_json(const Tuning& tuning, auto is_wanted) {
-  const std::span<const Parameter> parameters = installed_law().parameters;
+Json parameters_json(const InstalledLaw& law, const Setpoints& setpoints, auto is_wanted) {
+  const std::span<const Parameter> parameters = law.parameters;
+  const Tuning tuning = setpoints.tuning_for(law.family_id);
   Json values = Json::object();
   for (std::size_t place = 0; place < parameters.size(); ++place) {
     const Parameter& parameter = parameters[place];
     if (is_wanted(place)) values[parameter.name] = parameter.or_usual(tuning[place]);
   }
   return values;
+}
+
+Change tuning_for(const InstalledLaw& law, const Json& parameters) {
+  Fields fields{parameters.dump()};
+  Change change{.tuned_for = law.family_id};
+  for (std::size_t place = 0; const Parameter& each : law.parameters) {
+    change.tuning.at(place++) = fields.integer(each.name, each.minimum, each.maximum).value_or(0);
+  }
+  fields.expect_no_more();
+  return change;
+}
+
+bool has_parameter(const ControlLaw& law, std::string_view name) {
+  return std::ranges::count(law.parameters, name, &Parameter::name) > 0;
+}
+
+void add_parameters(Json& listed, const ControlLaw& law) {
+  for (const Parameter& each : law.parameters) {
+    const auto is_it = [&](const Json& entry) { return entry["name"] == each.name; };
+    if (std::any_of(listed.begin(), listed.end(), is_it)) continue;
+    listed.push_back({{"name", each.name},
+                      {"meaning", each.meaning},
+                      {"minimum", each.minimum},
+                      {"default", each.usual},
+                      {"maximum", each.maximum}});
+  }
 }
 
 }  // namespace
@@ -28,9 +57,10 @@ Json values_json(const Setpoints& setpoints, const Change& named) {
   if (named.power_limit_w) values["power_limit_w"] = setpoints.power_limit_w;
   if (named.speed_limit_urad_s) values["speed_limit_urad_s"] = setpoints.speed_limit_urad_s;
   if (named.run) values["run"] = setpoints.run;
-  if (named.tuning != Tuning{}) {
+  for (const InstalledLaw& law : os::installed_laws()) {
+    if (named.tuning == Tuning{} || !law.takes(named.tuning, named.tuned_for)) continue;
     values["parameters"] =
-        parameters_json(setpoints.tuning, [&](std::size_t at) { return named.tuning[at] != 0; });
+        parameters_json(law, setpoints, [&](std::size_t at) { return named.tuning[at] != 0; });
   }
   return values;
 }
@@ -39,24 +69,31 @@ Json values_json(const Change& change) { return values_json(with({}, change).set
 
 Setpoints values_from(const Json& values) {
   const Setpoints usual;
+  const Change tuned = values.contains("parameters") ? tuning_from(values["parameters"]) : Change{};
   return {values.value("power_limit_w", usual.power_limit_w),
           values.value("speed_limit_urad_s", usual.speed_limit_urad_s),
           values.value("run", usual.run),
-          values.contains("parameters") ? tuning_from(values["parameters"]) : usual.tuning};
+          tuned.tuning, tuned.tuned_for};
 }
 
-Tuning tuning_from(const Json& parameters) {
+Change tuning_from(const Json& parameters) {
   if (!parameters.is_object() || parameters.empty()) {
     reject("parameters", "must be an object with the name and value of one or more");
   }
-  Fields fields{parameters.dump()};
-  Tuning tuning{};
-  std::size_t place = 0;
-  for (const Parameter& each : installed_law().parameters) {
-    tuning.at(place++) = fields.integer(each.name, each.minimum, each.maximum).value_or(0);
+  // The complaint is that of a law which at least knows the names.
+  const Laws laws = os::installed_laws();
+  const InstalledLaw* nearest = &laws.front();
+  for (const InstalledLaw& law : laws) {
+    const auto given = parameters.items();
+    const auto is_known = [&](const auto& item) { return has_parameter(law, item.key()); };
+    if (!std::all_of(given.begin(), given.end(), is_known)) continue;
+    try {
+      return tuning_for(law, parameters);
+    } catch (const InputError&) {
+      nearest = &law;
+    }
   }
-  fields.expect_no_more();
-  return tuning;
+  return tuning_for(*nearest, parameters);
 }
 
 Json known_stops_json(std::span<const KnownStops> known) {
@@ -81,24 +118,30 @@ std::vector<KnownStops> known_stops_from(const Json& texts) {
   return known;
 }
 
+std::string law_name(Hash fingerprint) {
+  const InstalledLaw* law = find_law(os::installed_laws(), fingerprint);
+  return law != nullptr ? std::string{law->name} : text_of(fingerprint);
+}
+
 std::string law_json(const ArrayView& array, LocalTime now) {
-  const ControlLaw law = installed_law();
-  Json body{{"law", law.name}, {"parameters", Json::array()}};
-  for (const Parameter& each : law.parameters) {
-    body["parameters"].push_back({{"name", each.name},
-                                  {"meaning", each.meaning},
-                                  {"minimum", each.minimum},
-                                  {"default", each.usual},
-                                  {"maximum", each.maximum}});
-  }
+  const Laws laws = os::installed_laws();
+  Json body{{"parameters", Json::array()}};
+  std::map<const InstalledLaw*, int> running;
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
     const TurbineView view = array.turbine(turbine, now);
     Json& entry = body["turbines"].emplace_back(Json{{"turbine", turbine}});
     if (view.condition == Condition::stale) continue;
     entry["revision"] = view.newest.version.revision.value;
+    const InstalledLaw* law = view.law == Hash{} ? &laws.front() : find_law(laws, view.law);
+    if (law == nullptr) continue;
+    ++running[law];
+    entry["law"] = law->name;
     entry["parameters"] =
-        parameters_json(view.newest.setpoints.tuning, [](std::size_t /*place*/) { return true; });
+        parameters_json(*law, view.newest.setpoints, [](std::size_t /*place*/) { return true; });
   }
+  if (running.empty()) running[&laws.front()] = 0;
+  body["law"] = std::ranges::max(running, {}, [](const auto& each) { return each.second; }).first->name;
+  for (const auto& [law, turbines] : running) add_parameters(body["parameters"], *law);
   return body.dump();
 }
 

@@ -30,10 +30,6 @@ std::optional<std::string> difference(const BuildFacts& ours, const BuildFacts& 
     return differs("disk version", ours.disk, theirs.disk) +
            ", so neither reads what the other saves";
   }
-  if (ours.law != theirs.law) {
-    return differs("the control law", ours.law, theirs.law) +
-           ", so they would compute different commands";
-  }
   return std::nullopt;
 }
 
@@ -48,6 +44,11 @@ std::optional<std::string> objection_to(const Candidate& candidate, const Fleet&
   if (fleet.builds.empty()) return "no replica is whole, so there is nothing to compare it with";
   for (const BuildFacts& serving : fleet.builds) {
     if (auto reason = difference(candidate.controller, serving)) return reason;
+  }
+  for (const std::string& law : fleet.laws) {
+    if (candidate.controller.laws.contains(law)) continue;
+    return fmt::format("{} lacks the control law {}, which is in service; keep that law in the build "
+                       "until no turbine runs it", candidate.controller.name, law);
   }
   if (auto reason = difference(candidate.gateway, fleet.gateway_build)) return reason;
   if (const std::string planned = text_of(candidate.schedule.fingerprint);

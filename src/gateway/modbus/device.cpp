@@ -56,7 +56,7 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
   if (!place || !is_writable(*place, query.count)) {
     return reply(codec_.refuse(request, Refusal::illegal_address));
   }
-  const std::optional<Change> change = change_of(*place, query.written);
+  const std::optional<Change> change = change_of(*place, query.written, array_.ratings());
   if (!change) return reply(codec_.refuse(request, Refusal::illegal_value));
 
   LastWrite& last = last_writes_[place->owner];

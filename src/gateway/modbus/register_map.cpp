@@ -51,7 +51,7 @@ constexpr std::size_t generating = 14;
 // What one step of a register stands for.
 constexpr std::int32_t power_step_w = 100;
 constexpr std::int32_t total_power_step_w = 1000;
-constexpr std::int32_t array_limit_step_w = rated_power_w / 10'000;  // 0.01% for each turbine
+constexpr std::int64_t array_limit_steps = 10'000;  // to each turbine's rated power
 constexpr std::int32_t speed_step_urad_s = 1000;
 constexpr std::int32_t pitch_step_mdeg = 10;
 
@@ -59,7 +59,7 @@ constexpr std::int32_t pitch_step_mdeg = 10;
 static_assert(static_cast<int>(Condition::commanded) == 5 &&
               static_cast<int>(TurbineState::riding_through) == 10 &&
               static_cast<int>(Mode::stopping) == 3 &&
-              static_cast<int>(StopCause::bad_sensor) == 4);
+              static_cast<int>(StopCause::faulty_law) == 5);
 
 template <typename Value>
 std::uint16_t word(Value value) {
@@ -153,7 +153,7 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   put_32(block, at::cycle_32, summary.cycle.value);
   block[at::released_stops] = word(summary.released_stops % no_value);
   block[at::deputy_commands] = word(summary.deputy_commands % no_value);
-  block[at::power_limit] = word(setpoints_w / measured / array_limit_step_w);
+  block[at::power_limit] = word(setpoints_w / measured * array_limit_steps / array.ratings().power_w);
   return block;
 }
 
@@ -169,17 +169,17 @@ bool is_writable(const Place& first, std::size_t count) {
   return first.offset >= at::power_limit && first.offset + count <= at::restart;
 }
 
-std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values) {
+std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values, const Ratings& ratings) {
   Change change;
   for (std::size_t offset = first.offset; const std::int32_t value : values) {
     bool fits = false;
     if (offset == at::power_limit) {
-      change.power_limit_w = value * (first.owner ? power_step_w : array_limit_step_w);
-      fits = change.power_limit_w <= rated_power_w;
+      change.power_limit_w = first.owner ? value * power_step_w : static_cast<std::int32_t>((std::int64_t{value} * ratings.power_w + array_limit_steps - 1) / array_limit_steps);
+      fits = change.power_limit_w <= ratings.power_w;
     } else if (offset == at::speed_limit) {
       change.speed_limit_urad_s = value * speed_step_urad_s;
-      fits = change.speed_limit_urad_s >= lowest_speed_limit_urad_s &&
-             change.speed_limit_urad_s <= rated_speed_urad_s;
+      fits = change.speed_limit_urad_s >= ratings.lowest_speed_urad_s &&
+             change.speed_limit_urad_s <= ratings.speed_urad_s;
     } else if (offset == at::run) {
       change.run = value == 1;
       fits = value <= 1;

@@ -16,6 +16,7 @@
 #include "os/termination.hpp"
 #include "os/true_clock.hpp"
 #include "record/records.hpp"
+#include "os/law_guard.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -35,7 +36,7 @@ constexpr Duration longest_farewell = 2s;
 GatewayCharter charter_from(const os::GatewayBrief& brief) {
   const Schedule& schedule = brief.schedule;
   return {NodeId::gateway(brief.index), schedule.fingerprint, schedule.config.timing.cycle,
-          schedule.config.turbines,     brief.peers,          schedule.gateways.size()};
+          schedule.config.turbines,     brief.peers,          schedule.gateways.size(), schedule.config.ratings, os::installed_laws()};
 }
 
 class Shell : public Loop {

@@ -9,6 +9,7 @@
 
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
+#include "gateway/json/status.hpp"
 #include "gateway/json/values.hpp"
 #include "gateway/ledger/rows.hpp"
 #include "gateway/terminal/backup_file.hpp"
@@ -98,12 +99,14 @@ void restore_values(Client& client, const Json& wanted, Tallies& tallies) {
       }
     }
   }
+  const Ratings ratings = summary_from(patiently(client, "GET", summary_path).dump()).value_or(Summary{}).ratings;
   std::vector<Submission> submissions;  // all are read first, as this law may refuse one
   for (const auto& [values, turbines] : by_change) {
     Json body = values;
     body["turbines"] = turbines;
-    const auto parse = values.contains("parameters") ? parse_parameters : parse_setpoints;
-    submissions.push_back(parse(body.dump(), static_cast<TurbineId>(wanted.size())));
+    const auto count = static_cast<TurbineId>(wanted.size());
+    submissions.push_back(values.contains("parameters") ? parse_parameters(body.dump(), count)
+                                                        : parse_setpoints(body.dump(), count, ratings));
   }
   for (const Submission& submission : submissions) {
     for (const TurbineResult& one : client.submit(submission).turbines) {

@@ -40,7 +40,7 @@ std::string percent_encoded(std::string_view text) {
   return encoded;
 }
 
-Tuning tuning_from_words(const std::vector<std::string>& assignments) {
+Change tuning_from_words(const std::vector<std::string>& assignments) {
   nlohmann::json values;
   for (const std::string& word : assignments) {
     const std::size_t sign = word.find('=');
@@ -87,11 +87,15 @@ void Terminal::watch(const std::string& path, Page page) {
   }
 }
 
+Summary Terminal::summary() {
+  const Summary summary = summary_from(body_of(client_.get(summary_path))).value_or(Summary{});
+  if (summary.turbines == 0) throw InputError("that is no Tidal gateway; check its URL");
+  return summary;
+}
+
 bool Terminal::order(std::vector<TurbineId> turbines, const Change& change,
                      std::optional<Revision> seen) {
-  const std::size_t count =
-      summary_from(body_of(client_.get(summary_path))).value_or(Summary{}).turbines;
-  if (count == 0) throw InputError("that is no Tidal gateway; check its URL");
+  const std::size_t count = summary().turbines;
   if (turbines.empty()) turbines = every_turbine(count);
   std::ranges::sort(turbines);
   turbines.erase(std::unique(turbines.begin(), turbines.end()), turbines.end());

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "gateway/client/client.hpp"
+#include "gateway/core/array_view.hpp"
 
 namespace tidal::gateway {
 
@@ -21,7 +22,7 @@ std::string percent_encoded(std::string_view text);
 std::string body_of(Reply reply);
 
 // From words like "power_ramp_kw_s=100".
-Tuning tuning_from_words(const std::vector<std::string>& assignments);
+Change tuning_from_words(const std::vector<std::string>& assignments);
 
 class Terminal {
  public:
@@ -32,6 +33,8 @@ class Terminal {
   [[noreturn]] void watch(const std::string& path, Page page);
   void post(const std::string& path, std::string json, Page page);  // if it is safe to repeat
   void send(std::string method, const std::string& path, std::string json, Page page);
+
+  Summary summary();
 
   // No turbines means all of them. These say whether it succeeded.
   bool order(std::vector<TurbineId> turbines, const Change& change, std::optional<Revision> seen);

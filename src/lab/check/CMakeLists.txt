@@ -1,1 +1,1 @@
-tidal_library(check tidal_record Threads::Threads)
+tidal_library(check tidal_record tidal_os Threads::Threads)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 namespace tidal::lab {
 namespace {
@@ -87,7 +88,7 @@ std::vector<Book> rebuild_books(const UnitEvidence& evidence, const History& his
   return books;
 }
 
-InForce::InForce(const Book& book) : book_(book), known_(book.origin_known) {}
+InForce::InForce(const Book& book, const Ratings& ratings) : book_(book), setpoints_(unlimited(ratings)), known_(book.origin_known) {}
 
 void InForce::advance_to(const Stepped& step) {
   apply_through(step.cycle);
@@ -110,10 +111,18 @@ void InForce::apply_through(Cycle cycle) {
     const auto& [enrolled, change] = book_.amendments[applied_];
     if (enrolled.start > cycle) break;
     known_ = known_ && change;
-    if (!change) continue;
+    if (!change) {
+      ++unrecorded_;
+      continue;
+    }
+    // A client may not have recorded which stop it named.
+    if (const auto stop = change->release_stop) {
+      if (std::exchange(released_, *stop) != *stop || *stop == Cycle{}) ++restarts_;
+    }
+    const LawFamily family = change->tuning != Tuning{} ? change->tuned_for : setpoints_.tuned_for;
     setpoints_ = {change->power_limit_w.value_or(setpoints_.power_limit_w),
                   change->speed_limit_urad_s.value_or(setpoints_.speed_limit_urad_s),
-                  change->run.value_or(setpoints_.run), setpoints_.tuning};
+                  change->run.value_or(setpoints_.run), setpoints_.tuning_for(family), family};
     std::ranges::transform(change->tuning, setpoints_.tuning, setpoints_.tuning.begin(),
                            [](auto asked, auto old) { return asked != 0 ? asked : old; });
   }

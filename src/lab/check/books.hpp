@@ -35,7 +35,7 @@ bool is_restarted(std::span<const Book> books, Cycle stop, Cycle cycle);
 // What is due in each cycle of a formation, asked in rising order.
 class InForce {
  public:
-  explicit InForce(const Book& book);
+  explicit InForce(const Book& book, const Ratings& ratings);
 
   // Where a change is not on record, the step's own setpoints are believed, that once.
   void advance_to(const Stepped& step);
@@ -49,11 +49,18 @@ class InForce {
   }
   [[nodiscard]] const Setpoints& setpoints() const { return setpoints_; }
 
+  // How many restarts have come into force. A change that is not on record may have been one.
+  [[nodiscard]] std::size_t restarts() const { return restarts_; }
+  [[nodiscard]] std::size_t unrecorded() const { return unrecorded_; }
+
  private:
   void apply_through(Cycle cycle);
 
   const Book& book_;
   std::size_t applied_ = 0;
+  std::size_t restarts_ = 0;
+  std::size_t unrecorded_ = 0;
+  Cycle released_;
   Setpoints setpoints_;
   bool known_;
 };

@@ -40,7 +40,7 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
 }
 
 UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Rejoin> rejoins,
-                       Law law) {
+                       Laws laws) {
   UnitVerdict verdict{Findings{turbine}};
   Findings& findings = verdict.findings;
   look_for_missing_evidence(run, findings);
@@ -48,7 +48,7 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   const Wholeness wholeness{run.evidence};
   const History history{run.evidence};
   const std::vector<Book> books = rebuild_books(run.evidence, history);
-  const Replay replayed = replay(run, books, law, findings);
+  const Replay replayed = replay(run, books, laws, findings);
   const CycleSet& served = replayed.served;
   verdict.unreplayed = replayed.unreplayed;
   const std::vector<Outage> outages = find_outages(run, wholeness, served);
@@ -150,7 +150,7 @@ Report open_report(const RunInfo& run, const Evidence& evidence) {
 
 }  // namespace
 
-Report check(const RunInfo& run, const Archive& archive, Law law) {
+Report check(const RunInfo& run, const Archive& archive, Laws laws) {
   const Evidence& evidence = archive.outline();
   if (Timetable{run.timing}.if_possible(evidence.last_cycle) != evidence.last_cycle) {
     throw InputError(
@@ -168,7 +168,7 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
     const bool begins_late = evidence.losses.complete_from.has_value();
     UnitRun unit_run{info, unit, timeline, array.windows.by_unit[id], begins_late};
     if (!info.has_one_clock()) unit_run.holes = find_holes(unit, info.timing, begins_late);
-    return check_unit(id, unit_run, array.rejoins, law);
+    return check_unit(id, unit_run, array.rejoins, laws);
   };
   Measures measures;
   std::uint64_t unreplayed = 0;
@@ -200,7 +200,7 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
 
 Report check_folder(const std::filesystem::path& run, const Progress& progress) {
   const RunInfo info = read_run_info(run);
-  if (info.law != installed_law().name) {
+  if (find_law(os::installed_laws(), info.law) == nullptr) {
     throw InputError(run.string() + " ran under the control law " + info.law +
                      ", which this build cannot replay; check it with the `tidal` of that law");
   }

@@ -4,16 +4,16 @@
 
 #include <filesystem>
 
-#include "control/law.hpp"
 #include "lab/check/archive.hpp"
 #include "lab/check/report.hpp"
+#include "os/law_guard.hpp"
 
 namespace tidal::lab {
 
 // Uses several threads for a large array, and gives the same report however many.
-Report check(const RunInfo& run, const Archive& archive, Law law = installed_law().step);
-inline Report check(const RunInfo& run, const Evidence& evidence, Law law = installed_law().step) {
-  return check(run, Archive{evidence}, law);
+Report check(const RunInfo& run, const Archive& archive, Laws laws = os::installed_laws());
+inline Report check(const RunInfo& run, const Evidence& evidence, Laws laws = os::installed_laws()) {
+  return check(run, Archive{evidence}, laws);
 }
 
 // Checks a finished run's folder, and writes report.json there. Throws InputError.

@@ -12,11 +12,12 @@ namespace {
 auto lists_of(UnitEvidence& unit) {
   return std::tie(unit.steps, unit.enrolments, unit.foundings, unit.decisions, unit.events,
                   unit.samples, unit.commands, unit.latches, unit.probes, unit.traffic,
-                  unit.requests, unit.faults, unit.held_saves, unit.held_commands);
+                  unit.requests, unit.faults, unit.held_saves, unit.held_commands, unit.law_faults);
 }
 
 bool is_possible(const Entry& entry) {
-  const bool replica_note = entry.record.index() < std::variant_size_v<ReplicaNote>;
+  const bool replica_note = std::visit(
+[]<typename T>(const T& /*record*/) { return std::is_constructible_v<ReplicaNote, T>; }, entry.record);
   return entry.node.unit < limits::turbines &&
          (replica_note ? entry.node.is_replica() : entry.node.seat <= gateway_seat);
 }

@@ -37,6 +37,7 @@ struct UnitEvidence {
   Notes<Fault> faults;
   Notes<HeldSave> held_saves;
   Notes<HeldCommand> held_commands;
+  Notes<LawFailed> law_faults;
   std::uint32_t count = 0;
 };
 

@@ -45,7 +45,7 @@ void check_in_force(const UnitRun& run, const Book& book, Findings& findings) {
     findings.expect(book.origin_known, p3, book.first_cycle(),
                     "formed from revision {}, which was never decided", book.base.value);
   }
-  InForce due{book};
+  InForce due{book, run.info.ratings};
   for (const Step& step : book.steps) {
     const Stepped& note = *step.note;
     due.advance_to(note);

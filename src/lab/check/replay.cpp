@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "record/names.hpp"
+
 namespace tidal::lab {
 namespace {
 
@@ -16,25 +18,27 @@ struct Expected {
 };
 
 // The law of one formation, as it stands after some cycle.
-class LawState {
+class LawReplay {
  public:
-  LawState(const UnitRun& run, const Book& book, Law law)
+  LawReplay(const UnitRun& run, const Book& book, Laws laws)
       : run_(run),
-        law_(law),
-        in_force_(book),
+        law_(&laws.front()),
+        in_force_(book, run.info.ratings),
         has_founding_(book.founding() != nullptr),
         known_(has_founding_),
         cycle_(book.first_cycle()) {}
 
-  Expected step_to(const Stepped& step) {
+  Expected step_to(const Stepped& step, bool is_said_to_fail) {
+    is_said_to_fail_ = is_said_to_fail;
     pass_cycles_before(step.cycle);
     in_force_.advance_to(step);
     return {step.cycle, step.revision, run_law(step.cycle)};
   }
 
   // What any majority would reach from here.
-  [[nodiscard]] Expected predict(Cycle cycle) const {
-    LawState copy = *this;
+  [[nodiscard]] Expected predict(Cycle cycle, bool is_said_to_fail) const {
+    LawReplay copy = *this;
+    copy.is_said_to_fail_ = is_said_to_fail;
     copy.pass_cycles_before(cycle);
     copy.known_ &= copy.in_force_.advance_to(cycle);
     if (!has_founding_) return {cycle};
@@ -60,23 +64,55 @@ class LawState {
     const Duration elapsed = run_.info.timing.cycle * (cycle - std::exchange(cycle_, cycle));
     known_ &= sample != nullptr;
     if (!known_ || sample == nullptr) return std::nullopt;
-    Actuation actuation = law_(memory_, {.sensors = sample->sensors,
-                                         .setpoints = in_force_.setpoints(),
-                                         .stop_latched = sample->latched_stop != Cycle{},
-                                         .elapsed = elapsed});
+    LawInput input{.sensors = sample->sensors,
+                   .setpoints = in_force_.setpoints(),
+                   .stop_latched = sample->latched_stop != Cycle{},
+                   .elapsed = elapsed,
+                   .ratings = run_.info.ratings};
+    resume_on_restart(input);
+    if (!known_) return std::nullopt;
+    Actuation actuation = call(input);
     if (trip_ != Trip::none && !is_trip(sample->stop_cause)) actuation.trip = trip_;
     trip_ = actuation.trip;
     return actuation;
   }
 
+  void resume_on_restart(LawInput& input) {
+    const bool restarted = std::exchange(restarts_, in_force_.restarts()) != in_force_.restarts();
+    const bool may_have = std::exchange(unrecorded_, in_force_.unrecorded()) != in_force_.unrecorded();
+    if (!failed_) return;
+    known_ &= !may_have;
+    if (restarted) begin_afresh(input);
+  }
+
+  void begin_afresh(LawInput& input) {
+    failed_ = false;
+    memory_ = {};
+    input.elapsed = 0ns;
+  }
+
+  Actuation call(const LawInput& input) {
+    failed_ = failed_ || is_said_to_fail_;
+    if (!failed_) {
+      const LawResult result = law_->run(memory_, input);
+      if (result.fault == LawFault::none) return result.actuation;
+    }
+    failed_ = true;
+    return trip_for_faulty_law(input.sensors, input.ratings);
+  }
+
   const UnitRun& run_;
-  Law law_;
+  const InstalledLaw* law_;
   InForce in_force_;
   bool has_founding_;
   bool known_;
   Cycle cycle_;
   LawMemory memory_{};
   Trip trip_ = Trip::none;
+  bool failed_ = false;
+  bool is_said_to_fail_ = false;  // in this step, in a way that a replay cannot repeat
+  std::size_t restarts_ = 0;
+  std::size_t unrecorded_ = 0;
 };
 
 // The records of a unit and of its plant do not end at quite the same moment.
@@ -86,9 +122,20 @@ void expect_sample(const UnitRun& run, Cycle cycle, std::string_view what, Findi
                   "{} without a sample", what);
 }
 
+// A result out of range is replayed. For any other fault it takes the unit's word, except in the
+// simulator, where nothing guards a law and every replica holds the same ones.
+bool is_said_to_fail(const UnitRun& run, const Stepped& step, Findings& findings) {
+  const auto& notes = run.evidence.law_faults;
+  const auto note = std::ranges::find(notes, step.hash, &LawFailed::step);
+  if (note == notes.end() || note->fault == LawFault::out_of_range) return false;
+  findings.expect(run.info.kind != RunKind::simulation, PromiseId::p1, step.cycle,
+                  "its law was given up as {}", name_of(note->fault));
+  return true;
+}
+
 class Expectations {
  public:
-  Expectations(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings) {
+  Expectations(const UnitRun& run, std::span<const Book> books, Laws laws, Findings& findings) {
     std::multimap<Cycle, const Judged*> deputies;  // by the decision that each names
     for (const Judged& command : run.evidence.commands) {
       if (!is_obeyed_deputy(command)) continue;
@@ -97,14 +144,15 @@ class Expectations {
     }
     decided_.reserve(run.evidence.steps.size());
     for (const Book& book : books) {
-      LawState state{run, book, law};
+      LawReplay state{run, book, laws};
       for (const Step& step : book.steps) {
         const Cycle cycle = step.note->cycle;
         expect_sample(run, cycle, "decided", findings);
-        decided_.push_back(state.step_to(*step.note));
+        decided_.push_back(state.step_to(*step.note, is_said_to_fail(run, *step.note, findings)));
         for (auto [each, end] = deputies.equal_range(cycle); each != end; ++each) {
           const Judged* deputy = each->second;
-          if (deputy->cycle > cycle) predicted_[deputy] = state.predict(deputy->cycle);
+          const bool fails = deputy->actuation.trip == Trip::faulty_law;
+if (deputy->cycle > cycle) predicted_[deputy] = state.predict(deputy->cycle, fails);
         }
       }
     }
@@ -155,8 +203,8 @@ bool serves(const UnitRun& run, const Judged& command, const Expected* expected,
 
 }  // namespace
 
-Replay replay(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings) {
-  const Expectations expectations{run, books, law, findings};
+Replay replay(const UnitRun& run, std::span<const Book> books, Laws laws, Findings& findings) {
+  const Expectations expectations{run, books, laws, findings};
   CycleSet tripped = cycles_where(expectations.decided(), [](const Expected& each) {
     return each.actuation && each.actuation->trip != Trip::none;
   });

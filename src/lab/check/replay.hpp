@@ -3,7 +3,7 @@
 // names, since the history may never reach its cycle.
 #pragma once
 
-#include "control/law.hpp"
+#include "control/installed_law.hpp"
 #include "lab/check/books.hpp"
 #include "lab/check/findings.hpp"
 #include "lab/check/unit_run.hpp"
@@ -19,6 +19,6 @@ struct Replay {
 
 // Any other command that the actuator accepted breaks P1. One whose decision fell in a hole in the
 // records is taken to be correct.
-Replay replay(const UnitRun& run, std::span<const Book> books, Law law, Findings& findings);
+Replay replay(const UnitRun& run, std::span<const Book> books, Laws laws, Findings& findings);
 
 }  // namespace tidal::lab

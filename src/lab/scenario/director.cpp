@@ -192,7 +192,7 @@ void Director::apply(FiringId id, const Firing& firing) {
         }
       },
       [&](const verb::Curtail& curtail) {
-        executor_.request(curtailment(executor_.now(), turbines_of(target), curtail.percent));
+        executor_.request(curtailment(executor_.now(), turbines_of(target), curtail.percent, scenario_.ratings));
       },
       [&](const verb::RestartTurbine&) {
         for (const NodeId node : target) executor_.restart_turbine(node.unit);
@@ -214,7 +214,7 @@ void Director::undo(FiringId id) {
     executor_.set_links(links_);
   }
   if (std::holds_alternative<verb::Curtail>(*firing.verb)) {
-    executor_.request(curtailment(executor_.now(), turbines_of(firing.target), 100));
+    executor_.request(curtailment(executor_.now(), turbines_of(firing.target), 100, scenario_.ratings));
   }
   if (std::holds_alternative<verb::Drain>(*firing.verb)) set_drained(firing.target, false);
   record(firing, executor_.now());

@@ -7,6 +7,7 @@
 
 #include "base/overloaded.hpp"
 #include "lab/scenario/scenario.hpp"
+#include "schedule/config/ratings_keys.hpp"
 
 namespace tidal::lab::form {
 
@@ -36,6 +37,17 @@ void describe(Form& form, Timing& timing) {
   form.number("drift_ppm", timing.drift_ppm, 0, 10'000);
   form.whole("horizon_cycles", timing.horizon_cycles, 0, limits::start_lead_cycles);
   form.span("ride_through_ms", timing.ride_through, 1ms, 0ms, limits::longest_ride_through);
+}
+
+template <typename Form>
+void describe(Form& form, Ratings& ratings) {
+  for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
+    if constexpr (std::is_integral_v<T>) {
+      form.whole(key, value, least, most);
+    } else {
+      form.number(key, value, least, most);
+    }
+  });
 }
 
 template <typename Form>
@@ -152,6 +164,7 @@ void describe(Form& form, Scenario& scenario) {
   form.span("duration_s", scenario.duration, 1s, 1ms, longest);
   form.section("array", scenario.array);
   form.section("timing", scenario.timing);
+  form.section("ratings", scenario.ratings);
   form.section("clocks", scenario.clocks);
   form.section("network", scenario.network);
   form.section("sea", scenario.sea);

@@ -27,6 +27,7 @@ ArrayConfig array_config(const Scenario& scenario) {
   const ArraySize& size = scenario.array;
   ArrayConfig config = loopback_config(size.turbines, size.hosts, size.zones, size.gateways);
   config.timing = scenario.timing;
+  config.ratings = scenario.ratings;
   return config;
 }
 

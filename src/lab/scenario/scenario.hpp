@@ -126,6 +126,7 @@ struct Scenario {
   Duration duration = 10s;  // like every time here, from when all turbines are first commanded
   ArraySize array;
   Timing timing;
+  Ratings ratings;
   Clocks clocks;
   Network network;
   SeaState sea;  // see sea_of

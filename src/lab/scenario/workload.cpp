@@ -24,15 +24,15 @@ std::int32_t percent_of(std::int32_t whole, double percent) {
 
 }  // namespace
 
-OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent) {
+OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent, const Ratings& ratings) {
   return {.due = due,
           .turbines = std::move(turbines),
-          .change = {.power_limit_w = percent_of(rated_power_w, percent)},
+          .change = {.power_limit_w = percent_of(ratings.power_w, percent)},
           .curtailment = true};
 }
 
 Workload::Workload(const Scenario& scenario, TrueTime start)
-    : operators_(scenario.operators),
+    : operators_(scenario.operators), ratings_(scenario.ratings),
       random_(random_for(scenario, Purpose::operators)),
       variety_(random_for(scenario, Purpose::variety)),
       races_(random_for(scenario, Purpose::races)),
@@ -73,9 +73,9 @@ OperatorRequest Workload::take_setpoint() {
     request.sender = static_cast<std::uint16_t>(random_.below(operators_.count));
   }
   if (random_.chance(share_of_speed_limits)) {
-    request.change.speed_limit_urad_s = percent_of(rated_speed_urad_s, random_.between(85, 100));
+    request.change.speed_limit_urad_s = std::max(percent_of(ratings_.speed_urad_s, random_.between(85, 100)), ratings_.lowest_speed_urad_s);
   } else {
-    request.change.power_limit_w = percent_of(rated_power_w, random_.between(40, 100));
+    request.change.power_limit_w = percent_of(ratings_.power_w, random_.between(40, 100));
   }
   if (variety_.chance(operators_.variety)) vary(request);
   next_setpoint_ += draw_gap(random_, operators_.setpoints_per_s);
@@ -86,13 +86,13 @@ OperatorRequest Workload::take_setpoint() {
 // Makes it a stop or a start, a change of parameters, or one for all turbines; and perhaps a
 // conditional one, or one with an idempotency key.
 void Workload::vary(OperatorRequest& request) {
-  const std::span<const Parameter> parameters = installed_law().parameters;
+  const std::span<const Parameter> parameters = linked_laws().front().parameters;
   if (variety_.chance(0.15)) {
     request.change = {.run = variety_.chance(0.7)};
   } else if (variety_.chance(0.3) && !parameters.empty()) {
     const std::size_t place = variety_.below(parameters.size());
     const Parameter& parameter = parameters[place];
-    request.change = {};
+    request.change = {.tuned_for = linked_laws().front().family()};
     request.change.tuning.at(place) = static_cast<std::uint16_t>(
         parameter.minimum + variety_.below(parameter.maximum - parameter.minimum + 1));
   }
@@ -104,7 +104,7 @@ void Workload::vary(OperatorRequest& request) {
 }
 
 OperatorRequest Workload::take_dispatch() {
-  OperatorRequest request = curtailment(next_dispatch_, turbines_, random_.between(50, 100));
+  OperatorRequest request = curtailment(next_dispatch_, turbines_, random_.between(50, 100), ratings_);
   next_dispatch_ += from_s(1 / operators_.dispatch_hz);
   return request;
 }

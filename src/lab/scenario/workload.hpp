@@ -24,7 +24,7 @@ struct OperatorRequest {
 };
 
 // A curtailment of these turbines to a share of their rated power.
-OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent);
+OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent, const Ratings& ratings);
 
 // Poisson arrivals, skewed over the turbines by Zipf's law, and periodic array-wide dispatch.
 class Workload {
@@ -42,6 +42,7 @@ class Workload {
   OperatorRequest take_racer();
 
   Operators operators_;
+  Ratings ratings_;
   Random random_;
   Random variety_;
   Random races_;

@@ -16,7 +16,7 @@ namespace {
 thread_local std::string replay_of_this_thread;
 
 bool saved_closing_setpoint(const UnitEvidence& unit) {
-  const Change closing = curtailment({}, {}, closing_percent).change;
+  const Change closing = curtailment({}, {}, closing_percent, reference_model).change;
   return std::any_of(unit.requests.begin(), unit.requests.end(), [&](const Requested& request) {
     return request.change == closing && request.outcome == RequestOutcome::saved;
   });

@@ -22,7 +22,7 @@ std::string text(RequestId request) { return "request-" + tail_of(request); }
 std::string text(Duration span) { return fmt::format("{:.0f}us", in_us(span)); }
 std::string text(bool flag) { return flag ? "yes" : "no"; }
 std::string text(const Sensors& sensors) { return fmt::format("{}W", sensors.power_w); }
-std::string text(const LawMemory& /*memory*/) { return "law"; }
+std::string text(const LawState& /*law*/) { return "law"; }
 std::string text(const Actuation& actuation) { return fmt::format("{}mdeg", actuation.pitch_mdeg); }
 std::string text(const OrderBook& book) {
   return text(book.version.formation) + "/" + text(book.version.revision);

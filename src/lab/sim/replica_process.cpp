@@ -1,5 +1,7 @@
 #include "lab/sim/replica_process.hpp"
 
+#include "os/law_guard.hpp"
+
 namespace tidal::lab::sim {
 namespace {
 
@@ -46,6 +48,7 @@ void ReplicaProcess::boot(DiskFate disk) {
                                        ReplicaStart{.incarnation = incarnation(),
                                                     .disk = store_->found(),
                                                     .now = local_now(),
+.laws = os::installed_laws(),
                                                     .sync = stage().scenario.clocks.sync,
                                                     .disk_turn = disk_turn_of(id())});
 }

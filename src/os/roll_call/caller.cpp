@@ -152,7 +152,7 @@ std::string who_takes(Stance stance, std::span<const Hearing> hearings) {
 std::string describe_dissent(std::span<const Hearing> hearings) {
   if (const std::string build = who_takes(Stance::other_build, hearings); !build.empty()) {
     return fmt::format(
-        "this machine's build has other frames, disk records or control law than "
+        "this machine's build has other frames or disk records than "
         "that of {}; install the same package on both",
         build);
   }

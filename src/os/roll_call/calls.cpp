@@ -41,8 +41,8 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share) {
 }
 
 Hash kind_of_this_build() {
-  const Build build = controller_build(installed_law());
-  return hash_of(Build{.frames = build.frames, .disk = build.disk, .law = build.law});
+  const Build build = controller_build();
+  return hash_of(Build{.frames = build.frames, .disk = build.disk});
 }
 
 bool lacks_its_port(const Part& part, const Schedule& schedule) {

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "os/disk_file.hpp"
+#include "os/law_guard.hpp"
 #include "os/shell/book_saver.hpp"
 #include "os/shell/shell.hpp"
 #include "os/termination.hpp"
@@ -27,9 +28,11 @@ class Controller {
         replica_(brief.node.charter, {.incarnation = shell_.first_incarnation(),
                                       .disk = store_.found(),
                                       .now = shell_.now(),
+.laws = installed_laws(),
+.guard = LawGuard::call,
                                       .sync = brief.node.sync,
                                       .disk_turn = brief.disk_turn,
-                                      .build = controller_build(installed_law())}),
+                                      .build = controller_build()}),
         saver_(store_, cores),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_version());
@@ -39,7 +42,6 @@ class Controller {
   // It returns when told to end, or when the replica's memory has changed while it slept.
   void run(Core core) {
     become_cycle_thread(core, newcomer_priority);
-    (void)std::signal(rousing_signal, [](int) {});
     appointment_.thread = ::gettid();
     at_sleep_ = replica_.checksum();
     for (bool is_new = true; !termination_requested();) {
@@ -111,6 +113,8 @@ void run_controller(const Inheritance& inheritance) {
   records.populate();
   RecordRing& ring = RecordRing::all_in(records.bytes()).front();
   const std::vector<Core> cores = allowed_cores();
+  installed_laws();  // their trial has a guard of its own
+  const LawGuard guard{law_budget(brief.node.charter.timetable.timing.slot)};
   while (!termination_requested()) {
     Controller{brief, ring, inheritance, cores}.run(brief.node.core);
     pin_to(cores);

@@ -7,6 +7,7 @@
 
 #include "schedule/address.hpp"
 #include "schedule/config/toml_table.hpp"
+#include "schedule/config/ratings_keys.hpp"
 
 namespace tidal {
 namespace {
@@ -33,6 +34,19 @@ Timing read_timing(TomlTable table) {
                       .ride_through = 1ms * any("ride_through_ms", usual.ride_through / 1ms)};
   table.refuse_other_keys();
   return timing;
+}
+
+Ratings read_ratings(TomlTable table) {
+  Ratings ratings;
+  for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
+    if constexpr (std::is_integral_v<T>) {
+      value = static_cast<T>(table.integer(key, least, most, value));
+    } else {
+      value = table.number(key, least, most, value);
+    }
+  });
+  table.refuse_other_keys();
+  return ratings;
 }
 
 std::string read_address(TomlTable& table, std::string_view key,
@@ -113,6 +127,12 @@ toml::table as_table(const Timing& timing) {
                      {"ride_through_ms", timing.ride_through / 1ms}};
 }
 
+toml::table as_table(const Ratings& ratings) {
+  toml::table table;
+  for_each_rating(ratings, [&](auto key, auto value, auto... /*range*/) { table.insert(key, value); });
+  return table;
+}
+
 toml::table as_table(const SiteFiles& files) {
   return toml::table{{"keyring", files.keyring.string()},
                      {"gateway_token", files.gateway_token.string()},
@@ -165,6 +185,7 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
   ArrayConfig& array = config.array;
   array.turbines = static_cast<TurbineId>(root.integer("turbines", 1, limits::turbines));
   array.timing = read_timing(root.table("timing"));
+  array.ratings = read_ratings(root.table("ratings"));
   array.hosts = read_machines(root, "host", replicas_per_unit, limits::hosts, read_host);
   array.plants = read_machines(root, "plant", 1, array.turbines, read_plant);
   array.gateways = read_machines(root, "gateway", 0, limits::gateways, read_gateway);
@@ -176,6 +197,7 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
 std::string to_toml(const SiteConfig& config) {
   toml::table root{{"turbines", config.array.turbines},
                    {"timing", as_table(config.array.timing)},
+                   {"ratings", as_table(config.array.ratings)},
                    {"files", as_table(config.files)}};
   insert_machines(root, "host", config.array.hosts);
   insert_machines(root, "plant", config.array.plants);

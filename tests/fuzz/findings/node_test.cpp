@@ -84,7 +84,7 @@ TEST(Findings, ADeposedLeaderPassesOnNoVoteThatWasForItsSuccessor) {
   insider.run(3ms, [&](const Rig::Frame&, const Message& message) {
     if (const auto* proposed = std::get_if<Proposal>(&message)) first = *proposed;
   });
-  const StateMachine machine{pitch_and_brake_law, Timing{}.cycle};
+  const StateMachine machine{Rig::shipped_laws(), Timing{}.cycle};
   const Proposal again{first.epoch + 1, true, false,
                        machine.step(first.base, hash_of(first.base), first.inputs.value())};
   insider.make(

@@ -15,7 +15,11 @@ constexpr TurbineId turbines = 7;
 
 // The parsers throw at anything out of range, and nothing here catches that.
 void accept_call(const HttpRequest& call, const Respond& respond) {
-  (call.target.ends_with("restart") ? parse_restart : parse_setpoints)(call.body, turbines);
+  if (call.target.ends_with("restart")) {
+parse_restart(call.body, turbines);
+} else {
+parse_setpoints(call.body, turbines, reference_model);
+}
   respond(json_response("{}"));
 }
 

@@ -1,7 +1,7 @@
-// The shipped law steering the simulated machine through its actuator, with no network between.
+// A law steering the simulated machine through its actuator, with no network between.
 #pragma once
 
-#include "control/law.hpp"
+#include "control/shipped_laws.hpp"
 #include "turbine/actuator.hpp"
 #include "turbine/machine.hpp"
 
@@ -9,16 +9,17 @@ namespace tidal {
 
 class ClosedLoop {
  public:
-  explicit ClosedLoop(const SeaState& sea, Duration cycle = 10ms, Duration ride_through = 0ns)
-      : machine(sea, 0),
+  explicit ClosedLoop(const SeaState& sea, Duration cycle = 10ms, Duration ride_through = 0ns, const Ratings& ratings = {})
+      : machine(sea, 0, ratings), setpoints(unlimited(ratings)),
         cycle_length_(cycle),
-        actuator_({.cycle = cycle, .ride_through = ride_through}, {}, {}) {}
+        actuator_({.cycle = cycle, .ride_through = ride_through}, ratings, {}, {}) {}
 
   // One cycle with its command. While a stop is latched the law runs on, unheard.
-  void step() {
+  void step() { step(law); }
+  void step(auto&& steer) {
     const Sensors sensors = open();
     const bool latched = latch().is_set();
-    actuation = law(memory, {sensors, setpoints, latched, elapsed_});
+    actuation = steer(memory, LawInput{sensors, setpoints, latched, elapsed_, rotor().ratings()});
     elapsed_ = 0ns;
     const Command command{
         .cycle = cycle_, .actuation = actuation, .formation = Cycle{1}, .released_stop = released_};

@@ -1,0 +1,11 @@
+// Alone in its file, so that a build with other laws can leave it out.
+#include "control/shipped_laws.hpp"
+
+namespace tidal {
+
+std::span<const ControlLaw> linked_laws() {
+  static constexpr std::array laws{pitch_and_brake, gust_derating};
+  return laws;
+}
+
+}  // namespace tidal

@@ -1,0 +1,1 @@
+tidal_library(law_trial tidal_os tidal_record fmt::fmt)

@@ -1,0 +1,45 @@
+// Tries a control law on the simulated rotor, beside the one in service, before any turbine runs it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "control/installed_law.hpp"
+#include "schedule/timing.hpp"
+
+namespace tidal::lab {
+
+inline constexpr Duration trace_period = 200ms;
+
+// One law through one case.
+struct LawRun {
+  std::vector<Sensors> trace;  // a reading every trace_period
+  double energy_kwh = 0;
+  double top_speed_percent = 0;   // of rated
+  double top_torque_percent = 0;  // likewise
+  double pitch_travel_deg = 0;
+  Duration longest_step{};
+  std::optional<std::string> refusal;  // the run ends there
+};
+
+struct TrialCase {
+  std::string_view name;
+  std::string_view story;
+  LawRun candidate;
+  LawRun in_service;
+};
+
+struct LawTrial {
+  std::string_view candidate;
+  std::string_view in_service;
+  Duration step_limit{};
+  std::vector<TrialCase> cases;
+  std::optional<std::string> refusal;  // of the candidate: the first reason, with its case
+};
+
+// It sets up a LawGuard, so there must be no other.
+LawTrial try_law(const InstalledLaw& candidate, const InstalledLaw& in_service,
+                 const Timing& timing, const Ratings& ratings);
+
+}  // namespace tidal::lab

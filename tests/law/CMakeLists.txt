@@ -1,0 +1,1 @@
+tidal_tests(law tidal_law_trial tidal_rig)
