@@ -6,6 +6,7 @@
 #include "base/time.hpp"
 #include "turbine/rotor.hpp"
 #include "turbine/sea.hpp"
+#include "control/signals.hpp"
 
 namespace tidal {
 

@@ -428,11 +428,12 @@ TEST(Replica, VotesThatComeACycleLateDeposeNobody) {
 template <Law step>
 constexpr std::array only{InstalledLaw{{.step = step}}};
 
-TEST_P(AtEitherHorizon, ATripOfOneCycleLatchesThoughItsCommandsAreLost) {
-  constexpr auto trips_once = [](LawMemory& memory, const LawInput& /*input*/) {
+Actuation trips_once(LawMemory& memory, const LawInput& /*input*/) {
     return Actuation{.trip = ++memory[0] == 650 ? Trip::overspeed : Trip::none};
-  };
-  const Rig healthy = running_unit(GetParam(), only<+trips_once>);
+}
+
+TEST_P(AtEitherHorizon, ATripOfOneCycleLatchesThoughItsCommandsAreLost) {
+  const Rig healthy = running_unit(GetParam(), only<trips_once>);
   for (const Duration cut : {5ms, 100ms}) {
     Rig rig = healthy;
     std::optional<TrueTime> tripped;

@@ -2,10 +2,13 @@
 import { computed } from "@preact/signals";
 import { words } from "../format";
 import type { Severity } from "../parts/Mark";
-import { frame, turbineCount, type Frame } from "./live";
+import { frame, newest, turbineCount, type Frame } from "./live";
 import type { Schema } from "./types";
 
-export const rated_power_w = 500_000;
+/** Zeros until the first frame. */
+export const ratings = computed(
+  () => newest.value?.frame.summary.ratings ?? { power_w: 0, speed_urad_s: 0, lowest_speed_urad_s: 0 },
+);
 
 type Columns = Frame["turbines"];
 
@@ -32,6 +35,7 @@ export const stopCauses: Record<Schema<"Stop">["cause"], string> = {
   watchdog: "no command reached the turbine",
   overspeed: "overspeed",
   bad_sensor: "a bad sensor",
+  faulty_law: "a faulty control law",
 };
 
 export interface State {

@@ -1,29 +1,30 @@
 // Setpoints for the chosen turbines. Everything is confirmed first, except a stop.
 import { may } from "../api/session";
-import { rated_power_w, stopCauses, type Turbine } from "../api/turbines";
+import { ratings, stopCauses, type Turbine } from "../api/turbines";
+import type { Schema } from "../api/types";
 import { useShortcut } from "../keys";
 import { confirm } from "../parts/prompts";
 import { restart, stop } from "./orders";
 import { confirmOrder, unlessChanged, ValueForm, whom, type Quantity } from "./ValueForm";
 
-const limits = {
+const limitsOf = (rated: Schema<"Ratings">) => ({
   power_limit_w: {
     label: "Power limit",
     unit: "kW",
     per: 1e3,
     digits: 0,
     least: 0,
-    most: rated_power_w,
+    most: rated.power_w,
   },
   speed_limit_urad_s: {
     label: "Speed limit",
     unit: "rad/s",
     per: 1e6,
     digits: 3,
-    least: 400_000,
-    most: 1_204_000,
+    least: rated.lowest_speed_urad_s,
+    most: rated.speed_urad_s,
   },
-} satisfies Record<string, Quantity>;
+}) satisfies Record<string, Quantity>;
 
 function confirmRestart(latched: readonly Turbine[]) {
   const stops = latched.map((one) => one.stop!);
@@ -52,6 +53,7 @@ export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
   useShortcut("u", actions.run);
   useShortcut("r", actions.restart);
 
+  const limits = limitsOf(ratings.value);
   const limit = (name: keyof typeof limits, shortcut: string) => (
     <ValueForm
       quantity={limits[name]}

@@ -2,7 +2,7 @@
 import { useState } from "preact/hooks";
 import { frame, turbineCount } from "../api/live";
 import { each_second_ms, useResource } from "../api/resource";
-import { rated_power_w, stateOf, turbines, type Turbine } from "../api/turbines";
+import { ratings, stateOf, turbines, type Turbine } from "../api/turbines";
 import type { Schema } from "../api/types";
 import { kilowatts, megawatts, metresPerSecond, number, turbinesInBrief } from "../format";
 import { Changes } from "../orders/Changes";
@@ -56,7 +56,7 @@ function Totals() {
           label="Power and its limit, in MW"
           {...{ x, span }}
           lines={[{ values: power_w }, { values: power_limit_w, isOrder: true }]}
-          atLeast={[0, count * rated_power_w]}
+          atLeast={[0, count * ratings.value.power_w]}
           per={1e6}
         />
       </Panel>
@@ -110,8 +110,8 @@ const columnsFor = (count: number) =>
 function cellOf(turbine: Turbine): Cell {
   const { id, power_w, power_limit_w, run } = turbine;
   const { label, severity } = stateOf(turbine);
-  const share = (watts: number) => `${Math.round(Math.max(0, (100 * watts) / rated_power_w))}%`;
-  const isLimited = power_limit_w !== undefined && power_limit_w < rated_power_w;
+  const share = (watts: number) => `${Math.round(Math.max(0, (100 * watts) / ratings.value.power_w))}%`;
+  const isLimited = power_limit_w !== undefined && power_limit_w < ratings.value.power_w;
   return {
     label: `Turbine ${id}: ${label}${isLimited ? `, limit ${kilowatts(power_limit_w)} kW` : ""}`,
     class: `${severity ?? ""} ${power_w === undefined ? "hatched" : ""}`,

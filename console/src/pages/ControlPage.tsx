@@ -8,6 +8,7 @@ import { Changes } from "../orders/Changes";
 import { ValueForm } from "../orders/ValueForm";
 import { Choice, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
+import { Laws } from "./Laws";
 import { selection } from "./selection";
 
 type Parameter = Schema<"Law">["parameters"][number];
@@ -27,7 +28,7 @@ export function ControlPage() {
   const form = ({ name, minimum, maximum }: Parameter) => (
     <ValueForm
       quantity={{ label: name, unit: "", per: 1, digits: 0, least: minimum, most: maximum }}
-      seen={chosen!.map((one) => ({
+      seen={chosen!.filter((one) => !one.parameters || name in one.parameters).map((one) => ({
         id: one.turbine,
         value: one.parameters?.[name],
         revision: one.revision,
@@ -38,8 +39,10 @@ export function ControlPage() {
   );
   return (
     <div class="page control">
+<div class="stack">
+<Laws chosen={chosen?.map((one) => one.turbine) ?? []} />
       <Panel
-        title={`Control law${source.value ? `: ${source.value.law.replaceAll("_", " ")}` : ""}`}
+        title="Parameters"
         source={source}
         tools={<Choice label="Turbines" options={scopes} value={isForAll} onChange={setForAll} />}
       >
@@ -71,7 +74,8 @@ export function ControlPage() {
             : "Only an engineer can change these."}
         </p>
       </Panel>
-      <Changes />
+</div>
+<Changes />
     </div>
   );
 }

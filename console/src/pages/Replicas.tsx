@@ -11,7 +11,7 @@ export type Unit = Got<"/api/v1/turbines/{turbine}">;
 
 function troubleOf(replica: Schema<"Replica">): string | undefined {
   if (replica.stale) return "Not heard";
-  if (replica.refused) return "Has another law";
+  if (replica.refused) return "Lacks the law";
   if (replica.disk_failing) return "Disk failing";
   if (!replica.clock_sure) return "Clock unsure";
   return replica.whole ? undefined : "Catching up";

@@ -6,7 +6,7 @@ import { each_second_ms, live_ms, useResource, type Resource } from "../api/reso
 import { may } from "../api/session";
 import { stateOf, stopCauses, turbines } from "../api/turbines";
 import type { Schema } from "../api/types";
-import { count, dateAndTime, number, timeOfDay } from "../format";
+import { count, dateAndTime, number, timeOfDay, words } from "../format";
 import { useShortcut } from "../keys";
 import { Changes } from "../orders/Changes";
 import { Operate } from "../orders/Operate";
@@ -96,6 +96,12 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
           {count(unit.released_stops, "stop")} ridden through ·{" "}
           {count(unit.deputy_commands ?? 0, "deputy command")}
         </span>
+      )}
+      {unit?.law && (
+        <a href={linkTo("control")} title="Its control law" data-testid="law">
+          {words(unit.law)}
+          {unit.law_fault && `: ${words(unit.law_fault).toLowerCase()}`}
+        </a>
       )}
       <Demo
         faults={{

@@ -140,7 +140,7 @@ std::string law_json(const ArrayView& array, LocalTime now) {
         parameters_json(*law, view.newest.setpoints, [](std::size_t /*place*/) { return true; });
   }
   if (running.empty()) running[&laws.front()] = 0;
-  body["law"] = std::ranges::max(running, {}, [](const auto& each) { return each.second; }).first->name;
+  body["law"] = std::ranges::max_element(running, {}, &decltype(running)::value_type::second)->first->name;
   for (const auto& [law, turbines] : running) add_parameters(body["parameters"], *law);
   return body.dump();
 }
