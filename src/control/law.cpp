@@ -14,7 +14,7 @@ bool ControlLaw::allows(const Tuning& tuning) const {
 
 LawFamily ControlLaw::family() const {
   const std::string_view first = tuned_like.empty() ? name : tuned_like;
-  return static_cast<LawFamily>(static_cast<std::uint32_t>(hash_bytes(as_bytes(std::span{first}))));
+  return static_cast<LawFamily>(static_cast<std::uint16_t>(hash_bytes(as_bytes(std::span{first}))));
 }
 
 }  // namespace tidal

@@ -22,7 +22,7 @@ struct Sensors {
 using Tuning = std::array<std::uint16_t, 8>;
 
 // Names the laws that give each place of a Tuning the same meaning.
-enum class LawFamily : std::uint32_t {};
+enum class LawFamily : std::uint16_t {};
 
 struct Setpoints {
   std::int32_t power_limit_w = reference_model.power_w;

@@ -36,8 +36,8 @@ GroundState result_of(const Proposal& proposal) {
 
 }  // namespace
 
-Insider::Insider(int horizon_cycles)
-    : rig_({}, horizon_cycles),
+Insider::Insider(int horizon_cycles, Laws laws)
+    : rig_({}, horizon_cycles, laws),
       gateway_(gateway::gateway_charter_of(gateway_id.unit, Rig::schedule(), Rig::site_key),
                Incarnation{1}) {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {

@@ -50,7 +50,7 @@ class Insider {
   static constexpr NodeId gateway_id = NodeId::gateway(0);
 
   // Starts cold. Most callers would rather copy `running()`.
-  explicit Insider(int horizon_cycles = 0);
+  explicit Insider(int horizon_cycles = 0, Laws laws = Rig::shipped_laws());
 
   // Has just begun a cycle, with the turbine commanded and a setpoint saved.
   static const Insider& running();
@@ -59,6 +59,7 @@ class Insider {
   void make(const Move& move, const Witness& witness = {});
   void run(Duration span, const Witness& witness = {});
   void deliver(Seat to, Bytes bytes);
+  void upgrade(Seat seat, Laws laws) { rig_.restart(seat, true, laws); }
   void stall(Seat seat, Duration span) { rig_.stall(seat, span); }
 
   [[nodiscard]] const Rig& rig() const { return rig_; }

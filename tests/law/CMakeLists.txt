@@ -1,1 +1,2 @@
-tidal_tests(law tidal_law_trial tidal_rig)
+tidal_tests(law tidal_law_trial tidal_insider)
+

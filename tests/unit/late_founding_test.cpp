@@ -40,7 +40,7 @@ class ALeaderToldThatTheOthersHaveRestarted : public testing::Test {
   void hear_that_both_restarted() {
     unit.make(Mute{next_seat(1)});
     unit.make(Mute{next_seat(2)});
-    hear_from_both(Standing{.joining = true});
+    hear_from_both(Standing{.joining = true, .laws = fingerprints_of(Rig::shipped_laws())});
   }
 
   [[nodiscard]] Seat next_seat(int places) const {
