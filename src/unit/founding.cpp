@@ -7,8 +7,9 @@ namespace tidal {
 void Founding::add(Seat seat, Incarnation incarnation, const Offer& offer) {
   if (offers() == 0) best_ = offer.book;
   incarnations_[seat] = incarnation;
-  latest_ = std::max({latest_, offer.latest, offer.book.version.formation + 1});
-  if (offer.book.version > best_.version) best_ = offer.book;
+  latest_ = std::max(
+      {latest_, offer.latest, offer.book.version.formation + 1, offer.book.configuration.since});
+  if (DiskState{offer.book}.version() > DiskState{best_}.version()) best_ = offer.book;
   if (offer.drain.since > drain_.since) drain_ = offer.drain;
 }
 
@@ -22,15 +23,18 @@ Hold Founding::hold(Version secured) const {
   return best_.version < secured ? Hold::setpoints_lost : Hold::none;
 }
 
-GroundState Founding::state(Seat founder, Hash law) const {
-  GroundState state{.cycle = latest_, .law = {law}, .book = best_};
+GroundState Founding::state(Seat founder, const Configuration& configuration,
+                            const UnitHosts& offerers) const {
+  GroundState state{.cycle = latest_, .law = {configuration.law}, .book = best_};
   state.book.version.formation = latest_;
+  state.book.configuration = configuration;
   state.membership.leader = founder;
   state.membership.drain = {drain_.seat, latest_};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    state.membership.members[seat] = {.incarnation = incarnations_[seat],
-                                      .present = incarnations_[seat] != Incarnation{},
-                                      .steady_since = latest_};
+    const bool stays = configuration.assignment.hosts[seat] == offerers[seat];
+    const Incarnation life = stays ? incarnations_[seat] : Incarnation{};
+    state.membership.members[seat] = {
+        .incarnation = life, .present = life != Incarnation{}, .steady_since = latest_};
   }
   return state;
 }

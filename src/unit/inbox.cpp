@@ -10,6 +10,7 @@ namespace tidal {
 namespace {
 
 constexpr std::int64_t consent_cycles = 100;
+constexpr std::int64_t order_cycles = 30;
 
 bool is_replica(Seat seat) { return seat < replicas_per_unit; }
 
@@ -41,7 +42,8 @@ bool Replica::is_possible(Epoch epoch, Cycle now) const {
 
 void Replica::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* frame = endpoint_.open(bytes, arrived);
-  if (frame == nullptr) return;
+  if (endpoint_.assignment(self_.unit) != assignment_) follow_assignment();
+  if (frame == nullptr || !holds_seat_) return;
   clock_.observe(*frame, arrived);
 
   const Cycle now = timetable_.cycle_at(clock_.estimate(arrived));
@@ -49,7 +51,7 @@ void Replica::receive(Bytes bytes, LocalTime arrived) {
     file_from_gateway(*frame, now);
   } else if (frame->from.is_turbine()) {
     file_from_turbine(*frame, arrived);
-  } else if (frame->from.unit == self_.unit) {
+  } else if (frame->from.is_replica() && frame->from.unit == self_.unit) {
     file_from_replica(*frame, now);
   }
 }
@@ -123,8 +125,17 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
   std::visit(file, frame.message);
 }
 
+// A unit that has never run starts with the first law of its build.
+Hash Replica::law_of(const Configuration& configuration) const {
+  return configuration.law != Hash{} ? configuration.law : build_.laws.front();
+}
+
+// If this replica lacks the law too, the two agree that it is missing, and can be given another.
 bool Replica::can_serve_with(const LawFingerprints& laws) const {
-  return contains(laws, agreement_.machine().laws.front().fingerprint);
+  const auto is_alike = [&](Hash law) { return contains(laws, law) == contains(build_.laws, law); };
+  if (!agreement_.is_member()) return is_alike(law_of(keeper_.book().configuration));
+  const GroundState& state = agreement_.accepted().state;
+  return is_alike(state.law.fingerprint) && is_alike(state.book.configuration.law);
 }
 
 void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
@@ -157,6 +168,9 @@ void Replica::file_from_gateway(const Delivery& frame, Cycle now) {
     if (is_valid(request->change, machine.ratings, machine.laws)) desk_.receive(*request, frame.from, now);
   }
   if (const auto* order = std::get_if<DrainOrder>(&frame.message)) drain_order_ = *order;
+  if (const auto* order = std::get_if<Reconfiguration>(&frame.message)) {
+    ordered_ = Ordered{order->wanted, now + order_cycles};
+  }
   const auto* word = std::get_if<Override>(&frame.message);
   if (word != nullptr && hold() != Hold::none) consent_ = Consent{word->seen, now + consent_cycles};
 }

@@ -34,6 +34,12 @@ struct Founded {
   bool overridden = false;
 };
 
+// The step or the founding with this hash gave the unit this configuration. Comes after its note.
+struct Configured {
+  Hash step{};
+  Configuration configuration;
+};
+
 // In the step with this hash the law was found faulty. Comes after its Stepped.
 struct LawFailed {
   Hash step{};
@@ -63,7 +69,9 @@ enum class EventKind : std::uint8_t {
   disk_failed,
   drained,    // noted by the leader, of `subject`
   undrained,  // likewise
-  last = undrained,
+  seated,     // it has learnt that its host holds the seat, having been a candidate
+  displaced,  // or that another host does
+  last = displaced,
 };
 
 struct Event {
@@ -72,6 +80,6 @@ struct Event {
   Seat subject = 0;
 };
 
-using ReplicaNote = std::variant<Stepped, Enrolled, Founded, Decided, Event, LawFailed>;
+using ReplicaNote = std::variant<Stepped, Enrolled, Founded, Decided, Event, Configured, LawFailed>;
 
 }  // namespace tidal

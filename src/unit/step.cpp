@@ -6,6 +6,7 @@
 #include "base/hash.hpp"
 #include "unit/membership.hpp"
 #include "unit/order_book.hpp"
+#include "unit/reconfiguration.hpp"
 
 namespace tidal {
 
@@ -16,6 +17,7 @@ GroundState StateMachine::step(const GroundState& base, Hash base_hash,
   next = control(next, inputs.earlier, inputs.sample);
   next.parent = base_hash;
   next.membership = next_membership(base.membership, inputs);
+  if (inputs.reconfiguration) reconfigure(next, *inputs.reconfiguration, inputs.proposer);
   for (const Request& request : inputs.requests) {
     if (is_within(ratings, request.change)) enrol(next.book, request, next.cycle);
   }
@@ -52,7 +54,13 @@ void StateMachine::run_law(GroundState& state, const PlantInput& sample) const {
                  .stop_latched = sample.stop != StopCause::none,
                  .elapsed = is_founding(state) ? 0ns : cycles * cycle_length,
                  .ratings = ratings};
-  if (state.law.fault != LawFault::none && state.book.in_force.released_stop != released_before) {
+  const Configuration& configuration = state.book.configuration;
+  if (configuration.law != state.law.fingerprint &&
+      state.cycle >= configuration.since + limits::start_lead_cycles) {
+    if (state.law.fault == LawFault::none) input.handover = state.actuation;
+    state.law = {configuration.law};
+    input.elapsed = 0ns;
+  } else if (state.law.fault != LawFault::none && state.book.in_force.released_stop != released_before) {
     state.law.fault = LawFault::none;
     input.elapsed = 0ns;
   }

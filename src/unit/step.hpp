@@ -2,7 +2,7 @@
 // next ground state.
 //
 // Deputies rest on one property of it. The law's inputs are the setpoints and the samples. A
-// setpoint starts start_lead_cycles after its decision, and samples have one source. A step that
+// setpoint or a new law starts start_lead_cycles after its decision, and samples have one source. A step that
 // is no longer than that lead runs the law on every sample on its way, and a longer one lands
 // beyond it. So all states that descend from one of cycle d hold the same command for any cycle up
 // to d + start_lead_cycles, whoever proposed them, and whichever cycles were decided in between.

@@ -80,10 +80,12 @@ struct TurbineView {
   Edition at_hand;  // the newest among the replicas heard lately: what a held unit would form from
   Drain drain;      // as last decided. It stays while the drained replica is down
   Seat leader = 0;  // likewise
-  Hash law{};  // likewise; zero until a replica has told
+  std::array<bool, replicas_per_unit> whole{};       // by its own word, in a unit that decides
+  std::array<bool, replicas_per_unit> sound{};       // whole, and with a disk that works
+  Configuration configuration;                       // as last decided
+  std::array<bool, replicas_per_unit> configured{};  // whole, and with that on its disk
+  Hash law{};  // that is running; zero until a replica has told
   LawFault law_fault = LawFault::none;
-  std::array<bool, replicas_per_unit> whole{};  // by its own word, in a unit that decides
-  std::array<bool, replicas_per_unit> sound{};  // whole, and with a disk that works
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -171,8 +173,9 @@ class ArrayView {
     Cycle cycle;                               // as last told by a replica that should know
     LocalTime cycle_told;
     Mode mode{};
-    Membership membership;  // the newest decided
-    Hash law{};             // likewise
+    Membership membership;        // the newest decided
+    Configuration configuration;  // likewise
+    Hash law{};
     LawFault law_fault{};
     Cycle membership_decided;
     LocalTime membership_told;

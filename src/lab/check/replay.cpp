@@ -11,6 +11,9 @@ namespace {
 // A step of no more cycles runs the law on every sample on its way. A longer one jumps.
 constexpr std::int64_t longest_full_step = 3;
 
+// From the step that decides a new law to the first cycle in which it runs.
+constexpr std::int64_t switch_lead = 3;
+
 struct Expected {
   Cycle cycle;
   std::optional<Revision> revision;
@@ -22,17 +25,23 @@ class LawReplay {
  public:
   LawReplay(const UnitRun& run, const Book& book, Laws laws)
       : run_(run),
-        law_(&laws.front()),
+        laws_(laws),
         in_force_(book, run.info.ratings),
         has_founding_(book.founding() != nullptr),
         known_(has_founding_),
-        cycle_(book.first_cycle()) {}
+        cycle_(book.first_cycle()) {
+    const Configured* first = has_founding_ ? configured_by(book.founding()->hash) : nullptr;
+    next_ = first != nullptr ? first->configuration : Configuration{.law = laws.front().fingerprint};
+    law_ = next_.law;
+  }
 
   Expected step_to(const Stepped& step, bool is_said_to_fail) {
     is_said_to_fail_ = is_said_to_fail;
     pass_cycles_before(step.cycle);
     in_force_.advance_to(step);
-    return {step.cycle, step.revision, run_law(step.cycle)};
+    const Expected expected{step.cycle, step.revision, run_law(step.cycle)};
+    if (const Configured* note = configured_by(step.hash)) next_ = {.since = step.cycle, .law = note->configuration.law};
+    return expected;
   }
 
   // What any majority would reach from here.
@@ -69,11 +78,12 @@ class LawReplay {
                    .stop_latched = sample->latched_stop != Cycle{},
                    .elapsed = elapsed,
                    .ratings = run_.info.ratings};
+    switch_law_if_due(input);
     resume_on_restart(input);
     if (!known_) return std::nullopt;
     Actuation actuation = call(input);
-    if (trip_ != Trip::none && !is_trip(sample->stop_cause)) actuation.trip = trip_;
-    trip_ = actuation.trip;
+    if (last_.trip != Trip::none && !is_trip(sample->stop_cause)) actuation.trip = last_.trip;
+    last_ = actuation;
     return actuation;
   }
 
@@ -85,6 +95,19 @@ class LawReplay {
     if (restarted) begin_afresh(input);
   }
 
+  void switch_law_if_due(LawInput& input) {
+    if (next_.law == law_ || cycle_ < next_.since + switch_lead) return;
+    if (!failed_) input.handover = last_;
+    law_ = next_.law;
+    begin_afresh(input);
+  }
+
+  [[nodiscard]] const Configured* configured_by(Hash step) const {
+    const auto& notes = run_.evidence.configurations;
+    const auto found = std::ranges::find(notes, step, &Configured::step);
+    return found == notes.end() ? nullptr : &*found;
+  }
+
   void begin_afresh(LawInput& input) {
     failed_ = false;
     memory_ = {};
@@ -94,7 +117,12 @@ class LawReplay {
   Actuation call(const LawInput& input) {
     failed_ = failed_ || is_said_to_fail_;
     if (!failed_) {
-      const LawResult result = law_->run(memory_, input);
+      const InstalledLaw* law = find_law(laws_, law_);
+      if (law == nullptr) {
+        throw InputError(fmt::format("a turbine ran the control law {:016x}, which this build cannot replay; "
+                                     "check the run with the `tidal` that made it", static_cast<std::uint64_t>(law_)));
+      }
+      const LawResult result = law->run(memory_, input);
       if (result.fault == LawFault::none) return result.actuation;
     }
     failed_ = true;
@@ -102,13 +130,15 @@ class LawReplay {
   }
 
   const UnitRun& run_;
-  const InstalledLaw* law_;
+  Laws laws_;
+  Hash law_{};
+  Configuration next_;  // as last decided
   InForce in_force_;
   bool has_founding_;
   bool known_;
   Cycle cycle_;
   LawMemory memory_{};
-  Trip trip_ = Trip::none;
+  Actuation last_;
   bool failed_ = false;
   bool is_said_to_fail_ = false;  // in this step, in a way that a replay cannot repeat
   std::size_t restarts_ = 0;
