@@ -31,7 +31,8 @@ double excess_rad_s(const LawInput& input) {
   const Sensors& sensors = input.sensors;
   const Setpoints& setpoints = input.setpoints;
   const double of_speed = (1.0 * sensors.rotor_speed_urad_s - setpoints.speed_limit_urad_s) / 1e6;
-  const double of_power = (1.0 * sensors.power_w - setpoints.power_limit_w) / input.ratings.power_w / 3;
+  const double of_power =
+      (1.0 * sensors.power_w - setpoints.power_limit_w) / input.ratings.power_w / 3;
   return std::max(of_speed, of_power);
 }
 
@@ -40,8 +41,7 @@ double pitch_change_deg(const State& state, const LawInput& input, double step_s
   const Tuning& tuning = input.setpoints.tuning;
   const double gained_rad_s = (1.0 * input.sensors.rotor_speed_urad_s - state.speed_urad_s) / 1e6;
   const double resets = step_s * 1e3 / reset.or_usual(tuning[1]);
-  return gain.or_usual(tuning[0]) *
-         (gained_rad_s + excess_rad_s(input) * resets);
+  return gain.or_usual(tuning[0]) * (gained_rad_s + excess_rad_s(input) * resets);
 }
 
 Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
@@ -50,7 +50,8 @@ Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
   const double speed_rad_s = std::clamp(sensors.rotor_speed_urad_s / 1e6, 0.0, 2.0);
   const bool run = input.setpoints.run;
   const bool parked = !run && speed_rad_s < Ratings::braking_speed_rad_s;
-  const Assessment assessment = state.protection.examine(sensors, input.ratings, input.elapsed, parked);
+  const Assessment assessment =
+      state.protection.examine(sensors, input.ratings, input.elapsed, parked);
 
   if (input.elapsed == 0ns || input.stop_latched) state.pitch_mdeg = sensors.pitch_mdeg;
   const double step_s = in_s(std::clamp<Duration>(input.elapsed, 0ms, 100ms));
@@ -62,7 +63,8 @@ Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {
 
   store(memory, state);
   return {.pitch_mdeg = state.pitch_mdeg,
-          .torque_nm = rounded(std::min(best_torque_nm(input.ratings, speed_rad_s), input.ratings.torque_nm)),
+          .torque_nm = rounded(
+              std::min(best_torque_nm(input.ratings, speed_rad_s), input.ratings.torque_nm)),
           .brake = parked,
           .mode = run ? Mode::generating : (parked ? Mode::parked : Mode::stopping),
           .trip = assessment.trip};

@@ -21,8 +21,8 @@ LawInput drawn_situation(Random& random) {
                       .torque_nm = up_to(8'300, random),
                       .power_w = up_to(reference_model.power_w, random)},
           .setpoints = {.power_limit_w = up_to(reference_model.power_w, random),
-                        .speed_limit_urad_s =
-                            reference_model.speed_urad_s - up_to(reference_model.speed_urad_s / 4, random),
+                        .speed_limit_urad_s = reference_model.speed_urad_s -
+                                              up_to(reference_model.speed_urad_s / 4, random),
                         .run = up_to(7, random) != 0},
           .stop_latched = up_to(15, random) == 0};
 }

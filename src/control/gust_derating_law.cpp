@@ -1,7 +1,7 @@
-// The largest loads come from a gust that meets a rotor at full speed and power: pitch needs seconds
-// to shed it, and the generator must take it meanwhile. Gusts come in trains. So this law remembers
-// the strongest of the last half minute, and lowers both limits by how strong that was. It leaves the
-// steering to pitch_and_brake_law, and in an ordinary tide commands exactly the same.
+// The largest loads come from a gust that meets a rotor at full speed and power: pitch needs
+// seconds to shed it, and the generator must take it meanwhile. Gusts come in trains. So this law
+// remembers the strongest of the last half minute, and lowers both limits by how strong that was.
+// It leaves the steering to pitch_and_brake_law, and in an ordinary tide commands exactly the same.
 #include <algorithm>
 
 #include "control/arithmetic.hpp"
@@ -48,8 +48,9 @@ Actuation gust_derating_law(LawMemory& memory, const LawInput& input) {
   Setpoints& limits = derated.setpoints;
   limits.power_limit_w =
       std::min(limits.power_limit_w, rounded(input.ratings.power_w * (1 - share * power_given_up)));
-  limits.speed_limit_urad_s = std::min(
-      limits.speed_limit_urad_s, rounded(input.ratings.speed_urad_s * (1 - share * speed_given_up)));
+  limits.speed_limit_urad_s =
+      std::min(limits.speed_limit_urad_s,
+               rounded(input.ratings.speed_urad_s * (1 - share * speed_given_up)));
   return pitch_and_brake_law(memory, derated);
 }
 

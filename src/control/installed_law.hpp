@@ -7,8 +7,8 @@
 
 namespace tidal {
 
-// Calls a law, and returns even if the law does not. That takes signals and a clock, so only a shell
-// can provide one: see os/law_guard.hpp.
+// Calls a law, and returns even if the law does not. That takes signals and a clock, so only a
+// shell can provide one: see os/law_guard.hpp.
 using Guard = LawFault (*)(Law law, LawMemory& memory, const LawInput& input, Actuation& result);
 
 inline LawFault unguarded(Law law, LawMemory& memory, const LawInput& input, Actuation& result) {

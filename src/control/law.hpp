@@ -71,8 +71,8 @@ struct ControlLaw {
   [[nodiscard]] LawFamily family() const;
 };
 
-// The laws that a build holds. A unit that has never run starts with the first. A build with laws of
-// its own defines this anew: see control/shipped_laws.hpp and examples/own_law.
+// The laws that a build holds. A unit that has never run starts with the first. A build with laws
+// of its own defines this anew: see control/shipped_laws.hpp and examples/own_law.
 std::span<const ControlLaw> linked_laws();
 
 }  // namespace tidal

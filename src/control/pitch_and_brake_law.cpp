@@ -131,7 +131,8 @@ void continue_from(const Actuation& last, State& state, const Situation& now) {
   const bool calm = now.flow_m_s < (now.tuned.cut_in_m_s + safe_m_s) / 2;
   const double idle_m_s = calm ? 0 : now.tuned.cut_out_m_s;
   state.flow_is_workable = running ? 1 : 0;
-  state.mean_flow_m_s = running ? std::clamp(now.flow_m_s, now.tuned.cut_in_m_s, safe_m_s) : idle_m_s;
+  state.mean_flow_m_s =
+      running ? std::clamp(now.flow_m_s, now.tuned.cut_in_m_s, safe_m_s) : idle_m_s;
 }
 
 void watch_flow(State& state, const Situation& now) {
@@ -174,7 +175,8 @@ double next_torque_nm(const State& state, const Situation& now) {
       state.power_ceiling_w / (now.rated.watts_per_torque_and_speed() * speed_rad_s);
   const double working_nm =
       std::min({std::max(best_nm, holding_nm), allowed_nm, now.rated.torque_nm});
-  const double guarding_nm = std::max(speed_rad_s - now.rated.speed_rad_s() * (1 + speed_band), 0.0) * steep_nm_per_rad_s;
+  const double guarding_nm =
+      std::max(speed_rad_s - now.rated.speed_rad_s() * (1 + speed_band), 0.0) * steep_nm_per_rad_s;
   const double wanted_nm = std::min(working_nm + guarding_nm, now.rated.peak_torque_nm());
   const double rate_nm_s = torque_rate_nm_s * (now.rated.torque_nm / reference_model.torque_nm);
   return approach(state.torque_nm, wanted_nm, rate_nm_s * now.step_s);
@@ -219,8 +221,8 @@ void steer(State& state, const LawInput& input) {
 Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
   State state = recall(memory, input.ratings);
   const Duration since_last_reading = state.primed == 1 ? input.elapsed : 0ns;
-  const Assessment assessment =
-      state.protection.examine(input.sensors, input.ratings, since_last_reading, state.mode == Mode::parked);
+  const Assessment assessment = state.protection.examine(
+      input.sensors, input.ratings, since_last_reading, state.mode == Mode::parked);
   if (assessment.usable) steer(state, input);
   store(memory, state);
   return {

@@ -27,7 +27,8 @@ bool is_within_reach(double change_rad_s, Duration elapsed) {
 
 }  // namespace
 
-Assessment Protection::examine(const Sensors& sensors, const Ratings& rated, Duration elapsed, bool parked) {
+Assessment Protection::examine(const Sensors& sensors, const Ratings& rated, Duration elapsed,
+                               bool parked) {
   const double speed_rad_s = sensors.rotor_speed_urad_s / 1e6;
   const bool first = elapsed == 0ns;
   const bool jumped = !first && !is_within_reach(speed_rad_s - last_speed_urad_s / 1e6, elapsed);

@@ -1,12 +1,13 @@
 // Gets a thread back from a control law that crashes or does not return.
 //
-// A crash is a signal or an exception, and the guard jumps out of the law. An endless loop is harder,
-// because a timer for each call would cost more than the law does, and because a stalled host also
-// makes a call look long. So the guard sleeps until a signal happens to find a law running: from
-// a timer on the thread's CPU time, at the kernel's next tick, or from the lifeguard. From then on
-// it interrupts that call several times in its budget, setting each timer only when the last has
-// fired. A stall of any length passes only one of those. The call has overrun once it has met them
-// all and has also used its budget of CPU time. After that each call is timed from its start.
+// A crash is a signal or an exception, and the guard jumps out of the law. An endless loop is
+// harder, because a timer for each call would cost more than the law does, and because a stalled
+// host also makes a call look long. So the guard sleeps until a signal happens to find a law
+// running: from a timer on the thread's CPU time, at the kernel's next tick, or from the lifeguard.
+// From then on it interrupts that call several times in its budget, setting each timer only when
+// the last has fired. A stall of any length passes only one of those. The call has overrun once it
+// has met them all and has also used its budget of CPU time. After that each call is timed from its
+// start.
 //
 // A law that writes outside its memory, ends the process or blocks signals is beyond any guard.
 #pragma once

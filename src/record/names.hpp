@@ -28,7 +28,8 @@ constexpr std::string_view name_of(Mode mode) {
 }
 
 constexpr std::string_view name_of(StopCause cause) {
-  return name_among(cause, "none", "no_majority", "watchdog", "overspeed", "bad_sensor", "faulty_law");
+  return name_among(cause, "none", "no_majority", "watchdog", "overspeed", "bad_sensor",
+                    "faulty_law");
 }
 
 constexpr std::string_view name_of(LawFault fault) {

@@ -48,20 +48,22 @@ NLOHMANN_JSON_SERIALIZE_ENUM(RunKind, {{RunKind::simulation, "simulation"},
                                        {RunKind::site, "site"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Timing, cycle, slot, clock_bound, network_delay, drift_ppm,
                                    horizon_cycles, ride_through)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ratings, power_w, speed_urad_s, lowest_speed_urad_s, torque_nm, pitch_rate_deg_s, gear_ratio, radius_m, inertia_kg_m2)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Ratings, power_w, speed_urad_s, lowest_speed_urad_s, torque_nm,
+                                   pitch_rate_deg_s, gear_ratio, radius_m, inertia_kg_m2)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ResourceUse, controller_cores, plant_cores,
                                                 gateway_cores, controller_pss_kib, steal_s)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInfo, name, commit, seed, kind, hosts, timing, phases,
-                                   sync_off, law, ratings, judged_from, judged_until, records_dropped,
-                                   resources)
+                                   sync_off, law, ratings, judged_from, judged_until,
+                                   records_dropped, resources)
 
 namespace {
 
 bool is_fractional_rating(std::string_view name) {
   bool found = false;
-  for_each_rating(reference_model, [&]<typename T>(std::string_view key, T /*value*/, auto... /*range*/) {
-    found = found || (key == name && std::is_floating_point_v<T>);
-  });
+  for_each_rating(reference_model,
+                  [&]<typename T>(std::string_view key, T /*value*/, auto... /*range*/) {
+                    found = found || (key == name && std::is_floating_point_v<T>);
+                  });
   return found;
 }
 
@@ -81,7 +83,8 @@ nlohmann::json parse_without_stray_fractions(std::istream& file) {
   return Json::parse(file, [&key](int /*depth*/, Json::parse_event_t event, Json& value) {
     if (event == Json::parse_event_t::key) key = value;
     const bool takes_fractions = key.ends_with("_ppm") || key.ends_with("_cores") ||
-                                 key.ends_with("_kib") || key == "steal_s" || is_fractional_rating(key);
+                                 key.ends_with("_kib") || key == "steal_s" ||
+                                 is_fractional_rating(key);
     if (value.is_number_float() && !takes_fractions) value = "a fraction";
     return true;
   });
@@ -109,7 +112,7 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule) {
                .kind = kind,
                .hosts = static_cast<HostId>(schedule.config.hosts.size()),
                .timing = schedule.config.timing,
-.ratings = schedule.config.ratings};
+               .ratings = schedule.config.ratings};
   for (const UnitPlan& unit : schedule.units) info.phases.push_back(unit.phase);
   return info;
 }

@@ -68,10 +68,11 @@ std::vector<UnitPlan> lay_out_units(const ArrayConfig& config, const Placement& 
   return units;
 }
 
-// Covers all that nodes must agree on: the timing, the ratings, and who sits where and talks to whom. Addresses
+// Covers all that nodes must agree on: the timing, and who sits where and talks to whom. Addresses
 // are left out, so that a machine can be replaced by one with another while the rest run.
 Hash fingerprint_of(const Schedule& schedule) {
-  Hash hash = hash_of(std::array{hash_of(schedule.config.timing), hash_of(schedule.config.ratings)});
+  Hash hash =
+      hash_of(std::array{hash_of(schedule.config.timing), hash_of(schedule.config.ratings)});
   for (UnitPlan unit : schedule.units) {
     unit.turbine_address = {};
     for (ReplicaPlan& replica : unit.replicas) replica.address = {};
@@ -104,7 +105,8 @@ Schedule plan(const ArrayConfig& config) {
     schedule.spares.push_back({host, Ports{config.hosts[host].ports}.take()});
   }
   schedule.fingerprint = fingerprint_of(schedule);
-  schedule.timing_fingerprint = hash_of(config.timing);
+  schedule.timing_fingerprint =
+      hash_of(std::array{hash_of(config.timing), hash_of(config.ratings)});
 
   verify(schedule);
   return schedule;

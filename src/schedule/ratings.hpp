@@ -31,7 +31,8 @@ struct Ratings {
   [[nodiscard]] constexpr double speed_rad_s() const { return speed_urad_s / 1e6; }
   [[nodiscard]] constexpr double overspeed_rad_s() const { return 1.2 * speed_rad_s(); }
 
-  // The turbine's own overspeed switch. It lies above the law's limit, so a working law trips first.
+  // The turbine's own overspeed switch. It lies above the law's limit, so a working law trips
+  // first.
   [[nodiscard]] constexpr double trip_speed_rad_s() const { return 1.25 * speed_rad_s(); }
 
   // For the seconds that pitch needs.

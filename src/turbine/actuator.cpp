@@ -125,7 +125,8 @@ Demand Actuator::demand(double speed_rad_s) const {
   const auto torque_nm = static_cast<double>(last.torque_nm);
   if (is_armed()) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
   if (speed_rad_s < Ratings::braking_speed_rad_s) return Demand{};
-  return {Ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(ratings_, speed_rad_s)), false};
+  return {Ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(ratings_, speed_rad_s)),
+          false};
 }
 
 std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {

@@ -9,8 +9,10 @@ namespace tidal {
 
 class ClosedLoop {
  public:
-  explicit ClosedLoop(const SeaState& sea, Duration cycle = 10ms, Duration ride_through = 0ns, const Ratings& ratings = {})
-      : machine(sea, 0, ratings), setpoints(unlimited(ratings)),
+  explicit ClosedLoop(const SeaState& sea, Duration cycle = 10ms, Duration ride_through = 0ns,
+                      const Ratings& ratings = {})
+      : machine(sea, 0, ratings),
+        setpoints(unlimited(ratings)),
         cycle_length_(cycle),
         actuator_({.cycle = cycle, .ride_through = ride_through}, ratings, {}, {}) {}
 

@@ -12,7 +12,9 @@ constexpr std::uint64_t readings_per_spike = 25;
 }  // namespace
 
 Machine::Machine(const SeaState& sea, TurbineId turbine, const Ratings& ratings)
-    : sea_(sea, turbine), rotor_(ratings), noise_(Random{sea.seed}.stream(limits::turbines + turbine)) {}
+    : sea_(sea, turbine),
+      rotor_(ratings),
+      noise_(Random{sea.seed}.stream(limits::turbines + turbine)) {}
 
 void Machine::advance(Duration cycle, const Demand& next) {
   for (Duration left = cycle; left > 0ns; left -= Rotor::longest_step) {

@@ -4,9 +4,9 @@
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "control/signals.hpp"
 #include "turbine/rotor.hpp"
 #include "turbine/sea.hpp"
-#include "control/signals.hpp"
 
 namespace tidal {
 

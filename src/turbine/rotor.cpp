@@ -7,7 +7,8 @@ namespace tidal {
 // A fit, not a blade model: the flow drives the blades and their own motion holds them back. At
 // fine pitch the power coefficient peaks where the data sheet says, 9 degrees give rated power in
 // 2.5 m/s, and feathered blades are not driven at all. It has no stall.
-double water_torque_nm(const Ratings& ratings, double flow_m_s, double speed_rad_s, double pitch_deg) {
+double water_torque_nm(const Ratings& ratings, double flow_m_s, double speed_rad_s,
+                       double pitch_deg) {
   const double drive = 1.5 * (1 - pitch_deg / Ratings::feathered_deg);
   const double drag = 0.5 + 0.06 * pitch_deg + 0.003 * squared(pitch_deg);
   return ratings.best_torque_per_flow_squared() *

@@ -14,7 +14,8 @@ struct Demand {
 };
 
 // The water's torque on the blades; negative when they churn it.
-double water_torque_nm(const Ratings& ratings, double flow_m_s, double speed_rad_s, double pitch_deg);
+double water_torque_nm(const Ratings& ratings, double flow_m_s, double speed_rad_s,
+                       double pitch_deg);
 
 class Rotor {
  public:

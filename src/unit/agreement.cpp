@@ -101,7 +101,8 @@ Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
   if (inputs) {
     accepted_->state = machine_.step(proposal.base, hash_of(proposal.base), *inputs);
     const GroundState again = machine_.step(proposal.base, accepted_->hash, *inputs);
-    const bool differs = again.law != accepted_->state.law || again.actuation != accepted_->state.actuation;
+    const bool differs =
+        again.law != accepted_->state.law || again.actuation != accepted_->state.actuation;
     if (differs && machine_.is_erratic(proposal.base, *inputs)) accepted_->state = again;
     accepted_->hash = hash_of(again);
   }

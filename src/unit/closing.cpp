@@ -14,8 +14,10 @@ void Replica::close(LocalTime now) {
   if (is_decided() || !hears_both()) declined_cycles_ = 0;
 
   // Whoever has been neither spoken to nor skipped hears from it now, and so can read its clock.
-  const Standing standing{
-      .promised = agreement_.promised(), .joining = !agreement_.is_member(), .laws = build_.laws, .disagrees_with_both = divergence_.disagrees_with_both(cycle())};
+  const Standing standing{.promised = agreement_.promised(),
+                          .joining = !agreement_.is_member(),
+                          .laws = build_.laws,
+                          .disagrees_with_both = divergence_.disagrees_with_both(cycle())};
   const bool in_trouble = !is_decided() && !(round_.proposed && own_proposal_.calm);
   for (const NodeId other : other_replicas_) {
     if (!round_.spoke_to[other.seat] || in_trouble) tell(other.seat, standing);

@@ -25,8 +25,7 @@ class Founding {
 
   // It lies after every cycle that any earlier formation can have decided. `offerers` are the hosts
   // that the offers came from, and a seat that `configuration` moves from there is left vacant.
-  [[nodiscard]] GroundState state(Seat founder,
-                                  const Configuration& configuration = {},
+  [[nodiscard]] GroundState state(Seat founder, const Configuration& configuration = {},
                                   const UnitHosts& offerers = {}) const;
 
  private:

@@ -165,7 +165,8 @@ void Replica::file_claim(const Delivery& frame, const Claim& claim, Cycle now) {
 void Replica::file_from_gateway(const Delivery& frame, Cycle now) {
   if (const auto* request = std::get_if<Request>(&frame.message)) {
     const StateMachine& machine = agreement_.machine();
-    if (is_valid(request->change, machine.ratings, machine.laws)) desk_.receive(*request, frame.from, now);
+    if (is_valid(request->change, machine.ratings, machine.laws))
+      desk_.receive(*request, frame.from, now);
   }
   if (const auto* order = std::get_if<DrainOrder>(&frame.message)) drain_order_ = *order;
   if (const auto* order = std::get_if<Reconfiguration>(&frame.message)) {

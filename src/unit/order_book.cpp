@@ -64,7 +64,9 @@ bool is_within(const Ratings& ratings, const Change& change) {
 }
 
 bool is_valid(const Change& change, const Ratings& ratings, Laws laws) {
-  const auto takes_it = [&](const InstalledLaw& law) { return law.takes(change.tuning, change.tuned_for); };
+  const auto takes_it = [&](const InstalledLaw& law) {
+    return law.takes(change.tuning, change.tuned_for);
+  };
   return is_within(ratings, change) && std::ranges::any_of(laws, takes_it);
 }
 

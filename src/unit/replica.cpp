@@ -49,9 +49,10 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
       clock_(charter, start.now, first_guess(timetable_, start), ArrayTime{}, start.sync),
       round_(timetable_, Cycle{}),
       roster_(self_.seat),
-      agreement_(self_.seat, start.incarnation, {start.laws, timetable_.timing.cycle, charter.ratings, start.guard}),
+      agreement_(self_.seat, start.incarnation,
+                 {start.laws, timetable_.timing.cycle, charter.ratings, start.guard}),
       keeper_(start.disk ? start.disk->book : OrderBook{.in_force = {unlimited(charter.ratings)}}),
- divergence_(self_.seat),
+      divergence_(self_.seat),
       endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address) {
   note(EventKind::started);
   build_.laws = fingerprints_of(start.laws);
@@ -321,7 +322,7 @@ Inputs Replica::gather_inputs() const {
                 .earlier = sample_.earlier,
                 .proposer = self_.seat,
                 .present = roster_.present(base.cycle),
- .law_diverged = divergence_.blames_law(cycle())};
+                .law_diverged = divergence_.blames_law(cycle())};
   inputs.earlier.erase_if([&](const PlantInput& each) { return each.cycle <= base.cycle; });
   // One change of members at a time, each decided before the next.
   if (agreement_.has_firm_members()) inputs.admission = roster_.applicant(base.membership, cycle());
@@ -344,8 +345,8 @@ void Replica::note_step(const GroundState& base) {
   const OrderBook& book = state.book;
   notes_.push_back(
       Stepped{state.cycle, state.parent, hash, book.revision_in_force(), book.in_force.setpoints});
-  const bool was_tried = state.law != base.law ||
-                         book.in_force.released_stop != base.book.in_force.released_stop;
+  const bool was_tried =
+      state.law != base.law || book.in_force.released_stop != base.book.in_force.released_stop;
   if (state.law.fault != LawFault::none && was_tried) {
     notes_.push_back(LawFailed{hash, state.law.fault});
   }
@@ -387,14 +388,16 @@ void Replica::learn(const Proposal& proposal) {
   const bool whole =
       state.membership.members[self_.seat].present && keeper_.saved() >= *to_be_whole_;
   if (whole && !last_decided_.whole) note(EventKind::whole);
-  if (state.law.fault != LawFault::none || state.law.fingerprint != last_decided_.law) divergence_.forget();
+  if (state.law.fault != LawFault::none || state.law.fingerprint != last_decided_.law)
+    divergence_.forget();
   last_decided_ = {.whole = whole,
                    .decided = state.cycle,
                    .epoch = epoch,
                    .hash = hash,
                    .membership = state.membership,
                    .actuation = state.actuation,
- .law = state.law.fingerprint, .law_fault = state.law.fault};
+                   .law = state.law.fingerprint,
+                   .law_fault = state.law.fault};
   notes_.push_back(Decided{state.cycle, epoch, hash, state.book.revision_in_force(), whole});
 }
 

@@ -60,7 +60,8 @@ void StateMachine::run_law(GroundState& state, const PlantInput& sample) const {
     if (state.law.fault == LawFault::none) input.handover = state.actuation;
     state.law = {configuration.law};
     input.elapsed = 0ns;
-  } else if (state.law.fault != LawFault::none && state.book.in_force.released_stop != released_before) {
+  } else if (state.law.fault != LawFault::none &&
+             state.book.in_force.released_stop != released_before) {
     state.law.fault = LawFault::none;
     input.elapsed = 0ns;
   }

@@ -2,10 +2,11 @@
 // next ground state.
 //
 // Deputies rest on one property of it. The law's inputs are the setpoints and the samples. A
-// setpoint or a new law starts start_lead_cycles after its decision, and samples have one source. A step that
-// is no longer than that lead runs the law on every sample on its way, and a longer one lands
-// beyond it. So all states that descend from one of cycle d hold the same command for any cycle up
-// to d + start_lead_cycles, whoever proposed them, and whichever cycles were decided in between.
+// setpoint or a new law starts start_lead_cycles after its decision, and samples have one source. A
+// step that is no longer than that lead runs the law on every sample on its way, and a longer one
+// lands beyond it. So all states that descend from one of cycle d hold the same command for any
+// cycle up to d + start_lead_cycles, whoever proposed them, and whichever cycles were decided in
+// between.
 //
 // A faulty law fails alike at every replica, so its fault is a result like any other: the step
 // trips the turbine and goes on without the law. A replica whose guard alone sees a fault merely

@@ -1,8 +1,9 @@
 // Which builds can serve in one array, and how they are told apart.
 //
 // Two builds are compatible if they have the same frame version and disk version, hold the laws in
-// service, and plan the same schedule from the site's config. All else may differ. Each of the four is also enforced
-// where it matters: by an endpoint, a store, and a unit that is asked to admit a newcomer.
+// service, and plan the same schedule from the site's config. All else may differ. Each of the four
+// is also enforced where it matters: by an endpoint, a store, and a unit that is asked to admit a
+// newcomer.
 #pragma once
 
 #include <array>

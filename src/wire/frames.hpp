@@ -172,8 +172,8 @@ struct Offer {
 // What a replica says in a cycle in which it has nothing else to say.
 struct Standing {
   Epoch promised;
-  bool joining = false;  // it is no member
-  LawFingerprints laws;  // a newcomer that lacks its unit's law is not admitted
+  bool joining = false;              // it is no member
+  LawFingerprints laws;              // a newcomer that lacks its unit's law is not admitted
   bool disagrees_with_both = false;  // see unit/divergence.hpp
 };
 

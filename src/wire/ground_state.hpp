@@ -26,7 +26,7 @@ struct Change {
   std::optional<std::int32_t> speed_limit_urad_s;
   std::optional<bool> run;
   std::optional<Cycle> release_stop;
-  Tuning tuning{};  // a zero leaves that parameter as it is
+  Tuning tuning{};        // a zero leaves that parameter as it is
   LawFamily tuned_for{};  // if that is not the setpoints' own, their tuning is dropped first
 
   friend bool operator==(const Change&, const Change&) = default;
@@ -233,7 +233,7 @@ enum class StopCause : std::uint8_t {
 
 constexpr bool is_trip(StopCause cause) {
   return cause == StopCause::overspeed || cause == StopCause::bad_sensor ||
- cause == StopCause::faulty_law;
+         cause == StopCause::faulty_law;
 }
 
 // What the control law takes from one sample.

@@ -122,7 +122,7 @@ Charter charter_of(Instance self, const Schedule& schedule, const Keyring& keyri
                   .holds_at_first = self == schedule.first_holder(self.node),
                   .instances = schedule.instances_of(self.node),
                   .spare_after = schedule.config.spare_after,
-.ratings = schedule.config.ratings};
+                  .ratings = schedule.config.ratings};
   for (const Peer& peer : peers_of(self, schedule, keyring)) charter.peers.push_back(peer);
   return charter;
 }

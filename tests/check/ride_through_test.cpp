@@ -278,7 +278,8 @@ TEST_F(OverspeedSwitch, IsRightOnlyIfTheSampleShowsTheSpeed) {
   speed_urad_s = reference_model.speed_urad_s / 100 * 126;
   serve(2);
   EXPECT_EQ(broken(), "");
-  note<Sampled>(110, turbine_seat).sensors.rotor_speed_urad_s = reference_model.speed_urad_s / 100 * 124;
+  note<Sampled>(110, turbine_seat).sensors.rotor_speed_urad_s =
+      reference_model.speed_urad_s / 100 * 124;
   EXPECT_EQ(broken(), "P4");
   add(turbine_seat, -30ms, Fault{.kind = FaultKind::sensor});
   EXPECT_EQ(broken(), "P4");

@@ -42,7 +42,8 @@ class Abuse {
   void draw_limits(Setpoints& setpoints) {
     setpoints.power_limit_w = draw(0, reference_model.power_w);
     if (random_.chance(0.5)) {
-      setpoints.speed_limit_urad_s = draw(reference_model.lowest_speed_urad_s, reference_model.speed_urad_s);
+      setpoints.speed_limit_urad_s =
+          draw(reference_model.lowest_speed_urad_s, reference_model.speed_urad_s);
     }
   }
 

@@ -275,7 +275,8 @@ TEST(Law, AnswersWithinRangeWhateverItsMemoryAndInput) {
 
     const Actuation actuation = pitch_and_brake_law(memory, input);
     ASSERT_TRUE(is_between(actuation.pitch_mdeg, 0, 90'000)) << "round " << round;
-    ASSERT_TRUE(is_between(actuation.torque_nm, 0, reference_model.peak_torque_nm())) << "round " << round;
+    ASSERT_TRUE(is_between(actuation.torque_nm, 0, reference_model.peak_torque_nm()))
+        << "round " << round;
     ASSERT_LE(actuation.mode, Mode::last) << "round " << round;
   }
 }

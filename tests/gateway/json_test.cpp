@@ -7,7 +7,9 @@ namespace tidal::gateway {
 namespace {
 
 auto rated(auto parse) {
-  return [=](std::string_view body, TurbineId turbines) { return parse(body, turbines, reference_model); };
+  return [=](std::string_view body, TurbineId turbines) {
+    return parse(body, turbines, reference_model);
+  };
 }
 
 using testing::HasSubstr;
@@ -50,9 +52,10 @@ TEST(Bodies, ThatAreWrongAreRefusedByName) {
        {R"({"turbines":[0],"run":true,"id":"00000000000000a1","expires_cycle":[9,9]})",
         "one for each"},
        {R"({"turbines":[0],"run":true,"expires_cycle":9})", "\"id\""}});
-  expect_complaints(rated(parse_curtailment), {{R"({"turbines":"all"})", "percent"},
-                                        {R"({"turbines":"all","percent":"5"})", "percent"},
-                                        {R"({"turbines":"all","percent":100.1})", "percent"}});
+  expect_complaints(rated(parse_curtailment),
+                    {{R"({"turbines":"all"})", "percent"},
+                     {R"({"turbines":"all","percent":"5"})", "percent"},
+                     {R"({"turbines":"all","percent":100.1})", "percent"}});
   expect_complaints(parse_restart, {{R"({"turbines":"all","stop":0})", "\"stop\""}});
   EXPECT_THROW(parse_reform(R"({"revision":3})"), InputError);
 }

@@ -32,7 +32,8 @@ void recurse(Actuation& actuation) {
 TEST(ALawGuard, ReturnsFromEveryKindOfCrashAgainAndAgain) {
   const LawGuard guard{10s};
   for (int round = 0; round < 3; ++round) {
-    for (const Law law : {faulty::crashing.step, faulty::law<throw_up>, faulty::law<give_up>, faulty::law<recurse>}) {
+    for (const Law law : {faulty::crashing.step, faulty::law<throw_up>, faulty::law<give_up>,
+                          faulty::law<recurse>}) {
       EXPECT_EQ(fault_of(law), LawFault::crashed);
       EXPECT_EQ(fault_of(pitch_and_brake_law), LawFault::none);
     }

@@ -31,7 +31,8 @@ Actuation starts_feathered(LawMemory& memory, const LawInput& input) {
 Actuation never_loads(LawMemory& /*memory*/, const LawInput& /*input*/) { return {}; }
 
 TEST(ATrial, RefusesEachKindOfFaultyLawWithItsReason) {
-  EXPECT_THAT(refusal_of(faulty::out_of_range), HasSubstr("at 60.00 s it returned a value out of range: pitch 90.001"));
+  EXPECT_THAT(refusal_of(faulty::out_of_range),
+              HasSubstr("at 60.00 s it returned a value out of range: pitch 90.001"));
   EXPECT_THAT(refusal_of(faulty::crashing), HasSubstr("it crashed"));
   EXPECT_THAT(refusal_of(faulty::endless), HasSubstr("a step did not return"));
   EXPECT_THAT(refusal_of(faulty::erratic), HasSubstr("not deterministic"));
@@ -50,8 +51,13 @@ TEST(GustDerating, CostsNothingInATideAndEasesAStorm) {
 }
 
 TEST(TheShippedLaws, SteerATurbineOfOtherRatingsToItsOwnLimits) {
-  constexpr Ratings larger{.power_w = 1'000'000, .speed_urad_s = 860'000, .lowest_speed_urad_s = 300'000, .torque_nm = 16'400,
-                           .gear_ratio = 75, .radius_m = 14, .inertia_kg_m2 = 2'600'000};
+  constexpr Ratings larger{.power_w = 1'000'000,
+                           .speed_urad_s = 860'000,
+                           .lowest_speed_urad_s = 300'000,
+                           .torque_nm = 16'400,
+                           .gear_ratio = 75,
+                           .radius_m = 14,
+                           .inertia_kg_m2 = 2'600'000};
   const LawTrial trial = trial_of(gust_derating, larger);
   ASSERT_EQ(trial.refusal, std::nullopt);
   const Sensors top = std::ranges::max(trial.cases.at(0).in_service.trace, {}, &Sensors::power_w);

@@ -12,8 +12,10 @@ class ACandidate : public testing::Test {
   std::string objection() { return objection_to(candidate, fleet).value_or(""); }
 
   Candidate candidate{{"new", 2, 2, {"law"}}, {"new", 2}, {.fingerprint = Hash{7}}};
-  Fleet fleet{
-      .gateway_build = {"old", 2}, .schedule = text_of(Hash{7}), .builds = {{"old", 2, 2, {"law"}}}, .laws = {"law"}};
+  Fleet fleet{.gateway_build = {"old", 2},
+              .schedule = text_of(Hash{7}),
+              .builds = {{"old", 2, 2, {"law"}}},
+              .laws = {"law"}};
 };
 
 TEST_F(ACandidate, MayDifferInNameAlone) { EXPECT_EQ(objection(), ""); }

@@ -7,10 +7,10 @@
 #include "base/hash.hpp"
 #include "base/random.hpp"
 #include "control/fingerprint.hpp"
+#include "control/shipped_laws.hpp"
 #include "os/shell/plant_memory.hpp"
 #include "unit/step.hpp"
 #include "wire/endpoint.hpp"
-#include "control/shipped_laws.hpp"
 
 namespace tidal {
 namespace {

@@ -43,9 +43,10 @@ class Trial {
     const auto up_to = [&](std::int32_t rated) {
       return rated - static_cast<std::int32_t>(random_.below(rated / 4));
     };
-    const Request request{.id = RequestId{random_.next()},
-                          .expiry = rig_.last_obeyed().cycle + limits::request_lifetime_cycles,
-                          .change = {up_to(reference_model.power_w), up_to(reference_model.speed_urad_s)}};
+    const Request request{
+        .id = RequestId{random_.next()},
+        .expiry = rig_.last_obeyed().cycle + limits::request_lifetime_cycles,
+        .change = {up_to(reference_model.power_w), up_to(reference_model.speed_urad_s)}};
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       send(gateway_.seal(NodeId::replica(Rig::unit, seat), request, now()));
     }

@@ -38,8 +38,7 @@ class Rig {
   static Laws shipped_laws();
 
   // The laws must outlive it.
-  explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0,
-               Laws laws = shipped_laws());
+  explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0, Laws laws = shipped_laws());
 
   void run(Duration span, const Network& network);
   void deliver(Seat to, Bytes bytes);

@@ -75,6 +75,9 @@ class Play : Executor {
   }
   void restart_turbine(TurbineId id) override { note("restart", id); }
   void reform(TurbineId id) override { note("reform", id); }
+  void set_law(const std::vector<TurbineId>& turbines, std::string_view law) override {
+    note(std::string{law}, turbines.front());
+  }
   void set_drained(HostId id, bool drained) override { note(drained ? "drain" : "undrain", id); }
 
   void note(std::string_view what, auto amount) {

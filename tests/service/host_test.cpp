@@ -9,8 +9,8 @@
 #include <csignal>
 #include <deque>
 
-#include "os/law_guard.hpp"
 #include "gateway/json/status.hpp"
+#include "os/law_guard.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -104,7 +104,9 @@ TEST_F(Host, SeparateSharesFormAnArrayAndAKilledControllerComesBack) {
   // With another host gone, a setpoint can be saved only if the new controller takes part.
   ASSERT_TRUE(becomes_healthy(access_));
   const auto is_saved = [&] {
-    return gateway::Client{access_}.submit({{0, 1}, gateway::curtailment(50, reference_model)}).succeeded();
+    return gateway::Client{access_}
+        .submit({{0, 1}, gateway::curtailment(50, reference_model)})
+        .succeeded();
   };
   const Cycle restarted = gateway::Client{access_}.summary().value().cycle;
   ASSERT_TRUE(eventually([&] {

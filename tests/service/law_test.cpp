@@ -12,7 +12,8 @@ class LawRollout : public DemoArray {
  protected:
   bool comes_to_show(int turbine, const std::string& pointer, const nlohmann::json& value) {
     return eventually([&] {
-      return get(gateway::turbine_path(static_cast<TurbineId>(turbine))).flatten()[pointer] == value;
+      return get(gateway::turbine_path(static_cast<TurbineId>(turbine))).flatten()[pointer] ==
+             value;
     });
   }
 
@@ -57,8 +58,9 @@ class AFaultyLaw : public LawRollout, public testing::WithParamInterface<Fault> 
 };
 
 INSTANTIATE_TEST_SUITE_P(InService, AFaultyLaw,
-                         testing::Values(Fault{"out_of_range", "out_of_range"}, Fault{"crashing", "crashed"},
-                                         Fault{"endless", "overran"}, Fault{"erratic", "diverged"}),
+                         testing::Values(Fault{"out_of_range", "out_of_range"},
+                                         Fault{"crashing", "crashed"}, Fault{"endless", "overran"},
+                                         Fault{"erratic", "diverged"}),
                          [](const auto& each) { return each.param.law; });
 
 TEST_P(AFaultyLaw, StopsItsTurbineAndNothingMore) {
@@ -68,7 +70,8 @@ TEST_P(AFaultyLaw, StopsItsTurbineAndNothingMore) {
   EXPECT_THAT(refusal({"law", "rollout", law, "--all"}, 1), HasSubstr(law + " is refused"));
 
   tidal({"set", "--all", "--power-kw", "200"});
-  EXPECT_THAT(refusal({"law", "rollout", law, "--all", "--untested"}, 1), HasSubstr("has stopped turbine 0"));
+  EXPECT_THAT(refusal({"law", "rollout", law, "--all", "--untested"}, 1),
+              HasSubstr("has stopped turbine 0"));
   EXPECT_TRUE(comes_to_show(0, "/stop/cause", "faulty_law"));
   EXPECT_TRUE(comes_to_show(0, "/law_fault", GetParam().shown));
   EXPECT_TRUE(comes_to_show(0, "/whole_replicas", 3));

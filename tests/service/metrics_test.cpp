@@ -32,7 +32,8 @@ TEST_F(Metrics, PassPromtoolAndHoldEveryNameThatTheAlertsUse) {
 
 TEST_F(Metrics, FollowAnOrderALostHostAndASafeStop) {
   EXPECT_TRUE(shows("tidal_ledger_copies{ledger=\"audit\"} 2\n"));
-  gateway::Client{{{access_.gateways[0]}, access_.token}}.submit({{0}, gateway::curtailment(50, reference_model)});
+  gateway::Client{{{access_.gateways[0]}, access_.token}}.submit(
+      {{0}, gateway::curtailment(50, reference_model)});
   EXPECT_TRUE(shows("tidal_order_duration_seconds_count [1-9]"));
 
   tidal({"demo", "stall-host", "--host", "2", "--for-ms", "1500"});

@@ -82,7 +82,9 @@ TEST_F(Records, OnAFullDiskAreLostOpenlyWhileEveryTurbineRunsOn) {
   ::kill(children.rbegin()->second, SIGKILL);
   EXPECT_TRUE(runs_for(50));
   EXPECT_TRUE(eventually([&] {
-    return gateway::Client{access_}.submit({{0, 1}, gateway::curtailment(50, reference_model)}).succeeded();
+    return gateway::Client{access_}
+        .submit({{0, 1}, gateway::curtailment(50, reference_model)})
+        .succeeded();
   }));
   EXPECT_TRUE(eventually([&] {
     return get("/api/v1/alarms").dump().find("plant_records_lost") != std::string::npos;

@@ -10,7 +10,8 @@ namespace {
 TEST(Rotor, PeaksAtThePowerCoefficientOfTheDataSheet) {
   const auto coefficient = [](double tip_speed_ratio) {
     const double speed_rad_s = tip_speed_ratio / 10;
-    return water_torque_nm(reference_model, 1, speed_rad_s, 0) * speed_rad_s / (0.5 * 1'025 * 314.159);
+    return water_torque_nm(reference_model, 1, speed_rad_s, 0) * speed_rad_s /
+           (0.5 * 1'025 * 314.159);
   };
   EXPECT_NEAR(coefficient(7), 0.447, 1e-4);
   EXPECT_LT(coefficient(6.9), coefficient(7));
@@ -39,7 +40,8 @@ TEST(Rotor, PitchesAtTenDegreesASecondAndOnlyWithinItsRange) {
 TEST(SafeStop, ParksTheRotorFromAnyMomentOfAStormWithoutOverspeed) {
   for (std::uint64_t seed = 0; seed < 300; ++seed) {
     ClosedLoop loop{{SeaProfile::storm, 0.2, seed}};
-    loop.setpoints.power_limit_w = static_cast<std::int32_t>(seed % 3) * reference_model.power_w / 2;
+    loop.setpoints.power_limit_w =
+        static_cast<std::int32_t>(seed % 3) * reference_model.power_w / 2;
     loop.run_for((seed + 1) * 100ms);
     loop.stop_safely();
     for (int cycle = 0; cycle < 1'200; ++cycle) loop.miss();

@@ -201,7 +201,8 @@ TEST(RideThroughInASteadyFlood, IsBackAtFullPowerSoonAndDoesNotOvershoot) {
     trial.ride_through(length);
     trial.run_for(recovery);
     for (Duration left = 10s; left > 0ns; left -= cycle) {
-      ASSERT_NEAR(trial.loop.rotor().power_w(), reference_model.power_w, 0.02 * reference_model.power_w);
+      ASSERT_NEAR(trial.loop.rotor().power_w(), reference_model.power_w,
+                  0.02 * reference_model.power_w);
       trial.run_for(cycle);
     }
     EXPECT_LT(loads.top_speed, 1.02);
@@ -226,7 +227,8 @@ double top_speed_after(auto mishap) {
     loop.run_for(20s + seed * 30ms);
     mishap(loop);
     const bool tripped = loop.latch().cause == StopCause::overspeed;
-    EXPECT_EQ(tripped, loop.top_speed_rad_s > reference_model.trip_speed_rad_s()) << "seed " << seed;
+    EXPECT_EQ(tripped, loop.top_speed_rad_s > reference_model.trip_speed_rad_s())
+        << "seed " << seed;
     if (!tripped) continue;
     ++trips;
     loop.run_for(12s);
@@ -259,8 +261,8 @@ TEST(OverspeedTrip, CatchesALawThatNeverPitches) {
 TEST(OverspeedTrip, NeedsNoController) {
   const auto drop_the_load_and_die = [](ClosedLoop& loop) {
     loop.law = drops_the_load;
-    for (int step = 0; step < 500 && loop.rotor().speed_rad_s() < 1.23 * reference_model.speed_rad_s();
-         ++step) {
+    for (int step = 0;
+         step < 500 && loop.rotor().speed_rad_s() < 1.23 * reference_model.speed_rad_s(); ++step) {
       loop.step();
     }
     for (int missed = 0; missed < 200; ++missed) loop.miss();

@@ -429,7 +429,7 @@ template <Law step>
 constexpr std::array only{InstalledLaw{{.step = step}}};
 
 Actuation trips_once(LawMemory& memory, const LawInput& /*input*/) {
-    return Actuation{.trip = ++memory[0] == 650 ? Trip::overspeed : Trip::none};
+  return Actuation{.trip = ++memory[0] == 650 ? Trip::overspeed : Trip::none};
 }
 
 TEST_P(AtEitherHorizon, ATripOfOneCycleLatchesThoughItsCommandsAreLost) {

@@ -297,7 +297,8 @@ TEST_F(Terms, SavedParametersAreNotHandedToALawThatMeansOthers) {
   EXPECT_EQ(book.newest().setpoints.tuning_for(LawFamily{1}), Tuning{200});
   EXPECT_EQ(book.newest().setpoints.tuning_for(LawFamily{2}), Tuning{});
   step({request({.tuning = {0, 7}, .tuned_for = LawFamily{2}})});
-  EXPECT_EQ(book.newest().setpoints, (Setpoints{.power_limit_w = 5, .tuning = {0, 7}, .tuned_for = LawFamily{2}}));
+  EXPECT_EQ(book.newest().setpoints,
+            (Setpoints{.power_limit_w = 5, .tuning = {0, 7}, .tuned_for = LawFamily{2}}));
 }
 
 }  // namespace

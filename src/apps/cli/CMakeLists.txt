@@ -18,5 +18,5 @@ foreach(target tidal tidal_cli_for_lint)
   target_compile_definitions(${target} PRIVATE TIDAL_VERSION="${PROJECT_VERSION}")
   target_link_libraries(${target} PRIVATE CLI11::CLI11 tidal_check tidal_config tidal_drill
                         tidal_gateway_maintenance tidal_gateway_terminal tidal_picture tidal_service
-                        tidal_sim tidal_site)
+                        tidal_law_trial tidal_sim tidal_site)
 endforeach()

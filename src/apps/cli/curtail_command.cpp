@@ -17,7 +17,9 @@ void add_curtail_command(CLI::App& app) {
       ->required();
   command->footer("Example: tidal curtail 60");
   flags->order.add_to(*command, OrderFlags::Unnamed::means_all);
-  command->callback([flags] { flags->order.order(gateway::curtailment(flags->percent, flags->order.ratings())); });
+  command->callback([flags] {
+    flags->order.order(gateway::curtailment(flags->percent, flags->order.ratings()));
+  });
 }
 
 }  // namespace tidal

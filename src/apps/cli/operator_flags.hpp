@@ -38,6 +38,9 @@ class OrderFlags {
   // For an order that could overwrite what someone else has set.
   void add_terms_to(CLI::App& command);
 
+  [[nodiscard]] const GatewayFlags& gateways() const { return gateway_; }
+  [[nodiscard]] const std::vector<TurbineId>& turbines() const { return turbines_; }  // none: all
+
   // As a gateway gives them.
   [[nodiscard]] Ratings ratings() const { return gateway_.open().summary().ratings; }
 

@@ -101,6 +101,12 @@ Reply Client::set_drained(HostId host, bool drained) {
   return engine_->start(engine_->set_drained(host, drained), asio::use_future).get();
 }
 
+void Client::send(std::string method, std::string path, std::string json,
+                  std::function<void(Reply)> done) {
+  engine_->start(engine_->send(std::move(method), std::move(path), std::move(json)),
+                 passing_to(std::move(done)));
+}
+
 void Client::reform(TurbineId turbine) { engine_->start(engine_->reform(turbine), asio::detached); }
 
 Result Client::submit(Submission submission) {

@@ -44,6 +44,10 @@ class Client {
   // Drains or undrains a host. The next gateway is asked only once the last has had all its time.
   void set_drained(HostId host, bool drained, std::function<void(Reply)> done);
 
+  // Asks one gateway at a time.
+  void send(std::string method, std::string path, std::string json,
+            std::function<void(Reply)> done);
+
   // Overrides a hold with whatever version it shows, unseen: for drills, not for people.
   void reform(TurbineId turbine);
 

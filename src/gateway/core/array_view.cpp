@@ -139,7 +139,9 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
                    .sample = unit.sample,
                    .drain = unit.membership.drain,
                    .leader = unit.membership.leader,
-                   .configuration = unit.configuration, .law = unit.law, .law_fault = unit.law_fault};
+                   .configuration = unit.configuration,
+                   .law = unit.law,
+                   .law_fault = unit.law_fault};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const std::optional<Heard>& heard = unit.replicas[seat];
     if (!heard) continue;
@@ -184,8 +186,10 @@ Condition ArrayView::condition_of(TurbineId turbine, LocalTime now) const {
 }
 
 Summary ArrayView::summary(LocalTime now) const {
-  Summary summary{
-      .cycle = median_cycle(now), .cycle_length = cycle_length_, .turbines = turbines(), .ratings = ratings_};
+  Summary summary{.cycle = median_cycle(now),
+                  .cycle_length = cycle_length_,
+                  .turbines = turbines(),
+                  .ratings = ratings_};
   for (TurbineId id = 0; id < turbines(); ++id) {
     const TurbineView view = turbine(id, now);
     ++summary.turbines_by_state.at(static_cast<std::size_t>(view.state));

@@ -44,15 +44,16 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
           .turbines = schedule.config.turbines,
           .peers = peers_of(self, schedule, site_key),
           .gateways = schedule.gateways.size(),
-.ratings = schedule.config.ratings,
-.laws = os::installed_laws()};
+          .ratings = schedule.config.ratings,
+          .laws = os::installed_laws()};
 }
 
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
       view_(charter.turbines, charter.cycle_length, charter.ratings),
       share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
-      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)), laws_(charter.laws) {}
+      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)),
+      laws_(charter.laws) {}
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);

@@ -52,6 +52,12 @@ Setback::Kind setback_of(const Goal& goal, const TurbineView& view) {
 
 }  // namespace
 
+std::vector<Goal> goals_for_law(std::span<const TurbineId> turbines, Hash law) {
+  std::vector<Goal> goals;
+  for (const TurbineId turbine : turbines) goals.push_back({.turbine = turbine, .law = law});
+  return goals;
+}
+
 ReconfigurationTicket Reconfigurer::begin(const std::vector<Goal>& goals, LocalTime now) {
   last_ticket_ = last_ticket_ + 1;
   jobs_.push_back({.waiting = {goals.rbegin(), goals.rend()}, .result = {last_ticket_}});

@@ -19,6 +19,8 @@ struct Goal {
   std::optional<std::uint8_t> format;
 };
 
+std::vector<Goal> goals_for_law(std::span<const TurbineId> turbines, Hash law);
+
 // Why a unit did not reach its goal. An order that is still on its way may yet take it there.
 struct Setback {
   enum class Kind : std::uint8_t {

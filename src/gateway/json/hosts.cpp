@@ -12,7 +12,8 @@ namespace tidal::gateway {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, frames, disk, laws)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFacts, host, replicas, whole, drained, leading,
                                    planned_leading, builds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts, laws)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts,
+                                   laws)
 
 std::string text_of(Hash fingerprint) {
   return fmt::format("{:016x}", static_cast<std::uint64_t>(fingerprint));

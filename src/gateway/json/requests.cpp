@@ -15,25 +15,6 @@ using Json = nlohmann::json;
 
 constexpr std::size_t id_digits = 16;
 
-std::vector<TurbineId> take_turbines(Fields& fields, TurbineId turbines) {
-  const Json list = fields.take("turbines").value_or(Json{});
-  if (list == "all") return every_turbine(turbines);
-  if (!list.is_array() || list.empty()) reject("turbines", "must be \"all\" or a list of numbers");
-
-  std::vector<TurbineId> chosen;
-  std::vector<bool> is_chosen(turbines);
-  for (const Json& item : list) {
-    if (!Fields::is_integer_within(item, 0, turbines - 1U)) {
-      reject("turbines", fmt::format("may hold only numbers from 0 to {}", turbines - 1));
-    }
-    const auto turbine = item.get<TurbineId>();
-    if (is_chosen[turbine]) reject("turbines", fmt::format("names {} twice", turbine));
-    is_chosen[turbine] = true;
-    chosen.push_back(turbine);
-  }
-  return chosen;
-}
-
 // From one for all, or a list with one for each.
 template <typename Number>
 std::vector<Number> one_for_each(std::string_view name, const Json& given, std::size_t count,
@@ -87,6 +68,25 @@ Submission complete(Fields& fields, const Change& change, TurbineId turbines) {
 }
 
 }  // namespace
+
+std::vector<TurbineId> take_turbines(Fields& fields, TurbineId turbines) {
+  const Json list = fields.take("turbines").value_or(Json{});
+  if (list == "all") return every_turbine(turbines);
+  if (!list.is_array() || list.empty()) reject("turbines", "must be \"all\" or a list of numbers");
+
+  std::vector<TurbineId> chosen;
+  std::vector<bool> is_chosen(turbines);
+  for (const Json& item : list) {
+    if (!Fields::is_integer_within(item, 0, turbines - 1U)) {
+      reject("turbines", fmt::format("may hold only numbers from 0 to {}", turbines - 1));
+    }
+    const auto turbine = item.get<TurbineId>();
+    if (is_chosen[turbine]) reject("turbines", fmt::format("names {} twice", turbine));
+    is_chosen[turbine] = true;
+    chosen.push_back(turbine);
+  }
+  return chosen;
+}
 
 Submission parse_setpoints(std::string_view body, TurbineId turbines, const Ratings& ratings) {
   Fields fields{body};

@@ -9,7 +9,10 @@
 
 namespace tidal::gateway {
 
+class Fields;
+
 // `turbines` is how many the array has.
+std::vector<TurbineId> take_turbines(Fields& fields, TurbineId turbines);
 Submission parse_setpoints(std::string_view body, TurbineId turbines, const Ratings& ratings);
 Submission parse_curtailment(std::string_view body, TurbineId turbines, const Ratings& ratings);
 Submission parse_restart(std::string_view body, TurbineId turbines);

@@ -162,7 +162,8 @@ std::optional<Summary> summary_from(std::string_view json) try {
                   .deputy_commands = body.value("deputy_commands", std::uint64_t{0}),
                   .stops_often = body.value("stops_often", std::size_t{0})};
   if (const auto rated = body.find("ratings"); rated != body.end()) {
-    summary.ratings = {rated->at("power_w"), rated->at("speed_urad_s"), rated->at("lowest_speed_urad_s")};
+    summary.ratings = {rated->at("power_w"), rated->at("speed_urad_s"),
+                       rated->at("lowest_speed_urad_s")};
   }
   const auto states = body.value("states", nlohmann::json::object());
   for (std::size_t number = 0; number < turbine_states; ++number) {

@@ -72,8 +72,7 @@ Setpoints values_from(const Json& values) {
   const Change tuned = values.contains("parameters") ? tuning_from(values["parameters"]) : Change{};
   return {values.value("power_limit_w", usual.power_limit_w),
           values.value("speed_limit_urad_s", usual.speed_limit_urad_s),
-          values.value("run", usual.run),
-          tuned.tuning, tuned.tuned_for};
+          values.value("run", usual.run), tuned.tuning, tuned.tuned_for};
 }
 
 Change tuning_from(const Json& parameters) {
@@ -140,7 +139,8 @@ std::string law_json(const ArrayView& array, LocalTime now) {
         parameters_json(*law, view.newest.setpoints, [](std::size_t /*place*/) { return true; });
   }
   if (running.empty()) running[&laws.front()] = 0;
-  body["law"] = std::ranges::max_element(running, {}, &decltype(running)::value_type::second)->first->name;
+  body["law"] =
+      std::ranges::max_element(running, {}, &decltype(running)::value_type::second)->first->name;
   for (const auto& [law, turbines] : running) add_parameters(body["parameters"], *law);
   return body.dump();
 }

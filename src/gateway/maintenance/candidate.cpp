@@ -47,8 +47,10 @@ std::optional<std::string> objection_to(const Candidate& candidate, const Fleet&
   }
   for (const std::string& law : fleet.laws) {
     if (candidate.controller.laws.contains(law)) continue;
-    return fmt::format("{} lacks the control law {}, which is in service; keep that law in the build "
-                       "until no turbine runs it", candidate.controller.name, law);
+    return fmt::format(
+        "{} lacks the control law {}, which is in service; keep that law in the build "
+        "until no turbine runs it",
+        candidate.controller.name, law);
   }
   if (auto reason = difference(candidate.gateway, fleet.gateway_build)) return reason;
   if (const std::string planned = text_of(candidate.schedule.fingerprint);

@@ -153,7 +153,8 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   put_32(block, at::cycle_32, summary.cycle.value);
   block[at::released_stops] = word(summary.released_stops % no_value);
   block[at::deputy_commands] = word(summary.deputy_commands % no_value);
-  block[at::power_limit] = word(setpoints_w / measured * array_limit_steps / array.ratings().power_w);
+  block[at::power_limit] =
+      word(setpoints_w / measured * array_limit_steps / array.ratings().power_w);
   return block;
 }
 
@@ -169,12 +170,17 @@ bool is_writable(const Place& first, std::size_t count) {
   return first.offset >= at::power_limit && first.offset + count <= at::restart;
 }
 
-std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values, const Ratings& ratings) {
+std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values,
+                                const Ratings& ratings) {
   Change change;
   for (std::size_t offset = first.offset; const std::int32_t value : values) {
     bool fits = false;
     if (offset == at::power_limit) {
-      change.power_limit_w = first.owner ? value * power_step_w : static_cast<std::int32_t>((std::int64_t{value} * ratings.power_w + array_limit_steps - 1) / array_limit_steps);
+      change.power_limit_w =
+          first.owner ? value * power_step_w
+                      : static_cast<std::int32_t>(
+                            (std::int64_t{value} * ratings.power_w + array_limit_steps - 1) /
+                            array_limit_steps);
       fits = change.power_limit_w <= ratings.power_w;
     } else if (offset == at::speed_limit) {
       change.speed_limit_urad_s = value * speed_step_urad_s;

@@ -48,6 +48,7 @@ void add_last_write(Block& block, const LastWrite& write);
 bool is_writable(const Place& first, std::size_t count);
 
 // What such a write asks for; none if a value is out of range.
-std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values, const Ratings& ratings);
+std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values,
+                                const Ratings& ratings);
 
 }  // namespace tidal::gateway::modbus

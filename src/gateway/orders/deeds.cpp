@@ -10,12 +10,6 @@ namespace {
 
 using Json = nlohmann::json;
 
-// One value if all are alike, or else the list, which is in the order of the deed's turbines.
-Json shortened(const Json& list) {
-  const bool alike = std::ranges::all_of(list, [&](const Json& each) { return each == list[0]; });
-  return alike ? list[0] : list;
-}
-
 DeedOutcome outcome_of(const Result& result) {
   if (result.count(RequestOutcome::unknown) > 0) return DeedOutcome::unknown;
   if (result.succeeded()) return DeedOutcome::saved;
@@ -23,6 +17,11 @@ DeedOutcome outcome_of(const Result& result) {
 }
 
 }  // namespace
+
+Json shortened(const Json& list) {
+  const bool alike = std::ranges::all_of(list, [&](const Json& each) { return each == list[0]; });
+  return alike ? list[0] : list;
+}
 
 Deed deed_of(const std::string& action, const Submission& submission, const ArrayView& array,
              LocalTime now) {

@@ -7,6 +7,9 @@
 
 namespace tidal::gateway {
 
+// One value if all are alike, or else the list, which is in the order of the deed's turbines.
+nlohmann::json shortened(const nlohmann::json& list);
+
 // Until the units say what the values were, the gateway's view of them will do.
 Deed deed_of(const std::string& action, const Submission& submission, const ArrayView& array,
              LocalTime now);

@@ -11,12 +11,12 @@
 #include "gateway/server/gateway_link.hpp"
 #include "gateway/server/http_server.hpp"
 #include "os/entropy.hpp"
+#include "os/law_guard.hpp"
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
 #include "os/termination.hpp"
 #include "os/true_clock.hpp"
 #include "record/records.hpp"
-#include "os/law_guard.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -40,7 +40,9 @@ GatewayCharter charter_from(const os::GatewayBrief& brief) {
           schedule.config.timing.cycle,
           schedule.config.turbines,
           brief.peers,
-          schedule.gateways.size(), schedule.config.ratings, os::installed_laws()};
+          schedule.gateways.size(),
+          schedule.config.ratings,
+          os::installed_laws()};
 }
 
 class Shell : public Loop {

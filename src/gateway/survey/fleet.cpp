@@ -11,7 +11,8 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
               .cycle_us = survey.calendar.cycle_length / 1us};
   for (const Build& build : survey.sound_builds) fleet.builds.push_back(facts_of(build));
   for (const TurbineView& turbine : survey.turbines) {
-    if (turbine.law != Hash{} && turbine.law_fault != LawFault::missing) fleet.laws.insert(text_of(turbine.law));
+    if (turbine.law != Hash{} && turbine.law_fault != LawFault::missing)
+      fleet.laws.insert(text_of(turbine.law));
   }
   for (const HostSurvey& host : survey.hosts) {
     HostFacts facts{.host = static_cast<HostId>(fleet.hosts.size()),

@@ -99,14 +99,16 @@ void restore_values(Client& client, const Json& wanted, Tallies& tallies) {
       }
     }
   }
-  const Ratings ratings = summary_from(patiently(client, "GET", summary_path).dump()).value_or(Summary{}).ratings;
+  const Ratings ratings =
+      summary_from(patiently(client, "GET", summary_path).dump()).value_or(Summary{}).ratings;
   std::vector<Submission> submissions;  // all are read first, as this law may refuse one
   for (const auto& [values, turbines] : by_change) {
     Json body = values;
     body["turbines"] = turbines;
     const auto count = static_cast<TurbineId>(wanted.size());
-    submissions.push_back(values.contains("parameters") ? parse_parameters(body.dump(), count)
-                                                        : parse_setpoints(body.dump(), count, ratings));
+    submissions.push_back(values.contains("parameters")
+                              ? parse_parameters(body.dump(), count)
+                              : parse_setpoints(body.dump(), count, ratings));
   }
   for (const Submission& submission : submissions) {
     for (const TurbineResult& one : client.submit(submission).turbines) {

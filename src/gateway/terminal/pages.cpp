@@ -25,7 +25,9 @@ std::string remark_on(const Json& turbine) {
   if (turbine.contains("hold")) return "held: " + plain(turbine.at("hold"), "reason");
   if (turbine.contains("stop")) {
     const Json& stop = turbine.at("stop");
-    return fmt::format("stop of cycle {}: {}", plain(stop, "since"), plain(stop, "cause"));
+    const std::string fault =
+        turbine.contains("law_fault") ? ", " + plain(turbine, "law_fault") : "";
+    return fmt::format("stop of cycle {}: {}{}", plain(stop, "since"), plain(stop, "cause"), fault);
   }
   if (turbine.at("condition") == "stale") {
     return turbine.contains("age_ms")
@@ -43,6 +45,18 @@ std::string counts_line(const Json& counts) {
   return fmt::format("so far: {} stops ridden through   {} deputy commands   {} cycles missed\n",
                      plain(counts, "released_stops"), plain(counts, "deputy_commands"),
                      plain(counts, "missed_cycles"));
+}
+
+// Empty while all run the same.
+std::string laws_line(const Json& turbines) {
+  std::map<std::string, int> running;
+  for (const Json& turbine : turbines) {
+    if (turbine.contains("law")) ++running[turbine.at("law")];
+  }
+  if (running.size() < 2) return "";
+  std::string line;
+  for (const auto& [law, count] : running) line += fmt::format("{} on {}   ", count, law);
+  return line + "`tidal law list` shows which\n";
 }
 
 template <typename... Cells>
@@ -179,7 +193,7 @@ std::string array_page(std::string_view array_json) {
       turbines.size() * replicas_per_unit, plain(states, "generating"),
       plain(states, "switched_off"), plain(states, "riding_through"),
       scaled(summary, "power_w", 1e6, 2), scaled(summary, "power_limit_w", 1e6, 2));
-  text += counts_line(summary);
+  text += counts_line(summary) + laws_line(turbines);
   if (summary.at("drained_replicas") != 0) {
     text +=
         plain(summary, "drained_replicas") + " replicas are drained; `tidal hosts` shows where\n";
@@ -206,9 +220,9 @@ std::string array_page(std::string_view array_json) {
 std::string turbine_page(std::string_view turbine_json) {
   const Json turbine = Json::parse(turbine_json);
   std::string text =
-      fmt::format("cycle {}   speed limit {} rad/s\n{}\n{}{}\n", plain(turbine, "cycle"),
-                  scaled(turbine, "speed_limit_urad_s", 1e6, 3), counts_line(turbine),
-                  table_heading(), table_row(turbine));
+      fmt::format("cycle {}   speed limit {} rad/s   law {}\n{}\n{}{}\n", plain(turbine, "cycle"),
+                  scaled(turbine, "speed_limit_urad_s", 1e6, 3), plain(turbine, "law"),
+                  counts_line(turbine), table_heading(), table_row(turbine));
   text += "replica  host  role            epoch   decided  hash              clock us  build\n";
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);
   return turbine.contains("hold") ? text + '\n' + advice_on_hold(turbine) : text;

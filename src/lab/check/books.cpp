@@ -88,7 +88,8 @@ std::vector<Book> rebuild_books(const UnitEvidence& evidence, const History& his
   return books;
 }
 
-InForce::InForce(const Book& book, const Ratings& ratings) : book_(book), setpoints_(unlimited(ratings)), known_(book.origin_known) {}
+InForce::InForce(const Book& book, const Ratings& ratings)
+    : book_(book), setpoints_(unlimited(ratings)), known_(book.origin_known) {}
 
 void InForce::advance_to(const Stepped& step) {
   apply_through(step.cycle);

@@ -181,7 +181,8 @@ Report check(const RunInfo& run, const Archive& archive, Laws laws) {
   if (unreplayed > 0) {
     report.not_judged.push_back(
         {{PromiseId::p1},
-         fmt::format("the replay of {} commands: the law's memory or a setpoint is not on record",
+         fmt::format("the replay of {} commands: the law's memory or a setpoint is not on record, "
+                     "or this build lacks the law",
                      unreplayed)});
   }
   for (const UnitEvidence& gateway : evidence.gateways) {

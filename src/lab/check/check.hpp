@@ -12,7 +12,8 @@ namespace tidal::lab {
 
 // Uses several threads for a large array, and gives the same report however many.
 Report check(const RunInfo& run, const Archive& archive, Laws laws = os::installed_laws());
-inline Report check(const RunInfo& run, const Evidence& evidence, Laws laws = os::installed_laws()) {
+inline Report check(const RunInfo& run, const Evidence& evidence,
+                    Laws laws = os::installed_laws()) {
   return check(run, Archive{evidence}, laws);
 }
 

@@ -11,8 +11,9 @@ namespace {
 
 auto lists_of(UnitEvidence& unit) {
   return std::tie(unit.steps, unit.enrolments, unit.foundings, unit.decisions, unit.events,
-                  unit.configurations, unit.law_faults, unit.samples, unit.commands, unit.latches, unit.probes,
-                  unit.traffic, unit.requests, unit.faults, unit.held_saves, unit.held_commands);
+                  unit.configurations, unit.law_faults, unit.samples, unit.commands, unit.latches,
+                  unit.probes, unit.traffic, unit.requests, unit.faults, unit.held_saves,
+                  unit.held_commands);
 }
 
 bool is_possible(const Entry& entry) {

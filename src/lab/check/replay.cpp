@@ -31,7 +31,8 @@ class LawReplay {
         known_(has_founding_),
         cycle_(book.first_cycle()) {
     const Configured* first = has_founding_ ? configured_by(book.founding()->hash) : nullptr;
-    next_ = first != nullptr ? first->configuration : Configuration{.law = laws.front().fingerprint};
+    next_ =
+        first != nullptr ? first->configuration : Configuration{.law = laws.front().fingerprint};
     law_ = next_.law;
   }
 
@@ -40,7 +41,8 @@ class LawReplay {
     pass_cycles_before(step.cycle);
     in_force_.advance_to(step);
     const Expected expected{step.cycle, step.revision, run_law(step.cycle)};
-    if (const Configured* note = configured_by(step.hash)) next_ = {.since = step.cycle, .law = note->configuration.law};
+    if (const Configured* note = configured_by(step.hash))
+      next_ = {.since = step.cycle, .law = note->configuration.law};
     return expected;
   }
 
@@ -80,6 +82,7 @@ class LawReplay {
                    .ratings = run_.info.ratings};
     switch_law_if_due(input);
     resume_on_restart(input);
+    known_ &= failed_ || is_said_to_fail_ || find_law(laws_, law_) != nullptr;
     if (!known_) return std::nullopt;
     Actuation actuation = call(input);
     if (last_.trip != Trip::none && !is_trip(sample->stop_cause)) actuation.trip = last_.trip;
@@ -89,7 +92,8 @@ class LawReplay {
 
   void resume_on_restart(LawInput& input) {
     const bool restarted = std::exchange(restarts_, in_force_.restarts()) != in_force_.restarts();
-    const bool may_have = std::exchange(unrecorded_, in_force_.unrecorded()) != in_force_.unrecorded();
+    const bool may_have =
+        std::exchange(unrecorded_, in_force_.unrecorded()) != in_force_.unrecorded();
     if (!failed_) return;
     known_ &= !may_have;
     if (restarted) begin_afresh(input);
@@ -117,12 +121,7 @@ class LawReplay {
   Actuation call(const LawInput& input) {
     failed_ = failed_ || is_said_to_fail_;
     if (!failed_) {
-      const InstalledLaw* law = find_law(laws_, law_);
-      if (law == nullptr) {
-        throw InputError(fmt::format("a turbine ran the control law {:016x}, which this build cannot replay; "
-                                     "check the run with the `tidal` that made it", static_cast<std::uint64_t>(law_)));
-      }
-      const LawResult result = law->run(memory_, input);
+      const LawResult result = find_law(laws_, law_)->run(memory_, input);
       if (result.fault == LawFault::none) return result.actuation;
     }
     failed_ = true;
@@ -182,7 +181,7 @@ class Expectations {
         for (auto [each, end] = deputies.equal_range(cycle); each != end; ++each) {
           const Judged* deputy = each->second;
           const bool fails = deputy->actuation.trip == Trip::faulty_law;
-if (deputy->cycle > cycle) predicted_[deputy] = state.predict(deputy->cycle, fails);
+          if (deputy->cycle > cycle) predicted_[deputy] = state.predict(deputy->cycle, fails);
         }
       }
     }

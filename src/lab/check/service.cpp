@@ -85,7 +85,8 @@ bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
   const Sampled* sample = run.timeline.sample_of(cycle);
   const Sampled* before = run.timeline.sample_of(cycle - 1);
   const bool slept = before == nullptr;
-  const double limit_rad_s = slept ? run.info.ratings.overspeed_rad_s() : run.info.ratings.trip_speed_rad_s();
+  const double limit_rad_s =
+      slept ? run.info.ratings.overspeed_rad_s() : run.info.ratings.trip_speed_rad_s();
   if (sample != nullptr && sample->sensors.rotor_speed_urad_s + 1 > limit_rad_s * 1e6) return true;
   if (sample != nullptr && !slept &&
       sample->sensors.rotor_speed_urad_s != before->sensors.rotor_speed_urad_s) {

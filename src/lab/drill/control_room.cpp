@@ -1,5 +1,6 @@
 #include "lab/drill/control_room.hpp"
 
+#include "gateway/json/laws.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::lab {
@@ -57,6 +58,12 @@ void ControlRoom::reform(TurbineId turbine) { clients_[turbine % clients_.size()
 
 void ControlRoom::set_drained(HostId host, bool drained) {
   clients_[host % clients_.size()].set_drained(host, drained, [](const gateway::Reply&) {});
+}
+
+void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
+  clients_.front().send("POST", gateway::law_switch_path,
+                        to_json(gateway::LawSwitch{turbines, std::string{law}}),
+                        [](const gateway::Reply&) {});
 }
 
 Views ControlRoom::finish() {

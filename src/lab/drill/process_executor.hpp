@@ -54,6 +54,9 @@ class ProcessExecutor final : public Executor {
   void request(const OperatorRequest& request) override { rig_.control_room.request(request); }
   void restart_turbine(TurbineId turbine) override { rig_.control_room.restart(turbine); }
   void reform(TurbineId turbine) override { rig_.control_room.reform(turbine); }
+  void set_law(const std::vector<TurbineId>& turbines, std::string_view law) override {
+    rig_.control_room.set_law(turbines, law);
+  }
   void set_drained(HostId host, bool drained) override {
     rig_.control_room.set_drained(host, drained);
   }

@@ -50,12 +50,21 @@ void interrupt(ClosedLoop& loop, std::int64_t second) {
 constexpr std::array cases{
     Case{"flood", "From rest, in a flood tide", {SeaProfile::flood, 0.1, 1}},
     Case{"storm", "From rest, in a storm close to cut-out", {SeaProfile::storm, 0.1, 2}},
-    Case{"steps", "A power limit at 60 s, a speed limit at 110 s and a stop at 170 s, each lifted again",
-         {SeaProfile::flood, 0.1, 3}, step_setpoints},
-    Case{"switch", "It takes over from the law in service at 120 s, in a storm",
-         {SeaProfile::storm, 0.1, 4}, nullptr, 120s},
-    Case{"faults", "Missed cycles, a safe stop at 100 s, a restart at 130 s, and a failed sensor at 200 s",
-         {SeaProfile::flood, 0.1, 5}, interrupt, 0s, true}};
+    Case{"steps",
+         "A power limit at 60 s, a speed limit at 110 s and a stop at 170 s, each lifted again",
+         {SeaProfile::flood, 0.1, 3},
+         step_setpoints},
+    Case{"switch",
+         "It takes over from the law in service at 120 s, in a storm",
+         {SeaProfile::storm, 0.1, 4},
+         nullptr,
+         120s},
+    Case{"faults",
+         "Missed cycles, a safe stop at 100 s, a restart at 130 s, and a failed sensor at 200 s",
+         {SeaProfile::flood, 0.1, 5},
+         interrupt,
+         0s,
+         true}};
 
 struct Step {
   LawResult result;
@@ -74,7 +83,8 @@ Step take_step(const InstalledLaw& law, const LawMemory& memory, const LawInput&
 std::optional<std::string> fault_in(const LawResult& result, const Ratings& rated) {
   if (result.fault == LawFault::none) return std::nullopt;
   if (result.fault == LawFault::crashed) return "it crashed";
-  if (result.fault == LawFault::overran) return "it is too slow for its slot: a step did not return";
+  if (result.fault == LawFault::overran)
+    return "it is too slow for its slot: a step did not return";
   return fmt::format(
       "it returned a value out of range: pitch {} degrees, torque {} Nm; they may be 0 to {} and 0 "
       "to {:.0f}, with a valid mode and trip",
@@ -104,7 +114,8 @@ class Examiner {
     run_.refusal = fault_in(first.result, input.ratings);
     if (!run_.refusal) run_.refusal = examine(law, memory, input, first);
     memory = first.memory;
-    return run_.refusal ? trip_for_faulty_law(input.sensors, input.ratings) : first.result.actuation;
+    return run_.refusal ? trip_for_faulty_law(input.sensors, input.ratings)
+                        : first.result.actuation;
   }
 
  private:
@@ -133,8 +144,10 @@ class Examiner {
 void measure(LawRun& run, const Rotor& before, const Rotor& rotor, Duration cycle) {
   const Ratings& rated = rotor.ratings();
   run.energy_kwh += rotor.power_w() * in_s(cycle) / 3.6e6;
-  run.top_speed_percent = std::max(run.top_speed_percent, 100 * rotor.speed_rad_s() / rated.speed_rad_s());
-  run.top_torque_percent = std::max(run.top_torque_percent, 100 * rotor.torque_nm() / rated.torque_nm);
+  run.top_speed_percent =
+      std::max(run.top_speed_percent, 100 * rotor.speed_rad_s() / rated.speed_rad_s());
+  run.top_torque_percent =
+      std::max(run.top_torque_percent, 100 * rotor.torque_nm() / rated.torque_nm);
   run.pitch_travel_deg += std::abs(rotor.pitch_deg() - before.pitch_deg());
 }
 
@@ -157,7 +170,8 @@ LawRun run_case(const Case& one, const InstalledLaw& law, const InstalledLaw& in
       return examiner.step(*steering, memory, input);
     });
     measure(run, before, loop.rotor(), timing.cycle);
-    if (const StopCause cause = loop.latch().cause; !run.refusal && is_trip(cause) && !one.may_trip) {
+    if (const StopCause cause = loop.latch().cause;
+        !run.refusal && is_trip(cause) && !one.may_trip) {
       run.refusal = fmt::format("a healthy turbine tripped, for {}", name_of(cause));
     }
     if (run.refusal) run.refusal = fmt::format("at {:.2f} s {}", in_s(time), *run.refusal);

@@ -1,4 +1,5 @@
-// Tries a control law on the simulated rotor, beside the one in service, before any turbine runs it.
+// Tries a control law on the simulated rotor, beside the one in service, before any turbine runs
+// it.
 #pragma once
 
 #include <optional>

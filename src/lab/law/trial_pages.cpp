@@ -49,10 +49,13 @@ std::string plot(const TrialCase& tried, const Quantity& quantity) {
     points = std::max(points, trace->size());
     for (const Sensors& each : *trace) top = std::max(top, each.*quantity.reading / quantity.per);
   }
-  const auto x_of = [&](auto point) { return plot_width * static_cast<double>(point) / static_cast<double>(points); };
+  const auto x_of = [&](auto point) {
+    return plot_width * static_cast<double>(point) / static_cast<double>(points);
+  };
   const auto y_of = [&](double value) { return plot_height * (1 - value / top); };
 
-  std::string svg = fmt::format(R"(<svg viewBox="-36 -24 352 176"><text y="-10">{}</text>)", quantity.label);
+  std::string svg =
+      fmt::format(R"(<svg viewBox="-36 -24 352 176"><text y="-10">{}</text>)", quantity.label);
   const double step = grid_step(top);
   for (int line = 0; line * step <= top; ++line) {
     svg += fmt::format(R"(<line x2="{0}" y1="{1:.1f}" y2="{1:.1f}"/>)"
@@ -66,7 +69,8 @@ std::string plot(const TrialCase& tried, const Quantity& quantity) {
   for (const auto& [kind, trace] : runs) {
     svg += fmt::format(R"(<polyline class="{}" points=")", kind);
     for (std::size_t point = 0; const Sensors& each : *trace) {
-      svg += fmt::format("{:.1f},{:.1f} ", x_of(point++), y_of(each.*quantity.reading / quantity.per));
+      svg +=
+          fmt::format("{:.1f},{:.1f} ", x_of(point++), y_of(each.*quantity.reading / quantity.per));
     }
     svg += R"("/>)";
   }
@@ -74,24 +78,28 @@ std::string plot(const TrialCase& tried, const Quantity& quantity) {
 }
 
 std::string row(std::string_view name, std::string_view law, const LawRun& run) {
-  return fmt::format("{:8}{:20}{:10.1f}{:12.1f}{:13.1f}{:17.0f}{:16.2f}{}\n", name, law, run.energy_kwh,
-                     run.top_speed_percent, run.top_torque_percent, run.pitch_travel_deg,
-                     in_us(run.longest_step), run.refusal ? "  ended early" : "");
+  return fmt::format("{:8}{:20}{:10.1f}{:12.1f}{:13.1f}{:17.0f}{:16.2f}{}\n", name, law,
+                     run.energy_kwh, run.top_speed_percent, run.top_torque_percent,
+                     run.pitch_travel_deg, in_us(run.longest_step),
+                     run.refusal ? "  ended early" : "");
 }
 
 std::string verdict(const LawTrial& trial) {
   if (trial.refusal) return fmt::format("{} is refused: {}.", trial.candidate, *trial.refusal);
-  return fmt::format("{} passes: it is deterministic, in range, bumpless, and within {:.0f} us a step.",
-                     trial.candidate, in_us(trial.step_limit));
+  return fmt::format(
+      "{} passes: it is deterministic, in range, bumpless, and within {:.0f} us a step.",
+      trial.candidate, in_us(trial.step_limit));
 }
 
 }  // namespace
 
 std::string trial_table(const LawTrial& trial) {
-  std::string text = fmt::format("{:8}{:20}{:>10}{:>12}{:>13}{:>17}{:>16}\n", "case", "law", "kWh",
-                                 "top speed %", "top torque %", "pitch travel deg", "longest step us");
+  std::string text =
+      fmt::format("{:8}{:20}{:>10}{:>12}{:>13}{:>17}{:>16}\n", "case", "law", "kWh", "top speed %",
+                  "top torque %", "pitch travel deg", "longest step us");
   for (const TrialCase& each : trial.cases) {
-    text += row(each.name, trial.candidate, each.candidate) + row("", trial.in_service, each.in_service);
+    text += row(each.name, trial.candidate, each.candidate) +
+            row("", trial.in_service, each.in_service);
   }
   return text + verdict(trial) + '\n';
 }

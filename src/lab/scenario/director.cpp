@@ -180,28 +180,30 @@ void Director::apply(FiringId id, const Firing& firing) {
     links_.add(*firing.links);
     executor_.set_links(links_);
   }
-  const auto act = Overloaded{
-      [&](const verb::Clock& clock) {
-        if (clock.step == 0ns) return;
-        for (const NodeId node : target) executor_.step_clock(node, clock.step);
-      },
-      [&](const verb::CorruptState& corrupt) {
-        for (const NodeId node : target) {
-          if (conditions_.is_dead(node)) continue;
-          executor_.flip_state_bit(node, random_.next(), corrupt.anywhere);
-        }
-      },
-      [&](const verb::Curtail& curtail) {
-        executor_.request(curtailment(executor_.now(), turbines_of(target), curtail.percent, scenario_.ratings));
-      },
-      [&](const verb::RestartTurbine&) {
-        for (const NodeId node : target) executor_.restart_turbine(node.unit);
-      },
-      [&](const verb::Reform&) {
-        for (const NodeId node : target) executor_.reform(node.unit);
-      },
-      [&](const verb::Drain&) { set_drained(target, true); },
-      [](const auto&) {}};
+  const auto act =
+      Overloaded{[&](const verb::Clock& clock) {
+                   if (clock.step == 0ns) return;
+                   for (const NodeId node : target) executor_.step_clock(node, clock.step);
+                 },
+                 [&](const verb::CorruptState& corrupt) {
+                   for (const NodeId node : target) {
+                     if (conditions_.is_dead(node)) continue;
+                     executor_.flip_state_bit(node, random_.next(), corrupt.anywhere);
+                   }
+                 },
+                 [&](const verb::Curtail& curtail) {
+                   executor_.request(curtailment(executor_.now(), turbines_of(target),
+                                                 curtail.percent, scenario_.ratings));
+                 },
+                 [&](const verb::RestartTurbine&) {
+                   for (const NodeId node : target) executor_.restart_turbine(node.unit);
+                 },
+                 [&](const verb::Reform&) {
+                   for (const NodeId node : target) executor_.reform(node.unit);
+                 },
+                 [&](const verb::Drain&) { set_drained(target, true); },
+                 [&](const verb::SetLaw& set) { executor_.set_law(turbines_of(target), set.law); },
+                 [](const auto&) {}};
   conditions_.impose(id, *firing.verb, target);
   std::visit(act, *firing.verb);
 }
@@ -214,9 +216,13 @@ void Director::undo(FiringId id) {
     executor_.set_links(links_);
   }
   if (std::holds_alternative<verb::Curtail>(*firing.verb)) {
-    executor_.request(curtailment(executor_.now(), turbines_of(firing.target), 100, scenario_.ratings));
+    executor_.request(
+        curtailment(executor_.now(), turbines_of(firing.target), 100, scenario_.ratings));
   }
   if (std::holds_alternative<verb::Drain>(*firing.verb)) set_drained(firing.target, false);
+  if (std::holds_alternative<verb::SetLaw>(*firing.verb)) {
+    executor_.set_law(turbines_of(firing.target), linked_laws().front().name);
+  }
   record(firing, executor_.now());
 }
 

@@ -56,6 +56,9 @@ class Executor {
 
   // Hosts take turns at the gateways, so that two drains at once race. Either may be refused.
   virtual void set_drained(HostId host, bool drained) = 0;
+
+  // Asked once. A unit that lacks a replica may not switch.
+  virtual void set_law(const std::vector<TurbineId>& turbines, std::string_view law) = 0;
 };
 
 }  // namespace tidal::lab

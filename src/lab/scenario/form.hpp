@@ -137,6 +137,10 @@ void describe(Form& form, Verb& any_verb) {
         form.require("percent");
         form.number("percent", curtail.percent, 0, 100);
       },
+      [&](verb::SetLaw& set) {
+        form.require("law");
+        form.text("law", set.law);
+      },
       [](auto&) {}};
   std::visit(own_keys, any_verb);
 }

@@ -95,13 +95,17 @@ struct Curtail {
 struct RestartTurbine {};
 struct Reform {};  // an engineer overrides the hold of a unit that will not form by itself
 struct Drain {};   // undone by an undrain
+struct SetLaw {
+  std::string law;  // undone by asking for the build's first
+};
 
 }  // namespace verb
 
-using Verb = std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade,
-                          verb::Clock, verb::CorruptState, verb::Garbage, verb::SlowDisk,
-                          verb::FullDisk, verb::FailingDisk, verb::Sensor, verb::CpuHog,
-                          verb::Curtail, verb::RestartTurbine, verb::Reform, verb::Drain>;
+using Verb =
+    std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
+                 verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
+                 verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
+                 verb::Reform, verb::Drain, verb::SetLaw>;
 
 struct ScenarioEvent {
   Duration at{};
@@ -144,7 +148,8 @@ enum class Purpose : std::uint8_t {
   variety,
   ledger,
   stalls,
-  races
+  races,
+  laws
 };
 Random random_for(const Scenario& scenario, Purpose purpose);
 

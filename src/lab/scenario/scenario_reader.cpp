@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "control/law.hpp"
 #include "lab/scenario/form.hpp"
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/scenario/verbs.hpp"
@@ -138,6 +139,10 @@ ScenarioEvent read_event(TomlTable& table, const Scenario& scenario) {
   if (std::holds_alternative<verb::Clock>(event.verb) && !table.has("step_us") &&
       !table.has("drift_ppm")) {
     table.refuse("do", "would leave the clock as it is: add step_us or drift_ppm");
+  }
+  const auto* set = std::get_if<verb::SetLaw>(&event.verb);
+  if (set != nullptr && std::ranges::count(linked_laws(), set->law, &ControlLaw::name) == 0) {
+    table.refuse("law", "is not in this build: see `tidal law list --build`");
   }
   return event;
 }

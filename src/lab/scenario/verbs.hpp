@@ -43,6 +43,7 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"restart_turbine", Reach::turbines},
     {"reform", Reach::turbines},
     {"drain", Reach::hosts},
+    {"set_law", Reach::turbines},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

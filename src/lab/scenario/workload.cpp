@@ -24,7 +24,8 @@ std::int32_t percent_of(std::int32_t whole, double percent) {
 
 }  // namespace
 
-OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent, const Ratings& ratings) {
+OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent,
+                            const Ratings& ratings) {
   return {.due = due,
           .turbines = std::move(turbines),
           .change = {.power_limit_w = percent_of(ratings.power_w, percent)},
@@ -32,7 +33,8 @@ OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, doubl
 }
 
 Workload::Workload(const Scenario& scenario, TrueTime start)
-    : operators_(scenario.operators), ratings_(scenario.ratings),
+    : operators_(scenario.operators),
+      ratings_(scenario.ratings),
       random_(random_for(scenario, Purpose::operators)),
       variety_(random_for(scenario, Purpose::variety)),
       races_(random_for(scenario, Purpose::races)),
@@ -73,7 +75,8 @@ OperatorRequest Workload::take_setpoint() {
     request.sender = static_cast<std::uint16_t>(random_.below(operators_.count));
   }
   if (random_.chance(share_of_speed_limits)) {
-    request.change.speed_limit_urad_s = std::max(percent_of(ratings_.speed_urad_s, random_.between(85, 100)), ratings_.lowest_speed_urad_s);
+    request.change.speed_limit_urad_s = std::max(
+        percent_of(ratings_.speed_urad_s, random_.between(85, 100)), ratings_.lowest_speed_urad_s);
   } else {
     request.change.power_limit_w = percent_of(ratings_.power_w, random_.between(40, 100));
   }
@@ -104,7 +107,8 @@ void Workload::vary(OperatorRequest& request) {
 }
 
 OperatorRequest Workload::take_dispatch() {
-  OperatorRequest request = curtailment(next_dispatch_, turbines_, random_.between(50, 100), ratings_);
+  OperatorRequest request =
+      curtailment(next_dispatch_, turbines_, random_.between(50, 100), ratings_);
   next_dispatch_ += from_s(1 / operators_.dispatch_hz);
   return request;
 }

@@ -24,7 +24,8 @@ struct OperatorRequest {
 };
 
 // A curtailment of these turbines to a share of their rated power.
-OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent, const Ratings& ratings);
+OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, double percent,
+                            const Ratings& ratings);
 
 // Poisson arrivals, skewed over the turbines by Zipf's law, and periodic array-wide dispatch.
 class Workload {

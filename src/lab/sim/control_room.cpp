@@ -1,5 +1,7 @@
 #include "lab/sim/control_room.hpp"
 
+#include "os/law_guard.hpp"
+
 namespace tidal::lab::sim {
 namespace {
 
@@ -71,6 +73,13 @@ void ControlRoom::reform(TurbineId turbine) {
 
 void ControlRoom::set_drained(HostId host, bool drained) {
   if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(host, drained);
+}
+
+// The laws take turns at the gateways, so that two switches at once race.
+void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
+  const InstalledLaw& wanted = os::installed_law(law);
+  GatewayProcess* asked = running_gateway(&wanted - os::installed_laws().data());
+  if (asked != nullptr) asked->set_law(turbines, wanted.fingerprint);
 }
 
 void ControlRoom::finish() {

@@ -50,6 +50,18 @@ void count_reformations(Coverage& coverage, const Run& run) {
   count(coverage, "re-formed: by override", overridden);
 }
 
+void count_law_switches(Coverage& coverage, const Evidence& evidence) {
+  std::uint64_t switches = 0;
+  for (const UnitEvidence& unit : evidence.units) {
+    for (std::size_t each = 1; each < unit.configurations.size(); ++each) {
+      if (unit.configurations[each].configuration.law !=
+          unit.configurations[each - 1].configuration.law)
+        ++switches;
+    }
+  }
+  count(coverage, "law: switch proposed", switches);
+}
+
 void count_terms(Coverage& coverage, const Evidence& evidence) {
   const auto count_if = [&](std::string_view what, auto is_one) {
     std::uint64_t times = 0;
@@ -92,6 +104,7 @@ void count_run(Coverage& coverage, const Run& run) {
   }
   count_reformations(coverage, run);
   count_terms(coverage, evidence);
+  count_law_switches(coverage, evidence);
   count_service(coverage, run.report.figures);
   count(coverage, "checker: left a part not judged", run.report.not_judged.size());
   count(coverage, "fault: on a leader", run.report.figures.leader_faults);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "control/law.hpp"
 #include "lab/sim/drawn_ambush.hpp"
 #include "lab/sim/drawn_fault.hpp"
 
@@ -68,6 +69,19 @@ void draw_drains(Scenario& scenario, Dice& dice) {
     const Targets target = named({dice.one_of({"host:any", "hosts-of:any:2"})});
     scenario.events.push_back(
         {.at = at, .verb = verb::Drain{}, .target = target, .lasts = dice.spread(20ms, 4s)});
+  }
+}
+
+// Engineers switch laws amid the faults, and often back again before that is done. They have dice
+// of their own, so a seed's faults stay what they were.
+void draw_law_switches(Scenario& scenario) {
+  Dice dice{random_for(scenario, Purpose::laws).next()};
+  if (!dice.chance(0.4)) return;
+  for (Duration at = dice.between(0ms, 1000ms); at < fault_span; at += dice.spread(10ms, 3s)) {
+    scenario.events.push_back({.at = at,
+                               .verb = verb::SetLaw{std::string{linked_laws().back().name}},
+                               .target = named({dice.one_of({"turbine:any", "turbine:all"})}),
+                               .lasts = dice.spread(20ms, 4s)});
   }
 }
 
@@ -149,6 +163,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   scenario.name = fmt::format("seed {}, {}", seed, tolerated ? "one fault at a time" : "overlaps");
   (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, dice);
   if (dice.chance(0.4)) draw_drains(scenario, dice);
+  draw_law_switches(scenario);
   scenario.operators.variety = dice.one_of({0.0, 0.3, 1.0});
   scenario.timing.horizon_cycles = dice.one_of({0, 0, 0, 1, 2, 3, 3, 3});
   scenario.timing.ride_through = dice.one_of({0ms, 100ms, 500ms, 500ms, 500ms});

@@ -26,6 +26,11 @@ void GatewayProcess::set_drained(HostId host, bool drained) {
   interrupt();
 }
 
+void GatewayProcess::set_law(const std::vector<TurbineId>& turbines, Hash law) {
+  gateway_->reconfigurer().begin(gateway::goals_for_law(turbines, law), local_now());
+  interrupt();
+}
+
 void GatewayProcess::write_down(const gateway::KeyClaim& claim) {
   keys_->hear(claims_on_disk_.emplace_back(claim), local_now());
 }
@@ -55,6 +60,7 @@ Wake GatewayProcess::advance(LocalTime now) {
 // The answer takes a moment to reach its caller, and is lost if the gateway dies in that moment.
 void GatewayProcess::write_notes() {
   gateway_->drainer().take_finished();  // the units' own notes tell what came of them
+  gateway_->reconfigurer().take_finished();
   for (const gateway::Finished& finished : gateway_->take_finished()) {
     later(stage().scenario.network.delay,
           [this, finished] { callers_.extract(finished.ticket).mapped()(finished.result); });

@@ -48,7 +48,7 @@ void ReplicaProcess::boot(DiskFate disk) {
                                        ReplicaStart{.incarnation = incarnation(),
                                                     .disk = store_->found(),
                                                     .now = local_now(),
-.laws = os::installed_laws(),
+                                                    .laws = os::installed_laws(),
                                                     .sync = stage().scenario.clocks.sync,
                                                     .disk_turn = disk_turn_of(id())});
 }

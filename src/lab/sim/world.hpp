@@ -46,6 +46,9 @@ class World final : public Executor {
   void request(const OperatorRequest& request) override { control_room_.request(request); }
   void restart_turbine(TurbineId turbine) override { control_room_.restart_turbine(turbine); }
   void reform(TurbineId turbine) override { control_room_.reform(turbine); }
+  void set_law(const std::vector<TurbineId>& turbines, std::string_view law) override {
+    control_room_.set_law(turbines, law);
+  }
   void set_drained(HostId host, bool drained) override { control_room_.set_drained(host, drained); }
 
  private:

@@ -87,7 +87,7 @@ void Recorder::tell_of_losses() {
   (void)std::fputs(news.c_str(), stderr);
 }
 
-void Recorder::look_for_commands(Bytes records) {
+[[gnu::flatten]] void Recorder::look_for_commands(Bytes records) {
   Decoder decoder{records};
   for (Entry entry; decoder.get(entry);) {
     if (shows_service(entry.record) && uncommanded_.erase(entry.node) > 0) {

@@ -6,8 +6,8 @@
 #include <sstream>
 
 #include "schedule/address.hpp"
-#include "schedule/config/toml_table.hpp"
 #include "schedule/config/ratings_keys.hpp"
+#include "schedule/config/toml_table.hpp"
 
 namespace tidal {
 namespace {
@@ -129,7 +129,8 @@ toml::table as_table(const Timing& timing) {
 
 toml::table as_table(const Ratings& ratings) {
   toml::table table;
-  for_each_rating(ratings, [&](auto key, auto value, auto... /*range*/) { table.insert(key, value); });
+  for_each_rating(ratings,
+                  [&](auto key, auto value, auto... /*range*/) { table.insert(key, value); });
   return table;
 }
 

@@ -16,10 +16,10 @@ constexpr TurbineId turbines = 7;
 // The parsers throw at anything out of range, and nothing here catches that.
 void accept_call(const HttpRequest& call, const Respond& respond) {
   if (call.target.ends_with("restart")) {
-parse_restart(call.body, turbines);
-} else {
-parse_setpoints(call.body, turbines, reference_model);
-}
+    parse_restart(call.body, turbines);
+  } else {
+    parse_setpoints(call.body, turbines, reference_model);
+  }
   respond(json_response("{}"));
 }
 
