@@ -21,6 +21,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 
 **Around it**
 - [control-law](control-law.md): a law that never stops a healthy turbine
+- [changing-laws](changing-laws.md): switching a law while it runs, and containing one that crashes, hangs or diverges
 - [ride-through](ride-through.md): what a released stop does to the rotor, and an overspeed trip that needed torque
 - [setpoint-gateway](setpoint-gateway.md): how a gateway can truthfully say saved, refused or unknown
 - [orders](orders.md): conflicts, one start cycle and idempotency keys, in one datagram

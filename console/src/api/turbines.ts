@@ -7,7 +7,8 @@ import type { Schema } from "./types";
 
 /** Zeros until the first frame. */
 export const ratings = computed(
-  () => newest.value?.frame.summary.ratings ?? { power_w: 0, speed_urad_s: 0, lowest_speed_urad_s: 0 },
+  () =>
+    newest.value?.frame.summary.ratings ?? { power_w: 0, speed_urad_s: 0, lowest_speed_urad_s: 0 },
 );
 
 type Columns = Frame["turbines"];

@@ -7,24 +7,25 @@ import { confirm } from "../parts/prompts";
 import { restart, stop } from "./orders";
 import { confirmOrder, unlessChanged, ValueForm, whom, type Quantity } from "./ValueForm";
 
-const limitsOf = (rated: Schema<"Ratings">) => ({
-  power_limit_w: {
-    label: "Power limit",
-    unit: "kW",
-    per: 1e3,
-    digits: 0,
-    least: 0,
-    most: rated.power_w,
-  },
-  speed_limit_urad_s: {
-    label: "Speed limit",
-    unit: "rad/s",
-    per: 1e6,
-    digits: 3,
-    least: rated.lowest_speed_urad_s,
-    most: rated.speed_urad_s,
-  },
-}) satisfies Record<string, Quantity>;
+const limitsOf = (rated: Schema<"Ratings">) =>
+  ({
+    power_limit_w: {
+      label: "Power limit",
+      unit: "kW",
+      per: 1e3,
+      digits: 0,
+      least: 0,
+      most: rated.power_w,
+    },
+    speed_limit_urad_s: {
+      label: "Speed limit",
+      unit: "rad/s",
+      per: 1e6,
+      digits: 3,
+      least: rated.lowest_speed_urad_s,
+      most: rated.speed_urad_s,
+    },
+  }) satisfies Record<string, Quantity>;
 
 function confirmRestart(latched: readonly Turbine[]) {
   const stops = latched.map((one) => one.stop!);

@@ -110,7 +110,8 @@ const columnsFor = (count: number) =>
 function cellOf(turbine: Turbine): Cell {
   const { id, power_w, power_limit_w, run } = turbine;
   const { label, severity } = stateOf(turbine);
-  const share = (watts: number) => `${Math.round(Math.max(0, (100 * watts) / ratings.value.power_w))}%`;
+  const share = (watts: number) =>
+    `${Math.round(Math.max(0, (100 * watts) / ratings.value.power_w))}%`;
   const isLimited = power_limit_w !== undefined && power_limit_w < ratings.value.power_w;
   return {
     label: `Turbine ${id}: ${label}${isLimited ? `, limit ${kilowatts(power_limit_w)} kW` : ""}`,

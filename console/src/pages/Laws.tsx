@@ -16,7 +16,10 @@ const switch_patience_ms = 15_000;
 
 function confirmSwitch({ name }: Law, turbines: number[]) {
   const body = { turbines, law: name };
-  const facts = { ...whom(turbines), Effect: "Each switches at one agreed cycle, and keeps running." };
+  const facts = {
+    ...whom(turbines),
+    Effect: "Each switches at one agreed cycle, and keeps running.",
+  };
   confirm(`Switch to ${words(name).toLowerCase()}?`, facts, () => {
     void attempt(
       `Switched to ${words(name).toLowerCase()}`,
