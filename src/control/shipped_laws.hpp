@@ -25,9 +25,9 @@ inline constexpr std::size_t pitch_and_brake_bytes = 64;
 inline constexpr ControlLaw pitch_and_brake{"pitch_and_brake", pitch_and_brake_law,
                                             std::span{shipped_parameters}.first(7)};
 
-// The same, but slower and at less power after a strong gust. It trades energy for lower loads.
-Actuation gust_derating_law(LawMemory& memory, const LawInput& input);
-inline constexpr ControlLaw gust_derating{"gust_derating", gust_derating_law, shipped_parameters,
+// The same, but it runs on through a storm, slower and at less power, where the other would park.
+Actuation storm_control_law(LawMemory& memory, const LawInput& input);
+inline constexpr ControlLaw storm_control{"storm_control", storm_control_law, shipped_parameters,
                                           pitch_and_brake.name};
 
 }  // namespace tidal

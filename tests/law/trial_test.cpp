@@ -41,13 +41,14 @@ TEST(ATrial, RefusesEachKindOfFaultyLawWithItsReason) {
   EXPECT_THAT(refusal_of({"idle", never_loads}), HasSubstr("tripped, for overspeed"));
 }
 
-TEST(GustDerating, CostsNothingInATideAndEasesAStorm) {
-  const LawTrial trial = trial_of(gust_derating);
+TEST(StormControl, CostsNothingInATideAndEarnsMoreInAStormAtNoMoreSpeed) {
+  const LawTrial trial = trial_of(storm_control);
   ASSERT_EQ(trial.refusal, std::nullopt);
   const TrialCase& flood = trial.cases.at(0);
   const TrialCase& storm = trial.cases.at(1);
   EXPECT_GT(flood.candidate.energy_kwh, 0.99 * flood.in_service.energy_kwh);
-  EXPECT_LT(storm.candidate.energy_kwh, storm.in_service.energy_kwh);
+  EXPECT_GT(storm.candidate.energy_kwh, 1.5 * storm.in_service.energy_kwh);
+  EXPECT_LE(storm.candidate.top_speed_percent, storm.in_service.top_speed_percent);
 }
 
 TEST(TheShippedLaws, SteerATurbineOfOtherRatingsToItsOwnLimits) {
@@ -58,7 +59,7 @@ TEST(TheShippedLaws, SteerATurbineOfOtherRatingsToItsOwnLimits) {
                            .gear_ratio = 75,
                            .radius_m = 14,
                            .inertia_kg_m2 = 2'600'000};
-  const LawTrial trial = trial_of(gust_derating, larger);
+  const LawTrial trial = trial_of(storm_control, larger);
   ASSERT_EQ(trial.refusal, std::nullopt);
   const Sensors top = std::ranges::max(trial.cases.at(0).in_service.trace, {}, &Sensors::power_w);
   EXPECT_NEAR(top.power_w, larger.power_w, 0.05 * larger.power_w);

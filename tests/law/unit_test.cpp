@@ -22,7 +22,7 @@ void add_bias(Actuation& actuation) {
 template <int host>
 constexpr auto biased = build_with({"biased", faulty::law<add_bias<host>>});
 
-constexpr auto stock = build_with(gust_derating);
+constexpr auto stock = build_with(storm_control);
 constexpr auto out_of_range = build_with(faulty::out_of_range);
 constexpr auto erratic = build_with(faulty::erratic);
 

@@ -18,7 +18,7 @@ const Schedule& Rig::schedule() {
 }
 
 Laws Rig::shipped_laws() {
-  static const std::array laws{install(pitch_and_brake), install(gust_derating)};
+  static const std::array laws{install(pitch_and_brake), install(storm_control)};
   return laws;
 }
 

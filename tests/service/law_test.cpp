@@ -28,18 +28,18 @@ class LawRollout : public DemoArray {
 TEST_F(LawRollout, GoesToOneTurbineThenToAllAndBackWithTheirParameters) {
   start(folder_.path());
   tidal({"parameters", "set", "cut_in_mm_s=600", "--all"});
-  tidal({"law", "rollout", "gust_derating", "--turbine", "1"});
-  EXPECT_THAT(tidal({"status", "--turbine", "1"}), HasSubstr("law gust_derating"));
+  tidal({"law", "rollout", "storm_control", "--turbine", "1"});
+  EXPECT_THAT(tidal({"status", "--turbine", "1"}), HasSubstr("law storm_control"));
   EXPECT_EQ(get("/api/v1/turbines/0")["law"], "pitch_and_brake");
   EXPECT_TRUE(has_audited({{"action", "law"},
                            {"outcome", "saved"},
                            {"before", {{"law", "pitch_and_brake"}}},
-                           {"after", {{"law", "gust_derating"}}}}));
+                           {"after", {{"law", "storm_control"}}}}));
   EXPECT_THAT(refusal({"parameters", "set", "derating_from_mm_s=2500", "--turbine", "0"}, 1),
               HasSubstr("does not take these parameters"));
   tidal({"parameters", "set", "derating_from_mm_s=2500", "--turbine", "1"});
 
-  EXPECT_THAT(tidal({"law", "rollout", "gust_derating", "--all"}), HasSubstr("6 of 6  0-1\n"));
+  EXPECT_THAT(tidal({"law", "rollout", "storm_control", "--all"}), HasSubstr("6 of 6  0-1\n"));
   EXPECT_THAT(tidal({"parameters"}), HasSubstr("cut_in_mm_s = 600\n"));
   tidal({"law", "rollout", "pitch_and_brake", "--all"});
   EXPECT_EQ(get("/api/v1/laws")["laws"][0]["running"], (nlohmann::json{0, 1}));

@@ -110,16 +110,16 @@ void add_law_rollout(CLI::App& command) {
 
 void add_law_command(CLI::App& app) {
   CLI::App* law = app.add_subcommand("law", "List, test and roll out control laws");
-  law->footer("Example: tidal law rollout gust_derating --turbine 7")->require_subcommand(1);
+  law->footer("Example: tidal law rollout storm_control --turbine 7")->require_subcommand(1);
   add_law_list(*law->add_subcommand("list", "Show each law, and which turbines run it")
                     ->footer("Example: tidal law list"));
   add_law_test(
       *law->add_subcommand("test", "Try a law on the simulated rotor, beside the one in service")
-           ->footer("Example: tidal law test gust_derating --dir run\n\n"
+           ->footer("Example: tidal law test storm_control --dir run\n\n"
                     "It asks an array only if one is named. Exits with 1 if the law is refused."));
   add_law_rollout(
       *law->add_subcommand("rollout", "Switch running turbines to a law, or back, as an engineer")
-           ->footer("Example: tidal law rollout gust_derating --all"));
+           ->footer("Example: tidal law rollout storm_control --all"));
 }
 
 }  // namespace tidal

@@ -1,7 +1,8 @@
-// The largest loads come from a gust that meets a rotor at full speed and power: pitch needs
-// seconds to shed it, and the generator must take it meanwhile. Gusts come in trains. So this law
-// remembers the strongest of the last half minute, and lowers both limits by how strong that was.
-// It leaves the steering to pitch_and_brake_law, and in an ordinary tide commands exactly the same.
+// A turbine that parks at cut-out loses the best of a storm, and waits long for the flow to fall. The
+// cut-out is there for the loads of a gust that meets a rotor at full speed and power. So this law
+// remembers the strongest gust of the last half minute, lowers both limits by how strong that was,
+// and in return cuts out later. It leaves the steering to pitch_and_brake_law, and in an ordinary
+// tide commands exactly the same.
 #include <algorithm>
 
 #include "control/arithmetic.hpp"
@@ -14,6 +15,7 @@ constexpr std::size_t derating_place = 7;
 constexpr double full_derating_after_mm_s = 400;
 constexpr double power_given_up = 0.3;
 constexpr double speed_given_up = 0.2;
+constexpr double later_cut_out_mm_s = 400;
 
 constexpr std::uint32_t interval_us = 1'000'000;
 
@@ -35,7 +37,7 @@ struct Gusts {
 
 }  // namespace
 
-Actuation gust_derating_law(LawMemory& memory, const LawInput& input) {
+Actuation storm_control_law(LawMemory& memory, const LawInput& input) {
   auto gusts = load<Gusts, pitch_and_brake_bytes>(memory);
   gusts.add(input.sensors.flow_mm_s, input.elapsed);
   store<pitch_and_brake_bytes>(memory, gusts);
@@ -51,6 +53,8 @@ Actuation gust_derating_law(LawMemory& memory, const LawInput& input) {
   limits.speed_limit_urad_s =
       std::min(limits.speed_limit_urad_s,
                rounded(input.ratings.speed_urad_s * (1 - share * speed_given_up)));
+  // That law uses the flow only to cut in and out.
+  if (input.sensors.flow_mm_s > from_mm_s / 2) derated.sensors.flow_mm_s -= rounded(share * later_cut_out_mm_s);
   return pitch_and_brake_law(memory, derated);
 }
 
