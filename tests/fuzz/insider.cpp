@@ -140,6 +140,8 @@ void Insider::forge(const Forge& forgery) {
   Header header = back.last;
   std::swap(header.from, header.to);
   header.address = link.last.address;
+  header.host = Rig::schedule().first_holder(forgery.from).host;
+  header.assignment = link.last.assignment;
   header.incarnation =
       forgery.incarnation.value_or(std::max(link.last.incarnation, Incarnation{1}));
   header.sequence = forgery.sequence.value_or(link.last.sequence * sequence_stride + ++link.forged);
