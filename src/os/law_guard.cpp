@@ -5,6 +5,7 @@
 #include <atomic>
 #include <csetjmp>
 #include <string>
+#include <vector>
 
 #include "os/appointment.hpp"
 #include "schedule/timing.hpp"
@@ -14,7 +15,6 @@ namespace {
 
 constexpr int looks_per_budget = 5;
 constexpr int calls_timed_after_overrun = 1'000;
-constexpr std::size_t signal_stack_bytes = std::size_t{64} * 1024;
 
 // What a guarded call shares with the signal handlers, which run on its thread.
 struct GuardedCall {
@@ -92,11 +92,11 @@ void handle(int signal, void (*handler)(int), struct sigaction* previous) {
 }  // namespace
 
 LawGuard::LawGuard(Duration budget)
-    : signal_stack_(signal_stack_bytes), cpu_timer_(make_timer(CLOCK_THREAD_CPUTIME_ID)) {
+    : cpu_timer_(make_timer(CLOCK_THREAD_CPUTIME_ID)) {
   guarded.budget = budget;
   guarded.calls_to_time = 0;
   guarded.timer = make_timer(CLOCK_MONOTONIC);
-  const stack_t stack{.ss_sp = signal_stack_.data(), .ss_size = signal_stack_.size()};
+  const stack_t stack{.ss_sp = signal_stack_->data(), .ss_size = signal_stack_->size()};
   ::sigaltstack(&stack, &previous_stack_);
   for (std::size_t each = 0; each < crash_signals.size(); ++each) {
     handle(crash_signals.at(each), on_crash, &previous_actions_.at(each));

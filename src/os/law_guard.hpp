@@ -14,7 +14,7 @@
 
 #include <csignal>
 #include <ctime>
-#include <vector>
+#include <memory>
 
 #include "control/installed_law.hpp"
 
@@ -36,7 +36,9 @@ class LawGuard {
  private:
   static constexpr std::array crash_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT};
 
-  std::vector<std::byte> signal_stack_;  // a law may have used up the thread's own
+  // A law may have used up the thread's own. It is left untouched, so it costs only what is used.
+  using Stack = std::array<std::byte, std::size_t{64} * 1024>;
+  std::unique_ptr<Stack> signal_stack_ = std::make_unique_for_overwrite<Stack>();
   stack_t previous_stack_{};
   std::array<struct sigaction, crash_signals.size()> previous_actions_{};
   timer_t cpu_timer_{};

@@ -208,7 +208,7 @@ TEST(Law, ResumesFromWhereASafeStopLeftTheBlades) {
 
 TEST(Law, RestartsATurbineThatIsSuddenlyParked) {
   ClosedLoop loop = at_full_load();
-  loop.machine = Machine{calm_flood, 0};
+  loop.machine = Machine{calm_flood, 0, reference_model};
   loop.run_for(15s);
   EXPECT_FALSE(loop.latch().is_set());
   EXPECT_NEAR(loop.rotor().power_w(), reference_model.power_w, 1'000);

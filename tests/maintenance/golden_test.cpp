@@ -124,7 +124,7 @@ TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
 }
 
 TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {
-  EXPECT_EQ(pinned(law_version, fingerprint_of(pitch_and_brake)), "1: 34b72bc127b1b4b3");
+  EXPECT_EQ(pinned(law_version, fingerprint_of(pitch_and_brake)), "2: 71e37289f1eb430b");
 }
 
 TEST(AFingerprint, TellsALawFromOneThatDiffersByAMillidegreeAboveRatedSpeed) {

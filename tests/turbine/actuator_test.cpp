@@ -22,7 +22,7 @@ class ActuatorTest : public testing::Test {
   explicit ActuatorTest(const Timing& timing = {}) { boot(timing); }
 
   void boot(const Timing& timing, Latch saved = {}) {
-    actuator = Actuator{timing, saved, {}};
+    actuator = Actuator{timing, reference_model, saved, {}};
     notes.clear();
     actuator.open(cycle, true, notes);
   }

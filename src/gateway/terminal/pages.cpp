@@ -221,7 +221,7 @@ std::string turbine_page(std::string_view turbine_json) {
   const Json turbine = Json::parse(turbine_json);
   std::string text =
       fmt::format("cycle {}   speed limit {} rad/s   law {}\n{}\n{}{}\n", plain(turbine, "cycle"),
-                  scaled(turbine, "speed_limit_urad_s", 1e6, 3), plain(turbine, "law"),
+                  scaled(turbine, "speed_limit_urad_s", 1e6, 3), turbine.value("law", "unknown"),
                   counts_line(turbine), table_heading(), table_row(turbine));
   text += "replica  host  role            epoch   decided  hash              clock us  build\n";
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);

@@ -8,6 +8,7 @@
 #include "os/true_clock.hpp"
 #include "record/names.hpp"
 #include "turbine/closed_loop.hpp"
+#include "control/arithmetic.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -161,7 +162,10 @@ LawRun run_case(const Case& one, const InstalledLaw& law, const InstalledLaw& in
     if (one.disturb != nullptr && time % 1s < timing.cycle) one.disturb(loop, time / 1s);
     const Rotor before = loop.rotor();
     loop.step([&](LawMemory& memory, LawInput input) {
-      if (time % trace_period < timing.cycle) run.trace.push_back(input.sensors);
+      if (time % trace_period < timing.cycle) {
+        run.trace.push_back(input.sensors);
+        run.trace.back().rotor_speed_urad_s = rounded(before.speed_rad_s() * 1e6);
+      }
       if (time >= one.switch_at && std::exchange(steering, &law) != &law) {
         memory = {};
         input.elapsed = 0ns;

@@ -15,7 +15,7 @@ inline constexpr Duration trace_period = 200ms;
 
 // One law through one case.
 struct LawRun {
-  std::vector<Sensors> trace;  // a reading every trace_period
+  std::vector<Sensors> trace;  // one every trace_period, with the true speed
   double energy_kwh = 0;
   double top_speed_percent = 0;   // of rated
   double top_torque_percent = 0;  // likewise

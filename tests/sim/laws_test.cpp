@@ -1,0 +1,55 @@
+// Switches of the control law, and turbines of other ratings.
+#include "os/law_guard.hpp"
+#include "schedule/config/config.hpp"
+#include "schedule/plan.hpp"
+#include "sim/play.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+constexpr Ratings larger{.power_w = 1'000'000, .speed_urad_s = 860'000, .lowest_speed_urad_s = 300'000, .torque_nm = 16'400,
+                         .gear_ratio = 75, .radius_m = 14, .inertia_kg_m2 = 2'600'000};
+
+TEST(ALawRollout, ReachesEveryTurbineAndComesBackWithNoCycleMissed) {
+  Scenario scenario = load_scenario(TIDAL_SOURCE_DIR "/scenarios/law-rollout.toml");
+  scenario.array.turbines = 40;
+  scenario.array.hosts = 6;
+  const sim::Run run = play(scenario);
+  for (const UnitEvidence& unit : run.evidence.units) {
+    std::vector<std::string_view> laws;
+    for (const Configured& note : unit.configurations) {
+      laws.push_back(find_law(os::installed_laws(), note.configuration.law)->name);
+    }
+    laws.erase(std::unique(laws.begin(), laws.end()), laws.end());
+    EXPECT_EQ(laws, (std::vector<std::string_view>{"pitch_and_brake", "storm_control", "pitch_and_brake"}));
+  }
+  EXPECT_TRUE(run.report.not_judged.empty());
+}
+
+TEST(OtherRatings, BoundTheLawTheRotorAndTheSetpoints) {
+  Scenario scenario = scenario_with(R"({ at_s = 40, do = "curtail", percent = 70, target = "turbine:all" })",
+                                    {.duration_s = 50, .setpoints_per_s = 0});
+  scenario.ratings = larger;
+  scenario.sea.turbulence = 0;
+  const sim::Run run = play(scenario);
+  const auto& samples = run.evidence.units.at(0).samples;
+  const Sensors unlimited = samples.at(3'900).sensors;
+  EXPECT_NEAR(unlimited.power_w, 1'000'000, 20'000);
+  EXPECT_NEAR(unlimited.rotor_speed_urad_s, 860'000, 10'000);
+  EXPECT_NEAR(samples.back().sensors.power_w, 700'000, 10'000);
+}
+
+TEST(OtherRatings, ComeFromTheConfigAndMakeNodesRefuseEachOther) {
+  const ArrayConfig usual = array_config(scenario_with(""));
+  SiteConfig site{usual};
+  site.array.ratings = larger;
+  const ArrayConfig read = parse_config(to_toml(site)).array;
+  EXPECT_EQ(read.ratings, larger);
+  EXPECT_NE(plan(read).timing_fingerprint, plan(usual).timing_fingerprint);
+
+  site.array.ratings.torque_nm = reference_model.torque_nm;
+  EXPECT_THROW(plan(site.array), InputError);
+}
+
+}  // namespace
+}  // namespace tidal::lab::sim
