@@ -1,8 +1,8 @@
-// A turbine that parks at cut-out loses the best of a storm, and waits long for the flow to fall. The
-// cut-out is there for the loads of a gust that meets a rotor at full speed and power. So this law
-// remembers the strongest gust of the last half minute, lowers both limits by how strong that was,
-// and in return cuts out later. It leaves the steering to pitch_and_brake_law, and in an ordinary
-// tide commands exactly the same.
+// A turbine that parks at cut-out loses the best of a storm, and waits long for the flow to fall.
+// The cut-out is there for the loads of a gust that meets a rotor at full speed and power. So this
+// law remembers the strongest gust of the last half minute, lowers both limits by how strong that
+// was, and in return cuts out later. It leaves the steering to pitch_and_brake_law, and in an
+// ordinary tide commands exactly the same.
 #include <algorithm>
 
 #include "control/arithmetic.hpp"
@@ -54,7 +54,8 @@ Actuation storm_control_law(LawMemory& memory, const LawInput& input) {
       std::min(limits.speed_limit_urad_s,
                rounded(input.ratings.speed_urad_s * (1 - share * speed_given_up)));
   // That law uses the flow only to cut in and out.
-  if (input.sensors.flow_mm_s > from_mm_s / 2) derated.sensors.flow_mm_s -= rounded(share * later_cut_out_mm_s);
+  if (input.sensors.flow_mm_s > from_mm_s / 2)
+    derated.sensors.flow_mm_s -= rounded(share * later_cut_out_mm_s);
   return pitch_and_brake_law(memory, derated);
 }
 

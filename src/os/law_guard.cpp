@@ -91,8 +91,7 @@ void handle(int signal, void (*handler)(int), struct sigaction* previous) {
 
 }  // namespace
 
-LawGuard::LawGuard(Duration budget)
-    : cpu_timer_(make_timer(CLOCK_THREAD_CPUTIME_ID)) {
+LawGuard::LawGuard(Duration budget) : cpu_timer_(make_timer(CLOCK_THREAD_CPUTIME_ID)) {
   guarded.budget = budget;
   guarded.calls_to_time = 0;
   guarded.timer = make_timer(CLOCK_MONOTONIC);

@@ -21,8 +21,15 @@ class Switchboards : public testing::Test {
  protected:
   void impair(Impairment impairment, bool one_way = false) {
     LinkTable links;
-    links.add({.target = {near}, .others = {far}, .one_way = one_way, .impairment = impairment});
+    links.add({.target = {schedule_.planned(near)},
+               .others = {{far}},
+               .one_way = one_way,
+               .impairment = impairment});
     switchboard_.set_links(links, crew_);
+  }
+
+  os::Route route(NodeId from, NodeId to) const {
+    return lab_.route(schedule_.planned(from), schedule_.planned(to));
   }
 
   void send() { near_.send({far, schedule_.address_of(far), frame_.bytes()}); }
@@ -41,10 +48,10 @@ class Switchboards : public testing::Test {
 
   os::LoopbackLease lease_{loopback_config(1, 3)};
   Schedule schedule_ = plan(lease_.config());
-  os::LabBlock lab_{1};
+  os::LabBlock lab_{all_instances(schedule_)};
   Switchboard switchboard_{schedule_, lab_, {}, Random{1}};
-  os::Port near_{near, schedule_.address_of(near), &lab_};
-  os::Port far_{far, schedule_.address_of(far), &lab_};
+  os::Port near_{schedule_.planned(near), schedule_.address_of(near), &lab_};
+  os::Port far_{{far}, schedule_.address_of(far), &lab_};
   Crew crew_{{}};
   os::Inbox inbox_;
   Encoded<Header> frame_{Header{.from = near, .to = far}};
@@ -52,12 +59,12 @@ class Switchboards : public testing::Test {
 
 TEST_F(Switchboards, ACutIsMadeAtTheSenderAndLeavesOtherLinksAlone) {
   impair(Impairment::cut(), true);
-  EXPECT_TRUE(lab_.impairment(lab_.route(near, far).load().impairment).is_cut());
-  EXPECT_EQ(lab_.route(far, near).load(), os::Route{});
-  EXPECT_EQ(lab_.route(near, bystander).load(), os::Route{});
+  EXPECT_TRUE(lab_.impairment(route(near, far).impairment).is_cut());
+  EXPECT_EQ(route(far, near), os::Route{});
+  EXPECT_EQ(route(near, bystander), os::Route{});
 
   switchboard_.set_links({}, crew_);
-  EXPECT_EQ(lab_.route(near, far).load(), os::Route{});
+  EXPECT_EQ(route(near, far), os::Route{});
 }
 
 TEST_F(Switchboards, ADegradedLinkDelaysAndDuplicates) {
@@ -86,7 +93,7 @@ TEST_F(Switchboards, ADelayIsExactAndIsThatOfTheMomentOfSending) {
 
 TEST_F(Switchboards, ALinkWithTargetsAtBothEndsLosesItsShareOnce) {
   LinkTable links;
-  const Nodes all = all_nodes(schedule_);
+  const Instances all = all_instances(schedule_);
   links.add({.target = all, .others = all, .impairment = {.loss_percent = 20}});
   switchboard_.set_links(links, crew_);
   std::size_t arrived = 0;
@@ -98,12 +105,12 @@ TEST_F(Switchboards, ALinkWithTargetsAtBothEndsLosesItsShareOnce) {
 }
 
 TEST_F(Switchboards, GarbageReplaysWhatItsVictimWasSent) {
-  switchboard_.set_garbage(far, 2000);
+  switchboard_.set_garbage({far}, 2000);
   send();
   EXPECT_GE(arrivals(3).size(), 3U);
 
-  switchboard_.set_garbage(far, 0);
-  EXPECT_EQ(lab_.route(near, far).load(), os::Route{});
+  switchboard_.set_garbage({far}, 0);
+  EXPECT_EQ(route(near, far), os::Route{});
 }
 
 }  // namespace

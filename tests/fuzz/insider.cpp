@@ -140,8 +140,7 @@ void Insider::forge(const Forge& forgery) {
   Header header = back.last;
   std::swap(header.from, header.to);
   header.address = link.last.address;
-  header.host = Rig::schedule().first_holder(forgery.from).host;
-  header.assignment = link.last.assignment;
+  header.host = Rig::schedule().planned(forgery.from).host;
   header.incarnation =
       forgery.incarnation.value_or(std::max(link.last.incarnation, Incarnation{1}));
   header.sequence = forgery.sequence.value_or(link.last.sequence * sequence_stride + ++link.forged);
@@ -175,7 +174,7 @@ std::size_t play(const std::vector<Move>& moves) {
   insider.run(2 * cycle);
 
   const gateway::ArrayView& view = insider.gateway().view();
-  gateway::turbine_json(view, Rig::unit, Rig::schedule().units[Rig::unit], insider.now());
+  gateway::turbine_json(view, Rig::unit, Rig::schedule(), insider.now());
   gateway::Exposition metrics;
   add_survey(metrics, survey_of(view, Rig::schedule(), insider.now(), {}));
   return insider.forged();

@@ -7,8 +7,13 @@
 namespace tidal::lab::sim {
 namespace {
 
-constexpr Ratings larger{.power_w = 1'000'000, .speed_urad_s = 860'000, .lowest_speed_urad_s = 300'000, .torque_nm = 16'400,
-                         .gear_ratio = 75, .radius_m = 14, .inertia_kg_m2 = 2'600'000};
+constexpr Ratings larger{.power_w = 1'000'000,
+                         .speed_urad_s = 860'000,
+                         .lowest_speed_urad_s = 300'000,
+                         .torque_nm = 16'400,
+                         .gear_ratio = 75,
+                         .radius_m = 14,
+                         .inertia_kg_m2 = 2'600'000};
 
 TEST(ALawRollout, ReachesEveryTurbineAndComesBackWithNoCycleMissed) {
   Scenario scenario = load_scenario(TIDAL_SOURCE_DIR "/scenarios/law-rollout.toml");
@@ -21,14 +26,16 @@ TEST(ALawRollout, ReachesEveryTurbineAndComesBackWithNoCycleMissed) {
       laws.push_back(find_law(os::installed_laws(), note.configuration.law)->name);
     }
     laws.erase(std::unique(laws.begin(), laws.end()), laws.end());
-    EXPECT_EQ(laws, (std::vector<std::string_view>{"pitch_and_brake", "storm_control", "pitch_and_brake"}));
+    EXPECT_EQ(laws, (std::vector<std::string_view>{"pitch_and_brake", "storm_control",
+                                                   "pitch_and_brake"}));
   }
   EXPECT_TRUE(run.report.not_judged.empty());
 }
 
 TEST(OtherRatings, BoundTheLawTheRotorAndTheSetpoints) {
-  Scenario scenario = scenario_with(R"({ at_s = 40, do = "curtail", percent = 70, target = "turbine:all" })",
-                                    {.duration_s = 50, .setpoints_per_s = 0});
+  Scenario scenario =
+      scenario_with(R"({ at_s = 40, do = "curtail", percent = 70, target = "turbine:all" })",
+                    {.duration_s = 50, .setpoints_per_s = 0});
   scenario.ratings = larger;
   scenario.sea.turbulence = 0;
   const sim::Run run = play(scenario);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "apps/service/demo_login.hpp"
@@ -24,6 +25,7 @@
 #include "schedule/config/config.hpp"
 #include "schedule/loopback.hpp"
 #include "schedule/plan.hpp"
+#include "schedule/stage.hpp"
 #include "schedule/verify.hpp"
 
 namespace tidal {
@@ -43,7 +45,21 @@ ArrayConfig fitted_config(const UpOptions& options) {
   const std::size_t cores = os::allowed_cores().size();
   const std::size_t turbines = options.turbines.value_or(cores >= 32 ? full_array : 12 * cores);
   if (!options.turbines) say(fmt::format("Fitting the array to this machine's {} cores.", cores));
-  return loopback_config(turbines, options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6)));
+  const std::size_t hosts = options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6));
+  return with_loopback_spares(loopback_config(turbines, hosts), options.spares);
+}
+
+// The disks of an array that has had stages fit no other plan.
+SiteConfig config_to_run(const UpOptions& options) {
+  const fs::path file = options.folder / up_config_name;
+  if (std::error_code absent; fs::exists(file, absent)) {
+    if (SiteConfig last = read_config(file); !last.array.earlier_stages.empty()) {
+      say(fmt::format("This array has been through stages, so its size is taken from {}.",
+                      file.string()));
+      return {last.array, {.records_cap_mib = last.files.records_cap_mib}};
+    }
+  }
+  return options.config ? read_config(*options.config) : SiteConfig{fitted_config(options)};
 }
 
 SiteConfig with_options(SiteConfig site, const UpOptions& options) {
@@ -51,6 +67,8 @@ SiteConfig with_options(SiteConfig site, const UpOptions& options) {
   Timing& timing = site.array.timing;
   timing.horizon_cycles = options.horizon_cycles.value_or(timing.horizon_cycles);
   if (options.ride_through_ms) timing.ride_through = 1ms * *options.ride_through_ms;
+  if (options.spare_after_s)
+    site.array.spare_after = 1ms * std::llround(1'000 * *options.spare_after_s);
   for (GatewayConfig& gateway : site.array.gateways) {
     gateway.modbus.writes_as = options.modbus_writes_as.value_or(gateway.modbus.writes_as);
   }
@@ -118,8 +136,45 @@ bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs
   return true;
 }
 
-void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Access& access,
-                            std::uint16_t modbus_port, const fs::path& folder) {
+// The array's config lies in its folder, and a stage that is added there is put in force.
+class LiveConfig {
+ public:
+  LiveConfig(const fs::path& folder, const SiteConfig& site, Schedule schedule)
+      : folder_(folder), schedule_(std::move(schedule)) {
+    os::write_private_file(folder / up_config_name, to_toml(site));
+  }
+
+  [[nodiscard]] const Schedule& schedule() const { return schedule_; }
+
+  void follow(os::Supervisor& supervisor) {
+    const fs::path file = folder_ / up_config_name;
+    try {
+      std::error_code absent;
+      const fs::file_time_type written = fs::last_write_time(file, absent);
+      if (absent || std::exchange(written_, written) == written) return;
+      const ArrayConfig next = read_config(file).array;
+      Schedule schedule = plan(next);
+      if (schedule.fingerprint == schedule_.fingerprint) return;
+      require_successor(schedule_.config, next);
+      const os::Share share = os::Share::whole(next);
+      const auto keys = os::SiteKeys::read(folder_ / os::site_key_file_name);
+      supervisor.reload(schedule, share, keys.keyring_for(share, schedule));
+      schedule_ = std::move(schedule);
+      say("The new plan is in force.");
+    } catch (const InputError& error) {
+      say(fmt::format("Keeping the old plan: {}", error.what()));
+    }
+  }
+
+ private:
+  fs::path folder_;
+  fs::file_time_type written_;  // of the file as last read
+  Schedule schedule_;
+};
+
+void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config,
+                            const gateway::Access& access, const fs::path& folder) {
+  const std::uint16_t modbus_port = config.schedule().config.gateways.front().modbus.port;
   gateway::Client client{access};
   StatusLine line;
   int attempts = 0;
@@ -128,6 +183,7 @@ void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Acc
       announced = announce(access, modbus_port, folder, ++attempts < login_attempts);
     }
     if (supervisor.any_refused_to_start()) throw InputError("the array cannot start without it");
+    config.follow(supervisor);
     os::sleep_until(os::true_now() + glance_period);
     line.show(client.summary());
   }
@@ -137,11 +193,10 @@ void watch_until_terminated(const os::Supervisor& supervisor, const gateway::Acc
 
 void run_array(const UpOptions& options) {
   os::catch_termination();
+  SiteConfig site = config_to_run(options);
   std::optional<os::LoopbackLease> lease;
-  const SiteConfig site =
-      with_options(options.config ? read_config(*options.config)
-                                  : SiteConfig{lease.emplace(fitted_config(options)).config()},
-                   options);
+  if (!options.config) site.array = lease.emplace(site.array).config();
+  site = with_options(std::move(site), options);
   const ArrayConfig& config = site.array;
   if (config.gateways.empty()) throw InputError("the config has no gateway; add a [[gateway]]");
   verify(config.timing);  // before the last run's records make way
@@ -153,18 +208,20 @@ void run_array(const UpOptions& options) {
   const os::DemoBlock demo;
   launch.demo = &demo;
 
-  RunInfo info = describe_run("tidal up", RunKind::service, launch.schedule);
-  write_run_info(folder, info);
+  LiveConfig live{folder, site, launch.schedule};
+  write_run_info(folder, describe_run("tidal up", RunKind::service, launch.schedule));
   const gateway::Access access{os::gateway_urls(config), launch.token,
                                certify_gateways(config, folder)};
   os::Supervisor supervisor{launch};
-  const os::Saboteur saboteur{demo, launch.schedule, supervisor};
-  say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", config.turbines,
-                  config.turbines * replicas_per_unit, config.hosts.size(),
+  const os::Saboteur saboteur{demo, supervisor};
+  const std::size_t turbines = config.turbines_in_service().size();
+  say(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", turbines,
+                  turbines * replicas_per_unit, config.hosts_that_are(HostRole::active).size(),
                   fmt::join(access.gateways, " ")));
-  watch_until_terminated(supervisor, access, config.gateways.front().modbus.port, folder);
+  watch_until_terminated(supervisor, live, access, folder);
 
   fs::remove(folder / "access.json");
+  RunInfo info = describe_run("tidal up", RunKind::service, live.schedule());
   info.judged_until = os::true_now();
   os::sleep_until(*info.judged_until + last_records_wait);
   supervisor.stop();

@@ -35,12 +35,13 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       watch_(gateway, loop, ledgers_.accounts(), {setup_.index, setup_.schedule, setup_.folder}),
       calls_(loop),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
+      reconfigurations_(router_, gateway.reconfigurer(), loop),
       session_routes_(router_, credentials_, passwords_),
       account_routes_(router_, credentials_, passwords_),
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
-      demo_routes_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
-      host_routes_(router_, gateway, loop, watch_, setup_.index),
-      law_routes_(router_, gateway, loop, watch_),
+      demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo),
+      host_routes_(router_, reconfigurations_, gateway, loop, watch_, setup_.index),
+      law_routes_(router_, reconfigurations_, gateway.view(), watch_),
       status_routes_(router_, gateway.view(), watch_),
       alarm_routes_(router_, watch_),
       history_routes_(router_, watch_),
@@ -54,6 +55,12 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
   router_.add_fixed("/openapi.json", Right::none, json_response(description));
 }
 
+// Every part reads the schedule where it lies, in `setup_`.
+void Api::follow(Schedule schedule) {
+  setup_.schedule = std::move(schedule);
+  status_routes_.describe_schedule();
+}
+
 // From the trail to the orders, these follow a setpoint's way, so that it need not wait for a turn
 // of the loop at each step.
 void Api::advance() {
@@ -62,8 +69,8 @@ void Api::advance() {
   trail_.advance();
   ledgers_.keys().advance();
   order_routes_.advance();
+  reconfigurations_.advance();
   host_routes_.advance();
-  law_routes_.advance();
   router_.advance();
   watch_.advance();
 }

@@ -33,10 +33,13 @@ struct GatewayCharter {
   TurbineId turbines = 0;
   std::vector<Peer> peers;
   std::size_t gateways = 0;
+  std::vector<TurbineId> retired_turbines;
   Ratings ratings;
   Laws laws;
 };
 
+GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
+                                  std::vector<Peer> peers);
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
                                   const SiteKey& site_key);
 
@@ -79,9 +82,12 @@ class Gateway {
   std::vector<Finished> take_finished();
 
   [[nodiscard]] const ArrayView& view() const { return view_; }
+  // Whether it has sent anything lately. That is all that a candidate or a spare's monitor tells.
+  [[nodiscard]] bool hears(Instance instance, LocalTime now) const;
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
-  void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
-  void relink(const GatewayCharter& charter) { endpoint_.relink(charter.peers); }
+
+  // Takes new keys, or a new plan's turbines and links.
+  void relink(const GatewayCharter& charter);
 
  private:
   struct Job {
@@ -102,6 +108,7 @@ class Gateway {
     LocalTime deadline;              // likewise
     Tally tally;
     RequestId reissued_as{};  // zero while it has the job's id
+    bool has_room = false;    // it has been sent, or waits for the unit's first report
   };
 
   using ErrandKey = std::pair<TurbineId, Ticket>;
@@ -127,6 +134,7 @@ class Gateway {
   [[nodiscard]] Reason objection(TurbineId turbine, const Job& job, const Errand& errand,
                                  LocalTime now) const;
   [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
+  [[nodiscard]] bool has_room(TurbineId turbine, const Job& job, const Errand& errand) const;
   [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
 
   Endpoint endpoint_;

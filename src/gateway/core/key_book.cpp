@@ -67,7 +67,8 @@ const KeyClaim* KeyBook::claim(Hash key, Hash body, const Submission& submission
                  expiries_for(submission.turbines, cycles)};
   for (std::size_t place = 0; place < submission.turbines.size(); ++place) {
     const TurbineId turbine = submission.turbines[place];
-    claim.shared_until.push_back(shared_->decided[turbine]);
+    const bool is_new = turbine >= shared_->decided.size();  // added since the snapshot
+    claim.shared_until.push_back(is_new ? Cycle{} : shared_->decided[turbine]);
     if (submission.change.release_stop && has_no_stop_latched(array_.turbine(turbine, now))) {
       claim.expiries[place] = passed_over;
     }

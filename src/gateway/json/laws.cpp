@@ -1,13 +1,10 @@
 #include "gateway/json/laws.hpp"
 
-#include <fmt/format.h>
-
 #include "gateway/json/fields.hpp"
 #include "gateway/json/hosts.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/json/values.hpp"
 #include "os/law_guard.hpp"
-#include "record/names.hpp"
 #include "schedule/config/ratings_keys.hpp"
 
 namespace tidal::gateway {
@@ -24,16 +21,6 @@ LawFacts& facts_for(std::vector<LawFacts>& laws, Hash fingerprint) {
   return found != laws.end() ? *found : laws.emplace_back(LawFacts{law_name(fingerprint), text});
 }
 
-std::string_view reason_for(const Setback& setback) {
-  return name_among(setback.kind, "no_answer", "not_whole", "not_held");
-}
-
-std::string_view explain(const Setback& setback) {
-  return name_among(setback.kind, "its unit is not deciding; try again when it is",
-                    "one of its replicas is not whole; mend that first",
-                    "one of its replicas lacks that law; finish the upgrade first");
-}
-
 }  // namespace
 
 const LawFacts& LawsInService::most_used() const {
@@ -42,7 +29,7 @@ const LawFacts& LawsInService::most_used() const {
 }
 
 LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config, LocalTime now) {
-  LawsInService service{{}, array.turbines(), config.timing, config.ratings};
+  LawsInService service{{}, array.numbers().in_service().size(), config.timing, config.ratings};
   for (const InstalledLaw& law : os::installed_laws()) facts_for(service.laws, law.fingerprint);
   for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
     const TurbineView view = array.turbine(turbine, now);
@@ -83,7 +70,7 @@ LawsInService laws_from(std::string_view json) try {
   throw InputError("that is no Tidal gateway; check its URL");
 }
 
-LawSwitch parse_law_switch(std::string_view body, TurbineId turbines) {
+LawSwitch parse_law_switch(std::string_view body, const TurbineNumbers& turbines) {
   Fields fields{body};
   LawSwitch order{take_turbines(fields, turbines)};
   const Json name = fields.take("law").value_or(Json{});
@@ -95,28 +82,6 @@ LawSwitch parse_law_switch(std::string_view body, TurbineId turbines) {
 
 std::string to_json(const LawSwitch& order) {
   return Json{{"turbines", order.turbines}, {"law", order.law}}.dump();
-}
-
-LawSwitchAnswer answer_for(const ReconfigurationResult& result, std::string_view law) {
-  const std::size_t asked = result.reached.size() + result.setbacks.size() + result.untried.size();
-  LawSwitchAnswer answer{
-      .detail = fmt::format("{} of {} turbines switched to {}", result.reached.size(), asked, law)};
-  Json body;
-  if (!result.setbacks.empty()) {
-    const Setback& first = result.setbacks.front();
-    answer.status = HttpStatus::conflict;
-    answer.detail += fmt::format(", but not turbine {}: {}", first.turbine, explain(first));
-    body = problem(answer.status, answer.detail);
-  }
-  body.update({{"detail", answer.detail},
-               {"switched", result.reached},
-               {"setbacks", Json::array()},
-               {"untried", result.untried}});
-  for (const Setback& each : result.setbacks) {
-    body["setbacks"].push_back({{"turbine", each.turbine}, {"reason", reason_for(each)}});
-  }
-  answer.json = body.dump();
-  return answer;
 }
 
 }  // namespace tidal::gateway

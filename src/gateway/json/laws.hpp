@@ -1,10 +1,9 @@
-// Which control law each turbine runs, an order to switch to another, and what came of it.
+// Which control law each turbine runs, and an order to switch to another.
 #pragma once
 
 #include <string>
 
-#include "gateway/core/reconfigurer.hpp"
-#include "gateway/json/problem.hpp"
+#include "gateway/core/array_view.hpp"
 #include "schedule/schedule.hpp"
 
 namespace tidal::gateway {
@@ -22,8 +21,8 @@ struct LawFacts {
 
 struct LawsInService {
   std::vector<LawFacts> laws;  // the gateway's own, and any other that a turbine runs
-  std::size_t turbines = 0;
-  Timing timing;  // only its cycle and slot
+  std::size_t turbines = 0;    // in service
+  Timing timing;               // only its cycle and slot
   Ratings ratings;
 
   [[nodiscard]] const LawFacts& most_used() const;
@@ -39,15 +38,7 @@ struct LawSwitch {
 };
 
 // Throws InputError, also for a law that this build lacks.
-LawSwitch parse_law_switch(std::string_view body, TurbineId turbines);
+LawSwitch parse_law_switch(std::string_view body, const TurbineNumbers& turbines);
 std::string to_json(const LawSwitch& order);
-
-struct LawSwitchAnswer {
-  HttpStatus status = HttpStatus::ok;
-  std::string detail;
-  std::string json;
-};
-
-LawSwitchAnswer answer_for(const ReconfigurationResult& result, std::string_view law);
 
 }  // namespace tidal::gateway

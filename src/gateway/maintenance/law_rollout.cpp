@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <nlohmann/json.hpp>
 #include <thread>
+
+#include "gateway/json/problem.hpp"
+#include "gateway/json/status.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -32,7 +34,7 @@ LawFacts facts_of(const LawsInService& service, const std::string& law) {
 
 // What went wrong, if anything.
 std::optional<std::string> switch_stage(Client& client, const LawSwitch& stage, Duration cycle) {
-  Reply reply = client.send("POST", law_switch_path, to_json(stage));
+  Reply reply = client.reconfigure(law_switch_path, to_json(stage));
   if (HttpStatus{reply.status} == HttpStatus::conflict) return detail_of(reply.body);
   fmt::print(stderr, "{}\n", detail_of(body_of(std::move(reply))));
   std::this_thread::sleep_for(cycle * watch_cycles);
@@ -61,11 +63,11 @@ std::string laws_page(std::string_view laws_json) {
 bool roll_out(Client& client, const LawSwitch& order, Output output) {
   const LawsInService service = laws_from(body_of(client.get(laws_path)));
   const LawFacts before = facts_of(service, order.law);
-  std::vector<TurbineId> left =
-      order.turbines.empty() ? every_turbine(service.turbines) : order.turbines;
-  if (std::ranges::max(left) >= service.turbines) {
+  const auto numbers = numbers_from(body_of(client.get(status_path))).value_or(TurbineNumbers{});
+  std::vector<TurbineId> left = order.turbines.empty() ? numbers.in_service() : order.turbines;
+  if (!left.empty() && std::ranges::max(left) >= numbers.count) {
     throw InputError(fmt::format("there is no turbine {}; they are numbered 0 to {}",
-                                 std::ranges::max(left), service.turbines - 1));
+                                 std::ranges::max(left), numbers.count - 1));
   }
   std::erase_if(
       left, [&](TurbineId turbine) { return std::ranges::binary_search(before.running, turbine); });

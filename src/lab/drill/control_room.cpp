@@ -60,10 +60,14 @@ void ControlRoom::set_drained(HostId host, bool drained) {
   clients_[host % clients_.size()].set_drained(host, drained, [](const gateway::Reply&) {});
 }
 
+void ControlRoom::hand_back(HostId host) {
+  clients_[host % clients_.size()].move_places(host, [](const gateway::Reply&) {});
+}
+
 void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
-  clients_.front().send("POST", gateway::law_switch_path,
-                        to_json(gateway::LawSwitch{turbines, std::string{law}}),
-                        [](const gateway::Reply&) {});
+  clients_.front().reconfigure(gateway::law_switch_path,
+                               to_json(gateway::LawSwitch{turbines, std::string{law}}),
+                               [](const gateway::Reply&) {});
 }
 
 Views ControlRoom::finish() {

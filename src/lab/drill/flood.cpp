@@ -21,7 +21,7 @@ constexpr int batches_per_burst = 8;
 
 Flood::Flood(const Schedule& schedule, const std::vector<os::Core>& spare_cores, Random random)
     : socket_({.ip = INADDR_LOOPBACK}) {
-  for (const NodeId node : all_nodes(schedule)) {
+  for (const Instance node : all_instances(schedule)) {
     victims_.try_emplace(node, schedule, node, Random{random.next()});
   }
   thread_ = std::jthread{[this, spare_cores](const std::stop_token& stop) {
@@ -30,7 +30,7 @@ Flood::Flood(const Schedule& schedule, const std::vector<os::Core>& spare_cores,
   }};
 }
 
-void Flood::set_rate(NodeId victim, double per_s) {
+void Flood::set_rate(Instance victim, double per_s) {
   const double before = victims_.at(victim).per_s.exchange(per_s);
   aimed_at_ += static_cast<int>(per_s > 0) - static_cast<int>(before > 0);
 }
@@ -41,8 +41,11 @@ void Flood::overhear() {
     for (const os::Arrival& arrival : arrivals) {
       Header header;
       if (!Decoder{arrival.bytes}.get(header)) continue;
-      const auto victim = victims_.find(header.to);
-      if (victim != victims_.end()) victim->second.maker.capture(arrival.bytes);
+      // A frame does not name the host that it is for.
+      auto victim = victims_.lower_bound({header.to, 0});
+      for (; victim != victims_.end() && victim->first.node == header.to; ++victim) {
+        victim->second.maker.capture(arrival.bytes);
+      }
     }
     if (arrivals.size() < os::Inbox::capacity) return;
   }

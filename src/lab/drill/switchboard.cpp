@@ -4,30 +4,34 @@ namespace tidal::lab {
 
 Switchboard::Switchboard(const Schedule& schedule, const os::LabBlock& lab,
                          const std::vector<os::Core>& spare_cores, Random random)
-    : lab_(lab), nodes_(all_nodes(schedule)), flood_(schedule, spare_cores, Random{random.next()}) {
-  for (const NodeId node : nodes_) {
+    : lab_(lab),
+      nodes_(all_instances(schedule)),
+      flood_(schedule, spare_cores, Random{random.next()}) {
+  for (const Instance node : nodes_) {
     lab_.panel(node).forger = flood_.address();
     lab_.panel(node).link_random = Random{random.next()};
-    for (const Peer& peer : peers_of(node, schedule, SiteKey{})) peers_[node].push_back(peer.id);
+    for (const Instance peer : partners_of(node, schedule)) routes_[node][peer] = {};
   }
 }
 
 void Switchboard::set_links(const LinkTable& links, Crew& crew) {
   links_ = links;
-  crew.for_each(nodes_, [this](NodeId node) {
-    for (const NodeId peer : peers_.at(node)) reroute(node, peer);
+  crew.for_each(nodes_, [this](Instance node) {
+    for (auto& link : routes_.at(node)) reroute(node, link);
   });
 }
 
-void Switchboard::set_garbage(NodeId victim, double per_s) {
+void Switchboard::set_garbage(Instance victim, double per_s) {
   flood_.set_rate(victim, per_s);
-  for (const NodeId peer : peers_.at(victim)) reroute(peer, victim);
+  for (const auto& [peer, route] : routes_.at(victim))
+    reroute(peer, *routes_.at(peer).find(victim));
 }
 
-void Switchboard::reroute(NodeId from, NodeId to) {
+// Most routes stay as they are, and a write would evict them from their sender's cache.
+void Switchboard::reroute(Instance from, Routes::value_type& link) {
+  auto& [to, known] = link;
   const os::Route route{number_of(links_.between(from, to)), flood_.is_aimed_at(to)};
-  // Most routes stay as they are, and a write would evict them from their sender's cache.
-  if (lab_.route(from, to).load() != route) lab_.route(from, to) = route;
+  if (std::exchange(known, route) != route) lab_.set_route(from, to, route);
 }
 
 // Adds it to the block if it is new. The whole crew asks at once, nearly always for a known one.

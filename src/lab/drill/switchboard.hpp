@@ -19,15 +19,17 @@ class Switchboard {
               const std::vector<os::Core>& spare_cores, Random random);
 
   void set_links(const LinkTable& links, Crew& crew);
-  void set_garbage(NodeId victim, double per_s);
+  void set_garbage(Instance victim, double per_s);
 
  private:
-  void reroute(NodeId from, NodeId to);
+  using Routes = std::map<Instance, os::Route>;  // of one sender, as the block has them
+
+  void reroute(Instance from, Routes::value_type& link);
   std::uint16_t number_of(const Impairment& impairment);
 
   const os::LabBlock& lab_;
-  Nodes nodes_;
-  std::map<NodeId, Nodes> peers_;
+  Instances nodes_;
+  std::map<Instance, Routes> routes_;
   LinkTable links_;
   Flood flood_;
   std::atomic<std::uint16_t> impairments_ = 1;  // in the block, whose first is the healthy link

@@ -4,11 +4,11 @@
 
 #include <cmath>
 
+#include "control/arithmetic.hpp"
 #include "os/law_guard.hpp"
 #include "os/true_clock.hpp"
 #include "record/names.hpp"
 #include "turbine/closed_loop.hpp"
-#include "control/arithmetic.hpp"
 
 namespace tidal::lab {
 namespace {

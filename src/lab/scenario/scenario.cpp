@@ -28,7 +28,8 @@ ArrayConfig array_config(const Scenario& scenario) {
   ArrayConfig config = loopback_config(size.turbines, size.hosts, size.zones, size.gateways);
   config.timing = scenario.timing;
   config.ratings = scenario.ratings;
-  return config;
+  config.spare_after = size.spare_after;
+  return with_loopback_spares(std::move(config), size.spares);
 }
 
 }  // namespace tidal::lab

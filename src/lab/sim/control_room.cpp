@@ -75,11 +75,24 @@ void ControlRoom::set_drained(HostId host, bool drained) {
   if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(host, drained);
 }
 
+void ControlRoom::hand_back(const std::vector<HostId>& hosts) {
+  std::vector<gateway::Goal> goals;
+  for (const TurbineId turbine : stage_.schedule.config.turbines_in_service()) {
+    gateway::Goal goal{.turbine = turbine};
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      const HostId planned = stage_.schedule.planned({turbine, seat}).host;
+      if (std::ranges::count(hosts, planned) > 0) goal.hosts[seat] = planned;
+    }
+    if (goal.hosts != gateway::Goal{}.hosts) goals.push_back(goal);
+  }
+  if (GatewayProcess* asked = running_gateway(0)) asked->reconfigure(goals);
+}
+
 // The laws take turns at the gateways, so that two switches at once race.
 void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
   const InstalledLaw& wanted = os::installed_law(law);
   GatewayProcess* asked = running_gateway(&wanted - os::installed_laws().data());
-  if (asked != nullptr) asked->set_law(turbines, wanted.fingerprint);
+  if (asked != nullptr) asked->reconfigure(gateway::goals_for_law(turbines, wanted.fingerprint));
 }
 
 void ControlRoom::finish() {

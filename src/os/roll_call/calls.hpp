@@ -4,8 +4,11 @@
 //
 // Every host, plant and gateway answers on the UDP port just below its first. A call is signed with
 // the key of some link between the two, so the roll call has no keys of its own to look after.
+// Which links there are depends on the plan, so a caller tries its links in turn until the other
+// has one.
 #pragma once
 
+#include <cstdlib>
 #include <string>
 #include <vector>
 
@@ -18,8 +21,9 @@ struct Part {
   std::string kind;
   std::uint16_t number = 0;
   Address roll_call;
-  std::vector<NodeId> nodes;
+  std::vector<Instance> nodes;  // those that always run; on a spare, only its monitor
 
+  [[nodiscard]] bool is_gateway() const { return kind == "gateway"; }
   [[nodiscard]] std::string name() const;  // "host 7"
 };
 
@@ -31,8 +35,24 @@ bool lacks_its_port(const Part& part, const Schedule& schedule);
 // The same for all builds that can serve in one array.
 Hash kind_of_this_build();
 
-// Frames begin with 'T', so neither of these can pass for one.
-enum class RollCallKind : std::uint8_t { call = 'C', answer = 'A' };
+// Which plan a machine runs. While a stage is handed out, machines are up to one step apart.
+struct PlanVersion {
+  Hash first_plan{};  // the fingerprint of the array before any stage
+  std::uint16_t step = 0;
+
+  static PlanVersion of(const Schedule& schedule);
+
+  [[nodiscard]] bool works_with(PlanVersion other) const {
+    return first_plan == other.first_plan && std::abs(step - other.step) <= 1;
+  }
+};
+
+// Frames begin with 'T', so none of these can pass for one.
+enum class RollCallKind : std::uint8_t {
+  call = 'C',
+  answer = 'A',
+  no_such_link = 'N',  // an answer too: its plan has no link between those two instances
+};
 enum class Nonce : std::uint64_t {};
 
 struct RollCall {
@@ -41,13 +61,13 @@ struct RollCall {
   Instance from;
   Instance to;
   Address reply_to;
-  std::array<std::uint8_t, 8> padding{};  // so that no answer is longer than its call
+  std::array<std::uint8_t, 10> padding{};  // so that no answer is longer than its call
 };
 
 struct RollAnswer {
   RollCallKind kind = RollCallKind::answer;
   Nonce nonce{};
-  Hash schedule{};
+  PlanVersion plan;
   Hash build{};
   Duration held{};  // from the call's arrival until this left
 };

@@ -1,7 +1,8 @@
 // Answers the roll call for the parts of a share, on threads of ordinary priority.
 //
 // It remembers nothing, answers at a bounded rate, and sends no more bytes than it was sent. A
-// caller without a key learns only that it has none, and only at an address that is in the config.
+// caller without a key learns only that it has none and which plan runs here, and only at an
+// address that is in the config.
 #pragma once
 
 #include <set>
@@ -21,7 +22,7 @@ class Responder {
   void serve(Address address, const std::stop_token& stop) const;
   void answer(const Arrival& arrival, const UdpSocket& socket) const;
 
-  Hash schedule_;
+  PlanVersion plan_;
   Hash build_ = kind_of_this_build();
   Keyring keyring_;
   std::set<std::uint32_t> site_ips_;
