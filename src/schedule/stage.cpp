@@ -99,8 +99,8 @@ void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
   const std::size_t stages = now.earlier_stages.size();
   if (plan(after_stages(next, stages)).fingerprint != plan(after_stages(now, stages)).fingerprint) {
     throw InputError{
-        "the config changes the timing, the gateways or an earlier stage, which takes a stop of "
-        "the whole array"};
+        "the config changes the timing, the ratings, the gateways or an earlier stage, which takes "
+        "a stop of the whole array"};
   }
 }
 

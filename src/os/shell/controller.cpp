@@ -111,10 +111,11 @@ class Controller {
 
 void run_controller(const Inheritance& inheritance) {
   catch_termination();
-  RecordRing& ring = inheritance.ring(inheritance.brief<ControllerBrief>().node.records);
+  const NodeBrief first = inheritance.brief<ControllerBrief>().node;
+  RecordRing& ring = inheritance.ring(first.records);
   const std::vector<Core> cores = allowed_cores();
   installed_laws();  // their trial has a guard of its own
-  const LawGuard guard{law_budget(brief.node.charter.timetable.timing.slot)};
+  const LawGuard guard{law_budget(first.charter.timetable.timing.slot)};
   while (!termination_requested()) {
     const auto brief = inheritance.brief<ControllerBrief>();
     Controller{brief, ring, inheritance, cores}.run(brief.node.core);
