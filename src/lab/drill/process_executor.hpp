@@ -65,6 +65,7 @@ class ProcessExecutor final : public Executor {
   void hand_back(const std::vector<HostId>& hosts) override {
     for (const HostId host : hosts) rig_.control_room.hand_back(host);
   }
+  void begin_stage() override {}  // a drill refuses such a scenario
 
  private:
   void signal(const Instances& nodes, int number);
