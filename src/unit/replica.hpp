@@ -10,9 +10,9 @@
 #include <span>
 
 #include "clock/node.hpp"
-#include "control/law.hpp"
 #include "unit/agreement.hpp"
 #include "unit/branches.hpp"
+#include "unit/divergence.hpp"
 #include "unit/founding.hpp"
 #include "unit/newcomer_wait.hpp"
 #include "unit/notes.hpp"
@@ -26,7 +26,8 @@ struct ReplicaStart {
   Incarnation incarnation{};      // random, never zero
   std::optional<DiskState> disk;  // what was found there, if anything was sound
   LocalTime now;
-  ControlLaw law = installed_law();
+  Laws laws;  // they outlive the replica
+  Guard guard = unguarded;
   Sync sync = Sync::on;
   std::uint8_t disk_turn = 0;  // see Replica::awaits_disk_turn
   Build build;
@@ -92,6 +93,8 @@ class Replica {
   void file_from_turbine(const Delivery& frame, LocalTime arrived);
   void count_seconds(const Seconded& seconded);
   void file_from_replica(const Delivery& frame, Cycle now);
+  [[nodiscard]] Hash law_of(const Configuration& configuration) const;
+  [[nodiscard]] bool can_serve_with(const LawFingerprints& laws) const;
   void file_vote(const Delivery& frame, const Vote& vote, Cycle now);
   void file_claim(const Delivery& frame, const Claim& claim, Cycle now);
   void file_from_gateway(const Delivery& frame, Cycle now);
@@ -190,7 +193,6 @@ class Replica {
   NodeId self_;
   Build build_;
   Timetable timetable_;
-  Hash vocabulary_;  // of its law
   std::uint8_t disk_turn_;
   HostId host_;
   bool holds_at_first_ = false;
@@ -217,6 +219,7 @@ class Replica {
   bool losing_records_ = false;
   bool has_more_answers_ = false;  // than the outbox could take
   NewcomerWait newcomer_wait_;
+  Divergence divergence_;
   Epoch highest_epoch_;    // that anyone is known to have promised or used
   Assignment assignment_;  // the endpoint's, as last seen
   bool holds_seat_ = false;

@@ -1,5 +1,6 @@
 #include "lab/drill/control_room.hpp"
 
+#include "gateway/json/laws.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::lab {
@@ -61,6 +62,12 @@ void ControlRoom::set_drained(HostId host, bool drained) {
 
 void ControlRoom::hand_back(HostId host) {
   clients_[host % clients_.size()].move_places(host, [](const gateway::Reply&) {});
+}
+
+void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
+  clients_.front().reconfigure(gateway::law_switch_path,
+                               to_json(gateway::LawSwitch{turbines, std::string{law}}),
+                               [](const gateway::Reply&) {});
 }
 
 Views ControlRoom::finish() {

@@ -102,6 +102,9 @@ struct Grow {
   HostId new_hosts = 0;  // numbered after all others, spares included
 };
 struct Retire {};
+struct SetLaw {
+  std::string law;  // undone by asking for the build's first
+};
 
 }  // namespace verb
 
@@ -109,7 +112,7 @@ using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire>;
+                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw>;
 
 struct ScenarioEvent {
   Duration at{};
@@ -134,6 +137,7 @@ struct Scenario {
   Duration duration = 10s;  // like every time here, from when all turbines are first commanded
   ArraySize array;
   Timing timing;
+  Ratings ratings;
   Clocks clocks;
   Network network;
   SeaState sea;  // see sea_of
@@ -151,7 +155,8 @@ enum class Purpose : std::uint8_t {
   variety,
   ledger,
   stalls,
-  races
+  races,
+  laws
 };
 Random random_for(const Scenario& scenario, Purpose purpose);
 
