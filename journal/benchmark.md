@@ -166,3 +166,214 @@ only service failed.
 
 An hour at 400 turbines on `0e4b1f0` kept its memory at 256.7 KiB and saved all 719,295 setpoints. It missed 0.011 cycles per leader fault and
 455 per million, stopped 63 turbines in stalls, and [broke P7 twice](slow-cores.md).
+
+## The last figures before ride-through
+
+These are of `8bcf439` unless they name another commit. Every stop then latched, and there were no deputies. No run of these benchmarks is left out.
+The machines were 32-core AMD EPYC VMs that shared their hosts, and *withheld* is the host's count of how long the VM's cores waited for real ones, in all.
+
+### Three rounds
+
+Three rounds of seven minutes each, on a host that was busy in bursts. A target is met only if every round met it.
+
+    make bench BASELINE=baseline BENCH="--duration 10"
+
+| | Target | Round 1 | Round 2 | Round 3 | |
+|---|---|---|---|---|---|
+| Withheld, s | | 109 | 308 | 968 | |
+| Missed per leader kill, of 2,400 | 0.02 | 0.018 | 0 | 0 | met |
+| … per 50 ms pause, of about 2,400 | 0.02 | 0 | 0 | 0.33 | **missed** in one |
+| … in the simulator, swept over the cycle | 0 | 0 | 0 | 0 | met |
+| Missed per million in ten calm seconds | 10 | 0 | 117,043 | 0 | **missed** in one |
+| … by the bare skeleton, just before | | 0 | 185 | 58 | |
+| Worst gap in them | 2 | 0 | 48 | 0 | **missed** in one |
+| A dead host's replicas whole again, p99, ms | 300 | 61 | 62 | 60 | met |
+| … when 400 restart at once | | 405 | 401 | 402 | |
+| Skew in a unit, p99.9, µs | 50 | 26 | 77 | 26 | **missed** in one |
+| Skew in the array, p99.9, µs | 500 | 207 | 328 | 209 | met |
+| Datagrams only for time, per node and second | 100 | 30 | 30 | 30 | met |
+| Setpoint saved, p99, ms: calm | 40 | 17 | 739 | 17 | **missed** in one |
+| … as ten hosts die in turn | 40 | 17 | 17 | 17 | met |
+| … through the 2,400 kills | 40 | 48 | 29 | 26 | **missed** in one |
+| … beside curtailments at 2 Hz | 40 | 18 | 18 | 2,317 | **missed** in one |
+| Setpoint in effect, p99, ms: calm | 60 | 44 | 314 | 44 | **missed** in one |
+| … as ten hosts die in turn | 60 | 44 | 44 | 44 | met |
+| Setpoints refused or unknown, as those hosts die | 0.1% | 0 | 0 | 0 | met |
+| … in the round's worst drill | 0.1% | 0 | 0.5% | 30% | **missed** in two |
+| Curtailment at the last turbine, at 2 Hz, ms | 250 | 104 | 105 | 926 | **missed** in one |
+| Age of what 40 watchers see, p99, ms | 250 | 148 | 146 | over 2,000 | **missed** in one |
+| … cores of both gateways | 1 | 0.36 | 0.40 | 0.67 | met |
+| Age of what 400 watchers see, p99, ms | | 193 | 197 | over 2,000 | |
+| … datagrams added to a turbine-cycle | 0.01 | 0 | 0.011 | none, as turbines stopped | **missed** in one |
+| … missed per million | 10 | 0 | 1,019 | 58,321 | **missed** in two |
+| Cores of the controllers | | 7.9 | 11.8 | 7.2 | |
+| … over the bare skeleton's | 1.75 | 2.08 | 3.33 | 2.17 | [**missed**](cpu.md) |
+| PSS of a controller, KiB | 2,048 | 255 | 257 | 255 | met |
+
+No count of cores here includes the supervisor's [guard against slow cores](slow-cores.md), which takes about 0.06 more.
+
+Of the 30 drills in these rounds, 22 missed no cycle, and none broke a promise. **Six stopped turbines**, which the checker put down to
+[stalls of the machine](../docs/drills.md#the-machines-own-faults): 399 in round 2's calm; and in round 3, 92 in the pauses, 400 in the curtailments,
+314 and 300 before the watchers, and 561 of 600.
+
+### Ten calm minutes
+
+Two runs on another VM. Both kept every promise, stopped no turbine and saved all 120,186 setpoints.
+
+    make bench BENCH="--parts endurance --rounds 2"
+
+| | Target | Run 1 | Run 2 | |
+|---|---|---|---|---|
+| Withheld, s | | 44 | 110 | |
+| Missed per million; worst gap | 10; 2 | 0.5; 1 | 0; 0 | met |
+| Skew in a unit; in the array, p99.9, µs | 50; 500 | 23; 208 | 23; 208 | met |
+| Setpoint saved; in effect, p99, ms | 40; 60 | 17; 44 | 17; 44 | met |
+| Cores of the controllers; of both gateways | | 7.3; 0.57 | 7.5; 0.58 | |
+
+### Every drill
+
+Each shipped scenario of faults ran once, straight after the three rounds and on their VM. **All 26 kept every promise, but only 16 passed.**
+
+    build/tidal drill scenarios/zone-lost.toml --out /tmp/drill
+
+| Passed | Missed | Worst gap | Stops | Skew in a unit; in the array, p99.9, µs |
+|---|---|---|---|---|
+| `bad-disks`, `bad-links`, `flood`, `gateway-loss`, `pause-before-send`, `slow-core`, `slow-core-restarts`, `troubled-disks`, `zone-lost` | 0 | 0 | 0 | at most 42; 482 |
+| `two-hosts-killed` | 4 | 2 | 2 | 26; 490 |
+| `crash-on-acknowledgement` | 24 | 3 | 8 | 26; 202 |
+| `all-hosts-paused` | 1,200 | 3 | 400 | **59**; 205 |
+| `plant-paused` | 7,960 | 20 | 0 | 26; 191 |
+| `plant-killed` | 58,560 | 147 | 0 | 26; 197 |
+| `black-start` | 124,164 | 313 | 0 | 27; 194 |
+| `sync-off` | 314 | 2 | 157 | **243; 3,373** |
+
+Skews in bold miss the targets of 50 and 500 µs. From `two-hosts-killed` down, the scenarios take away a unit's majority, its
+turbine or its common time, and so must cost cycles.
+
+The other ten missed their own `[expect]`, which no stall excuses: `network-split` was slow to stop turbines, and the rest should have stopped
+none. The checker put those stops down to stalls. All ten [passed on an earlier commit](#three-rounds-and-every-drill-on-9f3ec23)
+on a quiet host. We repeated them once, in the comparison below. Withheld time was counted over two or three drills together, for about 50 s.
+
+| Failed | Withheld, s | Missed | Worst gap | Stops | Skew in a unit; in the array, p99.9, µs |
+|---|---|---|---|---|---|
+| `wrong-clocks` | 12 | 322 | 2 | 3 | **255; 555** |
+| `rolling-restart` | 12 | 4,609 | 9 | 76 | 26; 207 |
+| `host-stall` | 45 | 3,356 | 10 | 103 | 25; 200 |
+| `host-restart` | 45 | 21,344 | 40 | 310 | **56**; 236 |
+| `cycle-wrap` | 59 | 5,181 | 9 | 51 | 25; 192 |
+| `flipped-bits` | 61 | 282 | 2 | 2 | 26; 202 |
+| `flapping-host` | 61 | 485 | 3 | 10 | 32; 195 |
+| `leaders-killed` | 164 | 11,331 | 11 | 324 | 34; 392 |
+| `partial-cuts` | 164 | 16,026 | 26 | 393 | 44; 289 |
+| `network-split` | 164 | 27,693 | 36 | 480 | **72; 1,672** |
+
+Was the host to blame, or our latest changes, above all the [moving of late replicas](slow-cores.md)? On a fresh VM the ten ran once more,
+unchanged, in three batches, alternately on `9665243`, which moves none, and on `90ab207`, whose programs are those of `8bcf439`.
+
+| | Withheld by batch, s | Passed | Promises broken | Gaps excused by stalls | Without `network-split`: missed; worst gap; stops | `network-split`: the same |
+|---|---|---|---|---|---|---|
+| `9665243` | 80; 8; 22 | 10 | 0 | 0 | 185; 2; 0 | 440; 3; 196 |
+| `90ab207` | 16; 14; 6 | 10 | 0 | 0 | 0; 0; 0 | 440; 3; 196 |
+
+That points to the host, but does not undo the failures. The newer commit had the quieter turns, and never met a host as busy as
+in eight of them, so this does not show whether moving replicas helps or harms there.
+
+### Scale
+
+The target is a cost per turbine within 20% from 40 to 1,200. It is **missed: 1,200 turbines do not start**, and from 40 to 600
+CPU spread by 21, 61 and 46% in the three rounds. Datagrams were level, except where turbines stopped. The last two rows are single
+tries, with under 1 s withheld.
+
+    build/tidal drill scenarios/calm.toml --turbines 800 --hosts 80 --duration 10 --out /tmp/drill
+
+| Turbines, calm | Missed per million | … by the skeleton | Controller cores per 100 turbines | Datagrams per turbine-cycle |
+|---|---|---|---|---|
+| 40 | 0; 0; 0 | 0; 0; 0 | 1.6; 1.8; 1.8 | 12.8; 12.8; 12.8 |
+| 400 | 0; 117,043; 0 | 0; 185; 58 | 2.0; 3.0; 1.8 | 12.8; 8.9; 12.8 |
+| 600 | 0; 0; 90,905 | 0; 156,928; 300,677 | 1.7; 2.0; 2.6 | 12.8; 12.8; 7.8 |
+| 800 | 0 | 0 | 1.9 | 12.8 |
+| 1,200 | did not start | 56 | | |
+
+With a host killed (`host-restart`), 1,200 again did not start, and **800 broke P4**: one turbine stopped needlessly, on a quiet host. We have not
+traced that. The most that one machine has carried through faults in every try is [600, on `8acefb9`](cpu.md#after-round-4-600-through-faults).
+In single runs of `bench/scenarios/full-machine.toml` on later code, [one machine carried 800 and another 1,400](cpu.md#after-round-5-800-or-1400-by-the-machine).
+
+Planning 4,000 turbines took 25 ms, which meets the target of 5 s (`make bench BENCH="--parts growth --rounds 1"`). In the simulator they
+sent 12.9 datagrams per turbine-cycle, missed nothing and kept every promise. But the operators' load grows with the array, and its
+busiest turbine is then asked more than a unit can remember: setpoints were saved in 460 ms (p99), and 12% were refused or unknown.
+
+### Soak
+
+An hour in which a host is paused, killed or cut off every three seconds. One run, on the
+[noisier machine](#on-a-noisier-machine), since no other was to be had for so long. **It kept every promise.**
+
+    make bench BENCH="--parts soak --rounds 1"    # --soak 720, or --turbines 100
+
+| | Target | | |
+|---|---|---|---|
+| Mean PSS of the controllers that lived throughout, first and last sample, KiB | no growth | 256.6; 257.6 | **missed** |
+| Missed per leader fault, of 8,376 | 0.02 | 0.0012 | met |
+| Whole again, p99 of 35,910 restarts, ms | 300 | 60 | met |
+| Setpoints saved; refused; unknown | | 719,324; 0; 0 | met |
+| Setpoint saved; in effect, p99, ms | 40; 60 | 18; 44 | met |
+| Skew in a unit; in the array, p99.9, µs | 50; 500 | 24; 234 | met |
+| Missed per million; worst gap; stops | | 602; 10; 92 | |
+
+The plant itself was late for 76,453 of the 86,676 missed cycles, and a stall of the machine excused every stop and long gap. Memory rose
+steadily, by a quarter of a page for each controller. We have not traced that, and the [soak before](#earlier-soaks)
+showed none. That one broke P7 twice, when replicas could not yet [leave a bad core](slow-cores.md).
+
+### Beside the floor and etcd
+
+The **median (worst)** of the same three rounds, in which all took turns with [the first whole version](baseline.md). So
+they met different stalls. [bench/README.md](../bench/README.md) says how etcd is tuned; it had 20 faults of each kind in a run, so its figures are coarse.
+
+| | Missed per kill | per pause | per million, calm | Cores | PSS in all, MiB |
+|---|---|---|---|---|---|
+| Skeleton, no failover | | | 58 (185) | 3.5 (3.8) | |
+| Baseline | 0.21 (0.28) | 0.51 (0.52) | 0 (0) | 9.6 (11.0) | 307 |
+| **Tidal** | 0 (0.018) | 0 (0.33) | 0 (117,043) | 7.9 (11.8), and 0.06 for its guard | 299 |
+| etcd, 1 loop | 0.15 (0.15) | 0.05 (0.15) | 0 (0) | 2.0 (2.0) | 100 |
+| etcd, 100 loops, a key each | 0.25 (0.35) | 0.20 (0.20) | 0 (1,000) | 2.1 (2.2) | 195 |
+| etcd, 400 loops in one value | 0.10 (0.20) | 0.20 (0.20) | 0 (7,000) | 1.9 (2.0) | 265 |
+| etcd, 1,200 loops in one value | 0.10 (0.20) | 0.15 (0.20) | 0 (0) | 2.0 (2.0) | 598 |
+
+One etcd group commits 400 values a cycle on a quarter of our CPU, carries 1,200 where we cannot, and **its worst calm run was far
+better than ours**. It runs no control law, misses cycles on failover, and all its loops fail together.
+
+The baseline broke P4 in 6 of its 21 drills, all three at 600 turbines among them, and P7 in one of those. It stopped all 400 turbines in
+each run of pauses, which its own drill harness [probably caused](baseline.md).
+
+### Upgrades and replacement
+
+    bench/maintenance/rehearse.py OLD NEW    # as built by CXX=clang++ make, and by make
+
+This runs 400 turbines on 40 hosts, each its own `tidal host`, under the operators' load. **None of the three runs on `b07f050` passed.**
+Their host was busy. A run usually takes about 200 s, and we ended two at a limit of 240 s, so we do not know how far they got or what they missed.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Withheld, s | 1,220 | 147 | 670 |
+| Outcome | No verdict in 240 s | **Failed** in 63 s | No verdict in 240 s |
+| Turbine-cycles missed, for any reason | | 28,215 of 1,484,000 | |
+| Of those, while one of the turbine's hosts was worked on | | **2,740** | |
+| Of all those missed, with no stall witnessed | | 0 | |
+| Stops | | **93** | |
+| Promises broken | | 0 | |
+| Setpoints saved; lost | | 7,299; 0 | |
+
+In run 2, `tidal upgrade` halted for a stopped turbine and was resumed. It then refused to stop host 26, because no other replica of
+turbine 187 was steady enough to lead. The rollback and the replacement were not reached.
+
+One run of the same programs on the development VM went through every step, lost none of 23,121 saved setpoints and broke no promise. **It failed too**:
+2,451 cycles were missed, 286 of them during work on the turbine's own hosts, and 2 turbines stopped. A stall was witnessed at every one.
+
+Earlier runs:
+
+- All three on `9bbc570` passed, with 11 to 42 s withheld: upgrades and rollbacks took 46 to 51 s and a replacement 1.2 s;
+  1 turbine-cycle of 12 million was missed, not during work on its hosts; no turbine stopped and no saved setpoint was lost.
+- A unit has no spare while its host restarts, so one bad core can then cost it a cycle. Of three runs before replicas could
+  [leave such a core](maintenance.md#cycles-missed-in-the-rehearsal), two missed nothing and one failed with 3 cycles missed. We did not find what held those up.
+- One run of `448b6c2` on the development VM failed. It missed 4,901 cycles and stopped 3 turbines; 208 of the cycles fell during work on
+  the turbine's own hosts, all as several cores stalled together. Its leaders came home, and it lost no setpoint.
+- Before leaders were [excused for being late once](leaders-home.md), only 3 runs of 12 passed.

@@ -14,7 +14,7 @@ it touches and each datagram that it sends. We tried to lower that in five round
 | the code in one huge page, if the kernel can | 7 to 9% | [5](#round-5-one-huge-page-and-an-untouched-outbox) |
 
 Rearranging memory, copying less, batching and io_uring did not pay. One of our 32-core machines [now carries](#after-round-5-800-or-1400-by-the-machine)
-1,400 turbines through faults, and another 800. Figures are for 400 turbines unless they say otherwise, and those from different machines cannot be compared.
+1,400 turbines through faults, and another 800, though not in every run. Figures are for 400 turbines unless they say otherwise, and those from different machines cannot be compared.
 The *skeleton* is `bench/skeleton`: the same processes and wakes with nothing in them, which we take as the floor.
 
 ## Where the time goes
@@ -375,3 +375,5 @@ In `bench/scenarios/full-machine.toml` a host dies every 4 s, and returns with a
 The limit is CPU, and it comes suddenly. With 1,600 on the Intel machine, all 26 cores of the replicas and the plant were full from the third second, and four seconds
 later 1,328 turbines were commanded. Yet 1,400 use little over half of those cores. Presumably a start or a stall makes wakes late, and late wakes make enough work to keep themselves
 late, as after round 2. We did not trace that, nor the needless stops at 900, where the plant was late for 28,624 of the 34,699 missed cycles. The division of cores is unchanged.
+
+On `1fd7268`, three full runs on an AMD VM with Linux 6.18 [gave less](../docs/performance.md#the-most-turbines-on-one-machine): 800 passed two, and **broke P4 and P7 in the third**.

@@ -4,7 +4,8 @@ Until this, every run had shared one kernel. These used rented 4-core VMs joined
 on the same cores, so the network is slower than a plant's, and speeds vary between VMs and runs.
 No run is left out. [bench/machines](../bench/machines/README.md) has the
 commands. **P1, P2 and P3 held in every run in the tables, and no saved setpoint was lost.**
-P4 holds there at 15 ms and not at 10; [the last sections](#what-the-witnesses-saw) say why.
+P4 holds there at 15 ms and not at 10; [the witnesses](#what-the-witnesses-saw) say why.
+That was before ride-through and deputies, which [have runs of their own](#with-ride-through-and-deputies).
 
 The seven faults of one host are a kill, a pause, a partition, one in each direction alone, and two
 power cuts, for 3 or 4 s each. A power cut kills the programs and drops every write that was not
@@ -202,3 +203,32 @@ The same array and load at 15 ms, on one set of machines, with a round trip of 1
 a second of the order to start. The first and the last blackout each left 20 turbines stopped, until the operators restarted them.
 The records hold the first 20 stops, as the power was going, and so both judges count 20. The others are only in the operators' log:
 presumably they too came as the power went, and their records died with the plant, while their latches had been saved.
+
+## With ride-through and deputies
+
+The cycle was 10 ms and the round trip about 2 ms, and one host was dead for 60 s. "Before" is `8ea6546`, and the new design is `55e3151`. The three took turns,
+three times each. Operators restarted stopped turbines, so a run can have more latched stops than turbines. The skeleton ran with every host alive.
+
+| Turbines | | Unserved per million | Latched stops | CPU withheld, s |
+|---|---|---|---|---|
+| 40 | before | 680; 459; 2,322 | 0; 0; 10 | 23; 21; 64 |
+| | horizon 0 | 384; 535; 2,157 | 0; 0; 0 | 29; 18; 67 |
+| | horizon 3 | 8; 622; 4,938 | 0; 0; 0 | 22; 40; 78 |
+| | bare skeleton, 25 s | 660 | | 21 |
+| 400, on 40 hosts | before | 57,408; 142,412; 65,118 | 960; 2,786; 1,353 | 987; 1,162; 932 |
+| | horizon 0 | 18,832; 108,443; 31,793 | 56; 609; 73 | 1,048; 1,238; 970 |
+| | horizon 3 | 30,409; 64,246; 23,939 | 242; 362; 117 | 1,141; 1,179; 1,020 |
+| | bare skeleton, about 41 s | 56,137 | | 766 |
+
+At 40 turbines, horizon 0 released 0, 12 and 16 stops. Horizon 3 released 0, 2 and 36, and its deputies gave 96, 448 and 1,971 commands.
+
+An exploratory set at 40 came first, with an older build and checker. Its unserved cycles per million were 8,799, 75,401 and 31,821 before;
+4,197, 3,809 and 3,640 at horizon 0; and 29,892, 9,689 and 4,575 at horizon 3.
+
+- **No latched stop: met at 40, and missed at 400.** There the new design latched 56 to 609, against 960 to 2,786.
+- **A tenth of the unserved cycles at horizon 3: missed at both.** At 400 it left a little under half. At 40 it left more than before in two
+  runs of three, in both of which more CPU was withheld. These runs do not show that horizon 3 is better than horizon 0.
+- At 400 the skeleton, with no fault at all, missed as many cycles as the new design did with a host dead.
+
+`tidal check` found no broken promise in any run. `judge.py` flagged "no setpoints in force at the end" twice: in a new run at horizon 3, and in a
+"before" run at 400. A unit was not deciding at the end, and we did not look further.
