@@ -228,7 +228,7 @@ An exploratory set at 40 came first, with an older build and checker. Its unserv
 - **No latched stop: met at 40, and missed at 400.** There the new design latched 56 to 609, against 960 to 2,786.
 - **A tenth of the unserved cycles at horizon 3: missed at both.** At 400 it left a little under half. At 40 it left more than before in two
   runs of three, in both of which more CPU was withheld. These runs do not show that horizon 3 is better than horizon 0.
-- At 400 the skeleton, with no fault at all, missed as many cycles as the new design did with a host dead.
+- At 400 the skeleton, with no fault at all, missed about as many cycles as the new design did with a host dead.
 
 `tidal check` found no broken promise in any run. `judge.py` flagged "no setpoints in force at the end" twice: in a new run at horizon 3, and in a
 "before" run at 400. A unit was not deciding at the end, and we did not look further.
