@@ -4,7 +4,7 @@
 namespace tidal {
 
 std::span<const ControlLaw> linked_laws() {
-  static constexpr std::array laws{pitch_and_brake, storm_control};
+  static constexpr auto laws = std::to_array({pitch_and_brake, storm_control});
   return laws;
 }
 

@@ -1,17 +1,26 @@
 // Trends and strips of events, one above the other on a common axis.
 import { useState } from "preact/hooks";
+import { ratings } from "../api/turbines";
+import type { Schema } from "../api/types";
 import { number } from "../format";
 import type { Severity } from "./Mark";
 import { Plot, type PlotProps, type Values } from "./Plot";
 
-const signals = {
-  flow_mm_s: { label: "Flow", unit: "m/s", per: 1e3, digits: 2, atLeast: [0, 3e3] },
-  speed_urad_s: { label: "Rotor speed", unit: "rad/s", per: 1e6, digits: 3, atLeast: [0, 1.5e6] },
-  pitch_mdeg: { label: "Pitch", unit: "deg", per: 1e3, digits: 1, atLeast: [0, 30e3] },
-  power_w: { label: "Power", unit: "kW", per: 1e3, digits: 0, atLeast: [0, 600e3] },
-} as const;
+const signalsFor = (rated: Schema<"Ratings">) =>
+  ({
+    flow_mm_s: { label: "Flow", unit: "m/s", per: 1e3, digits: 2, atLeast: [0, 3e3] },
+    speed_urad_s: {
+      label: "Rotor speed",
+      unit: "rad/s",
+      per: 1e6,
+      digits: 3,
+      atLeast: [0, 1.2 * rated.speed_urad_s],
+    },
+    pitch_mdeg: { label: "Pitch", unit: "deg", per: 1e3, digits: 1, atLeast: [0, 30e3] },
+    power_w: { label: "Power", unit: "kW", per: 1e3, digits: 0, atLeast: [0, 1.2 * rated.power_w] },
+  }) as const;
 
-type Signal = keyof typeof signals;
+type Signal = keyof ReturnType<typeof signalsFor>;
 
 export interface Strip {
   label: string;
@@ -31,7 +40,7 @@ interface Props extends Pick<PlotProps, "x" | "span" | "rules"> {
 
 function Trend(props: Props & { name: Signal; cursor?: number; onCursor: PlotProps["onCursor"] }) {
   const { name, x, span, rules, measured, ordered, readings, tickLabel, cursor, onCursor } = props;
-  const { label, unit, per, digits, atLeast } = signals[name];
+  const { label, unit, per, digits, atLeast } = signalsFor(ratings.value)[name];
   const order = ordered[name];
   const lines = [{ values: measured[name] }, ...(order ? [{ ...order, isOrder: true }] : [])];
   return (
@@ -66,7 +75,7 @@ export function Trends(props: Props) {
 
   return (
     <div class="trends">
-      {(Object.keys(signals) as Signal[]).map((name) => (
+      {(Object.keys(signalsFor(ratings.value)) as Signal[]).map((name) => (
         <Trend {...props} name={name} cursor={cursor} onCursor={setCursor} />
       ))}
       {strips.map(({ label, marks }) => (
