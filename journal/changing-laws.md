@@ -58,5 +58,7 @@ one cycle before its stop.
   the same top torque, so nobody would have wanted it. Cutting out later in return makes 24.6.
 - Dropping the zeros was meant to leave a busy turbine's figures as they were. The law's fingerprint and the tags
   still take about half a request's room in each proposal.
+- Two orders for different laws could each undo the other before it was on two disks, for ever, and no seat of that
+  unit could move meanwhile. The campaign found it. An order now ends once its law has been replaced.
 - The roll call refused a machine with another law. Builds with different laws must now run side by side, so such
   a machine starts, and only its replicas are refused.

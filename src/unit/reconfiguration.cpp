@@ -52,7 +52,11 @@ bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
   const Configuration& current = keeper_.book().configuration;
   if (!is_one_change(current, wanted)) return false;
   const std::optional<Seat> moved = moved_seat(current, wanted);
-  if (!moved) return contains(build_.laws, wanted.law) && wanted.format == build_.frames;
+  if (!moved) {
+    // It could not be decided without the third, and would keep a spare from taking that seat.
+    return std::ranges::all_of(membership().members, &Member::present) &&
+           contains(build_.laws, wanted.law) && wanted.format == build_.frames;
+  }
   // A drained replica may be switched off at any moment, and would then leave only one.
   const std::optional<Seat> drained = membership().drain.seat;
   return drained.value_or(*moved) == *moved && can_move(*moved, wanted.assignment.hosts, now);

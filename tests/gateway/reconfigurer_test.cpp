@@ -65,6 +65,18 @@ TEST_F(AReconfiguration, AsksForOneChangeAtATimeAgainstTheConfigurationThatItSaw
   EXPECT_THAT(replica(1, 0).wanted, IsEmpty());
 }
 
+TEST_F(AReconfiguration, GivesUpALawThatAnotherOrderHasReplaced) {
+  begin({{.law = Hash{7}}});
+  run(100ms);
+  Configuration configuration = asked(0);
+  configure(0, configuration);
+  replica(0, 0).report.configuration_saved = replica(0, 1).report.configuration_saved = false;
+  ASSERT_FALSE(result_after(500ms));
+  configuration.law = Hash{8};
+  configure(0, configuration);
+  EXPECT_EQ(result_after(200ms).value().setbacks.at(0).kind, Kind::overtaken);
+}
+
 TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
   begin({{.law = Hash{7}}});
   run(100ms);

@@ -112,6 +112,12 @@ bool Reconfigurer::pursue(Errand& errand, ReconfigurationResult& result, const A
     result.reached.push_back(turbine);
     return true;
   }
+  // To ask again would have two engineers' jobs switch the law back and forth for ever.
+  const bool has_law = errand.goal.law == current.law;
+  if (std::exchange(errand.had_law, has_law) && !has_law) {
+    result.setbacks.push_back({turbine, Setback::Kind::overtaken});
+    return true;
+  }
   if (std::exchange(errand.seen, current.since) < current.since) errand.progress = now;
   if (now - errand.progress >= array.cycle_length() * patience_cycles) {
     result.setbacks.push_back(setback_of(errand.goal, view));

@@ -29,7 +29,8 @@ struct Setback {
     drained,    // no other seat may move while `host` is drained
     not_heard,  // the replicas hear no candidate on `host`
     not_ready,  // a replica lacks the law or the format
-    last = not_ready,
+    overtaken,  // the unit had the law, and another engineer's order has replaced it
+    last = overtaken,
   };
 
   TurbineId turbine = 0;
@@ -66,6 +67,7 @@ class Reconfigurer {
     Goal goal;
     Cycle seen;          // the Configuration::since that it last saw
     LocalTime progress;  // and when that changed
+    bool had_law = false;
   };
 
   struct Job {

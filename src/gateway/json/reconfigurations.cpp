@@ -12,7 +12,8 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view name_of(Setback::Kind kind) {
-  return name_among(kind, "no_answer", "not_whole", "drained", "not_heard", "not_ready");
+  return name_among(kind, "no_answer", "not_whole", "drained", "not_heard", "not_ready",
+                    "overtaken");
 }
 
 std::string explain(const Setback& setback, const GoalWords& words) {
@@ -25,6 +26,7 @@ std::string explain(const Setback& setback, const GoalWords& words) {
     case drained: return fmt::format("host {} is drained; undrain that first", host);
     case not_heard:
       return fmt::format("its unit does not hear host {}; start that host, or mend its link", host);
+    case overtaken: return "another engineer has switched its law meanwhile; look again";
     case not_ready: break;
   }
   return words.not_ready;
