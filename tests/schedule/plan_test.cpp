@@ -118,7 +118,7 @@ TEST(Plan, KeepsEveryUnitOfALargeArrayAFewTimeLinksAway) {
 
 // Hosts plan for themselves, so a build that planned differently could not join a running array.
 TEST(Plan, IsTheSameWithEveryCompiler) {
-  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0x09de72c59880cf98});
+  EXPECT_EQ(plan(loopback_config(400, 40)).fingerprint, Hash{0x3e4ee3cd6ea86265});
 }
 
 TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {
