@@ -38,14 +38,14 @@ pairs of steps both differ. The price is that a host which miscomputes that ofte
 
 ## Figures
 
-One 32-core VM, 400 turbines, 200 setpoints a second. Each drill was run once, and the calm ones twice.
+One 32-core VM, 400 turbines, 200 setpoints a second. Every run is given.
 
 | | Before | After |
 |---|---|---|
 | `calm`, 6 s: controller cores | 7.01, 6.68 | 7.01, 6.81 |
 | `busy-turbine`, simulated: refused; answered and in effect, p99 | 0; 16.8 and 41.2 ms | 0; 17.2 and 42.5 ms |
 | `law-rollout`, simulated: cycles missed | | 0 of 959,200 |
-| `law-rollout`, drilled | | no stop, and all 4,739 setpoints saved; 19 cycles missed |
+| `law-rollout`, drilled, and again on later code | | no stop, and all 4,739 setpoints saved, both times; 19 and 0 cycles missed |
 | `tests/service/faulty_laws/four-faults.toml`, drilled | | 4 latched stops, and no cycle missed by the other 396 |
 
 The 19 cycles were lost in two cycles, nine seconds before the first switch, in a run in which cores stalled for
