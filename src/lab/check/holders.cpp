@@ -43,22 +43,28 @@ void Holders::follow_history(const UnitEvidence& evidence) {
   first_ = first_to_decide(evidence.decisions);
 
   const History history{evidence};
-  const auto take = [&](const Step& step, Hash hash) {
-    const auto found = notes.find(hash);
-    if (found == notes.end()) return;
-    const UnitHosts& hosts = found->second->configuration.assignment.hosts;
-    const bool is_founding = hash != step.note->hash;
-    if (is_founding && &step == history.steps().data()) first_ = hosts;
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const HostId holder = in(seat, step.note->cycle);
-      if (may_be_same(holder, hosts[seat])) continue;
-      moves_.push_back({seat, holder, hosts[seat], step.note->cycle, found->second->at,
-                        found->second->seat, is_founding});
-    }
-  };
   for (const Step& step : history.steps()) {
-    if (step.founding != nullptr) take(step, step.founding->hash);
-    take(step, step.note->hash);
+    if (const auto founding =
+            notes.extract(step.founding != nullptr ? step.founding->hash : Hash{})) {
+      if (&step == history.steps().data())
+        first_ = founding.mapped()->configuration.assignment.hosts;
+      add(moves_, *founding.mapped(), step.note->cycle, true);
+    }
+    if (const auto own = notes.extract(step.note->hash)) {
+      add(moves_, *own.mapped(), step.note->cycle, false);
+    }
+  }
+  for (const Founded& founding : evidence.foundings) notes.erase(founding.hash);
+  for (const auto& [hash, note] : notes) add(attempts_, *note, note->configuration.since, false);
+}
+
+void Holders::add(std::vector<Move>& to, const Noted<Configured>& note, Cycle cycle,
+                  bool is_founding) {
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const HostId holder = in(seat, cycle);
+    const HostId next = note.configuration.assignment.hosts[seat];
+    if (may_be_same(holder, next)) continue;
+    to.push_back({seat, holder, next, cycle, note.at, note.seat, is_founding});
   }
 }
 

@@ -32,6 +32,9 @@ class Holders {
 
   [[nodiscard]] std::span<const Move> moves() const { return moves_; }  // oldest first
 
+  // Those that were proposed and never decided. The holder may have left its seat all the same.
+  [[nodiscard]] std::span<const Move> attempts() const { return attempts_; }
+
   // no_host if the records do not say.
   [[nodiscard]] HostId in(Seat seat, Cycle cycle) const;
   [[nodiscard]] HostId at(Seat seat, TrueTime time) const;
@@ -52,9 +55,11 @@ class Holders {
 
  private:
   void follow_history(const UnitEvidence& evidence);
+  void add(std::vector<Move>& to, const Noted<Configured>& note, Cycle cycle, bool is_founding);
 
   UnitHosts first_{no_host, no_host, no_host};
   std::vector<Move> moves_;
+  std::vector<Move> attempts_;
 };
 
 // Whether two records are of one seat on one host.

@@ -193,8 +193,8 @@ std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
       if (end) outage.lost = outage.lost & through(*first, run.timeline.cycle_at(*end));
     }
   }
-  for (const Move& move : run.holders.moves()) {
-    outages.push_back(vacancy(run, wholeness, by_start, move));
+  for (const auto moves : {run.holders.moves(), run.holders.attempts()}) {
+    for (const Move& move : moves) outages.push_back(vacancy(run, wholeness, by_start, move));
   }
   return outages;
 }

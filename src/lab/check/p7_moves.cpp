@@ -65,10 +65,13 @@ void check_spare(const UnitRun& run, const Wholeness& wholeness, const Move& mov
                   "spare {} was given seat {}, whose host was drained", move.to, move.seat);
   const std::optional<Cycle> heard = wholeness.last_before(move.seat, move.cycle);
   if (!heard) return;
-  findings.expect(
-      move.cycle - *heard + cycles_present_unheard >= run.cycles_in(run.info.spare_after), p7,
-      move.cycle, "spare {} was given seat {}, which was whole {} cycles before", move.to,
-      move.seat, move.cycle - *heard);
+  // Fewer cycles pass than time, if the turbine's clock goes back.
+  const std::int64_t waited = std::max(
+      move.cycle - *heard,
+      run.info.has_one_clock() ? run.cycles_in(move.at - run.timeline.start_of(*heard)) : 0);
+  findings.expect(waited + cycles_present_unheard >= run.cycles_in(run.info.spare_after), p7,
+                  move.cycle, "spare {} was given seat {}, which was whole {} cycles before",
+                  move.to, move.seat, waited);
 }
 
 }  // namespace
