@@ -7,27 +7,20 @@ import struct
 import time
 
 import frames
-from link import Link
+from seats import Seats
 
 SO_TIMESTAMPNS = 35  # Linux's number, which Python does not name
 TIMESPEC = struct.Struct("ll")
 
 
 class Port:
-    def __init__(self, charter, clock):
+    def __init__(self, charter, clock, assignment):
         self.clock = clock
         self.unit = charter["turbine"]
         self.schedule = int(charter["schedule"], 16)
         self.address = frames.parse_address(charter["address"])
         self.incarnation = 1 + secrets.randbelow(2**64 - 1)
-        self.links = [
-            Link(self.incarnation, frames.parse_address(replica["address"]))
-            for replica in charter["replicas"]
-        ]
-        self.keys = [
-            [bytes.fromhex(replica[name]) for name in ("key", "spare_key") if name in replica]
-            for replica in charter["replicas"]
-        ]
+        self.seats = Seats(charter["replicas"], self.incarnation, assignment)
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.socket.bind(frames.socket_address(self.address))
@@ -37,9 +30,9 @@ class Port:
         arrived_ns = 0
         while arrived_ns < deadline_ns and self._readable_by(deadline_ns):
             datagram, arrived_ns = self._receive()
-            frame = frames.unseal(datagram, self.schedule, self.unit, self.keys)
-            link = frame and self.links[frame.header.from_seat]
-            if link and link.admit(frame, arrived_ns):
+            frame = frames.unseal(datagram, self.schedule, self.unit, self.seats.links)
+            if frame and self.seats.admit(frame, arrived_ns):
+                link = self.seats.holders()[frame.header.from_seat]
                 left_ns = link.left_ns.get(frame.header.echoed_sequence)
                 if left_ns:
                     self.clock.read(frame.header, left_ns, arrived_ns)
@@ -47,11 +40,12 @@ class Port:
 
     def send_to_all(self, kind, fields=b""):
         """Is called once a cycle, which also keeps greetings as rare as they must be."""
-        for seat, link in enumerate(self.links):
+        for link in self.seats.links.values():
             if link.to_greet:
-                self._send(seat, link.to_greet, frames.GREETING, b"")
+                self._send(link, link.to_greet, frames.GREETING, b"")
                 link.to_greet = None
-            self._send(seat, link.newest, kind, fields)
+        for link in self.seats.holders():
+            self._send(link, link.newest, kind, fields)
 
     def _readable_by(self, deadline_ns):
         wait_s = max(deadline_ns - time.monotonic_ns(), 0) / 1e9
@@ -64,7 +58,7 @@ class Port:
         age_ns = time.time_ns() - (seconds * 10**9 + nanoseconds)
         return datagram, time.monotonic_ns() - max(age_ns, 0)
 
-    def _send(self, seat, echoed, kind, fields):
+    def _send(self, link, echoed, kind, fields):
         destination = frames.socket_address(echoed.address)
         now_ns = time.monotonic_ns()
         header = frames.Header(
@@ -73,17 +67,20 @@ class Port:
             self.unit,
             frames.TURBINE_SEAT,
             self.unit,
-            seat,
+            link.seat,
             *self.address,
             self.incarnation,
-            self.links[seat].count_send(now_ns),
+            link.count_send(now_ns),
             echoed.incarnation,
             echoed.sequence,
             now_ns - echoed.arrived_ns if echoed.incarnation else 0,
             self.clock.at(now_ns),
-            self.clock.state
+            self.clock.state,
+            frames.NO_HOST,
+            self.seats.assignment.since,
+            *self.seats.assignment.hosts,
         )
         try:
-            self.socket.sendto(frames.seal(header, kind, fields, self.keys[seat][0]), destination)
+            self.socket.sendto(frames.seal(header, kind, fields, link.keys[0]), destination)
         except OSError:
             pass  # With no route to one replica, the other two must still be served.
