@@ -27,14 +27,15 @@ class Spells {
     return std::prev(std::ranges::upper_bound(switches, note.order, {}, &Switch::order))->on;
   }
 
-  // Of the replica that made this command. A deputy is the holder of the decision that it names.
+  // Of the replica that made this command. If it was alone, it may not have known of a move since
+  // its last decision.
   [[nodiscard]] bool held_sometime(const Judged& command, TrueTime from, TrueTime until) const {
-    const Seat seat = command.replica;
-    const Switches& switches =
-        switches_of(seat, holders_.in(seat, command.is_solo() ? command.decided : command.cycle));
-    return std::any_of(std::prev(std::ranges::lower_bound(switches, from, {}, &Switch::at)),
-                       std::ranges::upper_bound(switches, std::max(from, until), {}, &Switch::at),
-                       [](const Switch& change) { return change.on; });
+    const auto held_for_holder_in = [&](Cycle cycle) {
+      const Seat seat = command.replica;
+      return held_sometime(switches_of(seat, holders_.in(seat, cycle)), from, until);
+    };
+    return held_for_holder_in(command.cycle) ||
+           (command.is_solo() && held_for_holder_in(command.decided));
   }
 
  private:
@@ -44,6 +45,12 @@ class Spells {
     bool on = false;
   };
   using Switches = std::vector<Switch>;
+
+  static bool held_sometime(const Switches& switches, TrueTime from, TrueTime until) {
+    return std::any_of(std::prev(std::ranges::lower_bound(switches, from, {}, &Switch::at)),
+                       std::ranges::upper_bound(switches, std::max(from, until), {}, &Switch::at),
+                       [](const Switch& change) { return change.on; });
+  }
 
   [[nodiscard]] const Switches& switches_of(Seat seat, HostId host) const {
     for (const auto& [writer, switches] : switches_) {
