@@ -30,6 +30,10 @@ void Replica::close(LocalTime now) {
     outbox_.post(gateways_, report(now));
     recorded_.clear();
     report_vacancies();
+  } else if (is_spare(host_) && !last_decided_.whole) {
+    // Its monitor must know that it has the seat before it is admitted, or may end it as a
+    // candidate.
+    outbox_.post(NodeId::monitor(host_), TimeOnly{});
   }
   if (clock_state_ == ClockState::cold) {
     outbox_.post(distant_peers_, TimeOnly{});
