@@ -64,6 +64,8 @@ bool Replica::can_move(Seat seat, const UnitHosts& hosts, LocalTime now) const {
   if (std::ranges::count(hosts, hosts[seat]) > 1 || std::ranges::all_of(hosts, on_spare)) {
     return false;
   }
+  // An order from before a new plan may name a host that the next plan will have no link to.
+  if (hosts[seat] != planned_[seat] && !is_spare(hosts[seat])) return false;
   if (seat == self_.seat) return true;
   const std::optional<LocalTime> heard = endpoint_.last_heard({{self_.unit, seat}, hosts[seat]});
   return heard && abs(now - *heard) <= candidate_silence_cycles * timetable_.timing.cycle;
@@ -206,6 +208,7 @@ void Replica::relink(const Charter& charter) {
 void Replica::adopt_plan(const Charter& charter) {
   holds_at_first_ = charter.holds_at_first;
   instances_ = charter.instances;
+  planned_ = charter.planned;
   spare_after_ = charter.spare_after;
   other_replicas_ = distant_peers_ = monitors_ = gateways_ = {};
   for (const Peer& peer : charter.peers) {

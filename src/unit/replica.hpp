@@ -195,6 +195,7 @@ class Replica {
   HostId host_;
   bool holds_at_first_ = false;
   Bounded<Instance, limits::hosts_per_seat> instances_;
+  UnitHosts planned_{};
   Duration spare_after_{};
   Recipients other_replicas_;
   Recipients distant_peers_;

@@ -124,6 +124,9 @@ Charter charter_of(Instance self, const Schedule& schedule, const Keyring& keyri
                   .holds_at_first = self == schedule.first_holder(self.node),
                   .instances = schedule.instances_of(self.node),
                   .spare_after = schedule.config.spare_after};
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    charter.planned[seat] = schedule.planned({self.node.unit, seat}).host;
+  }
   for (const Peer& peer : peers_of(self, schedule, keyring)) charter.peers.push_back(peer);
   return charter;
 }

@@ -78,6 +78,7 @@ struct Charter {
   bool holds_at_first = true;
   Bounded<Instance, limits::hosts_per_seat> instances;  // of this node; the planned one is first
   Duration spare_after{};
+  UnitHosts planned{};  // of its unit
 };
 
 // The ring must hold all the node's links.
