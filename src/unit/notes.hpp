@@ -40,6 +40,12 @@ struct Configured {
   Configuration configuration;
 };
 
+// In the step with this hash the law was found faulty. Comes after its Stepped.
+struct LawFailed {
+  Hash step{};
+  LawFault fault = LawFault::none;
+};
+
 // This replica holds this cycle's value and knows it decided. For a follower it is also its vote.
 struct Decided {
   Cycle cycle;
@@ -74,6 +80,6 @@ struct Event {
   Seat subject = 0;
 };
 
-using ReplicaNote = std::variant<Stepped, Enrolled, Founded, Decided, Event, Configured>;
+using ReplicaNote = std::variant<Stepped, Enrolled, Founded, Decided, Event, Configured, LawFailed>;
 
 }  // namespace tidal

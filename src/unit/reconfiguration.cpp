@@ -52,7 +52,7 @@ bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
   const Configuration& current = keeper_.book().configuration;
   if (!is_one_change(current, wanted)) return false;
   const std::optional<Seat> moved = moved_seat(current, wanted);
-  if (!moved) return wanted.law == build_.law && wanted.format == build_.frames;
+  if (!moved) return contains(build_.laws, wanted.law) && wanted.format == build_.frames;
   // A drained replica may be switched off at any moment, and would then leave only one.
   const std::optional<Seat> drained = membership().drain.seat;
   return drained.value_or(*moved) == *moved && can_move(*moved, wanted.assignment.hosts, now);
@@ -163,7 +163,7 @@ Configuration Replica::founding_configuration() const {
     configuration.assignment = assignment_;
   }
   configuration.since = std::max(configuration.since, configuration.assignment.since);
-  configuration.law = build_.law;
+  configuration.law = law_of(configuration);
   configuration.format = build_.frames;
   return configuration;
 }
@@ -208,7 +208,8 @@ void Replica::relink(const Charter& charter) {
 void Replica::adopt_plan(const Charter& charter) {
   holds_at_first_ = charter.holds_at_first;
   instances_ = charter.instances;
-  planned_ = charter.planned;
+  planned_.fill(no_host);
+  planned_[self_.seat] = instances_[0].host;
   spare_after_ = charter.spare_after;
   other_replicas_ = distant_peers_ = monitors_ = gateways_ = {};
   for (const Peer& peer : charter.peers) {
@@ -217,7 +218,8 @@ void Replica::adopt_plan(const Charter& charter) {
     if (!peer.id.is_replica()) continue;
     if (peer.id.unit != self_.unit) {
       distant_peers_.push_back(peer.id);
-    } else if (peer.holds_at_first) {
+    } else if (planned_[peer.id.seat] == no_host) {  // a seat's planned instance comes first
+      planned_[peer.id.seat] = peer.host;
       other_replicas_.push_back(peer.id);
     }
   }

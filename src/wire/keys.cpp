@@ -123,10 +123,8 @@ Charter charter_of(Instance self, const Schedule& schedule, const Keyring& keyri
                   .host = self.host,
                   .holds_at_first = self == schedule.first_holder(self.node),
                   .instances = schedule.instances_of(self.node),
-                  .spare_after = schedule.config.spare_after};
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    charter.planned[seat] = schedule.planned({self.node.unit, seat}).host;
-  }
+                  .spare_after = schedule.config.spare_after,
+                  .ratings = schedule.config.ratings};
   for (const Peer& peer : peers_of(self, schedule, keyring)) charter.peers.push_back(peer);
   return charter;
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "os/law_guard.hpp"
 #include "unit/order_book.hpp"
 
 namespace tidal::gateway {
@@ -49,7 +50,9 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
           .turbines = schedule.config.turbines,
           .peers = std::move(peers),
           .gateways = schedule.gateways.size(),
-          .retired_turbines = schedule.config.retired_turbines};
+          .retired_turbines = schedule.config.retired_turbines,
+          .ratings = schedule.config.ratings,
+          .laws = os::installed_laws()};
 }
 
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
@@ -59,9 +62,10 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
 
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
-      view_(charter.turbines, charter.cycle_length),
+      view_(charter.turbines, charter.cycle_length, charter.ratings),
       share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
-      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {
+      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)),
+      laws_(charter.laws) {
   view_.follow({charter.turbines, charter.retired_turbines});
 }
 
@@ -320,7 +324,7 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
                           LocalTime now) const {
   const Submission& submission = job.submission;
   const Change& change = submission.change;
-  if (!is_valid(change)) return Reason::out_of_range;
+  if (!is_valid(change, view_.ratings(), laws_)) return Reason::out_of_range;
   if (view_.numbers().is_retired(turbine)) return Reason::retired;
   const TurbineView view = view_.turbine(turbine, now);
   // A retry is sent all the same: the replicas that are left may know what became of it. So is a
@@ -333,8 +337,10 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
   if (errand.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
     return Reason::expiry_too_far;
   }
-  if (change.tuning != Tuning{} && view_.runs_other_law(turbine, law_, now)) {
-    return Reason::other_law;
+  // An earlier attempt may have been taken before the law was switched.
+  if (change.tuning != Tuning{} && view.law != Hash{} && is_first_attempt(submission)) {
+    const InstalledLaw* law = find_law(laws_, view.law);
+    if (law == nullptr || !law->takes(change.tuning, change.tuned_for)) return Reason::other_law;
   }
   if (job.starts_too_far) return Reason::start_too_far;
   if (!has_room(turbine, job, errand)) return Reason::busy;

@@ -15,25 +15,6 @@ using Json = nlohmann::json;
 
 constexpr std::size_t id_digits = 16;
 
-std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbines) {
-  const Json list = fields.take("turbines").value_or(Json{});
-  if (list == "all") return turbines.in_service();
-  if (!list.is_array() || list.empty()) reject("turbines", "must be \"all\" or a list of numbers");
-
-  std::vector<TurbineId> chosen;
-  std::vector<bool> is_chosen(turbines.count);
-  for (const Json& item : list) {
-    if (!Fields::is_integer_within(item, 0, turbines.count - 1U)) {
-      reject("turbines", fmt::format("may hold only numbers from 0 to {}", turbines.count - 1));
-    }
-    const auto turbine = item.get<TurbineId>();
-    if (is_chosen[turbine]) reject("turbines", fmt::format("names {} twice", turbine));
-    is_chosen[turbine] = true;
-    chosen.push_back(turbine);
-  }
-  return chosen;
-}
-
 // From one for all, or a list with one for each.
 template <typename Number>
 std::vector<Number> one_for_each(std::string_view name, const Json& given, std::size_t count,
@@ -88,23 +69,44 @@ Submission complete(Fields& fields, const Change& change, const TurbineNumbers& 
 
 }  // namespace
 
-Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines) {
+std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbines) {
+  const Json list = fields.take("turbines").value_or(Json{});
+  if (list == "all") return turbines.in_service();
+  if (!list.is_array() || list.empty()) reject("turbines", "must be \"all\" or a list of numbers");
+
+  std::vector<TurbineId> chosen;
+  std::vector<bool> is_chosen(turbines.count);
+  for (const Json& item : list) {
+    if (!Fields::is_integer_within(item, 0, turbines.count - 1U)) {
+      reject("turbines", fmt::format("may hold only numbers from 0 to {}", turbines.count - 1));
+    }
+    const auto turbine = item.get<TurbineId>();
+    if (is_chosen[turbine]) reject("turbines", fmt::format("names {} twice", turbine));
+    is_chosen[turbine] = true;
+    chosen.push_back(turbine);
+  }
+  return chosen;
+}
+
+Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
+                           const Ratings& ratings) {
   Fields fields{body};
-  const Change change{.power_limit_w = fields.integer("power_limit_w", 0, rated_power_w),
+  const Change change{.power_limit_w = fields.integer("power_limit_w", 0, ratings.power_w),
                       .speed_limit_urad_s = fields.integer(
-                          "speed_limit_urad_s", lowest_speed_limit_urad_s, rated_speed_urad_s),
+                          "speed_limit_urad_s", ratings.lowest_speed_urad_s, ratings.speed_urad_s),
                       .run = fields.flag("run")};
   Submission submission = complete(fields, change, turbines);
   if (change == Change{}) throw InputError("give power_limit_w, speed_limit_urad_s or run");
   return submission;
 }
 
-Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines) {
+Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,
+                             const Ratings& ratings) {
   Fields fields{body};
   const Json given = fields.take("percent").value_or(Json{});
   const double percent = given.is_number() ? given.get<double>() : -1;
   if (percent < 0 || percent > 100) reject("percent", "must be a number from 0 to 100");
-  return complete(fields, curtailment(percent), turbines);
+  return complete(fields, curtailment(percent, ratings), turbines);
 }
 
 Submission parse_restart(std::string_view body, const TurbineNumbers& turbines) {
@@ -115,8 +117,8 @@ Submission parse_restart(std::string_view body, const TurbineNumbers& turbines) 
 
 Submission parse_parameters(std::string_view body, const TurbineNumbers& turbines) {
   Fields fields{body};
-  const Tuning tuning = tuning_from(fields.take("parameters").value_or(Json{}));
-  return complete(fields, {.tuning = tuning}, turbines);
+  const Change tuning = tuning_from(fields.take("parameters").value_or(Json{}));
+  return complete(fields, tuning, turbines);
 }
 
 Version parse_reform(std::string_view body) {

@@ -10,8 +10,13 @@
 
 namespace tidal::gateway {
 
-Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines);
-Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines);
+class Fields;
+
+std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbines);
+Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
+                           const Ratings& ratings);
+Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,
+                             const Ratings& ratings);
 Submission parse_restart(std::string_view body, const TurbineNumbers& turbines);
 Submission parse_parameters(std::string_view body, const TurbineNumbers& turbines);
 Version parse_reform(std::string_view body);

@@ -48,6 +48,7 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"hand_back", Reach::hosts},
     {"grow", Reach::nothing},
     {"retire", Reach::plan},
+    {"set_law", Reach::turbines},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

@@ -1,5 +1,7 @@
 #include "lab/sim/control_room.hpp"
 
+#include "os/law_guard.hpp"
+
 namespace tidal::lab::sim {
 namespace {
 
@@ -94,6 +96,13 @@ void ControlRoom::hand_back(const std::vector<HostId>& hosts) {
     if (goal.hosts != gateway::Goal{}.hosts) goals.push_back(goal);
   }
   if (GatewayProcess* asked = running_gateway(0)) asked->reconfigure(goals);
+}
+
+// The laws take turns at the gateways, so that two switches at once race.
+void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
+  const InstalledLaw& wanted = os::installed_law(law);
+  GatewayProcess* asked = running_gateway(&wanted - os::installed_laws().data());
+  if (asked != nullptr) asked->reconfigure(gateway::goals_for_law(turbines, wanted.fingerprint));
 }
 
 void ControlRoom::finish() {

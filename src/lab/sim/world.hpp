@@ -64,6 +64,9 @@ class World final : public Executor {
   void request(const OperatorRequest& request) override { control_room_.request(request); }
   void restart_turbine(TurbineId turbine) override { control_room_.restart_turbine(turbine); }
   void reform(TurbineId turbine) override { control_room_.reform(turbine); }
+  void set_law(const std::vector<TurbineId>& turbines, std::string_view law) override {
+    control_room_.set_law(turbines, law);
+  }
   void set_drained(HostId host, bool drained) override { control_room_.set_drained(host, drained); }
   void hand_back(const std::vector<HostId>& hosts) override { control_room_.hand_back(hosts); }
   void begin_stage() override { rollout_.ask_for_stage(); }
