@@ -51,6 +51,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
 - [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each
 - [rare-branches](rare-branches.md): ambushes for what random faults never reach
+- [simulated-moves](simulated-moves.md): faults and promises when a seat changes hosts
 - [overload](overload.md): safety when every process is late
 - [audit](audit.md): the promises, checked from outside
 - [auditing-upkeep](auditing-upkeep.md): upgrades, keys, backups and doors, checked from outside

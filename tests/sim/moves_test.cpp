@@ -1,7 +1,10 @@
 // Seats that move to spares and back, and arrays that grow and shrink while they run.
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "lab/check/holders.hpp"
+#include "lab/scenario/expectations.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -22,6 +25,89 @@ std::int64_t moves_to(HostId host, const Run& run) {
     moves += std::ranges::count(Holders{unit}.moves(), host, &Move::to);
   }
   return moves;
+}
+
+// On a smaller array. It keeps its hosts, so that their numbers mean the same.
+Run play_kept(std::string_view name) {
+  Scenario scenario = load_scenario(fmt::format(TIDAL_SOURCE_DIR "/scenarios/{}.toml", name));
+  scenario.array.turbines /= 10;
+  for (ScenarioEvent& event : scenario.events) {
+    if (auto* grow = std::get_if<verb::Grow>(&event.verb)) grow->new_turbines /= 10;
+  }
+  Run run = play(scenario);
+  EXPECT_THAT(missed_expectations(scenario, report_json(run.report)), IsEmpty());
+  return run;
+}
+
+TEST(Spares, OneTakesTheSeatsOfAHostThatIsAwayAndHandsThemBack) {
+  for (const char* name : {"spare-takes-over", "host-only-cut-off"}) {
+    const auto run = play_kept(name);
+    EXPECT_EQ(moves_to(40, run), 3) << name;
+    EXPECT_EQ(moves_to(7, run), 3) << name;
+    EXPECT_EQ(count(run, EventKind::displaced), 6) << name;
+    EXPECT_TRUE(run.report.recovered()) << name;
+  }
+}
+
+TEST(Spares, ThreeHostsAndASpareOutliveTwoDeaths) {
+  const auto run = play_kept("second-host-dies");
+  EXPECT_EQ(moves_to(3, run), 40);
+  EXPECT_TRUE(run.report.kept_running());
+  EXPECT_LT(run.report.figures.skew_array_us_p999, 500);
+}
+
+TEST(Spares, NoneIsUsedForADrainedHostOrOneProcessOrManyHosts) {
+  EXPECT_EQ(count(play_kept("spare-stays-idle"), EventKind::drained), 3);
+}
+
+TEST(Spares, APowerCutInAMoveLosesNoSetpoint) {
+  const auto run = play_kept("power-cut-in-a-move");
+  EXPECT_GT(moves_to(7, run), 0);
+  EXPECT_TRUE(run.report.recovered());
+}
+
+// Host 0 is handed its seat while host 1 saves slowly. Then the power fails, and host 2 loses its
+// disk. The parameter is the host that is last to start again.
+using MoveCutShort = testing::TestWithParam<int>;
+
+TEST_P(MoveCutShort, AtAnyStepLosesNoSetpoint) {
+  std::set<std::int64_t> outcomes;
+  for (int after_ms = 0; after_ms < 500; after_ms += 10) {
+    const auto run = play(with_a_spare(fmt::format(R"(
+        {{at_s = 0.1, do = "cut", target = "host:0", for_ms = 1000}},
+        {{at_s = 1.3, do = "slow_disk", target = "host:1", delay_ms = 100, for_ms = 700}},
+        {{at_s = 1.5, do = "hand_back", target = "host:0"}},
+        {{at_s = {0}, do = "kill", target = ["host:all", "plant", "gateway:all"], disk = "unsynced_lost", for_ms = 50}},
+        {{at_s = {0}, do = "kill", target = "host:2", disk = "empty", for_ms = 50}},
+        {{at_s = {0}, do = "kill", target = "host:{1}", for_ms = 2000}},
+        {{at_s = 6.5, do = "restart_turbine", target = "turbine:0"}})",
+                                                   1.5 + after_ms / 1e3, GetParam()),
+                                       {.duration_s = 7, .setpoints_per_s = 100}));
+    EXPECT_TRUE(run.report.recovered()) << after_ms;
+    outcomes.insert(static_cast<std::int64_t>(run.report.figures.moves));
+  }
+  // Only to the spare; back as well; and back, but undone by the cold start.
+  EXPECT_THAT(outcomes, testing::ElementsAre(1, 2, 3));
+}
+
+INSTANTIATE_TEST_SUITE_P(Spares, MoveCutShort, testing::Values(0, 3));
+
+TEST(Stages, GrowthAndRetirementCostNoCycle) {
+  const auto run = play_kept("growth");
+  EXPECT_EQ(run.report.run.turbines(), 40);
+  EXPECT_GT(run.report.figures.turbine_cycles, 30 * 1000 + 10 * 700);  // the new ones are judged
+  EXPECT_GT(run.report.figures.moves, 0);
+  EXPECT_TRUE(run.report.recovered());
+}
+
+TEST(Stages, OneThatCannotBeFinishedFailsTheRunButStopsNothing) {
+  const auto run = simulate(scenario_with(R"(
+      {at_s = 0.1, do = "grow", new_hosts = 1},
+      {at_s = 0.1, do = "kill", target = "host:3"})",
+                                          {.turbines = 4}));
+  EXPECT_THAT(run.failures, testing::ElementsAre("a stage was not finished"));
+  EXPECT_TRUE(run.report.passed() && run.report.recovered());
+  EXPECT_EQ(run.report.figures.unserved, 0);
 }
 
 // A candidate is left over from the first takeover, and its time runs out during the second.

@@ -129,9 +129,15 @@ Scenario with_moves(Scenario scenario, Dice& dice, bool tolerated) {
   if (dice.chance(0.2)) draw_races(scenario, dice);
   if (dice.chance(0.25)) return with_a_move_cut_short(scenario, dice);
   if (tolerated && dice.chance(0.3)) return with_a_host_lost(scenario, dice, fault_span);
-  if (dice.chance(0.3)) return with_stages(scenario, dice, fault_span);
-  scenario = with_spares(scenario, dice, fault_span);
-  return dice.chance(0.3) ? with_stages(scenario, dice, fault_span) : scenario;
+  if (dice.chance(0.7)) {
+    scenario = with_spares(scenario, dice, fault_span);
+    if (dice.chance(0.7)) return scenario;
+  }
+  // Faults that overlap can swallow an undrain, and a drain rightly holds up a stage.
+  std::erase_if(scenario.events, [&](const ScenarioEvent& event) {
+    return !tolerated && std::holds_alternative<verb::Drain>(event.verb);
+  });
+  return with_stages(scenario, dice, fault_span);
 }
 
 // An engineer is called only if more than one disk of some unit may have been destroyed.

@@ -1,0 +1,74 @@
+// What the checker and the exports make of a run in which a spare has taken a dead host's seat.
+#include <gmock/gmock.h>
+
+#include "lab/check/check.hpp"
+#include "lab/check/export.hpp"
+#include "lab/check/holders.hpp"
+#include "os/scratch_folder.hpp"
+#include "schedule/config/toml_table.hpp"
+#include "sim/play.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class MovedRecords : public testing::Test {
+ protected:
+  static constexpr HostId spare = 3;
+
+  static Scenario scenario() {
+    Scenario made = scenario_with(R"({at_s = 0.1, do = "kill", target = "host:0"},
+                                     {at_s = 0.2, do = "pause", target = "host:3", for_ms = 50})");
+    made.array.spares = 1;
+    made.array.spare_after = 1s;
+    return made;
+  }
+
+  std::string complaints() { return lab::summarize(check(run.report.run, run.evidence)); }
+
+  sim::Run run = play(scenario());
+  UnitEvidence& unit = run.evidence.units.at(0);
+  Move move = Holders{unit}.moves()[0];
+};
+
+TEST_F(MovedRecords, ADecisionOfTheOldHostBreaksP7) {
+  std::ranges::find(unit.decisions, spare, &Noted<Decided>::host)->host = move.from;
+  EXPECT_THAT(complaints(), HasSubstr("decided on host 0, but 3 held its seat"));
+}
+
+TEST_F(MovedRecords, AnAcknowledgementNeedsTheDecisionsOfTwoHolders) {
+  Noted<Requested>& request = unit.requests.at(unit.requests.size() / 2);
+  request.at = request.sent;
+  EXPECT_THAT(complaints(), HasSubstr("acknowledged before two holders"));
+}
+
+TEST_F(MovedRecords, ASpareThatDidNotWaitBreaksP7) {
+  run.report.run.spare_after = 1500ms;
+  EXPECT_THAT(complaints(), HasSubstr("spare 3 was given seat"));
+}
+
+TEST_F(MovedRecords, TheDeadHostExcusesNoGapOnceTheSpareIsWhole) {
+  const Cycle first = move.cycle + 50;
+  const auto other = static_cast<Seat>((move.seat + 1) % replicas_per_unit);
+  const Fault pause{.kind = FaultKind::pause, .until = move.at + 700ms};
+  unit.faults.push_back({pause, move.at + 400ms, 0, other, Holders{unit}.in(other, first)});
+  std::erase_if(unit.commands,
+                [&](const Judged& it) { return it.cycle >= first && it.cycle < first + 3; });
+  EXPECT_THAT(complaints(), HasSubstr("missed 3 cycles in a row, with at most one replica lost"));
+}
+
+TEST_F(MovedRecords, TheExportEndsTheFaultWithTheMoveAndLeavesOutThatOfTheIdleSpare) {
+  const ScratchFolder folder;
+  const std::filesystem::path out = folder / "run";
+  simulate_into(out, scenario());
+  export_csv(out);
+  EXPECT_THAT(read_text_file(out / "moves.csv"),
+              testing::EndsWith(fmt::format("\n0,{},{},0,3\n", move.cycle.value, move.seat)));
+  const std::string faults = read_text_file(out / "faults.csv");
+  EXPECT_THAT(faults, testing::EndsWith(fmt::format(",{}\n", move.cycle.value)));
+  EXPECT_EQ(std::ranges::count(faults, '\n'), 2);
+}
+
+}  // namespace
+}  // namespace tidal::lab::sim
