@@ -18,11 +18,9 @@ class MovedRecords : public testing::Test {
   static constexpr HostId spare = 3;
 
   static Scenario scenario() {
-    Scenario made = scenario_with(R"({at_s = 0.1, do = "kill", target = "host:0"},
-                                     {at_s = 0.2, do = "pause", target = "host:3", for_ms = 50})");
-    made.array.spares = 1;
-    made.array.spare_after = 1s;
-    return made;
+    return scenario_with(R"({at_s = 0.1, do = "kill", target = "host:0"},
+                            {at_s = 0.2, do = "pause", target = "host:3", for_ms = 50})",
+                         {.spares = 1, .spare_after_s = 1});
   }
 
   std::string complaints() { return lab::summarize(check(run.report.run, run.evidence)); }

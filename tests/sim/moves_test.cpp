@@ -12,13 +12,6 @@ namespace {
 
 using testing::IsEmpty;
 
-Scenario with_a_spare(std::string_view events, const Setting& setting) {
-  Scenario scenario = scenario_with(events, setting);
-  scenario.array.spares = 1;
-  scenario.array.spare_after = 500ms;
-  return scenario;
-}
-
 std::int64_t moves_to(HostId host, const Run& run) {
   std::int64_t moves = 0;
   for (const UnitEvidence& unit : run.evidence.units) {
@@ -73,7 +66,7 @@ using MoveCutShort = testing::TestWithParam<int>;
 TEST_P(MoveCutShort, AtAnyStepLosesNoSetpoint) {
   std::set<std::int64_t> outcomes;
   for (int after_ms = 0; after_ms < 500; after_ms += 10) {
-    const auto run = play(with_a_spare(fmt::format(R"(
+    const auto run = play(fmt::format(R"(
         {{at_s = 0.1, do = "cut", target = "host:0", for_ms = 1000}},
         {{at_s = 1.3, do = "slow_disk", target = "host:1", delay_ms = 100, for_ms = 700}},
         {{at_s = 1.5, do = "hand_back", target = "host:0"}},
@@ -81,8 +74,8 @@ TEST_P(MoveCutShort, AtAnyStepLosesNoSetpoint) {
         {{at_s = {0}, do = "kill", target = "host:2", disk = "empty", for_ms = 50}},
         {{at_s = {0}, do = "kill", target = "host:{1}", for_ms = 2000}},
         {{at_s = 6.5, do = "restart_turbine", target = "turbine:0"}})",
-                                                   1.5 + after_ms / 1e3, GetParam()),
-                                       {.duration_s = 7, .setpoints_per_s = 100}));
+                                      1.5 + after_ms / 1e3, GetParam()),
+                          {.duration_s = 7, .setpoints_per_s = 100, .spares = 1});
     EXPECT_TRUE(run.report.recovered()) << after_ms;
     outcomes.insert(static_cast<std::int64_t>(run.report.figures.moves));
   }
@@ -113,12 +106,12 @@ TEST(Stages, OneThatCannotBeFinishedFailsTheRunButStopsNothing) {
 // A candidate is left over from the first takeover, and its time runs out during the second.
 TEST(Spares, AReplicaThatHasJustBeenAdmittedIsNotEndedAsAStaleCandidate) {
   for (int at_ms = 2000; at_ms < 2400; at_ms += 10) {
-    const auto run = play(with_a_spare(fmt::format(R"(
+    const auto run = play(fmt::format(R"(
         {{at_s = 0.1, do = "kill", target = "host:0", for_ms = 900}},
         {{at_s = 1.2, do = "hand_back", target = "host:0"}},
         {{at_s = {}, do = "kill", target = "host:0"}})",
-                                                   at_ms / 1e3),
-                                       {.duration_s = 4}));
+                                      at_ms / 1e3),
+                          {.duration_s = 4, .spares = 1});
     const auto admissions = count(run, &UnitEvidence::events, [](const Noted<Event>& event) {
       return event.kind == EventKind::admitted && event.host == 3;
     });

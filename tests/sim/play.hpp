@@ -16,23 +16,25 @@ struct Setting {
   double setpoints_per_s = 20;
   int horizon_cycles = Timing{}.horizon_cycles;
   std::int64_t ride_through_ms = Timing{}.ride_through / 1ms;
+  int spares = 0;
+  double spare_after_s = 0.5;
 };
 
 // `events` are TOML inline tables, separated by commas.
 inline Scenario scenario_with(std::string_view events, const Setting& setting = {}) {
-  return parse_scenario(
-      fmt::format(R"(
+  return parse_scenario(fmt::format(R"(
       name = "test"
       duration_s = {}
-      array = {{ turbines = {}, hosts = {} }}
+      array = {{ turbines = {}, hosts = {}, spares = {}, spare_after_s = {} }}
       timing = {{ horizon_cycles = {}, ride_through_ms = {} }}
       clocks = {{ drift_ppm = 200, pattern = "extremes" }}
       operators = {{ count = 2, setpoints_per_s = {} }}
       {})",
-                  setting.duration_s, setting.turbines, setting.hosts, setting.horizon_cycles,
-                  setting.ride_through_ms, setting.setpoints_per_s,
-                  events.empty() ? "" : fmt::format("event = [{}]", events)),
-      "test");
+                                    setting.duration_s, setting.turbines, setting.hosts,
+                                    setting.spares, setting.spare_after_s, setting.horizon_cycles,
+                                    setting.ride_through_ms, setting.setpoints_per_s,
+                                    events.empty() ? "" : fmt::format("event = [{}]", events)),
+                        "test");
 }
 
 // Whatever else a test looks at, every promise must hold.
