@@ -50,7 +50,7 @@ monitor adds the reports up by host. It only starts candidates, so a monitor tha
 It counts a host among the dead when a quarter of its places are silent, but replaces it only at half. With one threshold, a failure of many hosts could
 pass for the failure of one, since it also takes away those who would report it.
 
-Left as it is: a replica on a spare reads no distant clocks, and a spare ignores zones.
+Left as it is: a spare ignores zones.
 
 ## On separate machines
 

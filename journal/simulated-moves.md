@@ -29,6 +29,9 @@ the checker should not take their word. It reads the holders off the configurati
 - That every stage can finish once the faults have ended. Faults can swallow an undrain, and a
   drained unit rightly refuses to move another seat. So drawn stages meet drains only in runs with
   one fault at a time.
+- That a replica on a spare needs no distant clocks. Those links avoid sharing a host, so three hosts
+  that had lost two had none left, and 40 units drifted 1.3 ms apart in 4 s. A spare's replicas now
+  read each other.
 
 ## What the campaign found
 

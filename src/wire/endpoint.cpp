@@ -98,7 +98,7 @@ std::optional<LocalTime> Endpoint::last_heard(Instance peer) const {
 
 std::size_t Endpoint::index_of(TurbineId unit) const { return is_in_unit(self_) ? 0 : unit; }
 
-// A replica of another unit is read only for its clock, and only on its planned host.
+// A replica of another unit is read only for its clock, and only on one host.
 bool Endpoint::is_seat_of_interest(NodeId peer) const {
   return peer.is_replica() && (!is_in_unit(self_) || peer.unit == self_.unit);
 }

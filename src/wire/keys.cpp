@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <set>
 
 namespace tidal {
 namespace {
@@ -50,6 +51,21 @@ std::vector<NodeId> nodes_known_to(NodeId node, const Schedule& schedule) {
   return nodes;
 }
 
+// A spare runs the replicas of one planned host, and those read each other's clocks. Or else a
+// small array that has lost two hosts would have no link left between its units. They form a
+// de Bruijn graph, in which each has four peers at most and is a few links from every other.
+std::set<NodeId> distant_peers_on_spare(NodeId self, const Schedule& schedule) {
+  static_assert(limits::distant_peers >= 4);
+  const std::vector<NodeId> all = schedule.replicas_on(schedule.planned(self).host);
+  const auto own = static_cast<std::size_t>(std::ranges::find(all, self) - all.begin());
+  std::set<NodeId> peers;
+  for (const std::size_t other : {2 * own, 2 * own + 1, own / 2, (own + all.size()) / 2}) {
+    peers.insert(all[other % all.size()]);
+  }
+  peers.erase(self);
+  return peers;
+}
+
 }  // namespace
 
 // SipHash with a 128-bit result: a keyed function made for short inputs, which needs no nonce.
@@ -69,14 +85,20 @@ const LinkKeys* Keyring::find(Instance self, Instance peer) const {
   return found != links.end() && ends_of(*found) == std::pair{self, peer} ? &*found : nullptr;
 }
 
-// Distant clocks are read only between planned instances.
+// Distant clocks are read between planned instances, and between those on one spare.
 std::vector<Instance> partners_of(Instance self, const Schedule& schedule) {
   std::vector<Instance> partners;
   for (const NodeId node : nodes_known_to(self.node, schedule)) {
     const auto instances = schedule.instances_of(node);
     partners.insert(partners.end(), instances.begin(), instances.end());
   }
-  if (!self.node.is_replica() || self != schedule.planned(self.node)) return partners;
+  if (!self.node.is_replica()) return partners;
+  if (schedule.is_spare(self.host)) {
+    for (const NodeId distant : distant_peers_on_spare(self.node, schedule)) {
+      partners.push_back({distant, self.host});
+    }
+  }
+  if (self != schedule.planned(self.node)) return partners;
   for (const NodeId distant :
        schedule.units[self.node.unit].replicas[self.node.seat].distant_peers) {
     partners.push_back(schedule.planned(distant));
