@@ -5,8 +5,8 @@ import os
 from collections import namedtuple
 from concurrent.futures import ThreadPoolExecutor
 
-Saved = namedtuple("Saved", "cycle ceiling latch secured")
-NOTHING = Saved(0, 0, (0, 0, False), (0, 0))
+Saved = namedtuple("Saved", "cycle ceiling latch secured assignment")
+NOTHING = Saved(0, 0, (0, 0, False), (0, 0), (0, ()))
 
 
 class Memory:

@@ -37,7 +37,8 @@ class Turbine:
         self.restarting = saved.cycle > 0
         self.sampled_on_time = False
         self.clock = Clock(charter, self.start_of(saved.ceiling + 1) - time.monotonic_ns())
-        self.port = Port(charter, self.clock)
+        self.port = Port(charter, self.clock, saved.assignment)
+        self.seats = self.port.seats
         self.fence = Fence(log, charter, Stop(log, charter, saved.latch), tuple(saved.secured))
         self.rotor = Rotor()
         self.earlier = []  # what the last samples said
@@ -71,7 +72,7 @@ class Turbine:
     def offer(self, frame, timely):
         sender = frame.header.from_seat
         if frame.kind == frames.MAJORITY_COMMAND:
-            if signed := frames.parse_majority_command(frame.fields, self.port.keys):
+            if signed := frames.parse_majority_command(frame.fields, self.seats.keys()):
                 self.fence.offer_majority(*signed, sender, timely)
         elif frame.kind == frames.SOLO_COMMAND and timely:
             self.fence.offer_solo(*frames.parse_solo_command(frame.fields), sender)
@@ -103,7 +104,7 @@ class Turbine:
 
     def sample(self, cycle):
         now_ns = time.monotonic_ns()
-        hears = [link.heard_within(2 * self.cycle_ns, now_ns) for link in self.port.links]
+        hears = [link.heard_within(2 * self.cycle_ns, now_ns) for link in self.seats.holders()]
         measurements = self.rotor.measure()
         earlier = [each for each in self.earlier if cycle - each[0] <= REPEATED_CYCLES]
         self.earlier = [*earlier, (cycle, *measurements, self.fence.stop.latch.cause)]
@@ -117,12 +118,16 @@ class Turbine:
             self.rotor.stop(self.cycle_ns / SECOND_NS)
         asked = self.memory.asked
         due = (self.last_opened - asked.cycle) * self.cycle_ns >= SECOND_NS
+        if self.seats.assignment.since != asked.assignment[0]:
+            log("assigned", cycle=self.last_opened, hosts=self.seats.assignment.hosts)
+            due = True
         if due or self.fence.stop.latch != tuple(asked.latch):
             self.save(self.last_opened)
 
     def save(self, cycle):
         ceiling = cycle + CEILING_AHEAD_NS // self.cycle_ns
-        return self.memory.save(Saved(cycle, ceiling, self.fence.stop.latch, self.fence.secured))
+        latch, secured = self.fence.stop.latch, self.fence.secured
+        return self.memory.save(Saved(cycle, ceiling, latch, secured, self.seats.assignment))
 
 
 def main():

@@ -22,6 +22,7 @@ BriefBoard::BriefBoard(Descriptor inherited)
       }()) {}
 
 void BriefBoard::post(Bytes brief, std::span<const Charter> charters) {
+  ensure(charters.size() <= head().most_charters, "a process cannot gain a node");
   const std::size_t brief_offset = window_for(charters.size()).bytes;
   reserve_memory(file_, brief_offset + brief.size());
   const Mapping whole{descriptor(), {0, brief_offset + brief.size()}};

@@ -69,6 +69,8 @@ const char* this_commit();
 
 // With commit, hosts, spares, timing and phases filled in.
 RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule);
+// For a run that goes through stages.
+RunInfo describe_run(std::string name, RunKind kind, const Schedule& first, const Schedule& last);
 
 // Both throw InputError.
 void write_run_info(const std::filesystem::path& run, const RunInfo& info);

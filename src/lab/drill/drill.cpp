@@ -12,7 +12,6 @@
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "record/run_folder.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -22,13 +21,18 @@ constexpr Duration start_poll_period = 2ms;
 constexpr Duration chore_period = 100ms;
 constexpr int closing_cycles = 10;  // for the last acknowledged setpoint to reach its actuator
 
-RunInfo claim_folder(const Scenario& scenario, const Schedule& schedule,
-                     const std::filesystem::path& out) {
-  RunInfo info = describe_run(scenario.name, RunKind::drill, schedule);
+RunInfo claim_folder(const Scenario& scenario, std::span<const Schedule> plans, const std::filesystem::path& out) {
+  RunInfo info = describe_run(scenario.name, RunKind::drill, plans.front(), plans.back());
   info.seed = scenario.seed;
   info.sync_off = scenario.clocks.sync == Sync::off;
   claim_run_folder(out, info);
   return info;
+}
+
+// With all its stages.
+ArrayConfig last_config(const Scenario& scenario) {
+  const std::vector<ArrayConfig> stages = stage_configs(scenario);
+  return stages.empty() ? array_config(scenario) : stages.back();
 }
 
 // Where each replica and turbine begins. A refuge is watched too, even if it has no tenant yet.
@@ -48,8 +52,8 @@ std::map<os::Core, Instances> tenants_of_cores(const Schedule& schedule,
   return tenants;
 }
 
-// Keeps the director's appointments until the scenario's end.
-std::jthread direct(Director& director, Acknowledgements& acknowledgements,
+// Keeps the director's appointments until the scenario's end, and its schedule up to date.
+std::jthread direct(Director& director, Schedule& schedule, const StageRunner& stages, Acknowledgements& acknowledgements,
                     const std::vector<os::Core>& cores) {
   return std::jthread{[&, cores](const std::stop_token& stop) {
     take_place(cores, director_priority);
@@ -59,6 +63,8 @@ std::jthread direct(Director& director, Acknowledgements& acknowledgements,
         director.acknowledged(turbine);
       }
       over = os::true_now() >= director.end();
+      const Schedule& in_force = stages.plan_in_force();
+      if (in_force.fingerprint != schedule.fingerprint) schedule = in_force;
       director.run_due();
     }
   }};
@@ -75,10 +81,9 @@ class Drill {
           "Without the right to real-time priority nothing is pinned: expect missed cycles. A "
           "stall of any core counts as a fault of every node, which makes P4 easier to keep.");
     }
-    Witness witness{tenants_of_cores(schedule_, supervisor_), scenario_.timing.slot};
     const bool played_out = play(await_first_commands());
     supervisor_.stop();
-    const Stalls stalls = witness.testify(logbook_, info_, supervisor_.moves());
+    const Stalls stalls = witness_.testify(logbook_, info_, supervisor_.moves());
     setting_.tell(
         fmt::format("Meanwhile cores stalled for {} slots or more {} times, for at most {:.1f} ms. "
                     "Replicas changed cores {} times.",
@@ -89,6 +94,9 @@ class Drill {
       throw std::runtime_error(fmt::format(
           "the drill was cut short; `tidal check {}` judges what ran", setting_.out.string()));
     }
+    if (!stage_trouble_.empty()) {
+      throw std::runtime_error("a stage was not finished: " + stage_trouble_);
+    }
   }
 
  private:
@@ -96,7 +104,7 @@ class Drill {
     return {
         .schedule = schedule_,
         .share = os::Share::whole(schedule_.config),
-        .keyring = os::SiteKeys::drawn().keyring_for(os::Share::whole(schedule_.config), schedule_),
+        .keyring = keys_.keyring_for(os::Share::whole(schedule_.config), schedule_),
         .token = access_.token,
         .programs = setting_.programs,
         .data = setting_.out / "data",
@@ -106,6 +114,20 @@ class Drill {
         .first_cycle = scenario_.array.first_cycle,
         .lab = &lab_,
         .sync = scenario_.clocks.sync};
+  }
+
+  void reload(const Schedule& next) {
+    const os::Share share = os::Share::whole(next.config);
+    supervisor_.reload(next, share, keys_.keyring_for(share, next));
+    witness_.add(tenants_of_cores(next, supervisor_));
+  }
+
+  void note(const StageRunner::Outcome& stages) {
+    info_.retired_turbines = stages.retired;
+    stage_trouble_ = stages.trouble;
+    for (const Duration took : stages.took) {
+      setting_.tell(fmt::format("A stage was finished in {:.1f} s.", in_s(took)));
+    }
   }
 
   TrueTime await_first_commands() {
@@ -130,14 +152,14 @@ class Drill {
     disks_.keep_copies(supervisor_);
     Acknowledgements acknowledgements;
     ControlRoom control_room{scenario_, access_, logbook_, acknowledgements};
-    ProcessExecutor executor{
-        {schedule_, lab_, supervisor_, switchboard_, disks_, control_room, logbook_}};
+    StageRunner stages{plans_, access_, control_room, std::bind_front(&Drill::reload, this)};
+    ProcessExecutor executor{{plans_.back(), everyone_, lab_, supervisor_, switchboard_, disks_, control_room, stages, logbook_}};
     setting_.began(access_);
     const ResourceMeter meter{supervisor_};
     Director director{scenario_, schedule_, executor};
 
     const TrueTime end = director.end();
-    std::jthread directing = direct(director, acknowledgements, supervisor_.spare_cores());
+    std::jthread directing = direct(director, schedule_, stages, acknowledgements, supervisor_.spare_cores());
     const bool played_out = do_chores_until(end);
     if (!played_out) directing.request_stop();
     directing.join();
@@ -146,6 +168,7 @@ class Drill {
     info_.judged_until = std::min(end, os::true_now());
     info_.resources = meter.read();
     setting_.ended();
+    note(stages.finish());
 
     if (const Views views = control_room.finish(); views.asked > 0) {
       setting_.tell(
@@ -169,24 +192,25 @@ class Drill {
 
   const Scenario& scenario_;
   const DrillSetting& setting_;
-  os::LoopbackLease lease_{array_config(scenario_)};
-  Schedule schedule_ = plan(lease_.config());
+  os::LoopbackLease lease_{last_config(scenario_)};
+  const std::vector<Schedule> plans_ = plans_up_to(lease_.config());
+  Schedule schedule_ = plans_.front();  // the director's, once it runs
+  const Instances everyone_ = all_instances(scenario_, schedule_);
+  const os::SiteKeys keys_ = os::SiteKeys::drawn();
+  std::string stage_trouble_;
   gateway::Access access_{os::gateway_urls(schedule_.config), os::random_secret()};
-  RunInfo info_ = claim_folder(scenario_, schedule_, setting_.out);
+  RunInfo info_ = claim_folder(scenario_, plans_, setting_.out);
   Logbook logbook_{setting_.out};
-  os::LabBlock lab_{all_instances(schedule_)};
+  os::LabBlock lab_{everyone_};
   Disks disks_{scenario_, lab_};
   os::Supervisor supervisor_{launch()};  // after all that its processes use
-  Switchboard switchboard_{schedule_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};
+  Switchboard switchboard_{plans_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};
+  Witness witness_{tenants_of_cores(schedule_, supervisor_), scenario_.timing.slot};
 };
 
 }  // namespace
 
 void run_drill(const Scenario& scenario, const DrillSetting& setting) {
-  if (std::ranges::any_of(scenario.events, is_stage)) {
-    throw InputError{
-        "a drill cannot grow or retire: use `tidal sim`, or `tidal up` and `tidal grow`"};
-  }
   Drill{scenario, setting}.run();
 }
 

@@ -10,6 +10,7 @@
 #include "lab/drill/crew.hpp"
 #include "lab/drill/disks.hpp"
 #include "lab/drill/hogs.hpp"
+#include "lab/drill/stage_runner.hpp"
 #include "lab/drill/switchboard.hpp"
 #include "lab/scenario/executor.hpp"
 #include "os/true_clock.hpp"
@@ -18,12 +19,14 @@ namespace tidal::lab {
 
 // What an executor works with.
 struct Rig {
-  const Schedule& schedule;
+  const Schedule& last_plan;
+  const Instances& everyone;
   const os::LabBlock& lab;
   os::Supervisor& supervisor;
   Switchboard& switchboard;
   Disks& disks;
   ControlRoom& control_room;
+  StageRunner& stages;
   Logbook& logbook;
 };
 
@@ -62,7 +65,7 @@ class ProcessExecutor final : public Executor {
   void hand_back(const std::vector<HostId>& hosts) override {
     for (const HostId host : hosts) rig_.control_room.hand_back(host);
   }
-  void begin_stage() override {}  // a drill refuses such a scenario
+  void begin_stage() override { rig_.stages.ask_for_stage(); }
 
  private:
   void signal(const Instances& nodes, int number);

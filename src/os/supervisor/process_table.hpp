@@ -14,7 +14,7 @@ namespace tidal::os {
 
 struct Process {
   explicit Process(const Post& first)
-      : post(first), board(first.first().is_turbine() ? limits::turbines : 1) {}
+      : post(first), board(first.nodes.size()) {}
 
   Post post;  // only for the thread that changes the set
   BriefBoard board;

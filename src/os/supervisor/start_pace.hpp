@@ -1,4 +1,4 @@
-// Spreads a crowd of restarts. A start takes milliseconds of the cores that gateways run on, so
+// Spreads a crowd of starts in a running array. A start takes milliseconds of the cores that gateways run on, so
 // hundreds at once would leave operators unanswered. One host's controllers do not wait.
 #pragma once
 
