@@ -466,11 +466,12 @@ TEST_F(SiteWithASpare, ItKeepsItsPlacesThroughARestartAndGivesThemUpWhenTheyAreH
 }
 
 TEST_F(SiteWithASpare, UnitsFormAgainWithTheSparesDisksWhenAllHostsRestart) {
+  const Cycle killed = gateway::Client{access()}.summary().value().cycle;
   kill({1, 2, spare});
   start({0, 1, 2, spare});
   EXPECT_TRUE(eventually([&] {
     tidal({"restart", "--all"});
-    return is_healthy(access());
+    return gateway::Client{access()}.summary().value().cycle > killed + 100 && is_healthy(access());
   }));
   EXPECT_TRUE(comes_to_serve_with(spare));
   expect_the_setpoint();

@@ -11,6 +11,15 @@ namespace {
 constexpr Duration look_period = 50ms;
 constexpr Duration last_requests_wait = 200ms;  // for those to a turbine that is to be retired
 
+// False if it was told to stop first.
+bool await(const std::stop_token& stop, const std::function<bool()>& is_done) {
+  while (!stop.stop_requested()) {
+    std::this_thread::sleep_for(look_period);
+    if (is_done()) return !stop.stop_requested();
+  }
+  return false;
+}
+
 }  // namespace
 
 std::vector<Schedule> plans_up_to(const ArrayConfig& last) {
@@ -40,17 +49,17 @@ StageRunner::StageRunner(std::span<const Schedule> plans, const gateway::Access&
 
 StageRunner::Outcome StageRunner::finish() {
   thread_ = {};
-  if (in_force_ != asked_ && outcome_.trouble.empty()) outcome_.trouble = "the time ran out";
+  if (2 * outcome_.took.size() != asked_ && outcome_.trouble.empty()) outcome_.trouble = "the time ran out";
   return outcome_;
 }
 
 void StageRunner::run(const std::stop_token& stop) {
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(look_period)) {
-    if (in_force_ == asked_) continue;
+  while (await(stop, [this] { return in_force_ != asked_; })) {
     const TrueTime began = os::true_now();
     begin_stage();
-    if (!move_seats(stop)) return;
+    if (!await(stop, [this] { return move_seats(); })) return;
     reload_next();
+    if (!await(stop, [this] { return are_all_served(); })) return;
     control_room_.serve_only(plan_in_force().config.turbines_in_service());
     outcome_.took.push_back(os::true_now() - began);
   }
@@ -69,14 +78,15 @@ void StageRunner::begin_stage() {
   reload_next();
 }
 
-// False if it was told to stop first.
-bool StageRunner::move_seats(const std::stop_token& stop) {
-  while (!stop.stop_requested()) {
-    std::this_thread::sleep_for(look_period);
-    const gateway::Reply reply = client_.move_places(std::nullopt);
-    if (gateway::units_yet_to_move(reply, plan_in_force()) == 0) return !stop.stop_requested();
-  }
-  return false;
+// Says whether all have moved.
+bool StageRunner::move_seats() {
+  return gateway::units_yet_to_move(client_.move_places(std::nullopt), plan_in_force()) == 0;
+}
+
+bool StageRunner::are_all_served() {
+  const std::optional<gateway::Summary> seen = client_.summary();
+  return seen && std::cmp_greater_equal(seen->commanded + seen->stopped,
+                                        plan_in_force().config.turbines_in_service().size());
 }
 
 void StageRunner::reload_next() {

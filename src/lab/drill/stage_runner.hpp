@@ -1,5 +1,6 @@
 // A drill's `tidal grow` and `tidal retire`. For each stage the supervisor takes the new plan, a
 // gateway is asked to move seats until all have moved, and the supervisor takes the finished plan.
+// Operators turn to the new turbines once those are served, as when the command has said "done".
 #pragma once
 
 #include <atomic>
@@ -37,7 +38,8 @@ class StageRunner {
  private:
   void run(const std::stop_token& stop);
   void begin_stage();
-  bool move_seats(const std::stop_token& stop);
+  bool move_seats();
+  bool are_all_served();
   void reload_next();
 
   std::span<const Schedule> plans_;
