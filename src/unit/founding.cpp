@@ -1,11 +1,11 @@
 #include "unit/founding.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidal {
 
 void Founding::add(Seat seat, Incarnation incarnation, const Offer& offer) {
+  if (offers() == 0) best_ = offer.book;
   incarnations_[seat] = incarnation;
   latest_ = std::max(
       {latest_, offer.latest, offer.book.version.formation + 1, offer.book.configuration.since});
@@ -23,15 +23,11 @@ Hold Founding::hold(Version secured) const {
   return best_.version < secured ? Hold::setpoints_lost : Hold::none;
 }
 
-GroundState Founding::state(Seat founder, Hash vocabulary, const Configuration& configuration,
+GroundState Founding::state(Seat founder, const Configuration& configuration,
                             const UnitHosts& offerers) const {
-  GroundState state{.cycle = latest_, .book = best_};
+  GroundState state{.cycle = latest_, .law = {configuration.law}, .book = best_};
   state.book.version.formation = latest_;
   state.book.configuration = configuration;
-  if (std::exchange(state.book.vocabulary, vocabulary) != vocabulary) {
-    state.book.in_force.setpoints.tuning = {};
-    for (PendingOrders& each : state.book.pending) each.orders.setpoints.tuning = {};
-  }
   state.membership.leader = founder;
   state.membership.drain = {drain_.seat, latest_};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {

@@ -52,7 +52,7 @@ bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
   const Configuration& current = keeper_.book().configuration;
   if (!is_one_change(current, wanted)) return false;
   const std::optional<Seat> moved = moved_seat(current, wanted);
-  if (!moved) return wanted.law == build_.law && wanted.format == build_.frames;
+  if (!moved) return contains(build_.laws, wanted.law) && wanted.format == build_.frames;
   // A drained replica may be switched off at any moment, and would then leave only one.
   const std::optional<Seat> drained = membership().drain.seat;
   return drained.value_or(*moved) == *moved && can_move(*moved, wanted.assignment.hosts, now);
@@ -161,7 +161,7 @@ Configuration Replica::founding_configuration() const {
     configuration.assignment = assignment_;
   }
   configuration.since = std::max(configuration.since, configuration.assignment.since);
-  configuration.law = build_.law;
+  configuration.law = law_of(configuration);
   configuration.format = build_.frames;
   return configuration;
 }

@@ -173,8 +173,9 @@ struct Offer {
 // What a replica says in a cycle in which it has nothing else to say.
 struct Standing {
   Epoch promised;
-  bool joining = false;  // it is no member
-  Hash law{};            // a newcomer that would compute differently is not admitted
+  bool joining = false;              // it is no member
+  LawFingerprints laws;              // a newcomer that lacks its unit's law is not admitted
+  bool disagrees_with_both = false;  // see unit/divergence.hpp
 };
 
 // ---- Between replicas and gateways; a gateway sends Request, Override or an order ----
@@ -244,6 +245,8 @@ struct Report {
   Hash hash{};
   Membership membership;
   Actuation actuation;
+  Hash law{};  // that is running
+  LawFault law_fault = LawFault::none;
   Edition newest;  // in force or about to be; what the sender would offer to form from
   SavedStop saved_stop;
   Configuration configuration;

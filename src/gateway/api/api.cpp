@@ -41,6 +41,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
       demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo),
       host_routes_(router_, reconfigurations_, gateway, loop, watch_, setup_.index),
+      law_routes_(router_, reconfigurations_, gateway.view(), watch_),
       status_routes_(router_, gateway.view(), watch_),
       alarm_routes_(router_, watch_),
       history_routes_(router_, watch_),

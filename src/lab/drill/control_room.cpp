@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/json/laws.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::lab {
@@ -70,6 +71,12 @@ void ControlRoom::hand_back(HostId host) {
 void ControlRoom::serve_only(std::vector<TurbineId> turbines) {
   const std::scoped_lock lock{shift_mutex_};
   served_ = std::move(turbines);
+}
+
+void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
+  clients_.front().reconfigure(gateway::law_switch_path,
+                               to_json(gateway::LawSwitch{turbines, std::string{law}}),
+                               [](const gateway::Reply&) {});
 }
 
 Views ControlRoom::finish() {

@@ -33,6 +33,7 @@ class ControlRoom {
   void reform(TurbineId turbine);
   void set_drained(HostId host, bool drained);
   void hand_back(HostId host);
+  void set_law(const std::vector<TurbineId>& turbines, std::string_view law);
 
   // Requests leave out any other turbine from now on. Any thread may call this.
   void serve_only(std::vector<TurbineId> turbines);

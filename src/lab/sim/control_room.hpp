@@ -22,6 +22,7 @@ class ControlRoom {
   void reform(TurbineId turbine);
   void set_drained(HostId host, bool drained);
   void hand_back(const std::vector<HostId>& hosts);
+  void set_law(const std::vector<TurbineId>& turbines, std::string_view law);
 
   // They pass over what they are asked to do to any other. Every gateway must know of these.
   void run_only(std::vector<TurbineId> turbines) { turbines_ = std::move(turbines); }
