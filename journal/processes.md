@@ -6,7 +6,7 @@ killed, and die with its supervisor. All figures are from 400 turbines on 40 hos
 
 ## What was chosen
 
-- **The supervisor plans; children are briefed.** A child gets its part of the schedule, with only its own link keys, on an inherited descriptor. It links no parser.
+- **The supervisor plans; children are briefed.** A child gets its part of the schedule, with only its own link keys, in memory that only the two share. It links no parser.
 - **Records go through a ring in the supervisor's memory**, before the datagrams that follow from
   them leave. A buffer in the child would lose the last cycles of a killed leader, which are the ones
   that the checker needs most. Draining 1,600 rings takes 0.06 of a core.
@@ -14,6 +14,26 @@ killed, and die with its supervisor. All figures are from 400 turbines on 40 hos
   started the child, not the process. A thread that starts one child and waits for it makes that
   right by construction, starts children in parallel, and needs no event loop.
 - **Ports and folders are tried before anything starts**, so a mistake gives one message.
+
+## A set of processes that changes
+
+Spares and growth start and end processes while the rest run, and give running ones new links.
+
+| Question | Chosen | Set aside |
+|---|---|---|
+| How a new plan reaches a process | The memory that carried new keys now holds the whole brief, so keys, plans and restarts are one mechanism. A cycle's thread copies its charter from there under a sequence lock. | A pipe, which fills while its reader is paused. Unpacking on another thread, which in a controller may be stuck on its disk. |
+| Where a spare's monitor runs | A thread of the supervisor, which it must tell what to run anyway. | A fifth program, and a channel back. Drills would have killed it for real; now they act that out. |
+| Cores | Each seat has its two cores from the start, on whichever host it runs. Nothing is planned at a takeover, and a reload only adds new nodes. | Planning again at each change, which would move replicas that are serving. The price: an array that has grown a lot under `tidal up` is crowded until it restarts. |
+| Folders | `turbine-7-seat-0` on the seat's first host, and `turbine-7-seat-0-host-40` on any other. | The host in every name, which would strand the setpoints of existing sites. |
+
+Only a spare deletes a folder, when its monitor gives the place up. A monitor that had just started
+first gave a place on its disk two seconds to prove itself. A slow start after a power cut would then have
+deleted a disk that the unit needed. It now waits until it has heard that replica.
+
+A link's key depends on both hosts, so a peer with another plan may have none of the caller's links.
+The roll call would have blamed the keys. The peer now says that it lacks the link, and the caller tries its next.
+
+@FIGURES@
 
 ## Static linking
 

@@ -22,7 +22,10 @@ bool wait_until(const std::stop_token& stop, TrueTime time) {
 
 ControlRoom::ControlRoom(const Scenario& scenario, const gateway::Access& access, Logbook& logbook,
                          Acknowledgements& acknowledgements)
-    : logbook_(logbook), acknowledgements_(acknowledgements), shift_(full_size(scenario).turbines), served_(array_config(scenario).turbines_in_service()) {
+    : logbook_(logbook),
+      acknowledgements_(acknowledgements),
+      shift_(full_size(scenario).turbines),
+      served_(array_config(scenario).turbines_in_service()) {
   const Operators& operators = scenario.operators;
   // Even a scenario without operators needs someone to curtail and restart.
   while (clients_.size() < std::max<std::size_t>(operators.count, 1)) {
@@ -41,7 +44,9 @@ ControlRoom::ControlRoom(const Scenario& scenario, const gateway::Access& access
 
 void ControlRoom::request(OperatorRequest request) {
   std::unique_lock lock{shift_mutex_};
-  std::erase_if(request.turbines, [this](TurbineId turbine) { return !std::ranges::binary_search(served_, turbine); });
+  std::erase_if(request.turbines, [this](TurbineId turbine) {
+    return !std::ranges::binary_search(served_, turbine);
+  });
   if (request.turbines.empty()) return;
   const gateway::Submission submission = shift_.submission_for(request);
   lock.unlock();

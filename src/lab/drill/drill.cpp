@@ -21,7 +21,8 @@ constexpr Duration start_poll_period = 2ms;
 constexpr Duration chore_period = 100ms;
 constexpr int closing_cycles = 10;  // for the last acknowledged setpoint to reach its actuator
 
-RunInfo claim_folder(const Scenario& scenario, std::span<const Schedule> plans, const std::filesystem::path& out) {
+RunInfo claim_folder(const Scenario& scenario, std::span<const Schedule> plans,
+                     const std::filesystem::path& out) {
   RunInfo info = describe_run(scenario.name, RunKind::drill, plans.front(), plans.back());
   info.seed = scenario.seed;
   info.sync_off = scenario.clocks.sync == Sync::off;
@@ -53,8 +54,8 @@ std::map<os::Core, Instances> tenants_of_cores(const Schedule& schedule,
 }
 
 // Keeps the director's appointments until the scenario's end, and its schedule up to date.
-std::jthread direct(Director& director, Schedule& schedule, const StageRunner& stages, Acknowledgements& acknowledgements,
-                    const std::vector<os::Core>& cores) {
+std::jthread direct(Director& director, Schedule& schedule, const StageRunner& stages,
+                    Acknowledgements& acknowledgements, const std::vector<os::Core>& cores) {
   return std::jthread{[&, cores](const std::stop_token& stop) {
     take_place(cores, director_priority);
     for (bool over = false; !over && !stop.stop_requested();) {
@@ -101,19 +102,18 @@ class Drill {
 
  private:
   [[nodiscard]] os::Launch launch() const {
-    return {
-        .schedule = schedule_,
-        .share = os::Share::whole(schedule_.config),
-        .keyring = keys_.keyring_for(os::Share::whole(schedule_.config), schedule_),
-        .token = access_.token,
-        .programs = setting_.programs,
-        .data = setting_.out / "data",
-        .run = setting_.out,
-        .crystal_of = [this](Instance each) { return crystal_of(scenario_, each.node); },
-        .sea = sea_of(scenario_),
-        .first_cycle = scenario_.array.first_cycle,
-        .lab = &lab_,
-        .sync = scenario_.clocks.sync};
+    return {.schedule = schedule_,
+            .share = os::Share::whole(schedule_.config),
+            .keyring = keys_.keyring_for(os::Share::whole(schedule_.config), schedule_),
+            .token = access_.token,
+            .programs = setting_.programs,
+            .data = setting_.out / "data",
+            .run = setting_.out,
+            .crystal_of = [this](Instance each) { return crystal_of(scenario_, each.node); },
+            .sea = sea_of(scenario_),
+            .first_cycle = scenario_.array.first_cycle,
+            .lab = &lab_,
+            .sync = scenario_.clocks.sync};
   }
 
   void reload(const Schedule& next) {
@@ -153,13 +153,15 @@ class Drill {
     Acknowledgements acknowledgements;
     ControlRoom control_room{scenario_, access_, logbook_, acknowledgements};
     StageRunner stages{plans_, access_, control_room, std::bind_front(&Drill::reload, this)};
-    ProcessExecutor executor{{plans_.back(), everyone_, lab_, supervisor_, switchboard_, disks_, control_room, stages, logbook_}};
+    ProcessExecutor executor{{plans_.back(), everyone_, lab_, supervisor_, switchboard_, disks_,
+                              control_room, stages, logbook_}};
     setting_.began(access_);
     const ResourceMeter meter{supervisor_};
     Director director{scenario_, schedule_, executor};
 
     const TrueTime end = director.end();
-    std::jthread directing = direct(director, schedule_, stages, acknowledgements, supervisor_.spare_cores());
+    std::jthread directing =
+        direct(director, schedule_, stages, acknowledgements, supervisor_.spare_cores());
     const bool played_out = do_chores_until(end);
     if (!played_out) directing.request_stop();
     directing.join();

@@ -19,7 +19,8 @@ constexpr int batches_per_burst = 8;
 
 }  // namespace
 
-Flood::Flood(std::span<const Schedule> plans, const std::vector<os::Core>& spare_cores, Random random)
+Flood::Flood(std::span<const Schedule> plans, const std::vector<os::Core>& spare_cores,
+             Random random)
     : socket_({.ip = INADDR_LOOPBACK}) {
   for (const Schedule& schedule : plans) {
     for (const Instance node : all_instances(schedule)) {

@@ -40,7 +40,8 @@ UnitHosts ProcessExecutor::holders_of(TurbineId turbine) {
     const auto claim = [&](Instance each) {
       return std::pair{rig_.lab.panel(each).seated_since.load(), each.host == first};
     };
-    const auto instances = std::ranges::equal_range(rig_.everyone, NodeId{turbine, seat}, {}, &Instance::node);
+    const auto instances =
+        std::ranges::equal_range(rig_.everyone, NodeId{turbine, seat}, {}, &Instance::node);
     holders[seat] = std::ranges::max(instances, {}, claim).host;
   }
   return holders;

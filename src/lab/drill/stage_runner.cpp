@@ -49,7 +49,8 @@ StageRunner::StageRunner(std::span<const Schedule> plans, const gateway::Access&
 
 StageRunner::Outcome StageRunner::finish() {
   thread_ = {};
-  if (2 * outcome_.took.size() != asked_ && outcome_.trouble.empty()) outcome_.trouble = "the time ran out";
+  if (2 * outcome_.took.size() != asked_ && outcome_.trouble.empty())
+    outcome_.trouble = "the time ran out";
   return outcome_;
 }
 

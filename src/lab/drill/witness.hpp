@@ -43,7 +43,9 @@ std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, bool a
 class Witness {
  public:
   // Watches each of these cores on behalf of the nodes that begin there.
-  Witness(const std::map<os::Core, Instances>& tenants, Duration slot) : slot_(slot) { add(tenants); }
+  Witness(const std::map<os::Core, Instances>& tenants, Duration slot) : slot_(slot) {
+    add(tenants);
+  }
   void add(const std::map<os::Core, Instances>& tenants);  // some may be known already
 
   // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
@@ -52,7 +54,7 @@ class Witness {
 
  private:
   struct Post {
-    std::set<Instance> residents;                   // whose home it is
+    std::set<Instance> residents;          // whose home it is
     std::map<Instance, TrueTime> tenants;  // and since when
     std::vector<Span> stalls;
     std::jthread thread;

@@ -56,7 +56,8 @@ class Simulation {
         world_(stage_) {}
 
   Run run() && {
-    RunInfo info = describe_run(stage_.scenario.name, RunKind::simulation, schedule_, world_.rollout().plans().back());
+    RunInfo info = describe_run(stage_.scenario.name, RunKind::simulation, schedule_,
+                                world_.rollout().plans().back());
     info.seed = stage_.scenario.seed;
     info.sync_off = stage_.scenario.clocks.sync == Sync::off;
     record_overload();

@@ -140,8 +140,8 @@ void Keeper::keep() {
     const TrueTime born = true_now();
     const std::string end = live(lock);
     if (retired_ || starting_ || (killed_ && !rules_.restart_dead)) continue;
-    refused_to_start_ =
-        !rules_.is_latecomer && is_first_life && end == refusal && true_now() - born < longest_start;
+    refused_to_start_ = !rules_.is_latecomer && is_first_life && end == refusal &&
+                        true_now() - born < longest_start;
     if (refused_to_start_) continue;
 
     lock.unlock();

@@ -13,8 +13,7 @@
 namespace tidal::os {
 
 struct Process {
-  explicit Process(const Post& first)
-      : post(first), board(first.nodes.size()) {}
+  explicit Process(const Post& first) : post(first), board(first.nodes.size()) {}
 
   Post post;  // only for the thread that changes the set
   BriefBoard board;
@@ -54,8 +53,8 @@ class ProcessTable {
   mutable std::shared_mutex mutex_;
   std::map<std::string, Row> by_title_;
   std::map<Instance, std::weak_ptr<Process>> by_node_;
-  std::map<HostId, std::shared_ptr<MonitorThread>> monitors_;
   std::map<Instance, Duration> cpu_of_the_ended_;
+  std::map<HostId, std::shared_ptr<MonitorThread>> monitors_;  // last, as they use the rest
 };
 
 }  // namespace tidal::os

@@ -1,5 +1,6 @@
-// Spreads a crowd of starts in a running array. A start takes milliseconds of the cores that gateways run on, so
-// hundreds at once would leave operators unanswered. One host's controllers do not wait.
+// Spreads a crowd of starts in a running array. A start takes milliseconds of the cores that
+// gateways run on, so hundreds at once would leave operators unanswered. One host's controllers do
+// not wait.
 #pragma once
 
 #include <algorithm>

@@ -76,8 +76,6 @@ struct Supervisor::Parts {
     for (const HostId spare : spares_of(launch)) run_monitor(spare);
   }
 
-  ~Parts() { table.keep_monitors({}); }  // first, as their threads use the rest
-
   // Starts the process, or gives it its new brief.
   void run(const Post& post) {
     std::shared_ptr<Process> process = table.find(post);
@@ -215,7 +213,7 @@ struct Supervisor::Parts {
   Lifeguard lifeguard;
   std::map<Instance, Allotment> allotments;
   StartPace pace;
-  ProcessTable table;
+  ProcessTable table;  // last, as its monitors use the rest
 };
 
 Supervisor::Supervisor(const Launch& launch) {
