@@ -129,6 +129,26 @@ TEST(AClient, GivesUpOnAStopThatKeepsExpiringAndIssuesNothingElseAgain) {
   EXPECT_EQ(submit_amid_expiries({.run = true}, 1, heard).count(Reason::expired), 1);
 }
 
+TEST(AClient, OrdersATurbineThatTheArrayHasJustGained) {
+  std::atomic<bool> has_grown = false;
+  const auto handle = [&](const HttpRequest& request, const Respond& respond) {
+    if (request.method == "GET") {
+      return respond(json_response(has_grown ? R"({"cycle_us": 10000, "cycles": [1000, 1000]})"
+                                             : R"({"cycle_us": 10000, "cycles": [1000]})"));
+    }
+    const Submission heard = parse_setpoints(request.body, {2}, reference_model);
+    respond(json_response(to_json(unsent(heard, RequestOutcome::saved, {}))));
+  };
+  asio::io_context io;
+  const HttpServer server{io, test_address, 0, handle};
+  const std::jthread thread{[&] { io.run(); }};
+  Client client{{{fmt::format("http://{}:{}", test_address, server.port())}, "token"}};
+  EXPECT_EQ(client.submit({{1}, {.run = false}}).count(Reason::out_of_range), 1);
+  has_grown = true;
+  EXPECT_TRUE(client.submit({{1}, {.run = false}}).succeeded());
+  io.stop();
+}
+
 // A server that is paused while a request comes, and while its client does `afterwards`.
 void expect_arrival_before(const std::function<void(tcp::socket&)>& afterwards, bool is_exact) {
   asio::io_context io;

@@ -96,7 +96,9 @@ class Client::Engine {
 
  private:
   awaitable<Result> issue(Submission submission) {
-    Cycles now = co_await cycles_.current();
+    const std::vector<TurbineId>& turbines = submission.turbines;
+    const TurbineId highest = turbines.empty() ? 0 : std::ranges::max(turbines);
+    Cycles now = co_await cycles_.current(highest);
     co_return co_await submit_through(doors_, std::move(submission), std::move(now));
   }
 

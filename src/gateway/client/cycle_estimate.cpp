@@ -16,8 +16,8 @@ constexpr int most_attempts = 5;  // a report period apart, for gateways that ha
 
 }  // namespace
 
-asio::awaitable<Cycles> CycleEstimate::current() {
-  if (!is_trusted()) {
+asio::awaitable<Cycles> CycleEstimate::current(TurbineId up_to) {
+  if (!is_trusted() || up_to >= told_.by_turbine.size()) {
     co_await renew();
   } else if (Clock::now() - asked_at_ > renewed_after) {
     asio::co_spawn(doors_.executor(), renew(), asio::detached);

@@ -11,8 +11,9 @@ class CycleEstimate {
  public:
   explicit CycleEstimate(Doors& doors) : doors_(doors) {}
 
-  // Lists no turbines if no gateway can tell. A busy client renews it without waiting for that.
-  boost::asio::awaitable<Cycles> current();
+  // Lists no turbines if no gateway can tell. A busy client renews it without waiting for that,
+  // unless it asks about a turbine that the array may have gained since.
+  boost::asio::awaitable<Cycles> current(TurbineId up_to = 0);
 
   // The usual length, until a gateway has told another.
   [[nodiscard]] Duration cycle_length() const { return told_.length; }
