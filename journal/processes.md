@@ -33,7 +33,17 @@ deleted a disk that the unit needed. It now waits until it has heard that replic
 A link's key depends on both hosts, so a peer with another plan may have none of the caller's links.
 The roll call would have blamed the keys. The peer now says that it lacks the link, and the caller tries its next.
 
-@FIGURES@
+`tidal drill` under 200 setpoints a second, on the shared 32-core VM. No run missed a cycle or lost a setpoint.
+
+| Scenario | Seats moved | Result |
+|---|---|---|
+| `spare-takes-over` | 30, and back | whole 230 and 210 ms after the spare was due |
+| `second-host-dies` | 400 | 510 and 520 ms; starts are spaced by 1 ms |
+| `growth` | none to grow, 30 to retire a host | each stage in 0.7 s or less, in four runs |
+
+The first two runs of `growth` failed, each on one refused setpoint. We guessed that an operator had
+turned to a new turbine before it ran, and made the drill wait as `tidal grow` does. That was not it. A client
+knew the array's size from an answer up to two seconds old, and refused the turbine by itself. It now asks again first.
 
 ## Static linking
 
