@@ -58,8 +58,9 @@ void Disks::keep_copies(const os::Supervisor& supervisor) {
 
 Disks::Image Disks::image_before(Instance replica, TrueTime time) {
   const std::scoped_lock lock{mutex_};
-  const auto& copies = copies_[replica];
-  if (copies.empty()) return Image(os::StoreOf<DiskState>::file_bytes(), '\0');  // it is that new
+  auto& copies = copies_[replica];
+  // A replica that is this new had a blank disk then.
+  if (copies.empty()) copies[{}].resize(os::StoreOf<DiskState>::file_bytes());
   const auto too_new = copies.upper_bound(time);
   return (too_new == copies.begin() ? too_new : std::prev(too_new))->second;
 }

@@ -40,8 +40,9 @@ UnitHosts ProcessExecutor::holders_of(TurbineId turbine) {
     const auto claim = [&](Instance each) {
       return std::pair{rig_.lab.panel(each).seated_since.load(), each.host == first};
     };
-    const auto instances =
-        std::ranges::equal_range(rig_.everyone, NodeId{turbine, seat}, {}, &Instance::node);
+    const NodeId node{turbine, seat};
+    const std::span instances{std::ranges::lower_bound(rig_.everyone, node, {}, &Instance::node),
+                              std::ranges::upper_bound(rig_.everyone, node, {}, &Instance::node)};
     holders[seat] = std::ranges::max(instances, {}, claim).host;
   }
   return holders;

@@ -71,7 +71,7 @@ class ProcessExecutor final : public Executor {
   void begin_stage() override { rig_.stages.ask_for_stage(); }
 
  private:
-  void signal(const Instances& nodes, int number);
+  void signal(const Instances& instances, int number);
   void disarm(Instance replica);
 
   Rig rig_;

@@ -42,7 +42,7 @@ class Caller {
         std::ranges::copy(links_to[node], back_inserter(links));
       if (links.empty() || lacks_its_port(part, schedule)) continue;
       // These are the likeliest to be in a plan that is one step away.
-      std::ranges::stable_partition(links, [&](const LinkKeys* link) {
+      std::stable_partition(links.begin(), links.end(), [&](const LinkKeys* link) {
         return is_settled(link->self, schedule) && is_settled(link->peer, schedule);
       });
       links_.push_back(std::move(links));

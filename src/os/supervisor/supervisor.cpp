@@ -178,7 +178,7 @@ struct Supervisor::Parts {
     for (const auto& kept : table.where([&](const Post& post) { return stays(post, launch); })) {
       posts.push_back(kept->post);
     }
-    std::ranges::stable_partition(posts,
+    std::stable_partition(posts.begin(), posts.end(),
                                   [](const Post& post) { return post.first().is_replica(); });
     std::set<std::string> titles;
     for (const Post& post : posts) {
