@@ -24,6 +24,10 @@ std::string describe(const HostFacts& host);
 // Prints the reply to Client::reconfigure, and says whether every unit reached its goal.
 bool show_reconfiguration(Reply reply, Output output);
 
+// After this reply to Client::move_places. Only the seats of the stage in progress count, as others
+// may have to stay on a spare.
+std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule);
+
 class Engineer {
  public:
   Engineer(const Access& access, Output output) : client_(access), output_(output) {}

@@ -15,7 +15,7 @@ namespace tidal::lab {
 
 class Switchboard {
  public:
-  Switchboard(const Schedule& schedule, const os::LabBlock& lab,
+  Switchboard(std::span<const Schedule> plans, const os::LabBlock& lab,
               const std::vector<os::Core>& spare_cores, Random random);
 
   void set_links(const LinkTable& links, Crew& crew);

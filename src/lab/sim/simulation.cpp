@@ -56,10 +56,8 @@ class Simulation {
         world_(stage_) {}
 
   Run run() && {
-    RunInfo info =
-        describe_run(stage_.scenario.name, RunKind::simulation, world_.rollout().plans().back());
-    info.spares = schedule_.config.hosts_that_are(HostRole::spare);
-    info.added_turbines = info.turbines() - schedule_.config.turbines;
+    RunInfo info = describe_run(stage_.scenario.name, RunKind::simulation, schedule_,
+                                world_.rollout().plans().back());
     info.seed = stage_.scenario.seed;
     info.sync_off = stage_.scenario.clocks.sync == Sync::off;
     record_overload();

@@ -132,7 +132,7 @@ void Keeper::keep() {
   Duration pause = shortest_pause;
   for (bool is_first_life = true;; is_first_life = false) {
     changed_.wait(lock, [this] { return starting_ || retired_; });
-    if (!is_first_life) {
+    if (!is_first_life || rules_.is_latecomer) {
       const TrueTime now = true_now();
       changed_.wait_for(lock, pace_.take_turn(now) - now, [this] { return retired_; });
     }
@@ -140,8 +140,8 @@ void Keeper::keep() {
     const TrueTime born = true_now();
     const std::string end = live(lock);
     if (retired_ || starting_ || (killed_ && !rules_.restart_dead)) continue;
-    refused_to_start_ =
-        rules_.may_refuse && is_first_life && end == refusal && true_now() - born < longest_start;
+    refused_to_start_ = !rules_.is_latecomer && is_first_life && end == refusal &&
+                        true_now() - born < longest_start;
     if (refused_to_start_) continue;
 
     lock.unlock();

@@ -76,8 +76,6 @@ struct Supervisor::Parts {
     for (const HostId spare : spares_of(launch)) run_monitor(spare);
   }
 
-  ~Parts() { table.keep_monitors({}); }  // first, as their threads use the rest
-
   // Starts the process, or gives it its new brief.
   void run(const Post& post) {
     std::shared_ptr<Process> process = table.find(post);
@@ -92,7 +90,7 @@ struct Supervisor::Parts {
       recipe.demo = launch.demo->descriptor();
     }
     process->keeper.emplace(std::move(recipe), ordinary_cores,
-                            Keeper::Rules{launch.restart_dead, !has_started}, pace);
+                            Keeper::Rules{launch.restart_dead, has_started}, pace);
     table.enter(process);
     if (launch.lab == nullptr) return;
     if (const int number = launch.lab->panel(post.nodes.front()).held_by)
@@ -180,7 +178,7 @@ struct Supervisor::Parts {
     for (const auto& kept : table.where([&](const Post& post) { return stays(post, launch); })) {
       posts.push_back(kept->post);
     }
-    std::ranges::stable_partition(posts,
+    std::stable_partition(posts.begin(), posts.end(),
                                   [](const Post& post) { return post.first().is_replica(); });
     std::set<std::string> titles;
     for (const Post& post : posts) {
@@ -215,7 +213,7 @@ struct Supervisor::Parts {
   Lifeguard lifeguard;
   std::map<Instance, Allotment> allotments;
   StartPace pace;
-  ProcessTable table;
+  ProcessTable table;  // last, as its monitors use the rest
 };
 
 Supervisor::Supervisor(const Launch& launch) {

@@ -1,10 +1,11 @@
+// Seats that move to other hosts: to a spare and back, and as an array grows and shrinks.
 #include "drill_live/drill_fixture.hpp"
 #include "schedule/plan.hpp"
 
 namespace tidal::lab {
 namespace {
 
-class Spares : public Drills, public testing::WithParamInterface<bool> {
+class Moves : public Drills, public testing::WithParamInterface<bool> {
  protected:
   [[nodiscard]] bool is_simulated() const override { return GetParam(); }
 
@@ -22,18 +23,18 @@ class Spares : public Drills, public testing::WithParamInterface<bool> {
   std::optional<ArraySize> size_;
 };
 
-INSTANTIATE_TEST_SUITE_P(, Spares, testing::Bool(), [](const auto& simulated) {
+INSTANTIATE_TEST_SUITE_P(, Moves, testing::Bool(), [](const auto& simulated) {
   return simulated.param ? "simulated" : "real";
 });
 
-TEST_P(Spares, OneTakesTheDeadHostsPlacesAndHandsThemBack) {
+TEST_P(Moves, ASpareTakesTheDeadHostsPlacesAndHandsThemBack) {
   drill(5, R"({at_s = 0.2013, do = "kill", target = "host:1", for_ms = 2500},
               {at_s = 3.5, do = "hand_back", target = "host:1"})");
   EXPECT_EQ(report_.figures.moves, 2 * places_of(1));
   EXPECT_TRUE(recovered());
 }
 
-TEST_P(Spares, OnThreeHostsTwoMayDieInTurn) {
+TEST_P(Moves, OnThreeHostsTwoMayDieInTurn) {
   size_ = {.turbines = 10, .hosts = 3};
   drill(4, R"({at_s = 0.2013, do = "kill", target = "host:0"},
               {at_s = 3.2013, do = "kill", target = "host:1"})");
@@ -44,11 +45,20 @@ TEST_P(Spares, OnThreeHostsTwoMayDieInTurn) {
 
 // The spare dies too, and returns with empty disks. The host that was cut off still counts for
 // nothing.
-TEST_P(Spares, OneThatRestartsGetsItsPlacesBack) {
+TEST_P(Moves, ASpareThatRestartsGetsItsPlacesBack) {
   size_ = {.turbines = 10, .hosts = 3};
   drill(5, R"({at_s = 0.2013, do = "cut", target = "host:0", for_ms = 2500},
               {at_s = 3.2013, do = "kill", target = "host:3", disk = "empty", for_ms = 300})");
   EXPECT_EQ(report_.figures.moves, 10U);
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Moves, AnArrayGrowsAndThenRetiresAHostAndATurbine) {
+  size_ = {.turbines = 12, .hosts = 4};
+  drill(6, R"({at_s = 0.2, do = "grow", new_turbines = 3, new_hosts = 1},
+              {at_s = 3, do = "retire", target = ["host:1", "turbine:2"]})");
+  EXPECT_EQ(read_run_info(out_).added_turbines, 3);
+  EXPECT_GE(report_.figures.moves, 9U);
   EXPECT_TRUE(recovered());
 }
 
