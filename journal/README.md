@@ -55,6 +55,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [auditing-upkeep](auditing-upkeep.md): upgrades, keys, backups and doors, checked from outside
 - [stale-looks](stale-looks.md): when a drained host may be stopped, and screens that disagreed
 - [showing-ride-through](showing-ride-through.md): what operators see of a short stop, and when it alarms
+- [showing-spares](showing-spares.md): noticing a host that holds no replica, and a drain that believed the plan
 - [turbine-interface](turbine-interface.md): a turbine written from the document alone
 - [separate-machines](separate-machines.md): a real network, real power cuts, and why 10 ms fails there
 - [benchmark](benchmark.md): the machine's floor, and etcd

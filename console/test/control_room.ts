@@ -30,10 +30,10 @@ const untilWhole = () =>
     async () => (await isWhole(0).catch(() => false)) && isWhole(1).catch(() => false),
   );
 
-export function useControlRoom() {
+export function useControlRoom(...flags: string[]) {
   before(async () => {
     [array, browser] = await Promise.all([
-      startArray("--turbines", `${turbines}`, "--hosts", "6"),
+      startArray("--turbines", `${turbines}`, "--hosts", "6", ...flags),
       launch(),
     ]);
     await untilWhole();

@@ -47,11 +47,29 @@ groups:
         expr: >-
           max by (job, host) (tidal_host_up) == 0
           unless max by (job, host) (tidal_host_drained_replicas) > 0
+          unless max by (job, host) (tidal_host_replicas) == 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Host {{ $labels.host }} is down, and was not drained"
           action: "Restore or replace it. Losing another host now may stop turbines."
+
+      - alert: TidalHostReplaced
+        expr: max by (job, host) (tidal_host_replaced_replicas) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A spare has taken the places of host {{ $labels.host }}"
+          action: "Repair the host, and run `tidal hand-back`. Until then that spare is not free."
+
+      - alert: TidalSpareDown
+        expr: >-
+          max by (job, host) (tidal_host_up + tidal_host_replicas + tidal_host_replaced_replicas) == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Host {{ $labels.host }} holds no replica, and is not heard"
+          action: "Restore it. It could not take another host's places."
 
       - alert: TidalRedundancyLow
         expr: min by (job) (sum by (job, instance) (tidal_units{whole_replicas!="3"})) > 0

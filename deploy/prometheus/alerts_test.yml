@@ -85,6 +85,29 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidalHostDown"}', value: 1}
 
+  - name: a host that a spare has replaced pages nobody, and neither does a dead idle spare
+    interval: 1m
+    input_series:
+      - series: 'tidal_host_up{job="tidal", instance="a", host="2"}'
+        values: 0x9
+      - series: 'tidal_host_replicas{job="tidal", instance="a", host="2"}'
+        values: 0x9
+      - series: 'tidal_host_replaced_replicas{job="tidal", instance="a", host="2"}'
+        values: 30x9
+      - series: 'tidal_host_up{job="tidal", instance="a", host="5"}'
+        values: 1 0x8
+      - series: 'tidal_host_replicas{job="tidal", instance="a", host="5"}'
+        values: 0x9
+      - series: 'tidal_host_replaced_replicas{job="tidal", instance="a", host="5"}'
+        values: 0x9
+      - *up
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="TidalHostReplaced"}', value: 1}
+          - {labels: '{alertname="TidalSpareDown"}', value: 1}
+
   - name: maintenance may take half an hour
     interval: 1m
     input_series:

@@ -30,6 +30,7 @@ class ScriptedArray {
   static constexpr Duration warm_up = 250ms;
 
   // Spares come last. Whoever holds a seat, its reports come over the link of its planned host.
+  // A spare's monitor is among the replicas, and its reports pass for its heartbeats.
   explicit ScriptedArray(TurbineId turbines = 2, HostId spares = 0)
       : schedule(plan(config_of(turbines, spares))),
         gateway(gateway_charter_of(0, schedule, site_key), Incarnation{7}) {
@@ -122,9 +123,7 @@ class ScriptedArray {
 
  private:
   static ArrayConfig config_of(TurbineId turbines, HostId spares) {
-    ArrayConfig config = loopback_config(turbines, 3 + turbines / 10 + spares);
-    for (HostConfig& host : std::span{config.hosts}.last(spares)) host.role = HostRole::spare;
-    return config;
+    return with_loopback_spares(loopback_config(turbines, 3 + turbines / 10), spares);
   }
 
   void add_replicas() {

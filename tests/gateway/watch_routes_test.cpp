@@ -5,15 +5,20 @@
 #include "gateway/json/requests.hpp"
 #include "gateway/manual_loop.hpp"
 #include "gateway/scripted_array.hpp"
+#include "gateway/terminal/watch_pages.hpp"
 
 namespace tidal::gateway {
 namespace {
 
 using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 class TheWatch : public testing::Test, protected ScriptedArray {
  protected:
+  explicit TheWatch(HostId spares = 0) : ScriptedArray(2, spares) {}
+
   // With turbine 1 stopped.
   void SetUp() override {
     for (TurbineId turbine = 0; turbine < 2; ++turbine) {
@@ -177,6 +182,92 @@ TEST_F(TheWatch, StepsOfTheWallClockEndNoSessionAndNoShelving) {
   now += 25h;
   pass(3s);
   EXPECT_EQ(call("GET", "alarms").status, HttpStatus::unauthorized);
+}
+
+// Host 3 is the spare.
+class TheWatchOfASpare : public TheWatch {
+ protected:
+  TheWatchOfASpare() : TheWatch(1) { configure_as_planned(); }
+
+  void replace_host_1() {
+    for (const NodeId place : schedule.replicas_on(1)) move(place, 3);
+    pass(1s);
+  }
+
+  std::vector<std::string> active_host_alarms() {
+    std::vector<std::string> messages;
+    const Json alarms = get("alarms")["alarms"];
+    for (const Json& each : alarms) {
+      if (each["active"] == true && !each["hosts"].empty()) messages.push_back(each["message"]);
+    }
+    return messages;
+  }
+
+  const Seat seat = schedule.replicas_on(1).at(0).seat;  // in turbine 0
+};
+
+TEST_F(TheWatchOfASpare, ShowsItIdleAndNoticesItsDeath) {
+  EXPECT_EQ(get("cluster")["hosts"][3]["state"], "up");
+  EXPECT_THAT(cluster_page(get("cluster").dump()), HasSubstr("spare, idle"));
+  replica(3, NodeId::monitor(3).seat).reports = false;
+  pass(20s);
+  EXPECT_EQ(get("hosts")["hosts"][3]["lost"], true);
+  EXPECT_THAT(active_host_alarms(), ElementsAre("Host 3: an idle spare is lost"));
+}
+
+TEST_F(TheWatchOfASpare, DoesNotBlameItWhenThisGatewayHearsNobody) {
+  replica(3, NodeId::monitor(3).seat).reports = false;
+  for (TurbineId id = 0; id < 2; ++id) for_unit(id, [](Replica& each) { each.reports = false; });
+  pass(1s);
+  EXPECT_EQ(get("cluster")["hosts"][3]["state"], "unknown");
+}
+
+TEST_F(TheWatchOfASpare, ShowsItsTakeoverEverywhereUntilThePlacesAreHandedBack) {
+  pass(10s);
+  replace_host_1();
+  const Json hosts = get("cluster")["hosts"];
+  EXPECT_EQ(hosts[3]["turbines"], Json({0, 1}));
+  EXPECT_EQ(hosts[3]["standing_in_for"], Json({1}));
+  EXPECT_EQ(hosts[1]["replicas"], 0);
+  EXPECT_EQ(hosts[1]["replaced_by"], Json({3}));
+  EXPECT_EQ(get("turbines/0")["replicas"][seat]["host"], 3);
+  EXPECT_THAT(active_host_alarms(), ElementsAre("Host 1: a spare has taken its places"));
+
+  for (const NodeId place : schedule.replicas_on(1)) move(place, 1);
+  pass(6s);
+  EXPECT_THAT(active_host_alarms(), IsEmpty());
+  const std::string history = history_page(get("turbines/0/history?last_s=60").dump());
+  EXPECT_THAT(history, HasSubstr("moved from host 1 to host 3"));
+  EXPECT_THAT(history, HasSubstr("moved from host 3 to host 1"));
+}
+
+TEST_F(TheWatchOfASpare, KeepsAReplacedHostLostUntilItIsHeardAgain) {
+  replace_host_1();
+  const auto opinion_if_heard = [&](bool is_heard) {
+    const Survey survey =
+        survey_of(gateway.view(), schedule, now, {}, [&](Instance) { return is_heard; });
+    return AlarmRules{schedule, survey, {}, false}.opinion_on({AlarmKind::host_lost, 1});
+  };
+  EXPECT_EQ(opinion_if_heard(false), Opinion::abnormal);
+  EXPECT_EQ(opinion_if_heard(true), Opinion::normal);
+}
+
+TEST_F(TheWatchOfASpare, DrainsTheSeatsThatAHostHoldsAndNotThoseOfThePlan) {
+  replace_host_1();
+  EXPECT_THAT(*call("POST", "hosts/1/drain").body, HasSubstr("holds no replica"));
+  EXPECT_THAT(replica(0, 0).drain_orders, IsEmpty());
+
+  api.handle({"POST", "/api/v1/hosts/3/drain", {{"Authorization", "Bearer " + token}}},
+             [](const HttpResponse&) {});
+  pass(100ms);
+  EXPECT_EQ(replica(0, 0).drain_orders.at(0).seat, seat);
+}
+
+TEST_F(TheWatchOfASpare, DoesNotCallItFreeToStopWhileAUnitIsUnheard) {
+  EXPECT_EQ(call("POST", "hosts/3/drain").status, HttpStatus::ok);
+  for_unit(1, [](Replica& each) { each.reports = false; });
+  pass(1s);
+  EXPECT_EQ(call("POST", "hosts/3/drain").status, HttpStatus::service_unavailable);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// `tidal upgrade` against a gateway that answers as a test tells it to. Its array has one host.
+// `tidal upgrade` against a gateway that answers as a test tells it to. One host has a replica.
 #include "gateway/maintenance/rollout.hpp"
 
 #include <fmt/format.h>
@@ -27,8 +27,8 @@ class ARollout : public testing::Test {
     relapse_ = then;
     relapse_looks_ = looks;
     thread_ = std::jthread{[this] { io_.run(); }};
-    const std::string restart =
-        fmt::format("cp {} {}", (folder_ / "now").string(), (folder_ / "restarted").string());
+    const std::string restart = fmt::format("cd {} && touch host-$TIDAL_INDEX && cp now restarted",
+                                            folder_.path().string());
     return roll_out(candidate_, {.restart = restart, .patience = patience},
                     {{fmt::format("http://{}:{}", test_address, server_.port())}}, Output::json);
   }
@@ -39,6 +39,12 @@ class ARollout : public testing::Test {
     std::getline(std::ifstream{folder_ / "restarted"}, line);
     return line;
   }
+
+  [[nodiscard]] bool has_restarted(HostId host) const {
+    return exists(folder_ / fmt::format("host-{}", host));
+  }
+
+  std::vector<HostFacts> idle_hosts;
 
   // For a few looks after the host's restart a turbine rides through a stop. Then it is as told.
   std::optional<TurbineState> after_riding_through;
@@ -65,11 +71,13 @@ class ARollout : public testing::Test {
     host.builds = {exists(folder_ / "restarted") ? "new" : "old"};
     std::ofstream{folder_ / "now"}
         << fmt::format("drained {}, leading {}", host.drained, host.leading);
+    std::vector<HostFacts> hosts = idle_hosts;
+    hosts.insert(hosts.begin(), host);
     return to_json(Fleet{.gateway_build = candidate_.gateway,
                          .schedule = text_of(candidate_.schedule.fingerprint),
                          .cycle_us = 1000,
                          .builds = {{"old"}},
-                         .hosts = {host}});
+                         .hosts = hosts});
   }
 
   Candidate candidate_{{"new"}, {"new"}, plan(loopback_config(1, 3))};
@@ -88,6 +96,14 @@ class ARollout : public testing::Test {
 TEST_F(ARollout, GoesOnAfterAStopThatIsRiddenThrough) {
   after_riding_through = TurbineState::generating;
   EXPECT_TRUE(upgrade_while({}, 0));
+}
+
+TEST_F(ARollout, RestartsAnIdleSpareAndPassesOverADeadHostThatWasReplaced) {
+  idle_hosts = {{.host = 1, .lost = true, .replaced_by = {0}},
+                {.host = 2, .role = HostRole::spare}};
+  EXPECT_TRUE(upgrade_while({}, 0));
+  EXPECT_FALSE(has_restarted(1));
+  EXPECT_TRUE(has_restarted(2));
 }
 
 TEST_F(ARollout, HaltsForAStopThatLatchesOnlyAfterTheFirstLook) {
