@@ -91,7 +91,7 @@ struct HeldSave {
 struct HeldCommand {};
 
 using Record =
-    std::variant<Stepped, Enrolled, Founded, Decided, Event, Configured, Sampled, Judged,
+    std::variant<Stepped, Enrolled, Founded, Decided, Event, Configured, LawFailed, Sampled, Judged,
                  LatchChanged, ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
 
 struct Entry {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -39,8 +40,11 @@ struct RunInfo {
   Duration spare_after{};
   Timing timing;
   std::vector<Duration> phases;  // one for each turbine
+  TurbineId added_turbines = 0;  // the last so many, which are judged from their first commands
+  std::map<TurbineId, TrueTime> retired_turbines;  // and these only until then
   bool sync_off = false;
-  std::string law{installed_law().name};
+  std::string law{linked_laws().front().name};  // that its units began with
+  Ratings ratings;
 
   // Service is judged in this window; safety, wherever there are records. Left open, it runs from
   // when every turbine was first commanded until the first plant's records end. Close it before

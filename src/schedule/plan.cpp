@@ -155,7 +155,8 @@ std::vector<UnitPlan> plan_units(const ArrayConfig& config) {
 // Covers all that nodes must agree on: the timing, and who sits where and talks to whom. Addresses
 // are left out, so that a machine can be replaced by one with another while the rest run.
 Hash fingerprint_of(const Schedule& schedule) {
-  Hash hash = hash_of(schedule.config.timing);
+  Hash hash =
+      hash_of(std::array{hash_of(schedule.config.timing), hash_of(schedule.config.ratings)});
   for (UnitPlan unit : schedule.units) {
     unit.turbine_address = {};
     for (ReplicaPlan& replica : unit.replicas) {
@@ -187,7 +188,8 @@ Schedule plan(const ArrayConfig& config) {
     schedule.spares.push_back({host, ports.take_range(1U + config.turbines)});
   }
   schedule.fingerprint = fingerprint_of(schedule);
-  schedule.timing_fingerprint = hash_of(config.timing);
+  schedule.timing_fingerprint =
+      hash_of(std::array{hash_of(config.timing), hash_of(config.ratings)});
 
   verify(schedule);
   return schedule;

@@ -23,11 +23,9 @@ class Founding {
   // Why the offers so far are not enough, if they are not.
   [[nodiscard]] Hold hold(Version secured) const;
 
-  // It lies after every cycle that any earlier formation can have decided. Parameters that
-  // were saved under another vocabulary go back to their usual values. `offerers` are the hosts
+  // It lies after every cycle that any earlier formation can have decided. `offerers` are the hosts
   // that the offers came from, and a seat that `configuration` moves from there is left vacant.
-  [[nodiscard]] GroundState state(Seat founder, Hash vocabulary,
-                                  const Configuration& configuration = {},
+  [[nodiscard]] GroundState state(Seat founder, const Configuration& configuration = {},
                                   const UnitHosts& offerers = {}) const;
 
  private:

@@ -6,7 +6,7 @@ import { each_second_ms, live_ms, useResource, type Resource } from "../api/reso
 import { may } from "../api/session";
 import { stateOf, stopCauses, turbines } from "../api/turbines";
 import type { Schema } from "../api/types";
-import { count, dateAndTime, number, timeOfDay } from "../format";
+import { count, dateAndTime, number, timeOfDay, words } from "../format";
 import { useShortcut } from "../keys";
 import { Changes } from "../orders/Changes";
 import { Operate } from "../orders/Operate";
@@ -36,8 +36,7 @@ const eventTexts: Record<Event["kind"], (event: Event) => string> = {
   restart: () => "Restarted",
   ride_through: (event) => `${count(event.count ?? 1, "stop")} ridden through`,
   deputy: (event) => `${count(event.count ?? 1, "command")} from a deputy`,
-  moved: (event) =>
-    `Replica ${event.replica} moved from host ${event.from_host} to host ${event.host}`,
+  moved: (event) => `Replica ${event.replica} moved from host ${event.from_host} to ${event.host}`,
 };
 const eventSeverities: Partial<Record<Event["kind"], Severity>> = {
   missed: "medium",
@@ -98,6 +97,12 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
           {count(unit.released_stops, "stop")} ridden through ·{" "}
           {count(unit.deputy_commands ?? 0, "deputy command")}
         </span>
+      )}
+      {unit?.law && (
+        <a href={linkTo("control")} title="Its control law" data-testid="law">
+          {words(unit.law)}
+          {unit.law_fault && `: ${words(unit.law_fault).toLowerCase()}`}
+        </a>
       )}
       <Demo
         faults={{

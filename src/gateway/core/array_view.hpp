@@ -86,6 +86,8 @@ struct TurbineView {
   std::array<bool, replicas_per_unit> sound{};       // whole, and with a disk that works
   Configuration configuration;                       // as last decided
   std::array<bool, replicas_per_unit> configured{};  // whole, and with that on its disk
+  Hash law{};  // that is running; zero until a replica has told
+  LawFault law_fault = LawFault::none;
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -115,6 +117,7 @@ struct Summary {
   std::size_t stops_often = 0;
   std::array<std::size_t, turbine_states> turbines_by_state{};
   std::array<std::size_t, replicas_per_unit + 1> units_by_whole_replicas{};
+  Ratings ratings;
 
   [[nodiscard]] std::size_t count(TurbineState state) const {
     return turbines_by_state.at(static_cast<std::size_t>(state));
@@ -123,7 +126,7 @@ struct Summary {
 
 class ArrayView {
  public:
-  ArrayView(TurbineId turbines, Duration cycle_length);
+  ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings = {});
 
   // Takes on a new plan's turbines, and forgets all that it has heard of those that it retires.
   void follow(TurbineNumbers numbers);
@@ -147,11 +150,8 @@ class ArrayView {
   }
   [[nodiscard]] bool is_fresh(const std::optional<Heard>& heard, LocalTime now) const;
 
-  // Whether it stays out of its unit because a replica there computes by another control law.
+  // Whether it stays out of its unit because it lacks the control law that runs there.
   [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const;
-
-  // Whether a member of the unit says that it runs another law than this.
-  [[nodiscard]] bool runs_other_law(TurbineId turbine, Hash law, LocalTime now) const;
 
   // Each turbine's cycle. The median stands in for any that is not known, and is zero if none is.
   [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
@@ -168,6 +168,7 @@ class ArrayView {
 
   [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(units_.size()); }
   [[nodiscard]] const TurbineNumbers& numbers() const { return numbers_; }
+  [[nodiscard]] const Ratings& ratings() const { return ratings_; }
   [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
   [[nodiscard]] Duration stale_after() const;
 
@@ -181,6 +182,8 @@ class ArrayView {
     Mode mode{};
     Membership membership;        // the newest decided
     Configuration configuration;  // likewise
+    Hash law{};
+    LawFault law_fault{};
     Cycle membership_decided;
     LocalTime membership_told;
     Edition newest;
@@ -207,6 +210,7 @@ class ArrayView {
   TurbineNumbers numbers_;
   std::vector<Unit> units_;  // never fewer, as work under way may name any
   Duration cycle_length_;
+  Ratings ratings_;
   std::uint64_t editions_heard_ = 0;
 };
 

@@ -52,7 +52,7 @@ bool is_momentary(const Verb& verb) {
 Director::Director(const Scenario& scenario, const Schedule& schedule, Executor& executor)
     : scenario_(scenario),
       schedule_(schedule),
-      everyone_(all_instances(schedule)),
+      everyone_(all_instances(scenario, schedule)),
       executor_(executor),
       end_(executor.now() + scenario.duration),
       random_(random_for(scenario, Purpose::events)),
@@ -184,29 +184,34 @@ void Director::apply(FiringId id, const Firing& firing) {
     links_.add(*firing.links);
     executor_.set_links(links_);
   }
-  const auto act = Overloaded{
-      [&](const verb::Clock& clock) {
-        if (clock.step == 0ns) return;
-        for (const Instance each : target) executor_.step_clock(each, clock.step);
-      },
-      [&](const verb::CorruptState& corrupt) {
-        for (const Instance replica : target) {
-          if (conditions_.is_dead(replica)) continue;
-          executor_.flip_state_bit(replica, random_.next(), corrupt.anywhere);
-        }
-      },
-      [&](const verb::Curtail& curtail) {
-        executor_.request(curtailment(executor_.now(), turbines_of(target), curtail.percent));
-      },
-      [&](const verb::RestartTurbine&) {
-        for (const TurbineId turbine : turbines_of(target)) executor_.restart_turbine(turbine);
-      },
-      [&](const verb::Reform&) {
-        for (const TurbineId turbine : turbines_of(target)) executor_.reform(turbine);
-      },
-      [&](const verb::Drain&) { set_drained(target, true); },
-      [&](const verb::HandBack&) { executor_.hand_back(hosts_of(target)); },
-      [](const auto&) {}};
+  const auto act =
+      Overloaded{[&](const verb::Clock& clock) {
+                   if (clock.step == 0ns) return;
+                   for (const Instance each : target) executor_.step_clock(each, clock.step);
+                 },
+                 [&](const verb::CorruptState& corrupt) {
+                   for (const Instance replica : target) {
+                     if (conditions_.is_dead(replica)) continue;
+                     executor_.flip_state_bit(replica, random_.next(), corrupt.anywhere);
+                   }
+                 },
+                 [&](const verb::Curtail& curtail) {
+                   executor_.request(curtailment(executor_.now(), turbines_of(target),
+                                                 curtail.percent, scenario_.ratings));
+                 },
+                 [&](const verb::RestartTurbine&) {
+                   for (const TurbineId turbine : turbines_of(target))
+                     executor_.restart_turbine(turbine);
+                 },
+                 [&](const verb::Reform&) {
+                   for (const TurbineId turbine : turbines_of(target)) executor_.reform(turbine);
+                 },
+                 [&](const verb::Drain&) { set_drained(target, true); },
+                 [&](const verb::HandBack&) { executor_.hand_back(hosts_of(target)); },
+                 [&](const verb::Grow&) { executor_.begin_stage(); },
+                 [&](const verb::Retire&) { executor_.begin_stage(); },
+                 [&](const verb::SetLaw& set) { executor_.set_law(turbines_of(target), set.law); },
+                 [](const auto&) {}};
   conditions_.impose(id, *firing.verb, target);
   std::visit(act, *firing.verb);
 }
@@ -219,9 +224,13 @@ void Director::undo(FiringId id) {
     executor_.set_links(links_);
   }
   if (std::holds_alternative<verb::Curtail>(*firing.verb)) {
-    executor_.request(curtailment(executor_.now(), turbines_of(firing.target), 100));
+    executor_.request(
+        curtailment(executor_.now(), turbines_of(firing.target), 100, scenario_.ratings));
   }
   if (std::holds_alternative<verb::Drain>(*firing.verb)) set_drained(firing.target, false);
+  if (std::holds_alternative<verb::SetLaw>(*firing.verb)) {
+    executor_.set_law(turbines_of(firing.target), linked_laws().front().name);
+  }
   record(firing, executor_.now());
 }
 

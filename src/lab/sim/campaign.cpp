@@ -16,7 +16,7 @@ namespace {
 thread_local std::string replay_of_this_thread;
 
 bool saved_closing_setpoint(const UnitEvidence& unit) {
-  const Change closing = curtailment({}, {}, closing_percent).change;
+  const Change closing = curtailment({}, {}, closing_percent, reference_model).change;
   return std::any_of(unit.requests.begin(), unit.requests.end(), [&](const Requested& request) {
     return request.change == closing && request.outcome == RequestOutcome::saved;
   });
@@ -24,7 +24,8 @@ bool saved_closing_setpoint(const UnitEvidence& unit) {
 
 void demand_recovery(Run& run) {
   std::vector<std::size_t> unsaved;
-  for (std::size_t turbine = 0; turbine < run.evidence.units.size(); ++turbine) {
+  for (TurbineId turbine = 0; turbine < run.evidence.units.size(); ++turbine) {
+    if (run.report.run.retired_turbines.contains(turbine)) continue;
     if (!saved_closing_setpoint(run.evidence.units[turbine])) unsaved.push_back(turbine);
   }
   const auto demand_none = [&run](const auto& turbines, std::string_view what) {

@@ -1,5 +1,7 @@
 #include "lab/sim/replica_process.hpp"
 
+#include "os/law_guard.hpp"
+
 namespace tidal::lab::sim {
 namespace {
 
@@ -47,10 +49,11 @@ std::optional<Epoch> ReplicaProcess::reign() const {
 void ReplicaProcess::boot(DiskFate disk) {
   disk_.suffer(disk);
   store_.emplace(disk_);
-  replica_ = std::make_unique<Replica>(charter_of(instance(), stage().schedule, site_key),
+  replica_ = std::make_unique<Replica>(charter_of(instance(), schedule(), site_key),
                                        ReplicaStart{.incarnation = incarnation(),
                                                     .disk = store_->found(),
                                                     .now = local_now(),
+                                                    .laws = os::installed_laws(),
                                                     .sync = stage().scenario.clocks.sync,
                                                     .disk_turn = disk_turn_of(id())});
 }
