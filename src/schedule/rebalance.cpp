@@ -141,6 +141,7 @@ class Search {
   }
 
   bool keep_if_no_worse(std::initializer_list<Move> moves) {
+    if (is_plainly_worse(moves)) return false;
     const Cost before = cost();
     for (const Move& move : moves) put(move.seat, move.to);
     const auto is_sound = [&](const Move& move) { return fails_apart(move.seat, move.to); };
@@ -153,6 +154,20 @@ class Search {
       seats_on_[move.to].push_back(move.seat);
     }
     return true;
+  }
+
+  // Most tries are, and this saves counting them. An exchange leaves all loads as they were.
+  [[nodiscard]] bool is_plainly_worse(std::initializer_list<Move> moves) const {
+    if (moves.size() == 1) {
+      const int difference = meter_.load(moves.begin()->from) - meter_.load(moves.begin()->to);
+      if (difference != 1) return difference < 1;
+    }
+    int more_moves = 0;
+    for (const auto& [seat, from, to] : moves) {
+      if (previous_of(seat) == from) ++more_moves;
+      if (previous_of(seat) == to) --more_moves;
+    }
+    return more_moves > 0 && meter_.cost().leaders == 0 && meter_.cost().excess == 0;
   }
 
   // Its own zone comes first, as no other seat of the unit can have that.

@@ -58,6 +58,8 @@ struct EarlierStage {
   std::vector<HostRole> roles;  // of the hosts that there were
   std::size_t plants = 0;
   int worst_pair = 0;
+
+  friend bool operator==(const EarlierStage&, const EarlierStage&) = default;
 };
 
 // What a site engineer writes down, as of its last stage.

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/errors.hpp"
+#include "schedule/placement.hpp"
 #include "schedule/plan.hpp"
 
 namespace tidal {
@@ -14,6 +16,21 @@ namespace {
 void require_in_service(bool in_service, std::string_view kind, std::size_t number) {
   if (in_service) return;
   throw InputError{fmt::format("{} {} is not in service, so it cannot be retired", kind, number)};
+}
+
+// All that a schedule depends on, but for addresses. To plan both and compare would take far
+// longer.
+auto planned_from(const ArrayConfig& config) {
+  return std::tuple{config.timing,
+                    config.turbines,
+                    config.retired_turbines,
+                    config.worst_pair,
+                    config.earlier_stages,
+                    number_zones(config.hosts),
+                    config.hosts_that_are(HostRole::active),
+                    config.hosts_that_are(HostRole::spare),
+                    config.plants.size(),
+                    config.gateways.size()};
 }
 
 }  // namespace
@@ -97,7 +114,7 @@ void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
     throw InputError{"the config is older than the one in force, and no stage can be taken back"};
   }
   const std::size_t stages = now.earlier_stages.size();
-  if (plan(after_stages(next, stages)).fingerprint != plan(after_stages(now, stages)).fingerprint) {
+  if (planned_from(after_stages(next, stages)) != planned_from(now)) {
     throw InputError{
         "the config changes the timing, the gateways or an earlier stage, which takes a stop of "
         "the whole array"};
