@@ -18,6 +18,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [leaders-home](leaders-home.md): telling a leader that was late once from a host that keeps stalling
 - [maintenance](maintenance.md): draining a host, replacing it, and telling builds apart
 - [placement](placement.md): which replica runs where
+- [growth](growth.md): adding and retiring turbines and hosts, with as few moves as will do
 
 **Around it**
 - [control-law](control-law.md): a law that never stops a healthy turbine
