@@ -148,6 +148,17 @@ describe("at a healthy array", () => {
     assert.equal((await array.call("/parameters")).turbines[5].parameters[name], minimum);
   });
 
+  it("lets an engineer switch the control law, and back", async () => {
+    const page = await deskOf("erin", "control");
+    for (const law of ["Storm control", "Pitch and brake"]) {
+      await button(page.getByRole("row", { name: law }), `Switch ${turbines} to it`).click();
+      await button(page, "Confirm").click();
+      await page.getByText(`Switched to ${law.toLowerCase()}`).waitFor();
+      const name = law.toLowerCase().replaceAll(" ", "_");
+      await eventually("the new law", async () => (await statusOf(5)).law === name);
+    }
+  });
+
   it("lets an engineer drain a host, and undrain it", async () => {
     const page = await deskOf("erin", "cluster/1");
     await button(page, "Drain").click();

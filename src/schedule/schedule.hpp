@@ -10,6 +10,7 @@
 #include "base/bounded.hpp"
 #include "base/ids.hpp"
 #include "base/limits.hpp"
+#include "schedule/ratings.hpp"
 #include "schedule/timing.hpp"
 
 namespace tidal {
@@ -26,6 +27,10 @@ enum class HostRole : std::uint8_t {
   retired,  // stays in the list, so that no other host's number changes
   last = retired,
 };
+
+constexpr std::string_view name_of(HostRole role) {
+  return std::array{"active", "spare", "retired"}.at(static_cast<std::size_t>(role));
+}
 
 struct HostConfig {
   PortRange ports;   // one for each replica that it runs
@@ -69,6 +74,7 @@ struct ArrayConfig {
   std::vector<HostConfig> hosts;
   std::vector<PlantConfig> plants;
   std::vector<GatewayConfig> gateways;
+  Ratings ratings;
   Duration spare_after = 20s;  // how long a host must be dead before a spare takes its places
 
   std::vector<TurbineId> retired_turbines;  // sorted

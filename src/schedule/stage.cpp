@@ -116,8 +116,8 @@ void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
   const std::size_t stages = now.earlier_stages.size();
   if (planned_from(after_stages(next, stages)) != planned_from(now)) {
     throw InputError{
-        "the config changes the timing, the gateways or an earlier stage, which takes a stop of "
-        "the whole array"};
+        "the config changes the timing, the ratings, the gateways or an earlier stage, which takes "
+        "a stop of the whole array"};
   }
 }
 

@@ -52,7 +52,7 @@ bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
   const Configuration& current = keeper_.book().configuration;
   if (!is_one_change(current, wanted)) return false;
   const std::optional<Seat> moved = moved_seat(current, wanted);
-  if (!moved) return wanted.law == build_.law && wanted.format == build_.frames;
+  if (!moved) return contains(build_.laws, wanted.law) && wanted.format == build_.frames;
   // A drained replica may be switched off at any moment, and would then leave only one.
   const std::optional<Seat> drained = membership().drain.seat;
   return drained.value_or(*moved) == *moved && can_move(*moved, wanted.assignment.hosts, now);
@@ -161,19 +161,20 @@ Configuration Replica::founding_configuration() const {
     configuration.assignment = assignment_;
   }
   configuration.since = std::max(configuration.since, configuration.assignment.since);
-  configuration.law = build_.law;
+  configuration.law = law_of(configuration);
   configuration.format = build_.frames;
   return configuration;
 }
 
 // ---- Candidates and spares ----
 
-// A candidate keeps no timetable. It only lets its unit know that it is there.
+// A candidate keeps no timetable. It only lets its unit and the gateways know that it is there.
 Wake Replica::stand_by(LocalTime now) {
   if (clock_state_ != ClockState::cold) keep_time(now);
   if (idle_wakes_++ % call_period_cycles == 0) {
     outbox_.post(other_replicas_, TimeOnly{});
     outbox_.post(NodeId::turbine(self_.unit), TimeOnly{});
+    outbox_.post(gateways_, TimeOnly{});
     if (is_spare(host_)) outbox_.post(NodeId::monitor(host_), TimeOnly{});
   }
   return {now + timetable_.timing.cycle};

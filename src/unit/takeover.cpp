@@ -171,7 +171,7 @@ void Replica::try_founding() {
   is_leaving_ = configuration.assignment.hosts[self_.seat] != host_;
   if (is_leaving_) return agreement_.withdraw_claim();
 
-  agreement_.found(founding_.state(self_.seat, vocabulary_, configuration, assignment_.hosts));
+  agreement_.found(founding_.state(self_.seat, configuration, assignment_.hosts));
   const Value& first = agreement_.accepted();
   notes_.push_back(Founded{first.hash, first.state.cycle, founding_.best(), overridden});
   notes_.push_back(Configured{first.hash, configuration});

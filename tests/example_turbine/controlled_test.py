@@ -28,7 +28,7 @@ offer = fence.Fence.offer_majority
 fence.Fence.offer_majority = lambda *arguments: offer(*arguments[:-1], False)
 """
 HOSTS = ["127.0.78.1", "127.0.78.2", "127.0.78.3"]
-GATEWAY, PLANT = "127.0.78.8", "127.0.78.9"
+SPARE, GATEWAY, PLANT = "127.0.78.4", "127.0.78.8", "127.0.78.9"
 PATIENCE_S = 15
 STARTING = 1
 
@@ -36,15 +36,20 @@ STARTING = 1
 class Site:
     """One turbine, three hosts and a gateway on loopback addresses, with no plant simulator."""
 
-    def __init__(self, tidal, folder, cycle_ms, horizon):
+    def __init__(self, tidal, folder, cycle_ms, horizon, spare_after_s=None):
         self.program, self.folder, self.processes = tidal, folder, {}
         self.horizon = horizon
         machines = "--hosts", *HOSTS, "--plants", PLANT, "--gateways", GATEWAY
+        if spare_after_s:
+            machines += "--spares", SPARE
         self.tidal("init", "site", "--turbines", 1, *machines, "--data", folder / "data")
         config = folder / "site/array.toml"
         text = config.read_text()
         text = re.sub(r"(?<=_us = )\d+", lambda us: str(int(us[0]) * cycle_ms // 10), text)
         text = re.sub(r"(?m)^(horizon_cycles|ride_through_ms) = .*\n", "", text)
+        if spare_after_s:
+            text = re.sub(r"(?m)^spare_after_s = .*\n", "", text)
+            text = f"spare_after_s = {spare_after_s}\n{text}"
         settings = f"horizon_cycles = {horizon}\nride_through_ms = 1000\n"
         config.write_text(text.replace("[timing]\n", "[timing]\n" + settings))
         self.tidal("init", "site")
@@ -214,6 +219,15 @@ def no_cycle_was_opened_or_commanded_twice(site):
         print(f"  {len(cycles)} cycles {event}")
 
 
+def take(site, *steps):
+    try:
+        for step in steps:
+            print(step.__name__.replace("_", " "), flush=True)
+            step(site)
+    finally:
+        site.kill(*site.processes)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tidal", type=Path, required=True)
@@ -222,23 +236,19 @@ def main():
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         site = Site(arguments.tidal.resolve(), Path(folder), arguments.cycle_ms, arguments.horizon)
-        try:
-            for step in (
-                it_is_commanded,
-                a_setpoint_reaches_it,
-                it_survives_its_leaders_death,
-                it_restarts_and_runs_on_one_kind_of_command_alone,
-                it_rides_through_a_pause_of_every_controller,
-                losing_two_replicas_latches_a_stop,
-                the_stop_outlives_a_restart_of_everything,
-                an_operators_restart_lifts_the_stop,
-                its_replicas_come_over_to_a_saved_cycle_far_ahead,
-                no_cycle_was_opened_or_commanded_twice,
-            ):
-                print(step.__name__.replace("_", " "), flush=True)
-                step(site)
-        finally:
-            site.kill(*site.processes)
+        take(
+            site,
+            it_is_commanded,
+            a_setpoint_reaches_it,
+            it_survives_its_leaders_death,
+            it_restarts_and_runs_on_one_kind_of_command_alone,
+            it_rides_through_a_pause_of_every_controller,
+            losing_two_replicas_latches_a_stop,
+            the_stop_outlives_a_restart_of_everything,
+            an_operators_restart_lifts_the_stop,
+            its_replicas_come_over_to_a_saved_cycle_far_ahead,
+            no_cycle_was_opened_or_commanded_twice,
+        )
 
 
 if __name__ == "__main__":

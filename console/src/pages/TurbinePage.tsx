@@ -6,7 +6,7 @@ import { each_second_ms, live_ms, useResource, type Resource } from "../api/reso
 import { may } from "../api/session";
 import { stateOf, stopCauses, turbines } from "../api/turbines";
 import type { Schema } from "../api/types";
-import { count, dateAndTime, number, timeOfDay } from "../format";
+import { count, dateAndTime, number, timeOfDay, words } from "../format";
 import { useShortcut } from "../keys";
 import { Changes } from "../orders/Changes";
 import { Operate } from "../orders/Operate";
@@ -36,6 +36,8 @@ const eventTexts: Record<Event["kind"], (event: Event) => string> = {
   restart: () => "Restarted",
   ride_through: (event) => `${count(event.count ?? 1, "stop")} ridden through`,
   deputy: (event) => `${count(event.count ?? 1, "command")} from a deputy`,
+  moved: (event) =>
+    `Replica ${event.replica} moved from host ${event.from_host} to host ${event.host}`,
 };
 const eventSeverities: Partial<Record<Event["kind"], Severity>> = {
   missed: "medium",
@@ -97,6 +99,12 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
           {count(unit.deputy_commands ?? 0, "deputy command")}
         </span>
       )}
+      {unit?.law && (
+        <a href={linkTo("control")} title="Its control law" data-testid="law">
+          {words(unit.law)}
+          {unit.law_fault && `: ${words(unit.law_fault).toLowerCase()}`}
+        </a>
+      )}
       <Demo
         faults={{
           "Kill the leader": { fault: "kill_leader", turbine: id },
@@ -132,7 +140,7 @@ function TurbineTrends(props: { id: number; history: Schema<"TurbineHistory">; s
         .filter(({ kind }) => kind !== "setpoint" && kind !== "deputy")
         .map((event) => event.utc_ms)}
       strips={[
-        strip("Leader changes", "leader"),
+        strip("Leader changes, moves", "leader", "moved"),
         strip("Missed cycles, stops", "missed", "ride_through", "stop"),
         strip("Deputy commands", "deputy"),
         strip("Setpoints", "setpoint", "restart"),

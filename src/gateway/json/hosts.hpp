@@ -16,7 +16,7 @@ struct BuildFacts {
   std::string name;
   int frames = 0;
   int disk = 0;
-  std::string law;
+  std::set<std::string> laws;  // their fingerprints
 };
 
 // The numbers count the host's replicas.
@@ -27,10 +27,21 @@ struct HostFacts {
   int drained = 0;
   int leading = 0;
   int planned_leading = 0;
+  HostRole role = HostRole::active;
+  bool lost = false;
+  std::set<HostId> standing_in_for;
+  std::set<HostId> replaced_by;
   std::set<std::string> builds;  // of those that are heard
 
-  [[nodiscard]] bool is_whole() const { return whole == replicas; }
+  [[nodiscard]] bool is_whole() const { return whole == replicas && !lost; }
+
+  // It is dead, and no unit misses it.
+  [[nodiscard]] bool is_absent() const { return replicas == 0 && lost; }
 };
+
+// Like "spare, standing in for host 7". Empty for a host that is in its planned use.
+std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
+                   const std::set<HostId>& replaced_by);
 
 struct Fleet {
   std::uint16_t gateway = 0;  // the one that tells this
@@ -39,6 +50,7 @@ struct Fleet {
   std::int64_t cycle_us = 0;
   std::vector<BuildFacts> builds;  // of whole replicas, which a newcomer must get on with
   std::vector<HostFacts> hosts;
+  std::set<std::string> laws;  // the fingerprints of those that units run
 };
 
 std::string text_of(Hash fingerprint);

@@ -5,6 +5,7 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 
+#include "gateway/core/places.hpp"
 #include "gateway/json/names.hpp"
 #include "gateway/json/values.hpp"
 #include "os/this_build.hpp"
@@ -49,6 +50,8 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) 
 
   put_edition(text, view.newest);
   if (view.is_measured()) put_measurements(text, view.sample);
+  if (view.law != Hash{}) put(text, R"(,"law":"{}")", law_name(view.law));
+  if (view.law_fault != LawFault::none) put(text, R"(,"law_fault":"{}")", name_of(view.law_fault));
   if (view.stops_often) text += R"(,"stops_often":true)";
   if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
   if (view.hold != Hold::none) {
@@ -84,6 +87,8 @@ std::string to_json(const Summary& summary) {
       summary.cycle.value, summary.cycle_length / 1us, summary.turbines, summary.commanded,
       summary.stopped, summary.stale, summary.whole_replicas, summary.drained_replicas,
       summary.power_w, summary.power_limit_w);
+  put(text, R"("ratings":{{"power_w":{},"speed_urad_s":{},"lowest_speed_urad_s":{}}},)",
+      summary.ratings.power_w, summary.ratings.speed_urad_s, summary.ratings.lowest_speed_urad_s);
   put(text,
       R"("missed_cycles":{},"released_stops":{},"deputy_commands":{},"stops_often":{},"states":{{)",
       summary.missed_cycles, summary.released_stops, summary.deputy_commands, summary.stops_often);
@@ -106,17 +111,19 @@ std::string array_json(const ArrayView& array, LocalTime now) {
   return text;
 }
 
-std::string turbine_json(const ArrayView& array, TurbineId turbine, const UnitPlan& plan,
+std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
                          LocalTime now) {
   std::string text;
   const TurbineView view = array.turbine(turbine, now);
   put_turbine(text, turbine, view);
+  const UnitHosts holders = holders_of(turbine, view, schedule);
   text += R"(,"replicas":[)";
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const std::optional<Heard>& heard = array.replica(turbine, seat);
     const bool is_fresh = array.is_fresh(heard, now);
-    put(text, R"({}{{"replica":{},"host":{},"stale":{})", seat == 0 ? "" : ",", seat,
-        plan.replicas[seat].host, !is_fresh);
+    put(text, R"({}{{"replica":{},"host":{},"stale":{})", seat == 0 ? "" : ",", seat, holders[seat],
+        !is_fresh);
+    put(text, R"(,"planned_host":{})", schedule.planned({turbine, seat}).host);
     put(text, R"(,"drained":{})", view.drain.seat == seat);
     if (heard) put(text, R"(,"age_ms":{})", std::max(now - heard->arrived, 0ns) / 1ms);
     if (heard && is_fresh) put_report(text, heard->report);
@@ -157,6 +164,10 @@ std::optional<Summary> summary_from(std::string_view json) try {
                   .released_stops = body.value("released_stops", std::uint64_t{0}),
                   .deputy_commands = body.value("deputy_commands", std::uint64_t{0}),
                   .stops_often = body.value("stops_often", std::size_t{0})};
+  if (const auto rated = body.find("ratings"); rated != body.end()) {
+    summary.ratings = {rated->at("power_w"), rated->at("speed_urad_s"),
+                       rated->at("lowest_speed_urad_s")};
+  }
   const auto states = body.value("states", nlohmann::json::object());
   for (std::size_t number = 0; number < turbine_states; ++number) {
     summary.turbines_by_state.at(number) =
@@ -171,7 +182,8 @@ std::optional<TurbineNumbers> numbers_from(std::string_view array_json) try {
   const auto body = nlohmann::json::parse(array_json);
   TurbineNumbers numbers;
   for (const auto& turbine : body.at("turbines")) {
-    if (turbine.at("state") == name_of(TurbineState::retired)) numbers.retired.push_back(numbers.count);
+    if (turbine.at("state") == name_of(TurbineState::retired))
+      numbers.retired.push_back(numbers.count);
     ++numbers.count;
   }
   return numbers;

@@ -10,13 +10,21 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
               .schedule = text_of(schedule.fingerprint),
               .cycle_us = survey.calendar.cycle_length / 1us};
   for (const Build& build : survey.sound_builds) fleet.builds.push_back(facts_of(build));
+  for (const TurbineView& turbine : survey.turbines) {
+    if (turbine.law != Hash{} && turbine.law_fault != LawFault::missing)
+      fleet.laws.insert(text_of(turbine.law));
+  }
   for (const HostSurvey& host : survey.hosts) {
     HostFacts facts{.host = static_cast<HostId>(fleet.hosts.size()),
                     .replicas = static_cast<int>(host.replicas.size()),
                     .whole = host.sound_replicas,
                     .drained = host.drained_replicas,
                     .leading = host.leaders,
-                    .planned_leading = host.planned_leaders};
+                    .planned_leading = host.planned_leaders,
+                    .role = host.role,
+                    .lost = host.state == HostState::lost,
+                    .standing_in_for = host.standing_in_for,
+                    .replaced_by = host.replaced_by};
     for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
     fleet.hosts.push_back(std::move(facts));
   }

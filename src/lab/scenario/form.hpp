@@ -6,7 +6,8 @@
 #include <limits>
 
 #include "base/overloaded.hpp"
-#include "lab/scenario/scenario.hpp"
+#include "lab/scenario/verbs.hpp"
+#include "schedule/config/ratings_keys.hpp"
 
 namespace tidal::lab::form {
 
@@ -38,6 +39,17 @@ void describe(Form& form, Timing& timing) {
   form.number("drift_ppm", timing.drift_ppm, 0, 10'000);
   form.whole("horizon_cycles", timing.horizon_cycles, 0, limits::start_lead_cycles);
   form.span("ride_through_ms", timing.ride_through, 1ms, 0ms, limits::longest_ride_through);
+}
+
+template <typename Form>
+void describe(Form& form, Ratings& ratings) {
+  for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
+    if constexpr (std::is_integral_v<T>) {
+      form.whole(key, value, least, most);
+    } else {
+      form.number(key, value, least, most);
+    }
+  });
 }
 
 template <typename Form>
@@ -128,6 +140,14 @@ void describe(Form& form, Verb& any_verb) {
         form.require("percent");
         form.number("percent", curtail.percent, 0, 100);
       },
+      [&](verb::Grow& grow) {
+        form.whole("new_turbines", grow.new_turbines, 0, limits::turbines);
+        form.whole("new_hosts", grow.new_hosts, 0, limits::hosts);
+      },
+      [&](verb::SetLaw& set) {
+        form.require("law");
+        form.text("law", set.law);
+      },
       [](auto&) {}};
   std::visit(own_keys, any_verb);
 }
@@ -138,8 +158,10 @@ void describe(Form& form, ScenarioEvent& event) {
   if (!event.on_acknowledgement) form.require("at_s");
   form.span("at_s", event.at, 1s, 0s, longest);
   form.verb("do", event.verb);
-  form.require("target");
-  form.selectors("target", event.target);
+  if (traits_of(event.verb).reach != Reach::nothing) {
+    form.require("target");
+    form.selectors("target", event.target);
+  }
   describe(form, event.verb);
   if (form.present("for_ms", event.lasts)) form.span("for_ms", *event.lasts, 1ms, 0s, longest);
   form.span("every_s", event.every, 1s, 0s, longest);
@@ -155,6 +177,7 @@ void describe(Form& form, Scenario& scenario) {
   form.span("duration_s", scenario.duration, 1s, 1ms, longest);
   form.section("array", scenario.array);
   form.section("timing", scenario.timing);
+  form.section("ratings", scenario.ratings);
   form.section("clocks", scenario.clocks);
   form.section("network", scenario.network);
   form.section("sea", scenario.sea);

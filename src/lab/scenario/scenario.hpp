@@ -97,6 +97,14 @@ struct RestartTurbine {};
 struct Reform {};    // an engineer overrides the hold of a unit that will not form by itself
 struct Drain {};     // undone by an undrain
 struct HandBack {};  // the seats that the plan gives a host, from the spares that took them
+struct Grow {
+  TurbineId new_turbines = 0;
+  HostId new_hosts = 0;  // numbered after all others, spares included
+};
+struct Retire {};
+struct SetLaw {
+  std::string law;  // undone by asking for the build's first
+};
 
 }  // namespace verb
 
@@ -104,7 +112,7 @@ using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::Reform, verb::Drain, verb::HandBack>;
+                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw>;
 
 struct ScenarioEvent {
   Duration at{};
@@ -129,6 +137,7 @@ struct Scenario {
   Duration duration = 10s;  // like every time here, from when all turbines are first commanded
   ArraySize array;
   Timing timing;
+  Ratings ratings;
   Clocks clocks;
   Network network;
   SeaState sea;  // see sea_of
@@ -146,7 +155,8 @@ enum class Purpose : std::uint8_t {
   variety,
   ledger,
   stalls,
-  races
+  races,
+  laws
 };
 Random random_for(const Scenario& scenario, Purpose purpose);
 
@@ -159,5 +169,17 @@ SeaState sea_of(const Scenario& scenario);
 
 // The scenario's array on one machine, ready for `plan`.
 ArrayConfig array_config(const Scenario& scenario);
+
+// Whether it grows the array, or retires a part.
+bool is_stage(const ScenarioEvent& event);
+
+// The config as each such event leaves it, with its stage in progress. Throws InputError.
+std::vector<ArrayConfig> stage_configs(const Scenario& scenario);
+
+// Those of the first schedule, and of every stage.
+Instances all_instances(const Scenario& scenario, const Schedule& first);
+
+// With all that it grows to have, and all that it retires.
+ArraySize full_size(const Scenario& scenario);
 
 }  // namespace tidal::lab
