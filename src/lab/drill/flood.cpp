@@ -19,10 +19,12 @@ constexpr int batches_per_burst = 8;
 
 }  // namespace
 
-Flood::Flood(const Schedule& schedule, const std::vector<os::Core>& spare_cores, Random random)
+Flood::Flood(std::span<const Schedule> plans, const std::vector<os::Core>& spare_cores, Random random)
     : socket_({.ip = INADDR_LOOPBACK}) {
-  for (const Instance node : all_instances(schedule)) {
-    victims_.try_emplace(node, schedule, node, Random{random.next()});
+  for (const Schedule& schedule : plans) {
+    for (const Instance node : all_instances(schedule)) {
+      victims_.try_emplace(node, schedule, node, Random{random.next()});
+    }
   }
   thread_ = std::jthread{[this, spare_cores](const std::stop_token& stop) {
     take_place(spare_cores, flood_priority);

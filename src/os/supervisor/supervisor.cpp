@@ -92,7 +92,7 @@ struct Supervisor::Parts {
       recipe.demo = launch.demo->descriptor();
     }
     process->keeper.emplace(std::move(recipe), ordinary_cores,
-                            Keeper::Rules{launch.restart_dead, !has_started}, pace);
+                            Keeper::Rules{launch.restart_dead, has_started}, pace);
     table.enter(process);
     if (launch.lab == nullptr) return;
     if (const int number = launch.lab->panel(post.nodes.front()).held_by)
