@@ -33,7 +33,7 @@ function drainOf({ drained, replicas, leaders }: Host): string | undefined {
 }
 
 /** What it is used for, unless that is what the plan says of an ordinary host. */
-function useOf({ role, standing_in_for, replaced_by }: Host): string | undefined {
+function dutyOf({ role, standing_in_for, replaced_by }: Host): string | undefined {
   if (replaced_by.length) return `replaced by host ${replaced_by.join(", ")}`;
   if (standing_in_for.length) return `stands in for host ${standing_in_for.join(", ")}`;
   return { active: undefined, spare: "idle spare", retired: "retired" }[role];
@@ -64,7 +64,7 @@ export function cellOf(host: Host): Cell {
   const severity = severityOf(host);
   const whole = replicas && `${whole_replicas} of ${count(replicas, "replica")} whole`;
   return {
-    label: `Host ${host.host}: ${[state, useOf(host), whole].filter(Boolean).join(", ")}`,
+    label: `Host ${host.host}: ${[state, dutyOf(host), whole].filter(Boolean).join(", ")}`,
     class: isGone(host) ? "retired" : `${severity ?? ""} ${isHeard(host) ? "" : "hatched"}`,
     content: (
       <>
@@ -127,7 +127,8 @@ function Maintenance({ host: all }: { host: Host }) {
 
 export function HostPanel({ host, source }: { host: Host; source: Resource<unknown> }) {
   const severity = severityOf(host);
-  const use = useOf(host);
+  const use = dutyOf(host);
+  const hasReports = isHeard(host) && host.replicas > 0;
   return (
     <Panel title={`Host ${host.host}`} source={source}>
       <div class="operate">
@@ -145,10 +146,10 @@ export function HostPanel({ host, source }: { host: Host; source: Resource<unkno
             Build: host.builds?.join(", ") || unknown,
             "Whole replicas": `${host.whole_replicas} of ${host.replicas}`,
             Leaders: host.leaders,
-            "Unsure clocks": isHeard(host) ? host.unsure_clocks : unknown,
+            "Unsure clocks": hasReports ? host.unsure_clocks : unknown,
             "Widest clock bound": microseconds(host.clock_bound_us),
             "Clock offset": microseconds(host.clock_offset_us),
-            "Failing disks": isHeard(host) ? host.failing_disks : unknown,
+            "Failing disks": hasReports ? host.failing_disks : unknown,
           }}
         />
         {may("engineer") && <Maintenance host={host} />}
