@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/errors.hpp"
+#include "base/hash.hpp"
 #include "schedule/placement.hpp"
 #include "schedule/plan.hpp"
 
@@ -22,6 +23,7 @@ void require_in_service(bool in_service, std::string_view kind, std::size_t numb
 // longer.
 auto planned_from(const ArrayConfig& config) {
   return std::tuple{config.timing,
+                    hash_of(config.ratings),
                     config.turbines,
                     config.retired_turbines,
                     config.worst_pair,

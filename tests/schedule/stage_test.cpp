@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/hash.hpp"
 #include "base/random.hpp"
 #include "schedule/config/config.hpp"
 #include "schedule/config/describe.hpp"
@@ -161,6 +162,19 @@ TEST(Stage, SatisfiesTheVerifierThroughAnySeriesOfStages) {
       before = plan(finished(after.config));
     }
   }
+}
+
+// Seats lie where a site's stages put them, so no later build may plan those stages otherwise.
+TEST(Stage, IsPlannedTheSameByEveryBuild) {
+  const ArrayConfig config = with_stage(grown(loopback_config(30, 9, 3), 10, 3, 4),
+                                        {.retired_turbines = {2}, .retired_hosts = {4}});
+  Hash places{};
+  for (const UnitPlan& unit : plan(config).units) {
+    for (const ReplicaPlan& seat : unit.replicas) {
+      places = hash_of(std::array{places, hash_of(seat.address), hash_of(seat.distant_peers)});
+    }
+  }
+  EXPECT_EQ(static_cast<std::uint64_t>(places), 0U);
 }
 
 TEST(Stage, IsRefusedWithAReason) {
