@@ -64,7 +64,13 @@ work together, so there is no moment at which all must switch.
 second at the first 300 turbines, `--worst-pair 3`. The command is killed half a second into the
 moves and run again. Then a host is retired.
 
-RESULTS
+| Run | Grow | Retire a host | Cycles missed | Latched stops | Setpoints saved | lost | refused | unknown |
+|---|---|---|---|---|---|---|---|---|
+| 43 machines | 3.6 s, then 4.1 s | 8.0 s | 0 | 0 | 4,399 | 0 | 2 | 6 |
+| `tidal up`, not killed, and a turbine retired too | under 2 s | | 0 | 0 | 2,316 | 0 | 0 | 0 |
+
+No gateway or plant restarted. The eight that were not saved fell in one pause of 0.7 s at the
+gateways, about a second after the last reload. We did not find its cause.
 
 The first run did not finish in its minute. Each reload planned three times, at 0.7 s a time, on
 cores that 40 hosts share. A reload now plans once, and the search skips tries that are plainly

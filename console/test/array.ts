@@ -1,10 +1,11 @@
 // A real array from `tidal up`, and the means to harm it.
-import { spawn, spawnSync } from "node:child_process";
+import { execFile, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
 
 export const patience_ms = 20_000;
 export const password = "slack water at noon";
@@ -51,6 +52,9 @@ export async function startArray(...flags: string[]) {
   return {
     ...access,
     call,
+
+    /** A command of `tidal` for this array, which must succeed. */
+    tidal: (...words: string[]) => promisify(execFile)(program, [...words, "--dir", folder]),
 
     /** To this array's processes whose command line matches. The dead are started again at once. */
     signal(signal: "KILL" | "STOP" | "CONT", pattern: string) {

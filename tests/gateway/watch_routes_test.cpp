@@ -110,7 +110,7 @@ TEST_F(TheWatch, CountsARetiredTurbineNowhereAndClearsItsAlarms) {
       Json::parse(*call("POST", "curtail", R"({"turbines":[1],"percent":5})").body);
   EXPECT_EQ(refused["results"][0]["reason"], "retired");
   EXPECT_EQ(
-      parse_curtailment(R"({"turbines":"all","percent":5})", gateway.view().numbers()).turbines,
+      parse_curtailment(R"({"turbines":"all","percent":5})", gateway.view().numbers(), {}).turbines,
       std::vector<TurbineId>{0});
 }
 

@@ -174,7 +174,7 @@ TEST(Stage, IsPlannedTheSameByEveryBuild) {
       places = hash_of(std::array{places, hash_of(seat.address), hash_of(seat.distant_peers)});
     }
   }
-  EXPECT_EQ(static_cast<std::uint64_t>(places), 0U);
+  EXPECT_EQ(static_cast<std::uint64_t>(places), 11088966143895561421U);
 }
 
 TEST(Stage, IsRefusedWithAReason) {

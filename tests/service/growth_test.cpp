@@ -56,7 +56,7 @@ TEST_F(Growth, AnArrayGrowsAndShrinksAsItRunsAndStartsAgainAsItWasLeft) {
   const auto before = array_->children();
 
   EXPECT_THAT(tidal({"grow", "--turbines", "5", "--hosts", "5"}),
-              HasSubstr("4 replicas are on their new hosts"));
+              HasSubstr("moved       4 replicas"));
   give_each_turbine_a_limit_of_its_own(4, 5);
   expect_in_service({0, 1, 2, 3, 4});
   const auto restarted =

@@ -115,7 +115,7 @@ class StageRollout {
     if (moves == 0) return;
     const TrueTime began = os::true_now();
     await([&] { return move_some(schedule); });
-    tell("moved", fmt::format("{} replicas are on their new hosts after {:.1f} s", moves,
+    tell("moved", fmt::format("{} replica{}, in {:.1f} s", moves, moves == 1 ? "" : "s",
                               in_s(os::true_now() - began)));
   }
 
