@@ -20,10 +20,7 @@ describe("when the array grows and shrinks", () => {
     assert.equal(await cell(page, 6).getAttribute("aria-selected"), "false");
     await setPowerLimit(page, 250);
     await eventually("the limit", async () => (await statusOf(7)).power_limit_w === 250_000);
-    await page.screenshot({ path: "/tmp/growth/a.png" }); //SHOT
-    await array.tidal("retire", "--host", "2"); //SHOT
     await page.goto(`${array.gateways[0]}/#/cluster/2`);
     await page.waitForTimeout(1500);
-    await page.screenshot({ path: "/tmp/growth/b.png" }); //SHOT
   });
 });

@@ -7,6 +7,7 @@
 #include "os/scratch_folder.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "schedule/config/config.hpp"
+#include "schedule/config/toml_table.hpp"
 #include "schedule/plan.hpp"
 #include "schedule/refusal.hpp"
 
@@ -97,6 +98,19 @@ TEST_F(SiteStage, IsNoChangeOfScheduleToInit) {
   const WrittenSite written = init_site(scratch / "site", std::nullopt);
   EXPECT_FALSE(written.schedule_changed);
   EXPECT_THAT(written.machines, testing::Contains("10.0.0.1"));
+}
+
+TEST_F(SiteStage, TakesARetiredHostOutOfTheInventoryOnceItsSeatsHaveMoved) {
+  const ScratchFolder scratch;
+  init_site(scratch / "site", sketch_);
+  const auto inventory_of = [&](const std::string& config) {
+    os::write_private_file(scratch / "site/array.toml", config);
+    init_site(scratch / "site", std::nullopt);
+    return read_text_file(scratch / "site/inventory.yml");
+  };
+  const std::string begun = text_ + last_stage_toml(after({.retired_hosts = {1}}));
+  EXPECT_THAT(inventory_of(begun), HasSubstr("10.0.3.2"));
+  EXPECT_THAT(inventory_of(with_stage_finished(begun)), testing::Not(HasSubstr("10.0.3.2")));
 }
 
 }  // namespace

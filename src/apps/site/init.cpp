@@ -27,8 +27,11 @@ std::string inventory_of(const Schedule& schedule) {
   for (const std::string& address : os::machine_addresses(schedule.config)) {
     std::vector<std::string> parts;
     for (const os::Part& part : os::parts_of(schedule, os::Share::at(schedule.config, address))) {
+      const bool is_idle_host = part.kind == "host" && part.nodes.empty();
+      if (is_idle_host && schedule.config.hosts[part.number].role == HostRole::retired) continue;
       parts.push_back(fmt::format("{{kind: {}, number: {}}}", part.kind, part.number));
     }
+    if (parts.empty()) continue;
     text += fmt::format("    {}:\n      tidal_parts: [{}]\n", address, fmt::join(parts, ", "));
   }
   return text;
