@@ -7,6 +7,7 @@
 #   make bench    measure it; takes BASELINE=<commit> and BENCH="<flags>" (see bench/README.md)
 #   make fuzz     run each fuzzer for FUZZ_SECONDS, or those named in FUZZERS="codec http"
 #   make format   lay the sources out; `make tidy` lints them. Both take FILES="a.cpp b.hpp"
+#   make pin-formats   write down what each format means, after making a new one
 #   make screenshots   take those in docs/images again, from an array of 400
 #
 # Each first installs any Debian 12 packages that it needs and that are missing.
@@ -23,7 +24,7 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 # Real-time tests must have the machine to themselves, so steps never overlap.
 .NOTPARALLEL:
 .PHONY: programs run test deb test-deploy bench fuzz format tidy clean configure everything packages
-.PHONY: screenshots test-console deb-packages bench-packages
+.PHONY: pin-formats screenshots test-console deb-packages bench-packages
 .PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime
 
 programs: configure
@@ -46,6 +47,10 @@ fuzz: test-packages
 	cmake --preset sanitized
 	cmake --build --preset sanitized --target fuzzers
 	scripts/fuzz $(FUZZ_SECONDS) $(FUZZERS)
+
+pin-formats: test-packages configure
+	cmake --build --preset release --target maintenance_tests
+	TIDAL_PIN_FORMATS=1 ctest --preset release -R Golden.EveryFormat
 
 screenshots: test-packages programs console/node_modules
 	npm --prefix console --silent run screenshots

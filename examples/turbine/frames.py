@@ -6,7 +6,7 @@ import ipaddress
 import struct
 from collections import namedtuple
 
-FORMAT = b"\x54\x07"
+FORMAT = b"\x54\x08"
 TURBINE_SEAT = 3
 TAG_BYTES = 16
 GREETING, TIME_ONLY, SAMPLE, MAJORITY_COMMAND, SOLO_COMMAND, SAFE_STOP = range(6)

@@ -9,6 +9,7 @@
 //   Bounded           a count byte, then the elements
 //   optional          a bool, then the value if there is one
 //   variant           an index byte, then that alternative
+//   Since<F, T>       the T, or nothing in a format before F; see base/format.hpp
 // Equal values have equal bytes, and a decoder takes only what an encoder could have made.
 //
 // This makes a small function for every type, scattered over many pages. Callers that run in each
@@ -28,6 +29,7 @@
 
 #include "base/bounded.hpp"
 #include "base/errors.hpp"
+#include "base/format.hpp"
 
 namespace tidal {
 
@@ -53,6 +55,18 @@ template <typename T>
 concept Array = requires {
   std::tuple_size<T>::value;
 };
+
+// Whether a format has this field or alternative. For an unmarked type that is a constant.
+template <typename T>
+constexpr bool is_in([[maybe_unused]] Format format) {
+  if constexpr (requires { T::new_in; }) return format >= T::new_in;
+  return true;
+}
+
+template <typename T>
+inline constexpr bool is_since = false;
+template <Format F, typename T>
+inline constexpr bool is_since<Since<F, T>> = true;
 
 }  // namespace codec_detail
 
@@ -83,7 +97,8 @@ constexpr std::size_t max_encoded_bytes() {
 
 class Encoder {
  public:
-  explicit Encoder(std::span<std::byte> buffer) : buffer_(buffer) {}
+  explicit Encoder(std::span<std::byte> buffer, Format format = newest_format)
+      : buffer_(buffer), format_(format) {}
 
   template <typename T>
   void put(const T& value) {
@@ -99,6 +114,9 @@ class Encoder {
     } else if constexpr (is_a<T, std::variant>) {
       put(static_cast<std::uint8_t>(value.index()));
       put_alternative(value);
+    } else if constexpr (is_since<T>) {
+      if (is_in<T>(format_)) return put(value.value);
+      is_lossless_ = is_lossless_ && value == T{};
     } else {
       boost::pfr::for_each_field(value, [this](const auto& field) { this->put(field); });
     }
@@ -112,22 +130,29 @@ class Encoder {
 
   [[nodiscard]] Bytes bytes() const { return buffer_.first(used_); }
 
+  // Whether the format had a place for all that was put, so that a decoder gives it back.
+  [[nodiscard]] bool is_lossless() const { return is_lossless_; }
+
  private:
   template <std::size_t I = 0, typename Variant>
   void put_alternative(const Variant& value) {
     if constexpr (I < std::variant_size_v<Variant>) {
       if (value.index() != I) return put_alternative<I + 1>(value);
+      using Alternative = std::variant_alternative_t<I, Variant>;
+      if (!codec_detail::is_in<Alternative>(format_)) is_lossless_ = false;
       put(std::get<I>(value));
     }
   }
 
   std::span<std::byte> buffer_;
   std::size_t used_ = 0;
+  Format format_;
+  bool is_lossless_ = true;
 };
 
 class Decoder {
  public:
-  explicit Decoder(Bytes bytes) : rest_(bytes) {}
+  explicit Decoder(Bytes bytes, Format format = newest_format) : rest_(bytes), format_(format) {}
 
   // After a failure `value` is valid but meaningless, and every later call fails too.
   template <typename T>
@@ -147,6 +172,9 @@ class Decoder {
       if (get_byte_up_to(1) == 1) get(value.emplace());
     } else if constexpr (is_a<T, std::variant>) {
       get_alternative(value, get_byte_up_to(std::variant_size_v<T> - 1));
+    } else if constexpr (is_since<T>) {
+      value = {};
+      if (is_in<T>(format_)) get(value.value);
     } else {
       boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
     }
@@ -181,11 +209,13 @@ class Decoder {
   void get_alternative(Variant& value, std::size_t index) {
     if constexpr (I < std::variant_size_v<Variant>) {
       if (index != I) return get_alternative<I + 1>(value, index);
+      if (!codec_detail::is_in<std::variant_alternative_t<I, Variant>>(format_)) sound_ = false;
       get(value.template emplace<I>());
     }
   }
 
   Bytes rest_;
+  Format format_;
   bool sound_ = true;
 };
 
@@ -193,8 +223,8 @@ class Decoder {
 template <typename T>
 class Encoded {
  public:
-  explicit Encoded(const T& value) {
-    Encoder encoder{buffer_};
+  explicit Encoded(const T& value, Format format = newest_format) {
+    Encoder encoder{buffer_, format};
     encoder.put(value);
     size_ = encoder.bytes().size();
   }
@@ -207,11 +237,21 @@ class Encoded {
 
 // The T that is exactly these bytes, if there is one.
 template <typename T>
-std::optional<T> decode(Bytes bytes) {
+std::optional<T> decode(Bytes bytes, Format format = newest_format) {
   std::optional<T> value{std::in_place};
-  Decoder decoder{bytes};
+  Decoder decoder{bytes, format};
   if (!decoder.get(*value) || !decoder.rest().empty()) value.reset();
   return value;
+}
+
+// The format in which to put a value in a file. It is the older of this build's two if that loses
+// nothing, so that the build before can still read the file.
+template <typename T>
+Format format_to_save(const T& value) {
+  std::array<std::byte, max_encoded_bytes<T>()> buffer;
+  Encoder encoder{buffer, oldest_format};
+  encoder.put(value);
+  return encoder.is_lossless() ? oldest_format : newest_format;
 }
 
 }  // namespace tidal

@@ -9,8 +9,8 @@ namespace tidal {
 Hash hash_bytes(Bytes bytes);
 
 template <typename T>
-[[gnu::flatten]] Hash hash_of(const T& value) {
-  return hash_bytes(Encoded<T>{value}.bytes());
+[[gnu::flatten]] Hash hash_of(const T& value, Format format = newest_format) {
+  return hash_bytes(Encoded<T>{value, format}.bytes());
 }
 
 // Pieces of a node's memory, as raw bytes, for a checksum over them.

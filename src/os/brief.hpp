@@ -35,15 +35,15 @@ struct GatewayBrief {
 // Briefs hold strings and vectors, which base/codec.hpp leaves out because they allocate. Here each
 // is a count and its elements.
 template <typename T>
-void pack(const T& value, std::vector<std::byte>& bytes) {
+void pack(const T& value, std::vector<std::byte>& bytes, Format format = newest_format) {
   if constexpr (std::is_trivially_copyable_v<T>) {
-    const Encoded<T> encoded{value};
+    const Encoded<T> encoded{value, format};
     bytes.insert(bytes.end(), encoded.bytes().begin(), encoded.bytes().end());
   } else if constexpr (std::is_aggregate_v<T>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { pack(field, bytes); });
+    boost::pfr::for_each_field(value, [&](const auto& field) { pack(field, bytes, format); });
   } else {
     pack(value.size(), bytes);
-    for (const auto& item : value) pack(item, bytes);
+    for (const auto& item : value) pack(item, bytes, format);
   }
 }
 

@@ -46,13 +46,11 @@ Descriptor lock_folder_if_there(const std::filesystem::path& folder) {
 }
 
 void require_readable(const std::filesystem::path& folder,
-                      std::optional<std::uint16_t> foreign_version) {
-  if (!foreign_version) return;
-  throw InputError(folder.string() + " was written by a build of disk version " +
-                   std::to_string(*foreign_version) + ", and this one, of version " +
-                   std::to_string(disk_version) +
-                   ", cannot read it; it is untouched: run the build that wrote it, or move the "
-                   "folder away to start empty");
+                      std::optional<std::uint16_t> foreign_format) {
+  if (!foreign_format) return;
+  throw InputError(folder.string() + " was saved in format " + std::to_string(*foreign_format) +
+                   ", which this build cannot read; it is untouched: run the build that wrote it, "
+                   "or move the folder away to start empty");
 }
 
 DiskFile::DiskFile(std::filesystem::path path, std::size_t size, LabPanel* lab)

@@ -19,7 +19,7 @@ Descriptor lock_folder_if_there(const std::filesystem::path& folder);
 // Throws InputError if the store in this folder has a foreign version. To start from it as from an
 // empty disk would lose setpoints that are there.
 void require_readable(const std::filesystem::path& folder,
-                      std::optional<std::uint16_t> foreign_version);
+                      std::optional<std::uint16_t> foreign_format);
 
 // Nothing is created or synced before the first write, so a slow or full disk delays no start.
 class DiskFile final : public File {

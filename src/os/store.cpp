@@ -12,13 +12,13 @@ constexpr std::size_t block_bytes = 4096;
 
 // Follows the checksum, which covers it and the value.
 struct Label {
-  std::uint16_t version = disk_version;
+  std::uint16_t format = 0;
   std::uint64_t sequence = 0;
   std::uint32_t value_bytes = 0;
 };
 
 struct Contents {
-  std::uint16_t version = 0;
+  std::uint16_t format = 0;
   std::uint64_t sequence = 0;
   Bytes value;
 };
@@ -36,12 +36,12 @@ std::optional<Contents> contents_of(Bytes slot) {
   if (!decoder.get(label) || label.value_bytes > decoder.rest().size()) return std::nullopt;
   const Bytes covered = slot.subspan(sizeof(Hash), max_encoded_bytes<Label>() + label.value_bytes);
   if (hash_bytes(covered) != checksum) return std::nullopt;
-  return Contents{label.version, label.sequence, covered.last(label.value_bytes)};
+  return Contents{label.format, label.sequence, covered.last(label.value_bytes)};
 }
 
 }  // namespace
 
-Store::Store(File& file, std::size_t most_value_bytes)
+Store::Store(File& file, std::size_t most_value_bytes, Formats formats)
     : file_(file), slot_(slot_bytes(most_value_bytes)) {
   for (const std::size_t index : {0U, 1U}) {
     if (!file_.read(index * slot_.size(), slot_)) {
@@ -49,9 +49,10 @@ Store::Store(File& file, std::size_t most_value_bytes)
       continue;
     }
     const auto contents = contents_of(slot_);
-    if (contents && contents->version != disk_version) foreign_version_ = contents->version;
-    if (!contents || foreign_version_ || contents->sequence <= sequence_) continue;
+    if (contents && !formats.reads_file(contents->format)) foreign_format_ = contents->format;
+    if (!contents || foreign_format_ || contents->sequence <= sequence_) continue;
     found_.emplace(contents->value.begin(), contents->value.end());
+    found_format_ = static_cast<Format>(contents->format);
     found_unsynced_ = true;
     sequence_ = contents->sequence;
     spare_ = 1 - index;
@@ -62,9 +63,9 @@ std::size_t Store::file_bytes(std::size_t most_value_bytes) {
   return 2 * slot_bytes(most_value_bytes);
 }
 
-bool Store::write(Bytes value) {
+bool Store::write(Bytes value, Format format) {
   written_ = false;
-  if (foreign_version_) return false;
+  if (foreign_format_) return false;
 
   // A process killed between its write and its sync leaves the only durable value in the older
   // slot.
@@ -77,8 +78,7 @@ bool Store::write(Bytes value) {
   }
 
   Encoder covered{std::span{slot_}.subspan(sizeof(Hash))};
-  covered.put(
-      Label{.sequence = ++sequence_, .value_bytes = static_cast<std::uint32_t>(value.size())});
+  covered.put(Label{format, ++sequence_, static_cast<std::uint32_t>(value.size())});
   covered.put_raw(value);
   Encoder{slot_}.put(hash_bytes(covered.bytes()));
   written_ = file_.write(spare_ * slot_.size(), slot_);

@@ -1,11 +1,11 @@
 // Keeps one value through crashes and power cuts, in a file of two slots.
 //
-// A slot holds a checksum, a version, a sequence number and the value. Writes go to the slot that
+// A slot holds a checksum, a format, a sequence number and the value. Writes go to the slot that
 // does not hold the last synced value, so one that is torn or lost costs only itself. Loading takes
 // the sound slot with the higher number.
 //
-// Every version lays a slot out alike, and only the value's encoding differs. So a build can tell a
-// damaged slot, which it may use again, from one that another build wrote, which it leaves alone.
+// Every format lays a slot out alike, and only the value's encoding differs. So a build can tell a
+// damaged slot, which it may use again, from one that a later build wrote, which it leaves alone.
 #pragma once
 
 #include <optional>
@@ -15,9 +15,6 @@
 #include "base/codec.hpp"
 
 namespace tidal::os {
-
-// Raise this with any change to the encoding of a value that is stored.
-inline constexpr std::uint16_t disk_version = 4;
 
 // All that a store asks of a disk. Each call says whether it worked.
 class File {
@@ -31,28 +28,30 @@ class File {
 class Store {
  public:
   // Finds the newest sound value. Only reads, so the value may not have reached the platter yet.
-  Store(File& file, std::size_t most_value_bytes);
+  Store(File& file, std::size_t most_value_bytes, Formats formats = {});
 
   // The size of the file that such a store uses.
   static std::size_t file_bytes(std::size_t most_value_bytes);
 
   [[nodiscard]] std::optional<Bytes> found() const { return found_; }
+  [[nodiscard]] Format found_format() const { return found_format_; }
 
-  // The version of a sound value that this build cannot read. If there is one, nothing is written.
-  [[nodiscard]] std::optional<std::uint16_t> foreign_version() const { return foreign_version_; }
+  // The format of a sound value that this build cannot read. If there is one, nothing is written.
+  [[nodiscard]] std::optional<std::uint16_t> foreign_format() const { return foreign_format_; }
 
   // A value is saved once a write and then a sync have both worked.
-  bool write(Bytes value);
+  bool write(Bytes value, Format format);
   bool sync();
 
  protected:
-  void cannot_read_found() { foreign_version_ = disk_version; }
+  void cannot_read_found() { foreign_format_ = found_format_; }
 
  private:
   File& file_;
   std::vector<std::byte> slot_;
   std::optional<std::vector<std::byte>> found_;
-  std::optional<std::uint16_t> foreign_version_;
+  Format found_format_ = newest_format;
+  std::optional<std::uint16_t> foreign_format_;
   std::uint64_t sequence_ = 0;
   std::size_t spare_ = 0;  // the slot that may be overwritten
   bool found_unsynced_ = false;
@@ -64,7 +63,8 @@ class Store {
 template <typename T>
 class StoreOf : private Store {
  public:
-  explicit StoreOf(File& file) : Store(file, max_encoded_bytes<T>()) {
+  explicit StoreOf(File& file, Formats formats = {})
+      : Store(file, max_encoded_bytes<T>(), formats) {
     if (Store::found() && !found()) cannot_read_found();
   }
 
@@ -72,10 +72,13 @@ class StoreOf : private Store {
 
   [[nodiscard]] std::optional<T> found() const {
     const auto bytes = Store::found();
-    return bytes ? decode<T>(*bytes) : std::nullopt;
+    return bytes ? decode<T>(*bytes, found_format()) : std::nullopt;
   }
-  bool write(const T& value) { return Store::write(Encoded<T>{value}.bytes()); }
-  using Store::foreign_version;
+  bool write(const T& value) {
+    const Format format = format_to_save(value);
+    return Store::write(Encoded<T>{value, format}.bytes(), format);
+  }
+  using Store::foreign_format;
   using Store::sync;
 };
 

@@ -5,10 +5,11 @@
 
 #include <cinttypes>
 #include <cstdio>
+#include <cstdlib>
 #include <span>
 
+#include "base/codec.hpp"
 #include "control/fingerprint.hpp"
-#include "os/store.hpp"
 
 namespace tidal::os {
 namespace {
@@ -46,11 +47,17 @@ std::uint32_t build_id() {
 
 }  // namespace
 
-Build this_build() { return {.release = {TIDAL_RELEASE}, .id = build_id()}; }
+Formats these_formats() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment
+  return std::getenv("TIDAL_ACT_AS_OLDER_BUILD") != nullptr ? older_build : Formats{};
+}
+
+Build this_build() {
+  return {.release = {TIDAL_RELEASE}, .id = build_id(), .formats = these_formats()};
+}
 
 Build controller_build(const ControlLaw& law) {
   Build build = this_build();
-  build.disk = disk_version;
   build.law = fingerprint_of(law);
   return build;
 }
@@ -67,8 +74,8 @@ std::string name_of(const Build& build) {
 std::string to_json(const Build& build) {
   std::array<char, 128> text{};
   (void)std::snprintf(
-      text.data(), text.size(), R"({"name":"%s","frames":%d,"disk":%d,"law":"%016)" PRIx64 R"("})",
-      name_of(build).c_str(), build.frames, build.disk, static_cast<std::uint64_t>(build.law));
+      text.data(), text.size(), R"({"name":"%s","format":%d,"law":"%016)" PRIx64 R"("})",
+      name_of(build).c_str(), build.formats.newest, static_cast<std::uint64_t>(build.law));
   return text.data();
 }
 

@@ -8,6 +8,10 @@
 
 namespace tidal::os {
 
+// This build's, or those of the build before it if TIDAL_ACT_AS_OLDER_BUILD is set in the
+// environment. That lets one build rehearse a change of format by itself.
+Formats these_formats();
+
 Build this_build();
 Build controller_build(const ControlLaw& law);
 

@@ -14,10 +14,10 @@ constexpr std::size_t longest = UINT8_MAX;
 static_assert(max_encoded_bytes<Entry>() <= longest);
 
 // Bytes that are no entry are carried along, for the reader to complain of.
-[[gnu::flatten]] std::vector<Length> lengths_in(Bytes entries) {
+[[gnu::flatten]] std::vector<Length> lengths_in(Bytes entries, Format format) {
   std::vector<Length> lengths;
   for (Entry entry; !entries.empty(); entries = entries.subspan(lengths.back())) {
-    Decoder decoder{entries};
+    Decoder decoder{entries, format};
     const std::size_t taken = entries.size() - (decoder.get(entry) ? decoder.rest().size() : 0);
     lengths.push_back(static_cast<Length>(std::min(taken, longest)));
   }
@@ -53,8 +53,8 @@ static_assert(max_encoded_bytes<Entry>() <= longest);
 
 }  // namespace
 
-std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns) {
-  const std::vector<Length> lengths = lengths_in(entries);
+std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns, Format format) {
+  const std::vector<Length> lengths = lengths_in(entries, format);
   columns.resize(sizeof(Count) + lengths.size() + entries.size());
   Encoder encoder{columns};
   encoder.put(static_cast<Count>(lengths.size()));

@@ -14,7 +14,8 @@
 namespace tidal {
 
 // Returns how many entries there are.
-std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns);
+std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns,
+                       Format format = newest_format);
 
 // Gives back the same bytes. False if `to_columns` cannot have made these.
 bool from_columns(Bytes columns, std::vector<std::byte>& entries);

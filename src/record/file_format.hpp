@@ -2,6 +2,9 @@
 // by record/columns.hpp and compressed by zstd. The header has a checksum of its own, so a damaged
 // length is not taken for a torn tail.
 //
+// A chunk is in the older of its writer's two formats unless that would lose something. So until
+// the units' format is raised, the build before can read it too.
+//
 // A file that is being written ends in an empty chunk, which the next one overwrites. It keeps room
 // on the disk in which to say what has been lost, when there is room for nothing else.
 #pragma once
@@ -15,9 +18,6 @@
 
 namespace tidal {
 
-// Raise this with any change to the encoding of an Entry.
-inline constexpr std::uint16_t record_format = 6;
-
 // Counts of entries that no file holds.
 struct LostEntries {
   std::uint64_t refused = 0;  // by a full or failing disk
@@ -27,7 +27,7 @@ struct LostEntries {
 };
 
 struct ChunkFacts {
-  std::uint16_t format = record_format;
+  std::uint16_t format = oldest_format;  // of its entries
   std::uint32_t stored_bytes = 0;
   std::uint32_t plain_bytes = 0;
   LostEntries lost_before;  // since the last chunk that the disk took

@@ -54,7 +54,7 @@ struct Chunk {
     const auto size = ZSTD_decompress(columns.data(), columns.size(), stored.data(), stored.size());
     if (size != columns.size() || !from_columns(columns, plain)) return false;
 
-    Decoder decoder{plain};
+    Decoder decoder{plain, static_cast<Format>(facts.format)};
     for (Entry entry; !decoder.rest().empty();) {
       if (!decoder.get(entry)) return false;
       lanes[plan.of(entry.node)].push_back(entry);
@@ -101,9 +101,10 @@ class Reader {
           std::max(facts.stored_bytes, facts.plain_bytes) > largest_chunk_bytes) {
         return report("a damaged header hides the rest of the file");
       }
-      if (facts.format != record_format) {
-        throw InputError(fmt::format("{}: record format {}, not {}; use the tidal that wrote it",
-                                     path_.string(), facts.format, record_format));
+      if (!Formats{}.reads_file(facts.format)) {
+        throw InputError(
+            fmt::format("{}: this build cannot read record format {}; use the tidal that wrote it",
+                        path_.string(), facts.format));
       }
       const auto [refused, overrun] = facts.lost_before;
       if (refused > 0) report(fmt::format("the disk refused {} records", refused));

@@ -35,7 +35,7 @@ struct Lanes {
 };
 
 // Calls `take` with each entry in `run`/records, writer by writer, in the order written. Throws
-// InputError if there are no record files, or if they are of another format.
+// InputError if there are no record files, or if some are of a later format.
 RecordLosses read_records(const std::filesystem::path& run,
                           const std::function<void(const Entry&)>& take,
                           const Progress& progress = {}, const Lanes& lanes = {});

@@ -24,6 +24,20 @@ Encoded<ChunkHeader> header_of(const ChunkFacts& facts) {
   return Encoded{ChunkHeader{facts, hash_of(facts)}};
 }
 
+// False if the entries hold something that is new, or are damaged.
+[[gnu::flatten]] bool to_older_format(Bytes entries, std::vector<std::byte>& older) {
+  older.resize(entries.size());
+  Decoder decoder{entries};
+  Encoder encoder{older, oldest_format};
+  for (Entry entry; !decoder.rest().empty();) {
+    if (!decoder.get(entry)) return false;
+    encoder.put(entry);
+    if (!encoder.is_lossless()) return false;
+  }
+  older.resize(encoder.bytes().size());
+  return true;
+}
+
 bool write_at(int file, std::uint64_t offset, Bytes bytes) {
   return ::pwrite(file, bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
          std::ssize(bytes);
@@ -66,9 +80,11 @@ void RecordWriter::note_overrun(std::uint64_t entries) {
 void RecordWriter::flush() {
   if (waiting_.empty() && unreported_.total() == 0) return;
   ensure(waiting_.size() <= largest_chunk_bytes / 2, "a batch of records outgrew a chunk");
-  const std::size_t entries = to_columns(waiting_, columns_);
+  const bool is_older = to_older_format(waiting_, older_);
+  const Format format = is_older ? oldest_format : newest_format;
+  const std::size_t entries = to_columns(is_older ? older_ : waiting_, columns_, format);
   waiting_.clear();
-  pack_chunk();
+  pack_chunk(format);
   if ((file_ >= 0 || start_segment()) && write_chunk()) {
     unreported_ = {};
     const std::uint64_t segment_bytes =
@@ -83,13 +99,14 @@ void RecordWriter::flush() {
 }
 
 // Makes a chunk of the columns, and the empty one that follows it.
-void RecordWriter::pack_chunk() {
+void RecordWriter::pack_chunk(Format format) {
   chunk_.resize(2 * chunk_header_bytes + ZSTD_compressBound(columns_.size()));
   const auto room = std::span{chunk_}.subspan(chunk_header_bytes);
   const std::size_t stored =
       ZSTD_compress(room.data(), room.size(), columns_.data(), columns_.size(), compression_level);
   ensure(ZSTD_isError(stored) == 0, "zstd could not compress");
-  const ChunkFacts facts{.stored_bytes = static_cast<std::uint32_t>(stored),
+  const ChunkFacts facts{.format = format,
+                         .stored_bytes = static_cast<std::uint32_t>(stored),
                          .plain_bytes = static_cast<std::uint32_t>(columns_.size()),
                          .lost_before = unreported_,
                          .content = hash_bytes(room.first(stored))};

@@ -26,7 +26,7 @@ class RecordWriter {
 
   void append(const Entry& entry) { append_encoded(Encoded<Entry>{entry}.bytes()); }
 
-  // Any number of whole entries, end to end.
+  // Any number of whole entries, end to end, in the newest format.
   void append_encoded(Bytes entries);
 
   // Hands the kernel what has been appended. This also happens whenever a chunk fills.
@@ -44,7 +44,7 @@ class RecordWriter {
     std::uint64_t bytes = 0;
   };
 
-  void pack_chunk();
+  void pack_chunk(Format format);
   bool write_chunk();
   [[nodiscard]] bool write_empty_chunk(int file, std::uint64_t offset) const;
   bool start_segment();
@@ -56,6 +56,7 @@ class RecordWriter {
   std::deque<Segment> segments_;  // the last is the one being written
   int file_ = -1;
   std::vector<std::byte> waiting_;
+  std::vector<std::byte> older_;  // the same entries, in the older format
   std::vector<std::byte> columns_;
   std::vector<std::byte> chunk_;
   LostEntries lost_;

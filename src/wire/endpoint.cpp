@@ -5,7 +5,7 @@
 namespace tidal {
 namespace {
 
-constexpr std::uint16_t format = frame_version << 8U | 'T';
+constexpr std::uint16_t format = newest_format << 8U | 'T';
 
 // Replayed frames of past lives draw greetings too, and a flood of them must not be passed on.
 constexpr Duration greeting_spacing = 2ms;

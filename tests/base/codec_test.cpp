@@ -56,6 +56,54 @@ TEST(Codec, RefusesBoolsEnumsCountsAndIndicesOutOfRange) {
   }
 }
 
+constexpr Format later = newest_format + 1;
+
+struct Grown {
+  std::uint8_t before = 0;
+  Since<later, std::uint16_t> added;
+  std::uint8_t after = 0;
+};
+
+struct NewMessage {
+  static constexpr Format new_in = later;
+};
+using Messages = std::variant<Grown, NewMessage>;
+
+bool is_lossless(const Messages& message, Format format) {
+  std::array<std::byte, max_encoded_bytes<Messages>()> buffer{};
+  Encoder encoder{buffer, format};
+  encoder.put(message);
+  return encoder.is_lossless();
+}
+
+TEST(Codec, LeavesANewFieldOutOfAnOlderFormatAndReadsItAsZero) {
+  const Encoded older{Grown{1, {2}, 3}, later - 1};
+  EXPECT_THAT(older.bytes(), testing::ElementsAre(std::byte{1}, std::byte{3}));
+  Grown reused{7, {7}, 7};
+  ASSERT_TRUE((Decoder{older.bytes(), later - 1}.get(reused)));
+  EXPECT_EQ(reused.added.value, 0);
+  EXPECT_EQ(reused.after, 3);
+}
+
+TEST(Codec, KeepsANewFieldInItsOwnFormat) {
+  const Encoded newer{Grown{1, {2}, 3}, later};
+  EXPECT_EQ(decode<Grown>(newer.bytes(), later).value().added.value, 2);
+  EXPECT_FALSE(decode<Grown>(newer.bytes(), later - 1));
+}
+
+TEST(Codec, RefusesANewMessageInAnOlderFormat) {
+  const Encoded<Messages> message{NewMessage{}, later};
+  EXPECT_TRUE(decode<Messages>(message.bytes(), later));
+  EXPECT_FALSE(decode<Messages>(message.bytes(), later - 1));
+}
+
+TEST(Codec, TellsWhetherAFormatLosesAnything) {
+  EXPECT_TRUE(is_lossless(Grown{1, {0}, 3}, later - 1));
+  EXPECT_FALSE(is_lossless(Grown{1, {2}, 3}, later - 1));
+  EXPECT_FALSE(is_lossless(NewMessage{}, later - 1));
+  EXPECT_TRUE(is_lossless(Grown{1, {2}, 3}, later));
+}
+
 static_assert(max_encoded_bytes<Example>() == 2 + 1 + 1 + 3 + 2 + 9);
 
 }  // namespace

@@ -11,30 +11,30 @@ class ACandidate : public testing::Test {
  protected:
   std::string objection() { return objection_to(candidate, fleet).value_or(""); }
 
-  Candidate candidate{{"new", 2, 2, "law"}, {"new", 2}, {.fingerprint = Hash{7}}};
+  Candidate candidate{{"new", 9, "law"}, {"new", 9}, {.fingerprint = Hash{7}}};
   Fleet fleet{
-      .gateway_build = {"old", 2}, .schedule = text_of(Hash{7}), .builds = {{"old", 2, 2, "law"}}};
+      .gateway_build = {"old", 9}, .schedule = text_of(Hash{7}), .builds = {{"old", 9, "law"}}};
 };
 
 TEST_F(ACandidate, MayDifferInNameAlone) { EXPECT_EQ(objection(), ""); }
 
-TEST_F(ACandidate, IsRefusedForItsFrames) {
-  ++candidate.controller.frames;
-  EXPECT_THAT(objection(), HasSubstr("new has frame version 3, and old, which runs now, has 2"));
+TEST_F(ACandidate, MayBeOneFormatAhead) {
+  candidate.controller.format = candidate.gateway.format = 10;
+  EXPECT_EQ(objection(), "");
 }
 
-TEST_F(ACandidate, IsRefusedForItsGatewaysFrames) {
-  ++candidate.gateway.frames;
-  EXPECT_THAT(objection(), HasSubstr("frame version"));
+TEST_F(ACandidate, IsRefusedTwoFormatsAhead) {
+  candidate.controller.format = 11;
+  EXPECT_THAT(objection(), HasSubstr("new has format 11, and old, which runs now, has 9"));
 }
 
-TEST_F(ACandidate, IsRefusedForItsDiskRecords) {
-  ++candidate.controller.disk;
-  EXPECT_THAT(objection(), HasSubstr("disk version"));
+TEST_F(ACandidate, IsRefusedForItsGatewaysFormat) {
+  candidate.gateway.format = 11;
+  EXPECT_THAT(objection(), HasSubstr("format 11"));
 }
 
 TEST_F(ACandidate, IsRefusedIfAnyBuildThatServesHasAnotherLaw) {
-  fleet.builds.push_back({"odd", 2, 2, "other law"});
+  fleet.builds.push_back({"odd", 9, "other law"});
   EXPECT_THAT(objection(), HasSubstr("different commands"));
 }
 

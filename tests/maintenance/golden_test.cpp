@@ -1,13 +1,20 @@
-// Builds that claim the same versions must be able to stand in for each other. These tests pin what
-// each version means. When one fails, either undo the change, or raise the version that it names
-// and pin the new value: the array then cannot be upgraded to that build while it runs.
+// Builds that speak the same format must be able to stand in for each other. formats.txt pins what
+// each format means, and every build checks both that it speaks. So a change to an encoding fails
+// here unless it is marked as new in a new format: CONTRIBUTING.md says how.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <map>
 
 #include "base/hash.hpp"
 #include "base/random.hpp"
 #include "control/fingerprint.hpp"
+#include "os/roll_call/calls.hpp"
 #include "os/shell/plant_memory.hpp"
+#include "record/file_format.hpp"
+#include "record/records.hpp"
 #include "unit/step.hpp"
 #include "wire/endpoint.hpp"
 
@@ -16,8 +23,9 @@ namespace {
 
 // All that base/codec.hpp goes by: the order, widths and bounds of a type's parts.
 template <typename T>
-std::string shape_of() {
+std::string shape_of(Format format) {
   using namespace codec_detail;
+  if (!is_in<T>(format)) return {};
   std::string shape;
   if constexpr (requires { T::last; }) {
     shape = fmt::format("enum{}<={}", sizeof(T), static_cast<int>(T::last));
@@ -28,25 +36,27 @@ std::string shape_of() {
                                                 : "number",
                         sizeof(T));
   } else if constexpr (Counted<T>) {
-    shape = fmt::format("<={} {}", T::capacity, shape_of<typename T::value_type>());
+    shape = fmt::format("<={} {}", T::capacity, shape_of<typename T::value_type>(format));
   } else if constexpr (Array<T>) {
-    shape = fmt::format("{} {}", std::tuple_size_v<T>, shape_of<typename T::value_type>());
+    shape = fmt::format("{} {}", std::tuple_size_v<T>, shape_of<typename T::value_type>(format));
   } else if constexpr (is_a<T, std::optional>) {
-    shape = "?" + shape_of<typename T::value_type>();
+    shape = "?" + shape_of<typename T::value_type>(format);
   } else if constexpr (is_a<T, std::variant>) {
     [&]<typename... Each>(const std::variant<Each...>*) {
-      ((shape += "|" + shape_of<Each>()), ...);
+      // A new alternative goes last, or it would change the numbers of those behind it.
+      ((shape += "|" + shape_of<Each>(format)), ...);
+      shape.erase(shape.find_last_not_of('|') + 1);
     }(static_cast<const T*>(nullptr));
   } else {
-    boost::pfr::for_each_field(T{},
-                               [&]<typename Field>(const Field&) { shape += shape_of<Field>(); });
+    boost::pfr::for_each_field(
+        T{}, [&]<typename Field>(const Field&) { shape += shape_of<Field>(format); });
   }
   return "(" + shape + ")";
 }
 
 template <typename... Each>
-Hash shapes_of() {
-  const std::string shapes = (shape_of<Each>() + ...);
+Hash shapes_of(Format format) {
+  const std::string shapes = (shape_of<Each>(format) + ...);
   return hash_bytes(std::as_bytes(std::span{shapes}));
 }
 
@@ -98,7 +108,7 @@ Actuation law_that_remembers_its_inputs(LawMemory& memory, const LawInput& input
   return {.trip = input.sensors.flow_mm_s < 30 ? Trip::overspeed : Trip::none};
 }
 
-Hash history_of_a_busy_unit() {
+Hash history_of_a_busy_unit(Format /*format*/) {
   const StateMachine machine{law_that_remembers_its_inputs, 10ms};
   Random random{1};
   GroundState state{.cycle = Cycle{1}};
@@ -108,17 +118,42 @@ Hash history_of_a_busy_unit() {
   return hash_of(state);
 }
 
-TEST(Golden, FramesChangeOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, shapes_of<Header, Message, Tag>()), "7: d43db1a8545bfd44");
+// Digests, by a format's number and a subject.
+using Pins = std::map<std::string, std::string>;
+
+Pins pins_of_this_build() {
+  Pins pins;
+  const auto pin = [&](const auto& format, std::string_view subject, Hash hash) {
+    pins[fmt::format("{}.{}", format, subject)] =
+        fmt::format("{:016x}", static_cast<std::uint64_t>(hash));
+  };
+  for (Format format = first_format; format <= newest_format; ++format) {
+    pin(format, "stores", shapes_of<OrderBook, os::Remembered>(format));
+    pin(format, "records", shapes_of<Entry>(format));
+    if (!Formats{}.speaks(format)) continue;
+    pin(format, "frames", shapes_of<Message>(format));
+    pin(format, "steps", history_of_a_busy_unit(format));
+  }
+  // These are read before their format is known, or are signed by one node for a third.
+  pin("every", "envelopes",
+      shapes_of<Header, Tag, Command, ChunkHeader, os::RollCall, os::RollAnswer>(newest_format));
+  pin("every", "store_size", hash_of(os::StoreOf<OrderBook>::file_bytes()));
+  return pins;
 }
 
-TEST(Golden, AGroundStateStepsOtherwiseOnlyWithTheFrameVersion) {
-  EXPECT_EQ(pinned(frame_version, history_of_a_busy_unit()), "7: c8166ab1aaea330e");
-}
-
-TEST(Golden, SavedValuesChangeOnlyWithTheDiskVersion) {
-  EXPECT_EQ(pinned(os::disk_version, shapes_of<OrderBook, os::Remembered>()),
-            "4: f97e2e77494957ae");
+TEST(Golden, EveryFormatMeansWhatItDid) {
+  const char* path = TIDAL_SOURCE_DIR "/tests/maintenance/formats.txt";
+  const Pins pins = pins_of_this_build();
+  if (std::getenv("TIDAL_PIN_FORMATS") != nullptr) {
+    std::ofstream file{path};
+    for (const auto& [subject, digest] : pins) file << subject << ' ' << digest << '\n';
+  }
+  Pins pinned;
+  std::ifstream file{path};
+  for (std::string subject; file >> subject;) file >> pinned[subject];
+  for (const auto& [subject, digest] : pins) {
+    EXPECT_EQ(digest, pinned[subject]) << subject << ": see \"A new format\" in CONTRIBUTING.md";
+  }
 }
 
 TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {

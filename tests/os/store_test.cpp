@@ -53,15 +53,15 @@ TEST(Store, NeverOverwritesAValueOfAnotherVersion) {
   Numbers ours{file};
   ASSERT_TRUE(save(ours, 1) && save(ours, 2));
   const auto covered = std::span{file.cache}.subspan(file.last_write + sizeof(Hash), 14 + 8);
-  Encoder{covered}.put(std::uint16_t{disk_version + 1});
+  Encoder{covered}.put(std::uint16_t{newest_format + 1});
   Encoder{std::span{file.cache}.subspan(file.last_write)}.put(hash_bytes(covered));
   const auto before = file.cache;
 
   Numbers store{file};
-  EXPECT_EQ(store.foreign_version(), disk_version + 1);
+  EXPECT_EQ(store.foreign_format(), newest_format + 1);
   EXPECT_FALSE(save(store, 3));
   EXPECT_EQ(file.cache, before);
-  EXPECT_THROW(require_readable("data", store.foreign_version()), InputError);
+  EXPECT_THROW(require_readable("data", store.foreign_format()), InputError);
 }
 
 TEST(Store, NeverOverwritesASoundValueThatItCannotDecode) {

@@ -174,7 +174,7 @@ TEST_F(RecordFiles, SayWhatWasLostEvenIfTheDiskNeverTakesAnotherChunk) {
 
 TEST_F(RecordFiles, AreRefusedInAnotherFormat) {
   write(1, 1);
-  const ChunkFacts facts{.format = record_format + 1};
+  const ChunkFacts facts{.format = newest_format + 1};
   overwrite(0, Encoded{ChunkHeader{facts, hash_of(facts)}}.bytes());
   EXPECT_THAT([&] { read(); }, ThrowsMessage<InputError>(HasSubstr("record format")));
 }

@@ -233,7 +233,7 @@ TEST_F(Site, AHostAmongPeersOfAnotherKindOfBuildSaysSo) {
         {.nonce = call.body.nonce, .schedule = schedule.fingerprint});
   });
   EXPECT_EQ(stranger.end_with(0), 1);
-  EXPECT_THAT(stranger.output(), HasSubstr("build has other frames, disk records or control law"));
+  EXPECT_THAT(stranger.output(), HasSubstr("build has another control law"));
 }
 
 TEST_F(Site, AHostDoesNotGetTwoStepsOfARotationAheadOfARunningPeer) {

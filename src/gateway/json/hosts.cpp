@@ -9,7 +9,7 @@
 
 namespace tidal::gateway {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, frames, disk, law)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, law)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFacts, host, replicas, whole, drained, leading,
                                    planned_leading, builds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts)

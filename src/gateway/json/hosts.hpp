@@ -14,8 +14,7 @@ namespace tidal::gateway {
 // A Build, as the interface tells it.
 struct BuildFacts {
   std::string name;
-  int frames = 0;
-  int disk = 0;
+  Format format = 0;  // the newest that it speaks
   std::string law;
 };
 

@@ -23,12 +23,8 @@ std::optional<std::string> difference(const BuildFacts& ours, const BuildFacts& 
     return fmt::format("{} has {} {}, and {}, which runs now, has {}", ours.name, what, our,
                        theirs.name, their);
   };
-  if (ours.frames != theirs.frames) {
-    return differs("frame version", ours.frames, theirs.frames) + ", so they cannot talk";
-  }
-  if (ours.disk != theirs.disk) {
-    return differs("disk version", ours.disk, theirs.disk) +
-           ", so neither reads what the other saves";
+  if (std::abs(ours.format - theirs.format) > 1) {
+    return differs("format", ours.format, theirs.format) + "; go one format at a time";
   }
   if (ours.law != theirs.law) {
     return differs("the control law", ours.law, theirs.law) +

@@ -8,6 +8,7 @@
 
 #include "os/entropy.hpp"
 #include "os/termination.hpp"
+#include "os/this_build.hpp"
 #include "os/true_clock.hpp"
 #include "os/udp_socket.hpp"
 #include "schedule/address.hpp"
@@ -78,6 +79,7 @@ class Caller {
 
   [[nodiscard]] Stance stance_of(const RollAnswer& answer) const {
     if (answer.build != build_) return Stance::other_build;
+    if (std::abs(answer.formats.newest - these_formats().newest) > 1) return Stance::other_build;
     return answer.schedule == schedule_ ? Stance::agrees : Stance::other_schedule;
   }
 
@@ -152,7 +154,7 @@ std::string who_takes(Stance stance, std::span<const Hearing> hearings) {
 std::string describe_dissent(std::span<const Hearing> hearings) {
   if (const std::string build = who_takes(Stance::other_build, hearings); !build.empty()) {
     return fmt::format(
-        "this machine's build has other frames, disk records or control law than "
+        "this machine's build has another control law, or no format in common with "
         "that of {}; install the same package on both",
         build);
   }

@@ -40,10 +40,7 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share) {
   return parts;
 }
 
-Hash kind_of_this_build() {
-  const Build build = controller_build(installed_law());
-  return hash_of(Build{.frames = build.frames, .disk = build.disk, .law = build.law});
-}
+Hash kind_of_this_build() { return controller_build(installed_law()).law; }
 
 bool lacks_its_port(const Part& part, const Schedule& schedule) {
   return std::ranges::any_of(Share::whole(schedule.config).nodes(schedule), [&](NodeId node) {

@@ -28,7 +28,7 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share);
 // Whether the config has given the part's roll call port to a node, which then keeps it.
 bool lacks_its_port(const Part& part, const Schedule& schedule);
 
-// The same for all builds that can serve in one array.
+// The same for all builds that can serve in one array, if they also have a format in common.
 Hash kind_of_this_build();
 
 // Frames begin with 'T', so neither of these can pass for one.
@@ -41,7 +41,7 @@ struct RollCall {
   NodeId from;
   NodeId to;
   Address reply_to;
-  std::array<std::uint8_t, 12> padding{};  // so that no answer is longer than its call
+  std::array<std::uint8_t, 13> padding{};  // so that no answer is longer than its call
 };
 
 struct RollAnswer {
@@ -49,6 +49,7 @@ struct RollAnswer {
   Nonce nonce{};
   Hash schedule{};
   Hash build{};
+  Formats formats;
   Duration held{};  // from the call's arrival until this left
 };
 static_assert(max_encoded_bytes<RollAnswer>() <= max_encoded_bytes<RollCall>());

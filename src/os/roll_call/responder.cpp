@@ -1,5 +1,6 @@
 #include "os/roll_call/responder.hpp"
 
+#include "os/this_build.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::os {
@@ -48,6 +49,7 @@ void Responder::answer(const Arrival& arrival, const UdpSocket& socket) const {
     const RollAnswer answer{.nonce = call.nonce,
                             .schedule = schedule_,
                             .build = build_,
+                            .formats = these_formats(),
                             .held = true_now() - arrival.at};
     socket.send(call.reply_to, Encoded{Signed<RollAnswer>::with(*keys, answer)}.bytes());
   } else if (site_ips_.contains(call.reply_to.ip)) {

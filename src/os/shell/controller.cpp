@@ -32,7 +32,7 @@ class Controller {
                                       .build = controller_build(installed_law())}),
         saver_(store_, cores),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
-    require_readable(brief.data_folder, store_.foreign_version());
+    require_readable(brief.data_folder, store_.foreign_format());
   }
 
   // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.

@@ -18,8 +18,8 @@ PlantMemory::PlantMemory(const std::filesystem::path& folder, std::size_t turbin
     : lock_(lock_folder(folder)),
       file_(folder / store_file_name, Store::file_bytes(packed_bytes(turbines))),
       store_(file_, packed_bytes(turbines)) {
-  require_readable(folder, store_.foreign_version());
-  Decoder decoder{store_.found().value_or(Bytes{})};
+  require_readable(folder, store_.foreign_format());
+  Decoder decoder{store_.found().value_or(Bytes{}), store_.found_format()};
   if (!unpack(decoder, found_)) found_.clear();
 }
 
@@ -29,9 +29,11 @@ std::optional<TurbineMemory> PlantMemory::found(TurbineId turbine) const {
 }
 
 bool PlantMemory::save(const std::vector<Remembered>& memories) {
+  Format format = oldest_format;
+  for (const Remembered& each : memories) format = std::max(format, format_to_save(each));
   std::vector<std::byte> bytes;
-  pack(memories, bytes);
-  return store_.write(bytes) && store_.sync();
+  pack(memories, bytes, format);
+  return store_.write(bytes, format) && store_.sync();
 }
 
 }  // namespace tidal::os

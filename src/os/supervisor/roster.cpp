@@ -10,6 +10,7 @@
 #include "os/shell/controller.hpp"
 #include "os/shell/plant.hpp"
 #include "os/socket_address.hpp"
+#include "os/this_build.hpp"
 #include "os/udp_socket.hpp"
 #include "schedule/address.hpp"
 
@@ -127,7 +128,7 @@ void prepare(const Post& post, const Schedule& schedule) {
   lock_folder(post.data_folder);
   if (post.nodes.front().is_replica()) {
     DiskFile file{post.data_folder / store_file_name, StoreOf<OrderBook>::file_bytes()};
-    require_readable(post.data_folder, StoreOf<OrderBook>{file}.foreign_version());
+    require_readable(post.data_folder, StoreOf<OrderBook>{file, these_formats()}.foreign_format());
   }
 }
 

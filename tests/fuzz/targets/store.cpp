@@ -58,7 +58,8 @@ bool is_foreign(Bytes slot) {
   const auto heading = value_in<Heading>(slot);
   const Bytes rest = slot.subspan(max_encoded_bytes<Heading>());
   if (heading.value_bytes > rest.size() || heading.checksum != checksum_of(slot)) return false;
-  return heading.format != os::disk_version || !decode<T>(rest.first(heading.value_bytes));
+  return !Formats{}.reads_file(heading.format) ||
+         !decode<T>(rest.first(heading.value_bytes), static_cast<Format>(heading.format));
 }
 
 template <typename T>
@@ -79,7 +80,7 @@ std::optional<T> load_and_save(MemoryFile file, const T& next) {
   const Input before = file.bytes;
   os::StoreOf<T> store{file};
   const std::optional<T> found = store.found();
-  if (store.foreign_version()) {
+  if (store.foreign_format()) {
     const std::size_t bytes = os::StoreOf<T>::file_bytes() / 2;
     ensure(is_foreign<T>(Bytes{before}.first(bytes)) ||
                is_foreign<T>(Bytes{before}.subspan(bytes, bytes)),
