@@ -114,7 +114,7 @@ TEST_F(RecordFiles, SkipAndReportADamagedChunk) {
 
 TEST_F(RecordFiles, DoNotTakeADamagedLengthForATornTail) {
   write(1, 3);
-  overwrite(sizeof(record_format), Encoded{std::uint32_t{99'999}}.bytes());
+  overwrite(sizeof(ChunkFacts::format), Encoded{std::uint32_t{99'999}}.bytes());
   EXPECT_THAT(read(), IsEmpty());
   EXPECT_THAT(losses.damage, ElementsAre(HasSubstr("damaged header")));
 }
