@@ -103,9 +103,10 @@ class Site:
         self.edit_config(f'"{old}"', f'"{new}"')
         self.addresses["host"][host] = new
 
-    def ask(self, *words):
+    def ask(self, *words, programs=None):
         """The exit status and JSON answer of a command to the array."""
-        command = tied("engineer", self.tidal, *words, "--dir", self.folder, "--json")
+        tidal = programs / "tidal" if programs else self.tidal
+        command = tied("engineer", tidal, *words, "--dir", self.folder, "--json")
         done = subprocess.run(command, capture_output=True, text=True)
         return done.returncode, json.loads(done.stdout or "null")
 

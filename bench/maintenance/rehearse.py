@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Rehearses docs/operations.md on real processes under operator load: a rolling upgrade of every
 host and gateway, its rollback, and the replacement of a dead host by an empty one with another
-address. Prints a line of JSON for each run of missed cycles, and then one of figures. Exits 1 if a
+address. If the new build has a new format, it is then rolled out again and the format is raised.
+Prints a line of JSON for each run of missed cycles, and then one of figures. Exits 1 if a
 step failed, a promise broke, a saved setpoint was lost, the replacement was not properly admitted,
 or a turbine missed a cycle while one of its hosts was being worked on. A step that fails ends
 the play, but what was missed or lost until then is still judged and printed.
@@ -47,6 +48,11 @@ def await_that(condition, what):
     while not condition():
         require(time.monotonic() < deadline, what)
         time.sleep(0.1)
+
+
+def format_of(programs):
+    version = subprocess.check_output([programs / "tidal-controller", "--version"])
+    return json.loads(version)["format"]
 
 
 class Rehearsal:
@@ -180,6 +186,26 @@ class Rehearsal:
         }
         self.replacement = Replacement(REPLACED_HOST, began, stores)
 
+    def units_by_format(self):
+        return {each["format"]: each["units"] for each in self.site.ask("hosts")[1]["formats"]}
+
+    def raise_format(self, old, new):
+        """Not while a host is on the old build, and after it there is no way back."""
+        site, before = self.site, self.units_by_format()
+        require(site.ask("raise-format", programs=new)[0] == 1, "an early raise refused")
+        self.move_to(new, "second_upgrade")
+        require(self.units_by_format() == before, "the old format until it is raised")
+        began, started = self.cycle(), time.monotonic()
+        status, answer = site.ask("raise-format", programs=new)
+        seconds = round(time.monotonic() - started, 2)
+        require(status == 0, answer["detail"])
+        after = {format_of(new): sum(before.values())}
+        await_that(lambda: self.units_by_format() == after, "every unit in the new format")
+        require("no longer be rolled back" in self.upgrade(old)["detail"], "a late rollback refused")
+        self.work += [Work("the raise", host["host"], began, self.cycle()) for host in self.hosts()]
+        self.figures["raise"] = {"s": seconds, "before": before, "after": after}
+        site.tidal = new / "tidal"  # only that can read the records from here on
+
     def play(self, flags):
         self.await_leaders()
         self.meet_trouble(flags.old, flags.new)
@@ -188,6 +214,8 @@ class Rehearsal:
         if flags.other_law:
             self.meet_other_law(flags.old, flags.other_law)
         self.replace_host(flags.old)
+        if format_of(flags.new) > format_of(flags.old):
+            self.raise_format(flags.old, flags.new)
 
 
 def start_operators(site, turbines, log):

@@ -30,8 +30,10 @@ std::size_t nodes_in(const SharedMemory& memory) {
 
 }  // namespace
 
-LabBlock::LabBlock(TurbineId turbines)
-    : memory_(bytes_for(limits::gateways + turbines * nodes_per_unit)), nodes_(nodes_in(memory_)) {}
+LabBlock::LabBlock(TurbineId turbines, bool older_build)
+    : memory_(bytes_for(limits::gateways + turbines * nodes_per_unit)), nodes_(nodes_in(memory_)) {
+  for (LabPanel& each : std::span{&panel(NodeId::gateway(0)), nodes_}) each.older_build = older_build;
+}
 
 LabBlock::LabBlock(Descriptor inherited)
     : memory_(std::move(inherited)), nodes_(nodes_in(memory_)) {}

@@ -33,6 +33,9 @@ struct alignas(64) LabPanel {
   std::atomic<std::uint32_t> flipped_bit;
   std::atomic<bool> flips_anywhere;
 
+  // A node reads this as it starts.
+  std::atomic<bool> older_build;
+
   // These take effect at once.
   std::atomic<SensorFault> sensor_fault;
   std::atomic<DiskFault> disk_fault;
@@ -55,7 +58,7 @@ class LabBlock {
  public:
   static constexpr std::size_t most_impairments = 1U << 15U;
 
-  explicit LabBlock(TurbineId turbines);
+  explicit LabBlock(TurbineId turbines, bool older_build = false);
   explicit LabBlock(Descriptor inherited);
 
   [[nodiscard]] LabPanel& panel(NodeId node) const;

@@ -56,6 +56,8 @@ class Play : Executor {
   void pause(const Nodes& nodes) override { hit("pause", nodes); }
   void pause_before_send(const Nodes& nodes) override { hit("arm", nodes); }
   void resume(const Nodes& nodes) override { hit("resume", nodes); }
+  void install(const Nodes& nodes, Formats /*build*/) override { hit("install", nodes); }
+  void raise_format() override { note("raise", 0); }
   void flip_state_bit(NodeId node, std::size_t /*bit*/, bool /*anywhere*/) override {
     hit("flip", {node});
   }

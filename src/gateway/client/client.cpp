@@ -66,6 +66,10 @@ class Client::Engine {
                                   one_at_a_time(now.length * drain_patience_cycles));
   }
 
+  awaitable<Reply> raise_format(Format format) {
+    return send("POST", "/api/v1/format", R"({"format":)" + std::to_string(format) + '}');
+  }
+
   awaitable<void> reform(TurbineId turbine) {
     const std::string path = turbine_path(turbine);
     const Reply reply = co_await ask("GET", path, {});
@@ -99,6 +103,14 @@ void Client::set_drained(HostId host, bool drained, std::function<void(Reply)> d
 
 Reply Client::set_drained(HostId host, bool drained) {
   return engine_->start(engine_->set_drained(host, drained), asio::use_future).get();
+}
+
+void Client::raise_format(Format format, std::function<void(Reply)> done) {
+  engine_->start(engine_->raise_format(format), passing_to(std::move(done)));
+}
+
+Reply Client::raise_format(Format format) {
+  return engine_->start(engine_->raise_format(format), asio::use_future).get();
 }
 
 void Client::reform(TurbineId turbine) { engine_->start(engine_->reform(turbine), asio::detached); }

@@ -44,12 +44,16 @@ class Client {
   // Drains or undrains a host. The next gateway is asked only once the last has had all its time.
   void set_drained(HostId host, bool drained, std::function<void(Reply)> done);
 
+  // The last step of an upgrade. The next gateway is asked only once the last has had its time.
+  void raise_format(Format format, std::function<void(Reply)> done);
+
   // Overrides a hold with whatever version it shows, unseen: for drills, not for people.
   void reform(TurbineId turbine);
 
   // For callers that can wait.
   Result submit(Submission submission);
   Reply set_drained(HostId host, bool drained);
+  Reply raise_format(Format format);
   Reply get(std::string path);
   Reply post(std::string path, std::string json);  // only for what is safe to repeat
   Reply send(std::string method, std::string path, std::string json = {});  // asks one at a time

@@ -59,6 +59,10 @@ void ControlRoom::set_drained(HostId host, bool drained) {
   clients_[host % clients_.size()].set_drained(host, drained, [](const gateway::Reply&) {});
 }
 
+void ControlRoom::raise_format() {
+  clients_.front().raise_format(newest_format, [](const gateway::Reply&) {});
+}
+
 Views ControlRoom::finish() {
   watcher_ = {};
   restarter_ = {};

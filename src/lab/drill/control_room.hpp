@@ -32,6 +32,7 @@ class ControlRoom {
   void restart(TurbineId turbine);
   void reform(TurbineId turbine);
   void set_drained(HostId host, bool drained);
+  void raise_format();
 
   // Stops watching, and waits until every request has its outcome. Ask for nothing afterwards.
   Views finish();

@@ -172,7 +172,7 @@ class Drill {
   gateway::Access access_{os::gateway_urls(schedule_.config), os::random_secret()};
   RunInfo info_ = claim_folder(scenario_, schedule_, setting_.out);
   Logbook logbook_{setting_.out};
-  os::LabBlock lab_{scenario_.array.turbines};
+  os::LabBlock lab_{scenario_.array.turbines, scenario_.array.older_build};
   Disks disks_{scenario_, lab_};
   os::Supervisor supervisor_{launch()};  // after all that its processes use
   Switchboard switchboard_{schedule_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};

@@ -82,6 +82,10 @@ void ProcessExecutor::disarm(NodeId replica) {
   if (const auto process = rig_.supervisor.pid_of(replica)) await_stop(*process);
 }
 
+void ProcessExecutor::install(const Nodes& nodes, Formats build) {
+  for (const NodeId node : nodes) rig_.lab.panel(node).older_build = build == older_build;
+}
+
 void ProcessExecutor::flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) {
   os::LabPanel& panel = rig_.lab.panel(replica);
   panel.flipped_bit = static_cast<std::uint32_t>(bit);

@@ -39,6 +39,7 @@ class ProcessExecutor final : public Executor {
   void pause(const Nodes& nodes) override;
   void pause_before_send(const Nodes& replicas) override;
   void resume(const Nodes& nodes) override;
+  void install(const Nodes& nodes, Formats build) override;
   void flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) override;
 
   void set_links(const LinkTable& links) override { rig_.switchboard.set_links(links, crew_); }
@@ -57,6 +58,7 @@ class ProcessExecutor final : public Executor {
   void set_drained(HostId host, bool drained) override {
     rig_.control_room.set_drained(host, drained);
   }
+  void raise_format() override { rig_.control_room.raise_format(); }
 
  private:
   void signal(const Nodes& nodes, int number);

@@ -201,6 +201,10 @@ void Director::apply(FiringId id, const Firing& firing) {
         for (const NodeId node : target) executor_.reform(node.unit);
       },
       [&](const verb::Drain&) { set_drained(target, true); },
+      [&](const verb::Install& install) {
+        executor_.install(target, install.older_build ? older_build : Formats{});
+      },
+      [&](const verb::RaiseFormat&) { executor_.raise_format(); },
       [](const auto&) {}};
   conditions_.impose(id, *firing.verb, target);
   std::visit(act, *firing.verb);

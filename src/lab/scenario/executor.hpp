@@ -39,6 +39,7 @@ class Executor {
   // Each runs on until it is about to send a command. `pause` and `resume` may come before that.
   virtual void pause_before_send(const Nodes& replicas) = 0;
   virtual void resume(const Nodes& nodes) = 0;
+  virtual void install(const Nodes& nodes, Formats build) = 0;  // for their next start
   virtual void flip_state_bit(NodeId replica, std::size_t bit, bool anywhere) = 0;
 
   virtual void set_links(const LinkTable& links) = 0;
@@ -56,6 +57,7 @@ class Executor {
 
   // Hosts take turns at the gateways, so that two drains at once race. Either may be refused.
   virtual void set_drained(HostId host, bool drained) = 0;
+  virtual void raise_format() = 0;  // refused unless every replica runs the newer build
 };
 
 }  // namespace tidal::lab

@@ -25,6 +25,7 @@ void describe(Form& form, ArraySize& array) {
   form.whole("zones", array.zones, 0, array.hosts);
   form.whole("gateways", array.gateways, 1, limits::gateways);
   form.whole("first_cycle", array.first_cycle.value, 0, std::int64_t{1} << 36);
+  form.flag("older_build", array.older_build);
 }
 
 template <typename Form>
@@ -125,6 +126,7 @@ void describe(Form& form, Verb& any_verb) {
         form.require("percent");
         form.number("percent", curtail.percent, 0, 100);
       },
+      [&](verb::Install& install) { form.flag("older_build", install.older_build); },
       [](auto&) {}};
   std::visit(own_keys, any_verb);
 }

@@ -95,13 +95,19 @@ struct Curtail {
 struct RestartTurbine {};
 struct Reform {};  // an engineer overrides the hold of a unit that will not form by itself
 struct Drain {};   // undone by an undrain
+// Which build a node runs from its next start. This one acts as the older, by speaking its format.
+struct Install {
+  bool older_build = false;
+};
+struct RaiseFormat {};  // to the newest, in every unit
 
 }  // namespace verb
 
 using Verb = std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade,
                           verb::Clock, verb::CorruptState, verb::Garbage, verb::SlowDisk,
                           verb::FullDisk, verb::FailingDisk, verb::Sensor, verb::CpuHog,
-                          verb::Curtail, verb::RestartTurbine, verb::Reform, verb::Drain>;
+                          verb::Curtail, verb::RestartTurbine, verb::Reform, verb::Drain,
+ verb::Install, verb::RaiseFormat>;
 
 struct ScenarioEvent {
   Duration at{};

@@ -102,6 +102,9 @@ std::optional<std::string_view> remedy_for(const Verb& verb, const Selector& sel
   if (reach == Reach::hosts && selector.kind != Kind::host && selector.kind != Kind::hosts_of) {
     return "name hosts, such as host:0 or hosts-of:0:2";
   }
+  if (reach == Reach::array && !(is_turbine && selector.pick == Selector::Pick::all)) {
+    return "it is for the whole array, so name turbine:all";
+  }
   if (reach == Reach::turbines && is_gateway) {
     return "name turbines, such as turbine:0 or turbine:all";
   }

@@ -14,6 +14,7 @@ struct ArraySize {
   std::uint16_t zones = 0;  // host n is in zone n % zones; zero for none
   std::uint16_t gateways = 2;
   Cycle first_cycle;  // the array starts no earlier than this
+  bool older_build = false;  // is what every node starts on; see verb::Install
 };
 
 struct Selector {

@@ -16,6 +16,7 @@ enum class Reach : std::uint8_t {
   replicas,
   hosts,
   turbines,  // whatever is selected stands for the turbines of its units
+  array,     // all turbines or none
 };
 
 struct VerbTraits {
@@ -43,6 +44,8 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"restart_turbine", Reach::turbines},
     {"reform", Reach::turbines},
     {"drain", Reach::hosts},
+    {"install", Reach::processes},
+    {"raise_format", Reach::array},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

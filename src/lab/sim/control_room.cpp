@@ -73,6 +73,10 @@ void ControlRoom::set_drained(HostId host, bool drained) {
   if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(host, drained);
 }
 
+void ControlRoom::raise_format() {
+  if (GatewayProcess* asked = running_gateway(0)) asked->raise_format();
+}
+
 void ControlRoom::finish() {
   for (const auto& [id, call] : std::exchange(calls_, {})) give_up(call, RequestOutcome::unknown);
   while (!unread_.empty()) settle_unread(unread_.begin()->first);

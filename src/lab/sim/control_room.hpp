@@ -21,6 +21,7 @@ class ControlRoom {
   void restart_turbine(TurbineId turbine);
   void reform(TurbineId turbine);
   void set_drained(HostId host, bool drained);
+  void raise_format();
 
   // Records every request that is still open as unknown.
   void finish();

@@ -110,6 +110,44 @@ Scenario with_budget_spent(Scenario scenario, Dice& dice) {
   return scenario;
 }
 
+// Amid the faults the array goes from the older build to this one, with no drains and in any order.
+// Some machines go back once. The engineer orders the raise as soon as the last has the new build
+// on its disk, which may be before it runs it, and again until the end.
+Scenario with_an_upgrade(Scenario scenario, Dice& dice) {
+  scenario.name += ", upgraded";
+  scenario.array.older_build = true;
+  std::vector<std::string> machines;
+  for (int host = 0; host < scenario.array.hosts; ++host) {
+    machines.push_back(fmt::format("host:{}", host));
+  }
+  for (int gateway = 0; gateway < scenario.array.gateways; ++gateway) {
+    machines.push_back(fmt::format("gateway:{}", gateway));
+  }
+  if (dice.chance(0.2)) machines.emplace_back("plant");
+
+  Duration all_installed{};
+  for (const std::string& machine : machines) {
+    const Targets target = named({machine});
+    Duration at = dice.between(0ms, 3000ms);
+    for (int left = dice.one_of({1, 1, 3}); left > 0; --left) {
+      scenario.events.push_back({.at = at, .verb = verb::Install{left == 2}, .target = target});
+      all_installed = std::max(all_installed, at);
+      at += dice.spread(1ms, 700ms);
+      const Duration down = dice.spread(10ms, 300ms);
+      scenario.events.push_back({.at = at, .verb = verb::Kill{}, .target = target, .lasts = down});
+      at += down + dice.spread(1ms, 700ms);
+    }
+  }
+  const Duration every = dice.between(100ms, 1000ms);
+  scenario.events.push_back(
+      {.at = all_installed,
+       .verb = verb::RaiseFormat{},
+       .target = named({"turbine:all"}),
+       .every = every,
+       .times = static_cast<std::uint32_t>((scenario.duration - all_installed) / every)});
+  return scenario;
+}
+
 // An engineer is called only if more than one disk of some unit may have been destroyed.
 bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
@@ -161,6 +199,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   if (!tolerated && dice.chance(0.03)) scenarios.push_back(with_budget_spent(scenario, dice));
   for (Scenario& each : scenarios) add_recovery(each, !tolerated && needs_engineer(each));
   if (dice.chance(0.04)) scenarios.push_back(with_a_busy_turbine(scenarios.front(), dice));
+  if (dice.chance(0.15)) scenarios.push_back(with_an_upgrade(scenarios.front(), dice));
   return scenarios;
 }
 

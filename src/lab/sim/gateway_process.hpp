@@ -24,6 +24,7 @@ class GatewayProcess final : public Process {
   void submit(const gateway::Submission& submission, Done done);
   void reform(TurbineId turbine, Version seen);
   void set_drained(HostId host, bool drained);
+  void raise_format();
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
   gateway::KeyBook& keys() { return *keys_; }
   void write_down(const gateway::KeyClaim& claim);

@@ -27,6 +27,7 @@ class Process : private Handler {
   void pause();
   void pause_before_send() { pause_at_command_ = true; }
   void resume();
+  void install(Formats build) { installed_ = build; }
 
   void step_clock(Duration step) { oscillator_.step(step); }
   void set_drift(double ppm);
@@ -74,6 +75,7 @@ class Process : private Handler {
 
   [[nodiscard]] Stage& stage() const { return stage_; }
   [[nodiscard]] NodeId id() const { return id_; }
+  [[nodiscard]] Formats installed() const { return installed_; }
 
  private:
   struct Queued {
@@ -114,6 +116,7 @@ class Process : private Handler {
   bool paused_ = false;
   bool pause_at_command_ = false;
   bool hogged_ = false;
+  Formats installed_;
   std::uint32_t idle_turns_ = 0;
   TrueTime step_at_;
   TrueTime advanced_;

@@ -17,6 +17,7 @@ World::World(Stage& stage)
     stage.agenda.after(draw_between(stage.random, 0ms, start_spread),
                        [this, node] { process(node).start(DiskFate::keep); });
   }
+  if (stage.scenario.array.older_build) install(everyone_, older_build);
   stage.agenda.every(clock_probe_period, [this] { each(everyone_, &Process::record_clock); });
   stage.agenda.every(traffic_period, [this] { each(everyone_, &Process::record_traffic); });
 }

@@ -27,6 +27,7 @@ class World final : public Executor {
   void pause(const Nodes& nodes) override { each(nodes, &Process::pause); }
   void pause_before_send(const Nodes& nodes) override { each(nodes, &Process::pause_before_send); }
   void resume(const Nodes& nodes) override { each(nodes, &Process::resume); }
+  void install(const Nodes& nodes, Formats build) override { each(nodes, &Process::install, build); }
   void flip_state_bit(NodeId node, std::size_t bit, bool anywhere) override {
     replica(node).flip_state_bit(bit, anywhere);
   }
@@ -47,6 +48,7 @@ class World final : public Executor {
   void restart_turbine(TurbineId turbine) override { control_room_.restart_turbine(turbine); }
   void reform(TurbineId turbine) override { control_room_.reform(turbine); }
   void set_drained(HostId host, bool drained) override { control_room_.set_drained(host, drained); }
+  void raise_format() override { control_room_.raise_format(); }
 
  private:
   ReplicaProcess& replica(NodeId node) {
