@@ -59,7 +59,7 @@ class Store {
   bool written_ = false;
 };
 
-// A store of one T, such as a replica's OrderBook.
+// A store of one T, such as a replica's DiskState.
 template <typename T>
 class StoreOf : private Store {
  public:

@@ -128,7 +128,7 @@ Pins pins_of_this_build() {
         fmt::format("{:016x}", static_cast<std::uint64_t>(hash));
   };
   for (Format format = first_format; format <= newest_format; ++format) {
-    pin(format, "stores", shapes_of<OrderBook, os::Remembered>(format));
+    pin(format, "stores", shapes_of<DiskState, os::Remembered>(format));
     pin(format, "records", shapes_of<Entry>(format));
     if (!Formats{}.speaks(format)) continue;
     pin(format, "frames", shapes_of<Message>(format));
@@ -137,7 +137,7 @@ Pins pins_of_this_build() {
   // These are read before their format is known, or are signed by one node for a third.
   pin("every", "envelopes",
       shapes_of<Header, Tag, Command, ChunkHeader, os::RollCall, os::RollAnswer>(newest_format));
-  pin("every", "store_size", hash_of(os::StoreOf<OrderBook>::file_bytes()));
+  pin("every", "store_size", hash_of(os::StoreOf<DiskState>::file_bytes()));
   return pins;
 }
 
