@@ -181,6 +181,9 @@ class Decoder {
     return sound_;
   }
 
+  // For what follows a header that names its format.
+  void set_format(Format format) { format_ = format; }
+
   [[nodiscard]] Bytes rest() const { return rest_; }
 
  private:

@@ -8,6 +8,7 @@
 // damaged slot, which it may use again, from one that a later build wrote, which it leaves alone.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <vector>
@@ -74,8 +75,8 @@ class StoreOf : private Store {
     const auto bytes = Store::found();
     return bytes ? decode<T>(*bytes, found_format()) : std::nullopt;
   }
-  bool write(const T& value) {
-    const Format format = format_to_save(value);
+  bool write(const T& value, Format at_least = first_format) {
+    const Format format = std::max(format_to_save(value), at_least);
     return Store::write(Encoded<T>{value, format}.bytes(), format);
   }
   using Store::foreign_format;

@@ -10,6 +10,7 @@
 
 #include "base/codec.hpp"
 #include "control/fingerprint.hpp"
+#include "os/lab_block.hpp"
 
 namespace tidal::os {
 namespace {
@@ -47,7 +48,8 @@ std::uint32_t build_id() {
 
 }  // namespace
 
-Formats these_formats() {
+Formats these_formats(const LabPanel* lab) {
+  if (lab != nullptr && lab->older_build) return older_build;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment
   return std::getenv("TIDAL_ACT_AS_OLDER_BUILD") != nullptr ? older_build : Formats{};
 }
@@ -56,8 +58,9 @@ Build this_build() {
   return {.release = {TIDAL_RELEASE}, .id = build_id(), .formats = these_formats()};
 }
 
-Build controller_build(const ControlLaw& law) {
+Build controller_build(const ControlLaw& law, const LabPanel* lab) {
   Build build = this_build();
+  build.formats = these_formats(lab);
   build.law = fingerprint_of(law);
   return build;
 }

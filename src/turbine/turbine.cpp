@@ -42,7 +42,8 @@ Turbine::Turbine(const Charter& charter, const TurbineStart& start, const Turbin
                  ArrayTime guess)
     : id_(charter.self.unit),
       timetable_(charter.timetable),
-      endpoint_(charter.self, start.incarnation, charter.schedule, charter.peers, charter.address),
+      endpoint_(charter.self, start.incarnation, charter.schedule, charter.peers, charter.address,
+                start.formats),
       clock_(charter, start.now, guess, timetable_.start_of(timetable_.if_possible(memory.used)),
              start.sync),
       machine_(start.sea, id_),

@@ -35,6 +35,7 @@ struct TurbineStart {
   SeaState sea;
   std::optional<TurbineMemory> memory;  // what was found on disk, if anything was sound
   Cycle first_cycle;                    // where to start without it
+  Formats formats;
 };
 
 class Turbine {

@@ -70,6 +70,7 @@ Report Replica::report(LocalTime now) const {
   report.clock_error = clock_.error_bound(now);
   report.build = build_;
   report.sample = sample_;
+  report.turbine_format = turbine_format_;
   report.newest = keeper_.book().newest_edition();
   report.saved_stop = keeper_.saved_stop();
   report.configuration = keeper_.book().configuration;

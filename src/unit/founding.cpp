@@ -11,6 +11,14 @@ void Founding::add(Seat seat, Incarnation incarnation, const Offer& offer) {
       {latest_, offer.latest, offer.book.version.formation + 1, offer.book.configuration.since});
   if (DiskState{offer.book}.version() > DiskState{best_}.version()) best_ = offer.book;
   if (offer.drain.since > drain_.since) drain_ = offer.drain;
+  oldest_common_ = std::max(oldest_common_, offer.formats.oldest());
+  newest_common_ = std::min(newest_common_, offer.formats.newest);
+}
+
+Format Founding::format() const {
+  const Format saved = best_.configuration.format;
+  const bool is_new = saved == 0 && offers() == replicas_per_unit;
+  return is_new ? newest_common_ : std::max(saved, oldest_common_);
 }
 
 int Founding::offers() const {

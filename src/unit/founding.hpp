@@ -20,6 +20,10 @@ class Founding {
   [[nodiscard]] Version best() const { return best_.version; }
   [[nodiscard]] const Configuration& best_configuration() const { return best_.configuration; }
 
+  // The saved one, unless a replica no longer speaks it. A new unit takes the newest that all three
+  // do.
+  [[nodiscard]] Format format() const;
+
   // Why the offers so far are not enough, if they are not.
   [[nodiscard]] Hold hold(Version secured) const;
 
@@ -32,6 +36,8 @@ class Founding {
 
  private:
   std::array<Incarnation, replicas_per_unit> incarnations_{};
+  Format oldest_common_ = first_format;
+  Format newest_common_ = newest_format;
   Cycle latest_;
   OrderBook best_;
   Drain drain_;  // the newest that anyone remembers; it is not saved

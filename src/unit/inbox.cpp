@@ -67,6 +67,7 @@ void Replica::file_from_turbine(const Delivery& frame, LocalTime arrived) {
   }
   sample_ = *sample;
   sample_arrived_ = arrived;
+  turbine_format_ = frame.formats.newest;
   if (sample->recorded && !recorded_.full()) recorded_.push_back(*sample->recorded);
   highest_epoch_ = std::max(highest_epoch_, sample->echo.fence);
   count_seconds(seconded);
@@ -84,6 +85,8 @@ void Replica::count_seconds(const Seconded& seconded) {
 }
 
 void Replica::file_from_replica(const Delivery& frame, Cycle now) {
+  // A build that is too old for this unit can take no part, so it counts as missing.
+  if (frame.formats.newest < format()) return;
   if (!is_possible(epoch_in(frame.message), now)) return count(Branch::refused_impossible_epoch);
   const Seat from = frame.from.seat;
   roster_.heard(from, now);
@@ -113,7 +116,8 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       },
       [&](const Standing& standing) {
         highest_epoch_ = std::max(highest_epoch_, standing.promised);
-        if (standing.joining && standing.law == build_.law) {
+        const bool is_too_new = agreement_.is_member() && !frame.formats.speaks(format());
+        if (standing.joining && standing.law == build_.law && !is_too_new) {
           roster_.heard_joining(from, frame.incarnation, frame.stamp.state == ClockState::sure,
                                 now);
         }

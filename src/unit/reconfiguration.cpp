@@ -52,7 +52,8 @@ bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
   const Configuration& current = keeper_.book().configuration;
   if (!is_one_change(current, wanted)) return false;
   const std::optional<Seat> moved = moved_seat(current, wanted);
-  if (!moved) return wanted.law == build_.law && wanted.format == build_.frames;
+  if (wanted.format < current.format || !build_.formats.speaks(wanted.format)) return false;
+  if (!moved) return wanted.law == build_.law;
   // A drained replica may be switched off at any moment, and would then leave only one.
   const std::optional<Seat> drained = membership().drain.seat;
   return drained.value_or(*moved) == *moved && can_move(*moved, wanted.assignment.hosts, now);
@@ -65,7 +66,9 @@ bool Replica::can_move(Seat seat, const UnitHosts& hosts, LocalTime now) const {
     return false;
   }
   if (seat == self_.seat) return true;
-  const std::optional<LocalTime> heard = endpoint_.last_heard({{self_.unit, seat}, hosts[seat]});
+  const Instance candidate{{self_.unit, seat}, hosts[seat]};
+  if (!endpoint_.speaks(candidate, format())) return false;
+  const std::optional<LocalTime> heard = endpoint_.last_heard(candidate);
   return heard && abs(now - *heard) <= candidate_silence_cycles * timetable_.timing.cycle;
 }
 
@@ -161,7 +164,7 @@ Configuration Replica::founding_configuration() const {
   }
   configuration.since = std::max(configuration.since, configuration.assignment.since);
   configuration.law = build_.law;
-  configuration.format = build_.frames;
+  configuration.format = founding_.format();
   return configuration;
 }
 

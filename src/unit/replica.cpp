@@ -52,7 +52,8 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
       roster_(self_.seat),
       agreement_(self_.seat, start.incarnation, {start.law.step, timetable_.timing.cycle}),
       keeper_(start.disk ? std::optional{start.disk->book} : std::nullopt),
-      endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address) {
+      endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address,
+                start.build.formats) {
   note(EventKind::started);
   adopt_plan(charter);
   holds_seat_ = holds_at_first_;
@@ -125,11 +126,22 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
     const NodeId to = letter->to.front();
     letter->to.pop_front();
     if (stamp.state == ClockState::sure || !needs_sure_clock(letter->message)) {
-      return endpoint_.seal(to, letter->message, now, stamp);
+      return endpoint_.seal(to, letter->message, now, stamp, format_for(to, letter->message));
     }
     count(Branch::withheld_while_unsure);
   }
   return endpoint_.next_greeting(now, stamp);
+}
+
+// A value that is not yet known to be decided may be a format ahead, and must arrive whole.
+std::optional<Format> Replica::format_for(NodeId to, const Message& message) const {
+  if (!to.is_replica() || to.unit != self_.unit) return std::nullopt;
+  const auto at_least = [&](const OrderBook& book) {
+    return std::max(format(), book.configuration.format);
+  };
+  if (const auto* proposal = std::get_if<Proposal>(&message)) return at_least(proposal->base.book);
+  const auto* promise = std::get_if<Promise>(&message);
+  return promise != nullptr && promise->accepted ? at_least(promise->accepted->book) : format();
 }
 
 void Replica::save_finished(bool synced) {

@@ -98,6 +98,7 @@ class Replica {
 
   // replica.cpp
   Regions regions();
+  [[nodiscard]] std::optional<Format> format_for(NodeId to, const Message& message) const;
   [[nodiscard]] bool is_due_to_lead() const;
   void keep_time(LocalTime now);
   [[nodiscard]] bool holds_impossible_epoch() const;
@@ -164,6 +165,7 @@ class Replica {
   [[nodiscard]] Report report(LocalTime now) const;
 
   [[nodiscard]] Cycle cycle() const { return round_.cycle(); }
+  [[nodiscard]] Format format() const { return keeper_.book().configuration.format; }  // or zero
   [[nodiscard]] bool has_sample() const { return sample_.cycle == cycle(); }
   [[nodiscard]] bool is_decided() const { return keeper_.cycle() >= cycle(); }
   [[nodiscard]] bool is_sound() const { return last_decided_.whole && !keeper_.is_failing(); }
@@ -239,6 +241,7 @@ class Replica {
   Proposal own_proposal_;  // of this cycle, if it has proposed
   Founding founding_;
   decltype(Report::recorded) recorded_;
+  Format turbine_format_ = 0;
 
   Endpoint endpoint_;
   RequestDesk desk_;

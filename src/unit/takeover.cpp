@@ -194,7 +194,7 @@ Hold Replica::hold() const {
 Offer Replica::offer(Epoch epoch) const {
   const Cycle horizon_end = agreement_.end_of_horizon(timetable_.timing.horizon_cycles);
   return {epoch, std::max({sample_.cycle, keeper_.cycle(), horizon_end}), keeper_.book(),
-          last_decided_.membership.drain};
+          last_decided_.membership.drain, build_.formats};
 }
 
 // Starts over as a restart would, but keeps the clock and the last decided setpoints.

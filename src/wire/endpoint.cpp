@@ -6,8 +6,6 @@
 namespace tidal {
 namespace {
 
-constexpr std::uint16_t format = newest_format << 8U | 'T';
-
 // Replayed frames of past lives draw greetings too, and a flood of them must not be passed on.
 constexpr Duration greeting_spacing = 2ms;
 
@@ -22,7 +20,7 @@ static_assert(max_frame_bytes - (limits::requests_per_cycle - 2) * max_encoded_b
 static_assert(max_encoded_bytes<Command>() < max_encoded_bytes<Header>());
 
 bool is_plausible(const Header& header) {
-  return header.format == format && is_within_horizon(header.held) &&
+  return header.mark == frame_mark && is_within_horizon(header.held) &&
          is_within_horizon(header.stamp.time.time_since_epoch());
 }
 
@@ -38,8 +36,12 @@ bool is_in_unit(NodeId node) { return node.is_replica() || node.is_turbine(); }
 }  // namespace
 
 Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
-                   Address address)
-    : self_(self), address_(address), incarnation_(incarnation), schedule_(schedule) {
+                   Address address, Formats formats)
+    : self_(self),
+      address_(address),
+      formats_(formats),
+      incarnation_(incarnation),
+      schedule_(schedule) {
   links_.reserve(std::max(peers.size(), 2 * limits::links));
   relink(peers);
 }
@@ -96,6 +98,11 @@ std::optional<LocalTime> Endpoint::last_heard(Instance peer) const {
   return link->newest.arrived;
 }
 
+bool Endpoint::speaks(Instance peer, Format format) const {
+  const Link* link = find_in(std::span{links_}, peer);
+  return link != nullptr && link->newest.formats.speaks(format);
+}
+
 std::size_t Endpoint::index_of(TurbineId unit) const { return is_in_unit(self_) ? 0 : unit; }
 
 // A replica of another unit is read only for its clock, and only on its planned host.
@@ -146,7 +153,7 @@ void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is
     ++traffic_.other_schedule;
     return nullptr;
   }
-  if (!decoder.get(delivery_.message) || !decoder.rest().empty()) {
+  if (!read_message(header, decoder)) {
     ++traffic_.malformed;
     return nullptr;
   }
@@ -161,6 +168,7 @@ void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is
   ++traffic_.delivered;
   delivery_.from = header.from;
   delivery_.incarnation = header.incarnation;
+  delivery_.formats = header.formats;
   delivery_.stamp = header.stamp;
   delivery_.held = header.held;
   delivery_.overtaken = header.sequence < link->newest.sequence;
@@ -172,9 +180,20 @@ void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is
   return &delivery_;
 }
 
-Datagram Endpoint::seal(NodeId to, const Message& message, LocalTime now, Stamp stamp) {
+// The sender of a frame that cannot be read must still be greeted, or it would never learn why.
+bool Endpoint::read_message(const Header& header, Decoder& decoder) {
+  if (!formats_.speaks(header.format)) {
+    delivery_.message.emplace<TimeOnly>();
+    return true;
+  }
+  decoder.set_format(header.format);
+  return decoder.get(delivery_.message) && decoder.rest().empty();
+}
+
+Datagram Endpoint::seal(NodeId to, const Message& message, LocalTime now, Stamp stamp,
+                        std::optional<Format> unit_format) {
   Link& link = link_to(to);
-  return seal(link, link.newest, message, now, stamp);
+  return seal(link, link.newest, message, now, stamp, unit_format);
 }
 
 std::optional<Datagram> Endpoint::next_greeting(LocalTime now, Stamp stamp) {
@@ -225,7 +244,8 @@ Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_byte
 
 bool Endpoint::is_fresh(Link& link, const Header& header, bool is_greeting, LocalTime arrived) {
   const Heard heard{header.incarnation, header.sequence, arrived,
-                    header.address == Address{} ? link.peer.address : header.address};
+                    header.address == Address{} ? link.peer.address : header.address,
+                    header.formats};
   const bool is_taken = link.newest.incarnation != Incarnation{} &&
                         abs(arrived - link.newest.arrived) < silence_before_move;
   if (is_taken && heard.address != link.newest.address) return false;
@@ -266,13 +286,19 @@ void Endpoint::greet(Link& link, const Heard& heard) {
 }
 
 [[gnu::flatten]] Datagram Endpoint::seal(Link& link, const Heard& echoed, const Message& message,
-                                         LocalTime now, Stamp stamp) {
+                                         LocalTime now, Stamp stamp,
+                                         std::optional<Format> unit_format) {
   link.sent_at[++link.sent % link.sent_at.size()] = now;
   ++traffic_.sent;
   if (std::holds_alternative<TimeOnly>(message)) ++traffic_.sent_for_time;
 
-  Encoder encoder{buffer_};
+  const Formats theirs = echoed.formats;
+  const Format format =
+      std::clamp(unit_format ? std::max(*unit_format, theirs.oldest()) : theirs.newest,
+                 formats_.oldest(), formats_.newest);
+  Encoder encoder{buffer_, format};
   encoder.put(Header{.format = format,
+                     .formats = formats_,
                      .schedule = schedule_,
                      .from = self_,
                      .to = link.peer.id,

@@ -15,6 +15,10 @@
 // a candidate, whose frames show that it is there and are not delivered. Every header says who
 // holds the seats of the sender's unit, so the news of a move spreads with the frames that are sent
 // anyway. A spare is believed about that only where it is already known to hold a seat.
+//
+// A header has the same layout in every format, and says which formats its sender speaks. A link
+// uses the newest that both ends do, as the frame being echoed tells it. So a peer that is upgraded
+// or rolled back is understood from the greeting that its new life needs anyway.
 #pragma once
 
 #include <array>
@@ -42,9 +46,13 @@ struct Stamp {
   ClockState state = ClockState::cold;
 };
 
+inline constexpr std::uint8_t frame_mark = 'T';
+
 // A datagram is a Header, a Message, and a Tag over both.
 struct Header {
-  std::uint16_t format = 0;
+  std::uint8_t mark = frame_mark;
+  Format format = newest_format;  // of the message
+  Formats formats;                // that the sender speaks
   Hash schedule{};
   NodeId from;
   NodeId to;
@@ -69,7 +77,8 @@ struct Delivery {
   std::optional<Duration> round_trip;  // less `held`; negative if either clock has jumped
   Duration held{};
   bool overtaken = false;  // a later frame of the sender's has been delivered already
-  Message message;
+  Formats formats;         // that the sender speaks
+  Message message;         // TimeOnly, if it was in a format that this node does not speak
 };
 
 // Valid until the endpoint is next used.
@@ -93,13 +102,15 @@ struct Traffic {
 class Endpoint {
  public:
   Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
-           Address address = {});
+           Address address = {}, Formats formats = {});
 
   // The frame in `bytes`, or null if it was dropped. Valid until the next call.
   const Delivery* open(Bytes bytes, LocalTime arrived);
 
   // Call at the last moment before sending: the delay until then counts as time on the wire.
-  Datagram seal(NodeId to, const Message& message, LocalTime now, Stamp stamp = {});
+  // Within a unit, pass its format. The frame is then in no older one, whatever the peer speaks.
+  Datagram seal(NodeId to, const Message& message, LocalTime now, Stamp stamp = {},
+                std::optional<Format> unit_format = std::nullopt);
 
   // The greetings that `open` has made due. Send them all after each batch of datagrams.
   std::optional<Datagram> next_greeting(LocalTime now, Stamp stamp = {});
@@ -122,6 +133,7 @@ class Endpoint {
 
   // When the last fresh frame came from this instance, be it a holder or a candidate.
   [[nodiscard]] std::optional<LocalTime> last_heard(Instance peer) const;
+  [[nodiscard]] bool speaks(Instance peer, Format format) const;  // as that frame said
 
   // Begins a new life, to which no earlier frame is addressed.
   void reincarnate(Incarnation incarnation) { incarnation_ = incarnation; }
@@ -133,6 +145,7 @@ class Endpoint {
   }
 
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
+  [[nodiscard]] Formats formats() const { return formats_; }
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
 
  private:
@@ -142,6 +155,7 @@ class Endpoint {
     std::uint64_t sequence = 0;
     LocalTime arrived;
     Address address;  // to answer to
+    Formats formats{0};
   };
 
   struct Link {
@@ -171,11 +185,13 @@ class Endpoint {
   bool is_fresh(Link& link, const Header& header, bool is_greeting, LocalTime arrived);
   static bool is_unseen(Link& link, const Heard& heard);
   void greet(Link& link, const Heard& heard);
-  Datagram seal(Link& link, const Heard& echoed, const Message& message, LocalTime now,
-                Stamp stamp);
+  Datagram seal(Link& link, const Heard& echoed, const Message& message, LocalTime now, Stamp stamp,
+                std::optional<Format> unit_format = std::nullopt);
+  bool read_message(const Header& header, Decoder& decoder);
 
   NodeId self_;
   Address address_;
+  Formats formats_;
   Incarnation incarnation_;
   Hash schedule_;
   std::vector<Link> links_;              // sorted by peer and host

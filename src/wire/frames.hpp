@@ -167,6 +167,7 @@ struct Offer {
   Cycle latest;  // no life of the sender has voted in a later cycle, or can be deputy in one
   OrderBook book;
   Drain drain;  // as it last knew
+  Formats formats;
 };
 
 // What a replica says in a cycle in which it has nothing else to say.
@@ -236,7 +237,8 @@ struct Report {
   bool losing_records = false;  // its host cannot keep them
   Duration clock_error{};
   Build build;
-  Sample sample;  // the last one heard
+  Sample sample;              // the last one heard
+  Format turbine_format = 0;  // the newest that its sender speaks
   // From here on: of the last cycle that it knows was decided, or else from its disk.
   Cycle decided;
   Epoch epoch;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bounded.hpp"
+#include "base/hash.hpp"
 #include "base/ids.hpp"
 #include "base/limits.hpp"
 #include "control/signals.hpp"
@@ -116,8 +117,8 @@ struct Assignment {
 struct Configuration {
   Cycle since;  // when it was decided, which orders all of one unit's
   Assignment assignment;
-  Hash law{};  // see control/fingerprint.hpp
-  std::uint8_t format = 0;
+  Hash law{};         // see control/fingerprint.hpp
+  Format format = 0;  // in which the state is hashed, saved and sent within the unit
 
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };
@@ -205,6 +206,11 @@ struct GroundState {
   Actuation actuation;  // this cycle's
   OrderBook book;
 };
+
+// In the state's own format, so that every build which speaks that gets the same hash.
+inline Hash hash_of(const GroundState& state) {
+  return hash_of(state, state.book.configuration.format);
+}
 
 struct Admission {
   Seat seat = 0;

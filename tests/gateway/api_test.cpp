@@ -67,6 +67,16 @@ TEST_F(TheApi, LetsOnlyEngineersDrainAndOnlyHostsThatExist) {
             HttpStatus::bad_request);
 }
 
+TEST_F(TheApi, LetsOnlyEngineersRaiseTheFormatAndOnlyToItsOwn) {
+  for (const Route& route : api.routes()) {
+    EXPECT_TRUE(!route.path.ends_with("/format") || route.least == Right::engineer);
+  }
+  EXPECT_EQ(call("POST", "/api/v1/format", "{}").status, HttpStatus::bad_request);
+  const HttpResponse refusal = call("POST", "/api/v1/format", R"({"format":255})");
+  EXPECT_EQ(refusal.status, HttpStatus::conflict);
+  EXPECT_NE(refusal.body.find("this gateway does not speak format 255"), std::string::npos);
+}
+
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
   std::set<std::string> served;
   for (const Route& route : api.routes()) {

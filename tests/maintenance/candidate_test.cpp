@@ -33,6 +33,27 @@ TEST_F(ACandidate, IsRefusedForItsGatewaysFormat) {
   EXPECT_THAT(objection(), HasSubstr("format 11"));
 }
 
+TEST_F(ACandidate, MayBeARollbackUntilOneUnitsFormatIsRaised) {
+  candidate.controller.format = candidate.gateway.format = 8;
+  fleet.formats = {{8, 400}};
+  EXPECT_EQ(objection(), "");
+  fleet.formats = {{8, 399}, {9, 1}};
+  EXPECT_THAT(objection(), HasSubstr("can no longer be rolled back"));
+}
+
+TEST_F(ACandidate, IsRefusedIfTheLastFormatWasNeverRaised) {
+  candidate.controller.format = candidate.gateway.format = 10;
+  fleet.formats = {{8, 1}, {9, 399}};
+  EXPECT_THAT(objection(), HasSubstr("tidal raise-format"));
+}
+
+TEST_F(ACandidate, IsRefusedIfItWouldCutATurbineOff) {
+  fleet.turbine_formats = {8, 9};
+  EXPECT_EQ(objection(), "");
+  candidate.controller.format = candidate.gateway.format = 10;
+  EXPECT_THAT(objection(), HasSubstr("turbines' interfaces have format 8"));
+}
+
 TEST_F(ACandidate, IsRefusedIfAnyBuildThatServesHasAnotherLaw) {
   fleet.builds.push_back({"odd", 9, "other law"});
   EXPECT_THAT(objection(), HasSubstr("different commands"));

@@ -108,10 +108,11 @@ Actuation law_that_remembers_its_inputs(LawMemory& memory, const LawInput& input
   return {.trip = input.sensors.flow_mm_s < 30 ? Trip::overspeed : Trip::none};
 }
 
-Hash history_of_a_busy_unit(Format /*format*/) {
+Hash history_of_a_busy_unit(Format format) {
   const StateMachine machine{law_that_remembers_its_inputs, 10ms};
   Random random{1};
   GroundState state{.cycle = Cycle{1}};
+  state.book.configuration.format = format;
   for (int step = 0; step < 20'000; ++step) {
     state = machine.step(state, hash_of(state), drawn_inputs(state, random));
   }

@@ -18,7 +18,9 @@ Message message_in(const Rig::Frame& frame) {
   Decoder decoder{frame.bytes};
   Header header;
   Message message;
-  EXPECT_TRUE(decoder.get(header) && decoder.get(message));
+  EXPECT_TRUE(decoder.get(header));
+  decoder.set_format(header.format);
+  EXPECT_TRUE(decoder.get(message));
   return message;
 }
 

@@ -11,6 +11,7 @@ export type Unit = Got<"/api/v1/turbines/{turbine}">;
 
 function troubleOf(replica: Schema<"Replica">): string | undefined {
   if (replica.stale) return "Not heard";
+  if (replica.refused === "other_format") return "Lacks the format";
   if (replica.refused) return "Has another law";
   if (replica.disk_failing) return "Disk failing";
   if (!replica.clock_sure) return "Clock unsure";

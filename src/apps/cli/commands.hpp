@@ -42,6 +42,7 @@ void add_audit_command(CLI::App& app);
 void add_backup_commands(CLI::App& app);  // and restore
 void add_drain_commands(CLI::App& app);   // hosts, drain, wait and undrain
 void add_upgrade_command(CLI::App& app);
+void add_raise_format_command(CLI::App& app);
 
 // Judging a run.
 void add_check_command(CLI::App& app);

@@ -43,6 +43,7 @@ void add_commands(CLI::App& app) {
   add_backup_commands(app);
   add_drain_commands(app);
   add_upgrade_command(app);
+  add_raise_format_command(app);
 
   // Judging a run.
   add_check_command(app);

@@ -2,10 +2,26 @@
 #include "apps/cli/operator_flags.hpp"
 #include "gateway/maintenance/rollout.hpp"
 #include "os/supervisor/launch.hpp"
+#include "os/this_build.hpp"
 #include "schedule/config/config.hpp"
 #include "schedule/plan.hpp"
 
 namespace tidal {
+
+void add_raise_format_command(CLI::App& app) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  CLI::App* command = app.add_subcommand(
+      "raise-format", "End an upgrade: move every unit to this build's format, for good");
+  flags->add_to(*command);
+  command->footer(
+      "Example: tidal raise-format\n\n"
+      "After this the older build can no longer serve. Exits with 1 unless every unit is in the "
+      "format; it is safe to repeat.");
+  command->callback([flags] {
+    gateway::Engineer engineer{flags->access(), flags->output()};
+    fail_unless(engineer.raise_format(os::these_formats().newest));
+  });
+}
 
 void add_upgrade_command(CLI::App& app) {
   struct Flags {

@@ -40,6 +40,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
       demo_routes_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
       host_routes_(router_, gateway, loop, watch_, setup_.index),
+      format_routes_(router_, gateway, loop),
       status_routes_(router_, gateway.view(), watch_),
       alarm_routes_(router_, watch_),
       history_routes_(router_, watch_),
@@ -62,6 +63,7 @@ void Api::advance() {
   ledgers_.keys().advance();
   order_routes_.advance();
   host_routes_.advance();
+  format_routes_.advance();
   router_.advance();
   watch_.advance();
 }

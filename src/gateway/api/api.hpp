@@ -6,6 +6,7 @@
 #include "gateway/api/account_routes.hpp"
 #include "gateway/api/alarm_routes.hpp"
 #include "gateway/api/demo_routes.hpp"
+#include "gateway/api/format_routes.hpp"
 #include "gateway/api/history_routes.hpp"
 #include "gateway/api/host_routes.hpp"
 #include "gateway/api/ledger_routes.hpp"
@@ -56,6 +57,7 @@ class Api {
   LedgerRoutes ledger_routes_;
   DemoRoutes demo_routes_;
   HostRoutes host_routes_;
+  FormatRoutes format_routes_;
   StatusRoutes status_routes_;
   AlarmRoutes alarm_routes_;
   HistoryRoutes history_routes_;

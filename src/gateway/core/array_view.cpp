@@ -219,6 +219,18 @@ bool ArrayView::is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime n
   });
 }
 
+bool ArrayView::is_refused_for_its_format(TurbineId turbine, Seat seat, LocalTime now) const {
+  const std::optional<Heard>& own = replica(turbine, seat);
+  if (!own || own->report.role != Role::joining) return false;
+  return std::ranges::any_of(units_[turbine].replicas, [&](const auto& heard) {
+    if (!is_fresh(heard, now)) return false;
+    const Format format = heard->report.configuration.format;
+    return format > own->report.build.formats.newest ||
+           (heard->report.role != Role::joining && format != 0 &&
+            format < own->report.build.formats.oldest());
+  });
+}
+
 bool ArrayView::runs_other_law(TurbineId turbine, Hash law, LocalTime now) const {
   return std::ranges::any_of(units_[turbine].replicas, [&](const auto& heard) {
     return is_fresh(heard, now) && heard->report.role != Role::joining &&

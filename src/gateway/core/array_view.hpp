@@ -145,6 +145,9 @@ class ArrayView {
   // Whether it stays out of its unit because a replica there computes by another control law.
   [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const;
 
+  // Whether it stays out because it does not speak the format that another replica there is in.
+  [[nodiscard]] bool is_refused_for_its_format(TurbineId turbine, Seat seat, LocalTime now) const;
+
   // Whether a member of the unit says that it runs another law than this.
   [[nodiscard]] bool runs_other_law(TurbineId turbine, Hash law, LocalTime now) const;
 

@@ -45,8 +45,8 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
           .gateways = schedule.gateways.size()};
 }
 
-Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation)
-    : endpoint_(charter.self, incarnation, charter.schedule, charter.peers),
+Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation, Formats formats)
+    : endpoint_(charter.self, incarnation, charter.schedule, charter.peers, {}, formats),
       view_(charter.turbines, charter.cycle_length),
       share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
       ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {}

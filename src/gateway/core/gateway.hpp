@@ -50,7 +50,7 @@ struct Finished {
 class Gateway {
  public:
   // The incarnation is random and never zero. It also seeds the ids that the gateway makes.
-  Gateway(const GatewayCharter& charter, Incarnation incarnation);
+  Gateway(const GatewayCharter& charter, Incarnation incarnation, Formats formats = {});
 
   void receive(Bytes bytes, LocalTime arrived);
 
@@ -78,6 +78,7 @@ class Gateway {
   std::vector<Finished> take_finished();
 
   [[nodiscard]] const ArrayView& view() const { return view_; }
+  [[nodiscard]] Formats formats() const { return endpoint_.formats(); }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
   void rekey(const LinkKeys& keys) { endpoint_.rekey(keys); }
   void relink(const GatewayCharter& charter) { endpoint_.relink(charter.peers); }

@@ -79,6 +79,14 @@ std::vector<ReconfigurationResult> Reconfigurer::take_finished() {
   return std::exchange(finished_, {});
 }
 
+std::optional<ReconfigurationResult> Reconfigurer::take_finished(ReconfigurationTicket ticket) {
+  const auto found = std::ranges::find(finished_, ticket, &ReconfigurationResult::ticket);
+  if (found == finished_.end()) return std::nullopt;
+  ReconfigurationResult result = std::move(*found);
+  finished_.erase(found);
+  return result;
+}
+
 void Reconfigurer::pursue(Job& job, const ArrayView& array, LocalTime now) {
   std::erase_if(job.errands, [&](Errand& each) { return pursue(each, job.result, array, now); });
   for (; !job.waiting.empty() && job.errands.size() < units_at_once; job.waiting.pop_back()) {

@@ -16,7 +16,7 @@ struct Goal {
   TurbineId turbine = 0;
   std::array<std::optional<HostId>, replicas_per_unit> hosts;  // by seat
   std::optional<Hash> law;
-  std::optional<std::uint8_t> format;
+  std::optional<Format> format;
 };
 
 // Why a unit did not reach its goal. An order that is still on its way may yet take it there.
@@ -55,6 +55,7 @@ class Reconfigurer {
   [[nodiscard]] std::optional<LocalTime> next_due() const { return due_; }
 
   std::vector<ReconfigurationResult> take_finished();
+  std::optional<ReconfigurationResult> take_finished(ReconfigurationTicket ticket);
 
  private:
   struct Errand {

@@ -12,7 +12,9 @@ namespace tidal::gateway {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, law)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFacts, host, replicas, whole, drained, leading,
                                    planned_leading, builds)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatFacts, format, units)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts,
+                                   formats, turbine_formats)
 
 std::string text_of(Hash fingerprint) {
   return fmt::format("{:016x}", static_cast<std::uint64_t>(fingerprint));

@@ -31,6 +31,11 @@ struct HostFacts {
   [[nodiscard]] bool is_whole() const { return whole == replicas; }
 };
 
+struct FormatFacts {
+  Format format = 0;
+  int units = 0;  // that are in it
+};
+
 struct Fleet {
   std::uint16_t gateway = 0;  // the one that tells this
   BuildFacts gateway_build;
@@ -38,6 +43,8 @@ struct Fleet {
   std::int64_t cycle_us = 0;
   std::vector<BuildFacts> builds;  // of whole replicas, which a newcomer must get on with
   std::vector<HostFacts> hosts;
+  std::vector<FormatFacts> formats;  // oldest first
+  std::set<Format> turbine_formats;  // the newest that each turbine's interface speaks
 };
 
 std::string text_of(Hash fingerprint);

@@ -48,6 +48,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) 
   if (view.condition == Condition::stale) return;
 
   put_edition(text, view.newest);
+  if (const Format format = view.configuration.format) put(text, R"(,"format":{})", format);
   if (view.is_measured()) put_measurements(text, view.sample);
   if (view.stops_often) text += R"(,"stops_often":true)";
   if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
@@ -122,6 +123,8 @@ std::string turbine_json(const ArrayView& array, TurbineId turbine, const UnitPl
     if (heard && is_fresh) put_report(text, heard->report);
     if (is_fresh && array.is_refused_for_its_law(turbine, seat, now)) {
       text += R"(,"refused":"other_law")";
+    } else if (is_fresh && array.is_refused_for_its_format(turbine, seat, now)) {
+      text += R"(,"refused":"other_format")";
     }
     text += '}';
   }

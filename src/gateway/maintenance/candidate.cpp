@@ -33,6 +33,33 @@ std::optional<std::string> difference(const BuildFacts& ours, const BuildFacts& 
   return std::nullopt;
 }
 
+std::optional<std::string> objection_to_format(const BuildFacts& build, const Fleet& fleet) {
+  const Formats speaks{build.format};
+  for (const auto& [format, units] : fleet.formats) {
+    if (format > speaks.newest) {
+      return fmt::format(
+          "{} units have been raised to format {}, which {} does not speak; the array can no "
+          "longer "
+          "be rolled back to it",
+          units, format, build.name);
+    }
+    if (format < speaks.oldest()) {
+      return fmt::format(
+          "{} units are in format {}, which {} no longer speaks; first go to a build of format {}, "
+          "and run `tidal raise-format`",
+          units, format, build.name, format + 1);
+    }
+  }
+  for (const Format format : fleet.turbine_formats) {
+    if (std::abs(format - build.format) <= 1) continue;
+    return fmt::format(
+        "some turbines' interfaces have format {}, and could not talk to {}, which has {}; "
+        "first give them format {}",
+        format, build.name, build.format, speaks.oldest());
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 Candidate candidate_in(const std::filesystem::path& programs, Schedule schedule) {
@@ -42,6 +69,7 @@ Candidate candidate_in(const std::filesystem::path& programs, Schedule schedule)
 
 std::optional<std::string> objection_to(const Candidate& candidate, const Fleet& fleet) {
   if (fleet.builds.empty()) return "no replica is whole, so there is nothing to compare it with";
+  if (auto reason = objection_to_format(candidate.controller, fleet)) return reason;
   for (const BuildFacts& serving : fleet.builds) {
     if (auto reason = difference(candidate.controller, serving)) return reason;
   }

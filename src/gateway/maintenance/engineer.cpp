@@ -31,6 +31,9 @@ std::string page_of(const Fleet& fleet) {
     page += fmt::format(row, host.host, service_of(host), host.replicas, host.whole, host.leading,
                         host.planned_leading, builds_of(host));
   }
+  for (const auto& [format, units] : fleet.formats) {
+    page += fmt::format("{} units in format {}\n", units, format);
+  }
   return page +
          fmt::format("as seen by gateway {}, on {}\n", fleet.gateway, fleet.gateway_build.name);
 }
@@ -68,7 +71,12 @@ void Engineer::show_hosts() {
 }
 
 bool Engineer::set_drained(HostId host, bool drained) {
-  Reply reply = client_.set_drained(host, drained);
+  return show(client_.set_drained(host, drained));
+}
+
+bool Engineer::raise_format(Format format) { return show(client_.raise_format(format)); }
+
+bool Engineer::show(Reply reply) const {
   const HttpStatus status{reply.status};
   const bool failed = status == HttpStatus::conflict || status == HttpStatus::gateway_timeout;
   const std::string body = failed ? reply.body : body_of(std::move(reply));

@@ -29,9 +29,12 @@ class Engineer {
 
   // These say whether they succeeded.
   bool set_drained(HostId host, bool drained);
+  bool raise_format(Format format);
   bool await_whole(HostId host, Duration patience);
 
  private:
+  [[nodiscard]] bool show(Reply reply) const;
+
   Client client_;
   Output output_;
 };

@@ -68,6 +68,9 @@ class Rollout {
       alone.gateways = {url};
       Client client{alone};
       const Fleet fleet = fleet_from(client);
+      if (const auto objection = objection_to(candidate_, fleet)) {
+        throw InputError(fmt::format("at gateway {}: {}", fleet.gateway, *objection));
+      }
       found.insert(fleet.gateway);
       const bool is_current = fleet.gateway_build.name == candidate_.gateway.name;
       if (options_.even_if_current || !is_current) gateways[fleet.gateway] = alone;
@@ -174,7 +177,16 @@ class Rollout {
     });
     tell("done",
          fmt::format("every host runs {}, and {} of {} leaders are where the schedule wants them",
-                     candidate_.controller.name, home, planned));
+                     candidate_.controller.name, home, planned) +
+             last_step());
+  }
+
+  std::string last_step() {
+    const std::vector<FormatFacts> formats = fleet_from(client_).formats;
+    if (formats.empty() || formats.front().format == candidate_.controller.format) return {};
+    return fmt::format(
+        ". You can roll back until `tidal raise-format` takes the array to format {}",
+        candidate_.controller.format);
   }
 
   void set_drained(HostId host, bool drained) {

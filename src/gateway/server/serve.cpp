@@ -14,6 +14,7 @@
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
 #include "os/termination.hpp"
+#include "os/this_build.hpp"
 #include "os/true_clock.hpp"
 #include "record/records.hpp"
 
@@ -49,7 +50,9 @@ class Shell : public Loop {
         records_(os::Descriptor{os::inherited::records}, brief.records),
         port_(self_, brief.schedule.gateways.at(brief.index), inheritance.lab()),
         keys_(inheritance.keys(), self_),
-        gateway_(charter_from(brief), incarnation_),
+        gateway_(charter_from(brief), incarnation_,
+                 os::these_formats(inheritance.lab() != nullptr ? &inheritance.lab()->panel(self_)
+                                                                : nullptr)),
         api_(gateway_, *this,
              {brief.index, brief.schedule, brief.token, brief.data_folder, inheritance.demo(),
               std::bind_front(&Shell::ask_gateway, this)}),

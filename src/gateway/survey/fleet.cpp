@@ -1,5 +1,7 @@
 #include "gateway/survey/fleet.hpp"
 
+#include <map>
+
 #include "os/this_build.hpp"
 
 namespace tidal::gateway {
@@ -10,6 +12,11 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
               .schedule = text_of(schedule.fingerprint),
               .cycle_us = survey.calendar.cycle_length / 1us};
   for (const Build& build : survey.sound_builds) fleet.builds.push_back(facts_of(build));
+  std::map<Format, int> units;
+  for (const TurbineView& turbine : survey.turbines) ++units[turbine.configuration.format];
+  units.erase(0);  // those that have not been heard deciding
+  for (const auto& [format, count] : units) fleet.formats.push_back({format, count});
+  fleet.turbine_formats = survey.turbine_formats;
   for (const HostSurvey& host : survey.hosts) {
     HostFacts facts{.host = static_cast<HostId>(fleet.hosts.size()),
                     .replicas = static_cast<int>(host.replicas.size()),

@@ -86,6 +86,8 @@ Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now
       count_seat(host, seat, turbine);
       if (reports[seat] == nullptr) continue;
       count_report(host, *reports[seat]);
+      if (const Format format = reports[seat]->turbine_format)
+        survey.turbine_formats.insert(format);
       if (turbine.sound[seat]) survey.sound_builds.insert(reports[seat]->build);
     }
   }

@@ -47,6 +47,7 @@ struct Survey {
   std::vector<std::array<Health, replicas_per_unit>> health;  // by turbine
   std::vector<HostSurvey> hosts;
   std::set<Build> sound_builds;           // of all sound replicas
+  std::set<Format> turbine_formats;       // the newest that each turbine's interface speaks
   std::optional<std::int64_t> flow_mm_s;  // the mean over the turbines that are measured
 };
 

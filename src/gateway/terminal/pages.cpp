@@ -98,6 +98,11 @@ std::string map_of(const Json& turbines) {
          "news\nR riding through a stop   r has often done so lately\n";
 }
 
+std::string refusal_of(const Json& replica) {
+  return replica.at("refused") == "other_law" ? "  refused: another control law"
+                                              : "  refused: its build does not speak the format";
+}
+
 std::string replica_row(const Json& replica) {
   const std::string seat =
       fmt::format("{:>7}{:>6}  ", plain(replica, "replica"), plain(replica, "host"));
@@ -109,7 +114,7 @@ std::string replica_row(const Json& replica) {
       replica.at("clock_sure") == true ? plain(replica, "clock_bound_us") : "unsure",
       plain(replica, "build"), drained, replica.at("whole") == true ? "" : "  not whole",
       replica.at("disk_failing") == true ? "  disk failing" : "",
-      replica.contains("refused")    ? "  refused: another control law"
+      replica.contains("refused")    ? refusal_of(replica)
       : replica.at("hold") == "none" ? ""
                                      : "  held: " + plain(replica, "hold"));
 }
@@ -205,10 +210,10 @@ std::string array_page(std::string_view array_json) {
 
 std::string turbine_page(std::string_view turbine_json) {
   const Json turbine = Json::parse(turbine_json);
-  std::string text =
-      fmt::format("cycle {}   speed limit {} rad/s\n{}\n{}{}\n", plain(turbine, "cycle"),
-                  scaled(turbine, "speed_limit_urad_s", 1e6, 3), counts_line(turbine),
-                  table_heading(), table_row(turbine));
+  std::string text = fmt::format(
+      "cycle {}   speed limit {} rad/s   format {}\n{}\n{}{}\n", plain(turbine, "cycle"),
+      scaled(turbine, "speed_limit_urad_s", 1e6, 3), plain(turbine, "format"), counts_line(turbine),
+      table_heading(), table_row(turbine));
   text += "replica  host  role            epoch   decided  hash              clock us  build\n";
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);
   return turbine.contains("hold") ? text + '\n' + advice_on_hold(turbine) : text;

@@ -50,6 +50,17 @@ void count_reformations(Coverage& coverage, const Run& run) {
   count(coverage, "re-formed: by override", overridden);
 }
 
+void count_raises(Coverage& coverage, const Run& run) {
+  std::uint64_t raises = 0;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    const auto format_of = [](const Configured& each) { return each.configuration.format; };
+    if (unit.configurations.empty()) continue;
+    const auto [lowest, highest] = std::ranges::minmax(unit.configurations, {}, format_of);
+    if (format_of(lowest) != format_of(highest)) ++raises;
+  }
+  count(coverage, "format: raised", raises);
+}
+
 void count_terms(Coverage& coverage, const Evidence& evidence) {
   const auto count_if = [&](std::string_view what, auto is_one) {
     std::uint64_t times = 0;
@@ -91,6 +102,7 @@ void count_run(Coverage& coverage, const Run& run) {
     count(coverage, fmt::format("replica: {}", branch_names.at(index)), run.branches.at(index));
   }
   count_reformations(coverage, run);
+  count_raises(coverage, run);
   count_terms(coverage, evidence);
   count_service(coverage, run.report.figures);
   count(coverage, "checker: left a part not judged", run.report.not_judged.size());

@@ -1,5 +1,7 @@
 #include "lab/sim/gateway_process.hpp"
 
+#include "gateway/core/format_raise.hpp"
+
 namespace tidal::lab::sim {
 
 GatewayProcess::GatewayProcess(Stage& stage, NodeId id)
@@ -26,6 +28,13 @@ void GatewayProcess::set_drained(HostId host, bool drained) {
   interrupt();
 }
 
+void GatewayProcess::raise_format() {
+  if (!gateway_->formats().speaks(newest_format)) return;
+  if (gateway::obstacle_to(newest_format, view(), local_now())) return;
+  gateway_->reconfigurer().begin(gateway::goals_for(newest_format, view()), local_now());
+  interrupt();
+}
+
 void GatewayProcess::write_down(const gateway::KeyClaim& claim) {
   keys_->hear(claims_on_disk_.emplace_back(claim), local_now());
 }
@@ -35,7 +44,7 @@ bool GatewayProcess::has_written_down(Hash key) const {
 }
 
 void GatewayProcess::boot(DiskFate /*disk*/) {
-  gateway_.emplace(charter_, incarnation());
+  gateway_.emplace(charter_, incarnation(), installed());
   keys_.emplace(static_cast<std::uint8_t>(id().unit), stage().schedule.gateways.size(), view());
   for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->hear(claim, local_now());
 }

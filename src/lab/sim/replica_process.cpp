@@ -41,13 +41,14 @@ std::optional<Epoch> ReplicaProcess::reign() const {
 
 void ReplicaProcess::boot(DiskFate disk) {
   disk_.suffer(disk);
-  store_.emplace(disk_);
+  store_.emplace(disk_, installed());
   replica_ = std::make_unique<Replica>(charter_of(id(), stage().schedule, site_key),
                                        ReplicaStart{.incarnation = incarnation(),
                                                     .disk = store_->found(),
                                                     .now = local_now(),
                                                     .sync = stage().scenario.clocks.sync,
-                                                    .disk_turn = disk_turn_of(id())});
+                                                    .disk_turn = disk_turn_of(id()),
+                                                    .build = {.formats = installed()}});
 }
 
 void ReplicaProcess::halt() {
@@ -85,7 +86,7 @@ void ReplicaProcess::prefetch_node(Step next) const {
 // As on the saving thread: a kill can come before the write, or between it and the sync.
 void ReplicaProcess::save(const DiskState& state) {
   later(draw_between(stage().random, 20us, 300us), [this, state] {
-    const bool written = store_->write(state);
+    const bool written = store_->write(state, state.book.configuration.format);
     const Duration latency = disk_.draw_latency();
     later(latency, [this, written, latency] {
       synced_ = written && store_->sync();

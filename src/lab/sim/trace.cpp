@@ -24,7 +24,10 @@ void print(const Trace& trace, TrueTime time, NodeId node, std::string_view text
 
 std::optional<Frame> peek(Bytes datagram) {
   Frame frame;
-  return Decoder{datagram}.get(frame) ? std::optional{frame} : std::nullopt;
+  Decoder decoder{datagram};
+  decoder.get(frame.header);
+  decoder.set_format(frame.header.format);
+  return decoder.get(frame.message) ? std::optional{frame} : std::nullopt;
 }
 
 void Trace::frame(TrueTime sent, Bytes datagram, const Arrivals& arrivals) const {

@@ -19,7 +19,8 @@ void TurbineProcess::boot(DiskFate /*disk*/) {
                                                     .sync = scenario.clocks.sync,
                                                     .sea = sea_of(scenario),
                                                     .memory = disk_,
-                                                    .first_cycle = scenario.array.first_cycle});
+                                                    .first_cycle = scenario.array.first_cycle,
+                                                    .formats = installed()});
   turbine_->set_sensor_fault(sensor_fault_);
   disk_ = turbine_->memory();
 }

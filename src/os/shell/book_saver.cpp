@@ -31,7 +31,8 @@ void BookSaver::serve(const std::vector<Core>& cores) {
   while (!closing_) {
     bell_.wait_until();
     if (stage_ != Stage::saving) continue;
-    stage_ = store_.write(state_) && store_.sync() ? Stage::synced : Stage::failed;
+    const Format format = state_.book.configuration.format;
+    stage_ = store_.write(state_, format) && store_.sync() ? Stage::synced : Stage::failed;
   }
 }
 

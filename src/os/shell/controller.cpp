@@ -29,7 +29,7 @@ class Controller {
                                       .now = shell_.now(),
                                       .sync = brief.node.sync,
                                       .disk_turn = brief.disk_turn,
-                                      .build = controller_build(installed_law())}),
+                                      .build = controller_build(installed_law(), shell_.panel())}),
         saver_(store_, cores),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_format());
@@ -94,7 +94,7 @@ class Controller {
   Descriptor lock_;
   Shell shell_;
   DiskFile file_;
-  StoreOf<DiskState> store_{file_};
+  StoreOf<DiskState> store_{file_, these_formats(shell_.panel())};
   Replica replica_;
   BookSaver saver_;
   Inbox inbox_;

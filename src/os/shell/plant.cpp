@@ -11,6 +11,7 @@
 #include "os/shell/plant_memory.hpp"
 #include "os/shell/shell.hpp"
 #include "os/termination.hpp"
+#include "os/this_build.hpp"
 
 namespace tidal::os {
 namespace {
@@ -29,7 +30,8 @@ class Berth {
                                  .sync = brief.sync,
                                  .sea = plant.sea,
                                  .memory = memory.found(brief.charter.self.unit),
-                                 .first_cycle = plant.first_cycle}),
+                                 .first_cycle = plant.first_cycle,
+                                 .formats = these_formats(shell_.panel())}),
         remembered_{brief.charter.self.unit, turbine_.memory()} {}
 
   [[nodiscard]] TrueTime due() const { return due_; }

@@ -8,8 +8,12 @@
 namespace tidal::os {
 namespace {
 
+// More than is needed, so that a new format can add to it and leave the store's slots in place.
+constexpr std::size_t bytes_per_turbine = 128;
+static_assert(max_encoded_bytes<Remembered>() <= bytes_per_turbine);
+
 std::size_t packed_bytes(std::size_t turbines) {
-  return sizeof(std::size_t) + turbines * max_encoded_bytes<Remembered>();
+  return sizeof(std::size_t) + turbines * bytes_per_turbine;
 }
 
 }  // namespace

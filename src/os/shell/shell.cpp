@@ -21,8 +21,9 @@ bool is_command(const Datagram& datagram) {
   Decoder decoder{datagram.bytes};
   Header header;
   Message message;
-  return decoder.get(header) && decoder.get(message) &&
-         std::holds_alternative<SoloCommand>(message);
+  decoder.get(header);
+  decoder.set_format(header.format);
+  return decoder.get(message) && std::holds_alternative<SoloCommand>(message);
 }
 
 }  // namespace

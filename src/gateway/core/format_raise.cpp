@@ -1,0 +1,25 @@
+#include "gateway/core/format_raise.hpp"
+
+namespace tidal::gateway {
+
+std::optional<NodeId> obstacle_to(Format format, const ArrayView& array, LocalTime now) {
+  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+      const std::optional<Heard>& heard = array.replica(turbine, seat);
+      if (!heard || !array.is_fresh(heard, now) || !heard->report.build.formats.speaks(format)) {
+        return NodeId::replica(turbine, seat);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Goal> goals_for(Format format, const ArrayView& array) {
+  std::vector<Goal> goals(array.turbines(), {.format = format});
+  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+    goals[turbine].turbine = turbine;
+  }
+  return goals;
+}
+
+}  // namespace tidal::gateway
