@@ -6,13 +6,13 @@ import ipaddress
 import struct
 from collections import namedtuple
 
-FORMAT = b"\x54\x08"
+FORMAT = b"\x54\x08\x08"  # the mark, this frame's format, and the newest that its sender speaks
 TURBINE_SEAT = 3
 TAG_BYTES = 16
 GREETING, TIME_ONLY, SAMPLE, MAJORITY_COMMAND, SOLO_COMMAND, SAFE_STOP = range(6)
 COLD, UNSURE, SURE = range(3)
 
-HEADER = struct.Struct("<2sQHBHBIHQQQQqqB")
+HEADER = struct.Struct("<3sQHBHBIHQQQQqqB")
 Header = namedtuple(
     "Header",
     "format schedule from_unit from_seat to_unit to_seat ip port "
@@ -74,8 +74,8 @@ def unseal(datagram, schedule, unit, keys_by_seat):
     if len(datagram) <= HEADER.size + TAG_BYTES:
         return None
     header = Header(*HEADER.unpack_from(datagram))
-    route = (header.format, header.schedule, header.from_unit, header.to_unit, header.to_seat)
-    if route != (FORMAT, schedule, unit, unit, TURBINE_SEAT) or header.from_seat >= TURBINE_SEAT:
+    route = (header.format[:2], header.schedule, header.from_unit, header.to_unit, header.to_seat)
+    if route != (FORMAT[:2], schedule, unit, unit, TURBINE_SEAT) or header.from_seat >= TURBINE_SEAT:
         return None
     data = untag(datagram, keys_by_seat[header.from_seat])
     if data is None:

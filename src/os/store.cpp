@@ -57,6 +57,7 @@ Store::Store(File& file, std::size_t most_value_bytes, Formats formats)
     sequence_ = contents->sequence;
     spare_ = 1 - index;
   }
+  if (foreign_format_) found_.reset();
 }
 
 std::size_t Store::file_bytes(std::size_t most_value_bytes) {

@@ -114,7 +114,7 @@ bool Insider::pass_on(Rig::Frame& frame, const Witness& witness) {
   header.sequence *= sequence_stride;
   header.echoed_sequence /= sequence_stride;
   const Packet original = std::exchange(frame.bytes, seal(header, decoder.rest(), link.key));
-  if (witness) witness(frame, decode<Message>(decoder.rest()).value());
+  if (witness) witness(frame, decode<Message>(decoder.rest(), header.format).value());
   if (frame.to == gateway_id) deliver(gateway_seat, frame.bytes);
   return true;
 }
@@ -150,7 +150,7 @@ void Insider::forge(const Forge& forgery) {
 
   Message message = forgery.message;
   if (forgery.mends_proof) mend_proof(message);
-  deliver(to.seat, seal(header, Encoded<Message>{message}.bytes(), link.key));
+  deliver(to.seat, seal(header, Encoded<Message>{message, header.format}.bytes(), link.key));
   ++forged_;
 }
 
@@ -197,7 +197,7 @@ std::vector<Move> clock_plot(Seat victim, Duration ahead) {
   for (Seat seat = 0; seat <= turbine_seat; ++seat) moves.emplace_back(Mute{seat});
   for (const Duration lie : {ahead, ahead, ahead, ahead, -2 * ahead, -2 * ahead}) {
     moves.emplace_back(Wait{9'900});
-    for (const Peer& peer : peers_of({Rig::unit, victim}, Rig::schedule(), Rig::site_key)) {
+    for (const Peer& peer : peers_of(NodeId{Rig::unit, victim}, Rig::schedule(), Rig::site_key)) {
       moves.emplace_back(Forge{.from = peer.id, .to = victim, .clock_ahead = lie});
     }
   }

@@ -53,7 +53,7 @@ void Rig::deliver(Seat to, Bytes bytes) {
 void Rig::restart(Seat seat, bool keeps_disk, const Build& build) {
   Shell& shell = shells_.at(seat);
   shell = {.born = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
-  Charter charter = charter_of({unit, seat}, schedule(), site_key);
+  Charter charter = charter_of(NodeId{unit, seat}, schedule(), site_key);
   charter.timetable.timing.horizon_cycles = horizon_cycles_;
   const Incarnation life{++lives_};
   if (seat == turbine_seat) {

@@ -87,6 +87,11 @@ class Rollout {
            (host.replicas == 0 || host.builds == std::set{candidate_.controller.name});
   }
 
+  // No replica tells of its build, and on an old one it could take no place in a raised unit.
+  [[nodiscard]] bool is_idle_spare(const HostFacts& host) const {
+    return host.replicas == 0 && candidate_.schedule.is_spare(host.host);
+  }
+
   // Those in trouble go first, since no host that shares a unit with them can be drained. But a
   // host that was late for a moment is in no trouble, and may not need a restart at all.
   std::vector<HostId> hosts_to_do() {
@@ -102,7 +107,7 @@ class Rollout {
     for (const HostFacts& host : hosts) {
       if (!host.is_whole() || host.drained > 0) {
         troubled.push_back(host.host);
-      } else if (options_.even_if_current || !is_current(host)) {
+      } else if (options_.even_if_current || !is_current(host) || is_idle_spare(host)) {
         others.push_back(host.host);
       }
     }

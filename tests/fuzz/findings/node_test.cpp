@@ -9,7 +9,9 @@ namespace {
 
 constexpr Cycle beyond_time{std::uint64_t{1} << 60U};
 
-Charter charter(Seat seat) { return charter_of({Rig::unit, seat}, Rig::schedule(), Rig::site_key); }
+Charter charter(Seat seat) {
+  return charter_of(NodeId{Rig::unit, seat}, Rig::schedule(), Rig::site_key);
+}
 
 TEST(Findings, ClocksDecadesApartOverflowNothing) {
   for (const Seat victim : {Seat{1}, turbine_seat}) play(clock_plot(victim, Duration::max() / 5));

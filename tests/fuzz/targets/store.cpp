@@ -111,7 +111,9 @@ std::size_t try_input(Bytes input) {
     mend_checksum(file.slot(index));
   }
 
-  const auto charter = [](Seat seat) { return charter_of({0, seat}, Rig::schedule(), SiteKey{}); };
+  const auto charter = [](Seat seat) {
+    return charter_of(NodeId{0, seat}, Rig::schedule(), SiteKey{});
+  };
   if (const auto book = load_and_save(file, DiskState{{.version = {Cycle{7}}}})) {
     Replica{charter(0), {.incarnation = Incarnation{1}, .disk = book}}.advance({});
   }
