@@ -8,15 +8,17 @@ from collections import namedtuple
 
 FORMAT = b"\x54\x08\x08"  # the mark, this frame's format, and the newest that its sender speaks
 TURBINE_SEAT = 3
+NO_HOST = 0xFFFF
 TAG_BYTES = 16
 GREETING, TIME_ONLY, SAMPLE, MAJORITY_COMMAND, SOLO_COMMAND, SAFE_STOP = range(6)
 COLD, UNSURE, SURE = range(3)
 
-HEADER = struct.Struct("<3sQHBHBIHQQQQqqB")
+HEADER = struct.Struct("<3sQHBHBIHQQQQqqBHQ3H")
 Header = namedtuple(
     "Header",
     "format schedule from_unit from_seat to_unit to_seat ip port "
-    "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state",
+    "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state "
+    "host assigned_since holder_0 holder_1 holder_2",
 )
 
 COMMAND_FIELDS = struct.Struct("<QQii?BBQQQQQ")
@@ -69,15 +71,16 @@ def seal(header, kind, fields, key):
     return data + tag(data, key)
 
 
-def unseal(datagram, schedule, unit, keys_by_seat):
+def unseal(datagram, schedule, unit, links):
     """Returns the frame, or None unless one of this turbine's replicas made it for this turbine."""
     if len(datagram) <= HEADER.size + TAG_BYTES:
         return None
     header = Header(*HEADER.unpack_from(datagram))
     route = (header.format[:2], header.schedule, header.from_unit, header.to_unit, header.to_seat)
-    if route != (FORMAT[:2], schedule, unit, unit, TURBINE_SEAT) or header.from_seat >= TURBINE_SEAT:
+    if route != (FORMAT[:2], schedule, unit, unit, TURBINE_SEAT):
         return None
-    data = untag(datagram, keys_by_seat[header.from_seat])
+    link = links.get((header.from_seat, header.host))
+    data = link and untag(datagram, link.keys)
     if data is None:
         return None
     kind, fields = data[HEADER.size], data[HEADER.size + 1 :]

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -35,8 +36,12 @@ struct RunInfo {
   std::uint64_t seed = 0;
   RunKind kind = RunKind::service;
   HostId hosts = 0;
+  std::vector<HostId> spares;
+  Duration spare_after{};
   Timing timing;
   std::vector<Duration> phases;  // one for each turbine
+  TurbineId added_turbines = 0;  // the last so many, which are judged from their first commands
+  std::map<TurbineId, TrueTime> retired_turbines;  // and these only until then
   bool sync_off = false;
   std::string law{installed_law().name};
 
@@ -62,7 +67,7 @@ constexpr bool is_within_a_run(Duration span) { return -horizon / 4 < span && sp
 // With "-dirty" after it if the tree had changes. Only `tidal` knows: see cmake/commit.cmake.
 const char* this_commit();
 
-// With commit, hosts, timing and phases filled in.
+// With commit, hosts, spares, timing and phases filled in.
 RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule);
 
 // Both throw InputError.

@@ -12,7 +12,7 @@ import { Timetable } from "./Timetable";
 
 type Cluster = Schema<"Cluster">;
 
-const schedule_period_ms = 60_000;
+const schedule_period_ms = 10_000;
 
 export function ClusterPage({ host }: { host: number }) {
   const cluster = useResource<Cluster>("/cluster", live_ms);
@@ -35,7 +35,7 @@ export function ClusterPage({ host }: { host: number }) {
           onSelect={([chosen = host]) => go("cluster", chosen)}
         />
       </Panel>
-      {schedule && <Timetable schedule={schedule} host={host} />}
+      {schedule && hosts[host] && <Timetable schedule={schedule} host={hosts[host]} />}
       <aside>
         {hosts[host] && <HostPanel host={hosts[host]} source={cluster} />}
         <WithoutMajority cluster={cluster} />

@@ -40,8 +40,9 @@ void add_audit_command(CLI::App& app);
 
 // Maintaining it.
 void add_backup_commands(CLI::App& app);  // and restore
-void add_drain_commands(CLI::App& app);   // hosts, drain, wait and undrain
+void add_drain_commands(CLI::App& app);   // hosts, drain, wait, undrain and hand-back
 void add_upgrade_command(CLI::App& app);
+void add_stage_commands(CLI::App& app);  // grow and retire
 void add_raise_format_command(CLI::App& app);
 
 // Judging a run.

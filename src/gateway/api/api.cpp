@@ -1,5 +1,6 @@
 #include "gateway/api/api.hpp"
 
+#include "gateway/api/format_route.hpp"
 #include "gateway/console/page.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 
@@ -35,12 +36,12 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       watch_(gateway, loop, ledgers_.accounts(), {setup_.index, setup_.schedule, setup_.folder}),
       calls_(loop),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
+      reconfigurations_(router_, gateway.reconfigurer(), loop),
       session_routes_(router_, credentials_, passwords_),
       account_routes_(router_, credentials_, passwords_),
       ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
-      demo_routes_(router_, gateway.view(), setup_.schedule.config.hosts.size(), setup_.demo),
-      host_routes_(router_, gateway, loop, watch_, setup_.index),
-      format_routes_(router_, gateway, loop),
+      demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo),
+      host_routes_(router_, reconfigurations_, gateway, loop, watch_, setup_.index),
       status_routes_(router_, gateway.view(), watch_),
       alarm_routes_(router_, watch_),
       history_routes_(router_, watch_),
@@ -50,8 +51,15 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       metric_routes_(router_,
                      {watch_, order_routes_.outcomes(), gateway.traffic(), ledgers_, calls_}) {
   router_.add_fixed("/", Right::none, console_response(setup_.schedule.config));
+  add_format_route(reconfigurations_, gateway, loop);
   router_.add_fixed("/healthz", Right::none, json_response(R"({"status":"ok"})"));
   router_.add_fixed("/openapi.json", Right::none, json_response(description));
+}
+
+// Every part reads the schedule where it lies, in `setup_`.
+void Api::follow(Schedule schedule) {
+  setup_.schedule = std::move(schedule);
+  status_routes_.describe_schedule();
 }
 
 // From the trail to the orders, these follow a setpoint's way, so that it need not wait for a turn
@@ -62,8 +70,8 @@ void Api::advance() {
   trail_.advance();
   ledgers_.keys().advance();
   order_routes_.advance();
+  reconfigurations_.advance();
   host_routes_.advance();
-  format_routes_.advance();
   router_.advance();
   watch_.advance();
 }

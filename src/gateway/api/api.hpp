@@ -6,7 +6,6 @@
 #include "gateway/api/account_routes.hpp"
 #include "gateway/api/alarm_routes.hpp"
 #include "gateway/api/demo_routes.hpp"
-#include "gateway/api/format_routes.hpp"
 #include "gateway/api/history_routes.hpp"
 #include "gateway/api/host_routes.hpp"
 #include "gateway/api/ledger_routes.hpp"
@@ -37,6 +36,9 @@ class Api {
 
   std::string answer_gateway(std::string_view message) { return ledgers_.answer(message); }
 
+  // Takes a new plan for the same gateways. Call it together with Gateway::relink.
+  void follow(Schedule schedule);
+
   // Call this before and after the core advances, and about every millisecond.
   void advance();
 
@@ -52,12 +54,12 @@ class Api {
   CallCounts calls_;
 
   Router router_;
+  ReconfigurationCalls reconfigurations_;
   SessionRoutes session_routes_;
   AccountRoutes account_routes_;
   LedgerRoutes ledger_routes_;
   DemoRoutes demo_routes_;
   HostRoutes host_routes_;
-  FormatRoutes format_routes_;
   StatusRoutes status_routes_;
   AlarmRoutes alarm_routes_;
   HistoryRoutes history_routes_;

@@ -3,7 +3,7 @@
 namespace tidal::gateway {
 
 std::optional<NodeId> obstacle_to(Format format, const ArrayView& array, LocalTime now) {
-  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+  for (const TurbineId turbine : array.numbers().in_service()) {
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
       const std::optional<Heard>& heard = array.replica(turbine, seat);
       if (!heard || !array.is_fresh(heard, now) || !heard->report.build.formats.speaks(format)) {
@@ -15,9 +15,9 @@ std::optional<NodeId> obstacle_to(Format format, const ArrayView& array, LocalTi
 }
 
 std::vector<Goal> goals_for(Format format, const ArrayView& array) {
-  std::vector<Goal> goals(array.turbines(), {.format = format});
-  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
-    goals[turbine].turbine = turbine;
+  std::vector<Goal> goals;
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    goals.push_back({.turbine = turbine, .format = format});
   }
   return goals;
 }

@@ -42,21 +42,33 @@ bool is_latched(const TurbineView& view) {
 }  // namespace
 
 GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
-                                  const SiteKey& site_key) {
-  const NodeId self = NodeId::gateway(index);
-  return {.self = self,
+                                  std::vector<Peer> peers) {
+  return {.self = NodeId::gateway(index),
           .schedule = schedule.timing_fingerprint,
           .cycle_length = schedule.config.timing.cycle,
           .turbines = schedule.config.turbines,
-          .peers = peers_of(self, schedule, site_key),
-          .gateways = schedule.gateways.size()};
+          .peers = std::move(peers),
+          .gateways = schedule.gateways.size(),
+          .retired_turbines = schedule.config.retired_turbines};
+}
+
+GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
+                                  const SiteKey& site_key) {
+  return gateway_charter_of(index, schedule, peers_of(NodeId::gateway(index), schedule, site_key));
 }
 
 Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation, Formats formats)
     : endpoint_(charter.self, incarnation, charter.schedule, charter.peers, {}, formats),
       view_(charter.turbines, charter.cycle_length),
       share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
-      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {}
+      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)) {
+  view_.follow({charter.turbines, charter.retired_turbines});
+}
+
+void Gateway::relink(const GatewayCharter& charter) {
+  endpoint_.relink(charter.peers);
+  view_.follow({charter.turbines, charter.retired_turbines});
+}
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* delivery = endpoint_.open(bytes, arrived);
@@ -136,11 +148,19 @@ LocalTime Gateway::advance(LocalTime now) {
 
 std::optional<Datagram> Gateway::transmit(LocalTime now) {
   if (auto greeting = endpoint_.next_greeting(now)) return greeting;
+  // Work that was under way as a turbine was retired runs out of time.
+  while (!outbox_.empty() && view_.numbers().is_retired(outbox_.front().to.unit))
+    outbox_.pop_front();
   if (outbox_.empty()) return std::nullopt;
   const Outgoing next = outbox_.front();
   outbox_.pop_front();
   return std::visit([&](const auto& message) { return endpoint_.seal(next.to, message, now); },
                     next.message);
+}
+
+bool Gateway::hears(Instance instance, LocalTime now) const {
+  const std::optional<LocalTime> heard = endpoint_.last_heard(instance);
+  return heard && now - *heard < view_.stale_after();
 }
 
 std::vector<Finished> Gateway::take_finished() { return std::exchange(finished_, {}); }
@@ -198,9 +218,11 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
   const TurbineView view = view_.turbine(turbine, now);
   // A gateway that has just started can name no cycle until it has heard of one.
   if (!job.is_timed && view.cycle != Cycle{}) settle_start(job, now);
-  const Reason reason = objection(turbine, job, errand, now);
+  Reason reason = objection(turbine, job, errand, now);
   if (reason == Reason::unheard && now < job.submitted + cycles(news_wait_cycles)) {
-    return postpone(entry, now + cycles(1));
+    errand.has_room = has_room(turbine, job, errand);
+    if (errand.has_room) return postpone(entry, now + cycles(1));
+    reason = Reason::busy;
   }
   if (reason != Reason::none) {
     // This gateway has sent nothing, but on a retry another may have.
@@ -209,6 +231,7 @@ void Gateway::begin(Errands::iterator entry, LocalTime now) {
                           .reason = reason});
   }
 
+  errand.has_room = true;
   if (!job.submission.label) errand.expiry = view.cycle + lifetime_cycles;
   errand.request = request_for(job, errand, view);
   errand.request->known_stop = known_to(job, errand.place).saved;
@@ -298,6 +321,7 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
   const Submission& submission = job.submission;
   const Change& change = submission.change;
   if (!is_valid(change)) return Reason::out_of_range;
+  if (view_.numbers().is_retired(turbine)) return Reason::retired;
   const TurbineView view = view_.turbine(turbine, now);
   // A retry is sent all the same: the replicas that are left may know what became of it. So is a
   // stop, while the turbine may yet run again by itself.
@@ -313,10 +337,14 @@ Reason Gateway::objection(TurbineId turbine, const Job& job, const Errand& erran
     return Reason::other_law;
   }
   if (job.starts_too_far) return Reason::start_too_far;
-  const std::size_t most = is_first_attempt(submission) ? share_for_new(share_) : share_;
-  if (!is_stop(change) && waiting_at(turbine) >= most) return Reason::busy;
+  if (!has_room(turbine, job, errand)) return Reason::busy;
   if (!change.release_stop) return Reason::none;
   return objection_to_restart(*change.release_stop, view, known_to(job, errand.place).latched);
+}
+
+bool Gateway::has_room(TurbineId turbine, const Job& job, const Errand& errand) const {
+  const std::size_t most = is_first_attempt(job.submission) ? share_for_new(share_) : share_;
+  return errand.has_room || is_stop(job.submission.change) || waiting_at(turbine) < most;
 }
 
 bool Gateway::has_no_room_for(const Submission& submission) const {
@@ -329,7 +357,7 @@ bool Gateway::has_no_room_for(const Submission& submission) const {
 std::size_t Gateway::waiting_at(TurbineId turbine) const {
   return std::count_if(errands_.lower_bound({turbine, Ticket{}}),
                        errands_.upper_bound({turbine, last_ticket_}),
-                       [](const auto& entry) { return entry.second.request.has_value(); });
+                       [](const auto& entry) { return entry.second.has_room; });
 }
 
 }  // namespace tidal::gateway

@@ -25,12 +25,13 @@ std::string to_json(const Summary& summary);
 std::string array_json(const ArrayView& array, LocalTime now);
 
 // That line, and what each of the turbine's replicas says.
-std::string turbine_json(const ArrayView& array, TurbineId turbine, const UnitPlan& plan,
+std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
                          LocalTime now);
 
 // What clients read back from these. Each gives nothing if the text does not have it.
 std::optional<Cycles> cycles_from(std::string_view json);
 std::optional<Summary> summary_from(std::string_view json);
+std::optional<TurbineNumbers> numbers_from(std::string_view array_json);
 std::vector<Latch> latches_from(std::string_view array_json);
 std::optional<Version> held_version_from(std::string_view turbine_json);
 

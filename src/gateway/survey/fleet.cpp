@@ -13,7 +13,9 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
               .cycle_us = survey.calendar.cycle_length / 1us};
   for (const Build& build : survey.sound_builds) fleet.builds.push_back(facts_of(build));
   std::map<Format, int> units;
-  for (const TurbineView& turbine : survey.turbines) ++units[turbine.configuration.format];
+  for (const TurbineView& turbine : survey.turbines) {
+    if (turbine.state != TurbineState::retired) ++units[turbine.configuration.format];
+  }
   units.erase(0);  // those that have not been heard deciding
   for (const auto& [format, count] : units) fleet.formats.push_back({format, count});
   fleet.turbine_formats = survey.turbine_formats;
@@ -23,7 +25,11 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
                     .whole = host.sound_replicas,
                     .drained = host.drained_replicas,
                     .leading = host.leaders,
-                    .planned_leading = host.planned_leaders};
+                    .planned_leading = host.planned_leaders,
+                    .role = host.role,
+                    .lost = host.state == HostState::lost,
+                    .standing_in_for = host.standing_in_for,
+                    .replaced_by = host.replaced_by};
     for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
     fleet.hosts.push_back(std::move(facts));
   }

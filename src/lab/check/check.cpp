@@ -63,6 +63,7 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   check_silence(run, outages, findings);
   check_safe_stops(run, outages, votes, stops, findings);
   check_admission(run, history, wholeness, findings);
+  check_moves(run, wholeness, findings);
   if (can_judge_gaps(run.info)) {
     check_continuity(service, findings);
     check_recovery(run, history, wholeness, findings);
@@ -72,6 +73,7 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   verdict.measures.add_service(run, service);
   verdict.measures.add_stops(run, stops);
   verdict.measures.add_returns(run, outages);
+  verdict.measures.add_moves(run, wholeness);
   verdict.measures.add_requests(run, stops);
   if (run.info.has_one_clock()) {
     verdict.measures.add_skew(run);
@@ -88,10 +90,12 @@ struct Survey {
   std::vector<Rejoin> rejoins;
 };
 
-Survey survey(const RunInfo& info, const Archive& archive, TurbineId turbines) {
+Survey survey(const RunInfo& whole_run, const Archive& archive, TurbineId turbines) {
   std::vector<CycleRun> own_windows;
   std::vector<Rejoin> rejoins;
-  const auto look = [&](TurbineId /*turbine*/, const UnitEvidence& evidence) {
+  const auto look = [&](TurbineId turbine, const UnitEvidence& evidence) {
+    const std::optional<RunInfo> shorter = shorter_run(whole_run, turbine, evidence);
+    const RunInfo& info = shorter ? *shorter : whole_run;
     const Timeline timeline{evidence.samples, info.timing.cycle};
     const UnitRun run{
         info, evidence, timeline,
@@ -102,7 +106,7 @@ Survey survey(const RunInfo& info, const Archive& archive, TurbineId turbines) {
     own_windows.push_back(seen.first);
     std::ranges::copy(seen.second, std::back_inserter(rejoins));
   });
-  return {cycle_windows(std::move(own_windows)), std::move(rejoins)};
+  return {cycle_windows(whole_run, std::move(own_windows)), std::move(rejoins)};
 }
 
 void add_ending(Report& report, TurbineId turbine, const Ending& ending) {
@@ -166,7 +170,9 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
   const auto judge = [&](TurbineId id, const UnitEvidence& unit) {
     const Timeline timeline{unit.samples, info.timing.cycle};
     const bool begins_late = evidence.losses.complete_from.has_value();
-    UnitRun unit_run{info, unit, timeline, array.windows.by_unit[id], begins_late};
+    const std::optional<RunInfo> shorter = shorter_run(info, id, unit);
+    UnitRun unit_run{shorter ? *shorter : info, unit, timeline, array.windows.by_unit[id],
+                     begins_late};
     if (!info.has_one_clock()) unit_run.holes = find_holes(unit, info.timing, begins_late);
     return check_unit(id, unit_run, array.rejoins, law);
   };
@@ -175,7 +181,7 @@ Report check(const RunInfo& run, const Archive& archive, Law law) {
   archive.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
     verdict.findings.add_to(report);
     measures.merge(verdict.measures);
-    add_ending(report, id, verdict.ending);
+    if (!info.retired_turbines.contains(id)) add_ending(report, id, verdict.ending);
     unreplayed += verdict.unreplayed;
   });
   if (unreplayed > 0) {

@@ -59,8 +59,13 @@ void ControlRoom::set_drained(HostId host, bool drained) {
   clients_[host % clients_.size()].set_drained(host, drained, [](const gateway::Reply&) {});
 }
 
+void ControlRoom::hand_back(HostId host) {
+  clients_[host % clients_.size()].move_places(host, [](const gateway::Reply&) {});
+}
+
 void ControlRoom::raise_format() {
-  clients_.front().raise_format(newest_format, [](const gateway::Reply&) {});
+  clients_.front().reconfigure(gateway::format_path, gateway::format_order(newest_format),
+                               [](const gateway::Reply&) {});
 }
 
 Views ControlRoom::finish() {

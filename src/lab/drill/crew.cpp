@@ -18,7 +18,7 @@ Crew::Crew(const std::vector<os::Core>& spare_cores) {
   }
 }
 
-void Crew::for_each(const Nodes& nodes, const std::function<void(NodeId)>& task) {
+void Crew::for_each(const Instances& nodes, const std::function<void(Instance)>& task) {
   const auto job = std::make_shared<Job>(nodes, task);
   if (nodes.size() >= fewest_nodes_to_share) {
     {

@@ -19,11 +19,11 @@ std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, bool a
   return felt;
 }
 
-Witness::Witness(const std::map<os::Core, Nodes>& tenants, Duration slot) : slot_(slot) {
+Witness::Witness(const std::map<os::Core, Instances>& tenants, Duration slot) : slot_(slot) {
   for (const auto& [core, nodes] : tenants) {
     Post& post = posts_[core];
     post.residents = nodes;
-    for (const NodeId node : nodes) post.tenants[node] = {};
+    for (const Instance node : nodes) post.tenants[node] = {};
     post.thread = std::jthread{[&post, slot, own = core](const std::stop_token& stop) {
       take_place({own}, witness_priority);
       watch(stop, slot, post);
@@ -43,11 +43,12 @@ void Witness::watch(const std::stop_token& stop, Duration slot, Post& post) {
 
 Stalls Witness::testify(Logbook& logbook, const RunInfo& run, const std::deque<os::Move>& moves) {
   for (auto& [core, post] : posts_) post.thread = {};
-  const auto end_stay = [&](const Post& post, NodeId node, TrueTime at) {
+  const auto end_stay = [&](const Post& post, Instance node, TrueTime at) {
     const Span stay{post.tenants.at(node), at};
     const bool at_home = std::ranges::count(post.residents, node) != 0;
     for (const auto [from, until] : stalls_felt(post.stalls, stay, at_home, stall_slots * slot_)) {
-      logbook.add({from, node, Fault{.kind = FaultKind::machine_stall, .until = until}});
+      logbook.add(
+          {from, node.node, Fault{.kind = FaultKind::machine_stall, .until = until}, node.host});
     }
   };
   constexpr std::size_t moves_per_flush = 10'000;

@@ -6,7 +6,7 @@
 #include <limits>
 
 #include "base/overloaded.hpp"
-#include "lab/scenario/scenario.hpp"
+#include "lab/scenario/verbs.hpp"
 
 namespace tidal::lab::form {
 
@@ -22,6 +22,8 @@ void describe(Form& form, ArraySize& array) {
   form.require("hosts");
   form.whole("turbines", array.turbines, 1, limits::turbines);
   form.whole("hosts", array.hosts, replicas_per_unit, limits::hosts);
+  form.whole("spares", array.spares, 0, limits::spares);
+  form.span("spare_after_s", array.spare_after, 1s, 500ms, longest);
   form.whole("zones", array.zones, 0, array.hosts);
   form.whole("gateways", array.gateways, 1, limits::gateways);
   form.whole("first_cycle", array.first_cycle.value, 0, std::int64_t{1} << 36);
@@ -127,6 +129,10 @@ void describe(Form& form, Verb& any_verb) {
         form.require("percent");
         form.number("percent", curtail.percent, 0, 100);
       },
+      [&](verb::Grow& grow) {
+        form.whole("new_turbines", grow.new_turbines, 0, limits::turbines);
+        form.whole("new_hosts", grow.new_hosts, 0, limits::hosts);
+      },
       [&](verb::Install& install) { form.flag("older_build", install.older_build); },
       [](auto&) {}};
   std::visit(own_keys, any_verb);
@@ -138,8 +144,10 @@ void describe(Form& form, ScenarioEvent& event) {
   if (!event.on_acknowledgement) form.require("at_s");
   form.span("at_s", event.at, 1s, 0s, longest);
   form.verb("do", event.verb);
-  form.require("target");
-  form.selectors("target", event.target);
+  if (traits_of(event.verb).reach != Reach::nothing) {
+    form.require("target");
+    form.selectors("target", event.target);
+  }
   describe(form, event.verb);
   if (form.present("for_ms", event.lasts)) form.span("for_ms", *event.lasts, 1ms, 0s, longest);
   form.span("every_s", event.every, 1s, 0s, longest);

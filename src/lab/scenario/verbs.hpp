@@ -12,11 +12,12 @@ namespace tidal::lab {
 enum class Reach : std::uint8_t {
   nodes,
   processes,  // replicas, gateways and the whole plant
-  clocks,     // gateways keep no array time, and are passed over
+  clocks,     // gateways and monitors keep no array time, and are passed over
   replicas,
   hosts,
   turbines,  // whatever is selected stands for the turbines of its units
-  array,     // all turbines or none
+  plan,      // turbines and hosts, by number
+  nothing,   // it takes no target
 };
 
 struct VerbTraits {
@@ -44,8 +45,11 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"restart_turbine", Reach::turbines},
     {"reform", Reach::turbines},
     {"drain", Reach::hosts},
+    {"hand_back", Reach::hosts},
+    {"grow", Reach::nothing},
+    {"retire", Reach::plan},
     {"install", Reach::processes},
-    {"raise_format", Reach::array},
+    {"raise_format", Reach::nothing},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

@@ -4,6 +4,7 @@
 
 #include "lab/sim/drawn_ambush.hpp"
 #include "lab/sim/drawn_fault.hpp"
+#include "lab/sim/drawn_moves.hpp"
 
 namespace tidal::lab::sim {
 namespace {
@@ -110,24 +111,34 @@ Scenario with_budget_spent(Scenario scenario, Dice& dice) {
   return scenario;
 }
 
+Scenario with_moves(Scenario scenario, Dice& dice, bool tolerated) {
+  if (dice.chance(0.2)) draw_races(scenario, dice);
+  if (dice.chance(0.25)) return with_a_move_cut_short(scenario, dice);
+  if (tolerated && dice.chance(0.3)) return with_a_host_lost(scenario, dice, fault_span);
+  if (dice.chance(0.3)) return with_stages(scenario, dice, fault_span);
+  scenario = with_spares(scenario, dice, fault_span);
+  return dice.chance(0.3) ? with_stages(scenario, dice, fault_span) : scenario;
+}
+
 // Amid the faults the array goes from the older build to this one, with no drains and in any order.
 // Some machines go back once. The engineer orders the raise as soon as the last has the new build
 // on its disk, which may be before it runs it, and again until the end.
 Scenario with_an_upgrade(Scenario scenario, Dice& dice) {
   scenario.name += ", upgraded";
   scenario.array.older_build = true;
-  std::vector<std::string> machines;
-  for (int host = 0; host < scenario.array.hosts; ++host) {
-    machines.push_back(fmt::format("host:{}", host));
-  }
-  for (int gateway = 0; gateway < scenario.array.gateways; ++gateway) {
-    machines.push_back(fmt::format("gateway:{}", gateway));
-  }
-  if (dice.chance(0.2)) machines.emplace_back("plant");
+  Targets machines;
+  const auto add = [&](Selector::Kind kind) {
+    for (std::uint16_t number = 0; number < population(kind, scenario.array); ++number) {
+      machines.push_back({.kind = kind, .number = number});
+    }
+  };
+  add(Selector::Kind::host);
+  add(Selector::Kind::gateway);
+  if (dice.chance(0.2)) machines.push_back(named({"plant"}).front());
 
   Duration all_installed{};
-  for (const std::string& machine : machines) {
-    const Targets target = named({machine});
+  for (const Selector& machine : machines) {
+    const Targets target{machine};
     Duration at = dice.between(0ms, 3000ms);
     for (int left = dice.one_of({1, 1, 3}); left > 0; --left) {
       scenario.events.push_back({.at = at, .verb = verb::Install{left == 2}, .target = target});
@@ -142,7 +153,6 @@ Scenario with_an_upgrade(Scenario scenario, Dice& dice) {
   scenario.events.push_back(
       {.at = all_installed,
        .verb = verb::RaiseFormat{},
-       .target = named({"turbine:all"}),
        .every = every,
        .times = static_cast<std::uint32_t>((scenario.duration - all_installed) / every)});
   return scenario;
@@ -200,6 +210,10 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
   for (Scenario& each : scenarios) add_recovery(each, !tolerated && needs_engineer(each));
   if (dice.chance(0.04)) scenarios.push_back(with_a_busy_turbine(scenarios.front(), dice));
   for (Scenario& each : scenarios) each.operators.plain_stops = dice.chance(0.5);
+  if (dice.chance(0.5)) {
+    Scenario& moves = scenarios.emplace_back(with_moves(scenario, dice, tolerated));
+    add_recovery(moves, needs_engineer(moves));
+  }
   if (dice.chance(0.15)) scenarios.push_back(with_an_upgrade(scenarios.front(), dice));
   return scenarios;
 }

@@ -135,6 +135,8 @@ std::string turbine_charter_json(TurbineId turbine, const Schedule& schedule,
     throw InputError(fmt::format("there is no turbine {}: the config has {}, and they count from 0",
                                  turbine, schedule.config.turbines));
   }
+  if (!schedule.config.in_service(turbine))
+    throw InputError(fmt::format("turbine {} has been retired", turbine));
   const Instance self{NodeId::turbine(turbine)};
   const Charter charter = charter_of(self, schedule, keys.keyring_for({&self, 1}, schedule));
   const auto hex = [](const LinkKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); };
