@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Rehearses docs/operations.md on real processes under operator load: a rolling upgrade of every
 host and gateway, its rollback, and the replacement of a dead host by an empty one with another
-address. If the new build has a new format, it is then rolled out again and the format is raised.
+address. If the new build has a new format, it is first rolled out again and the format raised.
 Prints a line of JSON for each run of missed cycles, and then one of figures. Exits 1 if a
 step failed, a promise broke, a saved setpoint was lost, the replacement was not properly admitted,
 or a turbine missed a cycle while one of its hosts was being worked on. A step that fails ends
@@ -213,9 +213,10 @@ class Rehearsal:
         self.move_to(flags.old, "rollback")
         if flags.other_law:
             self.meet_other_law(flags.old, flags.other_law)
-        self.replace_host(flags.old)
-        if format_of(flags.new) > format_of(flags.old):
+        has_new_format = format_of(flags.new) > format_of(flags.old)
+        if has_new_format:
             self.raise_format(flags.old, flags.new)
+        self.replace_host(flags.new if has_new_format else flags.old)
 
 
 def start_operators(site, turbines, log):
