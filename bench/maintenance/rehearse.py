@@ -150,14 +150,14 @@ class Rehearsal:
         require(status == 1 and answer["outcome"] == "refused", "a second drain refused")
 
     def meet_other_law(self, old, other):
-        """It is refused with nothing stopped. Started all the same, it is kept out, and gives up."""
+        """It is refused with nothing stopped. Started all the same, it is kept out."""
         site, began = self.site, self.cycle()
         require("control law" in self.upgrade(other)["detail"], "another law refused")
         require(site.ask("drain", 0)[0] == 0, "a host drained")
         site.stop("host", 0)
         site.start("host", 0, other)
         require(site.ask("wait", 0, "--timeout", 2)[0] == 1, "another law kept out")
-        await_that(lambda: site.running["host", 0].poll(), "its host ending with an error")
+        site.stop("host", 0)
         self.work.append(Work("another law on host 0", 0, began, self.cycle()))
         self.move_to(old, "recovery")
 

@@ -9,8 +9,8 @@
 #include <span>
 
 #include "base/codec.hpp"
-#include "control/fingerprint.hpp"
 #include "os/lab_block.hpp"
+#include "os/law_guard.hpp"
 
 namespace tidal::os {
 namespace {
@@ -58,10 +58,10 @@ Build this_build() {
   return {.release = {TIDAL_RELEASE}, .id = build_id(), .formats = these_formats()};
 }
 
-Build controller_build(const ControlLaw& law, const LabPanel* lab) {
+Build controller_build(const LabPanel* lab) {
   Build build = this_build();
   build.formats = these_formats(lab);
-  build.law = fingerprint_of(law);
+  build.laws = fingerprints_of(installed_laws());
   return build;
 }
 
@@ -76,10 +76,15 @@ std::string name_of(const Build& build) {
 
 std::string to_json(const Build& build) {
   std::array<char, 128> text{};
-  (void)std::snprintf(
-      text.data(), text.size(), R"({"name":"%s","format":%d,"law":"%016)" PRIx64 R"("})",
-      name_of(build).c_str(), build.formats.newest, static_cast<std::uint64_t>(build.law));
-  return text.data();
+  (void)std::snprintf(text.data(), text.size(), R"({"name":"%s","format":%d,"laws":[)",
+                      name_of(build).c_str(), build.formats.newest);
+  std::string json = text.data();
+  for (const Hash law : build.laws) {
+    (void)std::snprintf(text.data(), text.size(), R"(%s"%016)" PRIx64 R"(")",
+                        json.ends_with('[') ? "" : ",", static_cast<std::uint64_t>(law));
+    json += text.data();
+  }
+  return json + "]}";
 }
 
 bool asks_for_version(int argc, char** argv) {

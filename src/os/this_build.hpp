@@ -3,7 +3,6 @@
 
 #include <string>
 
-#include "control/law.hpp"
 #include "wire/build.hpp"
 
 namespace tidal::os {
@@ -15,7 +14,7 @@ struct LabPanel;
 Formats these_formats(const LabPanel* lab = nullptr);
 
 Build this_build();
-Build controller_build(const ControlLaw& law, const LabPanel* lab = nullptr);
+Build controller_build(const LabPanel* lab = nullptr);
 
 // Such as "0.1.0+3fa9c2d1". `readelf -n` shows the same digits.
 std::string name_of(const Build& build);

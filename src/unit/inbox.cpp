@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
+#include "unit/order_book.hpp"
 #include "unit/replica.hpp"
 
 namespace tidal {
@@ -117,8 +118,9 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       },
       [&](const Standing& standing) {
         highest_epoch_ = std::max(highest_epoch_, standing.promised);
+        if (standing.disagrees_with_both) divergence_.heard_refusing_both(from, now);
         const bool is_too_new = agreement_.is_member() && !frame.formats.speaks(format());
-        if (standing.joining && standing.law == build_.law && !is_too_new) {
+        if (standing.joining && can_serve_with(standing.laws) && !is_too_new) {
           roster_.heard_joining(from, frame.incarnation, frame.stamp.state == ClockState::sure,
                                 now);
         }
@@ -126,6 +128,19 @@ void Replica::file_from_replica(const Delivery& frame, Cycle now) {
       [](const auto& /*only its time stamps matter*/) {},
   };
   std::visit(file, frame.message);
+}
+
+// A unit that has never run starts with the first law of its build.
+Hash Replica::law_of(const Configuration& configuration) const {
+  return configuration.law != Hash{} ? configuration.law : build_.laws.front();
+}
+
+// If this replica lacks the law too, the two agree that it is missing, and can be given another.
+bool Replica::can_serve_with(const LawFingerprints& laws) const {
+  const auto is_alike = [&](Hash law) { return contains(laws, law) == contains(build_.laws, law); };
+  if (!agreement_.is_member()) return is_alike(law_of(keeper_.book().configuration));
+  const GroundState& state = agreement_.accepted().state;
+  return is_alike(state.law.fingerprint) && is_alike(state.book.configuration.law);
 }
 
 void Replica::file_vote(const Delivery& frame, const Vote& vote, Cycle now) {
@@ -154,7 +169,9 @@ void Replica::file_claim(const Delivery& frame, const Claim& claim, Cycle now) {
 
 void Replica::file_from_gateway(const Delivery& frame, Cycle now) {
   if (const auto* request = std::get_if<Request>(&frame.message)) {
-    desk_.receive(*request, frame.from, now);
+    const StateMachine& machine = agreement_.machine();
+    if (is_valid(request->change, machine.ratings, machine.laws))
+      desk_.receive(*request, frame.from, now);
   }
   if (const auto* order = std::get_if<DrainOrder>(&frame.message)) drain_order_ = *order;
   if (const auto* order = std::get_if<Reconfiguration>(&frame.message)) {

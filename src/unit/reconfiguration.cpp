@@ -53,7 +53,7 @@ bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
   if (!is_one_change(current, wanted)) return false;
   const std::optional<Seat> moved = moved_seat(current, wanted);
   if (wanted.format < current.format || !build_.formats.speaks(wanted.format)) return false;
-  if (!moved) return wanted.law == build_.law;
+  if (!moved) return contains(build_.laws, wanted.law);
   // A drained replica may be switched off at any moment, and would then leave only one.
   const std::optional<Seat> drained = membership().drain.seat;
   return drained.value_or(*moved) == *moved && can_move(*moved, wanted.assignment.hosts, now);
@@ -164,7 +164,7 @@ Configuration Replica::founding_configuration() const {
     configuration.assignment = assignment_;
   }
   configuration.since = std::max(configuration.since, configuration.assignment.since);
-  configuration.law = build_.law;
+  configuration.law = law_of(configuration);
   configuration.format = founding_.format();
   return configuration;
 }

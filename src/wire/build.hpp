@@ -1,15 +1,16 @@
 // Which builds can serve in one array, and how they are told apart.
 //
-// Two builds are compatible if both speak the format that the units are in, have the same law, and
-// plan the same schedule from the site's config. All else may differ. Each of these is also
-// enforced where it matters: by an endpoint, a store, and a unit that is asked to admit a newcomer.
+// Two builds are compatible if both speak the format that the units are in, hold the laws in
+// service, and plan the same schedule from the site's config. All else may differ. Each of these is
+// also enforced where it matters: by an endpoint, a store, and a unit that admits a newcomer.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <tuple>
 
 #include "base/format.hpp"
-#include "base/ids.hpp"
+#include "control/installed_law.hpp"
 
 namespace tidal {
 
@@ -18,9 +19,12 @@ struct Build {
   std::array<std::uint8_t, 3> release{};  // major, minor, patch
   std::uint32_t id = 0;                   // the start of the digest that the linker gave it
   Formats formats;
-  Hash law{};  // see control/fingerprint.hpp; zero for a gateway
+  LawFingerprints laws;  // none for a gateway
 
-  friend constexpr auto operator<=>(const Build&, const Build&) = default;
+  friend bool operator==(const Build&, const Build&) = default;
+  friend bool operator<(const Build& a, const Build& b) {
+    return std::tie(a.release, a.id) < std::tie(b.release, b.id);
+  }
 };
 
 }  // namespace tidal

@@ -30,14 +30,14 @@ GroundState result_of(const Proposal& proposal) {
       std::max(proposal.base.membership.leader, proposal.inputs->proposer) >= replicas_per_unit) {
     return proposal.base;
   }
-  const StateMachine machine{pitch_and_brake_law, cycle};
+  const StateMachine machine{Rig::shipped_laws(), cycle};
   return machine.step(proposal.base, hash_of(proposal.base), *proposal.inputs);
 }
 
 }  // namespace
 
-Insider::Insider(int horizon_cycles)
-    : rig_({}, horizon_cycles),
+Insider::Insider(int horizon_cycles, Laws laws)
+    : rig_({}, horizon_cycles, laws),
       gateway_(gateway::gateway_charter_of(gateway_id.unit, Rig::schedule(), Rig::site_key),
                Incarnation{1}) {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {

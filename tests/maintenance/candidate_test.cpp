@@ -11,9 +11,11 @@ class ACandidate : public testing::Test {
  protected:
   std::string objection() { return objection_to(candidate, fleet).value_or(""); }
 
-  Candidate candidate{{"new", 9, "law"}, {"new", 9}, {.fingerprint = Hash{7}}};
-  Fleet fleet{
-      .gateway_build = {"old", 9}, .schedule = text_of(Hash{7}), .builds = {{"old", 9, "law"}}};
+  Candidate candidate{{"new", 9, {"law"}}, {"new", 9}, {.fingerprint = Hash{7}}};
+  Fleet fleet{.gateway_build = {"old", 9},
+              .schedule = text_of(Hash{7}),
+              .builds = {{"old", 9, {"law"}}},
+              .laws = {"law"}};
 };
 
 TEST_F(ACandidate, MayDifferInNameAlone) { EXPECT_EQ(objection(), ""); }
@@ -54,9 +56,11 @@ TEST_F(ACandidate, IsRefusedIfItWouldCutATurbineOff) {
   EXPECT_THAT(objection(), HasSubstr("turbines' interfaces have format 8"));
 }
 
-TEST_F(ACandidate, IsRefusedIfAnyBuildThatServesHasAnotherLaw) {
-  fleet.builds.push_back({"odd", 9, "other law"});
-  EXPECT_THAT(objection(), HasSubstr("different commands"));
+TEST_F(ACandidate, IsRefusedUnlessItHoldsEveryLawInService) {
+  fleet.laws.insert("other");
+  EXPECT_THAT(objection(), HasSubstr("new lacks the control law other"));
+  candidate.controller.laws = {"law", "other", "a new one"};
+  EXPECT_EQ(objection(), "");
 }
 
 TEST_F(ACandidate, IsRefusedForItsSchedule) {

@@ -91,6 +91,9 @@ class Play : Executor {
   }
   void restart_turbine(TurbineId id) override { note("restart", id); }
   void reform(TurbineId id) override { note("reform", id); }
+  void set_law(const std::vector<TurbineId>& turbines, std::string_view law) override {
+    note(std::string{law}, turbines.front());
+  }
   void set_drained(HostId id, bool drained) override { note(drained ? "drain" : "undrain", id); }
   void hand_back(const std::vector<HostId>& hosts) override { note("hand back", hosts.at(0)); }
   void begin_stage() override { note("stage", 1); }

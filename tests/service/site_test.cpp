@@ -231,12 +231,13 @@ TEST_F(Site, AHostAmongPeersOfAnotherKindOfBuildSaysSo) {
   Impostors peers{schedule, others};
   RunningTidal stranger{host(0)};
   peers.answer_for_three_roll_calls([&](const os::Signed<os::RollCall>& call) {
-    return os::Signed<os::RollAnswer>::with(
-        *keys.find(call.body.to, call.body.from),
-        {.nonce = call.body.nonce, .plan = os::PlanVersion::of(schedule)});
+    return os::Signed<os::RollAnswer>::with(*keys.find(call.body.to, call.body.from),
+                                            {.nonce = call.body.nonce,
+                                             .plan = os::PlanVersion::of(schedule),
+                                             .formats = {newest_format + 2}});
   });
   EXPECT_EQ(stranger.end_with(0), 1);
-  EXPECT_THAT(stranger.output(), HasSubstr("build has another control law"));
+  EXPECT_THAT(stranger.output(), HasSubstr("build has no format in common"));
 }
 
 TEST_F(Site, AHostDoesNotGetTwoStepsOfARotationAheadOfARunningPeer) {

@@ -43,6 +43,7 @@ void add_backup_commands(CLI::App& app);  // and restore
 void add_drain_commands(CLI::App& app);   // hosts, drain, wait, undrain and hand-back
 void add_upgrade_command(CLI::App& app);
 void add_stage_commands(CLI::App& app);  // grow and retire
+void add_law_command(CLI::App& app);
 void add_raise_format_command(CLI::App& app);
 
 // Judging a run.

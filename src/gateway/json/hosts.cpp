@@ -17,13 +17,13 @@ NLOHMANN_JSON_SERIALIZE_ENUM(HostRole, {{HostRole::active, name_of(HostRole::act
 
 namespace tidal::gateway {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, law)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, laws)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFacts, host, replicas, whole, drained, leading,
                                    planned_leading, role, lost, standing_in_for, replaced_by,
                                    builds)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatFacts, format, units)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts,
-                                   formats, turbine_formats)
+                                   laws, formats, turbine_formats)
 
 std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
                    const std::set<HostId>& replaced_by) {

@@ -14,8 +14,8 @@ namespace tidal::gateway {
 // A Build, as the interface tells it.
 struct BuildFacts {
   std::string name;
-  Format format = 0;  // the newest that it speaks
-  std::string law;
+  Format format = 0;           // the newest that it speaks
+  std::set<std::string> laws;  // their fingerprints
 };
 
 // The numbers count the host's replicas.
@@ -54,6 +54,7 @@ struct Fleet {
   std::int64_t cycle_us = 0;
   std::vector<BuildFacts> builds;  // of whole replicas, which a newcomer must get on with
   std::vector<HostFacts> hosts;
+  std::set<std::string> laws;        // the fingerprints of those that units run
   std::vector<FormatFacts> formats;  // oldest first
   std::set<Format> turbine_formats;  // the newest that each turbine's interface speaks
 };

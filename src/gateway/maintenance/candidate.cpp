@@ -25,10 +25,6 @@ std::optional<std::string> difference(const BuildFacts& ours, const BuildFacts& 
   if (std::abs(ours.format - theirs.format) > 1) {
     return differs("format", ours.format, theirs.format) + "; go one format at a time";
   }
-  if (ours.law != theirs.law) {
-    return differs("the control law", ours.law, theirs.law) +
-           ", so they would compute different commands";
-  }
   return std::nullopt;
 }
 
@@ -38,8 +34,7 @@ std::optional<std::string> objection_to_format(const BuildFacts& build, const Fl
     if (format > speaks.newest) {
       return fmt::format(
           "{} units have been raised to format {}, which {} does not speak; the array can no "
-          "longer "
-          "be rolled back to it",
+          "longer be rolled back to it",
           units, format, build.name);
     }
     if (format < speaks.oldest()) {
@@ -71,6 +66,13 @@ std::optional<std::string> objection_to(const Candidate& candidate, const Fleet&
   if (auto reason = objection_to_format(candidate.controller, fleet)) return reason;
   for (const BuildFacts& serving : fleet.builds) {
     if (auto reason = difference(candidate.controller, serving)) return reason;
+  }
+  for (const std::string& law : fleet.laws) {
+    if (candidate.controller.laws.contains(law)) continue;
+    return fmt::format(
+        "{} lacks the control law {}, which is in service; keep that law in the build "
+        "until no turbine runs it",
+        candidate.controller.name, law);
   }
   if (auto reason = difference(candidate.gateway, fleet.gateway_build)) return reason;
   if (const std::string planned = text_of(candidate.schedule.fingerprint);

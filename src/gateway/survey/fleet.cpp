@@ -12,6 +12,10 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
               .schedule = text_of(schedule.fingerprint),
               .cycle_us = survey.calendar.cycle_length / 1us};
   for (const Build& build : survey.sound_builds) fleet.builds.push_back(facts_of(build));
+  for (const TurbineView& turbine : survey.turbines) {
+    if (turbine.law != Hash{} && turbine.law_fault != LawFault::missing)
+      fleet.laws.insert(text_of(turbine.law));
+  }
   std::map<Format, int> units;
   for (const TurbineView& turbine : survey.turbines) {
     if (turbine.state != TurbineState::retired) ++units[turbine.configuration.format];

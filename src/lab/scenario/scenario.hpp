@@ -102,6 +102,9 @@ struct Grow {
   HostId new_hosts = 0;  // numbered after all others, spares included
 };
 struct Retire {};
+struct SetLaw {
+  std::string law;  // undone by asking for the build's first
+};
 // Which build a node runs from its next start. This one acts as the older, by speaking its format.
 struct Install {
   bool older_build = false;
@@ -114,8 +117,8 @@ using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire, verb::Install,
-                 verb::RaiseFormat>;
+                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw,
+                 verb::Install, verb::RaiseFormat>;
 
 struct ScenarioEvent {
   Duration at{};
@@ -140,6 +143,7 @@ struct Scenario {
   Duration duration = 10s;  // like every time here, from when all turbines are first commanded
   ArraySize array;
   Timing timing;
+  Ratings ratings;
   Clocks clocks;
   Network network;
   SeaState sea;  // see sea_of
@@ -157,7 +161,8 @@ enum class Purpose : std::uint8_t {
   variety,
   ledger,
   stalls,
-  races
+  races,
+  laws
 };
 Random random_for(const Scenario& scenario, Purpose purpose);
 

@@ -90,7 +90,6 @@ class Caller {
   };
 
   [[nodiscard]] Stance stance_of(const RollAnswer& answer) const {
-    if (answer.build != build_) return Stance::other_build;
     if (std::abs(answer.formats.newest - these_formats().newest) > 1) return Stance::other_build;
     return answer.plan.works_with(plan_) ? Stance::agrees : Stance::other_schedule;
   }
@@ -128,7 +127,6 @@ class Caller {
   }
 
   PlanVersion plan_;
-  Hash build_ = kind_of_this_build();
   UdpSocket socket_;
   Inbox inbox_;
   std::vector<std::deque<const LinkKeys*>> links_;  // for each hearing; the first is in use
@@ -176,7 +174,7 @@ std::string who_takes(Stance stance, std::span<const Hearing> hearings) {
 std::string describe_dissent(std::span<const Hearing> hearings) {
   if (const std::string build = who_takes(Stance::other_build, hearings); !build.empty()) {
     return fmt::format(
-        "this machine's build has another control law, or no format in common with "
+        "this machine's build has no format in common with "
         "that of {}; install the same package on both",
         build);
   }

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/hash.hpp"
-#include "os/this_build.hpp"
 #include "schedule/address.hpp"
 #include "schedule/plan.hpp"
 #include "schedule/stage.hpp"
@@ -50,8 +48,6 @@ PlanVersion PlanVersion::of(const Schedule& schedule) {
   return {plan(after_stages(schedule.config, 0)).fingerprint,
           static_cast<std::uint16_t>(step_of(schedule.config))};
 }
-
-Hash kind_of_this_build() { return controller_build(installed_law()).law; }
 
 bool lacks_its_port(const Part& part, const Schedule& schedule) {
   return std::ranges::any_of(

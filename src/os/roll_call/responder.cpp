@@ -48,7 +48,6 @@ void Responder::answer(const Arrival& arrival, const UdpSocket& socket) const {
   if (keys != nullptr && message->is_by(*keys)) {
     const RollAnswer answer{.nonce = call.nonce,
                             .plan = plan_,
-                            .build = build_,
                             .formats = these_formats(),
                             .held = true_now() - arrival.at};
     socket.send(call.reply_to, Encoded{Signed<RollAnswer>::with(*keys, answer)}.bytes());

@@ -1,0 +1,2 @@
+tidal_tests(law tidal_law_trial tidal_insider)
+
