@@ -17,6 +17,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [keys](keys.md): a keyring for each machine, changed while running
 - [leaders-home](leaders-home.md): telling a leader that was late once from a host that keeps stalling
 - [maintenance](maintenance.md): draining a host, replacing it, and telling builds apart
+- [formats](formats.md): changing frames, stores and records while the array runs
 - [placement](placement.md): which replica runs where
 
 **Around it**
