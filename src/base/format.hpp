@@ -12,8 +12,8 @@ namespace tidal {
 
 using Format = std::uint8_t;
 
-inline constexpr Format first_format = 8;  // builds before it could not be rolled from
-inline constexpr Format newest_format = 8;
+inline constexpr Format first_format = 8;   // builds before it could not be rolled from
+inline constexpr Format newest_format = 9;  // counts operators' restarts
 
 // The formats that one build speaks. To act as the build before it, a build lowers `newest`.
 struct Formats {

@@ -77,6 +77,7 @@ Report Replica::report(LocalTime now) const {
   report.saved_stop = keeper_.saved_stop();
   report.configuration = keeper_.book().configuration;
   report.configuration_saved = keeper_.on_disk().configuration == report.configuration.since;
+  report.restarts = {keeper_.book().counted_restarts()};
   report.recorded = recorded_;
   return report;
 }

@@ -53,6 +53,7 @@ struct Decided {
   Hash hash{};
   Revision revision;   // in force
   bool whole = false;  // it is marked present, and its disk has caught up since it was admitted
+  Since<9, std::optional<std::uint32_t>> restarts;
 };
 
 enum class EventKind : std::uint8_t {

@@ -131,7 +131,10 @@ void enrol(OrderBook& book, const Request& request, Cycle cycle) {
     book.pending.push_back({book.newest(), start});
   }
   PendingOrders& pending = *(book.pending.end() - 1);
+  const Cycle released_before = pending.orders.released_stop;
   pending.orders = with(pending.orders, request.change);
+  if (book.counted_restarts() && pending.orders.released_stop != released_before)
+    ++book.restarts.value;
   ++pending.revisions;
 
   if (book.receipts.full()) drop_oldest_receipt(book);

@@ -413,7 +413,9 @@ void Replica::learn(const Proposal& proposal) {
                    .actuation = state.actuation,
                    .law = state.law.fingerprint,
                    .law_fault = state.law.fault};
-  notes_.push_back(Decided{state.cycle, epoch, hash, state.book.revision_in_force(), whole});
+  const OrderBook& book = state.book;
+  notes_.push_back(Decided{
+      state.cycle, epoch, hash, book.revision_in_force(), whole, {book.counted_restarts()}});
 }
 
 Command Replica::own_command() const {

@@ -253,6 +253,7 @@ struct Report {
   SavedStop saved_stop;
   Configuration configuration;
   bool configuration_saved = false;
+  Since<9, std::optional<std::uint32_t>> restarts;
   // What samples have brought since the last report.
   Bounded<Moment, limits::report_period_cycles> recorded;
 };

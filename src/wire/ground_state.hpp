@@ -137,7 +137,11 @@ struct OrderBook {
   StopId last_stop{};  // the newest, even if it found the turbine stopped or has been lifted
   LoneWork lone_work;
   Configuration configuration;
+  Since<9, std::uint32_t> restarts;  // latched stops that operators have lifted
 
+  [[nodiscard]] std::optional<std::uint32_t> counted_restarts() const {
+    return configuration.format >= 9 ? std::optional{restarts.value} : std::nullopt;
+  }
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
   }

@@ -49,6 +49,34 @@ TEST_P(Faults, KilledLeadersAreReplacedAndComeBack) {
   EXPECT_TRUE(recovered());
 }
 
+class TwoBuilds : public Faults {
+  [[nodiscard]] ArraySize array_size() const override {
+    ArraySize size = Faults::array_size();
+    size.zones = 3;
+    size.older_build = true;
+    return size;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, TwoBuilds, testing::Bool(), [](const auto& simulated) {
+  return simulated.param ? "simulated" : "real";
+});
+
+TEST_P(TwoBuilds, ServeSideBySideUntilTheFormatIsRaised) {
+  drill(10, R"({at_s = 0.5, do = "install", target = ["host:all", "gateway:all"]},
+               {at_s = 0.5, do = "kill", target = "zone:0", for_ms = 100},
+               {at_s = 1, do = "kill", target = "gateway:0", for_ms = 100},
+               {at_s = 2.5, do = "kill", target = "zone:1", for_ms = 100},
+               {at_s = 3, do = "kill", target = "gateway:1", for_ms = 100},
+               {at_s = 4.5, do = "kill", target = "zone:2", for_ms = 100},
+               {at_s = 2, do = "raise_format", every_s = 1, times = 7})");
+  for (const UnitEvidence& unit : load_evidence(out_).units) {
+    EXPECT_EQ(unit.configurations.front().configuration.format, oldest_format);
+    EXPECT_EQ(unit.configurations.back().configuration.format, newest_format);
+  }
+  EXPECT_TRUE(recovered());
+}
+
 TEST_P(Faults, AHostThatKeepsPausingStopsNoTurbine) {
   drill(
       4,

@@ -64,6 +64,24 @@ TEST(Store, NeverOverwritesAValueOfAnotherVersion) {
   EXPECT_THROW(require_readable("data", store.foreign_format()), InputError);
 }
 
+TEST(Store, CanBeReadByTheOlderBuildUntilItHoldsSomethingNew) {
+  struct Grown {
+    Since<newest_format, std::uint8_t> added;
+    std::uint8_t old = 0;
+  };
+  CachedFile file;
+  const auto is_read_by_older = [&] {
+    return StoreOf<Grown>{file, older_build}.found().has_value();
+  };
+  ASSERT_TRUE(StoreOf<Grown>{file}.write({.old = 7}));
+  EXPECT_TRUE(is_read_by_older());
+  EXPECT_EQ(StoreOf<Grown>{file}.found().value().old, 7);
+
+  ASSERT_TRUE(StoreOf<Grown>{file}.write({.added = {1}, .old = 7}));
+  EXPECT_FALSE(is_read_by_older());
+  EXPECT_EQ(StoreOf<Grown>{file}.found().value().added.value, 1);
+}
+
 TEST(Store, NeverOverwritesASoundValueThatItCannotDecode) {
   CachedFile file;
   ASSERT_TRUE(StoreOf<std::uint16_t>{file}.write(7));

@@ -172,6 +172,21 @@ TEST_F(RecordFiles, SayWhatWasLostEvenIfTheDiskNeverTakesAnotherChunk) {
               ElementsAre(HasSubstr("refused 3 records"), HasSubstr("7 records came faster")));
 }
 
+TEST_F(RecordFiles, StayInTheOlderFormatUntilTheyHoldSomethingNewAndAreReadInBoth) {
+  const auto format_of = [&](std::uint64_t number) { return std::ifstream{file(number)}.get(); };
+  write(1, 2);
+  RecordWriter{run(), "host"}.append({.record = Decided{.restarts = {3}}});
+  EXPECT_EQ(format_of(0), oldest_format);
+  EXPECT_EQ(format_of(1), newest_format);
+
+  std::vector<std::optional<std::uint32_t>> restarts;
+  losses = read_records(run(), [&](const Entry& found) {
+    restarts.push_back(std::get<Decided>(found.record).restarts.value);
+  });
+  EXPECT_THAT(restarts, ElementsAre(std::nullopt, std::nullopt, 3));
+  EXPECT_THAT(losses.damage, IsEmpty());
+}
+
 TEST_F(RecordFiles, AreRefusedInAnotherFormat) {
   write(1, 1);
   const ChunkFacts facts{.format = newest_format + 1};

@@ -49,6 +49,22 @@ TEST_F(Link, DeliversOnlyAfterOneExchangeOfGreetings) {
   EXPECT_FALSE(bob.next_greeting(now));
 }
 
+TEST_F(Link, UsesTheNewestFormatOfBothEndsThroughARollbackAndAnUpgrade) {
+  std::uint64_t life = 22;
+  for (const Formats build : {Formats{}, older_build, Formats{}}) {
+    const Peer peer{.id = alice_id, .key = {1}};
+    bob = Endpoint{bob_id, Incarnation{++life}, Hash{1}, std::span{&peer, 1}, {}, build};
+    shake_hands();  // whose first frame is in the format of Bob's last life
+    const Packet packet = to_bob();
+    Header header;
+    ASSERT_TRUE(Decoder{packet}.get(header));
+    EXPECT_EQ(header.format, build.newest);
+    const Delivery* frame = bob.open(packet, now);
+    ASSERT_NE(frame, nullptr);
+    EXPECT_TRUE(std::holds_alternative<Standing>(frame->message));
+  }
+}
+
 TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
   constexpr LinkKey old_key{1};
   constexpr LinkKey new_key{2};

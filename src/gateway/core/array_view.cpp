@@ -127,6 +127,7 @@ void ArrayView::note_decisions(Unit& unit, const Report& report, LocalTime arriv
     unit.configuration = report.configuration;
     unit.law = report.law;
     unit.law_fault = report.law_fault;
+    unit.restarts = report.restarts.value;
     unit.membership_decided = report.decided;
     unit.membership_told = arrived;
   }
@@ -171,6 +172,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   // The law knows nothing of a safe stop, and goes on trying to start a rotor that is braked.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);
+  view.restarts = unit.restarts;
   const std::optional<LocalTime>& oldest = unit.releases_heard.front();
   view.stops_often = oldest && now - *oldest < frequent_stops_window;
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);

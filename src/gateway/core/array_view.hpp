@@ -88,6 +88,7 @@ struct TurbineView {
   std::array<bool, replicas_per_unit> configured{};  // whole, and with that on its disk
   Hash law{};  // that is running; zero until a replica has told
   LawFault law_fault = LawFault::none;
+  std::optional<std::uint32_t> restarts;  // by operators, once its unit's format counts them
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -197,6 +198,7 @@ class ArrayView {
     std::array<std::optional<LocalTime>, frequent_stops_count>
         releases_heard;  // the latest, oldest first
     StopTimes stops;
+    std::optional<std::uint32_t> restarts;
   };
 
   void note_majority(Unit& unit, const Report& report, LocalTime arrived) const;

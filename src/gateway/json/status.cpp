@@ -53,6 +53,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) 
   if (view.is_measured()) put_measurements(text, view.sample);
   if (view.law != Hash{}) put(text, R"(,"law":"{}")", law_name(view.law));
   if (view.law_fault != LawFault::none) put(text, R"(,"law_fault":"{}")", name_of(view.law_fault));
+  if (view.restarts) put(text, R"(,"restarts":{})", *view.restarts);
   if (view.stops_often) text += R"(,"stops_often":true)";
   if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
   if (view.hold != Hold::none) {

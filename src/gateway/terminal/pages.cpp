@@ -227,9 +227,10 @@ std::string array_page(std::string_view array_json) {
 std::string turbine_page(std::string_view turbine_json) {
   const Json turbine = Json::parse(turbine_json);
   std::string text = fmt::format(
-      "cycle {}   speed limit {} rad/s   law {}   format {}\n{}\n{}{}\n", plain(turbine, "cycle"),
-      scaled(turbine, "speed_limit_urad_s", 1e6, 3), turbine.value("law", "unknown"),
-      plain(turbine, "format"), counts_line(turbine), table_heading(), table_row(turbine));
+      "cycle {}   speed limit {} rad/s   law {}   format {}   restarts {}\n{}\n{}{}\n",
+      plain(turbine, "cycle"), scaled(turbine, "speed_limit_urad_s", 1e6, 3),
+      turbine.value("law", "unknown"), plain(turbine, "format"), plain(turbine, "restarts"),
+      counts_line(turbine), table_heading(), table_row(turbine));
   text += "replica  host  role            epoch   decided  hash              clock us  build\n";
   for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);
   return turbine.contains("hold") ? text + '\n' + advice_on_hold(turbine) : text;

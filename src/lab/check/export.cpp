@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include <fstream>
+#include <map>
+#include <utility>
 
 #include "lab/check/archive.hpp"
 #include "lab/check/unit_run.hpp"
@@ -59,6 +61,7 @@ class Exporter {
         late_samples_(run / "late_samples.csv", "turbine,from_cycle,to_cycle"),
         clocks_(run / "clocks.csv", "turbine,replica,machine_us,array_us"),
         moves_(run / "moves.csv", "turbine,cycle,replica,from_host,to_host"),
+        restarts_(run / "restarts.csv", "turbine,cycle,replica,restarts"),
         commanded_(samples.units.size()),
         holders_(std::move(holders)) {
     for (const UnitEvidence& unit : samples.units) {
@@ -86,7 +89,7 @@ class Exporter {
       add_moves(turbine);
     }
     for (Table* table : {&commands_, &hashes_, &setpoints_, &events_, &faults_, &plant_faults_,
-                         &gaps_, &late_samples_, &clocks_, &moves_}) {
+                         &gaps_, &late_samples_, &clocks_, &moves_, &restarts_}) {
       table->finish();
     }
   }
@@ -126,6 +129,10 @@ class Exporter {
     hashes_.add(node.unit, decision.cycle.value, node.seat,
                 fmt::format(FMT_COMPILE("{:016x}"), static_cast<std::uint64_t>(decision.hash)),
                 decision.revision.value);
+    const std::optional<std::uint32_t> count = decision.restarts.value;
+    if (count && std::exchange(last_restarts_[node], count) != count) {
+      restarts_.add(node.unit, decision.cycle.value, node.seat, *count);
+    }
   }
 
   // A client that is slow to send does not shorten the wait, so the time given is when it was due.
@@ -187,6 +194,8 @@ class Exporter {
   Table late_samples_;
   Table clocks_;
   Table moves_;
+  Table restarts_;
+  std::map<NodeId, std::optional<std::uint32_t>> last_restarts_;
   std::vector<CycleGatherer> commanded_;  // by turbine
   std::vector<Holders> holders_;          // likewise
 };

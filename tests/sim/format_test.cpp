@@ -1,0 +1,58 @@
+// A change of format, with this build acting as the one before it too.
+#include <gmock/gmock.h>
+
+#include "sim/play.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+using testing::ElementsAre;
+
+std::vector<Format> formats_of(const UnitEvidence& unit) {
+  std::vector<Format> formats;
+  for (const Configured& each : unit.configurations) formats.push_back(each.configuration.format);
+  return formats;
+}
+
+TEST(ANewFormat, RollsOutAndBackAndIsRaisedWithNoMissedCycle) {
+  Scenario scenario = load_scenario(TIDAL_SOURCE_DIR "/scenarios/new-format.toml");
+  scenario.array.turbines = 12;
+  scenario.array.hosts = 6;
+  const auto run = play(scenario);
+  EXPECT_EQ(run.report.figures.unserved, 0);
+  for (const UnitEvidence& unit : run.evidence.units) {
+    ASSERT_THAT(formats_of(unit), ElementsAre(oldest_format, newest_format));
+    EXPECT_GT(unit.configurations.back().at, *run.report.run.judged_from + 12s);
+  }
+}
+
+// The first restart is decided beside the older build, which must get the same hash.
+TEST(Restarts, AreCountedFromTheRaiseOnAndOutliveAColdStart) {
+  Scenario scenario = scenario_with(R"(
+      {at_s = 0.5, do = "install", target = "host:all"},
+      {at_s = 0.5, do = "install", target = "gateway:all"},
+      {at_s = 0.5, do = "kill", target = "gateway:all", for_ms = 10},
+      {at_s = 0.5, do = "kill", target = "host:0", for_ms = 100},
+      {at_s = 2, do = "pause", target = "unit:0", for_ms = 700, every_s = 7, times = 3},
+      {at_s = 3.5, do = "restart_turbine", target = "turbine:0", every_s = 7, times = 3},
+      {at_s = 3.5, do = "restart_turbine", target = "turbine:0", every_s = 7, times = 3},
+      {at_s = 5, do = "kill", target = "host:1", for_ms = 100},
+      {at_s = 6.5, do = "kill", target = "host:2", for_ms = 100},
+      {at_s = 8, do = "raise_format"},
+      {at_s = 18.5, do = "kill", target = "unit:0", for_ms = 100})",
+                                    {.duration_s = 21});
+  scenario.array.older_build = true;
+  const auto run = play(scenario);
+  std::vector<std::optional<std::uint32_t>> counts;
+  for (const auto& decision : run.evidence.units.at(0).decisions) {
+    if (decision.seat != 0) continue;
+    const auto count = decision.restarts.value;
+    if (counts.empty() || counts.back() != count) counts.push_back(count);
+  }
+  EXPECT_THAT(counts, ElementsAre(std::nullopt, 0, 1, 2));
+  EXPECT_EQ(run.evidence.units.at(0).foundings.size(), 2);
+  EXPECT_EQ(count(run, EventKind::admitted), 6);
+}
+
+}  // namespace
+}  // namespace tidal::lab::sim
