@@ -5,10 +5,12 @@
 
 #include <cinttypes>
 #include <cstdio>
+#include <cstdlib>
 #include <span>
 
+#include "base/codec.hpp"
+#include "os/lab_block.hpp"
 #include "os/law_guard.hpp"
-#include "os/store.hpp"
 
 namespace tidal::os {
 namespace {
@@ -46,11 +48,19 @@ std::uint32_t build_id() {
 
 }  // namespace
 
-Build this_build() { return {.release = {TIDAL_RELEASE}, .id = build_id()}; }
+Formats these_formats(const LabPanel* lab) {
+  if (lab != nullptr && lab->older_build) return older_build;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment
+  return std::getenv("TIDAL_ACT_AS_OLDER_BUILD") != nullptr ? older_build : Formats{};
+}
 
-Build controller_build() {
+Build this_build() {
+  return {.release = {TIDAL_RELEASE}, .id = build_id(), .formats = these_formats()};
+}
+
+Build controller_build(const LabPanel* lab) {
   Build build = this_build();
-  build.disk = disk_version;
+  build.formats = these_formats(lab);
   build.laws = fingerprints_of(installed_laws());
   return build;
 }
@@ -66,8 +76,8 @@ std::string name_of(const Build& build) {
 
 std::string to_json(const Build& build) {
   std::array<char, 128> text{};
-  (void)std::snprintf(text.data(), text.size(), R"({"name":"%s","frames":%d,"disk":%d,"laws":[)",
-                      name_of(build).c_str(), build.frames, build.disk);
+  (void)std::snprintf(text.data(), text.size(), R"({"name":"%s","format":%d,"laws":[)",
+                      name_of(build).c_str(), build.formats.newest);
   std::string json = text.data();
   for (const Hash law : build.laws) {
     (void)std::snprintf(text.data(), text.size(), R"(%s"%016)" PRIx64 R"(")",

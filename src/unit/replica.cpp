@@ -53,7 +53,8 @@ Replica::Replica(const Charter& charter, const ReplicaStart& start)
                  {start.laws, timetable_.timing.cycle, charter.ratings, start.guard}),
       keeper_(start.disk ? start.disk->book : OrderBook{.in_force = {unlimited(charter.ratings)}}),
       divergence_(self_.seat),
-      endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address) {
+      endpoint_(self_, start.incarnation, charter.schedule, charter.peers, charter.address,
+                start.build.formats) {
   note(EventKind::started);
   build_.laws = fingerprints_of(start.laws);
   adopt_plan(charter);
@@ -127,11 +128,22 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
     const NodeId to = letter->to.front();
     letter->to.pop_front();
     if (stamp.state == ClockState::sure || !needs_sure_clock(letter->message)) {
-      return endpoint_.seal(to, letter->message, now, stamp);
+      return endpoint_.seal(to, letter->message, now, stamp, format_for(to, letter->message));
     }
     count(Branch::withheld_while_unsure);
   }
   return endpoint_.next_greeting(now, stamp);
+}
+
+// A value that is not yet known to be decided may be a format ahead, and must arrive whole.
+std::optional<Format> Replica::format_for(NodeId to, const Message& message) const {
+  if (!to.is_replica() || to.unit != self_.unit) return std::nullopt;
+  const auto at_least = [&](const OrderBook& book) {
+    return std::max(format(), book.configuration.format);
+  };
+  if (const auto* proposal = std::get_if<Proposal>(&message)) return at_least(proposal->base.book);
+  const auto* promise = std::get_if<Promise>(&message);
+  return promise != nullptr && promise->accepted ? at_least(promise->accepted->book) : format();
 }
 
 void Replica::save_finished(bool synced) {
@@ -401,7 +413,9 @@ void Replica::learn(const Proposal& proposal) {
                    .actuation = state.actuation,
                    .law = state.law.fingerprint,
                    .law_fault = state.law.fault};
-  notes_.push_back(Decided{state.cycle, epoch, hash, state.book.revision_in_force(), whole});
+  const OrderBook& book = state.book;
+  notes_.push_back(Decided{
+      state.cycle, epoch, hash, book.revision_in_force(), whole, {book.counted_restarts()}});
 }
 
 Command Replica::own_command() const {

@@ -11,28 +11,49 @@ class ACandidate : public testing::Test {
  protected:
   std::string objection() { return objection_to(candidate, fleet).value_or(""); }
 
-  Candidate candidate{{"new", 2, 2, {"law"}}, {"new", 2}, {.fingerprint = Hash{7}}};
-  Fleet fleet{.gateway_build = {"old", 2},
+  Candidate candidate{{"new", 9, {"law"}}, {"new", 9}, {.fingerprint = Hash{7}}};
+  Fleet fleet{.gateway_build = {"old", 9},
               .schedule = text_of(Hash{7}),
-              .builds = {{"old", 2, 2, {"law"}}},
+              .builds = {{"old", 9, {"law"}}},
               .laws = {"law"}};
 };
 
 TEST_F(ACandidate, MayDifferInNameAlone) { EXPECT_EQ(objection(), ""); }
 
-TEST_F(ACandidate, IsRefusedForItsFrames) {
-  ++candidate.controller.frames;
-  EXPECT_THAT(objection(), HasSubstr("new has frame version 3, and old, which runs now, has 2"));
+TEST_F(ACandidate, MayBeOneFormatAhead) {
+  candidate.controller.format = candidate.gateway.format = 10;
+  EXPECT_EQ(objection(), "");
 }
 
-TEST_F(ACandidate, IsRefusedForItsGatewaysFrames) {
-  ++candidate.gateway.frames;
-  EXPECT_THAT(objection(), HasSubstr("frame version"));
+TEST_F(ACandidate, IsRefusedTwoFormatsAhead) {
+  candidate.controller.format = 11;
+  EXPECT_THAT(objection(), HasSubstr("new has format 11, and old, which runs now, has 9"));
 }
 
-TEST_F(ACandidate, IsRefusedForItsDiskRecords) {
-  ++candidate.controller.disk;
-  EXPECT_THAT(objection(), HasSubstr("disk version"));
+TEST_F(ACandidate, IsRefusedForItsGatewaysFormat) {
+  candidate.gateway.format = 11;
+  EXPECT_THAT(objection(), HasSubstr("format 11"));
+}
+
+TEST_F(ACandidate, MayBeARollbackUntilOneUnitsFormatIsRaised) {
+  candidate.controller.format = candidate.gateway.format = 8;
+  fleet.formats = {{8, 400}};
+  EXPECT_EQ(objection(), "");
+  fleet.formats = {{8, 399}, {9, 1}};
+  EXPECT_THAT(objection(), HasSubstr("can no longer be rolled back"));
+}
+
+TEST_F(ACandidate, IsRefusedIfTheLastFormatWasNeverRaised) {
+  candidate.controller.format = candidate.gateway.format = 10;
+  fleet.formats = {{8, 1}, {9, 399}};
+  EXPECT_THAT(objection(), HasSubstr("tidal raise-format"));
+}
+
+TEST_F(ACandidate, IsRefusedIfItWouldCutATurbineOff) {
+  fleet.turbine_formats = {8, 9};
+  EXPECT_EQ(objection(), "");
+  candidate.controller.format = candidate.gateway.format = 10;
+  EXPECT_THAT(objection(), HasSubstr("turbines' interfaces have format 8"));
 }
 
 TEST_F(ACandidate, IsRefusedUnlessItHoldsEveryLawInService) {

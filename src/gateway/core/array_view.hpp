@@ -88,6 +88,7 @@ struct TurbineView {
   std::array<bool, replicas_per_unit> configured{};  // whole, and with that on its disk
   Hash law{};  // that is running; zero until a replica has told
   LawFault law_fault = LawFault::none;
+  std::optional<std::uint32_t> restarts;  // by operators, once its unit's format counts them
 
   [[nodiscard]] bool is_measured() const {
     return condition != Condition::stale && condition != Condition::silent;
@@ -153,6 +154,9 @@ class ArrayView {
   // Whether it stays out of its unit because it lacks the control law that runs there.
   [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const;
 
+  // Whether it stays out because it does not speak the format that another replica there is in.
+  [[nodiscard]] bool is_refused_for_its_format(TurbineId turbine, Seat seat, LocalTime now) const;
+
   // Each turbine's cycle. The median stands in for any that is not known, and is zero if none is.
   [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
 
@@ -194,6 +198,7 @@ class ArrayView {
     std::array<std::optional<LocalTime>, frequent_stops_count>
         releases_heard;  // the latest, oldest first
     StopTimes stops;
+    std::optional<std::uint32_t> restarts;
   };
 
   void note_majority(Unit& unit, const Report& report, LocalTime arrived) const;

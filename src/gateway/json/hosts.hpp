@@ -14,8 +14,7 @@ namespace tidal::gateway {
 // A Build, as the interface tells it.
 struct BuildFacts {
   std::string name;
-  int frames = 0;
-  int disk = 0;
+  Format format = 0;           // the newest that it speaks
   std::set<std::string> laws;  // their fingerprints
 };
 
@@ -43,6 +42,11 @@ struct HostFacts {
 std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
                    const std::set<HostId>& replaced_by);
 
+struct FormatFacts {
+  Format format = 0;
+  int units = 0;  // that are in it
+};
+
 struct Fleet {
   std::uint16_t gateway = 0;  // the one that tells this
   BuildFacts gateway_build;
@@ -50,7 +54,9 @@ struct Fleet {
   std::int64_t cycle_us = 0;
   std::vector<BuildFacts> builds;  // of whole replicas, which a newcomer must get on with
   std::vector<HostFacts> hosts;
-  std::set<std::string> laws;  // the fingerprints of those that units run
+  std::set<std::string> laws;        // the fingerprints of those that units run
+  std::vector<FormatFacts> formats;  // oldest first
+  std::set<Format> turbine_formats;  // the newest that each turbine's interface speaks
 };
 
 std::string text_of(Hash fingerprint);

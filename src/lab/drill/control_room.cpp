@@ -84,6 +84,11 @@ void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_vi
                                [](const gateway::Reply&) {});
 }
 
+void ControlRoom::raise_format() {
+  clients_.front().reconfigure(gateway::format_path, gateway::format_order(newest_format),
+                               [](const gateway::Reply&) {});
+}
+
 Views ControlRoom::finish() {
   watcher_ = {};
   restarter_ = {};

@@ -34,6 +34,7 @@ class ControlRoom {
   void set_drained(HostId host, bool drained);
   void hand_back(HostId host);
   void set_law(const std::vector<TurbineId>& turbines, std::string_view law);
+  void raise_format();
 
   // Requests leave out any other turbine from now on. Any thread may call this.
   void serve_only(std::vector<TurbineId> turbines);

@@ -203,7 +203,7 @@ class Drill {
   gateway::Access access_{os::gateway_urls(schedule_.config), os::random_secret()};
   RunInfo info_ = claim_folder(scenario_, plans_, setting_.out);
   Logbook logbook_{setting_.out};
-  os::LabBlock lab_{everyone_};
+  os::LabBlock lab_{everyone_, scenario_.array.older_build};
   Disks disks_{scenario_, lab_};
   os::Supervisor supervisor_{launch()};  // after all that its processes use
   Switchboard switchboard_{plans_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};

@@ -16,6 +16,7 @@ struct ArraySize {
   Cycle first_cycle;  // the array starts no earlier than this
   HostId spares = 0;  // numbered after the other hosts
   Duration spare_after = ArrayConfig{}.spare_after;
+  bool older_build = false;  // is what every node starts on; see verb::Install
 };
 
 struct Selector {

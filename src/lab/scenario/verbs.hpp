@@ -49,6 +49,8 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"grow", Reach::nothing},
     {"retire", Reach::plan},
     {"set_law", Reach::turbines},
+    {"install", Reach::processes},
+    {"raise_format", Reach::nothing},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

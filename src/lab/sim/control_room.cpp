@@ -105,6 +105,10 @@ void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_vi
   if (asked != nullptr) asked->reconfigure(gateway::goals_for_law(turbines, wanted.fingerprint));
 }
 
+void ControlRoom::raise_format() {
+  if (GatewayProcess* asked = running_gateway(0)) asked->raise_format();
+}
+
 void ControlRoom::finish() {
   for (const auto& [id, call] : std::exchange(calls_, {})) give_up(call, RequestOutcome::unknown);
   while (!unread_.empty()) settle_unread(unread_.begin()->first);

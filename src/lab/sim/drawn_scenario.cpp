@@ -140,6 +140,44 @@ Scenario with_moves(Scenario scenario, Dice& dice, bool tolerated) {
   return with_stages(scenario, dice, fault_span);
 }
 
+// Amid the faults the array goes from the older build to this one, with no drains and in any order.
+// Some machines go back once. The engineer orders the raise as soon as the last has the new build
+// on its disk, which may be before it runs it, and again until the end.
+Scenario with_an_upgrade(Scenario scenario, Dice& dice) {
+  scenario.name += ", upgraded";
+  scenario.array.older_build = true;
+  Targets machines;
+  const auto add = [&](Selector::Kind kind) {
+    for (std::uint16_t number = 0; number < population(kind, scenario.array); ++number) {
+      machines.push_back({.kind = kind, .number = number});
+    }
+  };
+  add(Selector::Kind::host);
+  add(Selector::Kind::gateway);
+  if (dice.chance(0.2)) machines.push_back(named({"plant"}).front());
+
+  Duration all_installed{};
+  for (const Selector& machine : machines) {
+    const Targets target{machine};
+    Duration at = dice.between(0ms, 3000ms);
+    for (int left = dice.one_of({1, 1, 3}); left > 0; --left) {
+      scenario.events.push_back({.at = at, .verb = verb::Install{left == 2}, .target = target});
+      all_installed = std::max(all_installed, at);
+      at += dice.spread(1ms, 700ms);
+      const Duration down = dice.spread(10ms, 300ms);
+      scenario.events.push_back({.at = at, .verb = verb::Kill{}, .target = target, .lasts = down});
+      at += down + dice.spread(1ms, 700ms);
+    }
+  }
+  const Duration every = dice.between(100ms, 1000ms);
+  scenario.events.push_back(
+      {.at = all_installed,
+       .verb = verb::RaiseFormat{},
+       .every = every,
+       .times = static_cast<std::uint32_t>((scenario.duration - all_installed) / every)});
+  return scenario;
+}
+
 // An engineer is called only if more than one disk of some unit may have been destroyed.
 bool needs_engineer(const Scenario& scenario) {
   std::size_t destroyed = 0;
@@ -197,6 +235,7 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
     Scenario& moves = scenarios.emplace_back(with_moves(scenario, dice, tolerated));
     add_recovery(moves, needs_engineer(moves));
   }
+  if (dice.chance(0.15)) scenarios.push_back(with_an_upgrade(scenarios.front(), dice));
   return scenarios;
 }
 

@@ -32,9 +32,6 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share);
 // Whether the config has given the part's roll call port to a node, which then keeps it.
 bool lacks_its_port(const Part& part, const Schedule& schedule);
 
-// The same for all builds that can serve in one array.
-Hash kind_of_this_build();
-
 // Which plan a machine runs. While a stage is handed out, machines are up to one step apart.
 struct PlanVersion {
   Hash first_plan{};  // the fingerprint of the array before any stage
@@ -61,14 +58,14 @@ struct RollCall {
   Instance from;
   Instance to;
   Address reply_to;
-  std::array<std::uint8_t, 10> padding{};  // so that no answer is longer than its call
+  std::array<std::uint8_t, 3> padding{};  // so that no answer is longer than its call
 };
 
 struct RollAnswer {
   RollCallKind kind = RollCallKind::answer;
   Nonce nonce{};
   PlanVersion plan;
-  Hash build{};
+  Formats formats;
   Duration held{};  // from the call's arrival until this left
 };
 static_assert(max_encoded_bytes<RollAnswer>() <= max_encoded_bytes<RollCall>());

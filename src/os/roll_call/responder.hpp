@@ -23,7 +23,6 @@ class Responder {
   void answer(const Arrival& arrival, const UdpSocket& socket) const;
 
   PlanVersion plan_;
-  Hash build_ = kind_of_this_build();
   Keyring keyring_;
   std::set<std::uint32_t> site_ips_;
   std::vector<std::jthread> threads_;

@@ -32,10 +32,10 @@ class Controller {
                                       .guard = LawGuard::call,
                                       .sync = brief.node.sync,
                                       .disk_turn = brief.disk_turn,
-                                      .build = controller_build()}),
+                                      .build = controller_build(shell_.panel())}),
         saver_(store_, cores),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
-    require_readable(brief.data_folder, store_.foreign_version());
+    require_readable(brief.data_folder, store_.foreign_format());
   }
 
   // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
@@ -99,7 +99,7 @@ class Controller {
   Descriptor lock_;
   Shell shell_;
   DiskFile file_;
-  StoreOf<DiskState> store_{file_};
+  StoreOf<DiskState> store_{file_, these_formats(shell_.panel())};
   Replica replica_;
   BookSaver saver_;
   Inbox inbox_;
