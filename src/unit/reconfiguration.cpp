@@ -73,7 +73,8 @@ bool Replica::can_move(Seat seat, const UnitHosts& hosts, LocalTime now) const {
   if (hosts[seat] != planned_[seat] && !is_spare(hosts[seat])) return false;
   if (seat == self_.seat) return true;
   const Instance candidate{{self_.unit, seat}, hosts[seat]};
-  if (!endpoint_.speaks(candidate, format())) return false;
+  if (!endpoint_.speaks(candidate, format()) || !can_serve_with(endpoint_.laws_of(candidate)))
+    return false;
   const std::optional<LocalTime> heard = endpoint_.last_heard(candidate);
   return heard && abs(now - *heard) <= candidate_silence_cycles * timetable_.timing.cycle;
 }
@@ -180,8 +181,10 @@ Configuration Replica::founding_configuration() const {
 // A candidate keeps no timetable. It only lets its unit and the gateways know that it is there.
 Wake Replica::stand_by(LocalTime now) {
   if (clock_state_ != ClockState::cold) keep_time(now);
-  if (idle_wakes_++ % call_period_cycles == 0) {
-    outbox_.post(other_replicas_, TimeOnly{});
+  const bool is_due = idle_wakes_ % call_period_cycles == 0;
+  const bool is_new = idle_wakes_++ < call_period_cycles;  // its first frames only draw greetings
+  if (is_due || is_new) outbox_.post(other_replicas_, Standing{.laws = build_.laws});
+  if (is_due) {
     outbox_.post(NodeId::turbine(self_.unit), TimeOnly{});
     outbox_.post(gateways_, TimeOnly{});
     if (is_spare(host_)) outbox_.post(NodeId::monitor(host_), TimeOnly{});

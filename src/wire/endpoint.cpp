@@ -103,6 +103,11 @@ bool Endpoint::speaks(Instance peer, Format format) const {
   return link != nullptr && link->newest.formats.speaks(format);
 }
 
+LawFingerprints Endpoint::laws_of(Instance candidate) const {
+  const Link* link = find_in(std::span{links_}, candidate);
+  return link != nullptr ? link->laws : LawFingerprints{};
+}
+
 std::size_t Endpoint::index_of(TurbineId unit) const { return is_in_unit(self_) ? 0 : unit; }
 
 // A replica of another unit is read only for its clock, and only on one host.
@@ -161,6 +166,8 @@ void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is
   const bool fresh = is_fresh(*link, header, is_greeting, arrived);
   if (fresh) compare_assignments(*link, header.assignment, is_greeting);
   if (!fresh || is_candidate(link->peer)) {
+    const auto* standing = std::get_if<Standing>(&delivery_.message);
+    if (fresh && standing != nullptr) link->laws = standing->laws;
     ++traffic_.stale;
     return nullptr;
   }
@@ -250,6 +257,7 @@ bool Endpoint::is_fresh(Link& link, const Header& header, bool is_greeting, Loca
   const bool switching = for_this_life && header.echoed_sequence > link.sent_before_switch;
   if (switching) {
     link.newest = heard;
+    link.laws.clear();
     link.seen = ~std::uint64_t{0};
     link.sent_before_switch = link.sent;
   }

@@ -130,7 +130,8 @@ class Endpoint {
 
   // When the last fresh frame came from this instance, be it a holder or a candidate.
   [[nodiscard]] std::optional<LocalTime> last_heard(Instance peer) const;
-  [[nodiscard]] bool speaks(Instance peer, Format format) const;  // as that frame said
+  [[nodiscard]] bool speaks(Instance peer, Format format) const;    // as that frame said
+  [[nodiscard]] LawFingerprints laws_of(Instance candidate) const;  // none until it has said
 
   // Begins a new life, to which no earlier frame is addressed.
   void reincarnate(Incarnation incarnation) { incarnation_ = incarnation; }
@@ -163,6 +164,7 @@ class Endpoint {
     std::uint64_t seen = 0;  // bit n: the frame n before the newest has been delivered
     std::uint64_t sent_before_switch = 0;
     std::optional<LocalTime> greeted_at;
+    LawFingerprints laws;    // of a candidate
     bool is_listed = false;  // during `relink`
   };
 

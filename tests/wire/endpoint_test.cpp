@@ -220,6 +220,42 @@ TEST_F(Link, LeavesTheTimeHeldOutOfTheRoundTrip) {
 }
 
 // A proposal fits only as its leader makes it, which tests/unit checks.
+// Alice is on host 0, and Bob's seat is on host 1. A spare on host 9 runs a candidate for it.
+TEST(ACandidate, IsNeitherDeliveredNorBelievedUntilItIsGivenTheSeat) {
+  const auto link = [](NodeId peer, HostId host, HostId own, bool on_spare = false) {
+    return Peer{.id = peer,
+                .key = {static_cast<std::uint8_t>(host + own)},
+                .host = host,
+                .own_host = own,
+                .holds_at_first = !on_spare,
+                .is_on_spare = on_spare};
+  };
+  const NodeId third = NodeId::replica(0, 2);
+  const std::array hers{link(bob_id, 1, 0), link(bob_id, 9, 0, true), link(third, 2, 0)};
+  const std::array its{link(alice_id, 0, 9), link(third, 2, 9)};
+  Endpoint alice{alice_id, Incarnation{1}, {}, hers};
+  Endpoint spare{bob_id, Incarnation{2}, {}, its};
+  const Assignment moved{Cycle{5}, {0, 9, 2}};
+  spare.adopt(0, moved);
+
+  Standing standing;
+  standing.laws.push_back(Hash{7});
+  LocalTime now;
+  const auto is_delivered = [&] {
+    now += 10ms;
+    const bool delivered = alice.open(spare.seal(alice_id, standing, now).bytes, now) != nullptr;
+    while (const auto greeting = alice.next_greeting(now)) spare.open(greeting->bytes, now);
+    return delivered;
+  };
+  for (int call = 0; call < 3; ++call) EXPECT_FALSE(is_delivered());
+  EXPECT_EQ(alice.seal(bob_id, TimeOnly{}, now).host, 1);
+  EXPECT_EQ(alice.laws_of({bob_id, 9}), standing.laws);
+
+  alice.adopt(0, moved);
+  EXPECT_TRUE(is_delivered());
+  EXPECT_EQ(alice.seal(bob_id, TimeOnly{}, now).host, 9);
+}
+
 TEST(AMessage, OtherThanAProposalAlwaysFitsADatagram) {
   const std::size_t room = limits::datagram_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
   [&]<typename... Each>(const std::variant<Each...>&) {

@@ -21,6 +21,8 @@ constexpr int steps_per_slot = 20;
 // A step that seems slow is timed again, since this machine may have been busy.
 constexpr int timings_of_a_slow_step = 20;
 
+constexpr Duration time_to_park = 20s;
+
 constexpr double largest_bump_deg = 1.5;
 constexpr double largest_bump_of_rated_torque = 0.1;
 
@@ -88,7 +90,7 @@ std::optional<std::string> fault_in(const LawResult& result, const Ratings& rate
     return "it is too slow for its slot: a step did not return";
   return fmt::format(
       "it returned a value out of range: pitch {} degrees, torque {} Nm; they may be 0 to {} and 0 "
-      "to {:.0f}, with a valid mode and trip",
+      "to {:.0f}, with a valid trip, and a mode that does not run against an order to stop",
       result.actuation.pitch_mdeg / 1e3, result.actuation.torque_nm, Ratings::feathered_deg,
       rated.peak_torque_nm());
 }
@@ -158,6 +160,7 @@ LawRun run_case(const Case& one, const InstalledLaw& law, const InstalledLaw& in
   Examiner examiner{run, timing.slot / steps_per_slot};
   ClosedLoop loop{one.sea, timing.cycle, 0ns, ratings};
   const InstalledLaw* steering = one.switch_at > 0ns ? &in_service : &law;
+  Duration ordered_to_stop{};
   for (Duration time{}; time < case_length && !run.refusal; time += timing.cycle) {
     if (one.disturb != nullptr && time % 1s < timing.cycle) one.disturb(loop, time / 1s);
     const Rotor before = loop.rotor();
@@ -177,6 +180,12 @@ LawRun run_case(const Case& one, const InstalledLaw& law, const InstalledLaw& in
     if (const StopCause cause = loop.latch().cause;
         !run.refusal && is_trip(cause) && !one.may_trip) {
       run.refusal = fmt::format("a healthy turbine tripped, for {}", name_of(cause));
+    }
+    ordered_to_stop = loop.setpoints.run ? 0s : ordered_to_stop + timing.cycle;
+    const bool turns = loop.rotor().speed_rad_s() >= Ratings::braking_speed_rad_s;
+    if (!run.refusal && turns && ordered_to_stop > time_to_park) {
+      run.refusal =
+          fmt::format("the rotor still turned, {} s after an order to stop", time_to_park / 1s);
     }
     if (run.refusal) run.refusal = fmt::format("at {:.2f} s {}", in_s(time), *run.refusal);
   }
