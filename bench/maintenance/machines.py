@@ -83,9 +83,9 @@ class Site:
         (runtime / "pid").write_text(str(self.running[role, index].pid))
 
     def stop(self, role, index):
-        process = self.running.pop((role, index))
-        process.terminate()
-        process.wait()
+        if process := self.running.pop((role, index), None):
+            process.terminate()
+            process.wait()
 
     def kill(self, role, index):
         """The kernel sends its children SIGKILL too, so all lose their last records."""
