@@ -179,7 +179,7 @@ struct Supervisor::Parts {
       posts.push_back(kept->post);
     }
     std::stable_partition(posts.begin(), posts.end(),
-                                  [](const Post& post) { return post.first().is_replica(); });
+                          [](const Post& post) { return post.first().is_replica(); });
     std::set<std::string> titles;
     for (const Post& post : posts) {
       run(post);
