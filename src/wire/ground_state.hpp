@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bounded.hpp"
+#include "base/hash.hpp"
 #include "base/ids.hpp"
 #include "base/limits.hpp"
 #include "control/signals.hpp"
@@ -117,8 +118,8 @@ struct Assignment {
 struct Configuration {
   Cycle since;  // when it was decided, which orders all of one unit's
   Assignment assignment;
-  Hash law{};  // see control/fingerprint.hpp
-  std::uint8_t format = 0;
+  Hash law{};         // see control/fingerprint.hpp
+  Format format = 0;  // in which the state is hashed, saved and sent within the unit
 
   friend bool operator==(const Configuration&, const Configuration&) = default;
 };
@@ -136,7 +137,11 @@ struct OrderBook {
   StopId last_stop{};  // the newest, even if it found the turbine stopped or has been lifted
   LoneWork lone_work;
   Configuration configuration;
+  Since<9, std::uint32_t> restarts;  // latched stops that operators have lifted
 
+  [[nodiscard]] std::optional<std::uint32_t> counted_restarts() const {
+    return configuration.format >= 9 ? std::optional{restarts.value} : std::nullopt;
+  }
   [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
     return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
   }
@@ -215,6 +220,11 @@ struct GroundState {
   Actuation actuation;  // this cycle's
   OrderBook book;
 };
+
+// In the state's own format, so that every build which speaks that gets the same hash.
+inline Hash hash_of(const GroundState& state) {
+  return hash_of(state, state.book.configuration.format);
+}
 
 struct Admission {
   Seat seat = 0;

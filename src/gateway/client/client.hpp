@@ -21,6 +21,12 @@ inline constexpr const char* summary_path = "/api/v1/summary";
 inline constexpr const char* status_path = "/api/v1/status";
 inline constexpr const char* move_path = "/api/v1/places/move";
 
+inline constexpr const char* format_path = "/api/v1/format";
+
+inline std::string format_order(Format format) {
+  return R"({"format":)" + std::to_string(format) + '}';
+}
+
 inline std::string turbine_path(TurbineId turbine) {
   return "/api/v1/turbines/" + std::to_string(turbine);
 }

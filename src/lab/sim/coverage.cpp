@@ -63,6 +63,17 @@ void count_law_switches(Coverage& coverage, const Evidence& evidence) {
   count(coverage, "law: switch proposed", switches);
 }
 
+void count_raises(Coverage& coverage, const Run& run) {
+  std::uint64_t raises = 0;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    const auto format_of = [](const Configured& each) { return each.configuration.format; };
+    if (unit.configurations.empty()) continue;
+    const auto [lowest, highest] = std::ranges::minmax(unit.configurations, {}, format_of);
+    if (format_of(lowest) != format_of(highest)) ++raises;
+  }
+  count(coverage, "format: raised", raises);
+}
+
 void count_terms(Coverage& coverage, const Evidence& evidence) {
   const auto count_if = [&](std::string_view what, auto is_one) {
     std::uint64_t times = 0;
@@ -120,6 +131,7 @@ void count_run(Coverage& coverage, const Run& run) {
   }
   count_reformations(coverage, run);
   count_moves(coverage, run);
+  count_raises(coverage, run);
   count_terms(coverage, evidence);
   count_law_switches(coverage, evidence);
   count_service(coverage, run.report.figures);

@@ -48,14 +48,15 @@ std::optional<Epoch> ReplicaProcess::reign() const {
 
 void ReplicaProcess::boot(DiskFate disk) {
   disk_.suffer(disk);
-  store_.emplace(disk_);
+  store_.emplace(disk_, installed());
   replica_ = std::make_unique<Replica>(charter_of(instance(), schedule(), site_key),
                                        ReplicaStart{.incarnation = incarnation(),
                                                     .disk = store_->found(),
                                                     .now = local_now(),
                                                     .laws = os::installed_laws(),
                                                     .sync = stage().scenario.clocks.sync,
-                                                    .disk_turn = disk_turn_of(id())});
+                                                    .disk_turn = disk_turn_of(id()),
+                                                    .build = {.formats = installed()}});
 }
 
 void ReplicaProcess::halt() {
@@ -94,7 +95,7 @@ void ReplicaProcess::prefetch_node(Step next) const {
 void ReplicaProcess::save(const DiskState& state) {
   stage().assignments.hear(id().unit, state.assignment);
   later(draw_between(stage().random, 20us, 300us), [this, state] {
-    const bool written = store_->write(state);
+    const bool written = store_->write(state, state.book.configuration.format);
     const Duration latency = disk_.draw_latency();
     later(latency, [this, written, latency] {
       synced_ = written && store_->sync();
