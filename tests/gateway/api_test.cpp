@@ -80,7 +80,7 @@ TEST_F(TheApi, LetsOnlyEngineersMovePlacesAndAuditsWhatCameOfIt) {
   Json entry;
   ASSERT_TRUE(loop.turn_until([&] {
     call("GET", "/api/v1/audit?action=places.move");
-    loop.turn_until([&] { return response.body != nullptr; });
+    if (!loop.turn_until([&] { return response.body != nullptr; })) return false;
     entry = Json::parse(*response.body)["entries"][0];
     return entry["outcome"] == "unknown";
   }));
