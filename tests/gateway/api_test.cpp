@@ -80,7 +80,11 @@ TEST_F(TheApi, LetsOnlyEngineersMovePlacesAndAuditsWhatCameOfIt) {
   Json entry;
   ASSERT_TRUE(loop.turn_until([&] {
     call("GET", "/api/v1/audit?action=places.move");
-    if (!loop.turn_until([&] { return response.body != nullptr; })) return false;
+    const bool is_answered = loop.turn_until([&] {
+      api.advance();
+      return response.body != nullptr;
+    });
+    if (!is_answered) return false;
     entry = Json::parse(*response.body)["entries"][0];
     return entry["outcome"] == "unknown";
   }));

@@ -189,9 +189,17 @@ class TheWatchOfASpare : public TheWatch {
  protected:
   TheWatchOfASpare() : TheWatch(1) { configure_as_planned(); }
 
+  // Virtual time would outrun the history's worker, which then drops surveys.
+  void pass_recorded(Duration span) {
+    for (; span > 0s; span -= 1s) {
+      pass(1s);
+      ASSERT_TRUE(loop.turn_until([&] { return call("GET", "stops").status == HttpStatus::ok; }));
+    }
+  }
+
   void replace_host_1() {
     for (const NodeId place : schedule.replicas_on(1)) move(place, 3);
-    pass(1s);
+    pass_recorded(1s);
   }
 
   std::vector<std::string> active_host_alarms() {
@@ -223,7 +231,7 @@ TEST_F(TheWatchOfASpare, DoesNotBlameItWhenThisGatewayHearsNobody) {
 }
 
 TEST_F(TheWatchOfASpare, ShowsItsTakeoverEverywhereUntilThePlacesAreHandedBack) {
-  pass(10s);
+  pass_recorded(10s);
   replace_host_1();
   const Json hosts = get("cluster")["hosts"];
   EXPECT_EQ(hosts[3]["turbines"], Json({0, 1}));
@@ -234,7 +242,7 @@ TEST_F(TheWatchOfASpare, ShowsItsTakeoverEverywhereUntilThePlacesAreHandedBack) 
   EXPECT_THAT(active_host_alarms(), ElementsAre("Host 1: a spare has taken its places"));
 
   for (const NodeId place : schedule.replicas_on(1)) move(place, 1);
-  pass(6s);
+  pass_recorded(6s);
   EXPECT_THAT(active_host_alarms(), IsEmpty());
   const std::string history = history_page(get("turbines/0/history?last_s=60").dump());
   EXPECT_THAT(history, HasSubstr("moved from host 1 to host 3"));
