@@ -17,7 +17,9 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [keys](keys.md): a keyring for each machine, changed while running
 - [leaders-home](leaders-home.md): telling a leader that was late once from a host that keeps stalling
 - [maintenance](maintenance.md): draining a host, replacing it, and telling builds apart
+- [formats](formats.md): changing frames, stores and records while the array runs
 - [placement](placement.md): which replica runs where
+- [growth](growth.md): adding and retiring turbines and hosts, with as few moves as will do
 
 **Around it**
 - [control-law](control-law.md): a law that never stops a healthy turbine
@@ -51,6 +53,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
 - [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each
 - [rare-branches](rare-branches.md): ambushes for what random faults never reach
+- [simulated-moves](simulated-moves.md): faults and promises when a seat changes hosts
 - [overload](overload.md): safety when every process is late
 - [audit](audit.md): the promises, checked from outside
 - [auditing-upkeep](auditing-upkeep.md): upgrades, keys, backups and doors, checked from outside

@@ -38,14 +38,14 @@ pairs of steps both differ. The price is that a host which miscomputes that ofte
 
 ## Figures
 
-One 32-core VM, 400 turbines, 200 setpoints a second. Each drill was run once, and the calm ones twice.
+One 32-core VM, 400 turbines, 200 setpoints a second. Every run is given.
 
 | | Before | After |
 |---|---|---|
 | `calm`, 6 s: controller cores | 7.01, 6.68 | 7.01, 6.81 |
 | `busy-turbine`, simulated: refused; answered and in effect, p99 | 0; 16.8 and 41.2 ms | 0; 17.2 and 42.5 ms |
 | `law-rollout`, simulated: cycles missed | | 0 of 959,200 |
-| `law-rollout`, drilled | | no stop, and all 4,739 setpoints saved; 19 cycles missed |
+| `law-rollout`, drilled, and again on later code | | no stop, and all 4,739 setpoints saved, both times; 19 and 0 cycles missed |
 | `tests/service/faulty_laws/four-faults.toml`, drilled | | 4 latched stops, and no cycle missed by the other 396 |
 
 The 19 cycles were lost in two cycles, nine seconds before the first switch, in a run in which cores stalled for
@@ -58,5 +58,7 @@ one cycle before its stop.
   the same top torque, so nobody would have wanted it. Cutting out later in return makes 24.6.
 - Dropping the zeros was meant to leave a busy turbine's figures as they were. The law's fingerprint and the tags
   still take about half a request's room in each proposal.
+- Two orders for different laws could each undo the other before it was on two disks, for ever, and no seat of that
+  unit could move meanwhile. The campaign found it. An order now ends once its law has been replaced.
 - The roll call refused a machine with another law. Builds with different laws must now run side by side, so such
   a machine starts, and only its replicas are refused.

@@ -37,6 +37,9 @@ struct alignas(64) LabPanel {
   // SIGKILL or SIGSTOP, while such a fault lasts. A process that is started meanwhile gets it too.
   std::atomic<int> held_by;
 
+  // A node reads this as it starts.
+  std::atomic<bool> older_build;
+
   // These take effect at once.
   std::atomic<SensorFault> sensor_fault;
   std::atomic<DiskFault> disk_fault;
@@ -61,7 +64,7 @@ class LabBlock {
   static constexpr std::size_t most_impairments = 1U << 15U;
 
   // For all that may ever run in the drill.
-  explicit LabBlock(std::vector<Instance> nodes);
+  explicit LabBlock(std::vector<Instance> nodes, bool all_older = false);
   explicit LabBlock(Descriptor inherited);
 
   [[nodiscard]] LabPanel& panel(Instance node) const { return panels_[index_of(node)]; }

@@ -32,6 +32,10 @@ void Replica::close(LocalTime now) {
     outbox_.post(gateways_, report(now));
     recorded_.clear();
     report_vacancies();
+  } else if (is_spare(host_) && !last_decided_.whole) {
+    // Its monitor must know that it has the seat before it is admitted, or may end it as a
+    // candidate.
+    outbox_.post(NodeId::monitor(host_), TimeOnly{});
   }
   if (clock_state_ == ClockState::cold) {
     outbox_.post(distant_peers_, TimeOnly{});
@@ -72,10 +76,12 @@ Report Replica::report(LocalTime now) const {
   report.clock_error = clock_.error_bound(now);
   report.build = build_;
   report.sample = sample_;
+  report.turbine_format = turbine_format_;
   report.newest = keeper_.book().newest_edition();
   report.saved_stop = keeper_.saved_stop();
   report.configuration = keeper_.book().configuration;
   report.configuration_saved = keeper_.on_disk().configuration == report.configuration.since;
+  report.restarts = {keeper_.book().counted_restarts()};
   report.recorded = recorded_;
   return report;
 }

@@ -168,6 +168,7 @@ struct Offer {
   OrderBook book;
   Drain drain;     // as it last knew
   Cycle assigned;  // the Assignment::since that it goes by
+  Formats formats;
 };
 
 // What a replica says in a cycle in which it has nothing else to say.
@@ -238,7 +239,8 @@ struct Report {
   bool losing_records = false;  // its host cannot keep them
   Duration clock_error{};
   Build build;
-  Sample sample;  // the last one heard
+  Sample sample;              // the last one heard
+  Format turbine_format = 0;  // the newest that its sender speaks
   // From here on: of the last cycle that it knows was decided, or else from its disk.
   Cycle decided;
   Epoch epoch;
@@ -251,6 +253,7 @@ struct Report {
   SavedStop saved_stop;
   Configuration configuration;
   bool configuration_saved = false;
+  Since<9, std::optional<std::uint32_t>> restarts;
   // What samples have brought since the last report.
   Bounded<Moment, limits::report_period_cycles> recorded;
 };

@@ -49,7 +49,7 @@ class Switchboards : public testing::Test {
   os::LoopbackLease lease_{loopback_config(1, 3)};
   Schedule schedule_ = plan(lease_.config());
   os::LabBlock lab_{all_instances(schedule_)};
-  Switchboard switchboard_{schedule_, lab_, {}, Random{1}};
+  Switchboard switchboard_{{&schedule_, 1}, lab_, {}, Random{1}};
   os::Port near_{schedule_.planned(near), schedule_.address_of(near), &lab_};
   os::Port far_{{far}, schedule_.address_of(far), &lab_};
   Crew crew_{{}};

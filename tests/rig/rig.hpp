@@ -43,7 +43,8 @@ class Rig {
   void run(Duration span, const Network& network);
   void deliver(Seat to, Bytes bytes);
 
-  void restart(Seat seat, bool keeps_disk, std::optional<Laws> other_laws = {});
+  void restart(Seat seat, bool keeps_disk, std::optional<Laws> other_laws = {},
+               Formats formats = {});
   void stall(Seat seat, Duration span) { shells_.at(seat).stalled_until = now_ + span; }
   void step_clock(Seat seat, Duration by) { shells_.at(seat).born -= by; }
 

@@ -231,12 +231,13 @@ TEST_F(Site, AHostAmongPeersOfAnotherKindOfBuildSaysSo) {
   Impostors peers{schedule, others};
   RunningTidal stranger{host(0)};
   peers.answer_for_three_roll_calls([&](const os::Signed<os::RollCall>& call) {
-    return os::Signed<os::RollAnswer>::with(
-        *keys.find(call.body.to, call.body.from),
-        {.nonce = call.body.nonce, .plan = os::PlanVersion::of(schedule)});
+    return os::Signed<os::RollAnswer>::with(*keys.find(call.body.to, call.body.from),
+                                            {.nonce = call.body.nonce,
+                                             .plan = os::PlanVersion::of(schedule),
+                                             .formats = {newest_format + 2}});
   });
   EXPECT_EQ(stranger.end_with(0), 1);
-  EXPECT_THAT(stranger.output(), HasSubstr("build has other frames or disk records"));
+  EXPECT_THAT(stranger.output(), HasSubstr("build has no format in common"));
 }
 
 TEST_F(Site, AHostDoesNotGetTwoStepsOfARotationAheadOfARunningPeer) {
@@ -466,11 +467,12 @@ TEST_F(SiteWithASpare, ItKeepsItsPlacesThroughARestartAndGivesThemUpWhenTheyAreH
 }
 
 TEST_F(SiteWithASpare, UnitsFormAgainWithTheSparesDisksWhenAllHostsRestart) {
+  const Cycle killed = gateway::Client{access()}.summary().value().cycle;
   kill({1, 2, spare});
   start({0, 1, 2, spare});
   EXPECT_TRUE(eventually([&] {
     tidal({"restart", "--all"});
-    return is_healthy(access());
+    return gateway::Client{access()}.summary().value().cycle > killed + 100 && is_healthy(access());
   }));
   EXPECT_TRUE(comes_to_serve_with(spare));
   expect_the_setpoint();

@@ -142,9 +142,11 @@ class LiveConfig {
   LiveConfig(const fs::path& folder, const SiteConfig& site, Schedule schedule)
       : folder_(folder), schedule_(std::move(schedule)) {
     os::write_private_file(folder / up_config_name, to_toml(site));
+    note_retired(schedule_.config, os::true_now());
   }
 
   [[nodiscard]] const Schedule& schedule() const { return schedule_; }
+  [[nodiscard]] const std::map<TurbineId, TrueTime>& retired() const { return retired_; }
 
   void follow(os::Supervisor& supervisor) {
     const fs::path file = folder_ / up_config_name;
@@ -158,8 +160,10 @@ class LiveConfig {
       require_successor(schedule_.config, next);
       const os::Share share = os::Share::whole(next);
       const auto keys = os::SiteKeys::read(folder_ / os::site_key_file_name);
+      const TrueTime began = os::true_now();
       supervisor.reload(schedule, share, keys.keyring_for(share, schedule));
       schedule_ = std::move(schedule);
+      note_retired(next, began);
       say("The new plan is in force.");
     } catch (const InputError& error) {
       say(fmt::format("Keeping the old plan: {}", error.what()));
@@ -167,9 +171,14 @@ class LiveConfig {
   }
 
  private:
+  void note_retired(const ArrayConfig& config, TrueTime at) {
+    for (const TurbineId turbine : config.retired_turbines) retired_.emplace(turbine, at);
+  }
+
   fs::path folder_;
   fs::file_time_type written_;  // of the file as last read
   Schedule schedule_;
+  std::map<TurbineId, TrueTime> retired_;
 };
 
 void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config,
@@ -221,7 +230,8 @@ void run_array(const UpOptions& options) {
   watch_until_terminated(supervisor, live, access, folder);
 
   fs::remove(folder / "access.json");
-  RunInfo info = describe_run("tidal up", RunKind::service, live.schedule());
+  RunInfo info = describe_run("tidal up", RunKind::service, launch.schedule, live.schedule());
+  info.retired_turbines = live.retired();
   info.judged_until = os::true_now();
   os::sleep_until(*info.judged_until + last_records_wait);
   supervisor.stop();

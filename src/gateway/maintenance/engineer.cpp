@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "gateway/json/reconfigurations.hpp"
 #include "os/true_clock.hpp"
@@ -34,6 +36,9 @@ std::string page_of(const Fleet& fleet) {
     const std::string use = use_of(host.role, host.standing_in_for, host.replaced_by);
     page += fmt::format(row, host.host, service_of(host), host.replicas, host.whole, host.leading,
                         host.planned_leading, builds_of(host), use.empty() ? "" : "  " + use);
+  }
+  for (const auto& [format, units] : fleet.formats) {
+    page += fmt::format("{} units in format {}\n", units, format);
   }
   return page +
          fmt::format("as seen by gateway {}, on {}\n", fleet.gateway, fleet.gateway_build.name);
@@ -67,6 +72,17 @@ std::string describe(const HostFacts& host) {
   return fmt::format("{} of {} replicas whole ({})", host.whole, host.replicas, builds_of(host));
 }
 
+std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule) {
+  const auto answer = nlohmann::json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
+  std::set<TurbineId> reached;
+  if (answer.contains("reached")) answer["reached"].get_to(reached);
+  const auto moves = [](const ReplicaPlan& seat) { return seat.previous.has_value(); };
+  return std::ranges::count_if(schedule.config.turbines_in_service(), [&](TurbineId turbine) {
+    return std::ranges::any_of(schedule.units[turbine].replicas, moves) &&
+           !reached.contains(turbine);
+  });
+}
+
 bool show_reconfiguration(Reply reply, Output output) {
   const bool failed = HttpStatus{reply.status} == HttpStatus::conflict;
   const std::string body = failed ? reply.body : body_of(std::move(reply));
@@ -90,6 +106,10 @@ bool Engineer::set_drained(HostId host, bool drained) {
 
 bool Engineer::hand_back(std::optional<HostId> host) {
   return show_reconfiguration(client_.move_places(host), output_);
+}
+
+bool Engineer::raise_format(Format format) {
+  return show_reconfiguration(client_.reconfigure(format_path, format_order(format)), output_);
 }
 
 bool Engineer::await_whole(HostId host, Duration patience) {

@@ -1,5 +1,7 @@
 #include "gateway/survey/fleet.hpp"
 
+#include <map>
+
 #include "os/this_build.hpp"
 
 namespace tidal::gateway {
@@ -14,6 +16,13 @@ Fleet fleet_of(const Survey& survey, const Schedule& schedule, std::uint16_t gat
     if (turbine.law != Hash{} && turbine.law_fault != LawFault::missing)
       fleet.laws.insert(text_of(turbine.law));
   }
+  std::map<Format, int> units;
+  for (const TurbineView& turbine : survey.turbines) {
+    if (turbine.state != TurbineState::retired) ++units[turbine.configuration.format];
+  }
+  units.erase(0);  // those that have not been heard deciding
+  for (const auto& [format, count] : units) fleet.formats.push_back({format, count});
+  fleet.turbine_formats = survey.turbine_formats;
   for (const HostSurvey& host : survey.hosts) {
     HostFacts facts{.host = static_cast<HostId>(fleet.hosts.size()),
                     .replicas = static_cast<int>(host.replicas.size()),

@@ -15,7 +15,7 @@ namespace tidal::lab {
 // Any thread may call anything here.
 class Flood {
  public:
-  Flood(const Schedule& schedule, const std::vector<os::Core>& spare_cores, Random random);
+  Flood(std::span<const Schedule> plans, const std::vector<os::Core>& spare_cores, Random random);
 
   void set_rate(Instance victim, double per_s);
   [[nodiscard]] bool is_aimed_at(Instance node) const { return victims_.at(node).per_s > 0; }

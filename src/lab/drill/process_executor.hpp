@@ -10,6 +10,7 @@
 #include "lab/drill/crew.hpp"
 #include "lab/drill/disks.hpp"
 #include "lab/drill/hogs.hpp"
+#include "lab/drill/stage_runner.hpp"
 #include "lab/drill/switchboard.hpp"
 #include "lab/scenario/executor.hpp"
 #include "os/true_clock.hpp"
@@ -18,12 +19,14 @@ namespace tidal::lab {
 
 // What an executor works with.
 struct Rig {
-  const Schedule& schedule;
+  const Schedule& last_plan;
+  const Instances& everyone;
   const os::LabBlock& lab;
   os::Supervisor& supervisor;
   Switchboard& switchboard;
   Disks& disks;
   ControlRoom& control_room;
+  StageRunner& stages;
   Logbook& logbook;
 };
 
@@ -41,6 +44,9 @@ class ProcessExecutor final : public Executor {
   void pause(const Instances& instances) override;
   void pause_before_send(const Instances& instances) override;
   void resume(const Instances& instances) override;
+  void set_build(Instance instance, Formats build) override {
+    rig_.lab.panel(instance).older_build = build == older_build;
+  }
   void flip_state_bit(Instance instance, std::size_t bit, bool anywhere) override;
 
   void set_links(const LinkTable& links) override { rig_.switchboard.set_links(links, crew_); }
@@ -65,10 +71,11 @@ class ProcessExecutor final : public Executor {
   void hand_back(const std::vector<HostId>& hosts) override {
     for (const HostId host : hosts) rig_.control_room.hand_back(host);
   }
-  void begin_stage() override {}  // a drill refuses such a scenario
+  void raise_format() override { rig_.control_room.raise_format(); }
+  void begin_stage() override { rig_.stages.ask_for_stage(); }
 
  private:
-  void signal(const Instances& nodes, int number);
+  void signal(const Instances& instances, int number);
   void disarm(Instance replica);
 
   Rig rig_;

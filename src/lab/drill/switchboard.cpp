@@ -2,15 +2,18 @@
 
 namespace tidal::lab {
 
-Switchboard::Switchboard(const Schedule& schedule, const os::LabBlock& lab,
+Switchboard::Switchboard(std::span<const Schedule> plans, const os::LabBlock& lab,
                          const std::vector<os::Core>& spare_cores, Random random)
-    : lab_(lab),
-      nodes_(all_instances(schedule)),
-      flood_(schedule, spare_cores, Random{random.next()}) {
-  for (const Instance node : nodes_) {
+    : lab_(lab), flood_(plans, spare_cores, Random{random.next()}) {
+  for (const Schedule& schedule : plans) {
+    for (const Instance node : all_instances(schedule)) {
+      for (const Instance peer : partners_of(node, schedule)) routes_[node][peer] = {};
+    }
+  }
+  for (const auto& [node, routes] : routes_) {
+    nodes_.push_back(node);
     lab_.panel(node).forger = flood_.address();
     lab_.panel(node).link_random = Random{random.next()};
-    for (const Instance peer : partners_of(node, schedule)) routes_[node][peer] = {};
   }
 }
 

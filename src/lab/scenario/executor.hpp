@@ -45,6 +45,7 @@ class Executor {
   // Each runs on until it is about to send a command. `pause` and `resume` may come before that.
   virtual void pause_before_send(const Instances& replicas) = 0;
   virtual void resume(const Instances& instances) = 0;
+  virtual void set_build(Instance instance, Formats build) = 0;  // from its next start
   virtual void flip_state_bit(Instance replica, std::size_t bit, bool anywhere) = 0;
 
   virtual void set_links(const LinkTable& links) = 0;
@@ -70,6 +71,8 @@ class Executor {
 
   // Asked once. A unit that lacks a replica may not switch.
   virtual void set_law(const std::vector<TurbineId>& turbines, std::string_view law) = 0;
+  // Refused unless every replica runs the newer build.
+  virtual void raise_format() = 0;
 };
 
 }  // namespace tidal::lab

@@ -28,6 +28,7 @@ void describe(Form& form, ArraySize& array) {
   form.whole("zones", array.zones, 0, array.hosts);
   form.whole("gateways", array.gateways, 1, limits::gateways);
   form.whole("first_cycle", array.first_cycle.value, 0, std::int64_t{1} << 36);
+  form.flag("older_build", array.older_build);
 }
 
 template <typename Form>
@@ -148,6 +149,7 @@ void describe(Form& form, Verb& any_verb) {
         form.require("law");
         form.text("law", set.law);
       },
+      [&](verb::Install& install) { form.flag("older_build", install.older_build); },
       [](auto&) {}};
   std::visit(own_keys, any_verb);
 }

@@ -105,6 +105,11 @@ struct Retire {};
 struct SetLaw {
   std::string law;  // undone by asking for the build's first
 };
+// Which build a node runs from its next start. This one acts as the older, by speaking its format.
+struct Install {
+  bool older_build = false;
+};
+struct RaiseFormat {};  // to the newest, in every unit
 
 }  // namespace verb
 
@@ -112,7 +117,8 @@ using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw>;
+                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw,
+                 verb::Install, verb::RaiseFormat>;
 
 struct ScenarioEvent {
   Duration at{};

@@ -1,5 +1,7 @@
 #include "lab/sim/gateway_process.hpp"
 
+#include "gateway/core/format_raise.hpp"
+
 namespace tidal::lab::sim {
 
 void GatewayProcess::when_awake(std::function<void()> call) {
@@ -27,6 +29,12 @@ void GatewayProcess::reconfigure(const std::vector<gateway::Goal>& goals, Reconf
   interrupt();
 }
 
+void GatewayProcess::raise_format() {
+  if (!gateway_->formats().speaks(newest_format)) return;
+  if (gateway::obstacle_to(newest_format, view(), local_now())) return;
+  reconfigure(gateway::goals_for(newest_format, view()));
+}
+
 void GatewayProcess::write_down(const gateway::KeyClaim& claim) {
   keys_->hear(claims_on_disk_.emplace_back(claim), local_now());
 }
@@ -40,7 +48,7 @@ gateway::GatewayCharter GatewayProcess::charter() const {
 }
 
 void GatewayProcess::boot(DiskFate /*disk*/) {
-  gateway_.emplace(charter(), incarnation());
+  gateway_.emplace(charter(), incarnation(), installed());
   keys_.emplace(static_cast<std::uint8_t>(id().unit), stage().schedule.gateways.size(), view());
   for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->hear(claim, local_now());
 }

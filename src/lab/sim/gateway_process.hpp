@@ -26,6 +26,7 @@ class GatewayProcess final : public Process {
   void reform(TurbineId turbine, Version seen);
   void set_drained(const std::vector<NodeId>& seats, bool drained);
   void reconfigure(const std::vector<gateway::Goal>& goals, Reconfigured done = {});
+  void raise_format();
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
   gateway::KeyBook& keys() { return *keys_; }
   void write_down(const gateway::KeyClaim& claim);

@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <map>
 
-#include "base/hash.hpp"
-#include "os/this_build.hpp"
 #include "schedule/address.hpp"
 #include "schedule/plan.hpp"
 #include "schedule/stage.hpp"
@@ -49,11 +47,6 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share) {
 PlanVersion PlanVersion::of(const Schedule& schedule) {
   return {plan(after_stages(schedule.config, 0)).fingerprint,
           static_cast<std::uint16_t>(step_of(schedule.config))};
-}
-
-Hash kind_of_this_build() {
-  const Build build = controller_build();
-  return hash_of(Build{.frames = build.frames, .disk = build.disk});
 }
 
 bool lacks_its_port(const Part& part, const Schedule& schedule) {
