@@ -67,11 +67,12 @@ moves and run again. Then a host is retired.
 | Run | Grow | Retire a host | Cycles missed | Latched stops | Setpoints saved | lost | refused | unknown |
 |---|---|---|---|---|---|---|---|---|
 | 43 machines | 3.6 s, then 4.1 s | 8.0 s | 0 | 0 | 4,399 | 0 | 2 | 6 |
+| the same again | 3.4 s, then 3.6 s | 6.7 s | 0 | 0 | 3,818 | 0 | 0 | 0 |
 | `tidal up`, not killed, and a turbine retired too | under 2 s | | 0 | 0 | 2,316 | 0 | 0 | 0 |
 
 No gateway or plant restarted. The eight that were not saved fell in one pause of 0.7 s at the
 gateways, about a second after the last reload. We did not find its cause.
 
-The first run did not finish in its minute. Each reload planned three times, at 0.7 s a time, on
+An earlier run did not finish in its minute. Each reload planned three times, at 0.7 s a time, on
 cores that 40 hosts share. A reload now plans once, and the search skips tries that are plainly
 worse, which gives the same plan four times as fast.
