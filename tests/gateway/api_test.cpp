@@ -95,7 +95,7 @@ TEST_F(TheApi, LetsOnlyEngineersRaiseTheFormatAndOnlyToItsOwn) {
   EXPECT_EQ(call("POST", "/api/v1/format", "{}").status, HttpStatus::bad_request);
   const HttpResponse refusal = call("POST", "/api/v1/format", R"({"format":255})");
   EXPECT_EQ(refusal.status, HttpStatus::conflict);
-  EXPECT_NE(refusal.body.find("this gateway does not speak format 255"), std::string::npos);
+  EXPECT_NE(refusal.body->find("this gateway does not speak format 255"), std::string::npos);
 }
 
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
