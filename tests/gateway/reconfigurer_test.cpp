@@ -65,6 +65,19 @@ TEST_F(AReconfiguration, AsksForOneChangeAtATimeAgainstTheConfigurationThatItSaw
   EXPECT_THAT(replica(1, 0).wanted, IsEmpty());
 }
 
+TEST_F(AReconfiguration, GivesUpIfAnotherJobKeepsUndoingIt) {
+  begin({{.law = Hash{7}}});
+  std::optional<ReconfigurationResult> result;
+  for (int turn = 0; turn < 20 && !result; ++turn) {
+    Configuration next = view(0).configuration;
+    next.law = turn % 2 == 0 ? Hash{7} : Hash{8};
+    configure(0, next);
+    replica(0, 0).report.configuration_saved = replica(0, 1).report.configuration_saved = false;
+    result = result_after(300ms);
+  }
+  EXPECT_EQ(result.value().setbacks.size(), 1);
+}
+
 TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
   begin({{.law = Hash{7}}});
   run(100ms);

@@ -112,12 +112,18 @@ bool Reconfigurer::pursue(Errand& errand, ReconfigurationResult& result, const A
     result.reached.push_back(turbine);
     return true;
   }
-  if (std::exchange(errand.seen, current.since) < current.since) errand.progress = now;
+  if (errand.seen < current.since) {
+    errand.seen = current.since;
+    errand.progress = now;
+  }
   if (now - errand.progress >= array.cycle_length() * patience_cycles) {
     result.setbacks.push_back(setback_of(errand.goal, view));
     return true;
   }
   const Configuration next = next_towards(errand.goal, current);
+  // Any change after the last that it needs is another job's. Two must not undo each other for
+  // ever.
+  if (next == current) errand.seen = Cycle{UINT64_MAX};
   if (view.whole_replicas > 0 && next != current) letters_.push_back({turbine, {next}});
   return false;
 }
