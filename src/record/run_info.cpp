@@ -122,6 +122,15 @@ RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule) {
   return info;
 }
 
+RunInfo describe_run(std::string name, RunKind kind, const Schedule& first, const Schedule& last) {
+  RunInfo info = describe_run(std::move(name), kind, last);
+  for (const HostId spare : first.config.hosts_that_are(HostRole::spare)) {
+    if (!last.is_spare(spare)) info.spares.push_back(spare);
+  }
+  info.added_turbines = static_cast<TurbineId>(last.config.turbines - first.config.turbines);
+  return info;
+}
+
 void write_run_info(const std::filesystem::path& run, const RunInfo& info) {
   write_text(run / "run.json", nlohmann::json(info).dump() + '\n');
 }

@@ -36,8 +36,7 @@ const eventTexts: Record<Event["kind"], (event: Event) => string> = {
   restart: () => "Restarted",
   ride_through: (event) => `${count(event.count ?? 1, "stop")} ridden through`,
   deputy: (event) => `${count(event.count ?? 1, "command")} from a deputy`,
-  moved: (event) =>
-    `Replica ${event.replica} moved from host ${event.from_host} to host ${event.host}`,
+  moved: (event) => `Replica ${event.replica} moved from host ${event.from_host} to ${event.host}`,
 };
 const eventSeverities: Partial<Record<Event["kind"], Severity>> = {
   missed: "medium",

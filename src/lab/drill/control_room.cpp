@@ -1,5 +1,7 @@
 #include "lab/drill/control_room.hpp"
 
+#include <algorithm>
+
 #include "gateway/json/laws.hpp"
 #include "os/true_clock.hpp"
 
@@ -20,7 +22,10 @@ bool wait_until(const std::stop_token& stop, TrueTime time) {
 
 ControlRoom::ControlRoom(const Scenario& scenario, const gateway::Access& access, Logbook& logbook,
                          Acknowledgements& acknowledgements)
-    : logbook_(logbook), acknowledgements_(acknowledgements), shift_(scenario.array.turbines) {
+    : logbook_(logbook),
+      acknowledgements_(acknowledgements),
+      shift_(full_size(scenario).turbines),
+      served_(array_config(scenario).turbines_in_service()) {
   const Operators& operators = scenario.operators;
   // Even a scenario without operators needs someone to curtail and restart.
   while (clients_.size() < std::max<std::size_t>(operators.count, 1)) {
@@ -37,8 +42,12 @@ ControlRoom::ControlRoom(const Scenario& scenario, const gateway::Access& access
   }
 }
 
-void ControlRoom::request(const OperatorRequest& request) {
+void ControlRoom::request(OperatorRequest request) {
   std::unique_lock lock{shift_mutex_};
+  std::erase_if(request.turbines, [this](TurbineId turbine) {
+    return !std::ranges::binary_search(served_, turbine);
+  });
+  if (request.turbines.empty()) return;
   const gateway::Submission submission = shift_.submission_for(request);
   lock.unlock();
   clients_[request.sender].submit(submission, [this, request, submission, sent = os::true_now()](
@@ -62,6 +71,11 @@ void ControlRoom::set_drained(HostId host, bool drained) {
 
 void ControlRoom::hand_back(HostId host) {
   clients_[host % clients_.size()].move_places(host, [](const gateway::Reply&) {});
+}
+
+void ControlRoom::serve_only(std::vector<TurbineId> turbines) {
+  const std::scoped_lock lock{shift_mutex_};
+  served_ = std::move(turbines);
 }
 
 void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {

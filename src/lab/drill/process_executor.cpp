@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
@@ -35,12 +36,14 @@ std::optional<Seat> ProcessExecutor::leader_of(TurbineId turbine) {
 UnitHosts ProcessExecutor::holders_of(TurbineId turbine) {
   UnitHosts holders{};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const NodeId node{turbine, seat};
+    const HostId first = rig_.last_plan.units[turbine].replicas[seat].first_host;
     const auto claim = [&](Instance each) {
-      return std::pair{rig_.lab.panel(each).seated_since.load(),
-                       each == rig_.schedule.first_holder(node)};
+      return std::pair{rig_.lab.panel(each).seated_since.load(), each.host == first};
     };
-    holders[seat] = std::ranges::max(rig_.schedule.instances_of(node), {}, claim).host;
+    const NodeId node{turbine, seat};
+    const std::span instances{std::ranges::lower_bound(rig_.everyone, node, {}, &Instance::node),
+                              std::ranges::upper_bound(rig_.everyone, node, {}, &Instance::node)};
+    holders[seat] = std::ranges::max(instances, {}, claim).host;
   }
   return holders;
 }

@@ -19,12 +19,13 @@ std::vector<Span> stalls_felt(const std::vector<Span>& stalls, Span stay, bool a
   return felt;
 }
 
-Witness::Witness(const std::map<os::Core, Instances>& tenants, Duration slot) : slot_(slot) {
+void Witness::add(const std::map<os::Core, Instances>& tenants) {
   for (const auto& [core, nodes] : tenants) {
     Post& post = posts_[core];
-    post.residents = nodes;
+    post.residents.insert(nodes.begin(), nodes.end());
     for (const Instance node : nodes) post.tenants[node] = {};
-    post.thread = std::jthread{[&post, slot, own = core](const std::stop_token& stop) {
+    if (post.thread.joinable()) continue;
+    post.thread = std::jthread{[&post, slot = slot_, own = core](const std::stop_token& stop) {
       take_place({own}, witness_priority);
       watch(stop, slot, post);
     }};
@@ -45,7 +46,7 @@ Stalls Witness::testify(Logbook& logbook, const RunInfo& run, const std::deque<o
   for (auto& [core, post] : posts_) post.thread = {};
   const auto end_stay = [&](const Post& post, Instance node, TrueTime at) {
     const Span stay{post.tenants.at(node), at};
-    const bool at_home = std::ranges::count(post.residents, node) != 0;
+    const bool at_home = post.residents.contains(node);
     for (const auto [from, until] : stalls_felt(post.stalls, stay, at_home, stall_slots * slot_)) {
       logbook.add(
           {from, node.node, Fault{.kind = FaultKind::machine_stall, .until = until}, node.host});

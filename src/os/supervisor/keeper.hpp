@@ -20,7 +20,8 @@ class Keeper {
  public:
   struct Rules {
     bool restart_dead = false;
-    bool may_refuse = false;  // see `refused_to_start`; otherwise that is a death like any other
+    // Added to an array that runs. It waits its turn to start, and a refusal is only a death.
+    bool is_latecomer = false;
   };
 
   // Starts the process, on `cores` until it pins itself.
