@@ -102,7 +102,9 @@ void ControlRoom::hand_back(const std::vector<HostId>& hosts) {
 void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
   const InstalledLaw& wanted = os::installed_law(law);
   GatewayProcess* asked = running_gateway(&wanted - os::installed_laws().data());
-  if (asked != nullptr) asked->reconfigure(gateway::goals_for_law(turbines, wanted.fingerprint));
+  std::vector<gateway::Goal> goals = gateway::goals_for_law(turbines, wanted.fingerprint);
+  std::erase_if(goals, [this](const gateway::Goal& goal) { return !is_run(goal.turbine); });
+  if (asked != nullptr) asked->reconfigure(goals);
 }
 
 void ControlRoom::finish() {
