@@ -52,10 +52,11 @@ bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
   const Configuration& current = keeper_.book().configuration;
   if (!is_one_change(current, wanted)) return false;
   const std::optional<Seat> moved = moved_seat(current, wanted);
+  if (wanted.format < current.format || !build_.formats.speaks(wanted.format)) return false;
   if (!moved) {
     // It could not be decided without the third, and would keep a spare from taking that seat.
     return std::ranges::all_of(membership().members, &Member::present) &&
-           contains(build_.laws, wanted.law) && wanted.format == build_.frames;
+           contains(build_.laws, wanted.law);
   }
   // A drained replica may be switched off at any moment, and would then leave only one.
   const std::optional<Seat> drained = membership().drain.seat;
@@ -71,7 +72,9 @@ bool Replica::can_move(Seat seat, const UnitHosts& hosts, LocalTime now) const {
   // An order from before a new plan may name a host that the next plan will have no link to.
   if (hosts[seat] != planned_[seat] && !is_spare(hosts[seat])) return false;
   if (seat == self_.seat) return true;
-  const std::optional<LocalTime> heard = endpoint_.last_heard({{self_.unit, seat}, hosts[seat]});
+  const Instance candidate{{self_.unit, seat}, hosts[seat]};
+  if (!endpoint_.speaks(candidate, format())) return false;
+  const std::optional<LocalTime> heard = endpoint_.last_heard(candidate);
   return heard && abs(now - *heard) <= candidate_silence_cycles * timetable_.timing.cycle;
 }
 
@@ -168,7 +171,7 @@ Configuration Replica::founding_configuration() const {
   }
   configuration.since = std::max(configuration.since, configuration.assignment.since);
   configuration.law = law_of(configuration);
-  configuration.format = build_.frames;
+  configuration.format = founding_.format();
   return configuration;
 }
 

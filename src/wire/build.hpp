@@ -1,28 +1,24 @@
 // Which builds can serve in one array, and how they are told apart.
 //
-// Two builds are compatible if they have the same frame version and disk version, hold the laws in
-// service, and plan the same schedule from the site's config. All else may differ. Each of the four
-// is also enforced where it matters: by an endpoint, a store, and a unit that is asked to admit a
-// newcomer.
+// Two builds are compatible if both speak the format that the units are in, hold the laws in
+// service, and plan the same schedule from the site's config. All else may differ. Each of these is
+// also enforced where it matters: by an endpoint, a store, and a unit that admits a newcomer.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <tuple>
 
+#include "base/format.hpp"
 #include "control/installed_law.hpp"
 
 namespace tidal {
-
-// Raise this with any change to the encoding of a frame, or to how a ground state steps.
-inline constexpr std::uint8_t frame_version = 8;
 
 // What a program says of itself.
 struct Build {
   std::array<std::uint8_t, 3> release{};  // major, minor, patch
   std::uint32_t id = 0;                   // the start of the digest that the linker gave it
-  std::uint8_t frames = frame_version;
-  std::uint16_t disk = 0;
+  Formats formats;
   LawFingerprints laws;  // none for a gateway
 
   friend bool operator==(const Build&, const Build&) = default;

@@ -56,19 +56,20 @@ void Rig::deliver(Seat to, Bytes bytes) {
   if (shells_[to].wakes_on_datagram) shells_[to].due = now_;
 }
 
-void Rig::restart(Seat seat, bool keeps_disk, std::optional<Laws> other_laws) {
+void Rig::restart(Seat seat, bool keeps_disk, std::optional<Laws> other_laws, Formats formats) {
   Shell& shell = shells_.at(seat);
   shell = {.born = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
-  Charter charter = charter_of({unit, seat}, schedule(), site_key);
+  Charter charter = charter_of(NodeId{unit, seat}, schedule(), site_key);
   charter.timetable.timing.horizon_cycles = horizon_cycles_;
   const Incarnation life{++lives_};
   if (seat == turbine_seat) {
     const auto memory = keeps_disk ? std::optional{turbine_->memory()} : std::nullopt;
     turbine_.emplace(charter, TurbineStart{.incarnation = life, .sea = sea_, .memory = memory});
   } else {
-    replicas_[seat].emplace(
-        charter,
-        ReplicaStart{.incarnation = life, .disk = shell.disk, .laws = other_laws.value_or(laws_)});
+    replicas_[seat].emplace(charter, ReplicaStart{.incarnation = life,
+                                                  .disk = shell.disk,
+                                                  .laws = other_laws.value_or(laws_),
+                                                  .build = {.formats = formats}});
   }
 }
 

@@ -16,7 +16,7 @@ struct Goal {
   TurbineId turbine = 0;
   std::array<std::optional<HostId>, replicas_per_unit> hosts;  // by seat
   std::optional<Hash> law;
-  std::optional<std::uint8_t> format;
+  std::optional<Format> format;
 };
 
 std::vector<Goal> goals_for_law(std::span<const TurbineId> turbines, Hash law);

@@ -37,6 +37,7 @@ class Engineer {
   // These say whether they succeeded.
   bool set_drained(HostId host, bool drained);
   bool hand_back(std::optional<HostId> host);  // or else to all
+  bool raise_format(Format format);
   bool await_whole(HostId host, Duration patience);
 
  private:

@@ -44,6 +44,9 @@ class ProcessExecutor final : public Executor {
   void pause(const Instances& instances) override;
   void pause_before_send(const Instances& instances) override;
   void resume(const Instances& instances) override;
+  void set_build(Instance instance, Formats build) override {
+    rig_.lab.panel(instance).older_build = build == older_build;
+  }
   void flip_state_bit(Instance instance, std::size_t bit, bool anywhere) override;
 
   void set_links(const LinkTable& links) override { rig_.switchboard.set_links(links, crew_); }
@@ -68,6 +71,7 @@ class ProcessExecutor final : public Executor {
   void hand_back(const std::vector<HostId>& hosts) override {
     for (const HostId host : hosts) rig_.control_room.hand_back(host);
   }
+  void raise_format() override { rig_.control_room.raise_format(); }
   void begin_stage() override { rig_.stages.ask_for_stage(); }
 
  private:

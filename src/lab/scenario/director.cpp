@@ -211,6 +211,11 @@ void Director::apply(FiringId id, const Firing& firing) {
                  [&](const verb::Grow&) { executor_.begin_stage(); },
                  [&](const verb::Retire&) { executor_.begin_stage(); },
                  [&](const verb::SetLaw& set) { executor_.set_law(turbines_of(target), set.law); },
+                 [&](const verb::Install& install) {
+                   const Formats build = install.older_build ? older_build : Formats{};
+                   for (const Instance each : target) executor_.set_build(each, build);
+                 },
+                 [&](const verb::RaiseFormat&) { executor_.raise_format(); },
                  [](const auto&) {}};
   conditions_.impose(id, *firing.verb, target);
   std::visit(act, *firing.verb);

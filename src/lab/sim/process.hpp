@@ -34,6 +34,7 @@ class Process : private Handler {
   void pause();
   void pause_before_send() { pause_at_command_ = true; }
   void resume();
+  void install(Formats build) { installed_ = build; }
 
   void step_clock(Duration step) { oscillator_.step(step); }
   void set_drift(double ppm);
@@ -87,6 +88,7 @@ class Process : private Handler {
 
   [[nodiscard]] Stage& stage() const { return stage_; }
   [[nodiscard]] const Schedule& schedule() const { return *schedule_; }
+  [[nodiscard]] Formats installed() const { return installed_; }
   [[nodiscard]] NodeId id() const { return id_.node; }
   void record(const Record& record) { stage_.record({stage_.now(), id(), record, id_.host}); }
 
@@ -135,6 +137,7 @@ class Process : private Handler {
   bool paused_ = false;
   bool pause_at_command_ = false;
   bool hogged_ = false;
+  Formats installed_;
   std::uint32_t idle_turns_ = 0;
   TrueTime step_at_;
   TrueTime advanced_;
