@@ -26,9 +26,9 @@ the checker should not take their word. It reads the holders off the configurati
   thus like a restart of a healthy replica: for about 60 ms the unit has none to spare.
 - That `spare_after_s` could be checked in cycles. They stand still while a turbine's clock catches
   up after a step back.
-- That every stage can finish once the faults have ended. Faults can swallow an undrain, and a
-  drained unit rightly refuses to move another seat. So drawn stages meet drains only in runs with
-  one fault at a time.
+- That every stage can finish once the faults have ended. Faults can swallow an undrain, or it can
+  overtake a drain that is still waiting. A drained unit rightly refuses to move another seat, so
+  the engineer of a drawn stage now undrains every host at the end.
 - That a replica on a spare needs no distant clocks. Those links avoid sharing a host, so three hosts
   that had lost two had none left, and 40 units drifted 1.3 ms apart in 4 s. A spare's replicas now
   read each other.

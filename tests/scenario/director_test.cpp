@@ -302,6 +302,13 @@ TEST(Director, AnyHostIsASpareOnlyWhileThatHoldsASeat) {
   EXPECT_TRUE(hits_the_spare(Instance{leader, 6}));
 }
 
+TEST(Director, AnUndrainOrAHandBackNamesEachHostOnce) {
+  Play play{
+      "{ at_s = 1, do = 'undrain', target = 'host:2' }, { at_s = 2, do = 'hand_back', target = "
+      "'host:3' }"};
+  EXPECT_THAT(play.until(10s).diary, ElementsAre("1000 undrain 2", "2000 hand back 3"));
+}
+
 TEST(Director, WhatOperatorsDoIsNoFault) {
   Play play{R"({ at_s = 1, do = 'curtail', target = 'turbine:all', percent = 60, for_ms = 1000 },
                { at_s = 3, do = 'restart_turbine', target = 'unit:2' })"};

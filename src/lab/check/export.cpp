@@ -101,7 +101,8 @@ class Exporter {
     const Holders& holders = holders_[entry.node.unit];
     const Noted<T> note{record, entry.at, 0, entry.node.seat, entry.host};
     if constexpr (std::is_same_v<T, Fault>) {
-      for (const auto& part : holders.suffered({note})) add_row(entry.node, part.at, Fault{part});
+      for (const auto& part : holders.suffered({note}))
+        add_row(entry.node, part.at, static_cast<const Fault&>(part));
     } else if (std::is_same_v<T, Decided> || holders.is_by_holder(note)) {
       add_row(entry.node, entry.at, record);
     }

@@ -59,7 +59,7 @@ void Holders::follow_history(const UnitEvidence& evidence) {
 }
 
 void Holders::add(std::vector<Move>& to, const Noted<Configured>& note, Cycle cycle,
-                  bool is_founding) {
+                  bool is_founding) const {
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     const HostId holder = in(seat, cycle);
     const HostId next = note.configuration.assignment.hosts[seat];

@@ -55,7 +55,8 @@ class Holders {
 
  private:
   void follow_history(const UnitEvidence& evidence);
-  void add(std::vector<Move>& to, const Noted<Configured>& note, Cycle cycle, bool is_founding);
+  void add(std::vector<Move>& to, const Noted<Configured>& note, Cycle cycle,
+           bool is_founding) const;
 
   UnitHosts first_{no_host, no_host, no_host};
   std::vector<Move> moves_;

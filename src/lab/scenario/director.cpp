@@ -207,6 +207,7 @@ void Director::apply(FiringId id, const Firing& firing) {
                    for (const TurbineId turbine : turbines_of(target)) executor_.reform(turbine);
                  },
                  [&](const verb::Drain&) { set_drained(target, true); },
+                 [&](const verb::Undrain&) { set_drained(target, false); },
                  [&](const verb::HandBack&) { executor_.hand_back(hosts_of(target)); },
                  [&](const verb::Grow&) { executor_.begin_stage(); },
                  [&](const verb::Retire&) { executor_.begin_stage(); },

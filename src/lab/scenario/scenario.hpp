@@ -110,6 +110,7 @@ struct Install {
   bool older_build = false;
 };
 struct RaiseFormat {};  // to the newest, in every unit
+struct Undrain {};
 
 }  // namespace verb
 
@@ -118,7 +119,7 @@ using Verb =
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
                  verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw,
-                 verb::Install, verb::RaiseFormat>;
+                 verb::Install, verb::RaiseFormat, verb::Undrain>;
 
 struct ScenarioEvent {
   Duration at{};

@@ -51,6 +51,7 @@ inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
     {"set_law", Reach::turbines},
     {"install", Reach::processes},
     {"raise_format", Reach::nothing},
+    {"undrain", Reach::hosts},
 }};
 
 constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }

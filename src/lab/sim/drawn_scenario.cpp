@@ -133,10 +133,12 @@ Scenario with_moves(Scenario scenario, Dice& dice, bool tolerated) {
     scenario = with_spares(scenario, dice, fault_span);
     if (dice.chance(0.7)) return scenario;
   }
-  // Faults that overlap can swallow an undrain, and a drain rightly holds up a stage.
-  std::erase_if(scenario.events, [&](const ScenarioEvent& event) {
-    return !tolerated && std::holds_alternative<verb::Drain>(event.verb);
-  });
+  // A drain can outlive its undrain, and would rightly hold up a stage.
+  scenario.events.push_back({.at = fault_span,
+                             .verb = verb::Undrain{},
+                             .target = named({"host:all"}),
+                             .every = reminder_period,
+                             .times = recovery_span / reminder_period});
   return with_stages(scenario, dice, fault_span);
 }
 
