@@ -28,8 +28,8 @@ MonitorCharter monitor_charter_of(HostId spare, const Schedule& schedule, const 
 }
 
 SpareMonitor::SpareMonitor(const MonitorCharter& charter, Incarnation incarnation,
-                           std::span<const NodeId> on_disk, LocalTime now)
-    : endpoint_(NodeId::monitor(charter.host), incarnation, charter.schedule, {}),
+                           std::span<const NodeId> on_disk, LocalTime now, Formats formats)
+    : endpoint_(NodeId::monitor(charter.host), incarnation, charter.schedule, {}, {}, formats),
       unheard_(on_disk.begin(), on_disk.end()) {
   relink(charter);
   for (const NodeId place : on_disk) candidates_[place] = now + candidacy;

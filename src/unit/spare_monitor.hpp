@@ -31,7 +31,7 @@ class SpareMonitor {
  public:
   // `on_disk` are the places that it ran before a restart. They run until they know better.
   SpareMonitor(const MonitorCharter& charter, Incarnation incarnation,
-               std::span<const NodeId> on_disk, LocalTime now);
+               std::span<const NodeId> on_disk, LocalTime now, Formats formats = {});
 
   void receive(Bytes bytes, LocalTime arrived);
   LocalTime advance(LocalTime now);

@@ -128,14 +128,26 @@ bool Endpoint::is_candidate(const Peer& peer) const {
          assignments_[index_of(peer.id.unit)].hosts[peer.id.seat] != peer.host;
 }
 
+// Two spares may be all that is left of a unit, and a node that has just started knows neither.
+bool Endpoint::is_believed(const Link& link) const {
+  const Peer& peer = link.peer;
+  if (!peer.is_on_spare || !is_candidate(peer) || peer.host == peer.own_host) return true;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    const Instance holder{{peer.id.unit, seat}, link.told.hosts[seat]};
+    const Link* other = find_in(std::span{links_}, holder);
+    if (other != nullptr && holder.host != peer.host && other->told == link.told) return true;
+  }
+  return false;
+}
+
 // A candidate is sent nothing else, so a greeting tells it if it is behind.
 void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is_greeting) {
   const Peer& peer = link.peer;
   if (!peer.id.is_turbine() && !is_seat_of_interest(peer.id)) return;
   const Cycle since = assignments_[index_of(peer.id.unit)].since;
   if (theirs.since == since) return;
-  const bool is_believed = !peer.is_on_spare || !is_candidate(peer) || peer.host == peer.own_host;
-  if (is_believed) adopt(peer.id.unit, theirs);
+  link.told = theirs;
+  if (is_believed(link)) adopt(peer.id.unit, theirs);
   if (theirs.since < since && is_in_unit(self_) && is_candidate(peer) && !is_greeting) {
     greet(link, link.newest);
   }

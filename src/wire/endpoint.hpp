@@ -14,7 +14,8 @@
 // A seat that may move has a link for each host, but only its holder's is used. Another instance is
 // a candidate, whose frames show that it is there and are not delivered. Every header says who
 // holds the seats of the sender's unit, so the news of a move spreads with the frames that are sent
-// anyway. A spare is believed about that only where it is already known to hold a seat.
+// anyway. A spare is believed about that only where it is known to hold a seat, or if another spare
+// says the same.
 //
 // A header has the same layout in every format, and says which formats its sender speaks. A link
 // uses the newest that both ends do, as the frame being echoed tells it. So a peer that is upgraded
@@ -165,6 +166,7 @@ class Endpoint {
     std::uint64_t sent_before_switch = 0;
     std::optional<LocalTime> greeted_at;
     LawFingerprints laws;    // of a candidate
+    Assignment told;         // likewise
     bool is_listed = false;  // during `relink`
   };
 
@@ -177,6 +179,7 @@ class Endpoint {
   [[nodiscard]] std::size_t index_of(TurbineId unit) const;
   [[nodiscard]] bool is_seat_of_interest(NodeId peer) const;
   [[nodiscard]] bool is_candidate(const Peer& peer) const;
+  [[nodiscard]] bool is_believed(const Link& link) const;
   void compare_assignments(Link& link, const Assignment& theirs, bool is_greeting);
   Link& link_to(NodeId peer);
   Link& link_to(Instance peer);

@@ -256,6 +256,34 @@ TEST(ACandidate, IsNeitherDeliveredNorBelievedUntilItIsGivenTheSeat) {
   EXPECT_EQ(alice.seal(bob_id, TimeOnly{}, now).host, 9);
 }
 
+TEST(ANewGateway, BelievesTwoSparesThatSayTheSame) {
+  const NodeId self = NodeId::gateway(0);
+  const Assignment moved{Cycle{5}, {8, 9, 2}};
+  std::vector<Peer> peers;
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    peers.push_back({.id = {0, seat}, .host = seat});
+    for (const HostId spare : {HostId{8}, HostId{9}}) {
+      peers.push_back(
+          {.id = {0, seat}, .host = spare, .holds_at_first = false, .is_on_spare = true});
+    }
+  }
+  Endpoint gateway{self, Incarnation{1}, {}, peers};
+  for (const Seat seat : {Seat{0}, Seat{1}}) {
+    EXPECT_EQ(gateway.assignment(0).since, Cycle{});
+    std::vector<Peer> its{{.id = self, .own_host = moved.hosts[seat]}};
+    for (Seat other = 0; other < replicas_per_unit; ++other) {
+      if (other != seat) its.push_back({.id = {0, other}, .host = moved.hosts[other]});
+    }
+    Endpoint spare{{0, seat}, Incarnation{2}, {}, its};
+    spare.adopt(0, moved);
+    for (LocalTime now; now < LocalTime{30ms}; now += 10ms) {
+      gateway.open(spare.seal(self, TimeOnly{}, now).bytes, now);
+      while (const auto greeting = gateway.next_greeting(now)) spare.open(greeting->bytes, now);
+    }
+  }
+  EXPECT_EQ(gateway.assignment(0), moved);
+}
+
 TEST(AMessage, OtherThanAProposalAlwaysFitsADatagram) {
   const std::size_t room = limits::datagram_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
   [&]<typename... Each>(const std::variant<Each...>&) {

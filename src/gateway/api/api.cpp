@@ -52,7 +52,7 @@ Api::Api(Gateway& gateway, Loop& loop, ApiSetup setup)
       metric_routes_(router_,
                      {watch_, order_routes_.outcomes(), gateway.traffic(), ledgers_, calls_}) {
   router_.add_fixed("/", Right::none, console_response(setup_.schedule.config));
-  add_format_route(reconfigurations_, gateway, loop);
+  add_format_route(reconfigurations_, gateway, loop, watch_);
   router_.add_fixed("/healthz", Right::none, json_response(R"({"status":"ok"})"));
   router_.add_fixed("/openapi.json", Right::none, json_response(description));
 }

@@ -8,11 +8,19 @@
 namespace tidal::gateway {
 namespace {
 
-std::optional<std::string> objection_to(Format format, const Gateway& gateway, LocalTime now) {
+std::optional<std::string> objection_to(Format format, const Gateway& gateway,
+                                        const Schedule& schedule, LocalTime now) {
   const Format own = gateway.formats().newest;
   if (format < own) return fmt::format("this gateway raises units only to its own format, {}", own);
   if (format > own) {
     return fmt::format("this gateway does not speak format {}; finish the upgrade first", format);
+  }
+  for (const Location& spare : schedule.spares) {
+    const Instance monitor = schedule.planned(NodeId::monitor(spare.host));
+    if (gateway.hears(monitor, now) && !gateway.speaks(monitor, format)) {
+      return fmt::format("host {}, a spare, does not speak format {}; upgrade it first", spare.host,
+                         format);
+    }
   }
   const ArrayView& array = gateway.view();
   const std::optional<NodeId> replica = obstacle_to(format, array, now);
@@ -30,12 +38,13 @@ Format lowest_format(const ArrayView& array, LocalTime now) {
   return lowest;
 }
 
-ReconfigurationCalls::Order read_order(const Call& call, const Gateway& gateway, LocalTime now) {
+ReconfigurationCalls::Order read_order(const Call& call, const Gateway& gateway,
+                                       const Schedule& schedule, LocalTime now) {
   Fields fields{call.request.body};
   const auto format = fields.integer<Format>("format", first_format, UINT8_MAX);
   fields.expect_no_more();
   if (!format) reject("format", "is missing; give that of the new build");
-  if (const auto objection = objection_to(*format, gateway, now)) {
+  if (const auto objection = objection_to(*format, gateway, schedule, now)) {
     throw HttpError(HttpStatus::conflict, "nothing was changed, as " + *objection);
   }
   return {.goals = goals_for(*format, gateway.view()),
@@ -48,9 +57,10 @@ ReconfigurationCalls::Order read_order(const Call& call, const Gateway& gateway,
 
 }  // namespace
 
-void add_format_route(ReconfigurationCalls& calls, const Gateway& gateway, const Loop& loop) {
-  calls.add_route("/api/v1/format", [&gateway, &loop](const Call& call) {
-    return read_order(call, gateway, loop.now());
+void add_format_route(ReconfigurationCalls& calls, const Gateway& gateway, const Loop& loop,
+                      const Watch& watch) {
+  calls.add_route("/api/v1/format", [&gateway, &loop, &watch](const Call& call) {
+    return read_order(call, gateway, watch.schedule(), loop.now());
   });
 }
 

@@ -3,9 +3,11 @@
 
 #include "gateway/api/reconfiguration_calls.hpp"
 #include "gateway/core/gateway.hpp"
+#include "gateway/watch/watch.hpp"
 
 namespace tidal::gateway {
 
-void add_format_route(ReconfigurationCalls& calls, const Gateway& gateway, const Loop& loop);
+void add_format_route(ReconfigurationCalls& calls, const Gateway& gateway, const Loop& loop,
+                      const Watch& watch);
 
 }  // namespace tidal::gateway

@@ -62,7 +62,9 @@ void OrderRoutes::carry_out(const Submission& submission, const std::optional<Ke
   if (!keyed) return dispatcher_.submit(submission, done);
 
   if (idempotency_.is_misused(*keyed)) {
-    const char* why = "this Idempotency-Key was used for another request; make a new one for each";
+    const char* why =
+        "this Idempotency-Key was used for another request, or for all turbines when "
+        "those were others; see what is in force before you use a new key";
     respond(problem_response(HttpStatus::unprocessable_content, why));
     conclude({DeedOutcome::refused, why});
   } else if (const std::optional<HttpResponse> earlier = idempotency_.earlier_answer(*keyed)) {

@@ -84,6 +84,9 @@ class Gateway {
   [[nodiscard]] const ArrayView& view() const { return view_; }
   // Whether it has sent anything lately. That is all that a candidate or a spare's monitor tells.
   [[nodiscard]] bool hears(Instance instance, LocalTime now) const;
+  [[nodiscard]] bool speaks(Instance instance, Format format) const {
+    return endpoint_.speaks(instance, format);
+  }
   [[nodiscard]] Formats formats() const { return endpoint_.formats(); }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
 

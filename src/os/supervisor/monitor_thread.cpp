@@ -6,6 +6,7 @@
 #include <cstdio>
 
 #include "os/entropy.hpp"
+#include "os/this_build.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::os {
@@ -78,7 +79,7 @@ bool MonitorThread::follow_orders(LocalTime now) {
   const MonitorCharter charter = charter_;
   lock.unlock();
   if (must_start) {
-    monitor_.emplace(charter, draw_incarnation(), setup_.places_on_disk(), now);
+    monitor_.emplace(charter, draw_incarnation(), setup_.places_on_disk(), now, these_formats());
   } else {
     monitor_->relink(charter);
   }
