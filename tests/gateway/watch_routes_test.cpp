@@ -39,6 +39,14 @@ class TheWatch : public testing::Test, protected ScriptedArray {
     }
   }
 
+  // Virtual time would outrun the history's worker, which then drops surveys.
+  void pass_recorded(Duration span) {
+    for (; span > 0s; span -= 1s) {
+      pass(1s);
+      ASSERT_TRUE(loop.turn_until([&] { return call("GET", "stops").status == HttpStatus::ok; }));
+    }
+  }
+
   // Time stands still while a worker has the call. Every answer is held against the description.
   HttpResponse call(const std::string& method, const std::string& path,
                     const std::string& body = "") {
@@ -76,7 +84,7 @@ TEST_F(TheWatch, FollowsNewTurbinesWithoutARestart) {
   pass(450ms);  // so that one second of history has surveys of both sizes
   take_stage({.new_turbines = 1});
   api.follow(schedule);
-  pass(3s);
+  pass_recorded(3s);
   EXPECT_EQ(get("summary")["turbines"], 3);
   EXPECT_EQ(get("turbines/2")["condition"], "commanded");
   EXPECT_EQ(get("schedule")["units"].size(), 3);
@@ -96,7 +104,7 @@ TEST_F(TheWatch, CountsARetiredTurbineNowhereAndClearsItsAlarms) {
   }));
   take_stage({.retired_turbines = {1}});
   api.follow(schedule);
-  pass(15s);
+  pass_recorded(15s);
   const Json status = get("status");
   EXPECT_EQ(status["turbines"][1]["state"], "retired");
   EXPECT_THAT(status["summary"].dump(), testing::HasSubstr(R"("stale":0)"));
@@ -189,14 +197,6 @@ TEST_F(TheWatch, StepsOfTheWallClockEndNoSessionAndNoShelving) {
 class TheWatchOfASpare : public TheWatch {
  protected:
   TheWatchOfASpare() : TheWatch(1) { configure_as_planned(); }
-
-  // Virtual time would outrun the history's worker, which then drops surveys.
-  void pass_recorded(Duration span) {
-    for (; span > 0s; span -= 1s) {
-      pass(1s);
-      ASSERT_TRUE(loop.turn_until([&] { return call("GET", "stops").status == HttpStatus::ok; }));
-    }
-  }
 
   void replace_host_1() {
     for (const NodeId place : schedule.replicas_on(1)) move(place, 3);
