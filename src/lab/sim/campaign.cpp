@@ -24,8 +24,8 @@ bool saved_closing_setpoint(const UnitEvidence& unit) {
 
 void demand_recovery(Run& run) {
   std::vector<std::size_t> unsaved;
-  for (TurbineId turbine = 0; turbine < run.evidence.units.size(); ++turbine) {
-    if (run.report.run.retired_turbines.contains(turbine)) continue;
+  for (std::size_t turbine = 0; turbine < run.evidence.units.size(); ++turbine) {
+    if (run.report.run.retired_turbines.contains(static_cast<TurbineId>(turbine))) continue;
     if (!saved_closing_setpoint(run.evidence.units[turbine])) unsaved.push_back(turbine);
   }
   const auto demand_none = [&run](const auto& turbines, std::string_view what) {
