@@ -80,7 +80,11 @@ TEST_F(TheApi, LetsOnlyEngineersMovePlacesAndAuditsWhatCameOfIt) {
   Json entry;
   ASSERT_TRUE(loop.turn_until([&] {
     call("GET", "/api/v1/audit?action=places.move");
-    loop.turn_until([&] { return response.body != nullptr; });
+    const bool is_answered = loop.turn_until([&] {
+      api.advance();
+      return response.body != nullptr;
+    });
+    if (!is_answered) return false;
     entry = Json::parse(*response.body)["entries"][0];
     return entry["outcome"] == "unknown";
   }));
@@ -95,7 +99,7 @@ TEST_F(TheApi, LetsOnlyEngineersRaiseTheFormatAndOnlyToItsOwn) {
   EXPECT_EQ(call("POST", "/api/v1/format", "{}").status, HttpStatus::bad_request);
   const HttpResponse refusal = call("POST", "/api/v1/format", R"({"format":255})");
   EXPECT_EQ(refusal.status, HttpStatus::conflict);
-  EXPECT_NE(refusal.body.find("this gateway does not speak format 255"), std::string::npos);
+  EXPECT_NE(refusal.body->find("this gateway does not speak format 255"), std::string::npos);
 }
 
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
