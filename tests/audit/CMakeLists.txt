@@ -8,5 +8,7 @@ audit_test(OutsideScriptsGetWhatTheDocumentsSay interface.py sim)
 audit_test(TheAuditsScriptsLoad audit.py --help)
 audit_test(PromisesHoldUnderLoadAndFaults audit.py)
 audit_test(PromisesHoldThroughUpkeep upkeep.py)
+audit_test(PromisesHoldWhileTheArrayChanges changes.py)
 set_tests_properties(audit.PromisesHoldUnderLoadAndFaults audit.PromisesHoldThroughUpkeep
+                     audit.PromisesHoldWhileTheArrayChanges
                      PROPERTIES LABELS realtime RUN_SERIAL TRUE)

@@ -11,7 +11,7 @@ import signal
 import subprocess
 from collections import Counter
 
-from farm import START_LIMIT_S, Farm, wait_until
+from farm import START_LIMIT_S, Farm, send_signal, stat_fields, wait_until
 
 GATEWAYS, PLANT = [("gateway", 0), ("gateway", 1)], ("plant", 0)
 NETWORK = "127.77"
@@ -19,7 +19,7 @@ MODBUS_PORT = 15020
 
 
 class Estate(Farm):
-    def __init__(self, tidal, folder, turbines, hosts):
+    def __init__(self, tidal, folder, turbines, hosts, spares=0):
         super().__init__(tidal, folder, turbines, hosts)
         self.site, self.services = folder / "site", {}
         self.hosts = [("host", number) for number in range(hosts)]
@@ -29,10 +29,15 @@ class Estate(Farm):
         words = ["init", self.site, "--turbines", str(turbines), "--data", "data"]
         for machine, address in self.addresses.items():
             words += [f"--{machine[0]}s", address]
+        for number in range(hosts, hosts + spares):
+            words += ["--spares", self.give_address(("host", number))]
         subprocess.run([tidal, *words], check=True, capture_output=True)
         modbus = f'modbus_port = {MODBUS_PORT}\nmodbus_writes_as = "scada"\n'
         self.edit_config("[[gateway]]\n", f"[[gateway]]\n{modbus}")
         os.environ["SSL_CERT_FILE"] = str(self.site / "authority.crt")
+
+    def give_address(self, host):
+        return self.addresses.setdefault(host, f"{NETWORK}.1.{host[1] + 1}")
 
     def edit_config(self, old="", new=""):
         config = self.site / "array.toml"
@@ -75,6 +80,19 @@ class Estate(Farm):
             self.services[machine] = subprocess.Popen(
                 [tidal or self.tidal, *words], stdout=log, stderr=log, env=environment
             )
+        (home / "pid").write_text(str(self.services[machine].pid))
+
+    def processes_of(self, *machines):
+        """Their supervisors first."""
+        parents = [self.services[machine].pid for machine in machines]
+        everyone = (int(name) for name in os.listdir("/proc") if name.isdigit())
+        return parents + [pid for pid in everyone if int(stat_fields(pid)[1]) in parents]
+
+    def kill(self, *machines):
+        pids = self.processes_of(*machines)
+        send_signal(pids, signal.SIGKILL)
+        self.halt(*machines)
+        wait_until(lambda: all(stat_fields(pid)[0] in "XZ" for pid in pids), START_LIMIT_S)
 
     def halt(self, *machines):
         """Returns their exit statuses."""
@@ -92,22 +110,23 @@ class Estate(Farm):
         in_force = self.home(machine) / "runtime/keyring"
         return wait_until(lambda: in_force.read_bytes() == keyring, 0.1)
 
-    def start(self):
+    def start(self, **environment):
+        self.horizons.append(0)
         for machine in self.addresses:
             self.deploy(machine)
-            self.launch(machine)
+            self.launch(machine, **environment)
 
     def stop(self):
         return self.halt(*self.services)
 
     def gather_records(self):
         """A host that was replaced has a higher address, and numbers its files anew."""
-        life, counts = self.folder / "life-1", Counter()
+        life, counts = self.folder / f"life-{len(self.horizons)}", Counter()
         (life / "records").mkdir(parents=True)
         shutil.copy(self.home(PLANT) / "data/run.json", life)
         for file in sorted(self.folder.glob("machines/*/data/records/*")):
             writer = file.name.partition(".")[0]
-            shutil.copy(file, life / f"records/{writer}.{counts[writer]:06}.rec")
+            shutil.move(file, life / f"records/{writer}.{counts[writer]:06}.rec")
             counts[writer] += 1
         return life
 

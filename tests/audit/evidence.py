@@ -7,6 +7,7 @@ import math
 import sys
 from collections import defaultdict, namedtuple
 from dataclasses import dataclass, field
+from itertools import zip_longest
 
 from clients import NOT_SENT
 from feeds import row_of_block, rows_of_frame
@@ -91,7 +92,8 @@ class Calendar:
             if any(cycles) and reading["got"] - reading["sent"] < CYCLE_S:
                 offsets = [cycle - reading["got"] / CYCLE_S for cycle in cycles]
                 middle = (reading["got"] // BUCKET_S + 0.5) * BUCKET_S
-                self._offsets[middle] = list(map(max, offsets, self._offsets.get(middle, offsets)))
+                pairs = zip_longest(offsets, self._offsets.get(middle, []), fillvalue=-math.inf)
+                self._offsets[middle] = list(map(max, pairs))
         self._times = sorted(self._offsets)
 
     def cycle(self, turbine, time):
@@ -100,7 +102,8 @@ class Calendar:
             return None
         place = bisect.bisect(self._times, time)
         nearest = min(self._times[max(0, place - 1) : place + 1], key=lambda at: abs(at - time))
-        return time / CYCLE_S + self._offsets[nearest][turbine] + 0.5
+        offsets = self._offsets[nearest]  # a turbine that is yet to be added goes by the last
+        return time / CYCLE_S + offsets[min(turbine, len(offsets) - 1)] + 0.5
 
 
 def flat(values):

@@ -13,7 +13,7 @@ RIDE_THROUGH_CYCLES = 50
 RESUME_CYCLES = 10  # from the end of a pause to the release of its stop
 BUDGET_CYCLES, REFILL_CYCLES, REVERSAL_CYCLES = 1000, 6000, 20
 # These kill the writer of the records too, with up to this many cycles of them.
-RECORD_KILLERS, UNWRITTEN_CYCLES = ("power cut", "replace a dead host"), 100
+RECORD_KILLERS, UNWRITTEN_CYCLES = ("power cut", "replace a dead host", "lose a host"), 100
 
 # `undecided` is the first cycle after the last decision. It precedes `first` if deputies served.
 Outage = namedtuple("Outage", "first last stop undecided")
