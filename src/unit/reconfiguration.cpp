@@ -52,7 +52,11 @@ bool Replica::can_adopt(const Configuration& wanted, LocalTime now) const {
   const Configuration& current = keeper_.book().configuration;
   if (!is_one_change(current, wanted)) return false;
   const std::optional<Seat> moved = moved_seat(current, wanted);
-  if (!moved) return contains(build_.laws, wanted.law) && wanted.format == build_.frames;
+  if (!moved) {
+    // It could not be decided without the third, and would keep a spare from taking that seat.
+    return std::ranges::all_of(membership().members, &Member::present) &&
+           contains(build_.laws, wanted.law) && wanted.format == build_.frames;
+  }
   // A drained replica may be switched off at any moment, and would then leave only one.
   const std::optional<Seat> drained = membership().drain.seat;
   return drained.value_or(*moved) == *moved && can_move(*moved, wanted.assignment.hosts, now);
@@ -64,6 +68,8 @@ bool Replica::can_move(Seat seat, const UnitHosts& hosts, LocalTime now) const {
   if (std::ranges::count(hosts, hosts[seat]) > 1 || std::ranges::all_of(hosts, on_spare)) {
     return false;
   }
+  // An order from before a new plan may name a host that the next plan will have no link to.
+  if (hosts[seat] != planned_[seat] && !is_spare(hosts[seat])) return false;
   if (seat == self_.seat) return true;
   const std::optional<LocalTime> heard = endpoint_.last_heard({{self_.unit, seat}, hosts[seat]});
   return heard && abs(now - *heard) <= candidate_silence_cycles * timetable_.timing.cycle;
@@ -206,6 +212,8 @@ void Replica::relink(const Charter& charter) {
 void Replica::adopt_plan(const Charter& charter) {
   holds_at_first_ = charter.holds_at_first;
   instances_ = charter.instances;
+  planned_.fill(no_host);
+  planned_[self_.seat] = instances_[0].host;
   spare_after_ = charter.spare_after;
   other_replicas_ = distant_peers_ = monitors_ = gateways_ = {};
   for (const Peer& peer : charter.peers) {
@@ -214,7 +222,8 @@ void Replica::adopt_plan(const Charter& charter) {
     if (!peer.id.is_replica()) continue;
     if (peer.id.unit != self_.unit) {
       distant_peers_.push_back(peer.id);
-    } else if (peer.holds_at_first) {
+    } else if (planned_[peer.id.seat] == no_host) {  // a seat's planned instance comes first
+      planned_[peer.id.seat] = peer.host;
       other_replicas_.push_back(peer.id);
     }
   }

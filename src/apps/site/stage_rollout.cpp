@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "apps/site/site_folder.hpp"
 #include "gateway/json/names.hpp"
@@ -120,21 +119,9 @@ class StageRollout {
                               in_s(os::true_now() - began)));
   }
 
-  // Only the seats of this stage count. Others may have to stay on a spare.
   Remainder move_some(const Schedule& schedule) {
     const gateway::Reply reply = client_.move_places(std::nullopt);
-    const Json answer = Json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
-    const bool was_tried = answer.contains("reached");
-    const auto reached =
-        was_tried ? answer["reached"].get<std::set<TurbineId>>() : std::set<TurbineId>{};
-    Remainder left{.first = gateway::detail_of(reply.body)};
-    for (const TurbineId turbine : schedule.config.turbines_in_service()) {
-      const auto moves = [](const ReplicaPlan& seat) { return seat.previous.has_value(); };
-      if (std::ranges::any_of(schedule.units[turbine].replicas, moves) &&
-          !reached.contains(turbine))
-        ++left.count;
-    }
-    return left;
+    return {gateway::units_yet_to_move(reply, schedule), gateway::detail_of(reply.body)};
   }
 
   [[nodiscard]] Remainder gateways_behind(const Schedule& schedule) const {

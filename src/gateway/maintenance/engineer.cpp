@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "gateway/json/reconfigurations.hpp"
 #include "os/true_clock.hpp"
@@ -65,6 +67,17 @@ bool await_steady(Client& client, Duration patience,
 std::string describe(const HostFacts& host) {
   if (host.replicas == 0) return host.lost ? "not heard" : "holds no replica";
   return fmt::format("{} of {} replicas whole ({})", host.whole, host.replicas, builds_of(host));
+}
+
+std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule) {
+  const auto answer = nlohmann::json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
+  std::set<TurbineId> reached;
+  if (answer.contains("reached")) answer["reached"].get_to(reached);
+  const auto moves = [](const ReplicaPlan& seat) { return seat.previous.has_value(); };
+  return std::ranges::count_if(schedule.config.turbines_in_service(), [&](TurbineId turbine) {
+    return std::ranges::any_of(schedule.units[turbine].replicas, moves) &&
+           !reached.contains(turbine);
+  });
 }
 
 bool show_reconfiguration(Reply reply, Output output) {

@@ -28,12 +28,15 @@ class ControlRoom {
   ControlRoom(const Scenario& scenario, const gateway::Access& access, Logbook& logbook,
               Acknowledgements& acknowledgements);
 
-  void request(const OperatorRequest& request);
+  void request(OperatorRequest request);
   void restart(TurbineId turbine);
   void reform(TurbineId turbine);
   void set_drained(HostId host, bool drained);
   void hand_back(HostId host);
   void set_law(const std::vector<TurbineId>& turbines, std::string_view law);
+
+  // Requests leave out any other turbine from now on. Any thread may call this.
+  void serve_only(std::vector<TurbineId> turbines);
 
   // Stops watching, and waits until every request has its outcome. Ask for nothing afterwards.
   Views finish();
@@ -46,8 +49,9 @@ class ControlRoom {
 
   Logbook& logbook_;
   Acknowledgements& acknowledgements_;
-  std::mutex shift_mutex_;
+  std::mutex shift_mutex_;  // over these two
   Shift shift_;
+  std::vector<TurbineId> served_;  // sorted
   std::uint64_t views_asked_ = 0;
   std::atomic<std::uint64_t> views_served_ = 0;
   std::deque<gateway::Client> clients_;
