@@ -111,7 +111,7 @@ def overload_is_answered_as_documented(record):
 
 
 def a_stop_is_refused_only_without_a_majority(record):
-    outages = [one for one in record["faults"] if one.get("stops_turbines")]
+    outages = [one for one in record["faults"] if one.get("may_refuse_stops")]
     for request, attempt, result in answered(record):
         if request["change"] != {"run": False} or result["outcome"] == "saved":
             continue

@@ -1,5 +1,6 @@
 """Spares, hand-backs, laws, formats, growth and retirement, each with something going wrong."""
 
+import contextlib
 import shutil
 import signal
 import time
@@ -7,15 +8,16 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from chores import Engineer
+from clients import NO_ANSWER
 from estate import GATEWAYS, PLANT
 from farm import send_signal, wait_until
-from faults import SHORT_PAUSES_S
 from probes import eventually
 
 TURBINES, HOSTS, SPARES, SPARE_AFTER_S = 7, 4, 2, 1
 PARKED = TURBINES - 1  # stopped once, and then given no order
 GROWN_TURBINES, NEW_HOST = 9, HOSTS + SPARES
 FIRST_SPARE, SECOND_SPARE = HOSTS, HOSTS + 1
+OUTAGE_S = 0.45  # longer than a request lives, and shorter than a ride-through
 OLDER_BUILD = {"TIDAL_ACT_AS_OLDER_BUILD": "1"}
 LAW, FIRST_LAW = "storm_control", "pitch_and_brake"
 
@@ -32,7 +34,7 @@ def host(number):
 class Reconfigurer(Engineer):
     def __init__(self, farm, clients, seed):
         super().__init__(farm, clients, seed)
-        self.skipped, self._build = [], OLDER_BUILD
+        self.skipped, self._build, self._pool = [], OLDER_BUILD, ThreadPoolExecutor()
         script = Path(__file__).resolve().parents[2] / "deploy/reload"
         self._reload = "--reload", RELOAD.format(folder=farm.folder, script=script)
 
@@ -77,17 +79,21 @@ class Reconfigurer(Engineer):
     def _succeed(self, *words):
         self._expect(self.farm.status_of(*words) == 0, f"`tidal {words[0]}` fails; see commands.log")
 
-    def _order(self, turbine, change):
+    def _note(self, turbine, change):
         request = {"path": "/setpoints", "body": change | {"turbines": [turbine]}}
-        self.clients.requests.append(request := request | {"change": change, "attempts": []})
+        self.clients.requests.append(request | {"change": change, "attempts": []})
+        return self.clients.requests[-1]
+
+    def _order(self, turbine, change):
+        request = self._note(turbine, change)
         self.clients.attempt(request, 0, 0)
-        return request["attempts"][0]["status"]
+        return request["attempts"][0]
 
     def _kill_controllers(self, number):
         send_signal(self.farm.processes_of(host(number))[1:], signal.SIGKILL)
 
     def park(self):
-        self._expect(self._order(PARKED, {"run": False}) == 200, "a stop is not saved")
+        self._expect(self._order(PARKED, {"run": False})["status"] == 200, "a stop is not saved")
 
     def kill_a_drained_host(self):
         before = self._holders()
@@ -117,7 +123,7 @@ class Reconfigurer(Engineer):
         """Meanwhile a spare reboots, and the gateways forget who holds what."""
         before = self._holders()
         with self._episode("lose a host", self._held_by(FIRST_SPARE) + GATEWAYS, kills=True) as one:
-            one["stops_turbines"] = True  # or at least their answers
+            one["may_refuse_stops"] = True
             self.farm.kill(host(FIRST_SPARE), *GATEWAYS)
             self._launch(host(0), host(1), *GATEWAYS, host(FIRST_SPARE))
         self._expect(self._holders() == before, "a host that returned took a seat")
@@ -129,7 +135,7 @@ class Reconfigurer(Engineer):
     def cut_power_and_empty(self, number):
         before, machines = self._configuration(), list(self.farm.services)
         with self._episode("power cut", [*before[0], PLANT], kills=True) as fault:
-            fault["stops_turbines"] = True
+            fault["may_refuse_stops"] = True
             self.farm.kill(*sorted(machines, key=lambda machine: machine != PLANT))
             self.farm.gather_records()
             self.farm.horizons.append(0)
@@ -144,32 +150,45 @@ class Reconfigurer(Engineer):
             self._succeed("hand-back", "--host", 0)
         nodes = self._held_by(SECOND_SPARE, 2)
         with self._episode("kill during a hand-back", nodes, kills=True) as fault:
-            fault["stops_turbines"] = True
-            with ThreadPoolExecutor() as pool:
-                pool.submit(self.clients.ask, 0, "/places/move", {"host": 1}, wait_s=10)
-                time.sleep(self._random.uniform(0.02, 0.08))
-                self._kill_controllers(2)
+            fault["may_refuse_stops"] = True
+            move = self._pool.submit(self.clients.ask, 0, "/places/move", {"host": 1}, wait_s=10)
+            time.sleep(self._random.uniform(0.02, 0.08))
+            self._kill_controllers(2)
+            move.result()
         self._succeed("hand-back")
         self._expect(not self._held_by(FIRST_SPARE, SECOND_SPARE), "a spare keeps its places")
 
-    def _freeze_hosts(self, numbers, length_s):
+    @contextlib.contextmanager
+    def _frozen(self, *numbers):
         pids = self.farm.processes_of(*map(host, numbers))
         try:
             send_signal(pids, signal.SIGSTOP)
-            time.sleep(length_s)
+            yield
         finally:
             send_signal(pids, signal.SIGCONT)
 
     def freeze_a_host_until_it_is_replaced(self):
         """It wakes with its memory, and still thinks that it leads."""
         nodes = self._held_by(2)
-        with self._episode("freeze a host", nodes):
-            self._freeze_hosts([2], SPARE_AFTER_S + 1)
+        with self._episode("freeze a host", nodes), self._frozen(2):
+            time.sleep(SPARE_AFTER_S + 1)
         self._expect(self._held_by(FIRST_SPARE) == nodes, "a host that woke took its seats back")
-        with self._episode("freeze two hosts briefly", self._held_by(0, FIRST_SPARE)):
-            self._freeze_hosts([0, FIRST_SPARE], SHORT_PAUSES_S[-1] + 0.1)
+        self._stop_during_an_outage(nodes[0][1])
         with self._at_no_cost("hand back"):
             self._succeed("hand-back")
+
+    def _stop_during_an_outage(self, turbine):
+        """The stop expires, and the gateway must issue it again. It must apply only once."""
+        hosts = {holder for node, holder in self._holders().items() if node[1] == turbine}
+        hosts = [FIRST_SPARE, min(hosts)]
+        with self._episode("freeze two hosts briefly", self._held_by(*hosts)):
+            with self._frozen(*hosts):
+                time.sleep(0.01)
+                stop = self._pool.submit(self._order, turbine, {"run": False})
+                time.sleep(OUTAGE_S)
+        self._expect(stop.result()["status"] == 200, f"a stop in an outage got {stop.result()}")
+        if "reissued" not in stop.result()["text"]:
+            self.skipped.append("a stop that is issued again: this one did not expire")
 
     def _switch(self, law):
         body = {"turbines": "all", "law": law}
@@ -182,12 +201,11 @@ class Reconfigurer(Engineer):
         with self._at_no_cost("switch the law"):
             self._switch(LAW)
         for law in (FIRST_LAW, LAW):
-            with ThreadPoolExecutor() as pool:
-                switch = pool.submit(self._switch, law)
+            with self._episode("kill during a switch", self._held_by(1), kills=True):
+                switch = self._pool.submit(self._switch, law)
                 time.sleep(self._random.uniform(0, 0.04))
-                with self._episode("kill during a switch", self._held_by(1), kills=True):
-                    self._kill_controllers(1)
-                switch.result()
+                self._kill_controllers(1)
+            switch.result()
 
     def raise_the_format(self):
         self._expect(self.farm.status_of("raise-format") == 1, "old builds' format is raised")
@@ -213,9 +231,10 @@ class Reconfigurer(Engineer):
             self._launch(host(NEW_HOST))
             eventually((self.farm.home(host(NEW_HOST)) / "runtime/keyring").exists, "the new host")
             self._succeed(*words)
+        self._expect(all(map(self._in_touch, (0, 1))), "/gateways fails after a new plan")
         self._expect(len(self._held_by(NEW_HOST)) > GROWN_TURBINES - TURBINES, "no replica moved")
         for turbine in range(TURBINES, GROWN_TURBINES):
-            status = self._order(turbine, {"power_limit_w": 100_000 + turbine})
+            status = self._order(turbine, {"power_limit_w": 100_000 + turbine})["status"]
             self._expect(status == 200, f"new turbine {turbine} answers {status}")
 
     def retire_a_dead_host(self):
@@ -226,6 +245,9 @@ class Reconfigurer(Engineer):
 
     def retire_a_turbine(self):
         with self._at_no_cost("retire a turbine"):
+            stop = {"status": NO_ANSWER, "text": "", "sent": time.monotonic()}
             self._succeed("retire", "--turbine", PARKED, *self._reload)
-        self._expect(self._order(PARKED, {"run": True}) == 409, "a retired turbine takes an order")
+        self._note(PARKED, {"run": False})["attempts"].append(stop | {"got": time.monotonic()})
+        status = self._order(PARKED, {"run": True})["status"]
+        self._expect(status == 409, f"a retired turbine answers an order with {status}")
         self._expect(self._rows()[PARKED]["state"] == "retired", "it is not shown as retired")

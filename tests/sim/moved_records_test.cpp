@@ -46,6 +46,36 @@ TEST_F(MovedRecords, ASpareThatDidNotWaitBreaksP7) {
   EXPECT_THAT(complaints(), HasSubstr("spare 3 was given seat"));
 }
 
+TEST_F(MovedRecords, AMoveWhileAnotherReplicaIsNotWholeBreaksP7) {
+  for (Noted<Decided>& note : unit.decisions) {
+    const bool is_just_before = note.cycle < move.cycle && note.cycle + 20 > move.cycle;
+    if (is_just_before && note.seat != move.proposer) note.whole = false;
+  }
+  EXPECT_THAT(complaints(), HasSubstr("had not been whole for 19 cycles"));
+}
+
+// One holder's disk is lost in a power cut, and the unit is said to form again from nothing.
+TEST_F(MovedRecords, TheDiskOfTheReplacedHostExcusesNoLostSetpoint) {
+  Scenario made = scenario_with(R"({at_s = 0.1, do = "kill", target = "host:0"},
+      {at_s = 1.8, do = "kill", target = "host:1", for_ms = 100, disk = "empty"},
+      {at_s = 1.8, do = "kill", target = ["host:2", "host:3"], for_ms = 100})");
+  made.array = scenario().array;
+  sim::Run cut = simulate(made);
+  UnitEvidence& records = cut.evidence.units.at(0);
+  Noted<Fault> old_disk = *std::ranges::find(records.faults, DiskFate::empty, &Fault::disk);
+  old_disk.seat = move.seat;
+  old_disk.host = move.from;
+  records.faults.push_back(old_disk);
+  records.foundings.back().from.revision = {};
+  const auto broken = [&] {
+    return check(cut.report.run, cut.evidence).tally(PromiseId::p3).broken;
+  };
+  const auto with_the_old_disk_lost = broken();
+  records.faults.pop_back();
+  EXPECT_EQ(with_the_old_disk_lost, broken());
+  EXPECT_GT(with_the_old_disk_lost, 0);
+}
+
 TEST_F(MovedRecords, TheDeadHostExcusesNoGapOnceTheSpareIsWhole) {
   const Cycle first = move.cycle + 50;
   const auto other = static_cast<Seat>((move.seat + 1) % replicas_per_unit);

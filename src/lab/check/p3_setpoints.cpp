@@ -68,6 +68,20 @@ std::optional<Place> find_place(const Places& places, std::span<const Book> book
   return (promised == last ? first : promised)->second;
 }
 
+// The disk of a host that has left its seat matters only until the next holder is whole.
+bool was_relieved(const UnitRun& run, const Noted<Fault>& fault) {
+  if (run.holders.is_by_holder(fault)) return false;
+  std::optional<Cycle> left;
+  for (const Move& move : run.holders.moves()) {
+    if (move.seat == fault.seat && move.from == fault.host && move.at <= fault.at)
+      left = move.cycle;
+  }
+  return left && std::ranges::any_of(run.evidence.decisions, [&](const Noted<Decided>& note) {
+           return note.whole && note.seat == fault.seat && note.cycle >= *left &&
+                  note.at < fault.at;
+         });
+}
+
 // A setpoint is on two disks, so nothing can keep it if two are destroyed before either is whole
 // again. One after another is no excuse, and nor is an engineer's override, for which there is
 // only the replica's word.
@@ -77,7 +91,7 @@ bool two_disks_were_lost(const UnitRun& run, TrueTime since, const Founded& foun
   std::array<bool, turbine_seat + 1> lost{};
   for (const auto& fault : evidence.faults) {
     if (!destroys(fault.disk) || fault.at < since || fault.at > formed) continue;
-    if (!run.holders.has_held(fault.seat, fault.host, formed)) continue;
+    if (!run.holders.has_held(fault.seat, fault.host, formed) || was_relieved(run, fault)) continue;
     const auto mends = [&](const Noted<Decided>& note) {
       return note.whole && note.seat == fault.seat && note.at > fault.at && note.at < formed;
     };

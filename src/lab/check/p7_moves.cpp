@@ -1,5 +1,6 @@
 // P7, for a seat that moves: only its holder counts, and a spare is given it only for good reason.
 #include <map>
+#include <utility>
 
 #include "lab/check/promises.hpp"
 
@@ -74,6 +75,19 @@ void check_spare(const UnitRun& run, const Wholeness& wholeness, const Move& mov
                   move.to, move.seat, waited);
 }
 
+// A move excuses a gap as a lost replica does, so it must not be made while another is lost.
+void check_stayers(const Wholeness& wholeness, const Move& move, Findings& findings) {
+  const CycleSet decided = wholeness.cycles(0) + wholeness.cycles(1) + wholeness.cycles(2);
+  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+    if (seat == move.seat) continue;
+    const Cycle whole = wholeness.last_before(seat, move.cycle).value_or(Cycle{});
+    const auto without = count((decided - through({}, whole)) & through({}, move.cycle - 1));
+    findings.expect(std::cmp_less_equal(without, cycles_present_unheard), p7, move.cycle,
+                    "seat {} was to move, though replica {} had not been whole for {} cycles",
+                    move.seat, seat, without);
+  }
+}
+
 }  // namespace
 
 void check_moves(const UnitRun& run, const Wholeness& wholeness, Findings& findings) {
@@ -81,6 +95,12 @@ void check_moves(const UnitRun& run, const Wholeness& wholeness, Findings& findi
   if (run.info.has_one_clock() && !run.holders.moves().empty()) check_acknowledgers(run, findings);
   for (const Move& move : run.holders.moves()) {
     if (run.is_to_spare(move)) check_spare(run, wholeness, move, findings);
+  }
+  if (!run.info.is_experiment()) return;  // a site's host may die with its last records
+  for (const auto moves : {run.holders.moves(), run.holders.attempts()}) {
+    for (const Move& move : moves) {
+      if (!move.is_by_founding) check_stayers(wholeness, move, findings);
+    }
   }
 }
 
