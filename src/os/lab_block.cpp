@@ -24,13 +24,14 @@ struct alignas(LabPanel) LabBlock::Head {
   std::array<Impairment, most_impairments> impairments;
 };
 
-LabBlock::LabBlock(std::vector<Instance> nodes)
+LabBlock::LabBlock(std::vector<Instance> nodes, bool all_older)
     : memory_(sizeof(Head) +
               nodes.size() * (sizeof(LabPanel) + nodes.size() * sizeof(Route) + sizeof(Instance))) {
   head().nodes = nodes.size();
   find_parts();
   std::ranges::sort(nodes);
   std::ranges::copy(nodes, nodes_.begin());
+  for (LabPanel& each : panels_) each.older_build = all_older;
 }
 
 LabBlock::LabBlock(Descriptor inherited) : memory_(std::move(inherited)) { find_parts(); }

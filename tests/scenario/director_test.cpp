@@ -70,6 +70,8 @@ class Play : Executor {
   void pause(const Instances& nodes) override { hit("pause", nodes); }
   void pause_before_send(const Instances& nodes) override { hit("arm", nodes); }
   void resume(const Instances& nodes) override { hit("resume", nodes); }
+  void set_build(Instance node, Formats /*build*/) override { hit("install", {node}); }
+  void raise_format() override { note("raise", 0); }
   void flip_state_bit(Instance node, std::size_t /*bit*/, bool /*anywhere*/) override {
     hit("flip", {node});
   }

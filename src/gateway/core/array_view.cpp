@@ -127,6 +127,7 @@ void ArrayView::note_decisions(Unit& unit, const Report& report, LocalTime arriv
     unit.configuration = report.configuration;
     unit.law = report.law;
     unit.law_fault = report.law_fault;
+    unit.restarts = report.restarts.value;
     unit.membership_decided = report.decided;
     unit.membership_told = arrived;
   }
@@ -171,6 +172,7 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
   // The law knows nothing of a safe stop, and goes on trying to start a rotor that is braked.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
   view.state = state_of(view);
+  view.restarts = unit.restarts;
   const std::optional<LocalTime>& oldest = unit.releases_heard.front();
   view.stops_often = oldest && now - *oldest < frequent_stops_window;
   if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
@@ -232,6 +234,17 @@ bool ArrayView::is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime n
   if (!own || own->report.role != Role::joining) return false;
   const Unit& unit = units_[turbine];
   return is_heard_deciding(unit, now) && !contains(own->report.build.laws, unit.law);
+}
+
+bool ArrayView::is_refused_for_its_format(TurbineId turbine, Seat seat, LocalTime now) const {
+  const std::optional<Heard>& own = replica(turbine, seat);
+  if (!own || own->report.role != Role::joining) return false;
+  const Formats speaks = own->report.build.formats;
+  return std::ranges::any_of(units_[turbine].replicas, [&](const auto& heard) {
+    if (!is_fresh(heard, now)) return false;
+    const Format format = heard->report.configuration.format;
+    return format > speaks.newest || (heard->report.whole && format < speaks.oldest());
+  });
 }
 
 std::vector<Cycle> ArrayView::cycles(LocalTime now) const {

@@ -54,7 +54,7 @@ struct Finished {
 class Gateway {
  public:
   // The incarnation is random and never zero. It also seeds the ids that the gateway makes.
-  Gateway(const GatewayCharter& charter, Incarnation incarnation);
+  Gateway(const GatewayCharter& charter, Incarnation incarnation, Formats formats = {});
 
   void receive(Bytes bytes, LocalTime arrived);
 
@@ -84,6 +84,7 @@ class Gateway {
   [[nodiscard]] const ArrayView& view() const { return view_; }
   // Whether it has sent anything lately. That is all that a candidate or a spare's monitor tells.
   [[nodiscard]] bool hears(Instance instance, LocalTime now) const;
+  [[nodiscard]] Formats formats() const { return endpoint_.formats(); }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
 
   // Takes new keys, or a new plan's turbines and links.

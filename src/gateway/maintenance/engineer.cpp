@@ -37,6 +37,9 @@ std::string page_of(const Fleet& fleet) {
     page += fmt::format(row, host.host, service_of(host), host.replicas, host.whole, host.leading,
                         host.planned_leading, builds_of(host), use.empty() ? "" : "  " + use);
   }
+  for (const auto& [format, units] : fleet.formats) {
+    page += fmt::format("{} units in format {}\n", units, format);
+  }
   return page +
          fmt::format("as seen by gateway {}, on {}\n", fleet.gateway, fleet.gateway_build.name);
 }
@@ -103,6 +106,10 @@ bool Engineer::set_drained(HostId host, bool drained) {
 
 bool Engineer::hand_back(std::optional<HostId> host) {
   return show_reconfiguration(client_.move_places(host), output_);
+}
+
+bool Engineer::raise_format(Format format) {
+  return show_reconfiguration(client_.reconfigure(format_path, format_order(format)), output_);
 }
 
 bool Engineer::await_whole(HostId host, Duration patience) {

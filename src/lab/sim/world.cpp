@@ -18,6 +18,7 @@ World::World(Stage& stage)
   for (const Instance instance : all_instances(stage.scenario, first)) {
     Process* added = processes_[instance] = &add_process(instance);
     added->set_plan(first);
+    if (stage.scenario.array.older_build) added->install(older_build);
     if (!contains(at_first, instance) || instance != first.planned(instance.node)) continue;
     stage.agenda.after(draw_between(stage.random, 0ms, start_spread),
                        [added] { added->set_wanted(true); });

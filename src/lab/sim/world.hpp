@@ -39,6 +39,7 @@ class World final : public Executor {
     each(instances, &Process::pause_before_send);
   }
   void resume(const Instances& instances) override { each(instances, &Process::resume); }
+  void set_build(Instance instance, Formats build) override { process(instance).install(build); }
   void flip_state_bit(Instance instance, std::size_t bit, bool anywhere) override {
     replica(instance).flip_state_bit(bit, anywhere);
   }
@@ -69,6 +70,7 @@ class World final : public Executor {
   }
   void set_drained(HostId host, bool drained) override { control_room_.set_drained(host, drained); }
   void hand_back(const std::vector<HostId>& hosts) override { control_room_.hand_back(hosts); }
+  void raise_format() override { control_room_.raise_format(); }
   void begin_stage() override { rollout_.ask_for_stage(); }
 
  private:

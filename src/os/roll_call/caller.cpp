@@ -9,6 +9,7 @@
 
 #include "os/entropy.hpp"
 #include "os/termination.hpp"
+#include "os/this_build.hpp"
 #include "os/true_clock.hpp"
 #include "os/udp_socket.hpp"
 #include "schedule/address.hpp"
@@ -89,7 +90,7 @@ class Caller {
   };
 
   [[nodiscard]] Stance stance_of(const RollAnswer& answer) const {
-    if (answer.build != build_) return Stance::other_build;
+    if (std::abs(answer.formats.newest - these_formats().newest) > 1) return Stance::other_build;
     return answer.plan.works_with(plan_) ? Stance::agrees : Stance::other_schedule;
   }
 
@@ -126,7 +127,6 @@ class Caller {
   }
 
   PlanVersion plan_;
-  Hash build_ = kind_of_this_build();
   UdpSocket socket_;
   Inbox inbox_;
   std::vector<std::deque<const LinkKeys*>> links_;  // for each hearing; the first is in use
@@ -174,7 +174,7 @@ std::string who_takes(Stance stance, std::span<const Hearing> hearings) {
 std::string describe_dissent(std::span<const Hearing> hearings) {
   if (const std::string build = who_takes(Stance::other_build, hearings); !build.empty()) {
     return fmt::format(
-        "this machine's build has other frames or disk records than "
+        "this machine's build has no format in common with "
         "that of {}; install the same package on both",
         build);
   }

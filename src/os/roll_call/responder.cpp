@@ -1,5 +1,6 @@
 #include "os/roll_call/responder.hpp"
 
+#include "os/this_build.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::os {
@@ -45,8 +46,10 @@ void Responder::answer(const Arrival& arrival, const UdpSocket& socket) const {
   const RollCall& call = message->body;
   const LinkKeys* keys = keyring_.find(call.to, call.from);
   if (keys != nullptr && message->is_by(*keys)) {
-    const RollAnswer answer{
-        .nonce = call.nonce, .plan = plan_, .build = build_, .held = true_now() - arrival.at};
+    const RollAnswer answer{.nonce = call.nonce,
+                            .plan = plan_,
+                            .formats = these_formats(),
+                            .held = true_now() - arrival.at};
     socket.send(call.reply_to, Encoded{Signed<RollAnswer>::with(*keys, answer)}.bytes());
   } else if (site_ips_.contains(call.reply_to.ip)) {
     const RollCallKind kind = keys != nullptr ? RollCallKind::answer : RollCallKind::no_such_link;
