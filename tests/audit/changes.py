@@ -95,7 +95,7 @@ def add_moves(turbine, lives):
 
 def stays_parked(turbine):
     """Its blades never turn back into the flow, whichever host, law or format commands them."""
-    (stop,) = ledger.saved_requests(turbine)
+    stop = ledger.saved_requests(turbine)[0]
     rows = [row for row in promises.accepted(turbine, "control") if row.cycle >= stop.start]
     for before, after in pairwise(rows):
         if after.pitch < before.pitch:

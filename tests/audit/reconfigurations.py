@@ -17,7 +17,7 @@ TURBINES, HOSTS, SPARES, SPARE_AFTER_S = 7, 4, 2, 1
 PARKED = TURBINES - 1  # stopped once, and then given no order
 GROWN_TURBINES, NEW_HOST = 9, HOSTS + SPARES
 FIRST_SPARE, SECOND_SPARE = HOSTS, HOSTS + 1
-OUTAGE_S = 0.45  # longer than a request lives, and shorter than a ride-through
+OUTAGE_S = 0.47  # longer than a request lives, and shorter than a ride-through
 OLDER_BUILD = {"TIDAL_ACT_AS_OLDER_BUILD": "1"}
 LAW, FIRST_LAW = "storm_control", "pitch_and_brake"
 

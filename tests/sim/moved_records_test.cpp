@@ -56,10 +56,10 @@ TEST_F(MovedRecords, AMoveWhileAnotherReplicaIsNotWholeBreaksP7) {
 
 // One holder's disk is lost in a power cut, and the unit is said to form again from nothing.
 TEST_F(MovedRecords, TheDiskOfTheReplacedHostExcusesNoLostSetpoint) {
-  Scenario made = scenario_with(R"({at_s = 0.1, do = "kill", target = "host:0"},
+  const Scenario made = scenario_with(R"({at_s = 0.1, do = "kill", target = "host:0"},
       {at_s = 1.8, do = "kill", target = "host:1", for_ms = 100, disk = "empty"},
-      {at_s = 1.8, do = "kill", target = ["host:2", "host:3"], for_ms = 100})");
-  made.array = scenario().array;
+      {at_s = 1.8, do = "kill", target = ["host:2", "host:3"], for_ms = 100})",
+                                      {.spares = 1});
   sim::Run cut = simulate(made);
   UnitEvidence& records = cut.evidence.units.at(0);
   Noted<Fault> old_disk = *std::ranges::find(records.faults, DiskFate::empty, &Fault::disk);

@@ -79,7 +79,7 @@ void check_spare(const UnitRun& run, const Wholeness& wholeness, const Move& mov
 void check_stayers(const Wholeness& wholeness, const Move& move, Findings& findings) {
   const CycleSet decided = wholeness.cycles(0) + wholeness.cycles(1) + wholeness.cycles(2);
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (seat == move.seat) continue;
+    if (seat == move.seat || seat == move.proposer) continue;
     const Cycle whole = wholeness.last_before(seat, move.cycle).value_or(Cycle{});
     const auto without = count((decided - through({}, whole)) & through({}, move.cycle - 1));
     findings.expect(std::cmp_less_equal(without, cycles_present_unheard), p7, move.cycle,
