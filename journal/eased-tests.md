@@ -108,3 +108,22 @@ Read by someone who wrote none of them, and who looked for a real violation that
 | A keyed order is dated by its second attempt if the first dies unread (`put_off_record`) | As strict as the promise now is. It does let an order undo a stop that came between those two attempts, which is the [documented gap](stops-and-starts.md#what-is-left). A first attempt that is read, or is still waiting, dates the order as before, and no later attempt than the second can. Its test asserts only that the checker is silent |
 | `leaps_before` in `latest_sending` | Slightly weaker, and no better bound is on record. In the last cycle before a leap, a replica that commands while unsure, or deputises before its admission, gets through if it is sure or admitted by the time that the turbine reads the command. The last cycle of every run had that slack already. Its proposal or vote is still judged exactly |
 | `Deputies.ServeNineTenths…HeavyLossCosts`, counting a sample as lost if nobody answered it | Was weaker. A replica that had the sample and stayed silent, or whose command was lost, counted as a lost sample too. So up to ten failures of deputies were forgiven, beside the three allowed. **Tightened:** it now forgives only samples of which the network lost all three copies. Those are 2 of 32 misses at horizon 0, and 4 of 4 at horizon 3 |
+
+## Reissued stops, moves, laws and formats
+
+Read by someone who wrote none of them. The question for each was whether a real violation now passes.
+
+| Change | Verdict |
+|---|---|
+| `is_too_soon` | No. It excuses a part of the cycles that were excused before, and at most 40 ms of true time |
+| `Deputies.ServeNineTenths…HeavyLossCosts`, by lost frames | No. Seed, workload and limits are the old ones. It forgives only a sample of which the network dropped all three copies, and nobody can command that cycle |
+| A gateway issues an expired stop again | P3 holds: it takes a new id only after a replica said `expired` and none said that it had the stop. But only the last id is recorded. If the first had applied too, the checker would leave that revision unjudged. The outside audit would find it, and now makes a stop expire |
+| A move is an outage of its seat | **Yes.** A move made while another replica was dead would have excused the stop that it caused. **Tightened** in `check_stayers`, with a test. Its first form also judged the proposer, and raised a false alarm for one that had just woken. One fault during a rightful move is still excused, as the promises now say |
+| Two lost disks count those of any past holder | **Yes.** A replaced host's disk and one real one excused a lost setpoint, which is the very loss that the order of a move prevents. **Tightened** in `was_relieved`, with a test that failed before |
+| Faults, clocks, births and holes are by holder | No. A process that holds no seat excuses less than before, and its decisions break P7 |
+| A solo command may be of the holder before or after a move | Slightly. For three cycles at most, an unsure or unadmitted sender passes if the other holder was sure and admitted. A command's record names no host |
+| The replay follows the unit's own notes of its law | **Yes**, in what is new. Commands are replayed across a switch, but a switch that nobody ordered, or one that a cold start forgot, passes. So does a format that went back. Orders to reconfigure are not recorded; the outside audit checks both over a power cut |
+| A crashed, slow or diverged law is taken on the unit's word, except in the simulator | **Yes.** A drill in which a stall is mistaken for a slow law keeps every promise, though it counts a latched stop. The outside audit fails on any `law_fault` |
+| Added and retired turbines have shorter windows | No for the others. An added one is judged from its first command, however late that comes |
+| Nothing checks that a move was ordered, or that no spare came when many hosts looked dead | Not new laxity, but held only by `tests/sim/moves_test.cpp` |
+| Existing tests | No limit, timing, workload or seed was eased. Two seeds were added. Pinned fingerprints of the plan and the law changed with them. The stories' laws now keep their pitch in range, with their memory as before |
