@@ -333,7 +333,7 @@ Inputs Replica::gather_inputs() const {
   Inputs inputs{.sample = sample_.input(),
                 .earlier = sample_.earlier,
                 .proposer = self_.seat,
-                .present = roster_.present(base.cycle),
+                .present = roster_.present(base.cycle, cycle()),
                 .law_diverged = divergence_.blames_law(cycle())};
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
     if (is_vacant(base.membership.members[seat])) inputs.present[seat] = false;

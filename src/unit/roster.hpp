@@ -23,11 +23,11 @@ class Roster {
   void forget(Seat seat) { peers_[seat] = {}; }
 
   // Call once a cycle. Time that this replica has slept through says little about the others.
+  // A clock that goes back takes its cycles off again, or they would be counted twice.
   void count_silence(Cycle now) {
-    constexpr std::int64_t longest_step = 10;
-    const std::int64_t step = std::clamp<std::int64_t>(now - counted_, 0, longest_step);
+    const std::int64_t step = std::min(now - counted_, longest_step);
     counted_ = now;
-    for (Peer& peer : peers_) peer.silent_cycles += step;
+    for (Peer& peer : peers_) peer.silent_cycles = std::max(peer.silent_cycles, -step) + step;
   }
   [[nodiscard]] std::int64_t silent_cycles(Seat seat) const { return peers_[seat].silent_cycles; }
 
@@ -62,10 +62,13 @@ class Roster {
   }
 
   // Who took part in the cycle `last` or the one before: one lost frame makes nobody absent.
-  [[nodiscard]] std::array<bool, replicas_per_unit> present(Cycle last) const {
+  // If that is long ago, as after an outage of the plant, it must not have fallen silent since.
+  [[nodiscard]] std::array<bool, replicas_per_unit> present(Cycle last, Cycle now) const {
     std::array<bool, replicas_per_unit> present{};
     for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      present[seat] = seat == self_ || last - peers_[seat].fit <= 1;
+      const Peer& peer = peers_[seat];
+      const bool is_gone = std::min(now - peer.fit, peer.silent_cycles) > longest_step;
+      present[seat] = seat == self_ || (last - peer.fit <= 1 && !is_gone);
     }
     return present;
   }
@@ -117,6 +120,8 @@ class Roster {
   }
 
  private:
+  static constexpr std::int64_t longest_step = 10;  // of a silence, in cycles
+
   struct Peer {
     Cycle heard;
     Cycle voted;

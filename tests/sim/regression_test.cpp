@@ -89,7 +89,12 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    6140270105064864,
                                                    7150270105121169,
                                                    7140270105051855,
-                                                   7140270105253423});
+                                                   7140270105253423,
+                                                   7160270105001492,
+                                                   7160270105005582,
+                                                   7160270105058489,
+                                                   7160270105092596,
+                                                   7160270105095190});
   for (const std::uint64_t seed : seeds) {
     for (const sim::Run& run : run_seed(seed)) {
       EXPECT_TRUE(run.passed()) << replay_command(seed) << '\n' << summarize(run);

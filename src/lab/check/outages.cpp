@@ -55,12 +55,16 @@ std::optional<TrueTime> turbine_back(const UnitRun& run, const CycleSet& served,
 
 // A new plant must wait for its unit if two replicas failed with it: until they are back and have
 // found the time, or for an engineer if two disks are gone. A fault that begins once the plant is
-// overdue adds nothing, and nor does any number of faults of one replica.
-std::optional<TrueTime> unit_ready(const UnitRun& run, const FaultsByStart& faults, TrueTime killed,
+// overdue adds nothing, and nor does any number of faults of one replica. A seat that has moved
+// cannot be filled without samples, so it counts as failed if the plant dies first.
+std::optional<TrueTime> unit_ready(const UnitRun& run, const Wholeness& wholeness,
+                                   const FaultsByStart& faults, TrueTime killed,
                                    TrueTime restarted) {
   const auto two_replicas = [](const auto& seats) { return seats[0] + seats[1] + seats[2] >= 2; };
   std::array<bool, turbine_seat + 1> hit{};
   std::array<bool, turbine_seat + 1> wiped{};
+  for (const Move& move : run.holders.moves())
+    hit.at(move.seat) |= wholeness.is_unfilled(move, killed);
   TrueTime calm = restarted;
   TrueTime ready = restarted;
   for (const Noted<Fault>& fault : faults) {
@@ -77,8 +81,9 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const FaultsByStart& faul
 }
 
 // The last moment at which the node can count as lost.
-std::optional<TrueTime> deadline(const UnitRun& run, const FaultsByStart& faults,
-                                 const Noted<Fault>& fault, TrueTime ended) {
+std::optional<TrueTime> deadline(const UnitRun& run, const Wholeness& wholeness,
+                                 const FaultsByStart& faults, const Noted<Fault>& fault,
+                                 TrueTime ended) {
   if (fault.seat == turbine_seat && fault.kind == FaultKind::clock) {
     // A turbine whose clock went back opens no cycle until that clock has caught up. If that
     // outlasts the allowance, its unit still needs a few samples to resume.
@@ -89,7 +94,7 @@ std::optional<TrueTime> deadline(const UnitRun& run, const FaultsByStart& faults
   if (fault.seat != turbine_seat || fault.kind != FaultKind::kill) {
     return ended + recovery_allowance;
   }
-  std::optional<TrueTime> resumed = unit_ready(run, faults, fault.at, ended);
+  std::optional<TrueTime> resumed = unit_ready(run, wholeness, faults, fault.at, ended);
   const Cycle restart = run.timeline.cycle_at(ended);
   for (const auto& decision : run.evidence.decisions) {
     if (decision.cycle > restart) resumed = std::min(decision.at, resumed.value_or(decision.at));
@@ -149,6 +154,11 @@ std::optional<Cycle> Wholeness::last_before(Seat seat, Cycle cycle) const {
   return before.empty() ? std::nullopt : std::optional{last_of(*before.rbegin())};
 }
 
+bool Wholeness::is_unfilled(const Move& move, TrueTime time) const {
+  return move.at <= time &&
+         time < first_from(move.seat, move.at, move.cycle).value_or(TrueTime::max());
+}
+
 PlantRestarts::PlantRestarts(const UnitRun& run, const std::vector<Outage>& outages)
     : on_record_(run.info.is_experiment()) {
   for (const Outage& outage : outages) {
@@ -189,7 +199,7 @@ std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
     if (!fault.until) continue;
     outage.back = fault.seat == turbine_seat ? turbine_back(run, served, fault.kind, *fault.until)
                                              : replica_back(run, wholeness, fault, *fault.until);
-    for (const auto end : {outage.back, deadline(run, by_start, fault, *fault.until)}) {
+    for (const auto end : {outage.back, deadline(run, wholeness, by_start, fault, *fault.until)}) {
       if (end) outage.lost = outage.lost & through(*first, run.timeline.cycle_at(*end));
     }
   }

@@ -26,6 +26,9 @@ class Wholeness {
   [[nodiscard]] std::optional<TrueTime> first_from(Seat seat, TrueTime time,
                                                    Cycle cycle = {}) const;
   [[nodiscard]] std::optional<Cycle> last_before(Seat seat, Cycle cycle) const;
+
+  // Whether the seat had moved by then, and had not been whole since.
+  [[nodiscard]] bool is_unfilled(const Move& move, TrueTime time) const;
   [[nodiscard]] const CycleSet& cycles(Seat seat) const { return cycles_.at(seat); }
 
  private:

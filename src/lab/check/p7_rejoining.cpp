@@ -11,16 +11,18 @@ constexpr PromiseId p7 = PromiseId::p7;
 // majority goes without deciding.
 constexpr std::int64_t aftermath_cycles = 5;
 
-// A move waits for the disks of both other replicas.
-bool moves_during(const UnitRun& run, Seat seat, const Noted<Fault>& fault) {
+// A move waits for the disks of both other replicas, for as long as its seat is not filled.
+bool moves_during(const UnitRun& run, const Wholeness& wholeness, Seat seat,
+                  const Noted<Fault>& fault) {
   return std::ranges::any_of(run.holders.moves(), [&](const Move& move) {
-    return move.seat == seat && fault.at < move.at + recovery_allowance &&
-           move.at < fault.until.value_or(TrueTime::max());
+    if (move.seat != seat || fault.until.value_or(TrueTime::max()) <= move.at) return false;
+    return fault.at < move.at + recovery_allowance || wholeness.is_unfilled(move, fault.at);
   });
 }
 
 // The cycles in which the unit was deciding, and nothing stood in this replica's way.
-CycleSet left_alone(const UnitRun& run, const CycleSet& deciding, Seat seat) {
+CycleSet left_alone(const UnitRun& run, const Wholeness& wholeness, const CycleSet& deciding,
+                    Seat seat) {
   CycleSet cycles = deciding;
   for (const auto& fault : run.faults) {
     switch (fault.kind) {
@@ -32,7 +34,7 @@ CycleSet left_alone(const UnitRun& run, const CycleSet& deciding, Seat seat) {
       case FaultKind::slow_disk:
       case FaultKind::full_disk:
       case FaultKind::failing_disk:
-        if (fault.seat != seat && !moves_during(run, seat, fault)) continue;
+        if (fault.seat != seat && !moves_during(run, wholeness, seat, fault)) continue;
         break;
       default: break;  // it takes both of the others to admit a replica
     }
@@ -87,7 +89,8 @@ void check_recovery(const UnitRun& run, const History& history, const Wholeness&
   }
   const auto allowed = static_cast<std::uint64_t>(run.cycles_in(recovery_allowance));
   for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    for (const CycleRun& out : left_alone(run, deciding, seat) - wholeness.cycles(seat)) {
+    for (const CycleRun& out :
+         left_alone(run, wholeness, deciding, seat) - wholeness.cycles(seat)) {
       findings.expect(count(out) <= allowed || waited_for_disk(run, seat, out), p7, first_of(out),
                       "replica {} was left alone for {} cycles, and was not whole in any", seat,
                       count(out));
