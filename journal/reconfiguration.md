@@ -52,6 +52,17 @@ pass for the failure of one, since it also takes away those who would report it.
 
 Left as it is: a spare ignores zones.
 
+## Five seeds in 100,000
+
+A campaign on `181a966` found two faults of the replica, which both concern when a spare may step in, and two of the checker.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 7160270105092596 | Both survivors' clocks leapt forward and back, and each leap forward counted as silence. A spare got the seat after 52 cycles, not 67 | A clock that goes back takes its cycles off the count |
+| 7160270105058489 | A replica lost its voice while the plant was away. The first step after that marked it present, for a vote that was 121 cycles old | An old vote counts only if its sender has been heard in the last ten cycles |
+| 7160270105005582, 7160270105095190 | A move waited six and seven seconds for a disk with one fault after another, as it must. The checker allowed only for faults that began in the first two | A disk fault excuses its own cycles for as long as the seat is not filled |
+| 7160270105001492 | The plant died before a moved seat was filled, and a second replica died before it sampled again. The checker did not count the seat as lost | It counts as a restart at that moment would |
+
 ## On separate machines
 
 One run of `f116052` on rented 4-core VMs: 20 turbines on four hosts and a spare, a cycle of 15 ms, `spare_after_s = 5`, and 100 setpoints a second
