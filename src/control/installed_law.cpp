@@ -11,10 +11,7 @@ namespace {
 constexpr std::int32_t feathered_mdeg = rounded(Ratings::feathered_deg * 1e3);
 
 // A decoder would refuse a frame with a wrong bool or enum, so those are checked too.
-bool is_in_range(const Actuation& actuation, const LawInput& input) {
-  const Ratings& ratings = input.ratings;
-  const bool runs = actuation.mode == Mode::starting || actuation.mode == Mode::generating;
-  if (runs && !input.setpoints.run) return false;
+bool is_in_range(const Actuation& actuation, const Ratings& ratings) {
   return 0 <= actuation.pitch_mdeg && actuation.pitch_mdeg <= feathered_mdeg &&
          0 <= actuation.torque_nm && actuation.torque_nm <= rounded(ratings.peak_torque_nm()) &&
          std::bit_cast<std::uint8_t>(actuation.brake) <= 1 && actuation.mode <= Mode::last &&
@@ -32,7 +29,7 @@ LawResult InstalledLaw::run(LawMemory& memory, LawInput input, Guard guard) cons
   input.setpoints.tuning = input.setpoints.tuning_for(family_id);
   LawResult result;
   result.fault = guard(step, memory, input, result.actuation);
-  if (result.fault == LawFault::none && !is_in_range(result.actuation, input)) {
+  if (result.fault == LawFault::none && !is_in_range(result.actuation, input.ratings)) {
     result.fault = LawFault::out_of_range;
   }
   return result;

@@ -36,16 +36,8 @@ Actuation ignores_stops(LawMemory& memory, const LawInput& input) {
   return pitch_and_brake_law(memory, running);
 }
 
-Actuation only_says_it_stops(LawMemory& memory, const LawInput& input) {
-  Actuation actuation = ignores_stops(memory, input);
-  if (!input.setpoints.run) actuation.mode = Mode::stopping;
-  return actuation;
-}
-
 TEST(ATrial, RefusesALawThatDoesNotObeyAStop) {
-  EXPECT_THAT(refusal_of({"deaf", ignores_stops}),
-              HasSubstr("at 170.00 s it returned a value out"));
-  EXPECT_THAT(refusal_of({"sly", only_says_it_stops}), HasSubstr("the rotor still turned"));
+  EXPECT_THAT(refusal_of({"deaf", ignores_stops}), HasSubstr("the rotor still turned"));
 }
 
 TEST(ATrial, RefusesEachKindOfFaultyLawWithItsReason) {

@@ -88,6 +88,8 @@ TEST(Regression, EverySeedThatEverFailedPasses) {
                                                    6140270105030804,
                                                    6140270105064864,
                                                    7150270105121169,
+                                                   7160270105029121,
+                                                   7160270105070363,
                                                    7140270105051855,
                                                    7140270105253423});
   for (const std::uint64_t seed : seeds) {

@@ -52,13 +52,13 @@ TEST_F(SiteStage, ThatWouldUndoOrRenumberIsRefused) {
   EXPECT_THAT(refusal({.hosts = {"6"}}), HasSubstr("only on loopback"));
 }
 
-TEST_F(SiteStage, ReachesOldHostsThenNewOnesThenPlantsThenGateways) {
+TEST_F(SiteStage, ReachesOldHostsThenNewOnesThenGatewaysThenPlants) {
   using Groups = std::vector<std::vector<std::string>>;
   EXPECT_EQ(reload_order(after(growth_)),
             (Groups{{"10.0.3.1", "10.0.3.2", "10.0.3.3", "10.0.3.4", "10.0.4.1"},
                     {"10.0.0.1"},
-                    {"10.0.2.1"},
-                    {"10.0.1.1"}}));
+                    {"10.0.1.1"},
+                    {"10.0.2.1"}}));
   const ArrayConfig smaller =
       with_stage(after({.retired_hosts = {0, 4}}), {.retired_turbines = {0}});
   EXPECT_EQ(reload_order(smaller),

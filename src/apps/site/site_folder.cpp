@@ -79,9 +79,10 @@ bool SiteFolder::reload(const std::string& address) const {
 
 // A new unit takes the array's time from other units' replicas, so all of those must have their
 // links before its turbine starts. A new host calls the roll of the old ones, so it follows them.
-// Gateways come last, and never miss a turbine. For the same reason they are the first to lose one.
+// Gateways come before plants, so that no turbine runs which an order to stop "all" would miss.
+// When turbines are retired, hosts come last.
 std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config) {
-  enum Group : std::uint8_t { old_hosts, new_hosts, plants, gateways, count };
+  enum Group : std::uint8_t { old_hosts, new_hosts, gateways, plants, count };
   const ArrayConfig before = before_last_stage(config);
   std::vector<std::vector<std::string>> groups(count);
   for (const std::string& address : os::machine_addresses(config)) {
@@ -92,7 +93,9 @@ std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config) {
     if (!share.plants.empty()) group = plants;
     groups[group].push_back(address);
   }
-  if (config.retired_turbines != before.retired_turbines) std::ranges::reverse(groups);
+  if (config.retired_turbines != before.retired_turbines) {
+    return {groups[gateways], groups[plants], groups[new_hosts], groups[old_hosts]};
+  }
   return groups;
 }
 

@@ -72,7 +72,7 @@ AuditQuery query_in(const Call& call) {
 
 LedgerRoutes::LedgerRoutes(Router& router, Ledgers& ledgers,
                            std::span<const GatewayConfig> gateways, std::uint16_t own_index)
-    : ledgers_(ledgers), gateways_(gateways), own_index_(own_index) {
+    : ledgers_(ledgers), gateways_(gateways.begin(), gateways.end()), own_index_(own_index) {
   router.add("GET", "/api/v1/gateways", Right::none, &LedgerRoutes::get_gateways, this);
   router.add("POST", "/api/v1/trust", Right::engineer, &LedgerRoutes::trust_disk, this);
   router.add("GET", "/api/v1/audit", Right::view, &LedgerRoutes::get_audit, this);

@@ -21,7 +21,7 @@ class LedgerRoutes {
   Ledger& ledger_in(const Call& call);
 
   Ledgers& ledgers_;
-  std::span<const GatewayConfig> gateways_;
+  std::vector<GatewayConfig> gateways_;  // a copy, as the plan is replaced at each reload
   std::uint16_t own_index_;
 };
 

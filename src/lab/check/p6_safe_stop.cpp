@@ -70,11 +70,25 @@ void check_no_guess(const UnitRun& run, const Votes& votes, const CycleSet& down
   }
 }
 
+// Whether it had started, or been given the seat, and had yet to be admitted.
+bool is_newcomer(const UnitRun& run, Seat seat, TrueTime time) {
+  const Noted<Event>* last = nullptr;
+  for (const Noted<Event>& event : run.evidence.events) {
+    const bool tells = event.kind == EventKind::started || event.kind == EventKind::seated ||
+                       event.kind == EventKind::admitted;
+    if (!tells || event.seat != seat || event.at > time || !run.holders.is_by_holder(event))
+      continue;
+    if (last == nullptr || event.at >= last->at) last = &event;
+  }
+  return last != nullptr && last->kind != EventKind::admitted;
+}
+
 // The watchdog is for when nobody is left. A replica that is, and is well, must ask first.
 void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
                          const CycleSet& down, Findings& findings) {
-  for (const Judged& stop : run.evidence.commands) {
+  for (const Noted<Judged>& stop : run.evidence.commands) {
     if (!is_accepted(stop) || stop.kind == CommandKind::control) continue;
+    if (stop.cycle > last_of(run.window)) continue;  // a retired turbine's replicas are ended
     const CycleRun lately = through(stop.cycle - most_cycles_to_stop, stop.cycle);
     std::array<bool, turbine_seat + 1> troubled{};
     for (const Outage& outage : outages) {
@@ -82,6 +96,9 @@ void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
     }
     const bool one_survivor = std::ranges::count(troubled, true) == 2 && !troubled[turbine_seat];
     if (one_survivor && holds(down, stop.cycle) && holds(down, stop.cycle - 2)) {
+      const auto survivor =
+          static_cast<Seat>(std::ranges::find(troubled, false) - troubled.begin());
+      if (is_newcomer(run, survivor, stop.at)) continue;
       findings.expect(stop.kind == CommandKind::safe_stop, p6, stop.cycle,
                       "the last replica left the stop to the watchdog");
     }

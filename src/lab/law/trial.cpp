@@ -90,7 +90,7 @@ std::optional<std::string> fault_in(const LawResult& result, const Ratings& rate
     return "it is too slow for its slot: a step did not return";
   return fmt::format(
       "it returned a value out of range: pitch {} degrees, torque {} Nm; they may be 0 to {} and 0 "
-      "to {:.0f}, with a valid trip, and a mode that does not run against an order to stop",
+      "to {:.0f}, with a valid mode and trip",
       result.actuation.pitch_mdeg / 1e3, result.actuation.torque_nm, Ratings::feathered_deg,
       rated.peak_torque_nm());
 }

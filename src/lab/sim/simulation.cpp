@@ -83,7 +83,7 @@ class Simulation {
  private:
   // The checker takes it for a hog that never leaves, and so demands safety but no service.
   void record_overload() {
-    for (TurbineId unit = 0; unit < schedule_.config.turbines; ++unit) {
+    for (TurbineId unit = 0; unit < world_.rollout().plans().back().config.turbines; ++unit) {
       for (Seat seat = 0; seat <= turbine_seat; ++seat) {
         const NodeId node{unit, seat};
         if (stage_.overload.strikes(node)) {
