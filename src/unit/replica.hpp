@@ -225,6 +225,7 @@ class Replica {
   Divergence divergence_;
   Epoch highest_epoch_;    // that anyone is known to have promised or used
   Assignment assignment_;  // the endpoint's, as last seen
+  Format turbine_format_ = 0;
   bool holds_seat_ = false;
   bool is_leaving_ = false;       // some disk has it that its seat is to move, so it founds nothing
   std::uint32_t idle_wakes_ = 0;  // as a candidate
@@ -245,7 +246,6 @@ class Replica {
   Proposal own_proposal_;  // of this cycle, if it has proposed
   Founding founding_;
   decltype(Report::recorded) recorded_;
-  Format turbine_format_ = 0;
 
   Endpoint endpoint_;
   RequestDesk desk_;

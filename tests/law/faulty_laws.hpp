@@ -17,7 +17,7 @@ Actuation law(LawMemory& memory, const LawInput& input) {
 
 inline void overpitch(Actuation& actuation) { actuation.pitch_mdeg = 90'001; }
 
-[[gnu::no_sanitize("undefined")]] inline void crash(Actuation& /*actuation*/) { __builtin_trap(); }
+inline void crash(Actuation& /*actuation*/) { __builtin_trap(); }
 
 inline void loop_for_ever(Actuation& actuation) {
   volatile std::int32_t& pitch_mdeg = actuation.pitch_mdeg;

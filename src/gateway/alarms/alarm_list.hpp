@@ -18,8 +18,7 @@ struct AlarmQuery {
 
 class AlarmList {
  public:
-  AlarmList(const AlarmBook& book, const ArrayConfig& config)
-      : book_(book), config_(config) {}
+  AlarmList(const AlarmBook& book, const ArrayConfig& config) : book_(book), config_(config) {}
 
   [[nodiscard]] nlohmann::json describe(const Alarm& alarm, const Calendar& now) const;
   [[nodiscard]] nlohmann::json counts(const Calendar& now) const;

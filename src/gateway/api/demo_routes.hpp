@@ -10,7 +10,8 @@ namespace tidal::gateway {
 class DemoRoutes {
  public:
   // `demo` is null on a site, where there is then no way to ask for a fault.
-  DemoRoutes(Router& router, const ArrayView& array, const ArrayConfig& config, const os::DemoBlock* demo);
+  DemoRoutes(Router& router, const ArrayView& array, const ArrayConfig& config,
+             const os::DemoBlock* demo);
 
  private:
   void get_demo(const Call& call) const;

@@ -81,7 +81,8 @@ void record_second(Database& database, Seconds second,
                    std::span<const std::vector<Readings>> surveys) {
   std::vector<Mean> means(surveys.back().size());  // the array may have grown in this second
   for (const std::vector<Readings>& survey : surveys) {
-    for (std::size_t series = 0; series < survey.size(); ++series) means[series].add(survey[series]);
+    for (std::size_t series = 0; series < survey.size(); ++series)
+      means[series].add(survey[series]);
   }
   const auto [newest] =
       database.query<std::optional<std::int64_t>>("SELECT max(at) FROM trends WHERE step = 1")[0];

@@ -150,7 +150,8 @@ Scenario with_an_upgrade(Scenario scenario, Dice& dice) {
   scenario.array.older_build = true;
   Targets machines;
   const auto add = [&](Selector::Kind kind) {
-    for (std::uint16_t number = 0; number < population(kind, scenario.array); ++number) {
+    const auto count = static_cast<std::uint16_t>(population(kind, scenario.array));
+    for (std::uint16_t number = 0; number < count; ++number) {
       machines.push_back({.kind = kind, .number = number});
     }
   };
