@@ -119,11 +119,11 @@ TEST(Spares, AReplicaThatHasJustBeenAdmittedIsNotEndedAsAStaleCandidate) {
   }
 }
 
-// Host 0 hears the first proposal after the plant's outage, but has long been unheard itself.
+// Host 1 hears the first proposal after the plant's outage, but has long been unheard itself.
 TEST(Spares, AReplicaThatFellSilentWhileThePlantWasAwayIsNotWholeAgain) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "plant", for_ms = 10},
-      {at_s = 1, do = "cut", target = "host:0", one_way = true, for_ms = 1500})",
-                        {.duration_s = 4, .spares = 1});
+      {at_s = 1.2, do = "cut", target = "host:1", one_way = true, for_ms = 1500})",
+                        {.duration_s = 4, .setpoints_per_s = 0, .spares = 1});
   EXPECT_EQ(moves_to(3, run), 1);
 }
 
@@ -131,19 +131,20 @@ TEST(Spares, AMoveWaitsForADiskThatFillsAgainAndAgain) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
       {at_s = 0.5, do = "full_disk", target = "host:1", for_ms = 2500},
       {at_s = 2.9, do = "full_disk", target = "host:1", for_ms = 2500})",
-                        {.duration_s = 6, .spares = 1});
+                        {.duration_s = 6, .setpoints_per_s = 0, .spares = 1});
   EXPECT_EQ(moves_to(3, run), 1);
   EXPECT_TRUE(run.report.recovered());
 }
 
 // With host 2 dead as well, the new plant finds only one member.
 TEST(Spares, ASeatThatIsVacantWhenThePlantDiesCountsAsALostReplica) {
-  const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
-      {at_s = 0.5, do = "full_disk", target = "host:1", for_ms = 500},
-      {at_s = 0.9, do = "kill", target = "plant", for_ms = 10},
-      {at_s = 1.5, do = "kill", target = "host:2", for_ms = 2000})",
-                        {.duration_s = 5, .spares = 1});
-  EXPECT_EQ(moves_to(3, run), 1);
+  const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0", for_ms = 900},
+      {at_s = 2.9, do = "full_disk", target = "host:1", for_ms = 500},
+      {at_s = 3, do = "hand_back", target = "host:0"},
+      {at_s = 3.3, do = "kill", target = "plant", for_ms = 10},
+      {at_s = 4, do = "kill", target = "host:2", for_ms = 2000})",
+                        {.duration_s = 8, .setpoints_per_s = 0, .spares = 1});
+  EXPECT_EQ(moves_to(0, run), 1);
   EXPECT_TRUE(run.report.recovered());
 }
 
