@@ -11,6 +11,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+from collections import namedtuple
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
@@ -40,6 +41,8 @@ from upkeep import await_service, has_own_network
 from whereabouts import Whereabouts
 from witness import Witness
 
+Move = namedtuple("Move", "cycle seat old new")
+
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
@@ -48,7 +51,10 @@ def parse_arguments():
     add("--seed", type=int, default=1)
     add("--out", type=Path, help="a new folder to keep; by default one is kept only on a finding")
     add("--only", choices=["record", "judge"], help="do one half, in --out")
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.only and not arguments.out:
+        parser.error("--only needs --out")
+    return arguments
 
 
 def change(farm, seed):
@@ -83,14 +89,22 @@ def record_run(tidal, folder, seed):
 
 
 def add_moves(turbine, lives):
-    """A move is a restart of its seat: lost until it is whole, which may take 2 s."""
-    for life in lives:
-        for row in evidence.csv_rows(life / "moves.csv", [turbine.number]):
-            cycle, seat = int(row[1]), int(row[2])
-            wholes = [event for event in turbine.events if event.name == "whole"]
-            whole = min(promises.within(wholes, seat, cycle, cycle + promises.LOST_LIMIT) or [cycle])
-            move = evidence.Fault("move", {seat}, True, cycle, None, None, cycle, whole)
-            turbine.faults.append(move)
+    """A move is a restart of its seat. Only the stalls of a seat's holder excuse anything."""
+    rows = (
+        row for life in lives for row in evidence.csv_rows(life / "moves.csv", [turbine.number])
+    )
+    moves = [Move(*map(int, row[1:])) for row in rows]
+    wholes = [event for event in turbine.events if event.name == "whole"]
+    for cycle, seat, *_ in moves:
+        whole = min(promises.within(wholes, seat, cycle, cycle + promises.LOST_LIMIT) or [cycle])
+        turbine.faults.append(evidence.Fault("move", {seat}, True, cycle, None, None, cycle, whole))
+
+    def is_of_holder(stall):
+        own = [move for move in moves if move.seat == stall.node]
+        holders = [move.old for move in own[:1]] + [it.new for it in own if it.cycle <= stall.begin]
+        return not holders or holders[-1] == stall.host
+
+    turbine.stalls = list(filter(is_of_holder, turbine.stalls))
 
 
 def stays_parked(turbine):
@@ -111,7 +125,8 @@ def judge_turbine(record, lives, number):
         for chore in record["planned"]
     ]
     breaches = list(planned.needless_misses(turbine, chores))
-    breaches += {f"law fault {it.row['law_fault']}" for it in turbine.readings if "law_fault" in it.row}
+    faults = {reading.row.get("law_fault") for reading in turbine.readings} - {None}
+    breaches += (f"its law was given up as {fault}" for fault in faults)
     if number == PARKED:
         breaches += stays_parked(turbine)
         last = promises.accepted(turbine, "control")[-1]

@@ -26,7 +26,7 @@ Request = namedtuple("Request", "name change sent expiry answers seen knew", def
 Claim = namedtuple("Claim", "source revision values sent got")
 Reading = namedtuple("Reading", "sent got row life sent_s got_s")
 Fault = namedtuple("Fault", "name seats kills begin held released end healed")
-Stall = namedtuple("Stall", "node begin end")
+Stall = namedtuple("Stall", "node begin end host", defaults=[None])
 
 
 @dataclass
@@ -208,7 +208,7 @@ def add_faults(turbine, calendar, record):
         if node[0] == "plant" or node[:2] == ["turbine", number]:
             who = "plant" if node[0] == "plant" else node[2]
             for begin, end in stalls_of(stays, record["stalls"]):
-                turbine.stalls.append(place_stall(turbine, who, begin, end))
+                turbine.stalls.append(place_stall(turbine, who, begin, end)._replace(host=node[-1]))
 
 
 def answered_readings(record):

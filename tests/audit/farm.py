@@ -45,6 +45,11 @@ def node_of(pid):
     return None
 
 
+def host_of(pid):
+    """A controller's title ends with it. Two hosts may run a process for one seat."""
+    return int(Path(f"/proc/{pid}/cmdline").read_text().replace("\0", " ").split()[-1])
+
+
 class Farm:
     """A node is ("turbine", turbine, seat), ("gateway", n) or ("plant", n)."""
 

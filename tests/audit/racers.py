@@ -115,7 +115,9 @@ def a_stop_is_refused_only_without_a_majority(record):
     for request, attempt, result in answered(record):
         if request["change"] != {"run": False} or result["outcome"] == "saved":
             continue
-        if not any(it["begin"] < attempt["got"] and attempt["sent"] < it["healed"] for it in outages):
+        if not any(
+            it["begin"] < attempt["got"] and attempt["sent"] < it["healed"] for it in outages
+        ):
             yield f"a stop was not saved, though its unit had a majority: {result}"
 
 

@@ -77,7 +77,9 @@ class Reconfigurer(Engineer):
             self.farm.launch(machine, **self._build)
 
     def _succeed(self, *words):
-        self._expect(self.farm.status_of(*words) == 0, f"`tidal {words[0]}` fails; see commands.log")
+        self._expect(
+            self.farm.status_of(*words) == 0, f"`tidal {words[0]}` fails; see commands.log"
+        )
 
     def _note(self, turbine, change):
         request = {"path": "/setpoints", "body": change | {"turbines": [turbine]}}

@@ -8,7 +8,7 @@ import os
 import time
 from itertools import pairwise
 
-from farm import node_of, stat_fields
+from farm import host_of, node_of, stat_fields
 from witness import STALL_S
 
 PERIOD_S = 0.01
@@ -24,7 +24,7 @@ class Whereabouts:
         multiprocessing.Process(target=follow, args=[os.getpid(), far_end], daemon=True).start()
 
     def finish(self):
-        """Each node, with its stays as [first seen, last seen, cores]."""
+        """Each node and any host of it, with its stays as [first seen, last seen, cores]."""
         self._pipe.send(None)
         return self._pipe.recv()
 
@@ -59,8 +59,9 @@ def follow(audit, pipe):
         pids, now = [int(name) for name in os.listdir("/proc") if name.isdigit()], time.monotonic()
         first_seen = {pid: first_seen.get(pid, now) for pid in pids}
         for pid in (pid for pid in pids if now - first_seen[pid] < SETTLING_S):
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, IndexError):
                 if (node := node_of(pid)) and int(stat_fields(stat_fields(pid)[1])[1]) == audit:
+                    node += (host_of(pid),) if node[0] == "turbine" else ()
                     followed[node] = urgent_threads(pid, pinned)
                     if not followed[node] and node[0] != "gateway":
                         first_seen[pid] = now
