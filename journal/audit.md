@@ -78,3 +78,29 @@ replica faults, 2.6 million commands, 136 of deputies, 2,287 released stops and 
 
 `upkeep.py` found that gateways crashed under libfaketime. That library opens a file before `main`, and a
 child took any open descriptor 6 for a drill's shared memory. It now takes only memory that has no name.
+
+## While the array changes
+
+`changes.py` was written after reading the code of moves, stages and formats. No run lost a saved
+setpoint or let an order undo a stop. These were found, all by reading but the first:
+
+| Finding | Now |
+|---|---|
+| After a new plan or keyring, `GET /api/v1/gateways` read freed memory. It showed only under load | mended |
+| New turbines ran before the gateways knew of them, so a stop for "all" got a 200 without them | gateways reload first. New turbines still start in a farm that was stopped |
+| A law that ignores `run` passed `tidal law test` | refused there. A switch from the console or by HTTP runs no test |
+| The first cure for that checked the law's mode in service. One spiked reading then made the shipped law a `faulty_law`, and the checker's replay agreed | withdrawn |
+| With two seats on spares and the third host dead, a restarted gateway could not stop the turbine | two spares that agree are believed |
+| A hand-back evicted a whole replica for a host that lacked the law | refused |
+| A format was raised though the idle spare lacked it, and no spare came afterwards | refused |
+| A keyed repeat for "all" gets a 422 after a growth | documented |
+| `tidal retire` takes a safe stop for rest, and an order to run can still come before the reload | open; the watchdog then stops the turbine |
+| An undrain does not cancel a drain that is still waiting in a gateway | open; the campaign's engineer now undrains at the end |
+
+After the mending, seeds 1 to 5 were run once each. **Seed 1 had a finding:** one turbine missed one
+cycle during a hand-back. Six cores stalled for that whole cycle, two of them the plant's, and no replica
+did anything in it. The sample was probably held up after it had been stamped as on time. The rule
+excuses the plant only for a late stamp, and was left as it is.
+
+That run also showed a fault of the audit. It followed whichever process had last started for a seat,
+and lost sight of the holder. It now follows each host's, and counts only the holder's stalls.

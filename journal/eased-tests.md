@@ -126,4 +126,5 @@ Read by someone who wrote none of them. The question for each was whether a real
 | A crashed, slow or diverged law is taken on the unit's word, except in the simulator | **Yes.** A drill in which a stall is mistaken for a slow law keeps every promise, though it counts a latched stop. The outside audit fails on any `law_fault` |
 | Added and retired turbines have shorter windows | No for the others. An added one is judged from its first command, however late that comes |
 | Nothing checks that a move was ordered, or that no spare came when many hosts looked dead | Not new laxity, but held only by `tests/sim/moves_test.cpp` |
-| Existing tests | No limit, timing, workload or seed was eased. Two seeds were added. Pinned fingerprints of the plan and the law changed with them. The stories' laws now keep their pitch in range, with their memory as before |
+| A last replica need not ask for the stop if it is a newcomer, or after the judged window | Hardly. Only a member ever asks, and the watchdog is still held to its limit. The window ends half a cycle before the run |
+| Existing tests | No limit, timing, workload or seed was eased. Four seeds were added. Pinned fingerprints of the plan and the law changed with them. The stories' laws now keep their pitch in range, with their memory as before |

@@ -72,7 +72,7 @@ def stalled(turbine, first, last):
     """The nodes that a stall of the machine excuses in any of these cycles. It excuses those that
     it overlaps and one after, but the plant only where its sample was late or absent."""
     nodes = set()
-    for node, begin, end in turbine.stalls:
+    for node, begin, end, _ in turbine.stalls:
         if begin < last + 1 and first - 1 < end:
             low, high = max(first, math.floor(begin)), min(last, math.ceil(end))
             if node != "plant" or was_late(turbine, low, high):
