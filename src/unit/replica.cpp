@@ -167,7 +167,8 @@ void Replica::flip_state_bit(std::size_t bit, bool anywhere) {
 }
 
 // Left out are buffers that each wake fills anew, and what is only shown to people.
-Regions Replica::regions() {
+// A flag that is read here may be the very one whose bit has flipped.
+__attribute__((no_sanitize("bool"))) Regions Replica::regions() {
   Regions regions;
   add_region(regions, self_, gateways_);
   add_region(regions, clock_, clock_state_);

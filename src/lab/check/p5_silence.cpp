@@ -90,8 +90,8 @@ void check_clocks(const UnitRun& run, const std::vector<Outage>& outages, Findin
 // A command was sent no later than it arrived. But its turbine's clock may have gone back since the
 // cycle of arrival was opened, so that is also reckoned backwards from the next sample, and the
 // later date is taken. If there is no such sample, or the count leaps before it, only the time of
-// the note is known. A solo command may leave in the very wake in which its sender becomes sure, so
-// it is also allowed the error of the turbine's clock.
+// the note is known. A command may leave in the very wake in which its sender becomes sure, so it
+// is also allowed the error of the turbine's clock.
 TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command) {
   const Notes<Sampled>& samples = run.evidence.samples;
   const auto next = std::ranges::lower_bound(samples, command.at, {}, &Noted<Sampled>::at);
@@ -99,8 +99,8 @@ TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command) {
   if (run.timeline.leaps_before(next->cycle)) return command.at;
   const Duration before = run.info.timing.cycle * (next->cycle - command.arrival_cycle);
   const TrueTime backwards = run.timeline.start_of(next->cycle) - before + command.arrival;
-  const Duration error = command.is_solo() ? run.info.timing.clock_bound : 0ns;
-  return std::max(run.timeline.arrival_of(command), std::min(backwards, command.at)) + error;
+  return std::max(run.timeline.arrival_of(command), std::min(backwards, command.at)) +
+         run.info.timing.clock_bound;
 }
 
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
