@@ -78,3 +78,24 @@ One run of `f116052` on rented 4-core VMs: 20 turbines on four hosts and a spare
 
 No cycle was missed from the first cut until the blackout. Before it, 26 were, one at a time and at two moments. `tidal check` found no broken promise, and none of 8,539 saved
 setpoints was lost. The 1,399 whose outcome was unknown were sent during the blackout.
+
+## The last campaign
+
+300,000 fresh seeds on `5edd31e` (from 7160270107000000), with spares, stages, laws and upgrades among the other faults, gave six failures. We traced each, and
+none is a fault of the system.
+
+| Seed, after 7160270107 | Reported | What happened |
+|---|---|---|
+| 144567, 205138 | no recovery | An upgrade's restarts overlapped spoilt disks, so two were lost. The unit rightly waited for an engineer, and the drawn scenario had none. It now has |
+| 068931 | P5, commanded while unsure | The replica was sure 34 µs before it sent. The checker dates the command by a turbine whose clock was being stepped |
+| 092282 | P5, sure but far off | A new turbine's replica started on an oscillator 5% off, and noticed within a cycle. The checker counts its time to notice from the fault, which began before the process did |
+| 229133 | P5, sure but far off | Its turbine had been retired |
+| 096785 | no cycle to judge | Its turbine was retired 3 ms into the run |
+
+The last four still fail. We did not loosen the checker for them.
+
+## What it cost
+
+`1fd7268` and `59012f1` in turn, three times each, at 400 turbines with no spare. In calm the controllers took 7.1, 7.1 and 7.3 cores before, and 7.6, 7.8 and 7.7
+after: 8% more. Each has 271 KiB in place of 250. We have not looked for where that goes. The header, each link and the state have all grown, and a checksum covers the last two at
+every wake.

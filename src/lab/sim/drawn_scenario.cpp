@@ -193,20 +193,24 @@ bool needs_engineer(const Scenario& scenario) {
   return destroyed > 1;
 }
 
+void remind(Scenario& scenario, const Verb& verb, Duration from) {
+  scenario.events.push_back({.at = from,
+                             .verb = verb,
+                             .target = named({"turbine:all"}),
+                             .every = reminder_period,
+                             .times = recovery_span / reminder_period - 1});
+}
+
+void add_engineer(Scenario& scenario) {
+  remind(scenario, verb::Reform{}, fault_span + reminder_period / 2);
+}
+
 void add_recovery(Scenario& scenario, bool with_engineer) {
-  const Targets every_turbine = named({"turbine:all"});
-  const auto repeat = [&](const Verb& verb, Duration from) {
-    scenario.events.push_back({.at = from,
-                               .verb = verb,
-                               .target = every_turbine,
-                               .every = reminder_period,
-                               .times = recovery_span / reminder_period - 1});
-  };
-  if (with_engineer) repeat(verb::Reform{}, fault_span + reminder_period / 2);
-  repeat(verb::RestartTurbine{}, fault_span + reminder_period);
+  if (with_engineer) add_engineer(scenario);
+  remind(scenario, verb::RestartTurbine{}, fault_span + reminder_period);
   scenario.events.push_back({.at = fault_span + recovery_span,
                              .verb = verb::Curtail{closing_percent},
-                             .target = every_turbine});
+                             .target = named({"turbine:all"})});
   scenario.duration = fault_span + recovery_span + 500ms;
 }
 
@@ -238,7 +242,11 @@ std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
     Scenario& moves = scenarios.emplace_back(with_moves(scenario, dice, tolerated));
     add_recovery(moves, needs_engineer(moves));
   }
-  if (dice.chance(0.15)) scenarios.push_back(with_an_upgrade(scenarios.front(), dice));
+  if (dice.chance(0.15)) {
+    Scenario& upgrade = scenarios.emplace_back(with_an_upgrade(scenarios.front(), dice));
+    // Its restarts may keep one spoilt disk from catching up before the next is spoilt.
+    if (tolerated && needs_engineer(upgrade)) add_engineer(upgrade);
+  }
   return scenarios;
 }
 
