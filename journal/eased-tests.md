@@ -128,3 +128,23 @@ Read by someone who wrote none of them. The question for each was whether a real
 | Nothing checks that a move was ordered, or that no spare came when many hosts looked dead | Not new laxity, but held only by `tests/sim/moves_test.cpp` |
 | A last replica need not ask for the stop if it is a newcomer, or after the judged window | Hardly. Only a member ever asks, and the watchdog is still held to its limit. The window ends half a cycle before the run |
 | Existing tests | No limit, timing, workload or seed was eased. Four seeds were added. Pinned fingerprints of the plan and the law changed with them. The stories' laws now keep their pitch in range, with their memory as before |
+
+## Vacant seats, stages and the audit of changes
+
+Read by someone who wrote none of them. The question is again whether a real violation now passes.
+
+| Change | Verdict |
+|---|---|
+| `moves_during`, until the seat is filled | Slightly. A newcomer that is stuck for its own reasons is excused while another's disk is at fault, even if that disk had saved the move. Any 2 s free of faults still catches it |
+| `unit_ready` counts an unfilled seat | Slightly. With that seat, one other failed replica and a dead plant, the unit has a cold start's 4 s more from the end of the last fault. That is two replicas lost. Its first decision ends the wait, and safety is judged as before |
+| `latest_sending` allows every command `clock_bound` | Slightly. A leader that commands while unsure passes if it is sure within 250 us of the arrival. Its new proposals and the followers' votes are still judged exactly |
+| `check_stayers`; `was_relieved` | No. One adds a demand, the other removes an excuse, and each has a test. A move within ten cycles of another replica's death still passes, and the proposer is not judged |
+| The audit charges a stall only to a seat's holder | No. It only removes excuses |
+| "lose a host" may lose its last records | **Yes.** The excuse lasted to the end of the episode, up to 2 s after the kill. A leader that commanded with no follower passed just when a host was dead. **Tightened** to 25 cycles after the episode begins, with a forgery. "replace a dead host" still has the long excuse, though only its kills lose records |
+| A drill's operators wait until new turbines are served | Slightly. No request meets a unit that is still forming. A turbine that never comes up now fails the drill, but one that latches a stop counts as served |
+| The drawn engineer undrains at the end | No. Stages now meet drains amid any faults. With one fault at a time, a unit that drops a single undrain is rescued by the repeats, but only in runs with a stage |
+| `spare_after` in cycles or true time | Hardly. The longer of the two counts. So a spare that comes early in true time passes if the turbine's clock went forward, as it did before |
+| `laws_test.cpp` resets `spare_after` | No. A scenario's 0.5 s is below a site's least, and the test is of ratings. `spare_after` is read back in `stage_test.cpp` |
+| `unit-loses-every-distant-peer` requoted | No. Both tours go by replica, as in the original bug |
+| The rehearsal replaces its host last | No. The upgrade and the raise now fall before the kill, where the check is stricter. With a new format, a replacement on the old one is no longer tried |
+| The rehearsal stops the host with another law | Rightly replaced, as that host [no longer exits](changing-laws.md). But `wait` also fails for a host that crashed or is slow, so nothing there shows why it stayed out. It should demand `refused: other_law` of its replicas |

@@ -14,6 +14,7 @@ RESUME_CYCLES = 10  # from the end of a pause to the release of its stop
 BUDGET_CYCLES, REFILL_CYCLES, REVERSAL_CYCLES = 1000, 6000, 20
 # These kill the writer of the records too, with up to this many cycles of them.
 RECORD_KILLERS, UNWRITTEN_CYCLES = ("power cut", "replace a dead host", "lose a host"), 100
+KILL_CYCLES = 25  # from the start of "lose a host" until that host is dead
 
 # `undecided` is the first cycle after the last decision. It precedes `first` if deputies served.
 Outage = namedtuple("Outage", "first last stop undecided")
@@ -142,8 +143,13 @@ def agreement(turbine):
 
 
 def may_be_unwritten(turbine, cycle):
+    """Once a lost host is dead, the others' records are complete."""
+
+    def end(cut):
+        return cut.begin + KILL_CYCLES if cut.name == "lose a host" else cut.end
+
     cuts = (fault for fault in turbine.faults if fault.name in RECORD_KILLERS)
-    return any(cut.begin - UNWRITTEN_CYCLES < cycle < cut.end for cut in cuts)
+    return any(cut.begin - UNWRITTEN_CYCLES < cycle < end(cut) for cut in cuts)
 
 
 def two_behind_each(turbine):

@@ -90,6 +90,12 @@ def undecide(turbine, row, cycles):
     turbine.hashes = [one for one in turbine.hashes if one.cycle not in gap]
 
 
+def alone_while_a_host_is_lost(turbine, row):
+    undecide(turbine, row, 1)
+    times = row.cycle - 50, None, None, row.cycle + 50, row.cycle + 50
+    turbine.faults = [Fault("lose a host", {0}, True, *times)]
+
+
 def deputy(turbine, row, horizon=3, undecided=1, **fields):
     alter(turbine, row, reason="deputy", **fields)
     undecide(turbine, row, undecided)
@@ -184,6 +190,7 @@ CHECKS = [
     ("P1", promises.one_command, lambda turbine, row: alter(turbine, row, arrival=row.cycle + 1)),
     ("P2", promises.agreement, other_hash),
     ("P1", promises.two_behind_each, lambda turbine, row: undecide(turbine, row, 1)),
+    ("P1", promises.two_behind_each, alone_while_a_host_is_lost),
     ("deputies", promises.deputies, partial(deputy, horizon=0)),
     ("deputies", promises.deputies, partial(deputy, undecided=4)),
     ("deputies", promises.deputies, partial(deputy, revision=-1)),
