@@ -137,7 +137,7 @@ Read by someone who wrote none of them. The question is again whether a real vio
 |---|---|
 | `moves_during`, until the seat is filled | Slightly. A newcomer that is stuck for its own reasons is excused while another's disk is at fault, even if that disk had saved the move. Any 2 s free of faults still catches it |
 | `unit_ready` counts an unfilled seat | Slightly. With that seat, one other failed replica and a dead plant, the unit has a cold start's 4 s more from the end of the last fault. That is two replicas lost. Its first decision ends the wait, and safety is judged as before |
-| `latest_sending` allows every command `clock_bound` | Slightly. A leader that commands while unsure passes if it is sure within 250 us of the arrival. Its new proposals and the followers' votes are still judged exactly |
+| `latest_sending` allows every command `clock_bound` | Slightly. A leader that commands while unsure passes if it is sure within 250 us of the arrival. Its new proposals and the followers' votes are still judged exactly. Seed 7160270106002725 was a false alarm: its command left 22 us after its sender became sure |
 | `check_stayers`; `was_relieved` | No. One adds a demand, the other removes an excuse, and each has a test. A move within ten cycles of another replica's death still passes, and the proposer is not judged |
 | The audit charges a stall only to a seat's holder | No. It only removes excuses |
 | "lose a host" may lose its last records | **Yes.** The excuse lasted to the end of the episode, up to 2 s after the kill. A leader that commanded with no follower passed just when a host was dead. **Tightened** to 25 cycles after the episode begins, with a forgery. "replace a dead host" still has the long excuse, though only its kills lose records |
