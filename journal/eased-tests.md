@@ -148,3 +148,6 @@ Read by someone who wrote none of them. The question is again whether a real vio
 | `unit-loses-every-distant-peer` requoted | No. Both tours go by replica, as in the original bug |
 | The rehearsal replaces its host last | No. The upgrade and the raise now fall before the kill, where the check is stricter. With a new format, a replacement on the old one is no longer tried |
 | The rehearsal stops the host with another law | Rightly replaced, as that host [no longer exits](changing-laws.md). But `wait` also fails for a host that crashed or is slow, so nothing there shows why it stayed out. It should demand `refused: other_law` of its replicas |
+
+`audit.PromisesHoldWhileTheArrayChanges` then failed once with "no follower decided", for the six cycles before a power cut whose records the cut had taken. The
+harness had dated the cut by the cycles of the next life. It now dates it by earlier readings only, as the second reader proposed, and the same record passes.

@@ -96,6 +96,11 @@ class Calendar:
                 self._offsets[middle] = list(map(max, pairs))
         self._times = sorted(self._offsets)
 
+    def cycle_of_power_cut(self, turbine, time):
+        """Cycles leap at the next start, so only the readings before it can date it."""
+        earlier = [at for at in self._times if at + BUCKET_S / 2 <= time][-1]
+        return self.cycle(turbine, earlier) + (time - earlier) / CYCLE_S
+
     def cycle(self, turbine, time):
         """With its fraction; right to about a cycle."""
         if time is None:
@@ -202,7 +207,9 @@ def add_faults(turbine, calendar, record):
                 turbine.plant_sleeps.append([calendar.cycle(number, time) for time in sleep])
             turbine.plant_kills += [(begin, healed)] * fault["kills"]
         if seats:
-            times = (calendar.cycle(number, fault.get(key)) for key in Fault._fields[3:])
+            times = [calendar.cycle(number, fault.get(key)) for key in Fault._fields[3:]]
+            if fault["name"] == "power cut":
+                times[0] = calendar.cycle_of_power_cut(number, fault["begin"])
             turbine.faults.append(Fault(fault["name"], seats, fault["kills"], *times))
     for node, stays in record["cores"]:
         if node[0] == "plant" or node[:2] == ["turbine", number]:
