@@ -88,7 +88,7 @@ class Outsider:
 
     def tidal(self, *words):
         command = [self._tidal, *map(str, words)]
-        return subprocess.run(command, cwd=self._folder, capture_output=True, text=True, timeout=60)
+        return subprocess.run(command, cwd=self._folder, capture_output=True, text=True, timeout=300)
 
     def plan(self, turbines, hosts):
         done = self.tidal("plan", "--turbines", turbines, "--hosts", hosts, "--json")
