@@ -141,7 +141,7 @@ Read by someone who wrote none of them. The question is again whether a real vio
 | `check_stayers`; `was_relieved` | No. One adds a demand, the other removes an excuse, and each has a test. A move within ten cycles of another replica's death still passes, and the proposer is not judged |
 | The audit charges a stall only to a seat's holder | No. It only removes excuses |
 | "lose a host" may lose its last records | **Yes.** The excuse lasted to the end of the episode, up to 2 s after the kill. A leader that commanded with no follower passed just when a host was dead. **Tightened** to 25 cycles after the episode begins, with a forgery. "replace a dead host" still has the long excuse, though only its kills lose records |
-| A drill's operators wait until new turbines are served | Slightly. No request meets a unit that is still forming. A turbine that never comes up now fails the drill, but one that latches a stop counts as served |
+| A drill's operators wait until new turbines are served | Slightly, so the wait was taken out again: it had come from a wrong guess at a bug in the client. A turbine that never comes up now fails the drill, but one that latches a stop counts as served |
 | The drawn engineer undrains at the end | No. Stages now meet drains amid any faults. With one fault at a time, a unit that drops a single undrain is rescued by the repeats, but only in runs with a stage |
 | `spare_after` in cycles or true time | Hardly. The longer of the two counts. So a spare that comes early in true time passes if the turbine's clock went forward, as it did before |
 | `laws_test.cpp` resets `spare_after` | No. A scenario's 0.5 s is below a site's least, and the test is of ratings. `spare_after` is read back in `stage_test.cpp` |

@@ -60,8 +60,8 @@ void StageRunner::run(const std::stop_token& stop) {
     begin_stage();
     if (!await(stop, [this] { return move_seats(); })) return;
     reload_next();
-    if (!await(stop, [this] { return are_all_served(); })) return;
     control_room_.serve_only(plan_in_force().config.turbines_in_service());
+    if (!await(stop, [this] { return are_all_served(); })) return;
     outcome_.took.push_back(os::true_now() - began);
   }
 }

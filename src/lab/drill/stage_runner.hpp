@@ -1,6 +1,6 @@
 // A drill's `tidal grow` and `tidal retire`. For each stage the supervisor takes the new plan, a
 // gateway is asked to move seats until all have moved, and the supervisor takes the finished plan.
-// Operators turn to the new turbines once those are served, as when the command has said "done".
+// Operators turn to the new turbines as soon as the seats have moved, served or not.
 #pragma once
 
 #include <atomic>
