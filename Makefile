@@ -28,7 +28,7 @@ FUZZERS ?= $(basename $(notdir $(wildcard tests/fuzz/targets/*.cpp)))
 .PHONY: test-packages test-format test-layers test-units test-mutants test-sanitized test-builds test-realtime
 
 programs: configure
-	cmake --build --preset release --target src/apps/all
+	cmake --build --preset release --target programs
 
 run: programs
 	exec build/tidal up --dir run

@@ -1,6 +1,6 @@
-# tidal_library(NAME [libraries...]): the sources of this folder as the target tidal_NAME.
-function(tidal_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.hpp)
+# tidal_library(NAME FOLDER [libraries...]): the sources of that folder as the target tidal_NAME.
+function(tidal_library name folder)
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp ${folder}/*.hpp)
   add_library(tidal_${name} STATIC ${sources})
   set_target_properties(tidal_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(tidal_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
@@ -35,12 +35,17 @@ function(tidal_whole_program target top_layer)
   target_link_options(${target} PRIVATE LINKER:-z,max-page-size=0x200000,-T,${padding})
 endfunction()
 
-# tidal_tests(NAME [REALTIME] [libraries...]): the GoogleTest sources of this folder as one program.
+# tidal_tests(NAME [REALTIME] [libraries...]): the GoogleTest sources of a folder as one program.
+# That is the folder NAME if there is one here, and else this folder.
 # REALTIME tests start Tidal's own programs, found in TIDAL_BINARY_DIR, and need the machine to
 # themselves: they carry the label `realtime` and run one at a time, unless they end in /simulated.
 function(tidal_tests name)
   cmake_parse_arguments(arg REALTIME "" "" ${ARGN})
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  set(folder .)
+  if(IS_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/${name})
+    set(folder ${name})
+  endif()
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*.cpp)
   add_executable(${name}_tests ${sources})
   set_target_properties(${name}_tests PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
   target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
@@ -88,15 +93,4 @@ function(tidal_embed name)
     file(CONFIGURE OUTPUT ${file_name}.inc CONTENT "R\"text(@text@)text\"\n" @ONLY)
   endforeach()
   target_include_directories(tidal_${name} SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
-endfunction()
-
-# tidal_folders(FOLDER...): adds these folders, in this order.
-function(tidal_folders)
-  foreach(folder ${ARGN})
-    cmake_path(ABSOLUTE_PATH folder)
-    file(GLOB present CONFIGURE_DEPENDS ${folder}/CMakeLists.txt)
-    if(present)
-      add_subdirectory(${folder})
-    endif()
-  endforeach()
 endfunction()

@@ -39,7 +39,7 @@ there is only one way to lose the lead, and the turns handle it.
 Promises are not written to disk: a sync takes milliseconds and the cycle has ten. A restarted replica
 is therefore a new incarnation with no vote, until it sees a *decided* state that names it. "Decided"
 matters: a leader may build on its own undecided value, so a newcomer can be named in a proposal that
-no third party has seen. `Proposal::members_are_firm` carries that one bit.
+no third party has seen. `Proposal::members_are_committed` carries that one bit.
 
 When two forget, the unit is founded anew from its disks. Two traps that we found on paper:
 

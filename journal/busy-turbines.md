@@ -11,7 +11,7 @@ more than half of all requests were refused. Idempotency keys were never in the 
   the id can tell that the second is a repeat.
 - *Larger proposals, in fragments.* Not built. 600 a second for 0.55 s is 3 kB, in every proposal and every copy of the state.
 - *Replicate only the newest 32 receipts.* Chosen. A decided receipt never changes, so each replica copies it into a log of its own
-  (`unit/revision_log.hpp`), and the leader proposes nothing that it cannot rule out as a repeat. A replica that was away has a gap in
+  (`core/unit/revision_log.hpp`), and the leader proposes nothing that it cannot rule out as a repeat. A replica that was away has a gap in
   its log. The gap is never filled, because it matters only for requests that are old enough to lie in it.
 
 **Its price.** Followers cannot check a repeat that is older than 32 revisions, and so trust the leader on it. A replica that leads just

@@ -92,7 +92,7 @@ Again the reader wrote none of them.
 | `Golden`: three new values under frame version 6 and disk version 3 | **Weaker.** The test's own rule is to raise the version. Earlier builds claim the same numbers with other layouts, so this is safe only if none of them was installed |
 | `FollowersTakeTurnsToHearEachOther` | Rightly replaced by exact counts of frames and the time to notice each cut. The price is that a calm follower hears the other every eighth cycle, not every second |
 | `AProposal.FitsADatagram…` | Stricter in measuring real frames from a full book. Slightly weaker in that no proposal now has an admission or a drain order |
-| `OrderBook.KeepsRoomForAStopWhenFull`; `Terms.ACrowdedBook…` | Rightly replaced: the revision log now keeps a request from applying twice, and has two planted bugs |
+| `SetpointState.KeepsRoomForAStopWhenFull`; `Terms.ACrowdedBook…` | Rightly replaced: the revision log now keeps a request from applying twice, and has two planted bugs |
 | `APausedReplicaKeepsItsMemory…` compares with a muted replica | As strict: the margin is the same, and the two runs now differ only in whether the replica reads |
 | `ALeaderCutFromItsTurbine…` | Restored to three commands |
 | `Deputies.ServeNineTenths…HeavyLossCosts` spares the samples, and runs twice as long | The old test was wrong. It allowed 3 misses, but at 5% about 5 of its 40,000 samples reach nobody. Its run has 4 misses and 4 such samples, and before the calm unit it already failed with four of seeds 1 to 6. The new one keeps the ratio and holds with all six, but is **weaker**: no replica ever lacks a sample now. The old loss, less the cycles whose sample reached nobody, would be as strict. That is what it now does, on the old workload and seed, counting a sample as lost if nobody proposed or commanded for it |

@@ -1,7 +1,7 @@
 # Changing a format while the array runs
 
 Frames, stores and records each had a version, and any change to one stopped all 400 turbines. Now
-there is [one number](../src/base/format.hpp). A build speaks its own format and the one before.
+there is [one number](../src/core/base/format.hpp). A build speaks its own format and the one before.
 
 ## How to say what is new
 

@@ -17,7 +17,7 @@ Only the last was built. Two stages at 400 turbines take 0.17 s to plan.
 ## What to move
 
 A local search moves one seat, or exchanges two, and keeps whatever does not raise the cost
-(`src/schedule/rebalance.cpp`). `tidal grow --check` prints its count beside a lower bound, which
+(`src/core/schedule/rebalance.cpp`). `tidal grow --check` prints its count beside a lower bound, which
 comes from counting seats and pairs (`fewest_moves`). From 300 turbines on 30 hosts, where the worst
 pair of hosts shares 3 units:
 

@@ -26,7 +26,7 @@ search and may stop above the bound, so `tidal plan` prints what it reached.
 **The price.** 718 of the 780 pairs of hosts now share a unit; as dealt, 80 did. Nearly any double
 failure stops one or two turbines, where before one in ten stopped up to twenty.
 
-**Leaders** are chosen afterwards, by a matching that always exists (`src/schedule/leaders.cpp`).
+**Leaders** are chosen afterwards, by a matching that always exists (`src/core/schedule/leaders.cpp`).
 At 400 on 40 every host leads exactly one unit in each phase.
 
 **Time peers** are two random tours through all replicas, which makes the graph connected by

@@ -1,7 +1,7 @@
 # Changing a unit while it runs
 
 A dead host left 30 turbines without a third replica until a person came. Adding a turbine, changing the law or changing the frame format
-stopped all 400. Each of these is a change to one unit at a time, so we looked for one mechanism. `src/unit/reconfiguration.hpp` has the result.
+stopped all 400. Each of these is a change to one unit at a time, so we looked for one mechanism. `src/core/unit/reconfiguration.hpp` has the result.
 
 ## Where the change is kept
 

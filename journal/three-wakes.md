@@ -5,7 +5,7 @@ The leader's second wake only sent a command of which each follower had already 
 
 So that copy is now the ordinary command, and the separate reserve path is gone. It carries the leader's signature and comes from a follower,
 so the actuator sees a majority for itself, after three hops. What is left to decide is whether the leader still wakes for the votes.
-If it does, it can repeat a proposal or a command that was lost. `calm_cycles_to_sleep` in `src/unit/replica.cpp` chooses.
+If it does, it can repeat a proposal or a command that was lost. `calm_cycles_to_sleep` in `src/core/unit/replica.cpp` chooses.
 
 ## Options
 

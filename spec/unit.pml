@@ -1,6 +1,6 @@
 /* One unit: three replicas that agree on a history, and the actuator that obeys it.
  *
- * The rules are those of src/unit/agreement.cpp and src/turbine/actuator.cpp. There is no clock:
+ * The rules are those of src/core/unit/agreement.cpp and src/turbine/actuator.cpp. There is no clock:
  * whatever a rule allows may happen at any moment. A frame, once sent, may be taken at any later
  * time, again and again or never, which is loss, delay, reordering and duplication in one.
  * README.md gives the bounds, and what is left out.

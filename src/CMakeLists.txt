@@ -1,2 +1,80 @@
-# Each layer may use only those before it; scripts/check-layers holds them to that.
-tidal_folders(base schedule control wire clock unit turbine record os gateway lab apps)
+# One library for each folder: its name, the folder, and what it uses. Each uses only those above it.
+
+tidal_library(base core/base Boost::headers fmt::fmt PkgConfig::xxhash)
+tidal_library(schedule core/schedule tidal_base)
+tidal_library(control core/control tidal_base)
+tidal_library(wire core/wire tidal_schedule tidal_control PkgConfig::sodium)
+tidal_library(clock core/clock tidal_wire)
+tidal_library(unit core/unit tidal_clock)
+tidal_library(turbine turbine tidal_clock)
+
+tidal_library(config config tidal_schedule)
+target_link_libraries(tidal_config PRIVATE tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json)
+
+# ---- Running the core on a machine ----
+
+tidal_library(record record tidal_unit tidal_turbine fmt::fmt nlohmann_json::nlohmann_json PkgConfig::zstd)
+tidal_library(os os tidal_turbine Threads::Threads)
+target_compile_definitions(tidal_os PRIVATE TIDAL_RELEASE=${release})
+tidal_library(shell os/shell tidal_os tidal_unit)
+tidal_library(supervisor os/supervisor tidal_os tidal_record PkgConfig::sodium)
+tidal_library(roll_call os/roll_call tidal_supervisor)
+tidal_library(gateway_tls gateway/tls tidal_supervisor OpenSSL::Crypto)
+tidal_library(site apps/site tidal_roll_call tidal_config tidal_gateway_maintenance tidal_gateway_tls
+              nlohmann_json::nlohmann_json)
+tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/array.toml) # which `tidal init` fills in
+
+# ---- The gateway ----
+
+tidal_library(gateway_core gateway/core tidal_record tidal_os)
+tidal_library(gateway_json gateway/json tidal_gateway_core tidal_os nlohmann_json::nlohmann_json)
+tidal_library(gateway_storage gateway/storage tidal_base SQLite::SQLite3 Threads::Threads)
+tidal_library(gateway_ledger gateway/ledger tidal_gateway_storage tidal_gateway_json)
+tidal_library(gateway_accounts gateway/accounts tidal_gateway_ledger tidal_supervisor)
+tidal_library(gateway_http gateway/http tidal_gateway_accounts)
+tidal_library(gateway_orders gateway/orders tidal_gateway_http)
+add_subdirectory(gateway/console)
+tidal_library(gateway_survey gateway/survey tidal_gateway_json)
+tidal_library(gateway_alarms gateway/alarms tidal_gateway_survey tidal_gateway_ledger)
+tidal_library(gateway_history gateway/history tidal_gateway_survey tidal_gateway_storage)
+tidal_library(gateway_watch gateway/watch tidal_gateway_alarms tidal_gateway_history tidal_gateway_http)
+tidal_library(gateway_metrics gateway/metrics tidal_gateway_survey tidal_gateway_http)
+tidal_library(gateway_api gateway/api tidal_supervisor tidal_gateway_orders tidal_gateway_metrics
+              tidal_gateway_console tidal_gateway_watch tidal_config)
+tidal_embed(gateway_api ${PROJECT_SOURCE_DIR}/spec/openapi.json) # so that it is of the same version
+tidal_library(gateway_modbus gateway/modbus tidal_gateway_http tidal_os PkgConfig::modbus)
+tidal_library(gateway_server gateway/server tidal_gateway_api tidal_gateway_modbus tidal_os OpenSSL::SSL)
+
+# ---- Its client ----
+
+tidal_library(gateway_client gateway/client tidal_gateway_json OpenSSL::SSL Threads::Threads)
+tidal_library(gateway_terminal gateway/terminal tidal_gateway_client tidal_supervisor)
+tidal_library(gateway_maintenance gateway/maintenance tidal_gateway_terminal tidal_supervisor)
+
+# ---- The lab ----
+
+tidal_library(scenario lab/scenario tidal_config tidal_gateway_core tidal_os nlohmann_json::nlohmann_json)
+tidal_library(check lab/check tidal_record tidal_os)
+tidal_library(picture lab/picture tidal_check)
+tidal_embed(picture lab/picture/page.html lab/picture/page.js)
+tidal_library(law_trial lab/law tidal_os tidal_record)
+tidal_library(sim lab/sim tidal_scenario tidal_check)
+tidal_library(drill lab/drill tidal_scenario tidal_supervisor tidal_gateway_maintenance)
+
+# ---- The programs ----
+
+tidal_library(service apps/service tidal_roll_call tidal_config tidal_gateway_client tidal_gateway_tls)
+add_subdirectory(apps/cli)
+
+add_executable(tidal-controller apps/controller/main.cpp)
+tidal_whole_program(tidal-controller shell os unit clock wire control schedule base)
+
+add_executable(tidal-gateway apps/gateway/main.cpp)
+target_link_libraries(tidal-gateway PRIVATE tidal_gateway_server)
+
+add_executable(tidal-plant apps/plant/main.cpp)
+target_link_libraries(tidal-plant PRIVATE tidal_shell)
+# Every symbol is resolved at start, not in the middle of some cycle.
+target_link_options(tidal-plant PRIVATE LINKER:-z,now,--as-needed)
+
+add_custom_target(programs DEPENDS tidal tidal-controller tidal-gateway tidal-plant)

@@ -1,5 +1,28 @@
 include(GoogleTest)
 
+# One program for each folder: its name, and the libraries that it tests.
+tidal_tests(base tidal_base)
+tidal_tests(control tidal_turbine)
+tidal_tests(wire tidal_wire)
+tidal_tests(clock tidal_clock)
+tidal_tests(turbine tidal_turbine)
+
+tidal_tests(unit tidal_unit tidal_insider)
+
+tidal_tests(record tidal_record)
+tidal_tests(os tidal_supervisor tidal_shell)
+tidal_tests(site tidal_site)
+
+tidal_tests(gateway tidal_gateway_server tidal_gateway_terminal tidal_gateway_tls)
+tidal_tests(watch tidal_gateway_alarms tidal_gateway_history tidal_rig)
+
+tidal_tests(scenario tidal_scenario)
+tidal_tests(check tidal_check tidal_sim)
+tidal_tests(picture tidal_picture tidal_sim)
+tidal_tests(law tidal_law_trial tidal_insider)
+tidal_tests(drill tidal_drill)
+
+# Folders that need more than a line have a file of their own.
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite ${suites})
   cmake_path(GET suite PARENT_PATH folder)

@@ -9,8 +9,8 @@ namespace tidal::bench {
 BareReplica::BareReplica(const BareBrief& brief)
     : timing_(brief.timing),
       unit_(brief.unit),
-      leads_(brief.seat == 0),
-      socket_(unit_.replicas.at(brief.seat).address) {}
+      leads_(brief.index == 0),
+      socket_(unit_.replicas.at(brief.index).address) {}
 
 void BareReplica::run() {
   for (Cycle cycle{1};; cycle = std::max(cycle + 1, sample_)) {

@@ -12,7 +12,7 @@ namespace tidal::bench {
 struct BareBrief {
   Timing timing;
   UnitPlan unit;
-  Seat seat = 0;
+  ReplicaIndex index = 0;
   os::Core core = 0;
 };
 

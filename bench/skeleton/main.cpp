@@ -2,11 +2,11 @@
 #include <iostream>
 #include <optional>
 
-#include "base/errors.hpp"
+#include "config/config.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "os/supervisor/loopback_lease.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
 #include "skeleton.hpp"
 
 namespace tidal::bench {
@@ -45,9 +45,9 @@ std::vector<NodeId> share_of(const Schedule& schedule, const Flags& flags) {
     if (whole || std::ranges::count(flags.own_plants, unit.plant) > 0) {
       nodes.push_back(NodeId::turbine(id));
     }
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      if (whole || std::ranges::count(flags.own_hosts, unit.replicas[seat].host) > 0) {
-        nodes.push_back(NodeId::replica(id, seat));
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (whole || std::ranges::count(flags.own_hosts, unit.replicas[index].host) > 0) {
+        nodes.push_back(NodeId::replica(id, index));
       }
     }
   }

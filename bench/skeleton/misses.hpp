@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "base/ids.hpp"
+#include "core/base/ids.hpp"
 
 namespace tidal::bench {
 

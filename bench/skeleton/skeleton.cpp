@@ -32,7 +32,7 @@ std::filesystem::path replica_program() {
 class Controller {
  public:
   Controller(const Schedule& schedule, NodeId node, os::Core core) {
-    const BareBrief brief{schedule.config.timing, schedule.units[node.unit], node.seat, core};
+    const BareBrief brief{schedule.config.timing, schedule.units[node.unit], node.index, core};
     os::BriefBoard board{0};
     board.post(Encoded{brief}.bytes(), {});
     const os::Descriptor program{::open(replica_program().c_str(), O_RDONLY | O_CLOEXEC)};

@@ -5,7 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "schedule/schedule.hpp"
+#include "core/schedule/schedule.hpp"
 
 namespace tidal::bench {
 

@@ -7,7 +7,7 @@
 #include <future>
 #include <map>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 #include "gateway/client/access.hpp"
 
 namespace tidal::bench {

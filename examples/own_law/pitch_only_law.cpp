@@ -3,9 +3,9 @@
 // Torque always follows the curve that holds the best tip-speed ratio, so the rotor is never left
 // without load, and pitch alone keeps both of the operators' limits. The price is that it makes at
 // most two thirds of rated power.
-#include "control/arithmetic.hpp"
-#include "control/law.hpp"
-#include "control/protection.hpp"
+#include "core/control/arithmetic.hpp"
+#include "core/control/law.hpp"
+#include "core/control/protection.hpp"
 
 namespace tidal {
 namespace {

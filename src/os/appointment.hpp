@@ -6,7 +6,7 @@
 #include <atomic>
 #include <csignal>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::os {
 

@@ -32,8 +32,8 @@ struct GatewayBrief {
   std::string certificate;  // its file; empty on loopback, where there is no TLS
 };
 
-// Briefs hold strings and vectors, which base/codec.hpp leaves out because they allocate. Here each
-// is a count and its elements.
+// Briefs hold strings and vectors, which core/base/codec.hpp leaves out because they allocate. Here
+// each is a count and its elements.
 template <typename T>
 void pack(const T& value, std::vector<std::byte>& bytes, Format format = newest_format) {
   if constexpr (std::is_trivially_copyable_v<T>) {
@@ -98,7 +98,7 @@ class Inheritance {
   [[noreturn]] static void refuse();
 
   std::optional<BriefBoard> board_;
-  mutable BriefBoard::Edition edition_read_ = 0;
+  mutable BriefBoard::VersionedSetpoints edition_read_ = 0;
   mutable std::deque<Mapping> rings_;
   std::unique_ptr<LabBlock> lab_;
   std::unique_ptr<DemoBlock> demo_;

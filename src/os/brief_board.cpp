@@ -7,7 +7,7 @@
 
 namespace tidal::os {
 
-static_assert(std::is_trivially_copyable_v<Charter>);
+static_assert(std::is_trivially_copyable_v<NodeConfig>);
 
 BriefBoard::BriefBoard(std::size_t most_charters)
     : file_(create_memory(sizeof(Head), "brief")),
@@ -21,15 +21,15 @@ BriefBoard::BriefBoard(Descriptor inherited)
         return window_for(reinterpret_cast<const Head*>(first.bytes().data())->most_charters);
       }()) {}
 
-void BriefBoard::post(Bytes brief, std::span<const Charter> charters) {
-  ensure(charters.size() <= head().most_charters, "a process cannot gain a node");
-  const std::size_t brief_offset = window_for(charters.size()).bytes;
+void BriefBoard::post(Bytes brief, std::span<const NodeConfig> node_configs) {
+  ensure(node_configs.size() <= head().most_charters, "a process cannot gain a node");
+  const std::size_t brief_offset = window_for(node_configs.size()).bytes;
   reserve_memory(file_, brief_offset + brief.size());
   const Mapping whole{descriptor(), {0, brief_offset + brief.size()}};
   ++head().edition;
-  std::ranges::copy(std::as_bytes(charters), &whole.bytes()[sizeof(Head)]);
+  std::ranges::copy(std::as_bytes(node_configs), &whole.bytes()[sizeof(Head)]);
   std::ranges::copy(brief, whole.bytes().subspan(brief_offset).begin());
-  head().charters = charters.size();
+  head().node_configs = node_configs.size();
   head().brief_bytes = brief.size();
   ++head().edition;
 }
@@ -38,7 +38,7 @@ BriefBoard::Copy BriefBoard::read() const {
   for (;; std::this_thread::sleep_for(1ms)) {
     Copy copy{edition()};
     copy.brief.resize(head().brief_bytes);
-    const auto offset = static_cast<off_t>(window_for(head().charters).bytes);
+    const auto offset = static_cast<off_t>(window_for(head().node_configs).bytes);
     const auto got = ::pread(descriptor(), copy.brief.data(), copy.brief.size(), offset);
     if (copy.edition % 2 != 0 || edition() != copy.edition) continue;
     ensure(got == std::ssize(copy.brief), "a brief is shorter than its board says");
@@ -46,14 +46,15 @@ BriefBoard::Copy BriefBoard::read() const {
   }
 }
 
-Window BriefBoard::window_for(std::size_t charters) {
-  return {0, sizeof(Head) + charters * sizeof(Charter)};
+Window BriefBoard::window_for(std::size_t node_configs) {
+  return {0, sizeof(Head) + node_configs * sizeof(NodeConfig)};
 }
 
-std::optional<Charter> BriefBoard::charter_of(NodeId node) const {
-  const std::span charters{reinterpret_cast<const Charter*>(&head() + 1), head().charters};
-  const auto found = std::ranges::lower_bound(charters, node, {}, &Charter::self);
-  return found != charters.end() && found->self == node ? std::optional{*found} : std::nullopt;
+std::optional<NodeConfig> BriefBoard::node_config_of(NodeId node) const {
+  const std::span node_configs{reinterpret_cast<const NodeConfig*>(&head() + 1),
+                               head().node_configs};
+  const auto found = std::ranges::lower_bound(node_configs, node, {}, &NodeConfig::self);
+  return found != node_configs.end() && found->self == node ? std::optional{*found} : std::nullopt;
 }
 
 }  // namespace tidal::os

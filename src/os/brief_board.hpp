@@ -9,27 +9,27 @@
 #include <atomic>
 #include <vector>
 
+#include "core/wire/keys.hpp"
 #include "os/shared_memory.hpp"
-#include "wire/keys.hpp"
 
 namespace tidal::os {
 
 class BriefBoard {
  public:
-  using Edition = std::uint64_t;  // odd while the board is being written
+  using VersionedSetpoints = std::uint64_t;  // odd while the board is being written
 
   struct Copy {
-    Edition edition = 0;
+    VersionedSetpoints edition = 0;
     std::vector<std::byte> brief;
   };
 
   explicit BriefBoard(std::size_t most_charters);
   explicit BriefBoard(Descriptor inherited);
 
-  // `charters` are sorted by node. Throws InputError, and then shows what it did before.
-  void post(Bytes brief, std::span<const Charter> charters);
+  // `node_configs` are sorted by node. Throws InputError, and then shows what it did before.
+  void post(Bytes brief, std::span<const NodeConfig> node_configs);
 
-  [[nodiscard]] Edition edition() const { return head().edition; }
+  [[nodiscard]] VersionedSetpoints edition() const { return head().edition; }
   [[nodiscard]] Copy read() const;  // waits while the board is being written
   [[nodiscard]] int descriptor() const { return file_.number(); }
 
@@ -39,13 +39,13 @@ class BriefBoard {
     CharterReader(const BriefBoard& board, NodeId self) : board_(board), self_(self) {}
 
     void update(auto& node) {
-      const Edition edition = board_.edition();
+      const VersionedSetpoints edition = board_.edition();
       if (edition == seen_ || edition % 2 != 0) return;
-      const std::optional<Charter> charter = board_.charter_of(self_);
+      const std::optional<NodeConfig> node_config = board_.node_config_of(self_);
       std::atomic_thread_fence(std::memory_order_acquire);
       if (board_.edition() != edition) return;  // that copy may be torn
-      if (charter) node.relink(*charter);
-      is_withdrawn_ = !charter;
+      if (node_config) node.relink(*node_config);
+      is_withdrawn_ = !node_config;
       seen_ = edition;
     }
 
@@ -55,22 +55,22 @@ class BriefBoard {
    private:
     const BriefBoard& board_;
     NodeId self_;
-    Edition seen_ = 0;
+    VersionedSetpoints seen_ = 0;
     bool is_withdrawn_ = false;
   };
 
  private:
   // The charters follow it, and then the brief. The file grows as they need.
   struct Head {
-    std::atomic<Edition> edition;
-    std::atomic<std::size_t> charters;
+    std::atomic<VersionedSetpoints> edition;
+    std::atomic<std::size_t> node_configs;
     std::atomic<std::size_t> brief_bytes;
     std::size_t most_charters;
   };
 
-  static Window window_for(std::size_t charters);
+  static Window window_for(std::size_t node_configs);
   [[nodiscard]] Head& head() const { return *reinterpret_cast<Head*>(mapping_.bytes().data()); }
-  [[nodiscard]] std::optional<Charter> charter_of(NodeId node) const;
+  [[nodiscard]] std::optional<NodeConfig> node_config_of(NodeId node) const;
 
   Descriptor file_;
   Mapping mapping_;  // of the head, and of room for the charters

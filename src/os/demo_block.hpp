@@ -8,7 +8,7 @@
 #include <bit>
 #include <optional>
 
-#include "base/ids.hpp"
+#include "core/base/ids.hpp"
 #include "os/shared_memory.hpp"
 
 namespace tidal::os {
@@ -26,15 +26,15 @@ struct DemoFault {
   static constexpr std::uint32_t longest_ms = 30'000;
 
   Kind kind = Kind::kill_leader;
-  Seat leader = 0;           // of the turbine
+  ReplicaIndex leader = 0;   // of the turbine
   std::uint16_t target = 0;  // a turbine, or the host that stalls
   std::uint32_t for_ms = 0;
 
   // Whether it kills this replica of its turbine: the leader, and perhaps the next one too.
-  [[nodiscard]] bool kills(Seat seat) const {
+  [[nodiscard]] bool kills(ReplicaIndex index) const {
     if (kind == Kind::stall_host) return false;
-    return seat == leader ||
-           (kind == Kind::lose_two_replicas && seat == (leader + 1) % replicas_per_unit);
+    return index == leader ||
+           (kind == Kind::lose_two_replicas && index == (leader + 1) % replicas_per_unit);
   }
 };
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <system_error>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal::os {
 

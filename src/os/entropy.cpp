@@ -2,7 +2,7 @@
 
 #include <sys/random.h>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal::os {
 

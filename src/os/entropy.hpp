@@ -1,7 +1,8 @@
-// Numbers that nobody can guess or repeat, from the kernel. base/random.hpp has the seeded kind.
+// Numbers that nobody can guess or repeat, from the kernel. core/base/random.hpp has the seeded
+// kind.
 #pragma once
 
-#include "base/ids.hpp"
+#include "core/base/ids.hpp"
 
 namespace tidal::os {
 

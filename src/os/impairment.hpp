@@ -10,8 +10,8 @@
 #include <queue>
 #include <vector>
 
-#include "base/bounded.hpp"
-#include "base/random.hpp"
+#include "core/base/bounded.hpp"
+#include "core/base/random.hpp"
 #include "os/udp_socket.hpp"
 
 namespace tidal::os {

@@ -7,10 +7,10 @@
 #include <atomic>
 #include <vector>
 
+#include "core/wire/endpoint.hpp"
 #include "os/impairment.hpp"
 #include "os/shared_memory.hpp"
 #include "turbine/machine.hpp"
-#include "wire/endpoint.hpp"
 
 namespace tidal::os {
 

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "core/schedule/timing.hpp"
 #include "os/appointment.hpp"
-#include "schedule/timing.hpp"
 
 namespace tidal::os {
 namespace {

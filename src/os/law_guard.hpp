@@ -16,7 +16,7 @@
 #include <ctime>
 #include <memory>
 
-#include "control/installed_law.hpp"
+#include "core/control/installed_law.hpp"
 
 namespace tidal::os {
 

@@ -3,7 +3,7 @@
 // slow. It is pure arithmetic, the same in real processes and in the simulator.
 #pragma once
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::os {
 

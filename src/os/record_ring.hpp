@@ -10,7 +10,7 @@
 #include <span>
 #include <vector>
 
-#include "base/codec.hpp"
+#include "core/base/codec.hpp"
 #include "os/appointment.hpp"
 
 namespace tidal::os {

@@ -2,7 +2,7 @@
 
 #include <cerrno>
 
-#include "schedule/address.hpp"
+#include "core/schedule/address.hpp"
 
 namespace tidal::os {
 

@@ -3,8 +3,8 @@
 
 #include <netinet/in.h>
 
+#include "core/schedule/schedule.hpp"
 #include "os/descriptor.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::os {
 

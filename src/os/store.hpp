@@ -13,7 +13,7 @@
 #include <span>
 #include <vector>
 
-#include "base/codec.hpp"
+#include "core/base/codec.hpp"
 
 namespace tidal::os {
 

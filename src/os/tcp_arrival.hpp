@@ -8,7 +8,7 @@
 
 #include <optional>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::os {
 

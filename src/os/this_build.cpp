@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <span>
 
-#include "base/codec.hpp"
+#include "core/base/codec.hpp"
 #include "os/lab_block.hpp"
 #include "os/law_guard.hpp"
 

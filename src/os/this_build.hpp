@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "wire/build.hpp"
+#include "core/wire/build.hpp"
 
 namespace tidal::os {
 

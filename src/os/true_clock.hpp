@@ -3,7 +3,7 @@
 
 #include <ctime>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::os {
 

@@ -7,11 +7,11 @@
 #include <optional>
 #include <span>
 
-#include "base/codec.hpp"
-#include "base/limits.hpp"
-#include "base/time.hpp"
+#include "core/base/codec.hpp"
+#include "core/base/limits.hpp"
+#include "core/base/time.hpp"
+#include "core/schedule/schedule.hpp"
 #include "os/descriptor.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::os {
 

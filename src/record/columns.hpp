@@ -9,7 +9,7 @@
 
 #include <vector>
 
-#include "base/codec.hpp"
+#include "core/base/codec.hpp"
 
 namespace tidal {
 

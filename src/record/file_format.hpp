@@ -14,7 +14,7 @@
 #include <map>
 #include <string>
 
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 
 namespace tidal {
 

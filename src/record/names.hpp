@@ -40,7 +40,7 @@ constexpr std::string_view name_of(Role role) {
   return name_among(role, "joining", "following", "leading");
 }
 
-constexpr std::string_view name_of(Hold hold) {
+constexpr std::string_view name_of(ColdStartBlock hold) {
   return name_among(hold, "none", "replica_missing", "setpoints_lost");
 }
 

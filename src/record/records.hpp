@@ -3,9 +3,9 @@
 
 #include <variant>
 
+#include "core/unit/log_entries.hpp"
+#include "core/wire/endpoint.hpp"
 #include "turbine/notes.hpp"
-#include "unit/notes.hpp"
-#include "wire/endpoint.hpp"
 
 namespace tidal {
 
@@ -90,9 +90,9 @@ struct HeldSave {
 // The simulator's word that a deferred pause has now begun.
 struct HeldCommand {};
 
-using Record =
-    std::variant<Stepped, Enrolled, Founded, Decided, Event, Configured, LawFailed, Sampled, Judged,
-                 LatchChanged, ClockProbe, TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
+using Record = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured,
+                            LawFailed, Sampled, Judged, LatchChanged, ClockProbe, TrafficTotals,
+                            Requested, Fault, HeldSave, HeldCommand>;
 
 struct Entry {
   TrueTime at;  // for a node's note, the `now` of the advance after which it was collected

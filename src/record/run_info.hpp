@@ -9,9 +9,9 @@
 #include <string_view>
 #include <vector>
 
-#include "control/law.hpp"
+#include "core/control/law.hpp"
+#include "core/schedule/schedule.hpp"
 #include "record/records.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal {
 

@@ -1,6 +1,6 @@
 #include "turbine/actuator.hpp"
 
-#include "control/arithmetic.hpp"
+#include "core/control/arithmetic.hpp"
 
 namespace tidal {
 namespace {
@@ -28,18 +28,18 @@ bool agree(const Judged& one, const Judged& other) {
 
 }  // namespace
 
-Actuator::Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version secured)
-    : timing_(timing), ratings_(ratings), echo_{.secured = secured}, stop_(timing, latch) {}
+Actuator::Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable)
+    : timing_(timing), ratings_(ratings), feedback_{.durable = durable}, stop_(timing, latch) {}
 
-void Actuator::raise_fence(Epoch epoch) { echo_.fence = std::max(echo_.fence, epoch); }
+void Actuator::raise_fence(Epoch epoch) { feedback_.fence = std::max(feedback_.fence, epoch); }
 
-void Actuator::open(Cycle cycle, bool on_time, TurbineNotes& notes) {
+void Actuator::open(Cycle cycle, bool on_time, TurbineLogEntries& notes) {
   count_missed_through(cycle - 1);
-  stop_.turn_to(cycle, notes);
+  stop_.advance_to(cycle, notes);
   open_ = OpenCycle{cycle, on_time};
 }
 
-void Actuator::close(TurbineNotes& notes) {
+void Actuator::close(TurbineLogEntries& notes) {
   if (!open_) return;
   without_majority_.extend(open_->on_time);
   without_majority_.cut_to(open_->cycle - majority_cycle_);
@@ -48,7 +48,7 @@ void Actuator::close(TurbineNotes& notes) {
     choose_deputy(notes);
   }
 
-  const bool commanded = echo_.accepted_cycle == open_->cycle;
+  const bool commanded = feedback_.accepted_cycle == open_->cycle;
   count_missed_through(open_->cycle);
   if (std::optional<Judged>& asked = open_->held_stop) {
     asked->verdict = commanded ? Verdict::duplicate : Verdict::accepted;
@@ -59,7 +59,8 @@ void Actuator::close(TurbineNotes& notes) {
   open_.reset();
 }
 
-void Actuator::judge(const MajorityCommand& frame, const Arrival& arrival, TurbineNotes& notes) {
+void Actuator::judge(const MajorityCommand& frame, const Arrival& arrival,
+                     TurbineLogEntries& notes) {
   const Command& command = frame.command;
   Judged row = command_row(command, arrival, fence_verdict(command, arrival));
   row.replica = owner_of(command.epoch);
@@ -72,24 +73,24 @@ void Actuator::judge(const MajorityCommand& frame, const Arrival& arrival, Turbi
 
   if (row.verdict == Verdict::accepted && open_->majority) {
     if (command.epoch == open_->majority) {
-      echo_.seconded.by.at(*row.seconder) = true;
+      feedback_.relayed.by.at(*row.seconder) = true;
       return;
     }
     row.verdict = Verdict::duplicate;
   }
   if (row.verdict == Verdict::accepted) {
     open_->majority = command.epoch;
-    echo_.seconded = {command.cycle, command.epoch};
-    echo_.seconded.by.at(*row.seconder) = true;
+    feedback_.relayed = {command.cycle, command.epoch};
+    feedback_.relayed.by.at(*row.seconder) = true;
     // Operators go on changing setpoints while the turbine is stopped, and those need guarding too.
-    echo_.secured = std::max(echo_.secured, command.secured);
+    feedback_.durable = std::max(feedback_.durable, command.durable);
     if (!stop_.lets_pass(command, notes)) row.verdict = Verdict::latched;
   }
   notes.emplace_back(row);
   if (row.verdict == Verdict::accepted) accept(row, notes);
 }
 
-void Actuator::judge(const SoloCommand& frame, const Arrival& arrival, TurbineNotes& notes) {
+void Actuator::judge(const SoloCommand& frame, const Arrival& arrival, TurbineLogEntries& notes) {
   Judged row = command_row(frame.command, arrival, fence_verdict(frame.command, arrival));
   row.decided = frame.decided;
   if (row.verdict == Verdict::accepted) {
@@ -100,7 +101,7 @@ void Actuator::judge(const SoloCommand& frame, const Arrival& arrival, TurbineNo
 }
 
 // A lone replica cannot tell a partition from two deaths, so its request yields to any command.
-void Actuator::judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes& notes) {
+void Actuator::judge(const SafeStop& stop, const Arrival& arrival, TurbineLogEntries& notes) {
   Judged row = stop_row(CommandKind::safe_stop, stop.cycle, stop.epoch, arrival);
   if (!is_timely(stop.cycle, arrival)) {
     row.verdict = Verdict::wrong_cycle;
@@ -115,7 +116,7 @@ void Actuator::judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes&
   notes.emplace_back(row);
 }
 
-void Actuator::watch_speed(double speed_rad_s, Cycle next, TurbineNotes& notes) {
+void Actuator::watch_speed(double speed_rad_s, Cycle next, TurbineLogEntries& notes) {
   if (speed_rad_s > ratings_.trip_speed_rad_s()) stop_.trip(next, Trip::overspeed, notes);
 }
 
@@ -130,19 +131,19 @@ Demand Actuator::demand(double speed_rad_s) const {
 }
 
 std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {
-  if (cycle != echo_.accepted_cycle) return std::nullopt;
+  if (cycle != feedback_.accepted_cycle) return std::nullopt;
   return Obeyed{obeyed_.epoch, obeyed_.actuation, obeyed_.is_solo()};
 }
 
-Echo Actuator::echo() const {
-  Echo echo = echo_;
-  echo.latch = stop_.latch();
-  echo.released_stops = stop_.ride_throughs();
+ActuatorFeedback Actuator::feedback() const {
+  ActuatorFeedback feedback = feedback_;
+  feedback.latch = stop_.latch();
+  feedback.released_stops = stop_.ride_throughs();
   if (is_armed()) {
-    echo.empty_cycles = without_command_.on_time;
-    echo.cycles_without_majority = without_majority_.on_time;
+    feedback.empty_cycles = without_command_.on_time;
+    feedback.cycles_without_majority = without_majority_.on_time;
   }
-  return echo;
+  return feedback;
 }
 
 bool Actuator::is_timely(Cycle cycle, const Arrival& arrival) const {
@@ -152,7 +153,7 @@ bool Actuator::is_timely(Cycle cycle, const Arrival& arrival) const {
 Verdict Actuator::fence_verdict(const Command& command, const Arrival& arrival) const {
   if (!is_timely(command.cycle, arrival)) return Verdict::wrong_cycle;
   if (command.epoch >= epoch_ceiling(open_->cycle)) return Verdict::impossible;
-  return command.epoch < echo_.fence ? Verdict::deposed : Verdict::accepted;
+  return command.epoch < feedback_.fence ? Verdict::deposed : Verdict::accepted;
 }
 
 Verdict Actuator::deputy_verdict(const Judged& solo) const {
@@ -163,7 +164,7 @@ Verdict Actuator::deputy_verdict(const Judged& solo) const {
 }
 
 // The deputy that knows of the newest decision is obeyed, unless another contradicts it.
-void Actuator::choose_deputy(TurbineNotes& notes) {
+void Actuator::choose_deputy(TurbineLogEntries& notes) {
   const Judged* chosen = nullptr;
   bool unanimous = true;
   for (const std::optional<Judged>& solo : open_->solos) {
@@ -179,7 +180,7 @@ void Actuator::choose_deputy(TurbineNotes& notes) {
     notes.emplace_back(*solo);
   }
   if (chosen == nullptr || !unanimous) return;
-  ++echo_.deputy_commands;
+  ++feedback_.deputy_commands;
   accept(*chosen, notes);
 }
 
@@ -189,32 +190,32 @@ Judged Actuator::stop_row(CommandKind kind, Cycle cycle, Epoch epoch,
           kind,  Verdict::accepted, stop_actuation,     obeyed_.revision};
 }
 
-void Actuator::accept(const Judged& row, TurbineNotes& notes) {
+void Actuator::accept(const Judged& row, TurbineLogEntries& notes) {
   obeyed_ = row;
-  echo_.accepted_cycle = row.cycle;
-  echo_.fence = row.epoch;
+  feedback_.accepted_cycle = row.cycle;
+  feedback_.fence = row.epoch;
   without_command_ = {};
   stop_.trip(row.cycle, row.actuation.trip, notes);
 }
 
 // A turbine that is stopped, or has yet to be commanded, needs no watchdog.
 bool Actuator::is_armed() const {
-  return echo_.accepted_cycle != Cycle{} && !stop_.latch().is_set();
+  return feedback_.accepted_cycle != Cycle{} && !stop_.latch().is_set();
 }
 
 // A stop that the unit may yet release is no reason to be stopped, so its cycles are missed too.
 void Actuator::count_missed_through(Cycle cycle) {
-  const std::int64_t missed = cycle - std::max(echo_.accepted_cycle, echo_.last_missed);
-  if (echo_.accepted_cycle == Cycle{} || stop_.latch().needs_restart() || missed <= 0) return;
-  echo_.missed_cycles += static_cast<std::uint32_t>(missed);
-  echo_.last_missed = cycle;
+  const std::int64_t missed = cycle - std::max(feedback_.accepted_cycle, feedback_.last_missed);
+  if (feedback_.accepted_cycle == Cycle{} || stop_.latch().needs_restart() || missed <= 0) return;
+  feedback_.missed_cycles += static_cast<std::uint32_t>(missed);
+  feedback_.last_missed = cycle;
 }
 
-void Actuator::count_empty_cycle(TurbineNotes& notes) {
+void Actuator::count_empty_cycle(TurbineLogEntries& notes) {
   without_command_.extend(open_->on_time);
   if (!without_command_.is_too_long() && !without_majority_.is_too_long()) return;
-  const Arrival at_the_end{turbine_seat, open_->cycle, timing_.cycle - 1ns};
-  notes.emplace_back(stop_row(CommandKind::watchdog, open_->cycle, echo_.fence, at_the_end));
+  const Arrival at_the_end{turbine_node_index, open_->cycle, timing_.cycle - 1ns};
+  notes.emplace_back(stop_row(CommandKind::watchdog, open_->cycle, feedback_.fence, at_the_end));
   stop_.begin(open_->cycle, StopCause::watchdog, notes);
 }
 

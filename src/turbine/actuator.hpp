@@ -14,7 +14,7 @@
 
 #include <optional>
 
-#include "schedule/timing.hpp"
+#include "core/schedule/timing.hpp"
 #include "turbine/notes.hpp"
 #include "turbine/rotor.hpp"
 #include "turbine/safe_stop.hpp"
@@ -22,7 +22,7 @@
 namespace tidal {
 
 struct Arrival {
-  Seat from = 0;
+  ReplicaIndex from = 0;
   Cycle cycle;
   Duration into_cycle{};
 };
@@ -30,25 +30,25 @@ struct Arrival {
 class Actuator {
  public:
   // Comes up parked, with whatever was saved before a restart.
-  Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version secured);
+  Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable);
 
   // Rejects every epoch below this one from now on.
   void raise_fence(Epoch epoch);
 
   // Cycles must rise, and each must be closed before the next is opened. The replicas are not to
   // blame for a stalled plant, so the watchdog waits longer if samples do not leave `on_time`.
-  void open(Cycle cycle, bool on_time, TurbineNotes& notes);
-  void close(TurbineNotes& notes);
+  void open(Cycle cycle, bool on_time, TurbineLogEntries& notes);
+  void close(TurbineLogEntries& notes);
 
   // The caller has checked the cosigner's signature. Each call leads to one Judged note, perhaps
   // only at the close. But three have none: a second majority command of
   // one epoch, a timely solo command beside a majority's, and one that its sender has replaced.
-  void judge(const MajorityCommand& frame, const Arrival& arrival, TurbineNotes& notes);
-  void judge(const SoloCommand& frame, const Arrival& arrival, TurbineNotes& notes);
-  void judge(const SafeStop& stop, const Arrival& arrival, TurbineNotes& notes);
+  void judge(const MajorityCommand& frame, const Arrival& arrival, TurbineLogEntries& notes);
+  void judge(const SoloCommand& frame, const Arrival& arrival, TurbineLogEntries& notes);
+  void judge(const SafeStop& stop, const Arrival& arrival, TurbineLogEntries& notes);
 
   // The turbine's own overspeed switch, which needs no controller. Call it between cycles.
-  void watch_speed(double speed_rad_s, Cycle next, TurbineNotes& notes);
+  void watch_speed(double speed_rad_s, Cycle next, TurbineLogEntries& notes);
 
   // The last accepted command, or during a safe stop, the stopping sequence.
   [[nodiscard]] Demand demand(double speed_rad_s) const;
@@ -57,7 +57,7 @@ class Actuator {
   [[nodiscard]] std::optional<Obeyed> obeyed_in(Cycle cycle) const;
 
   // What the next sample tells the replicas. The caller fills in `hears` and `losing_records`.
-  [[nodiscard]] Echo echo() const;
+  [[nodiscard]] ActuatorFeedback feedback() const;
 
  private:
   // The latest cycles in a row that lacked something.
@@ -84,14 +84,14 @@ class Actuator {
   [[nodiscard]] Judged stop_row(CommandKind kind, Cycle cycle, Epoch epoch,
                                 const Arrival& arrival) const;
   [[nodiscard]] bool is_armed() const;
-  void choose_deputy(TurbineNotes& notes);
-  void accept(const Judged& row, TurbineNotes& notes);
+  void choose_deputy(TurbineLogEntries& notes);
+  void accept(const Judged& row, TurbineLogEntries& notes);
   void count_missed_through(Cycle cycle);
-  void count_empty_cycle(TurbineNotes& notes);
+  void count_empty_cycle(TurbineLogEntries& notes);
 
   Timing timing_;
   Ratings ratings_;
-  Echo echo_;  // but for what `echo` takes from the streaks and the stop
+  ActuatorFeedback feedback_;  // but for what `feedback` takes from the streaks and the stop
   std::optional<OpenCycle> open_;
   SafeStopLatch stop_;
   Streak without_command_;

@@ -14,7 +14,7 @@ BlackBox::BlackBox(const Timing& timing)
   kept_.reserve(most_kept);
 }
 
-void BlackBox::record(const Moment& moment) {
+void BlackBox::record(const BlackBoxEntry& moment) {
   const Cycle cycle = moment.cycle;
   const Latch& latch = moment.latch;
   if (latch.needs_restart() && latch.since + limits::recorded_cycles > keep_until_) {
@@ -27,7 +27,7 @@ void BlackBox::record(const Moment& moment) {
   if (cycle > repeat_until_) kept_.clear();
 }
 
-std::optional<Moment> BlackBox::next() {
+std::optional<BlackBoxEntry> BlackBox::next() {
   if (next_ >= kept_.size()) next_ = 0;
   if (kept_.empty()) return std::nullopt;
   return kept_[next_++];
@@ -35,13 +35,13 @@ std::optional<Moment> BlackBox::next() {
 
 void BlackBox::begin_recording(Cycle since) {
   for (auto offset = -limits::recorded_cycles; offset <= limits::recorded_cycles; ++offset) {
-    const Moment& earlier = recent_[(since + offset).value % recent_.size()];
+    const BlackBoxEntry& earlier = recent_[(since + offset).value % recent_.size()];
     if (earlier.cycle - since == offset && earlier.cycle > keep_until_) keep(earlier);
   }
   keep_until_ = since + limits::recorded_cycles;
 }
 
-void BlackBox::keep(const Moment& moment) {
+void BlackBox::keep(const BlackBoxEntry& moment) {
   if (std::ssize(kept_) == most_kept) {
     kept_.erase(kept_.begin());
     if (next_ > 0) --next_;

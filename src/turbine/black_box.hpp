@@ -13,8 +13,8 @@
 #include <optional>
 #include <vector>
 
-#include "schedule/timing.hpp"
-#include "wire/frames.hpp"
+#include "core/schedule/timing.hpp"
+#include "core/wire/frames.hpp"
 
 namespace tidal {
 
@@ -23,17 +23,17 @@ class BlackBox {
   explicit BlackBox(const Timing& timing);
 
   // Call this for each cycle that was opened, once it has closed.
-  void record(const Moment& moment);
+  void record(const BlackBoxEntry& moment);
 
   // What the next sample should carry.
-  std::optional<Moment> next();
+  std::optional<BlackBoxEntry> next();
 
  private:
   void begin_recording(Cycle since);
-  void keep(const Moment& moment);
+  void keep(const BlackBoxEntry& moment);
 
-  std::vector<Moment> recent_;  // a ring, indexed by cycle
-  std::vector<Moment> kept_;    // in order
+  std::vector<BlackBoxEntry> recent_;  // a ring, indexed by cycle
+  std::vector<BlackBoxEntry> kept_;    // in order
   std::size_t next_ = 0;
   Cycle keep_until_;
   Cycle repeat_until_;

@@ -1,7 +1,7 @@
 // A law steering the simulated machine through its actuator, with no network between.
 #pragma once
 
-#include "control/shipped_laws.hpp"
+#include "core/control/shipped_laws.hpp"
 #include "turbine/actuator.hpp"
 #include "turbine/machine.hpp"
 
@@ -23,8 +23,10 @@ class ClosedLoop {
     const bool latched = latch().is_set();
     actuation = steer(memory, LawInput{sensors, setpoints, latched, elapsed_, rotor().ratings()});
     elapsed_ = 0ns;
-    const Command command{
-        .cycle = cycle_, .actuation = actuation, .formation = Cycle{1}, .released_stop = released_};
+    const Command command{.cycle = cycle_,
+                          .actuation = actuation,
+                          .generation = Cycle{1},
+                          .released_stop = released_};
     actuator_.judge(MajorityCommand{.command = command, .cosigner = 1}, {.cycle = cycle_}, notes_);
     close();
   }
@@ -50,7 +52,7 @@ class ClosedLoop {
   }
   void release_stop() { released_ = latch().since; }
 
-  [[nodiscard]] Latch latch() const { return actuator_.echo().latch; }
+  [[nodiscard]] Latch latch() const { return actuator_.feedback().latch; }
   [[nodiscard]] const Rotor& rotor() const { return machine.rotor(); }
 
   Machine machine;
@@ -82,7 +84,7 @@ class ClosedLoop {
 
   Duration cycle_length_;
   Actuator actuator_;
-  TurbineNotes notes_;
+  TurbineLogEntries notes_;
   Cycle cycle_;
   Cycle released_;
   Duration elapsed_{};

@@ -9,9 +9,9 @@
 
 #include <optional>
 
-#include "base/ids.hpp"
-#include "base/limits.hpp"
-#include "base/time.hpp"
+#include "core/base/ids.hpp"
+#include "core/base/limits.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal {
 

@@ -1,7 +1,7 @@
 #include "turbine/machine.hpp"
 
-#include "base/limits.hpp"
-#include "control/arithmetic.hpp"
+#include "core/base/limits.hpp"
+#include "core/control/arithmetic.hpp"
 
 namespace tidal {
 namespace {

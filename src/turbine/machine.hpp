@@ -3,8 +3,8 @@
 
 #include <cstdint>
 
-#include "base/time.hpp"
-#include "control/signals.hpp"
+#include "core/base/time.hpp"
+#include "core/control/signals.hpp"
 #include "turbine/rotor.hpp"
 #include "turbine/sea.hpp"
 

@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "wire/frames.hpp"
+#include "core/wire/frames.hpp"
 
 namespace tidal {
 
@@ -15,7 +15,7 @@ struct Sampled {
   Cycle latched_stop;
   Duration late{};       // from the cycle's start until the sample was taken
   bool on_time = false;  // early enough for the cycle to count as empty if nothing comes
-  Version secured;       // as the sample gave it
+  Version durable;       // as the sample gave it
   StopCause stop_cause = StopCause::none;
 };
 
@@ -39,13 +39,13 @@ struct Judged {
   Cycle arrival_cycle;
   Duration arrival{};  // since the start of that cycle, by the turbine's clock
   Epoch epoch;
-  Seat replica = 0;  // the leader, or a lone sender; turbine_seat for the watchdog
+  ReplicaIndex replica = 0;  // the leader, or a lone sender; turbine_node_index for the watchdog
   CommandKind kind = CommandKind::control;
   Verdict verdict = Verdict::accepted;
   Actuation actuation;
   Revision revision;
   // A control command has a follower behind it too, or else its sender's last decided cycle.
-  std::optional<Seat> seconder;
+  std::optional<ReplicaIndex> seconder;
   Cycle decided;
 
   [[nodiscard]] bool is_solo() const { return kind == CommandKind::control && !seconder; }
@@ -57,7 +57,7 @@ struct LatchChanged {
   Latch latch;
 };
 
-using TurbineNote = std::variant<Sampled, Judged, LatchChanged>;
-using TurbineNotes = std::vector<TurbineNote>;
+using TurbineLogEntry = std::variant<Sampled, Judged, LatchChanged>;
+using TurbineLogEntries = std::vector<TurbineLogEntry>;
 
 }  // namespace tidal

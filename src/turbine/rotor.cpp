@@ -1,6 +1,6 @@
 #include "turbine/rotor.hpp"
 
-#include "control/arithmetic.hpp"
+#include "core/control/arithmetic.hpp"
 
 namespace tidal {
 

@@ -1,8 +1,8 @@
 // The physics of one turbine: blades, a rigid drive train, generator and brake.
 #pragma once
 
-#include "base/time.hpp"
-#include "schedule/ratings.hpp"
+#include "core/base/time.hpp"
+#include "core/schedule/ratings.hpp"
 
 namespace tidal {
 

@@ -5,7 +5,7 @@
 
 namespace tidal {
 
-void SafeStopLatch::turn_to(Cycle cycle, TurbineNotes& notes) {
+void SafeStopLatch::advance_to(Cycle cycle, TurbineLogEntries& notes) {
   const std::int64_t passed = cycle - std::exchange(turned_to_, cycle);
   const Duration earned = timing_.cycle * std::min(passed, refill_time / timing_.cycle);
   left_ = std::min(left_ + earned / (refill_time / budget), budget);
@@ -15,12 +15,12 @@ void SafeStopLatch::turn_to(Cycle cycle, TurbineNotes& notes) {
   if (too_old || cost_by(cycle) > left_) set(cycle, {latch_.since, latch_.cause}, notes);
 }
 
-void SafeStopLatch::begin(Cycle cycle, StopCause cause, TurbineNotes& notes) {
+void SafeStopLatch::begin(Cycle cycle, StopCause cause, TurbineLogEntries& notes) {
   if (latch_.is_set()) return;
-  set(cycle, {cycle, cause, timing_.ride_through > 0ns && formation_ != Cycle{}}, notes);
+  set(cycle, {cycle, cause, timing_.ride_through > 0ns && generation_ != Cycle{}}, notes);
 }
 
-void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineNotes& notes) {
+void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineLogEntries& notes) {
   if (trip == Trip::none || is_trip(latch_.cause)) return;
   const StopCause cause = trip == Trip::overspeed    ? StopCause::overspeed
                           : trip == Trip::bad_sensor ? StopCause::bad_sensor
@@ -28,11 +28,11 @@ void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineNotes& notes) {
   set(cycle, {cycle, cause}, notes);
 }
 
-bool SafeStopLatch::lets_pass(const Command& command, TurbineNotes& notes) {
+bool SafeStopLatch::lets_pass(const Command& command, TurbineLogEntries& notes) {
   const Cycle cycle = command.cycle;
   if (latch_.is_set() && command.released_stop != latch_.since) {
     trip(cycle, command.actuation.trip, notes);
-    if (latch_.recoverable && command.formation != formation_) {
+    if (latch_.recoverable && command.generation != generation_) {
       set(cycle, {latch_.since, latch_.cause}, notes);
     }
     if (!latch_.recoverable || ++majority_cycles_ < limits::cycles_to_release) return false;
@@ -40,7 +40,7 @@ bool SafeStopLatch::lets_pass(const Command& command, TurbineNotes& notes) {
     ++ride_throughs_;
   }
   if (latch_.is_set()) set(cycle, {}, notes);
-  formation_ = command.formation;
+  generation_ = command.generation;
   return true;
 }
 
@@ -48,7 +48,7 @@ Duration SafeStopLatch::cost_by(Cycle cycle) const {
   return reversal_cost + timing_.cycle * (cycle - latch_.since);
 }
 
-void SafeStopLatch::set(Cycle cycle, Latch latch, TurbineNotes& notes) {
+void SafeStopLatch::set(Cycle cycle, Latch latch, TurbineLogEntries& notes) {
   latch_ = latch;
   majority_cycles_ = 0;
   notes.emplace_back(LatchChanged{cycle, latch});

@@ -10,7 +10,7 @@
 // budget spares the pitch drive, and makes a person look at a site that keeps stalling.
 #pragma once
 
-#include "schedule/timing.hpp"
+#include "core/schedule/timing.hpp"
 #include "turbine/notes.hpp"
 
 namespace tidal {
@@ -30,26 +30,26 @@ class SafeStopLatch {
   [[nodiscard]] std::uint32_t ride_throughs() const { return ride_throughs_; }
 
   // For each cycle that is opened.
-  void turn_to(Cycle cycle, TurbineNotes& notes);
+  void advance_to(Cycle cycle, TurbineLogEntries& notes);
 
   // For lack of a majority or of commands.
-  void begin(Cycle cycle, StopCause cause, TurbineNotes& notes);
+  void begin(Cycle cycle, StopCause cause, TurbineLogEntries& notes);
 
   // A trip during some other stop begins a new one, which no earlier restart names.
-  void trip(Cycle cycle, Trip trip, TurbineNotes& notes);
+  void trip(Cycle cycle, Trip trip, TurbineLogEntries& notes);
 
   // Each cycle has one call of either. The first says whether the majority's command may be obeyed,
   // and releases the stop if so.
-  bool lets_pass(const Command& command, TurbineNotes& notes);
+  bool lets_pass(const Command& command, TurbineLogEntries& notes);
   void miss_majority() { majority_cycles_ = 0; }
 
  private:
   [[nodiscard]] Duration cost_by(Cycle cycle) const;
-  void set(Cycle cycle, Latch latch, TurbineNotes& notes);
+  void set(Cycle cycle, Latch latch, TurbineLogEntries& notes);
 
   Timing timing_;
   Latch latch_;
-  Cycle formation_;          // of the last command that passed
+  Cycle generation_;         // of the last command that passed
   int majority_cycles_ = 0;  // in a row, during this stop
   Cycle turned_to_;
   Duration left_ = budget;

@@ -3,8 +3,8 @@
 
 #include <cstdint>
 
-#include "base/ids.hpp"
-#include "base/random.hpp"
+#include "core/base/ids.hpp"
+#include "core/base/random.hpp"
 
 namespace tidal {
 

@@ -34,20 +34,20 @@ Cycle ceiling_above(Cycle cycle, const Timing& timing) {
 
 }  // namespace
 
-Turbine::Turbine(const Charter& charter, const TurbineStart& start)
-    : Turbine(charter, start, start.memory.value_or(TurbineMemory{.used = start.first_cycle}),
-              first_guess(charter.timetable, start)) {}
+Turbine::Turbine(const NodeConfig& node_config, const TurbineStart& start)
+    : Turbine(node_config, start, start.memory.value_or(TurbineMemory{.used = start.first_cycle}),
+              first_guess(node_config.timetable, start)) {}
 
-Turbine::Turbine(const Charter& charter, const TurbineStart& start, const TurbineMemory& memory,
-                 ArrayTime guess)
-    : id_(charter.self.unit),
-      timetable_(charter.timetable),
-      endpoint_(charter.self, start.incarnation, charter.schedule, charter.peers, charter.address,
-                start.formats),
-      clock_(charter, start.now, guess, timetable_.start_of(timetable_.if_possible(memory.used)),
-             start.sync),
-      machine_(start.sea, id_, charter.ratings),
-      actuator_(timetable_.timing, charter.ratings, memory.latch, memory.secured),
+Turbine::Turbine(const NodeConfig& node_config, const TurbineStart& start,
+                 const TurbineMemory& memory, ArrayTime guess)
+    : id_(node_config.self.unit),
+      timetable_(node_config.timetable),
+      endpoint_(node_config.self, start.incarnation, node_config.schedule, node_config.peers,
+                node_config.address, start.formats),
+      clock_(node_config, start.now, guess,
+             timetable_.start_of(timetable_.if_possible(memory.used)), start.sync),
+      machine_(start.sea, id_, node_config.ratings),
+      actuator_(timetable_.timing, node_config.ratings, memory.latch, memory.durable),
       black_box_(timetable_.timing),
       fence_forgotten_(start.memory.has_value()),
       lease_(timetable_.timing.cycle, timetable_.if_possible(memory.used),
@@ -61,7 +61,7 @@ Turbine::Turbine(const Charter& charter, const TurbineStart& start, const Turbin
 void Turbine::receive(Bytes bytes, LocalTime arrived) {
   const Delivery* frame = endpoint_.open(bytes, arrived);
   if (frame == nullptr || !frame->from.is_replica()) return;
-  const Seat from = frame->from.seat;
+  const ReplicaIndex from = frame->from.index;
   clock_.observe(*frame, arrived);
   heard_[from] = arrived;
   if (const auto* majority = std::get_if<MajorityCommand>(&frame->message)) {
@@ -83,8 +83,8 @@ Wake Turbine::advance(LocalTime now) {
 
   actuator_.close(notes_);
   if (sample_) {
-    black_box_.record({sample_->cycle, sample_->sensors, sample_->echo.hears,
-                       actuator_.obeyed_in(sample_->cycle), actuator_.echo().latch});
+    black_box_.record({sample_->cycle, sample_->sensors, sample_->feedback.hears,
+                       actuator_.obeyed_in(sample_->cycle), actuator_.feedback().latch});
   }
   clock_.correct(now);
   sample_.reset();
@@ -101,7 +101,7 @@ Wake Turbine::advance(LocalTime now) {
 
 std::optional<Datagram> Turbine::transmit(LocalTime now) {
   const Stamp stamp = clock_.stamp(now);
-  if (next_recipient_ == replicas_per_unit) return endpoint_.next_greeting(now, stamp);
+  if (next_recipient_ == replicas_per_unit) return endpoint_.next_challenge(now, stamp);
   const NodeId to = NodeId::replica(id_, next_recipient_++);
   return endpoint_.seal(to, sample_ ? Message{*sample_} : Message{TimeOnly{}}, now, stamp);
 }
@@ -109,11 +109,11 @@ std::optional<Datagram> Turbine::transmit(LocalTime now) {
 TurbineMemory Turbine::memory() const {
   const Cycle ceiling =
       lease_.is_leaping() ? ceiling_above(lease_.to_save(), timetable_.timing) : ceiling_;
-  return {lease_.to_save(), ceiling, actuator_.echo().latch, actuator_.echo().secured,
+  return {lease_.to_save(), ceiling, actuator_.feedback().latch, actuator_.feedback().durable,
           endpoint_.assignment(id_)};
 }
 
-Arrival Turbine::arrival_of(Seat from, LocalTime arrived) const {
+Arrival Turbine::arrival_of(ReplicaIndex from, LocalTime arrived) const {
   const ArrayTime time = clock_.estimate(arrived);
   const Cycle cycle = timetable_.cycle_at(time);
   return {from, cycle, time - timetable_.start_of(cycle)};
@@ -124,7 +124,7 @@ Arrival Turbine::arrival_of(Seat from, LocalTime arrived) const {
 bool Turbine::may_open(Cycle cycle, LocalTime now) {
   const ClockState state = clock_.state(now);
   const Cycle last = lease_.last_used();
-  const bool doubtful = state != ClockState::sure && cycle > last + limits::watchdog_cycles;
+  const bool doubtful = state != ClockState::synchronized && cycle > last + limits::watchdog_cycles;
   doubts_ = doubtful ? doubts_ + 1 : 0;
   return state != ClockState::cold && cycle > last && (!doubtful || doubts_ > patience_cycles);
 }
@@ -150,17 +150,17 @@ Sample Turbine::open(Cycle cycle, LocalTime now) {
   const bool on_time = late <= on_time_slots * timing.slot;
   actuator_.open(cycle, on_time, notes_);
 
-  Sample sample{cycle, machine_.read_sensors(), actuator_.echo(), recent_, black_box_.next()};
+  Sample sample{cycle, machine_.read_sensors(), actuator_.feedback(), recent_, black_box_.next()};
   sample.earlier.erase_if(
       [&](const PlantInput& each) { return cycle - each.cycle >= limits::start_lead_cycles; });
   if (recent_.full()) recent_.pop_front();
   recent_.push_back(sample.input());
-  sample.echo.losing_records = losing_records_;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    sample.echo.hears[seat] = heard_[seat] && now - *heard_[seat] <= 2 * timing.cycle;
+  sample.feedback.losing_records = losing_records_;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    sample.feedback.hears[index] = heard_[index] && now - *heard_[index] <= 2 * timing.cycle;
   }
-  notes_.emplace_back(Sampled{cycle, sample.sensors, sample.echo.latch.since, late, on_time,
-                              sample.echo.secured, sample.echo.latch.cause});
+  notes_.emplace_back(Sampled{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
+                              sample.feedback.durable, sample.feedback.latch.cause});
   return sample;
 }
 

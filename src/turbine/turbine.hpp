@@ -9,7 +9,7 @@
 #include <optional>
 #include <span>
 
-#include "clock/node.hpp"
+#include "core/clock/node.hpp"
 #include "turbine/actuator.hpp"
 #include "turbine/black_box.hpp"
 #include "turbine/lease.hpp"
@@ -22,7 +22,7 @@ struct TurbineMemory {
   Cycle used;     // the last cycle opened, or about to be; no more than a lease beyond it will be
   Cycle ceiling;  // an hour further on: where to start if nobody is left who knows the time
   Latch latch;
-  Version secured;
+  Version durable;
   Assignment assignment;
 
   friend bool operator==(const TurbineMemory&, const TurbineMemory&) = default;
@@ -40,17 +40,17 @@ struct TurbineStart {
 
 class Turbine {
  public:
-  Turbine(const Charter& charter, const TurbineStart& start);
+  Turbine(const NodeConfig& node_config, const TurbineStart& start);
 
-  // See clock/node.hpp.
+  // See core/clock/node.hpp.
   void receive(Bytes bytes, LocalTime arrived);
   Wake advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
-  [[nodiscard]] std::span<const TurbineNote> notes() const { return notes_; }
-  void clear_notes() { notes_.clear(); }
+  [[nodiscard]] std::span<const TurbineLogEntry> log_entries() const { return notes_; }
+  void clear_log_entries() { notes_.clear(); }
   [[nodiscard]] const ArrayClock& clock() const { return clock_; }
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
-  void relink(const Charter& charter) { endpoint_.relink(charter.peers); }
+  void relink(const NodeConfig& node_config) { endpoint_.relink(node_config.peers); }
 
   // The shell saves this before the first advance. After that it may do so lazily, off the cycle's
   // thread: every second, and soon after a LatchChanged note or while `awaits_save`. It passes back
@@ -66,10 +66,10 @@ class Turbine {
   void set_sensor_fault(SensorFault fault) { machine_.set_sensor_fault(fault); }
 
  private:
-  Turbine(const Charter& charter, const TurbineStart& start, const TurbineMemory& memory,
+  Turbine(const NodeConfig& node_config, const TurbineStart& start, const TurbineMemory& memory,
           ArrayTime guess);
 
-  [[nodiscard]] Arrival arrival_of(Seat from, LocalTime arrived) const;
+  [[nodiscard]] Arrival arrival_of(ReplicaIndex from, LocalTime arrived) const;
   bool may_open(Cycle cycle, LocalTime now);
   void move_machine_to(Cycle cycle);
   Sample open(Cycle cycle, LocalTime now);
@@ -82,7 +82,7 @@ class Turbine {
   Machine machine_;
   Actuator actuator_;
   BlackBox black_box_;
-  TurbineNotes notes_;
+  TurbineLogEntries notes_;
   bool losing_records_ = false;
 
   bool fence_forgotten_;  // from a restart until the first cycle that it opens
@@ -94,7 +94,7 @@ class Turbine {
   // Each wake sends every replica the sample or, if there is none, only the time.
   std::optional<Sample> sample_;
   EarlierSamples recent_;
-  Seat next_recipient_ = replicas_per_unit;
+  ReplicaIndex next_recipient_ = replicas_per_unit;
 };
 
 static_assert(Node<Turbine>);

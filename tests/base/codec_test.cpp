@@ -1,10 +1,9 @@
-#include "base/codec.hpp"
-
 #include <gmock/gmock.h>
 
 #include <vector>
 
-#include "base/time.hpp"
+#include "core/base/codec.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal {
 namespace {

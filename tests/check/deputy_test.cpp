@@ -8,7 +8,7 @@ using testing::HasSubstr;
 
 class Steps : public Story {
  protected:
-  Judged& command(std::uint64_t about) { return note<Judged>(about, turbine_seat); }
+  Judged& command(std::uint64_t about) { return note<Judged>(about, turbine_node_index); }
 };
 
 TEST_F(Steps, OfThreeCyclesRunTheLawOnEverySampleWithItsOwnSetpoints) {
@@ -17,15 +17,15 @@ TEST_F(Steps, OfThreeCyclesRunTheLawOnEverySampleWithItsOwnSetpoints) {
   idle(2);
   serve();
   EXPECT_EQ(broken(), "");
-  note<Sampled>(113, turbine_seat).sensors.flow_mm_s += 1;
+  note<Sampled>(113, turbine_node_index).sensors.flow_mm_s += 1;
   EXPECT_EQ(broken(), "P1 P4");
 }
 
 TEST_F(Steps, OfFourCyclesJump) {
-  fault(turbine_seat, FaultKind::cut, 30ms);
+  fault(turbine_node_index, FaultKind::cut, 30ms);
   idle(3);
   serve();
-  note<Sampled>(112, turbine_seat).sensors.flow_mm_s += 1;
+  note<Sampled>(112, turbine_node_index).sensors.flow_mm_s += 1;
   EXPECT_EQ(broken(), "");
 }
 
@@ -118,7 +118,7 @@ TEST_F(Deputies, MustNameACycleThatAFollowerVotedFor) {
 
 TEST_F(Deputies, MustBeSure) {
   serve();
-  event(1, EventKind::unsure);
+  event(1, EventKind::unsynchronized);
   voting[1] = false;
   serve();
   deputise(1, 1);
@@ -126,10 +126,11 @@ TEST_F(Deputies, MustBeSure) {
 }
 
 TEST_F(Deputies, MayBecomeSureInTheWakeInWhichTheyCommand) {
-  event(1, EventKind::unsure);
+  event(1, EventKind::unsynchronized);
   voting[1] = false;
   serve();
-  add(1, 3100us, Event{cycle, EventKind::sure, 1});  // by the turbine's clock, it came at 3 ms
+  add(1, 3100us,
+      Event{cycle, EventKind::synchronized, 1});  // by the turbine's clock, it came at 3 ms
   deputise(1, 1);
   idle();
   EXPECT_EQ(broken(), "");

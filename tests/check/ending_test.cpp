@@ -13,8 +13,8 @@ class Endings : public Story {
     serve(20);
   }
 
-  void drop_out(Seat seat) {
-    voting.at(seat) = false;
+  void drop_out(ReplicaIndex index) {
+    voting.at(index) = false;
     serve(20);
   }
 
@@ -26,15 +26,16 @@ class Endings : public Story {
 };
 
 TEST_F(Endings, AStopThatStallsCausedIsPutDownToThem) {
-  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::machine_stall, 30ms);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+    fault(index, FaultKind::machine_stall, 30ms);
   stop_for_good();
   expect_blamed_on_stalls(true);
 }
 
 TEST_F(Endings, AStopThatInjectedFaultsCausedIsNotPutDownToStalls) {
-  for (const Seat seat : {Seat{1}, Seat{2}}) {
-    fault(seat, FaultKind::degrade, 30ms);
-    fault(seat, FaultKind::machine_stall, 30ms);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {
+    fault(index, FaultKind::degrade, 30ms);
+    fault(index, FaultKind::machine_stall, 30ms);
   }
   stop_for_good();
   expect_blamed_on_stalls(false);
@@ -47,13 +48,13 @@ TEST_F(Endings, AStopIsNotPutDownToAStallOfOneReplica) {
 }
 
 TEST_F(Endings, ASilenceAtTheEndIsPutDownToAStallOfThePlant) {
-  fault(turbine_seat, FaultKind::machine_stall, 80ms);
+  fault(turbine_node_index, FaultKind::machine_stall, 80ms);
   sleep(8);
   expect_blamed_on_stalls(true);
 }
 
 TEST_F(Endings, ASilenceAtTheEndIsNotPutDownToAPlantThatSampledOnTime) {
-  fault(turbine_seat, FaultKind::machine_stall, 80ms);
+  fault(turbine_node_index, FaultKind::machine_stall, 80ms);
   idle(8);
   expect_blamed_on_stalls(false);
 }

@@ -7,7 +7,7 @@ namespace {
 using NoFalseAlarm = Story;
 
 TEST_F(NoFalseAlarm, ForPausesThatWaitAtFollowersAndSoNeverBegin) {
-  for (const Seat follower : {Seat{1}, Seat{2}}) {
+  for (const ReplicaIndex follower : {ReplicaIndex{1}, ReplicaIndex{2}}) {
     fault(follower, FaultKind::pause, 100ms).deferred = true;
     voting.at(follower) = true;
   }
@@ -27,7 +27,7 @@ TEST_F(NoFalseAlarm, ForAGapSoonAfterTwoClocksJumpedTogetherAndSoStillAgreed) {
 // The next sample is late by that clock, so its cycle seems to have begun before the jump.
 TEST_F(NoFalseAlarm, ForCyclesThatATurbinesClockJumpedOver) {
   sleep(5);
-  fault(turbine_seat, FaultKind::clock, 1ms);
+  fault(turbine_node_index, FaultKind::clock, 1ms);
   const std::size_t sample = entries.size();
   serve(10);
   entries[sample].at += 1ms;
@@ -40,7 +40,7 @@ class AfterATurbinesClockWentFarBack : public Story {
  protected:
   std::int64_t breaches_of_p4_after_missing(int cycles) {
     serve();
-    fault(turbine_seat, FaultKind::clock, 1ms);
+    fault(turbine_node_index, FaultKind::clock, 1ms);
     serve();
     turbine_ahead = -10s;
     idle(cycles);
@@ -67,16 +67,17 @@ TEST_F(NoFalseAlarm, ForARetryOfARequestThatFormingAgainHadDropped) {
   request({}).request = dropped.request;
   serve(5);
   for (Entry& entry : entries) {
-    if (auto* enrolled = std::get_if<Enrolled>(&entry.record)) enrolled->request = dropped.request;
+    if (auto* enrolled = std::get_if<RevisionAssigned>(&entry.record))
+      enrolled->request = dropped.request;
   }
   EXPECT_EQ(broken(), "");
 }
 
 // The cycle lasts 30 ms, and the turbine says that the command came 3 ms into it.
 TEST_F(NoFalseAlarm, ForACommandFromAReplicaThatBecameSureInADrawnOutCycle) {
-  event(0, EventKind::unsure);
+  event(0, EventKind::unsynchronized);
   entries.back().at -= 1ms;
-  add(0, 15ms, Event{cycle, EventKind::sure});
+  add(0, 15ms, Event{cycle, EventKind::synchronized});
   const std::size_t sample = entries.size();
   serve(10);
   for (std::size_t later = sample + 1; later < entries.size(); ++later) entries[later].at += 20ms;
@@ -84,12 +85,12 @@ TEST_F(NoFalseAlarm, ForACommandFromAReplicaThatBecameSureInADrawnOutCycle) {
 }
 
 TEST_F(NoFalseAlarm, ForACommandThatTheTurbineDatesBeforeItsOwnCycle) {
-  event(0, EventKind::unsure);
+  event(0, EventKind::unsynchronized);
   entries.back().at -= 1ms;
-  add(0, 1ms, Event{cycle, EventKind::sure});
-  fault(turbine_seat, FaultKind::clock, 1ms);
+  add(0, 1ms, Event{cycle, EventKind::synchronized});
+  fault(turbine_node_index, FaultKind::clock, 1ms);
   serve(10);
-  auto& command = note<Judged>(110, turbine_seat);
+  auto& command = note<Judged>(110, turbine_node_index);
   command.arrival_cycle = Cycle{109};
   command.verdict = Verdict::wrong_cycle;
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
@@ -97,18 +98,18 @@ TEST_F(NoFalseAlarm, ForACommandThatTheTurbineDatesBeforeItsOwnCycle) {
 
 // The turbine draws out cycle 110, reads its command 25 ms in, and is killed before it can sample.
 TEST_F(NoFalseAlarm, ForACommandInADrawnOutCycleThatIsTheLastBeforeALeap) {
-  event(0, EventKind::unsure);
+  event(0, EventKind::unsynchronized);
   entries.back().at -= 1ms;
-  event(0, EventKind::sure);
-  Entry& sure = entries.back();
+  event(0, EventKind::synchronized);
+  Entry& synchronized = entries.back();
   const TrueTime read = now() + 25ms;
   idle();
-  Judged command = note<Judged>(109, turbine_seat);
+  Judged command = note<Judged>(109, turbine_node_index);
   command.cycle = command.arrival_cycle = Cycle{110};
   command.verdict = Verdict::wrong_cycle;
-  add(turbine_seat, read - now(), command);
+  add(turbine_node_index, read - now(), command);
   sleep(2);
-  fault(turbine_seat, FaultKind::kill, 50ms);
+  fault(turbine_node_index, FaultKind::kill, 50ms);
   sleep(5);
   const std::size_t before = entries.size();
   sleep(360'000);
@@ -116,9 +117,9 @@ TEST_F(NoFalseAlarm, ForACommandInADrawnOutCycleThatIsTheLastBeforeALeap) {
   for (std::size_t index = before; index < entries.size(); ++index) entries[index].at -= 1h;
   sleep(-360'000);
 
-  sure.at = read - 10ms;
+  synchronized.at = read - 10ms;
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
-  sure.at = read + 1us;
+  synchronized.at = read + 1us;
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
 }
 

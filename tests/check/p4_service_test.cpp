@@ -33,9 +33,9 @@ TEST_F(P4, ExcusesAGapWithTwoReplicasLost) {
 }
 
 TEST_F(P4, ExcusesNothingForDisksOrGarbage) {
-  for (Seat seat = 1; seat < replicas_per_unit; ++seat) {
-    fault(seat, FaultKind::failing_disk);
-    fault(seat, FaultKind::garbage);
+  for (ReplicaIndex index = 1; index < replicas_per_unit; ++index) {
+    fault(index, FaultKind::failing_disk);
+    fault(index, FaultKind::garbage);
   }
   miss(3);
   EXPECT_EQ(broken(), "P4");
@@ -43,8 +43,8 @@ TEST_F(P4, ExcusesNothingForDisksOrGarbage) {
 
 TEST_F(P4, CallsAStopThatLightLossCausedNeedless) {
   fault(1, FaultKind::kill);
-  for (Seat seat = 0; seat <= turbine_seat; ++seat)
-    fault(seat, FaultKind::degrade).light_loss = true;
+  for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+    fault(index, FaultKind::degrade).light_loss = true;
   miss(2);
   EXPECT_EQ(broken(), "");
   idle(2);
@@ -77,7 +77,7 @@ TEST_F(P4, CountsAReplicaAsLostForAtMostTwoSecondsAfterItsFault) {
 }
 
 TEST_F(P4, GivesAReplicaRestartedUnderASilentTurbineNoMoreThanTwoSeconds) {
-  fault(turbine_seat, FaultKind::pause, 3s);
+  fault(turbine_node_index, FaultKind::pause, 3s);
   fault(1, FaultKind::kill, 20ms);
   sleep(300);
   serve(2);
@@ -87,7 +87,7 @@ TEST_F(P4, GivesAReplicaRestartedUnderASilentTurbineNoMoreThanTwoSeconds) {
 }
 
 TEST_F(P4, CountsTheCyclesThatThePlantSleptThrough) {
-  fault(turbine_seat, FaultKind::pause, 50ms);
+  fault(turbine_node_index, FaultKind::pause, 50ms);
   sleep(5);
   serve(10);
   EXPECT_EQ(broken(), "");
@@ -134,21 +134,21 @@ TEST_F(P4, DoesNotBeginAWaitingPauseWithAnEarlierHaltOrThatOfAnother) {
 }
 
 TEST_F(P4, GivesANewPlantTwoSecondsUnlessItsUnitFailedToo) {
-  fault(turbine_seat, FaultKind::kill, 100ms);
+  fault(turbine_node_index, FaultKind::kill, 100ms);
   sleep(300);
   serve(10);
   EXPECT_EQ(broken(), "P4");
-  for (const Seat seat : {Seat{1}, Seat{2}}) {
-    add(seat, -3100ms, Fault{.kind = FaultKind::pause, .until = now() - 3s});
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {
+    add(index, -3100ms, Fault{.kind = FaultKind::pause, .until = now() - 3s});
   }
   EXPECT_EQ(report().tally(PromiseId::p4).broken, 0);
 }
 
 TEST_F(P4, DoesNotExcuseANewPlantByFaultsThatBeginOnceItIsOverdue) {
-  fault(turbine_seat, FaultKind::kill, 100ms);
+  fault(turbine_node_index, FaultKind::kill, 100ms);
   sleep(250);
-  for (const Seat seat : {Seat{1}, Seat{2}}) {
-    add(seat, 0ms, Fault{.kind = FaultKind::pause, .until = now() + 10ms});
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {
+    add(index, 0ms, Fault{.kind = FaultKind::pause, .until = now() + 10ms});
   }
   sleep(100);
   serve(10);
@@ -168,7 +168,7 @@ TEST_F(P4, ExcusesAMachineStallOnlyInADrillAndKeepsItsFigures) {
 
 TEST_F(P4, LetsAShortStallExcuseNoLongGap) {
   info.kind = RunKind::drill;
-  fault(turbine_seat, FaultKind::machine_stall, 1ms);
+  fault(turbine_node_index, FaultKind::machine_stall, 1ms);
   sleep(8);
   serve(10);
   EXPECT_EQ(broken(), "P4");
@@ -192,7 +192,7 @@ class P4InADrill : public P4 {
   void idle_late(int cycles) {
     idle(cycles);
     for (int back = 1; back <= cycles; ++back) {
-      note<Sampled>((cycle - back).value, turbine_seat).on_time = false;
+      note<Sampled>((cycle - back).value, turbine_node_index).on_time = false;
     }
   }
 };
@@ -228,12 +228,12 @@ TEST_F(P4InADrill, AStallThatBeginsTooLateExcusesNoStop) {
 }
 
 TEST_F(P4InADrill, AStalledPlantIsDownOnlyWhereItsSampleWasLateOrAbsent) {
-  fault(turbine_seat, FaultKind::machine_stall, 59ms);
+  fault(turbine_node_index, FaultKind::machine_stall, 59ms);
   sleep(3);
   idle_late(3);
   serve(10);
   EXPECT_EQ(broken(), "");
-  fault(turbine_seat, FaultKind::machine_stall, 39ms);
+  fault(turbine_node_index, FaultKind::machine_stall, 39ms);
   idle_late(1);
   miss(3);
   EXPECT_EQ(broken(), "P4");

@@ -56,7 +56,7 @@ TEST_F(P6WithTwoDead, BreaksWhenTheStopComesLoose) {
   idle(2);
   stop(CommandKind::safe_stop);
   idle(3);
-  note<Sampled>(115, turbine_seat).latched_stop = {};
+  note<Sampled>(115, turbine_node_index).latched_stop = {};
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -64,11 +64,11 @@ TEST_F(P6WithTwoDead, BreaksWhenANewPlantForgetsTheStop) {
   idle(2);
   stop(CommandKind::safe_stop);
   idle(60);
-  fault(turbine_seat, FaultKind::kill, 45ms);
+  fault(turbine_node_index, FaultKind::kill, 45ms);
   sleep(5);
   idle();
   EXPECT_EQ(broken(), "");
-  note<Sampled>(178, turbine_seat).latched_stop = {};
+  note<Sampled>(178, turbine_node_index).latched_stop = {};
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -78,8 +78,8 @@ TEST_F(P6, WantsTheDecisionOfTheFollowerThatACommandNamesButNotTheLeaders) {
   voting = {false, true, false};
   serve();
   EXPECT_EQ(broken(), "");
-  for (const Seat named : {Seat{0}, Seat{2}, turbine_seat}) {
-    note<Judged>(110, turbine_seat).seconder = named;
+  for (const ReplicaIndex named : {ReplicaIndex{0}, ReplicaIndex{2}, turbine_node_index}) {
+    note<Judged>(110, turbine_node_index).seconder = named;
     EXPECT_EQ(broken(), "P6");
   }
 }
@@ -87,7 +87,7 @@ TEST_F(P6, WantsTheDecisionOfTheFollowerThatACommandNamesButNotTheLeaders) {
 TEST_F(P6, WantsTheLeaderToHaveProposed) {
   serve();
   for (Entry& entry : entries) {
-    if (std::holds_alternative<Stepped>(entry.record)) entry.node.seat = 1;
+    if (std::holds_alternative<Stepped>(entry.record)) entry.node.index = 1;
   }
   EXPECT_EQ(broken(), "P6");
 }
@@ -111,14 +111,14 @@ TEST_F(P6, TakesNoLeadersDecisionForAVote) {
 
 TEST_F(P6, LetsOnlyAFirstTripTakeThePlaceOfAStop) {
   using enum StopCause;
-  fault(turbine_seat, FaultKind::cut);
+  fault(turbine_node_index, FaultKind::cut);
   latch(watchdog);
   idle(3);
   const auto comes_loose = [&](StopCause before, StopCause after, std::uint64_t since) {
     for (const std::uint64_t held : {110, 111})
-      note<Sampled>(held, turbine_seat).stop_cause = before;
-    note<Sampled>(112, turbine_seat).stop_cause = after;
-    note<Sampled>(112, turbine_seat).latched_stop = Cycle{since};
+      note<Sampled>(held, turbine_node_index).stop_cause = before;
+    note<Sampled>(112, turbine_node_index).stop_cause = after;
+    note<Sampled>(112, turbine_node_index).latched_stop = Cycle{since};
     return report().tally(PromiseId::p6).broken > 0;
   };
   EXPECT_FALSE(comes_loose(watchdog, overspeed, 112));
@@ -131,7 +131,7 @@ TEST_F(P6, BreaksWhenATripDoesNotLatch) {
   flow_mm_s = -1;
   serve(2);
   EXPECT_EQ(broken(), "");
-  note<Sampled>(111, turbine_seat).stop_cause = StopCause::watchdog;
+  note<Sampled>(111, turbine_node_index).stop_cause = StopCause::watchdog;
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -144,9 +144,9 @@ TEST_F(P6, BelievesAMajorityThatWokeBeforeTheTurbineClosedItsCycleAndPutItsClock
   const TrueTime opened = now();
   serve();
   idle();
-  note<Judged>(111, turbine_seat).seconder = 2;
-  note<Judged>(111, turbine_seat).arrival = 9ms;
-  note<Sampled>(112, turbine_seat).late = 3ms;
+  note<Judged>(111, turbine_node_index).seconder = 2;
+  note<Judged>(111, turbine_node_index).arrival = 9ms;
+  note<Sampled>(112, turbine_node_index).late = 3ms;
   second.until = opened + 8ms;
   EXPECT_EQ(broken(), "");
   second.until = opened + 10ms;
@@ -154,7 +154,8 @@ TEST_F(P6, BelievesAMajorityThatWokeBeforeTheTurbineClosedItsCycleAndPutItsClock
 }
 
 TEST_F(P6, BreaksOnAMajorityThatWokeOnlyAfterItsCycleThoughThePlantHadNotClosedIt) {
-  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::pause, 21ms);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+    fault(index, FaultKind::pause, 21ms);
   idle();
   voting = {true, true, true};
   serve();
@@ -167,8 +168,8 @@ TEST_F(P6, BreaksOnAMajorityThatWokeOnlyAfterItsCycleThoughThePlantHadNotClosedI
 TEST_F(P6, BelievesAMajorityThatWokeBeforeItsPauseEndsOnRecord) {
   info.kind = RunKind::drill;
   for (const int cycles : {2, 3, 10}) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      fault(seat, FaultKind::pause, 10ms * cycles + 13ms);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      fault(index, FaultKind::pause, 10ms * cycles + 13ms);
     }
     idle(2);
     sleep(cycles - 2);
@@ -181,7 +182,8 @@ TEST_F(P6, BelievesAMajorityThatWokeBeforeItsPauseEndsOnRecord) {
 TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForThreeWholeCycles) {
   info.kind = RunKind::drill;
   for (const Duration lasts : {31ms, 41ms}) {  // two whole cycles, and three
-    for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::cut, lasts).silenced = true;
+    for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+      fault(index, FaultKind::cut, lasts).silenced = true;
     serve(10);
     EXPECT_EQ(broken(), lasts == 31ms ? "" : "P6");
   }

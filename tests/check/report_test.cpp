@@ -62,7 +62,7 @@ TEST_F(Measuring, ChargesALeaderFaultWithTheMissesOfTenCycles) {
 }
 
 TEST_F(Measuring, CountsTheCyclesOfARightfulStopAsUnservedThoughNotAsMissed) {
-  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) fault(index, FaultKind::kill);
   idle(2);
   stop(CommandKind::safe_stop);
   idle(28);
@@ -97,8 +97,8 @@ TEST_F(Measuring, TimesARequestFromWhenItWasDueUntilItsCommandArrived) {
 TEST_F(Measuring, TakesSkewAmongSureClocksOnly) {
   clock_errors = {-30us, 0us, 0us, 40us};
   serve(5);
-  add(1, 0ms, ClockProbe{ArrayTime{}, ClockState::sure});
-  add(2, 0ms, ClockProbe{ArrayTime{1s}, ClockState::unsure});
+  add(1, 0ms, ClockProbe{ArrayTime{}, ClockState::synchronized});
+  add(2, 0ms, ClockProbe{ArrayTime{1s}, ClockState::unsynchronized});
   EXPECT_EQ(report().figures.skew_unit_us_p999, 70);
 }
 
@@ -115,7 +115,7 @@ TEST_F(Measuring, CountsOnlyTheDatagramsOfTheWindow) {
 }
 
 TEST_F(Measuring, OwesNothingForTheNumbersThatABlackStartLeapsOver) {
-  fault(turbine_seat, FaultKind::kill, 50ms);
+  fault(turbine_node_index, FaultKind::kill, 50ms);
   sleep(5);
   const std::size_t before = entries.size();
   sleep(360'000);
@@ -129,7 +129,7 @@ TEST_F(Measuring, OwesNothingForTheNumbersThatABlackStartLeapsOver) {
 TEST_F(Summary, SaysBothWhetherThePromisesHeldAndWhetherTheFarmKeptRunning) {
   EXPECT_THAT(summarize(report()), HasSubstr(": 0.0 unserved per million, 0 latched stops: every "
                                              "promise held; the farm kept running\n"));
-  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) fault(index, FaultKind::kill);
   idle(2);
   stop(CommandKind::safe_stop);
   idle(28);
@@ -140,7 +140,7 @@ TEST_F(Summary, SaysBothWhetherThePromisesHeldAndWhetherTheFarmKeptRunning) {
 
 TEST_F(Summary, TakesALongGapWithoutAStopForAFarmThatDidNotKeepRunning) {
   for (const int cycles : {50, 51}) {
-    fault(turbine_seat, FaultKind::pause, 10ms * cycles);
+    fault(turbine_node_index, FaultKind::pause, 10ms * cycles);
     sleep(cycles);
     serve(10);
     EXPECT_EQ(report().kept_running(), cycles == 50);
@@ -163,10 +163,10 @@ TEST_F(MissingEvidence, FailsARunWithNoRecords) {
 
 TEST_F(MissingEvidence, FailsARunThatLacksAnyNodesRecords) {
   const std::deque<Entry> all = entries;
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) {
+  for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
     entries = all;
-    std::erase_if(entries, [&](const Entry& entry) { return entry.node.seat == seat; });
-    EXPECT_FALSE(report().passed()) << int{seat};
+    std::erase_if(entries, [&](const Entry& entry) { return entry.node.index == index; });
+    EXPECT_FALSE(report().passed()) << int{index};
   }
 }
 
@@ -222,7 +222,7 @@ TEST_F(MissingEvidence, LeavesWhatACapKeptToBeJudged) {
   Evidence evidence{.losses = {.complete_from = TrueTime{1500ms}}};
   note<Decided>(300, 1).hash = Hash{1};
   for (const Entry& entry : entries) {
-    if (entry.at > TrueTime{1400ms} + 20ms * entry.node.seat) evidence.add(entry);
+    if (entry.at > TrueTime{1400ms} + 20ms * entry.node.index) evidence.add(entry);
   }
   const Report verdict = check(info, evidence, summing);
   ASSERT_EQ(verdict.violations.size(), 1);
@@ -234,7 +234,7 @@ class RunFolder : public Story {
  protected:
   void SetUp() override {
     fault(2, FaultKind::kill, 25ms).was_leader = true;
-    fault(turbine_seat, FaultKind::sensor).event = 1;
+    fault(turbine_node_index, FaultKind::sensor).event = 1;
     request({.power_limit_w = 1000});
     serve(3);
     start(2);

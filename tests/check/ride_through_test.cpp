@@ -13,8 +13,8 @@ class RideThrough : public Story {
 
   // Two replicas pause. The stop begins in the third cycle, and is this old when they are back.
   void stall(int age) {
-    for (const Seat seat : {Seat{1}, Seat{2}})
-      fault(seat, FaultKind::pause, 10ms * (age + 2) - 1ms);
+    for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+      fault(index, FaultKind::pause, 10ms * (age + 2) - 1ms);
     idle(2);
     stop(CommandKind::safe_stop);
     idle(age - 1);
@@ -78,7 +78,7 @@ TEST_F(RideThrough, TakesThreeCyclesInARow) {
 TEST_F(RideThrough, CountsNoCommandThatCameLate) {
   stall(5);
   recover();
-  note<Judged>(117, turbine_seat).arrival_cycle = Cycle{118};
+  note<Judged>(117, turbine_node_index).arrival_cycle = Cycle{118};
   EXPECT_THAT(verdict(), HasSubstr("the majority was not yet back"));
 }
 
@@ -94,8 +94,8 @@ TEST_F(RideThrough, IsBarredByATripThatTheTurbineNeverHeardOf) {
     return change != nullptr && is_trip(change->latch.cause);
   });
   for (const std::uint64_t held : {120, 121}) {
-    note<Sampled>(held, turbine_seat).latched_stop = Cycle{112};
-    note<Sampled>(held, turbine_seat).stop_cause = StopCause::no_majority;
+    note<Sampled>(held, turbine_node_index).latched_stop = Cycle{112};
+    note<Sampled>(held, turbine_node_index).stop_cause = StopCause::no_majority;
   }
   EXPECT_THAT(verdict(), HasSubstr("barred: a trip"));
 }
@@ -122,7 +122,7 @@ TEST_F(RideThrough, IsBarredByANewFormation) {
 
 TEST_F(RideThrough, IsBarredByANewPlant) {
   stall(5);
-  fault(turbine_seat, FaultKind::kill, 45ms);
+  fault(turbine_node_index, FaultKind::kill, 45ms);
   sleep(5);
   serve(5);
   EXPECT_EQ(broken(), "");
@@ -168,7 +168,8 @@ TEST_F(RideThrough, EndsRightfullyInALatchedStopIfTheStallIsLong) {
 
 TEST_F(RideThrough, IsOwedIfAWitnessedStallWasShort) {
   info.kind = RunKind::drill;
-  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::machine_stall, 35ms);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+    fault(index, FaultKind::machine_stall, 35ms);
   idle(2);
   stop(CommandKind::safe_stop);
   idle(50);
@@ -183,7 +184,7 @@ TEST_F(RideThrough, IsOwedIfAWitnessedStallWasShort) {
 class RideThroughAfterAWait : public RideThrough {
  protected:
   void wait_and_latch() {
-    fault(turbine_seat, FaultKind::clock, 0ms);
+    fault(turbine_node_index, FaultKind::clock, 0ms);
     const std::size_t before_wait = entries.size();
     idle(3);
     stop(CommandKind::watchdog);
@@ -196,7 +197,8 @@ class RideThroughAfterAWait : public RideThrough {
 };
 
 TEST_F(RideThroughAfterAWait, IsNotOwedOnceTwoReplicasHaveLostTheLawsMemory) {
-  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill, 50ms);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+    fault(index, FaultKind::kill, 50ms);
   wait_and_latch();
   EXPECT_EQ(report().tally(PromiseId::p4).broken, 0) << verdict();
 }
@@ -222,11 +224,12 @@ TEST_F(RideThroughAfterAWait, IsOwedIfTheFirstHadItBackBeforeTheSecondLostIt) {
 
 TEST_F(RideThrough, WasOwedBeforeTwoReplicasLostTheLawsMemory) {
   info.kind = RunKind::drill;
-  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::machine_stall, 35ms);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
+    fault(index, FaultKind::machine_stall, 35ms);
   idle(2);
   stop(CommandKind::safe_stop);
   idle(40);
-  for (const Seat seat : {Seat{1}, Seat{2}}) fault(seat, FaultKind::kill);
+  for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) fault(index, FaultKind::kill);
   idle(10);
   cease_to_be_recoverable();
   idle();
@@ -258,7 +261,7 @@ TEST_F(RideThrough, CountsALaterLatchedStopAgain) {
 TEST_F(RideThrough, IsNotOfferedForATrip) {
   flow_mm_s = -1;
   serve(2);
-  note<LatchChanged>(110, turbine_seat).latch.recoverable = true;
+  note<LatchChanged>(110, turbine_node_index).latch.recoverable = true;
   EXPECT_THAT(verdict(), HasSubstr("left recoverable"));
 }
 
@@ -278,12 +281,13 @@ TEST_F(OverspeedSwitch, IsRightOnlyIfTheSampleShowsTheSpeed) {
   speed_urad_s = reference_model.speed_urad_s / 100 * 126;
   serve(2);
   EXPECT_EQ(broken(), "");
-  note<Sampled>(110, turbine_seat).sensors.rotor_speed_urad_s =
+  note<Sampled>(110, turbine_node_index).sensors.rotor_speed_urad_s =
       reference_model.speed_urad_s / 100 * 124;
   EXPECT_EQ(broken(), "P4");
-  add(turbine_seat, -30ms, Fault{.kind = FaultKind::sensor});
+  add(turbine_node_index, -30ms, Fault{.kind = FaultKind::sensor});
   EXPECT_EQ(broken(), "P4");
-  note<Sampled>(110, turbine_seat).sensors.rotor_speed_urad_s = 0;  // stuck, as in the cycle before
+  note<Sampled>(110, turbine_node_index).sensors.rotor_speed_urad_s =
+      0;  // stuck, as in the cycle before
   EXPECT_EQ(broken(), "");
 }
 

@@ -12,47 +12,47 @@ using P3 = Story;
 using P5 = Story;
 
 TEST_F(P1, BreaksOnASecondCommandInACycle) {
-  add(turbine_seat, 0ms, note<Judged>(109, turbine_seat));
+  add(turbine_node_index, 0ms, note<Judged>(109, turbine_node_index));
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, HoldsWhenALateCommandIsRejected) {
-  Judged& late = add(turbine_seat, 0ms, note<Judged>(105, turbine_seat));
+  Judged& late = add(turbine_node_index, 0ms, note<Judged>(105, turbine_node_index));
   late.arrival_cycle = cycle;
   late.verdict = Verdict::wrong_cycle;
   EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P1, BreaksWhenALateCommandIsAccepted) {
-  note<Judged>(105, turbine_seat).arrival_cycle = {106};
+  note<Judged>(105, turbine_node_index).arrival_cycle = {106};
   EXPECT_EQ(broken(), "P1");
   EXPECT_EQ(report().figures.missed, 1);
 }
 
 TEST_F(P1, BreaksWhenTheEpochFalls) {
-  note<Judged>(105, turbine_seat).epoch = note<Decided>(105, 1).epoch = {897};
+  note<Judged>(105, turbine_node_index).epoch = note<Decided>(105, 1).epoch = {897};
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnAnEpochThatIsAheadOfItsCycle) {
-  note<Judged>(109, turbine_seat).epoch = note<Decided>(109, 1).epoch = {1107};
+  note<Judged>(109, turbine_node_index).epoch = note<Decided>(109, 1).epoch = {1107};
   EXPECT_EQ(broken(), "");
-  note<Judged>(109, turbine_seat).epoch = note<Decided>(109, 1).epoch = {1110};
+  note<Judged>(109, turbine_node_index).epoch = note<Decided>(109, 1).epoch = {1110};
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnAnotherReplicasEpoch) {
-  note<Judged>(105, turbine_seat).replica = 2;
+  note<Judged>(105, turbine_node_index).replica = 2;
   EXPECT_EQ(broken(), "P1 P6");  // nor did it propose
 }
 
 TEST_F(P1, BreaksWhenThePlantCountsACycleAgain) {
-  add(turbine_seat, 0ms, note<Sampled>(103, turbine_seat));
+  add(turbine_node_index, 0ms, note<Sampled>(103, turbine_node_index));
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnACommandThatTheLawWouldNotGive) {
-  ++note<Judged>(105, turbine_seat).actuation.pitch_mdeg;
+  ++note<Judged>(105, turbine_node_index).actuation.pitch_mdeg;
   const Report verdict = report();
   ASSERT_EQ(verdict.violations.size(), 1);
   EXPECT_THAT(summarize(verdict), HasSubstr("P1, turbine 0, cycle 105"));
@@ -60,13 +60,13 @@ TEST_F(P1, BreaksOnACommandThatTheLawWouldNotGive) {
 }
 
 TEST_F(P1, BreaksWhenAStepUsedAnotherSampleThanThePlantTook) {
-  ++note<Sampled>(109, turbine_seat).sensors.flow_mm_s;
+  ++note<Sampled>(109, turbine_node_index).sensors.flow_mm_s;
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnACommandThatNobodyDecided) {
   idle();
-  Judged& repeat = add(turbine_seat, 0ms, note<Judged>(109, turbine_seat));
+  Judged& repeat = add(turbine_node_index, 0ms, note<Judged>(109, turbine_node_index));
   repeat.cycle = repeat.arrival_cycle = {110};
   serve(5);
   EXPECT_EQ(broken(), "P1 P6");
@@ -112,7 +112,7 @@ TEST_F(P3, HoldsWhenASetpointTakesEffectAsPromised) {
   request({.power_limit_w = 1000});
   serve(10);
   EXPECT_EQ(broken(), "");
-  EXPECT_EQ(note<Judged>(113, turbine_seat).actuation.torque_nm, 1000);
+  EXPECT_EQ(note<Judged>(113, turbine_node_index).actuation.torque_nm, 1000);
 }
 
 TEST_F(P3, BreaksWhenTheValueIsNotTheOneAskedFor) {
@@ -130,13 +130,15 @@ TEST_F(P3, BreaksWhenAnotherStartWasAcknowledged) {
 TEST_F(P3, BreaksWhenARevisionComesIntoForceLate) {
   request({});
   serve(10);
-  note<Stepped>(113, 0).revision = note<Judged>(113, turbine_seat).revision = {};
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) note<Decided>(113, seat).revision = {};
+  note<Stepped>(113, 0).revision = note<Judged>(113, turbine_node_index).revision = {};
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+    note<Decided>(113, index).revision = {};
   EXPECT_EQ(broken(), "P3");
 }
 
 TEST_F(P3, BreaksWhenASavedRequestWasNeverApplied) {
-  add(turbine_seat, 0ms, Requested{.request = RequestId{9}, .outcome = RequestOutcome::saved});
+  add(turbine_node_index, 0ms,
+      Requested{.request = RequestId{9}, .outcome = RequestOutcome::saved});
   EXPECT_EQ(broken(), "P3");
 }
 
@@ -154,15 +156,15 @@ TEST_F(P3, BreaksWhenARequestAppliesTwice) {
   request({}).outcome = RequestOutcome::unknown;
   serve(5);
   for (Entry& entry : entries) {
-    if (auto* enrolled = std::get_if<Enrolled>(&entry.record)) enrolled->request = first;
+    if (auto* enrolled = std::get_if<RevisionAssigned>(&entry.record)) enrolled->request = first;
   }
   EXPECT_EQ(broken(), "P3");
 }
 
 class P3AfterASavedSetpoint : public Story {
  protected:
-  std::string broken_after_forming(Version from, bool overridden) {
-    form(from, overridden);
+  std::string broken_after_forming(Version from, bool forced) {
+    form(from, forced);
     serve(10);
     return broken();
   }
@@ -178,7 +180,7 @@ TEST_F(P3AfterASavedSetpoint, HoldsWhenTheUnitFormsAgainWithIt) {
 }
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenTheUnitFormsAgainWithoutIt) {
-  EXPECT_EQ(broken_after_forming({version.formation, {}}, false), "P3");
+  EXPECT_EQ(broken_after_forming({version.generation, {}}, false), "P3");
 }
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineIsNotToldOfItEvenIfStopped) {
@@ -186,29 +188,30 @@ TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineIsNotToldOfItEvenIfStopped) {
   serve(20);
   EXPECT_EQ(broken(), "P3");
   for (std::uint64_t later = 131; later < 140; ++later) {
-    note<Sampled>(later, turbine_seat).secured = version;
+    note<Sampled>(later, turbine_node_index).durable = version;
   }
   EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineForgetsItUnlessThePlantIsNew) {
-  note<Sampled>(119, turbine_seat).secured = version;
+  note<Sampled>(119, turbine_node_index).durable = version;
   serve();
   EXPECT_EQ(broken(), "P3");
-  add(turbine_seat, -15ms, Fault{.kind = FaultKind::kill, .until = now() - 12ms});
+  add(turbine_node_index, -15ms, Fault{.kind = FaultKind::kill, .until = now() - 12ms});
   EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenTwoDisksAreLostAndTheUnitIgnoresTheTurbinesWord) {
-  secured = version;
-  for (const Seat seat : {Seat{0}, Seat{1}})
-    fault(seat, FaultKind::kill, 1ms).disk = DiskFate::empty;
+  durable = version;
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}})
+    fault(index, FaultKind::kill, 1ms).disk = DiskFate::empty;
   idle();
-  const Cycle formation = cycle;
-  EXPECT_EQ(broken_after_forming({version.formation, {}}, false), "P3");
+  const Cycle generation = cycle;
+  EXPECT_EQ(broken_after_forming({version.generation, {}}, false), "P3");
   for (Entry& entry : entries) {
-    auto* founded = std::get_if<Founded>(&entry.record);
-    if (founded != nullptr && founded->formation == formation) founded->overridden = true;
+    auto* cold_started = std::get_if<ColdStarted>(&entry.record);
+    if (cold_started != nullptr && cold_started->generation == generation)
+      cold_started->forced = true;
   }
   EXPECT_EQ(broken(), "");
 }
@@ -217,7 +220,7 @@ TEST_F(P3AfterASavedSetpoint, HoldsWhenTwoDisksWereDestroyedTogether) {
   fault(1, FaultKind::kill, 0ms).disk = DiskFate::empty;
   fault(2, FaultKind::kill, 0ms).disk = DiskFate::stale;
   idle();
-  EXPECT_EQ(broken_after_forming({version.formation, {}}, false), "");
+  EXPECT_EQ(broken_after_forming({version.generation, {}}, false), "");
 }
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenTwoDisksWereDestroyedInTurn) {
@@ -227,7 +230,7 @@ TEST_F(P3AfterASavedSetpoint, BreaksWhenTwoDisksWereDestroyedInTurn) {
   serve(5);
   fault(2, FaultKind::kill, 0ms).disk = DiskFate::stale;
   idle();
-  EXPECT_EQ(broken_after_forming({version.formation, {}}, false), "P3");
+  EXPECT_EQ(broken_after_forming({version.generation, {}}, false), "P3");
 }
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenAnOverrideLosesItThoughOnlyOneDiskWasGone) {
@@ -242,23 +245,23 @@ TEST_F(P3AfterASavedSetpoint, BreaksWhenItOutlivesAnOverrideAndIsLostLater) {
 }
 
 TEST_F(P5, BreaksOnAVoteWhileUnsure) {
-  event(2, EventKind::unsure);
+  event(2, EventKind::unsynchronized);
   serve();
   EXPECT_EQ(broken(), "P5");
 }
 
 TEST_F(P5, HoldsWhenTheUnsureKeepSilent) {
-  event(2, EventKind::unsure);
+  event(2, EventKind::unsynchronized);
   voting[2] = false;
   serve(5);
-  event(2, EventKind::sure);
+  event(2, EventKind::synchronized);
   voting[2] = true;
   serve(5);
   EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P5, CountsALeadersProposalAndCommandButNotItsHearingAVote) {
-  event(0, EventKind::unsure);
+  event(0, EventKind::unsynchronized);
   entries.back().at -= 1ms;
   serve();
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 2);
@@ -266,7 +269,7 @@ TEST_F(P5, CountsALeadersProposalAndCommandButNotItsHearingAVote) {
 
 TEST_F(P5, CountsAVoteUnderAnothersEpochEvenFromAReplicaThatHasBegunToLead) {
   event(2, EventKind::leading);
-  event(2, EventKind::unsure);
+  event(2, EventKind::unsynchronized);
   serve();
   EXPECT_EQ(broken(), "P5");
 }
@@ -292,7 +295,7 @@ TEST_F(P5, GivesASteppedClockOnlyAMomentToNotice) {
 // The turbine's clock jumps 180 ms ahead, and the next probes come 10 ms and 60 ms later.
 TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineSkipsCycles) {
   serve();
-  fault(turbine_seat, FaultKind::clock, 1ms);
+  fault(turbine_node_index, FaultKind::clock, 1ms);
   serve();
   clock_errors[1] = -180ms;
   turbine_ahead = 180ms;
@@ -305,11 +308,11 @@ TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineSkipsCycles) {
 
 // The turbine's clock goes back 10 s. A second into that long cycle, a replica is sure and wrong.
 TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineDrawsACycleOut) {
-  fault(turbine_seat, FaultKind::clock, 1ms);
+  fault(turbine_node_index, FaultKind::clock, 1ms);
   serve();
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const ArrayTime time{now().time_since_epoch() + (seat == 1 ? 5ms : 0ms)};
-    add(seat, 1s, ClockProbe{time, ClockState::sure});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const ArrayTime time{now().time_since_epoch() + (index == 1 ? 5ms : 0ms)};
+    add(index, 1s, ClockProbe{time, ClockState::synchronized});
   }
   turbine_ahead = -10s;
   serve(5);

@@ -10,7 +10,7 @@ class Site : public Story {
   std::string broken_apart(RunKind kind = RunKind::site) {
     Evidence evidence;
     for (Entry entry : entries) {
-      entry.at += 350ms * (turbine_seat - entry.node.seat);
+      entry.at += 350ms * (turbine_node_index - entry.node.index);
       evidence.add(entry);
     }
     info.kind = kind;
@@ -20,7 +20,7 @@ class Site : public Story {
 
   void lose_last_notes_of_leader() {
     std::erase_if(entries, [&](const Entry& entry) {
-      return entry.node.seat == 0 && entry.at > now() - 100ms;
+      return entry.node.index == 0 && entry.at > now() - 100ms;
     });
   }
 
@@ -38,7 +38,7 @@ TEST_F(Site, IsNotBlamedForItsMachinesDifferentTimes) {
 
 TEST_F(Site, StillHasItsCommandsReplayed) {
   serve(100);
-  ++note<Judged>(150, turbine_seat).actuation.pitch_mdeg;
+  ++note<Judged>(150, turbine_node_index).actuation.pitch_mdeg;
   EXPECT_EQ(broken_apart(), "P1");
 }
 
@@ -47,9 +47,9 @@ TEST_F(Site, HasItsCommandsReplayedWhileAReplicaIsDown) {
   const TrueTime died = now();
   serve(80);
   std::erase_if(entries,
-                [&](const Entry& entry) { return entry.node.seat == 2 && entry.at > died; });
+                [&](const Entry& entry) { return entry.node.index == 2 && entry.at > died; });
   EXPECT_EQ(broken_apart(), "");
-  ++note<Judged>(150, turbine_seat).actuation.pitch_mdeg;
+  ++note<Judged>(150, turbine_node_index).actuation.pitch_mdeg;
   EXPECT_EQ(broken_apart(), "P1");
 }
 

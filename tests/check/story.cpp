@@ -1,6 +1,6 @@
 #include "check/story.hpp"
 
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -19,7 +19,7 @@ Actuation summing_law(LawMemory& memory, const LawInput& input) {
 
 Story::Story() {
   info.timing.ride_through = 0ms;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) start(seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) start(index);
   form({});
   info.judged_from = now();
   serve(10);
@@ -36,21 +36,21 @@ void Story::decide_and_command(bool rides_through) {
   step();
   const bool passes =
       !latch_.is_set() || rides_through || state_.in_force.released_stop == latch_.since;
-  if (passes && latch_.is_set()) add(turbine_seat, 10ms, LatchChanged{cycle, latch_ = {}});
-  add(turbine_seat, 10ms,
+  if (passes && latch_.is_set()) add(turbine_node_index, 10ms, LatchChanged{cycle, latch_ = {}});
+  add(turbine_node_index, 10ms,
       Judged{cycle, cycle, 3ms, epoch, 0, CommandKind::control,
              passes ? Verdict::accepted : Verdict::latched, state_.actuation, state_.revision,
-             voting[1] ? Seat{1} : Seat{2}});
+             voting[1] ? ReplicaIndex{1} : ReplicaIndex{2}});
   if (state_.actuation.trip != Trip::none && !is_trip(latch_.cause)) latch(StopCause::bad_sensor);
   sleep(1);
 }
 
-void Story::deputise(int cycles, Seat seat) {
+void Story::deputise(int cycles, ReplicaIndex index) {
   for (; cycles > 0; --cycles, sleep(1)) {
     sample();
     const LawState scratch = brought_up_to_date(state_);
-    add(turbine_seat, 10ms,
-        Judged{cycle, cycle, 3ms, epoch, seat, CommandKind::control, Verdict::accepted,
+    add(turbine_node_index, 10ms,
+        Judged{cycle, cycle, 3ms, epoch, index, CommandKind::control, Verdict::accepted,
                scratch.actuation, scratch.revision, std::nullopt, state_.cycle.value()});
   }
 }
@@ -62,58 +62,61 @@ void Story::idle(int cycles) {
 void Story::stop(CommandKind kind) {
   const bool asked = kind == CommandKind::safe_stop;
   sample();
-  add(turbine_seat, 10ms, Judged{cycle, cycle, 3ms, epoch, asked ? Seat{0} : turbine_seat, kind});
+  add(turbine_node_index, 10ms,
+      Judged{cycle, cycle, 3ms, epoch, asked ? ReplicaIndex{0} : turbine_node_index, kind});
   latch(asked ? StopCause::no_majority : StopCause::watchdog);
   sleep(1);
 }
 
-void Story::event(Seat seat, EventKind kind) { add(seat, 0ms, Event{cycle, kind, seat}); }
-
-void Story::start(Seat seat) {
-  add(seat, 0ms, Event{{}, EventKind::started, seat});
-  event(seat, EventKind::sure);
-  voting.at(seat) = false;
+void Story::event(ReplicaIndex index, EventKind kind) {
+  add(index, 0ms, Event{cycle, kind, index});
 }
 
-void Story::admit(Seat seat) {
-  event(seat, EventKind::admitted);
-  voting.at(seat) = true;
+void Story::start(ReplicaIndex index) {
+  add(index, 0ms, Event{{}, EventKind::started, index});
+  event(index, EventKind::synchronized);
+  voting.at(index) = false;
 }
 
-void Story::form(Version from, bool overridden) {
+void Story::admit(ReplicaIndex index) {
+  event(index, EventKind::admitted);
+  voting.at(index) = true;
+}
+
+void Story::form(Version from, bool forced) {
   hash_ = hash_of(cycle);
-  add(0, 0ms, Founded{hash_, cycle, from, overridden});
+  add(0, 0ms, ColdStarted{hash_, cycle, from, forced});
   version = {cycle, from.revision};
   orders_.resize(from.revision.value);
   state_ = {};
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) admit(seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) admit(index);
 }
 
-Fault& Story::fault(Seat seat, FaultKind kind, std::optional<Duration> lasts) {
-  if (seat < replicas_per_unit && (kind == FaultKind::kill || kind == FaultKind::pause)) {
-    voting.at(seat) = false;
+Fault& Story::fault(ReplicaIndex index, FaultKind kind, std::optional<Duration> lasts) {
+  if (index < replicas_per_unit && (kind == FaultKind::kill || kind == FaultKind::pause)) {
+    voting.at(index) = false;
   }
-  Fault& fault = add(seat, 100us, Fault{.kind = kind});
+  Fault& fault = add(index, 100us, Fault{.kind = kind});
   if (lasts) fault.until = now() + *lasts;
   return fault;
 }
 
 Requested& Story::request(const Change& change) {
   version.revision = version.revision + 1;
-  const Enrolled enrolled{{}, RequestId{++requests_}, version.revision, cycle + 3};
+  const RevisionAssigned enrolled{{}, RequestId{++requests_}, version.revision, cycle + 3};
   orders_.push_back({enrolled, change});
-  return add(turbine_seat, 15ms,
+  return add(turbine_node_index, 15ms,
              Requested{enrolled.request, change, false, RequestOutcome::saved, enrolled.revision,
                        enrolled.start, now(), now() + 1ms});
 }
 
 void Story::sample() {
   const Sensors sensors{.flow_mm_s = flow_mm_s, .rotor_speed_urad_s = speed_urad_s};
-  samples_[cycle] = add(turbine_seat, 0ms,
-                        Sampled{cycle, sensors, latch_.since, 0ms, on_time, secured, latch_.cause});
-  for (Seat seat = 0; seat <= turbine_seat && cycle.value % 5 == 0; ++seat) {
-    const ArrayTime time{now().time_since_epoch() + clock_errors.at(seat)};
-    add(seat, 0ms, ClockProbe{time, ClockState::sure});
+  samples_[cycle] = add(turbine_node_index, 0ms,
+                        Sampled{cycle, sensors, latch_.since, 0ms, on_time, durable, latch_.cause});
+  for (ReplicaIndex index = 0; index <= turbine_node_index && cycle.value % 5 == 0; ++index) {
+    const ArrayTime time{now().time_since_epoch() + clock_errors.at(index)};
+    add(index, 0ms, ClockProbe{time, ClockState::synchronized});
   }
 }
 
@@ -151,19 +154,19 @@ void Story::step() {
   for (Order& order : orders_) {
     if (!std::exchange(order.noted, true)) add(0, 1ms, order.enrolled).step = hash_;
   }
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (voting.at(seat)) add(seat, 2ms, Decided{cycle, epoch, hash_, state_.revision, true});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (voting.at(index)) add(index, 2ms, Decided{cycle, epoch, hash_, state_.revision, true});
   }
 }
 
 void Story::latch(StopCause cause) {
   latch_ = {cycle, cause, !is_trip(cause) && info.timing.ride_through > 0ms};
-  add(turbine_seat, 10ms, LatchChanged{cycle, latch_});
+  add(turbine_node_index, 10ms, LatchChanged{cycle, latch_});
 }
 
 void Story::cease_to_be_recoverable() {
   latch_.recoverable = false;
-  add(turbine_seat, 0ms, LatchChanged{cycle, latch_});
+  add(turbine_node_index, 0ms, LatchChanged{cycle, latch_});
 }
 
 Report Story::report() {

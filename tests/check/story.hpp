@@ -27,34 +27,34 @@ class Story : public testing::Test {
   // Each of these lives through cycles.
   void serve(int cycles = 1);  // seat 0 leads; no command is accepted while a stop is in force
   void release();              // the same, but the turbine lifts its stop for this command
-  void deputise(int cycles = 1, Seat seat = 0);  // alone, from the last step
-  void idle(int cycles = 1);                     // a sample, and nothing else
+  void deputise(int cycles = 1, ReplicaIndex index = 0);  // alone, from the last step
+  void idle(int cycles = 1);                              // a sample, and nothing else
   void sleep(int cycles) { cycle = cycle + cycles; }
   void stop(CommandKind kind);
 
   // Each of these happens as the next cycle begins.
-  void event(Seat seat, EventKind kind);
-  void start(Seat seat);  // it is sure, but out until it is admitted
-  void admit(Seat seat);
-  void form(Version from, bool overridden = false);
+  void event(ReplicaIndex index, EventKind kind);
+  void start(ReplicaIndex index);  // it is sure, but out until it is admitted
+  void admit(ReplicaIndex index);
+  void form(Version from, bool forced = false);
   void latch(StopCause cause);  // a new stop
   void cease_to_be_recoverable();
-  Fault& fault(Seat seat, FaultKind kind, std::optional<Duration> lasts = {});
+  Fault& fault(ReplicaIndex index, FaultKind kind, std::optional<Duration> lasts = {});
   Requested& request(const Change& change);  // enrolled by the next step, and saved
 
   // The one note of this kind that a seat made about a cycle.
   template <typename T>
-  T& note(std::uint64_t about, Seat seat) {
+  T& note(std::uint64_t about, ReplicaIndex index) {
     for (Entry& entry : entries) {
       T* found = std::get_if<T>(&entry.record);
-      if (found && found->cycle.value == about && entry.node.seat == seat) return *found;
+      if (found && found->cycle.value == about && entry.node.index == index) return *found;
     }
     throw std::logic_error("no such note");
   }
 
   template <typename T>
-  T& add(Seat seat, Duration into_cycle, const T& record) {
-    return std::get<T>(entries.emplace_back(Entry{now() + into_cycle, {0, seat}, record}).record);
+  T& add(ReplicaIndex index, Duration into_cycle, const T& record) {
+    return std::get<T>(entries.emplace_back(Entry{now() + into_cycle, {0, index}, record}).record);
   }
 
   [[nodiscard]] TrueTime now() const { return TrueTime{10ms * cycle.value - turbine_ahead}; }
@@ -67,16 +67,16 @@ class Story : public testing::Test {
   Cycle cycle{100};
   Version version;
   std::array<bool, replicas_per_unit> voting{};
-  std::array<Duration, turbine_seat + 1> clock_errors{};
+  std::array<Duration, turbine_node_index + 1> clock_errors{};
   Duration turbine_ahead{};  // how far its clock has been stepped
   std::int32_t flow_mm_s = 2000;
   std::int32_t speed_urad_s = 0;
   bool on_time = true;  // of the samples
-  Version secured;      // likewise
+  Version durable;      // likewise
 
  private:
   struct Order {
-    Enrolled enrolled;
+    RevisionAssigned enrolled;
     Change change;
     bool noted = false;
   };

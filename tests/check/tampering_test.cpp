@@ -1,7 +1,7 @@
 // The records of a simulated run of the real protocol, each time with one thing made wrong.
 #include <gmock/gmock.h>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 #include "lab/check/check.hpp"
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/sim/simulation.hpp"
@@ -57,7 +57,7 @@ TEST_F(Tampering, AStopWithOnlyOneDeathOnRecordBreaksP4) {
 }
 
 TEST_F(Tampering, ARestartedReplicaThatIsNeverSureBreaksP5) {
-  drop_events(EventKind::sure);
+  drop_events(EventKind::synchronized);
   EXPECT_TRUE(breaks(PromiseId::p5));
 }
 

@@ -1,11 +1,10 @@
-#include "clock/array_clock.hpp"
-
 #include <gtest/gtest.h>
 
 #include <functional>
 #include <vector>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
+#include "core/clock/array_clock.hpp"
 
 namespace tidal {
 namespace {
@@ -38,37 +37,38 @@ class UnitClocks : public testing::Test {
     double drift_ppm;
     ArrayClock clock;
     bool alive = true;
-    ClockState says_at_most = ClockState::sure;
+    ClockState says_at_most = ClockState::synchronized;
   };
 
   void start(Sync sync) {
     constexpr std::array offsets{0ms, 1000ms, 400ms, 750ms};
     constexpr std::array drifts{200.0, -200.0, 200.0, -200.0};
-    for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-      Charter charter{.self = {0, seat}};
-      for (Seat other = 0; other <= turbine_seat; ++other) {
-        if (other != seat) charter.peers.push_back({.id = {0, other}});
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+      NodeConfig node_config{.self = {0, index}};
+      for (ReplicaIndex other = 0; other <= turbine_node_index; ++other) {
+        if (other != index) node_config.peers.push_back({.id = {0, other}});
       }
-      if (distant_peer) charter.peers.push_back({.id = *distant_peer});
-      const LocalTime local{offsets[seat]};
-      members.push_back({offsets[seat], drifts[seat],
-                         ArrayClock{charter, local, ArrayTime{offsets[seat]}, ArrayTime{}, sync}});
+      if (distant_peer) node_config.peers.push_back({.id = *distant_peer});
+      const LocalTime local{offsets[index]};
+      members.push_back(
+          {offsets[index], drifts[index],
+           ArrayClock{node_config, local, ArrayTime{offsets[index]}, ArrayTime{}, sync}});
     }
     run(1s);
   }
 
-  [[nodiscard]] LocalTime local(Seat seat, Duration later = 0ns) const {
-    const Member& member = members[seat];
+  [[nodiscard]] LocalTime local(ReplicaIndex index, Duration later = 0ns) const {
+    const Member& member = members[index];
     return LocalTime{now + later + member.offset + gain_over(now + later, member.drift_ppm)};
   }
-  [[nodiscard]] ArrayTime time(Seat seat) const {
-    return members[seat].clock.estimate(local(seat));
+  [[nodiscard]] ArrayTime time(ReplicaIndex index) const {
+    return members[index].clock.estimate(local(index));
   }
-  [[nodiscard]] bool is_sure(Seat seat) const {
-    return members[seat].clock.state(local(seat)) == ClockState::sure;
+  [[nodiscard]] bool is_synchronized(ReplicaIndex index) const {
+    return members[index].clock.state(local(index)) == ClockState::synchronized;
   }
 
-  void exchange(Seat from, Seat to) {
+  void exchange(ReplicaIndex from, ReplicaIndex to) {
     const auto trip = [&] { return 10us + Duration{random.below(40'000)}; };
     const Duration there = trip();
     Delivery frame{.from = {0, from},
@@ -83,15 +83,16 @@ class UnitClocks : public testing::Test {
   Duration run(Duration span) {
     Duration worst{};
     for (const Duration end = now + span; now < end; now += 10ms) {
-      for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-        if (!members[seat].alive) continue;
-        for (Seat from = 0; from <= turbine_seat; ++from) {
-          if (from != seat && members[from].alive && hears(from, seat)) exchange(from, seat);
+      for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+        if (!members[index].alive) continue;
+        for (ReplicaIndex from = 0; from <= turbine_node_index; ++from) {
+          if (from != index && members[from].alive && hears(from, index)) exchange(from, index);
         }
-        members[seat].clock.correct(local(seat));
-        for (Seat other = 0; other < seat; ++other) {
-          const bool both_sure = is_sure(seat) && is_sure(other) && members[other].alive;
-          if (both_sure) worst = std::max(worst, abs(time(seat) - time(other)));
+        members[index].clock.correct(local(index));
+        for (ReplicaIndex other = 0; other < index; ++other) {
+          const bool both_sure =
+              is_synchronized(index) && is_synchronized(other) && members[other].alive;
+          if (both_sure) worst = std::max(worst, abs(time(index) - time(other)));
         }
       }
     }
@@ -108,17 +109,22 @@ class UnitClocks : public testing::Test {
   }
 
   [[nodiscard]] int sure_count() const {
-    int sure = 0;
-    for (Seat seat = 0; seat <= turbine_seat; ++seat) sure += is_sure(seat) ? 1 : 0;
-    return sure;
+    int synchronized = 0;
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+      synchronized += is_synchronized(index) ? 1 : 0;
+    return synchronized;
   }
 
   Duration now{};
   Random random{1};
   std::optional<NodeId> distant_peer;
   std::vector<Member> members;
-  std::function<Duration(Seat, Seat)> lie = [](Seat, Seat) { return 0ns; };
-  std::function<bool(Seat, Seat)> hears = [](Seat, Seat) { return true; };
+  std::function<Duration(ReplicaIndex, ReplicaIndex)> lie = [](ReplicaIndex, ReplicaIndex) {
+    return 0ns;
+  };
+  std::function<bool(ReplicaIndex, ReplicaIndex)> hears = [](ReplicaIndex, ReplicaIndex) {
+    return true;
+  };
 };
 
 TEST_F(UnitClocks, AllStepToTheLatestAtAColdStart) {
@@ -128,9 +134,9 @@ TEST_F(UnitClocks, AllStepToTheLatestAtAColdStart) {
 }
 
 TEST_F(UnitClocks, GoOnSearchingAfterTheirLastPeerIsFirstHeard) {
-  hears = [](Seat from, Seat to) { return from != 2 && to != 2; };
+  hears = [](ReplicaIndex from, ReplicaIndex to) { return from != 2 && to != 2; };
   start(Sync::on);
-  hears = [](Seat, Seat) { return true; };
+  hears = [](ReplicaIndex, ReplicaIndex) { return true; };
   run(250ms);
   EXPECT_EQ(members[0].clock.state(local(0)), ClockState::cold);
   run(250ms);
@@ -152,7 +158,9 @@ TEST_F(UnitClocks, DriftApartAndFallSilentWithoutSync) {
 
 TEST_F(UnitClocks, MaskATwoFacedClock) {
   start(Sync::on);
-  lie = [](Seat from, Seat to) { return from != 2 ? 0us : to == 0 ? 200us : -200us; };
+  lie = [](ReplicaIndex from, ReplicaIndex to) {
+    return from != 2 ? 0us : to == 0 ? 200us : -200us;
+  };
   EXPECT_LT(run(10s), 80us);
   EXPECT_EQ(sure_count(), 4);
 }
@@ -162,7 +170,7 @@ TEST_F(UnitClocks, OneThatJumpsIsUnsureAtOnceAndComesBackWithoutMovingTheRest) {
   const Duration lead_before = time(1).time_since_epoch() - now;
   members[0].offset += 5ms;
   run(10ms);
-  EXPECT_FALSE(is_sure(0));
+  EXPECT_FALSE(is_synchronized(0));
   EXPECT_EQ(sure_count(), 3);
   EXPECT_LT(run(50ms), 100us);
   EXPECT_EQ(sure_count(), 4);
@@ -185,65 +193,68 @@ TEST_F(UnitClocks, OneAtTheEdgeOfTheBoundDoesNotSilenceTheOnlyOtherReplica) {
   run(1s);
   members[2].offset += 260us;
   run(10ms);
-  EXPECT_FALSE(is_sure(2));
-  EXPECT_TRUE(is_sure(0));
+  EXPECT_FALSE(is_synchronized(2));
+  EXPECT_TRUE(is_synchronized(0));
 }
 
 TEST_F(UnitClocks, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
   start(Sync::on);
   members[1].alive = false;
   run(1s);
-  lie = [](Seat from, Seat to) { return from == 2 && to == turbine_seat ? -230us : 0us; };
+  lie = [](ReplicaIndex from, ReplicaIndex to) {
+    return from == 2 && to == turbine_node_index ? -230us : 0us;
+  };
   for (int cycle = 0; cycle < 20; ++cycle) {
     run(10ms);
-    EXPECT_LT(abs(time(turbine_seat) - time(0)), 60us);
+    EXPECT_LT(abs(time(turbine_node_index) - time(0)), 60us);
   }
 }
 
 TEST_F(UnitClocks, AnUnsureTurbineOnlySlewsToReplicasThatAreWithinTheBound) {
   start(Sync::on);
-  ArrayClock& turbine = members[turbine_seat].clock;
+  ArrayClock& turbine = members[turbine_node_index].clock;
   for (Duration later = 1s; later < 1100ms; later += 10ms) {
-    const LocalTime at = local(turbine_seat, later);
+    const LocalTime at = local(turbine_node_index, later);
     const ArrayTime before = turbine.estimate(at);
-    for (const Seat seat : {Seat{0}, Seat{1}, Seat{2}}) {
-      const Stamp stamp{before - 50us, ClockState::sure};  // so it seems 150 us ahead
-      turbine.observe({.from = {0, seat}, .stamp = stamp, .round_trip = 400us}, at);
+    for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}, ReplicaIndex{2}}) {
+      const Stamp stamp{before - 50us, ClockState::synchronized};  // so it seems 150 us ahead
+      turbine.observe({.from = {0, index}, .stamp = stamp, .round_trip = 400us}, at);
     }
     turbine.correct(at);
-    EXPECT_EQ(turbine.state(at), ClockState::unsure);
+    EXPECT_EQ(turbine.state(at), ClockState::unsynchronized);
     EXPECT_EQ(turbine.estimate(at), before);
   }
 }
 
 TEST_F(UnitClocks, AnOvertakenFrameDoesNotUndoWhatIsKnownOfItsSender) {
   start(Sync::on);
-  for (const Seat peer : {Seat{1}, Seat{2}, turbine_seat}) {
+  for (const ReplicaIndex peer : {ReplicaIndex{1}, ReplicaIndex{2}, turbine_node_index}) {
     const Delivery old{.from = {0, peer}, .stamp = {.state = ClockState::cold}, .overtaken = true};
     members[0].clock.observe(old, local(0));
   }
-  EXPECT_TRUE(is_sure(0));
+  EXPECT_TRUE(is_synchronized(0));
 }
 
 TEST_F(UnitClocks, OneIsNotSureOnTheWordOfUnsureReplicasAlone) {
   start(Sync::on);
-  members[turbine_seat].alive = false;
-  members[1].says_at_most = members[2].says_at_most = ClockState::unsure;
+  members[turbine_node_index].alive = false;
+  members[1].says_at_most = members[2].says_at_most = ClockState::unsynchronized;
   run(500ms);
-  EXPECT_FALSE(is_sure(0));
+  EXPECT_FALSE(is_synchronized(0));
 }
 
 TEST_F(UnitClocks, NorOnWhatTheyReadBeforeTheyBecameSure) {
   start(Sync::on);
-  members[turbine_seat].alive = false;
+  members[turbine_node_index].alive = false;
   run(500ms);
-  members[1].says_at_most = members[2].says_at_most = ClockState::unsure;
-  for (const Seat peer : {Seat{1}, Seat{2}}) {
+  members[1].says_at_most = members[2].says_at_most = ClockState::unsynchronized;
+  for (const ReplicaIndex peer : {ReplicaIndex{1}, ReplicaIndex{2}}) {
     exchange(peer, 0);
-    const Delivery stepped{.from = {0, peer}, .stamp = {time(peer) + 5ms, ClockState::sure}};
+    const Delivery stepped{.from = {0, peer},
+                           .stamp = {time(peer) + 5ms, ClockState::synchronized}};
     members[0].clock.observe(stepped, local(0));
   }
-  EXPECT_FALSE(is_sure(0));
+  EXPECT_FALSE(is_synchronized(0));
 }
 
 // What it stands off comes out of the bound, and a slow network needs the rest.
@@ -262,23 +273,24 @@ TEST_F(UnitClocks, OneThatIsFarBehindTheArrayMakesASlowUnitGainThoughItsOnlyPeer
   members[0].alive = false;
   members[2].drift_ppm = -200;
   run(4s);
-  const Duration lead_before = time(turbine_seat).time_since_epoch() - now;
+  const Duration lead_before = time(turbine_node_index).time_since_epoch() - now;
   for (int cycle = 0; cycle < 300; ++cycle) {
-    for (const auto& [seat, behind] : {std::pair{Seat{1}, 1000us}, {Seat{2}, 0us}}) {
-      const Stamp stamp{time(seat) + behind, ClockState::sure};
-      members[seat].clock.observe({.from = *distant_peer, .stamp = stamp, .round_trip = 0us},
-                                  local(seat));
+    for (const auto& [index, behind] :
+         {std::pair{ReplicaIndex{1}, 1000us}, {ReplicaIndex{2}, 0us}}) {
+      const Stamp stamp{time(index) + behind, ClockState::synchronized};
+      members[index].clock.observe({.from = *distant_peer, .stamp = stamp, .round_trip = 0us},
+                                   local(index));
     }
     run(10ms);
   }
-  EXPECT_GT(time(turbine_seat).time_since_epoch() - now - lead_before, 0us);
+  EXPECT_GT(time(turbine_node_index).time_since_epoch() - now - lead_before, 0us);
 }
 
 TEST_F(UnitClocks, OneWithAWildOscillatorIsNotSureJustBecauseItHasStepped) {
   start(Sync::on);
   for (int cycle = 0; cycle < 100; ++cycle) {
     run_with_seat_0_gaining(50'000, 10ms);
-    EXPECT_FALSE(is_sure(0)) << cycle;
+    EXPECT_FALSE(is_synchronized(0)) << cycle;
   }
 }
 
@@ -295,8 +307,8 @@ TEST_F(UnitClocks, TheBoundOfAReplicaThatNoLongerHearsItsTurbineCoversTheWorstCa
   members[1].alive = false;
   run(1s);
   const Duration since = now;
-  const ArrayTime turbine_then = time(turbine_seat);
-  hears = [](Seat from, Seat to) { return from != turbine_seat || to != 0; };
+  const ArrayTime turbine_then = time(turbine_node_index);
+  hears = [](ReplicaIndex from, ReplicaIndex to) { return from != turbine_node_index || to != 0; };
   for (int cycle = 0; cycle < 100; ++cycle) {
     run(10ms);
     for (const double ppm : {-700.0, 700.0}) {
@@ -312,16 +324,16 @@ TEST_F(UnitClocks, OneThatHasJumpedIsNotHeldBackByItsLastReadingOfADeadOne) {
   run(50ms);
   members[1].offset += 160us;
   run(80ms);
-  EXPECT_LT(abs(time(1) - time(turbine_seat)), 15us);
+  EXPECT_LT(abs(time(1) - time(turbine_node_index)), 15us);
 }
 
 TEST_F(UnitClocks, OneThatOnlyItsPeersVouchForIsUnsureBeforeTheyCanHaveSteppedAway) {
-  hears = [](Seat from, Seat to) { return from != turbine_seat || to != 0; };
+  hears = [](ReplicaIndex from, ReplicaIndex to) { return from != turbine_node_index || to != 0; };
   start(Sync::on);
-  ASSERT_TRUE(is_sure(0));
-  hears = [](Seat, Seat to) { return to != 0; };
+  ASSERT_TRUE(is_synchronized(0));
+  hears = [](ReplicaIndex, ReplicaIndex to) { return to != 0; };
   run(40ms);
-  EXPECT_FALSE(is_sure(0));
+  EXPECT_FALSE(is_synchronized(0));
 }
 
 TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {

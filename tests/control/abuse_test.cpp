@@ -2,7 +2,7 @@
 // can do to a healthy one may cause it.
 #include <gtest/gtest.h>
 
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 #include "turbine/closed_loop.hpp"
 
 namespace tidal {

@@ -2,7 +2,7 @@
 
 #include <boost/pfr/core.hpp>
 
-#include "control/arithmetic.hpp"
+#include "core/control/arithmetic.hpp"
 #include "turbine/closed_loop.hpp"
 
 namespace tidal {

@@ -1,7 +1,6 @@
-#include "lab/drill/disks.hpp"
-
 #include <gtest/gtest.h>
 
+#include "lab/drill/disks.hpp"
 #include "os/disk_file.hpp"
 #include "os/scratch_folder.hpp"
 
@@ -26,7 +25,7 @@ std::optional<std::uint64_t> revision_found(DiskFate fate, bool synced) {
 
   os::DiskFile after = open();
   const auto saved = os::StoreOf<DiskState>{after}.found();
-  return saved ? std::optional{saved->book.version.revision.value} : std::nullopt;
+  return saved ? std::optional{saved->setpoint_state.version.revision.value} : std::nullopt;
 }
 
 TEST(Disks, APowerCutLosesExactlyTheUnsyncedWrite) {

@@ -1,14 +1,13 @@
-#include "lab/drill/switchboard.hpp"
-
 #include <gtest/gtest.h>
 
 #include <algorithm>
 
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "lab/drill/switchboard.hpp"
 #include "os/port.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/true_clock.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::lab {
 namespace {

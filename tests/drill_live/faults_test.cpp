@@ -25,7 +25,7 @@ bool changed_leader_around(const UnitEvidence& unit, TrueTime time) {
 // The replica went on as a follower, or a stall held the unit up.
 bool had_no_command_to_hold(const UnitEvidence& unit, const Noted<Fault>& pause) {
   const auto follows = [&](const Noted<Decided>& decision) {
-    return decision.seat == pause.seat && owner_of(decision.epoch) != pause.seat &&
+    return decision.index == pause.index && owner_of(decision.epoch) != pause.index &&
            decision.at > pause.at && decision.at < pause.at + 50ms;
   };
   const auto stalls = [&](const Noted<Fault>& fault) {
@@ -176,7 +176,7 @@ TEST_P(Faults, AReplicaWithABadClockOrStateStandsAside) {
               {at_s = 0.5, do = "clock", target = "leader:1", drift_ppm = 5000, for_ms = 1000},
               {at_s = 0.5, do = "corrupt_state", target = ["leader:2", "follower:3"]},
               {at_s = 0.5, do = "cpu_hog", target = "leader:4", for_ms = 1000})");
-  EXPECT_GT(events_of(EventKind::unsure), 0U);
+  EXPECT_GT(events_of(EventKind::unsynchronized), 0U);
   EXPECT_GT(events_of(EventKind::corrupt), 0U);
   EXPECT_TRUE(recovered());
 }

@@ -1,6 +1,6 @@
 // Seats that move to other hosts: to a spare and back, and as an array grows and shrinks.
+#include "core/schedule/plan.hpp"
 #include "drill_live/drill_fixture.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::lab {
 namespace {

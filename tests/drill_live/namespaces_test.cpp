@@ -7,6 +7,8 @@
 #include <csignal>
 #include <deque>
 
+#include "config/config.hpp"
+#include "core/schedule/plan.hpp"
 #include "drill_live/drill_fixture.hpp"
 #include "lab/drill/control_room.hpp"
 #include "lab/drill/witness.hpp"
@@ -16,8 +18,6 @@
 #include "os/supervisor/secrets.hpp"
 #include "os/true_clock.hpp"
 #include "record/run_folder.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/plan.hpp"
 #include "service/running_tidal.hpp"
 
 namespace tidal::lab {

@@ -3,7 +3,7 @@
 
 #include <fstream>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 #include "fuzz/target.hpp"
 #include "os/scratch_folder.hpp"
 

@@ -1,7 +1,7 @@
 #include "fuzz/insider.hpp"
 
-#include "base/hash.hpp"
-#include "base/overloaded.hpp"
+#include "core/base/hash.hpp"
+#include "core/base/overloaded.hpp"
 #include "gateway/json/status.hpp"
 #include "gateway/metrics/survey_metrics.hpp"
 
@@ -38,10 +38,10 @@ GroundState result_of(const Proposal& proposal) {
 
 Insider::Insider(int horizon_cycles, Laws laws)
     : rig_({}, horizon_cycles, laws),
-      gateway_(gateway::gateway_charter_of(gateway_id.unit, Rig::schedule(), Rig::site_key),
+      gateway_(gateway::gateway_node_config_of(gateway_id.unit, Rig::schedule(), Rig::site_key),
                Incarnation{1}) {
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const NodeId replica = NodeId::replica(Rig::unit, seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const NodeId replica = NodeId::replica(Rig::unit, index);
     for (const Peer& peer : peers_of(replica, Rig::schedule(), Rig::site_key)) {
       links_[{replica, peer.id}].key = links_[{peer.id, replica}].key = peer.key;
     }
@@ -73,9 +73,10 @@ void Insider::make(const Move& move, const Witness& witness) {
   const Overloaded each{
       [&](const Wait& wait) { run(std::chrono::microseconds{wait.span_us}, witness); },
       [&](const Forge& forgery) { forge(forgery); },
-      [&](const Mute& mute) { muted_.at(mute.seat % muted_.size()) ^= true; },
+      [&](const Mute& mute) { muted_.at(mute.index % muted_.size()) ^= true; },
       [&](const Restart& restart) {
-        rig_.restart(static_cast<Seat>(restart.seat % gateway_seat), restart.keeps_disk);
+        rig_.restart(static_cast<ReplicaIndex>(restart.index % gateway_node_index),
+                     restart.keeps_disk);
       },
       [&](const Change& change) {
         gateway_.submit({.turbines = {Rig::unit}, .change = change}, now());
@@ -92,13 +93,14 @@ void Insider::run(Duration span, const Witness& witness) {
   }
 }
 
-void Insider::deliver(Seat to, Bytes bytes) {
-  to == gateway_seat ? gateway_.receive(bytes, now()) : rig_.deliver(to, bytes);
+void Insider::deliver(ReplicaIndex to, Bytes bytes) {
+  to == gateway_node_index ? gateway_.receive(bytes, now()) : rig_.deliver(to, bytes);
 }
 
 std::uint64_t Insider::delivered() const {
   std::uint64_t frames = gateway_.traffic().delivered;
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) frames += rig_.traffic(seat).delivered;
+  for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+    frames += rig_.traffic(index).delivered;
   return frames;
 }
 
@@ -108,14 +110,14 @@ bool Insider::pass_on(Rig::Frame& frame, const Witness& witness) {
   decoder.get(link.last);
   link.sent = now();
   link.forged = 0;
-  if (muted_.at(frame.from.seat)) return false;
+  if (muted_.at(frame.from.index)) return false;
 
   Header header = link.last;
   header.sequence *= sequence_stride;
   header.echoed_sequence /= sequence_stride;
   const Packet original = std::exchange(frame.bytes, seal(header, decoder.rest(), link.key));
   if (witness) witness(frame, decode<Message>(decoder.rest(), header.format).value());
-  if (frame.to == gateway_id) deliver(gateway_seat, frame.bytes);
+  if (frame.to == gateway_id) deliver(gateway_node_index, frame.bytes);
   return true;
 }
 
@@ -123,7 +125,7 @@ void Insider::serve_gateway(const Witness& witness) {
   gateway_.advance(now());
   while (const auto datagram = gateway_.transmit(now())) {
     Rig::Frame frame{gateway_id, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}};
-    if (pass_on(frame, witness)) deliver(frame.to.seat, frame.bytes);
+    if (pass_on(frame, witness)) deliver(frame.to.index, frame.bytes);
   }
 }
 
@@ -131,7 +133,7 @@ void Insider::serve_gateway(const Witness& witness) {
 void Insider::forge(const Forge& forgery) {
   const NodeId to{Rig::unit, forgery.to};
   const auto found = links_.find({forgery.from, to});
-  if (found == links_.end() || to.seat > gateway_seat) return;
+  if (found == links_.end() || to.index > gateway_node_index) return;
   Link& link = found->second;
   const Link& back = links_.at({to, forgery.from});
   const Duration since = now() - back.sent;
@@ -151,7 +153,7 @@ void Insider::forge(const Forge& forgery) {
 
   Message message = forgery.message;
   if (forgery.mends_proof) mend_proof(message);
-  deliver(to.seat, seal(header, Encoded<Message>{message, header.format}.bytes(), link.key));
+  deliver(to.index, seal(header, Encoded<Message>{message, header.format}.bytes(), link.key));
   ++forged_;
 }
 
@@ -189,13 +191,14 @@ std::vector<std::vector<Move>> stories() {
       {Mute{1}, Mute{2}, Wait{20'000}, Mute{1}, Wait{30'000}},
       {Restart{0}, a_while, a_while},
       {Restart{0}, Restart{1, false}, Restart{2}, a_while, a_while},
-      {Restart{turbine_seat}, a_while, a_while},
+      {Restart{turbine_node_index}, a_while, a_while},
   };
 }
 
-std::vector<Move> clock_plot(Seat victim, Duration ahead) {
+std::vector<Move> clock_plot(ReplicaIndex victim, Duration ahead) {
   std::vector<Move> moves{Restart{victim}};
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) moves.emplace_back(Mute{seat});
+  for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+    moves.emplace_back(Mute{index});
   for (const Duration lie : {ahead, ahead, ahead, ahead, -2 * ahead, -2 * ahead}) {
     moves.emplace_back(Wait{9'900});
     for (const Peer& peer : peers_of(NodeId{Rig::unit, victim}, Rig::schedule(), Rig::site_key)) {

@@ -15,9 +15,9 @@ namespace tidal::fuzz {
 // By default, as fresh and as true in its time stamps as a frame from the real sender.
 struct Forge {
   NodeId from;
-  Seat to = 0;
+  ReplicaIndex to = 0;
   bool mends_proof = true;  // a hash or a command's signature: no fuzzer could guess them
-  ClockState clock_state = ClockState::sure;
+  ClockState clock_state = ClockState::synchronized;
   Duration clock_ahead{};
   Duration held_longer{};
   std::optional<Incarnation> incarnation;
@@ -31,11 +31,11 @@ struct Wait {
 };
 
 struct Mute {
-  Seat seat = 0;  // a second time, it is heard again
+  ReplicaIndex index = 0;  // a second time, it is heard again
 };
 
 struct Restart {
-  Seat seat = 0;
+  ReplicaIndex index = 0;
   bool keeps_disk = true;
 };
 
@@ -58,9 +58,9 @@ class Insider {
 
   void make(const Move& move, const Witness& witness = {});
   void run(Duration span, const Witness& witness = {});
-  void deliver(Seat to, Bytes bytes);
-  void upgrade(Seat seat, Laws laws) { rig_.restart(seat, true, laws); }
-  void stall(Seat seat, Duration span) { rig_.stall(seat, span); }
+  void deliver(ReplicaIndex to, Bytes bytes);
+  void upgrade(ReplicaIndex index, Laws laws) { rig_.restart(index, true, laws); }
+  void stall(ReplicaIndex index, Duration span) { rig_.stall(index, span); }
 
   [[nodiscard]] const Rig& rig() const { return rig_; }
   [[nodiscard]] const gateway::Gateway& gateway() const { return gateway_; }
@@ -86,7 +86,7 @@ class Insider {
   Rig rig_;
   gateway::Gateway gateway_;
   std::map<std::pair<NodeId, NodeId>, Link> links_;
-  std::array<bool, gateway_seat + 1> muted_{};
+  std::array<bool, gateway_node_index + 1> muted_{};
   std::size_t forged_ = 0;
 };
 
@@ -98,6 +98,6 @@ std::size_t play(const std::vector<Move>& moves);
 std::vector<std::vector<Move>> stories();
 
 // A node restarts, and all its peers agree that the time is far ahead, and then as far behind.
-std::vector<Move> clock_plot(Seat victim, Duration ahead);
+std::vector<Move> clock_plot(ReplicaIndex victim, Duration ahead);
 
 }  // namespace tidal::fuzz

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/codec.hpp"
+#include "core/base/codec.hpp"
 
 namespace tidal::fuzz {
 

@@ -2,9 +2,9 @@
 #include <fstream>
 #include <regex>
 
+#include "core/schedule/address.hpp"
 #include "gateway/described.hpp"
 #include "gateway/site.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::gateway {
 namespace {

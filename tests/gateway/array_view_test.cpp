@@ -1,7 +1,6 @@
-#include "gateway/core/array_view.hpp"
-
 #include <gmock/gmock.h>
 
+#include "gateway/core/array_view.hpp"
 #include "gateway/json/status.hpp"
 #include "gateway/scripted_array.hpp"
 #include "gateway/terminal/pages.hpp"
@@ -25,15 +24,15 @@ class TheView : public testing::Test, protected ScriptedArray {
 TEST_F(TheView, CountsNoStopTwiceThatAReplicaWithAnOldSampleLeavesOut) {
   replica(0, 0).hears_samples = false;
   const auto let_others_report = [&](bool reports) {
-    for (Seat seat = 1; seat < replicas_per_unit; ++seat) {
-      replica(0, seat).report.sample.echo.released_stops = 2;
-      replica(0, seat).reports = reports;
+    for (ReplicaIndex index = 1; index < replicas_per_unit; ++index) {
+      replica(0, index).report.sample.feedback.released_stops = 2;
+      replica(0, index).reports = reports;
     }
     run(1s);
   };
   for (const bool reports : {true, false, true}) let_others_report(reports);
   EXPECT_FALSE(view(0).stops_often);
-  replica(0, 1).report.sample.echo.released_stops = 3;
+  replica(0, 1).report.sample.feedback.released_stops = 3;
   run(100ms);
   EXPECT_TRUE(view(0).stops_often);
 }
@@ -42,18 +41,18 @@ TEST_F(TheView, FollowsTheMajorityWhenOneReplicaIsCutOff) {
   Replica& lost = replica(0, 0);
   lost.decides = lost.hears_samples = false;
   lost.report.sample.sensors.power_w = 1;
-  lost.report.hold = Hold::replica_missing;
+  lost.report.blocked_by = ColdStartBlock::replica_missing;
   run(1s);
   EXPECT_EQ(view(0).condition, Condition::commanded);
   EXPECT_EQ(view(0).whole_replicas, 2);
-  EXPECT_EQ(view(0).hold, Hold::none);
+  EXPECT_EQ(view(0).hold, ColdStartBlock::none);
   EXPECT_EQ(gateway.view().summary(now).power_w, 321'000);
 }
 
 TEST_F(TheView, ShowsNothingOnTheWordOfANewcomerThatItHappensToHearFirst) {
   ArrayView fresh{1, 10ms};
   const Report blank{
-      .cycle = {900}, .role = Role::joining, .sure = true, .sample = {.cycle = {900}}};
+      .cycle = {900}, .role = Role::joining, .synchronized = true, .sample = {.cycle = {900}}};
   fresh.hear(NodeId::replica(0, 0), blank, now);
   EXPECT_EQ(fresh.turbine(0, now + 90ms).condition, Condition::stale);
 
@@ -96,7 +95,7 @@ TEST_F(TheView, ShowsNoMeasurementForEvenAMillisecondTooLong) {
 TEST_F(TheView, TellsClientsOfStopsAndHolds) {
   const Latch latch{Cycle{1010}, StopCause::no_majority};
   const Version version{Cycle{900}, Revision{8}};
-  for_unit(0, [&](Replica& one) { one.report.sample.echo.latch = latch; });
+  for_unit(0, [&](Replica& one) { one.report.sample.feedback.latch = latch; });
   run(100ms);
   EXPECT_EQ(view(0).condition, Condition::stopped);
   EXPECT_THAT(latches_from(array_json(gateway.view(), now)), testing::ElementsAre(latch, Latch{}));
@@ -104,7 +103,7 @@ TEST_F(TheView, TellsClientsOfStopsAndHolds) {
 
   for_unit(0, [&](Replica& one) {
     one.decides = false;
-    one.report.hold = Hold::setpoints_lost;
+    one.report.blocked_by = ColdStartBlock::setpoints_lost;
     one.report.newest = {version, {.power_limit_w = 77'000}};
   });
   run(200ms);
@@ -149,8 +148,8 @@ TEST_F(TheView, FollowsAUnitWhoseCycleNumbersHaveStartedAgain) {
 
 TEST_F(TheView, StopsGuessingTheCycleOfAUnitThatHasLongBeenSilent) {
   ArrayView fresh{2, 10ms};
-  fresh.hear(NodeId::replica(0, 0), {.cycle = {900}, .sure = true}, now);
-  fresh.hear(NodeId::replica(1, 0), {.cycle = {5930}, .sure = true}, now + 50s);
+  fresh.hear(NodeId::replica(0, 0), {.cycle = {900}, .synchronized = true}, now);
+  fresh.hear(NodeId::replica(1, 0), {.cycle = {5930}, .synchronized = true}, now + 50s);
   EXPECT_THAT(fresh.cycles(now + 50s), testing::ElementsAre(Cycle{5900}, Cycle{5930}));
   EXPECT_THAT(fresh.cycles(now + 70s), testing::Each(Cycle{7930}));
 }

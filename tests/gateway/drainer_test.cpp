@@ -17,16 +17,16 @@ class ADrain : public testing::Test, protected ScriptedArray {
     run(warm_up);
   }
 
-  void decide(TurbineId turbine, std::optional<Seat> drained, Seat leader) {
+  void decide(TurbineId turbine, std::optional<ReplicaIndex> drained, ReplicaIndex leader) {
     for_unit(turbine, [&](Replica& each) {
       each.report.membership = {.leader = leader, .drain = {drained, cycle()}};
     });
   }
-  [[nodiscard]] Seat own(TurbineId turbine) const {
-    return schedule.replicas_on(0).at(turbine).seat;
+  [[nodiscard]] ReplicaIndex own(TurbineId turbine) const {
+    return schedule.replicas_on(0).at(turbine).index;
   }
-  [[nodiscard]] Seat other(TurbineId turbine) const {
-    return static_cast<Seat>((own(turbine) + 1) % replicas_per_unit);
+  [[nodiscard]] ReplicaIndex other(TurbineId turbine) const {
+    return static_cast<ReplicaIndex>((own(turbine) + 1) % replicas_per_unit);
   }
 
   void begin() { gateway.drainer().begin(schedule.replicas_on(0), true, now); }
@@ -40,7 +40,7 @@ class ADrain : public testing::Test, protected ScriptedArray {
 TEST_F(ADrain, IsDoneOnlyWhenNoUnitIsLedFromTheHost) {
   begin();
   run(50ms);
-  EXPECT_EQ(replica(1, 0).drain_orders.back().seat, own(1));
+  EXPECT_EQ(replica(1, 0).drain_orders.back().index, own(1));
   decide(0, own(0), other(0));
   decide(1, own(1), own(1));
   EXPECT_FALSE(result_after(500ms));
@@ -84,8 +84,8 @@ TEST_F(ADrain, ThatLosesOneUnitGivesBackTheOthersAndNamesTheWinner) {
   decide(0, own(0), other(0));
   decide(1, other(1), own(1));
   EXPECT_FALSE(result_after(200ms));
-  EXPECT_EQ(replica(0, 0).drain_orders.back().seat, std::nullopt);
-  EXPECT_EQ(replica(1, 0).drain_orders.back().seat, own(1));
+  EXPECT_EQ(replica(0, 0).drain_orders.back().index, std::nullopt);
+  EXPECT_EQ(replica(1, 0).drain_orders.back().index, own(1));
   decide(0, {}, other(0));
 
   const DrainAnswer answer = answer_for(result_after(200ms).value(), 0, true,

@@ -1,7 +1,6 @@
-#include "gateway/core/gateway.hpp"
-
 #include <gmock/gmock.h>
 
+#include "gateway/core/gateway.hpp"
 #include "gateway/core/key_book.hpp"
 #include "gateway/scripted_array.hpp"
 
@@ -199,7 +198,7 @@ TEST_F(Stops, WithALabelAreLeftToTheirClientToIssueAgain) {
 }
 
 TEST_F(Stops, AreRefusedForWantOfAMajorityOnlyIfTheTurbineIsLatched) {
-  Latch& latch = replica(0, 2).report.sample.echo.latch;
+  Latch& latch = replica(0, 2).report.sample.feedback.latch;
   latch = {cycle(), StopCause::no_majority, /*recoverable=*/true};
   lose_majority();
   submit(stop);
@@ -304,7 +303,7 @@ class OrdersToRun : public Requests {
   // Reports leave at once, and every 100 ms from then.
   OrdersToRun() { now += 50ms; }
 
-  void save_stop(Seat seat) { replica(0, seat).report.saved_stop = {stop}; }
+  void save_stop(ReplicaIndex index) { replica(0, index).report.saved_stop = {stop}; }
 
   StopId known_stop(LocalTime arrived, std::optional<Label> label = std::nullopt) {
     gateway.submit(
@@ -339,20 +338,20 @@ TEST_F(OrdersToRun, NameOnlyAStopThatTwoDisksHeldWhenTheyArrived) {
 
 TEST_F(OrdersToRun, NameNoStopThatIsHeardOfLater) {
   const LocalTime arrived = now - 1ms;
-  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(1ms);
   EXPECT_EQ(known_stop(arrived), StopId{});
 }
 
 TEST_F(OrdersToRun, ThatAreRetriesAreNotDatedByTheirExpiry) {
   const Label from_a_cycle_too_high{RequestId{42}, {cycle() + 20 + lifetime_cycles}};
-  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
   EXPECT_EQ(known_stop(now, from_a_cycle_too_high), StopId{});
 }
 
 TEST_F(OrdersToRun, ThatAreRetriesNameTheStopThatTheirLabelKnew) {
-  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
   Label label = retry();
   label.known_stops = {{StopId{76}}};
@@ -360,7 +359,7 @@ TEST_F(OrdersToRun, ThatAreRetriesNameTheStopThatTheirLabelKnew) {
 }
 
 TEST_F(OrdersToRun, ThatRepeatAKeyWhichAnOlderBuildClaimedNameNoStop) {
-  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
   KeyBook keys{0, 2, gateway.view()};
   keys.hear({.key = Hash{1}, .gateway = 1, .expiries = {cycle() + 20}, .shared_until = {cycle()}},
@@ -380,7 +379,7 @@ TEST_F(OrdersToRun, ThatRepeatAKeyAreNotDatedByTheCycleThatTheFirstGatewayGuesse
   const Submission order{{0}, {.run = true}};
   keys.hear(others_keys.note_arrival(key, order, other.now).value(), now);
 
-  for (const Seat seat : {Seat{0}, Seat{1}}) save_stop(seat);
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
   EXPECT_EQ(known_stop_under(keys, key), StopId{});
   EXPECT_EQ(known_stop_under(keys, Hash{2}), stop);
@@ -389,7 +388,7 @@ TEST_F(OrdersToRun, ThatRepeatAKeyAreNotDatedByTheCycleThatTheFirstGatewayGuesse
 TEST_F(Requests, ToRestartDoNotNameALaterStopThoughTheTurbinesClockHasJumpedSince) {
   const LocalTime arrived = now;
   for_unit(0, [&](Replica& one) {
-    one.report.sample.echo.latch = {cycle() + 2, StopCause::watchdog};
+    one.report.sample.feedback.latch = {cycle() + 2, StopCause::watchdog};
     one.offset_cycles = 100;
   });
   run(100ms);
@@ -401,7 +400,7 @@ TEST_F(Requests, ToRestartDoNotNameALaterStopThoughTheTurbinesClockHasJumpedSinc
 TEST_F(Requests, ToRestartDoNotNameAStopThatLatchedAfterTheyArrived) {
   const LocalTime arrived = now;
   for_unit(0, [&](Replica& one) {
-    one.report.sample.echo.latch = {cycle() + 2, StopCause::watchdog};
+    one.report.sample.feedback.latch = {cycle() + 2, StopCause::watchdog};
   });
   run(100ms);
   gateway.submit({.turbines = {0}, .change = restart, .arrived = arrived}, now);
@@ -410,7 +409,9 @@ TEST_F(Requests, ToRestartDoNotNameAStopThatLatchedAfterTheyArrived) {
 }
 
 TEST_F(Requests, ToRestartNameTheLatchedStopAndNoOther) {
-  for_unit(0, [](Replica& one) { one.report.sample.echo.latch = {{990}, StopCause::watchdog}; });
+  for_unit(0, [](Replica& one) {
+    one.report.sample.feedback.latch = {{990}, StopCause::watchdog};
+  });
   run(100ms);
   submit({.release_stop = Cycle{500}});
   EXPECT_THAT(results(), Ended(refused, Reason::other_stop));
@@ -419,7 +420,9 @@ TEST_F(Requests, ToRestartNameTheLatchedStopAndNoOther) {
 }
 
 TEST_F(Requests, ToRestartAreNotToldAStopThatAnEarlierAttemptMayNotHaveNamed) {
-  for_unit(0, [](Replica& one) { one.report.sample.echo.latch = {{990}, StopCause::watchdog}; });
+  for_unit(0, [](Replica& one) {
+    one.report.sample.feedback.latch = {{990}, StopCause::watchdog};
+  });
   run(100ms);
   const auto stop_told = [&](std::optional<Label> label) {
     submit(restart, std::move(label));
@@ -433,7 +436,7 @@ TEST_F(Requests, ToRestartAreNotToldAStopThatAnEarlierAttemptMayNotHaveNamed) {
 
 TEST_F(Requests, ToRestartDuringARideThroughNameItsStopInCaseItLatches) {
   const Latch riding{{990}, StopCause::watchdog, true};
-  for_unit(0, [&](Replica& one) { one.report.sample.echo.latch = riding; });
+  for_unit(0, [&](Replica& one) { one.report.sample.feedback.latch = riding; });
   run(100ms);
   submit(restart);
   EXPECT_EQ(replica(0, 0).requests.at(0).change.release_stop, riding.since);
@@ -456,7 +459,7 @@ TEST_F(Requests, ToReformMustEchoTheNewestVersionOfAHeldUnit) {
   replica(0, 0).reports = false;
   for_unit(0, [](Replica& one) {
     one.decides = false;
-    one.report.hold = Hold::replica_missing;
+    one.report.blocked_by = ColdStartBlock::replica_missing;
   });
   run(1s);
   EXPECT_FALSE(gateway.reform(0, {Cycle{900}, Revision{7}}, now));

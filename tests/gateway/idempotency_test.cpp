@@ -51,8 +51,8 @@ class IdempotencyKeys : public Site {
 
   void answer(int gateway, TurbineId turbine, Outcome outcome, Cycle start = {}) {
     ASSERT_TRUE(comes_to_send(gateway, turbine));
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      machines[gateway].array.answer({turbine, seat}, outcome, Revision{5}, start);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      machines[gateway].array.answer({turbine, index}, outcome, Revision{5}, start);
     }
   }
 
@@ -173,7 +173,7 @@ TEST_F(IdempotencyKeys, ATurbineThatARestartPassedOverIsPassedOverByEveryRepeat)
   const auto stop = [&](TurbineId turbine) {
     for (Machine& machine : machines) {
       machine.array.for_unit(turbine, [](auto& replica) {
-        replica.report.sample.echo.latch = {Cycle{1010}, StopCause::watchdog};
+        replica.report.sample.feedback.latch = {Cycle{1010}, StopCause::watchdog};
       });
     }
     pass(100ms);

@@ -1,7 +1,7 @@
 // What gateways remember together, while they die, pause, part and come back with bad disks.
 #include <fstream>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 #include "gateway/described.hpp"
 #include "gateway/site.hpp"
 #include "os/full_disk.hpp"

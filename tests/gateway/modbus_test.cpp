@@ -173,10 +173,10 @@ class ModbusServer : public testing::Test {
   }
 
   bool hears_echo(asio::ip::tcp::socket& socket) const {
-    Frame echo(request.size());
+    Frame feedback(request.size());
     boost::system::error_code closed;
-    asio::read(socket, asio::buffer(echo), closed);
-    return echo == request;
+    asio::read(socket, asio::buffer(feedback), closed);
+    return feedback == request;
   }
 
   bool is_served(asio::ip::tcp::socket& socket) const {

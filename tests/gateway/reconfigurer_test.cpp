@@ -34,7 +34,9 @@ class AReconfiguration : public testing::Test, protected ScriptedArray {
     const std::vector<Configuration>& wanted = replica(turbine, 2).wanted;
     return wanted.at(wanted.size() - 1);
   }
-  [[nodiscard]] HostId planned(Seat seat) const { return schedule.planned({0, seat}).host; }
+  [[nodiscard]] HostId planned(ReplicaIndex index) const {
+    return schedule.planned({0, index}).host;
+  }
   std::vector<Goal> plan_for(std::optional<HostId> host) {
     run(warm_up);
     return goals_of_plan(host, gateway.view(), schedule, now);
@@ -90,7 +92,7 @@ TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
 TEST_F(AReconfiguration, OfASeatIsReachedOnlyOnceItsNewHolderIsWhole) {
   begin({move_of_seat_0});
   move({0, 0}, spare);
-  replica(0, 0).report.whole = false;
+  replica(0, 0).report.reintegrated = false;
   const Setback found = result_after(patience + 300ms).value().setbacks.at(0);
   EXPECT_EQ(found.kind, Kind::not_whole);
   EXPECT_EQ(found.host, spare);

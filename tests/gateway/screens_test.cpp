@@ -45,11 +45,12 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
     one.reports = state != "unheard";
     one.hears_samples = state != "no_samples";
     one.decides = state != "held" && state != "not_commanded";
-    if (state == "held") report.hold = Hold::replica_missing;
-    if (state == "safe_stop") report.sample.echo.latch = {{1000}, StopCause::watchdog};
-    if (state == "riding_through") report.sample.echo.latch = {{1000}, StopCause::watchdog, true};
-    report.sample.echo.released_stops = state == "generating" ? 2 : 1;
-    report.sample.echo.deputy_commands = state == "generating" ? 70 : 0;
+    if (state == "held") report.blocked_by = ColdStartBlock::replica_missing;
+    if (state == "safe_stop") report.sample.feedback.latch = {{1000}, StopCause::watchdog};
+    if (state == "riding_through")
+      report.sample.feedback.latch = {{1000}, StopCause::watchdog, true};
+    report.sample.feedback.released_stops = state == "generating" ? 2 : 1;
+    report.sample.feedback.deputy_commands = state == "generating" ? 70 : 0;
     // The law knows nothing of a safe stop, and goes on trying to start the rotor.
     if (state == "starting" || state == "safe_stop") report.actuation.mode = Mode::starting;
     if (state == "generating") report.actuation.mode = Mode::generating;
@@ -170,7 +171,7 @@ TEST_F(EveryScreen, CountsTheSameLeaders) {
 TEST_F(EveryScreen, SaysSoWhenTheWholeFarmIsSwitchedOff) {
   for (TurbineId id = 0; id < states.size(); ++id) {
     for_unit(id, [](Replica& one) {
-      one.report = {.role = Role::following, .sure = true, .whole = true};
+      one.report = {.role = Role::following, .synchronized = true, .reintegrated = true};
       put_in("switched_off", one);
       one.report.newest.version.revision = {2};
     });

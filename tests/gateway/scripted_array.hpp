@@ -4,10 +4,10 @@
 #include <map>
 #include <vector>
 
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
 #include "gateway/core/gateway.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
-#include "schedule/stage.hpp"
 
 namespace tidal::gateway {
 
@@ -15,13 +15,13 @@ class ScriptedArray {
  public:
   struct Replica {
     Endpoint endpoint;
-    Report report{.role = Role::following, .sure = true, .whole = true};
+    Report report{.role = Role::following, .synchronized = true, .reintegrated = true};
     bool reports = true;
     bool decides = true;
     bool hears_samples = true;
     std::int64_t offset_cycles = 0;  // of its clock from the array's
     std::vector<Request> requests;   // every one received, repeats included
-    std::vector<Override> overrides;
+    std::vector<ForceColdStart> overrides;
     std::vector<DrainOrder> drain_orders;
     std::vector<Configuration> wanted;
   };
@@ -33,21 +33,22 @@ class ScriptedArray {
   // A spare's monitor is among the replicas, and its reports pass for its heartbeats.
   explicit ScriptedArray(TurbineId turbines = 2, HostId spares = 0)
       : schedule(plan(config_of(turbines, spares))),
-        gateway(gateway_charter_of(0, schedule, site_key), Incarnation{7}) {
+        gateway(gateway_node_config_of(0, schedule, site_key), Incarnation{7}) {
     add_replicas();
   }
 
   // For one that moves no seat. The replicas of a retired turbine go on reporting.
   void take_stage(const Stage& stage) {
     schedule = plan(with_stage(schedule.config, stage));
-    gateway.relink(gateway_charter_of(0, schedule, site_key));
+    gateway.relink(gateway_node_config_of(0, schedule, site_key));
     add_replicas();
   }
 
-  Replica& replica(TurbineId turbine, Seat seat) { return replicas_.at({turbine, seat}); }
+  Replica& replica(TurbineId turbine, ReplicaIndex index) { return replicas_.at({turbine, index}); }
 
   void for_unit(TurbineId turbine, auto&& change) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) change(replica(turbine, seat));
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+      change(replica(turbine, index));
   }
 
   // Has every replica of the unit report this as decided now, and saved.
@@ -66,8 +67,8 @@ class ScriptedArray {
   void configure_as_planned() {
     for (TurbineId turbine = 0; turbine < schedule.config.turbines; ++turbine) {
       Configuration planned;
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        planned.assignment.hosts[seat] = schedule.planned({turbine, seat}).host;
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        planned.assignment.hosts[index] = schedule.planned({turbine, index}).host;
       }
       configure(turbine, planned);
     }
@@ -75,7 +76,7 @@ class ScriptedArray {
 
   void move(NodeId place, HostId host) {
     Configuration moved = replica(place.unit, 0).report.configuration;
-    moved.assignment.hosts[place.seat] = host;
+    moved.assignment.hosts[place.index] = host;
     configure(place.unit, moved);
   }
 
@@ -103,7 +104,7 @@ class ScriptedArray {
       if (const Delivery* delivery = receiver.endpoint.open(datagram->bytes, now)) {
         if (const auto* request = std::get_if<Request>(&delivery->message)) {
           receiver.requests.push_back(*request);
-        } else if (const auto* word = std::get_if<Override>(&delivery->message)) {
+        } else if (const auto* word = std::get_if<ForceColdStart>(&delivery->message)) {
           receiver.overrides.push_back(*word);
         } else if (const auto* order = std::get_if<DrainOrder>(&delivery->message)) {
           receiver.drain_orders.push_back(*order);
@@ -111,7 +112,7 @@ class ScriptedArray {
           receiver.wanted.push_back(change->wanted);
         }
       }
-      if (const auto greeting = receiver.endpoint.next_greeting(now)) {
+      if (const auto greeting = receiver.endpoint.next_challenge(now)) {
         gateway.receive(greeting->bytes, now);
       }
     }
@@ -128,7 +129,7 @@ class ScriptedArray {
 
   void add_replicas() {
     for (const Peer& peer : peers_of(NodeId::gateway(0), schedule, site_key)) {
-      if (!peer.holds_at_first) continue;
+      if (!peer.initially_assigned) continue;
       const Endpoint endpoint{peer.id, Incarnation{9}, schedule.timing_fingerprint,
                               peers_of(peer.id, schedule, site_key)};
       replicas_.emplace(peer.id, Replica{endpoint});
@@ -144,7 +145,7 @@ class ScriptedArray {
       Report& report = sender.report;
       report.cycle = cycle() + sender.offset_cycles;
       if (sender.hears_samples) report.sample.cycle = report.cycle;
-      if (sender.decides) report.decided = report.sample.echo.accepted_cycle = report.cycle - 1;
+      if (sender.decides) report.decided = report.sample.feedback.accepted_cycle = report.cycle - 1;
       if (sender.reports) say(sender, report);
     }
   }

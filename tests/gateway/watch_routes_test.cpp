@@ -24,7 +24,7 @@ class TheWatch : public testing::Test, protected ScriptedArray {
     for (TurbineId turbine = 0; turbine < 2; ++turbine) {
       for_unit(turbine, [&](Replica& one) {
         one.report.membership.members.fill({.present = true});
-        if (turbine == 1) one.report.sample.echo.latch = {cycle(), StopCause::overspeed};
+        if (turbine == 1) one.report.sample.feedback.latch = {cycle(), StopCause::overspeed};
       });
     }
     pass(3s);
@@ -212,20 +212,20 @@ class TheWatchOfASpare : public TheWatch {
     return messages;
   }
 
-  const Seat seat = schedule.replicas_on(1).at(0).seat;  // in turbine 0
+  const ReplicaIndex index = schedule.replicas_on(1).at(0).index;  // in turbine 0
 };
 
 TEST_F(TheWatchOfASpare, ShowsItIdleAndNoticesItsDeath) {
   EXPECT_EQ(get("cluster")["hosts"][3]["state"], "up");
   EXPECT_THAT(cluster_page(get("cluster").dump()), HasSubstr("spare, idle"));
-  replica(3, NodeId::monitor(3).seat).reports = false;
+  replica(3, NodeId::monitor(3).index).reports = false;
   pass(20s);
   EXPECT_EQ(get("hosts")["hosts"][3]["lost"], true);
   EXPECT_THAT(active_host_alarms(), ElementsAre("Host 3: an idle spare is lost"));
 }
 
 TEST_F(TheWatchOfASpare, DoesNotBlameItWhenThisGatewayHearsNobody) {
-  replica(3, NodeId::monitor(3).seat).reports = false;
+  replica(3, NodeId::monitor(3).index).reports = false;
   for (TurbineId id = 0; id < 2; ++id) for_unit(id, [](Replica& each) { each.reports = false; });
   pass(1s);
   EXPECT_EQ(get("cluster")["hosts"][3]["state"], "unknown");
@@ -239,7 +239,7 @@ TEST_F(TheWatchOfASpare, ShowsItsTakeoverEverywhereUntilThePlacesAreHandedBack) 
   EXPECT_EQ(hosts[3]["standing_in_for"], Json({1}));
   EXPECT_EQ(hosts[1]["replicas"], 0);
   EXPECT_EQ(hosts[1]["replaced_by"], Json({3}));
-  EXPECT_EQ(get("turbines/0")["replicas"][seat]["host"], 3);
+  EXPECT_EQ(get("turbines/0")["replicas"][index]["host"], 3);
   EXPECT_THAT(active_host_alarms(), ElementsAre("Host 1: a spare has taken its places"));
 
   for (const NodeId place : schedule.replicas_on(1)) move(place, 1);
@@ -269,7 +269,7 @@ TEST_F(TheWatchOfASpare, DrainsTheSeatsThatAHostHoldsAndNotThoseOfThePlan) {
   api.handle({"POST", "/api/v1/hosts/3/drain", {{"Authorization", "Bearer " + token}}},
              [](const HttpResponse&) {});
   pass(100ms);
-  EXPECT_EQ(replica(0, 0).drain_orders.at(0).seat, seat);
+  EXPECT_EQ(replica(0, 0).drain_orders.at(0).index, index);
 }
 
 TEST_F(TheWatchOfASpare, DoesNotCallItFreeToStopWhileAUnitIsUnheard) {

@@ -1,7 +1,7 @@
 // Laws that steer like the shipped one until an operator asks for exactly one power limit.
 #pragma once
 
-#include "control/shipped_laws.hpp"
+#include "core/control/shipped_laws.hpp"
 
 namespace tidal::faulty {
 

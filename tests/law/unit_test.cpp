@@ -34,8 +34,8 @@ class AUnit : public testing::TestWithParam<int> {
     ASSERT_EQ(view().mode, Mode::generating);
   }
 
-  void upgrade(Seat seat, Laws laws) {
-    unit.upgrade(seat, laws);
+  void upgrade(ReplicaIndex index, Laws laws) {
+    unit.upgrade(index, laws);
     unit.run(2s);
   }
 
@@ -47,8 +47,9 @@ class AUnit : public testing::TestWithParam<int> {
   void switch_to(Hash law, const Insider::Witness& witness = {}) {
     Configuration wanted = view().configuration;
     wanted.law = law;
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      unit.make(Forge{.from = Insider::gateway_id, .to = seat, .message = Reconfiguration{wanted}});
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      unit.make(
+          Forge{.from = Insider::gateway_id, .to = index, .message = Reconfiguration{wanted}});
     }
     unit.run(500ms, witness);
   }
@@ -78,8 +79,8 @@ class AUnit : public testing::TestWithParam<int> {
   [[nodiscard]] gateway::TurbineView view() const {
     return unit.gateway().view().turbine(Rig::unit, unit.now());
   }
-  [[nodiscard]] Latch latch() const { return view().sample.echo.latch; }
-  [[nodiscard]] std::uint32_t missed() const { return view().sample.echo.missed_cycles; }
+  [[nodiscard]] Latch latch() const { return view().sample.feedback.latch; }
+  [[nodiscard]] std::uint32_t missed() const { return view().sample.feedback.missed_cycles; }
 
   Insider unit;
 };
@@ -123,17 +124,18 @@ TEST_P(AUnit, AdmitsOnlyANewcomerThatHoldsTheLawInForce) {
 TEST_P(AUnit, KeepsItsLawThroughAColdStart) {
   start(stock);
   switch_to(other);
-  const Cycle formation = view().newest.version.formation;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) unit.make(Restart{seat});
+  const Cycle generation = view().newest.version.generation;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) unit.make(Restart{index});
   unit.run(3s);
-  EXPECT_GT(view().newest.version.formation, formation);
+  EXPECT_GT(view().newest.version.generation, generation);
   EXPECT_EQ(view().law, other);
 }
 
 TEST_P(AUnit, StopsRatherThanRunAnotherLawAfterAColdStartWithoutItsOwn) {
   start(stock);
   switch_to(other);
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) unit.upgrade(seat, Laws{stock}.first(1));
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+    unit.upgrade(index, Laws{stock}.first(1));
   unit.run(3s);
   EXPECT_EQ(view().law_fault, LawFault::missing);
   EXPECT_EQ(latch().cause, StopCause::faulty_law);
@@ -164,15 +166,15 @@ TEST_P(AUnit, StopsForALawThatDiffersFromHostToHost) {
 }
 
 TEST_P(AUnit, DoesNotBlameTheLawForOneHostThatMiscomputes) {
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     for (const Laws bad : {Laws{biased<1>}, Laws{erratic}, Laws{out_of_range}}) {
       start(biased<0>);
-      upgrade(seat, bad);
+      upgrade(index, bad);
       switch_to(other);
       unit.run(20s);
       order({.power_limit_w = faulty::fatal_limit_w});
       unit.run(10s);
-      EXPECT_EQ(latch().cause, StopCause::none) << int{seat} << bad.back().name;
+      EXPECT_EQ(latch().cause, StopCause::none) << int{index} << bad.back().name;
       EXPECT_EQ(view().law_fault, LawFault::none);
     }
   }

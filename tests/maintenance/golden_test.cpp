@@ -8,21 +8,21 @@
 #include <fstream>
 #include <map>
 
-#include "base/hash.hpp"
-#include "base/random.hpp"
-#include "control/fingerprint.hpp"
-#include "control/shipped_laws.hpp"
+#include "core/base/hash.hpp"
+#include "core/base/random.hpp"
+#include "core/control/fingerprint.hpp"
+#include "core/control/shipped_laws.hpp"
+#include "core/unit/state_machine.hpp"
+#include "core/wire/endpoint.hpp"
 #include "os/roll_call/calls.hpp"
 #include "os/shell/plant_memory.hpp"
 #include "record/file_format.hpp"
 #include "record/records.hpp"
-#include "unit/step.hpp"
-#include "wire/endpoint.hpp"
 
 namespace tidal {
 namespace {
 
-// All that base/codec.hpp goes by: the order, widths and bounds of a type's parts.
+// All that core/base/codec.hpp goes by: the order, widths and bounds of a type's parts.
 template <typename T>
 std::string shape_of(Format format) {
   using namespace codec_detail;
@@ -75,13 +75,13 @@ Request drawn_request(const GroundState& state, Random& random) {
   if (random.chance(0.2)) request.change.run = random.chance(0.5);
   if (random.chance(0.1)) request.change.release_stop = state.cycle;
   if (random.chance(0.2)) request.start = state.cycle + static_cast<int>(random.below(30));
-  if (random.chance(0.3)) request.seen = state.book.version.revision - 1;
-  if (random.chance(0.8)) request.known_stop = state.book.last_stop;
+  if (random.chance(0.3)) request.seen = state.setpoint_state.version.revision - 1;
+  if (random.chance(0.8)) request.known_stop = state.setpoint_state.last_stop;
   return request;
 }
 
 Inputs drawn_inputs(const GroundState& state, Random& random) {
-  const auto any_seat = [&] { return static_cast<Seat>(random.below(replicas_per_unit)); };
+  const auto any_seat = [&] { return static_cast<ReplicaIndex>(random.below(replicas_per_unit)); };
   const auto sample_of = [&](Cycle cycle) {
     return PlantInput{cycle,
                       {.flow_mm_s = static_cast<std::int32_t>(random.below(3'000))},
@@ -96,7 +96,7 @@ Inputs drawn_inputs(const GroundState& state, Random& random) {
   for (bool& present : inputs.present) present = !random.chance(0.002);
   if (random.chance(0.002)) inputs.admission = {any_seat(), Incarnation{random.next()}};
   if (random.chance(0.005)) inputs.drain = DrainOrder{};
-  if (inputs.drain && !state.membership.drain.seat) inputs.drain->seat = any_seat();
+  if (inputs.drain && !state.membership.drain.index) inputs.drain->index = any_seat();
   while (!inputs.requests.full() && random.chance(0.5)) {
     inputs.requests.push_back(drawn_request(state, random));
   }
@@ -114,7 +114,7 @@ Hash history_of_a_busy_unit(Format format) {
   const StateMachine machine{laws, 10ms};
   Random random{1};
   GroundState state{.cycle = Cycle{1}};
-  state.book.configuration.format = format;
+  state.setpoint_state.configuration.format = format;
   for (int step = 0; step < 20'000; ++step) {
     state = machine.step(state, hash_of(state), drawn_inputs(state, random));
   }

@@ -38,20 +38,20 @@ class AMixedUnit : public testing::Test {
       });
       gateway.advance(now());
       while (const auto datagram = gateway.transmit(now())) {
-        rig.deliver(datagram->to.seat, datagram->bytes);
+        rig.deliver(datagram->to.index, datagram->bytes);
       }
     }
   }
 
   void restart_all(bool keep_disks, const std::array<Formats, replicas_per_unit>& builds) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      rig.restart(seat, keep_disks, {}, builds.at(seat));
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      rig.restart(index, keep_disks, {}, builds.at(index));
     }
     run(6s);
   }
 
-  void restart(Seat seat, bool keeps_disk, Formats build) {
-    rig.restart(seat, keeps_disk, {}, build);
+  void restart(ReplicaIndex index, bool keeps_disk, Formats build) {
+    rig.restart(index, keeps_disk, {}, build);
     run(2s);
   }
 
@@ -62,7 +62,7 @@ class AMixedUnit : public testing::Test {
   }
 
   Rig rig;
-  Gateway gateway{gateway_charter_of(0, Rig::schedule(), Rig::site_key), Incarnation{77}};
+  Gateway gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key), Incarnation{77}};
   std::set<Format> within_unit;  // of the frames in the last run
   std::set<Format> to_gateway;
 };
@@ -71,7 +71,7 @@ TEST_F(AMixedUnit, FirstFormsInTheNewestFormatThatAllThreeSpeak) {
   restart_all(false, {newer, newer, newer});
   EXPECT_EQ(format(), newest_format);
   rig = Rig{};
-  gateway = Gateway{gateway_charter_of(0, Rig::schedule(), Rig::site_key), Incarnation{78}};
+  gateway = Gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key), Incarnation{78}};
   restart_all(false, {newer, newer, older});
   EXPECT_EQ(format(), oldest_format);
   EXPECT_EQ(view().whole_replicas, 3);
@@ -87,11 +87,11 @@ TEST_F(AMixedUnit, IsRaisedOnlyOnceItsLastReplicaSpeaksTheFormat) {
   EXPECT_THAT(within_unit, ElementsAre(oldest_format));
   EXPECT_THAT(to_gateway, ElementsAre(newest_format));
 
-  const std::uint32_t missed = view().sample.echo.missed_cycles;
+  const std::uint32_t missed = view().sample.feedback.missed_cycles;
   EXPECT_TRUE(reaches(newest_format));
   run(1s);
   EXPECT_THAT(within_unit, ElementsAre(newest_format));
-  EXPECT_EQ(view().sample.echo.missed_cycles, missed);
+  EXPECT_EQ(view().sample.feedback.missed_cycles, missed);
 }
 
 TEST_F(AMixedUnit, IsNeverLowered) {
@@ -126,7 +126,7 @@ TEST_F(AMixedUnit, TakesABuildThatIsTooOldForMissingAtAColdStart) {
   rig.restart(0, true);
   rig.restart(1, true);
   restart(2, false, older);
-  ASSERT_EQ(view().hold, Hold::replica_missing);
+  ASSERT_EQ(view().hold, ColdStartBlock::replica_missing);
   ASSERT_TRUE(gateway.reform(Rig::unit, view().at_hand.version, now()));
   run(2s);
   EXPECT_THAT(view().whole, ElementsAre(true, true, false));

@@ -1,18 +1,17 @@
 // `tidal upgrade` against a gateway that answers as a test tells it to. One host has a replica.
-#include "gateway/maintenance/rollout.hpp"
-
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
 #include <thread>
 
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "gateway/json/status.hpp"
+#include "gateway/maintenance/rollout.hpp"
 #include "gateway/server/http_server.hpp"
 #include "gateway/test_address.hpp"
 #include "os/scratch_folder.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::gateway {
 namespace {

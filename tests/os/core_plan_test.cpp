@@ -1,12 +1,11 @@
-#include "os/supervisor/core_plan.hpp"
-
 #include <gtest/gtest.h>
 
 #include <numeric>
 #include <set>
 
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "os/supervisor/core_plan.hpp"
 
 namespace tidal::os {
 namespace {
@@ -18,7 +17,8 @@ CorePlan plan_for(int core_count) {
   static const Schedule schedule = plan(loopback_config(turbines, 6));
   std::vector<NodeId> nodes;
   for (TurbineId unit = 0; unit < turbines; ++unit) {
-    for (Seat seat = 0; seat <= turbine_seat; ++seat) nodes.push_back({unit, seat});
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+      nodes.push_back({unit, index});
   }
   std::vector<Core> cores(core_count);
   for (int i = 0; i < core_count; ++i) cores[i] = 2 * i + 1;

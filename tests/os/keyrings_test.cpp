@@ -1,14 +1,13 @@
-#include "os/supervisor/keyrings.hpp"
-
 #include <gtest/gtest.h>
 
 #include <fstream>
 
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "os/brief_board.hpp"
 #include "os/scratch_folder.hpp"
+#include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::os {
 namespace {
@@ -30,7 +29,7 @@ TEST_F(Keyrings, AMachineGetsTheKeysOfItsOwnNodesOnly) {
   ASSERT_FALSE(keyring.links.empty());
   for (const LinkKeys& link : keyring.links) {
     ASSERT_TRUE(link.self.node.is_replica());
-    EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.seat].host, 2);
+    EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.index].host, 2);
   }
   EXPECT_THROW(read_keyring(file, {.hosts = {3}}, schedule), InputError);
 }
@@ -61,18 +60,19 @@ TEST_F(Keyrings, OnlyNeighbouringStepsOfARotationUnderstandEachOther) {
 
 TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
   struct {
-    std::vector<Charter> given;
-    void relink(const Charter& charter) { given.push_back(charter); }
+    std::vector<NodeConfig> given;
+    void relink(const NodeConfig& node_config) { given.push_back(node_config); }
   } node;
   const std::vector<Instance> nodes = host.instances(schedule);
   BriefBoard board{nodes.size()};
   BriefBoard::CharterReader reader{board, nodes[1].node};
   for (int step = 0; step < 2; ++step) {
     keys.rotate();
-    std::vector<Charter> charters;
-    charters.reserve(nodes.size());
-    for (const Instance each : nodes) charters.push_back(charter_of(each, schedule, ring()));
-    board.post(Encoded{step}.bytes(), charters);
+    std::vector<NodeConfig> node_configs;
+    node_configs.reserve(nodes.size());
+    for (const Instance each : nodes)
+      node_configs.push_back(node_config_of(each, schedule, ring()));
+    board.post(Encoded{step}.bytes(), node_configs);
   }
   reader.update(node);
   reader.update(node);

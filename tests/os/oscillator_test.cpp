@@ -1,8 +1,7 @@
-#include "os/oscillator.hpp"
-
 #include <gtest/gtest.h>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
+#include "os/oscillator.hpp"
 
 namespace tidal::os {
 namespace {

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <string>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal {
 

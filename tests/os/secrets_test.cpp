@@ -1,9 +1,8 @@
-#include "os/supervisor/secrets.hpp"
-
 #include <gtest/gtest.h>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 #include "os/scratch_folder.hpp"
+#include "os/supervisor/secrets.hpp"
 
 namespace tidal::os {
 namespace {

@@ -1,10 +1,9 @@
-#include "os/store.hpp"
-
 #include <gtest/gtest.h>
 
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 #include "os/disk_file.hpp"
 #include "os/scratch_folder.hpp"
+#include "os/store.hpp"
 
 namespace tidal::os {
 namespace {

@@ -1,11 +1,10 @@
-#include "lab/picture/page.hpp"
-
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
+#include "config/toml_table.hpp"
+#include "lab/picture/page.hpp"
 #include "os/scratch_folder.hpp"
-#include "schedule/config/toml_table.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab {

@@ -2,7 +2,7 @@
 // scripts/compare-builds demands the same text from every compiler at every optimization.
 #include <fmt/core.h>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 #include "rig/rig.hpp"
 
 namespace tidal {
@@ -17,11 +17,11 @@ class Trial {
       : rig_({.profile = profile, .seed = 1}, horizon_cycles) {}
 
   void run_a_second() {
-    const auto seat = static_cast<Seat>(random_.below(replicas_per_unit));
+    const auto index = static_cast<ReplicaIndex>(random_.below(replicas_per_unit));
     if (random_.chance(0.5)) {
-      rig_.stall(seat, 50ms);
+      rig_.stall(index, 50ms);
     } else {
-      rig_.restart(seat, random_.chance(0.5));
+      rig_.restart(index, random_.chance(0.5));
     }
     run(500ms);
     change_setpoints();
@@ -36,7 +36,7 @@ class Trial {
       if (frame.to == gateway) gateway_.open(frame.bytes, now());
       return !random_.chance(loss);
     });
-    while (const auto greeting = gateway_.next_greeting(now())) send(*greeting);
+    while (const auto challenge = gateway_.next_challenge(now())) send(*challenge);
   }
 
   void change_setpoints() {
@@ -47,12 +47,12 @@ class Trial {
         .id = RequestId{random_.next()},
         .expiry = rig_.last_obeyed().cycle + limits::request_lifetime_cycles,
         .change = {up_to(reference_model.power_w), up_to(reference_model.speed_urad_s)}};
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      send(gateway_.seal(NodeId::replica(Rig::unit, seat), request, now()));
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      send(gateway_.seal(NodeId::replica(Rig::unit, index), request, now()));
     }
   }
 
-  void send(const Datagram& datagram) { rig_.deliver(datagram.to.seat, datagram.bytes); }
+  void send(const Datagram& datagram) { rig_.deliver(datagram.to.index, datagram.bytes); }
   [[nodiscard]] LocalTime now() const { return LocalTime{rig_.now().time_since_epoch()}; }
 
   static constexpr NodeId gateway = NodeId::gateway(0);

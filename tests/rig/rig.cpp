@@ -1,14 +1,14 @@
 #include "rig/rig.hpp"
 
-#include "base/hash.hpp"
-#include "control/shipped_laws.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
+#include "core/base/hash.hpp"
+#include "core/control/shipped_laws.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 
 namespace tidal {
 namespace {
 
-constexpr std::array<double, turbine_seat + 1> drift_ppm{150, -120, 40, -70};
+constexpr std::array<double, turbine_node_index + 1> drift_ppm{150, -120, 40, -70};
 
 }  // namespace
 
@@ -24,15 +24,15 @@ Laws Rig::shipped_laws() {
 
 Rig::Rig(const SeaState& sea, int horizon_cycles, Laws laws)
     : sea_(sea), horizon_cycles_(horizon_cycles), laws_(laws) {
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) restart(seat, false);
+  for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) restart(index, false);
 }
 
 void Rig::run(Duration span, const Network& network) {
   const TrueTime end = now_ + span;
   while (true) {
-    Seat first = 0;
-    for (Seat seat = 1; seat <= turbine_seat; ++seat) {
-      if (due(seat) < due(first)) first = seat;
+    ReplicaIndex first = 0;
+    for (ReplicaIndex index = 1; index <= turbine_node_index; ++index) {
+      if (due(index) < due(first)) first = index;
     }
     const TrueTime arrival = in_flight_.empty() ? TrueTime::max() : in_flight_.begin()->first;
     now_ = std::clamp(std::min(arrival, due(first)), now_, end);
@@ -41,14 +41,14 @@ void Rig::run(Duration span, const Network& network) {
       wake(first, network);
     } else {
       const Frame& frame = in_flight_.begin()->second;
-      deliver(frame.to.seat, frame.bytes);
+      deliver(frame.to.index, frame.bytes);
       in_flight_.erase(in_flight_.begin());
     }
   }
 }
 
-void Rig::deliver(Seat to, Bytes bytes) {
-  if (to == turbine_seat) {
+void Rig::deliver(ReplicaIndex to, Bytes bytes) {
+  if (to == turbine_node_index) {
     turbine_->receive(bytes, clock_of(to));
   } else {
     replicas_.at(to)->receive(bytes, clock_of(to));
@@ -56,74 +56,75 @@ void Rig::deliver(Seat to, Bytes bytes) {
   if (shells_[to].wakes_on_datagram) shells_[to].due = now_;
 }
 
-void Rig::restart(Seat seat, bool keeps_disk, std::optional<Laws> other_laws, Formats formats) {
-  Shell& shell = shells_.at(seat);
+void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws,
+                  Formats formats) {
+  Shell& shell = shells_.at(index);
   shell = {.born = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
-  Charter charter = charter_of(NodeId{unit, seat}, schedule(), site_key);
-  charter.timetable.timing.horizon_cycles = horizon_cycles_;
+  NodeConfig node_config = node_config_of(NodeId{unit, index}, schedule(), site_key);
+  node_config.timetable.timing.horizon_cycles = horizon_cycles_;
   const Incarnation life{++lives_};
-  if (seat == turbine_seat) {
+  if (index == turbine_node_index) {
     const auto memory = keeps_disk ? std::optional{turbine_->memory()} : std::nullopt;
-    turbine_.emplace(charter, TurbineStart{.incarnation = life, .sea = sea_, .memory = memory});
+    turbine_.emplace(node_config, TurbineStart{.incarnation = life, .sea = sea_, .memory = memory});
   } else {
-    replicas_[seat].emplace(charter, ReplicaStart{.incarnation = life,
-                                                  .disk = shell.disk,
-                                                  .laws = other_laws.value_or(laws_),
-                                                  .build = {.formats = formats}});
+    replicas_[index].emplace(node_config, ReplicaStart{.incarnation = life,
+                                                       .disk = shell.disk,
+                                                       .laws = other_laws.value_or(laws_),
+                                                       .build = {.formats = formats}});
   }
 }
 
-const Traffic& Rig::traffic(Seat seat) const {
-  return seat == turbine_seat ? turbine_->traffic() : replicas_.at(seat)->traffic();
+const Traffic& Rig::traffic(ReplicaIndex index) const {
+  return index == turbine_node_index ? turbine_->traffic() : replicas_.at(index)->traffic();
 }
 
-void Rig::wake(Seat seat, const Network& network) {
-  if (seat == turbine_seat) {
+void Rig::wake(ReplicaIndex index, const Network& network) {
+  if (index == turbine_node_index) {
     turbine_->memory_saved(turbine_->memory().used);
-    return serve(*turbine_, seat, network);
+    return serve(*turbine_, index, network);
   }
-  Replica& replica = *replicas_[seat];
-  serve(replica, seat, network);
+  Replica& replica = *replicas_[index];
+  serve(replica, index, network);
   if (const DiskState* state = replica.next_save()) {
-    shells_[seat].disk = *state;
+    shells_[index].disk = *state;
     replica.save_finished(true);
   }
 }
 
-void Rig::serve(Node auto& node, Seat seat, const Network& network) {
-  const LocalTime now = clock_of(seat);
+void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
+  const LocalTime now = clock_of(index);
   const Wake wake = node.advance(now);
   const Duration sleep = wake.at - now;
   ensure(sleep > 0ns, "a node would spin");
   ensure(sleep < 3 * schedule().config.timing.cycle, "a node would oversleep");
-  shells_[seat].due = now_ + sleep + gain_over(sleep, -drift_ppm[seat]) + 1us;
-  shells_[seat].wakes_on_datagram = wake.on_datagram;
-  ++shells_[seat].wakes;
+  shells_[index].due = now_ + sleep + gain_over(sleep, -drift_ppm[index]) + 1us;
+  shells_[index].wakes_on_datagram = wake.on_datagram;
+  ++shells_[index].wakes;
 
   while (const auto datagram = node.transmit(now)) {
-    Frame frame{{unit, seat}, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}};
+    Frame frame{{unit, index}, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}};
     if (network(frame) && !frame.to.is_gateway() && frame.to.unit == unit) {
       const TrueTime arrival = now_ + frame.delay;
       in_flight_.emplace(arrival, std::move(frame));
     }
   }
-  for (const auto& note : node.notes()) {
+  for (const auto& note : node.log_entries()) {
     history_ = hash_of(std::array{history_, hash_of(note)});
-    if constexpr (std::is_same_v<decltype(note), const TurbineNote&>) {
+    if constexpr (std::is_same_v<decltype(note), const TurbineLogEntry&>) {
       const auto* judged = std::get_if<Judged>(&note);
       if (judged != nullptr && judged->verdict == Verdict::accepted) last_obeyed_ = *judged;
     }
   }
-  node.clear_notes();
+  node.clear_log_entries();
 }
 
-LocalTime Rig::clock_of(Seat seat) const {
-  const Duration age = now_ - shells_[seat].born;
-  return LocalTime{age + gain_over(age, drift_ppm[seat])};
+LocalTime Rig::clock_of(ReplicaIndex index) const {
+  const Duration age = now_ - shells_[index].born;
+  return LocalTime{age + gain_over(age, drift_ppm[index])};
 }
 
-TrueTime Rig::due(Seat seat) const {
-  return std::max(shells_[seat].due, shells_[seat].stalled_until);
+TrueTime Rig::due(ReplicaIndex index) const {
+  return std::max(shells_[index].due, shells_[index].stalled_until);
 }
 
 }  // namespace tidal

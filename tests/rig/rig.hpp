@@ -8,8 +8,8 @@
 #include <map>
 #include <vector>
 
+#include "core/unit/replica.hpp"
 #include "turbine/turbine.hpp"
-#include "unit/replica.hpp"
 
 namespace tidal {
 
@@ -41,18 +41,18 @@ class Rig {
   explicit Rig(const SeaState& sea = {}, int horizon_cycles = 0, Laws laws = shipped_laws());
 
   void run(Duration span, const Network& network);
-  void deliver(Seat to, Bytes bytes);
+  void deliver(ReplicaIndex to, Bytes bytes);
 
-  void restart(Seat seat, bool keeps_disk, std::optional<Laws> other_laws = {},
+  void restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws = {},
                Formats formats = {});
-  void stall(Seat seat, Duration span) { shells_.at(seat).stalled_until = now_ + span; }
-  void step_clock(Seat seat, Duration by) { shells_.at(seat).born -= by; }
+  void stall(ReplicaIndex index, Duration span) { shells_.at(index).stalled_until = now_ + span; }
+  void step_clock(ReplicaIndex index, Duration by) { shells_.at(index).born -= by; }
 
   [[nodiscard]] TrueTime now() const { return now_; }
-  [[nodiscard]] const Traffic& traffic(Seat seat) const;
-  [[nodiscard]] int wakes(Seat seat) const { return shells_.at(seat).wakes; }
-  [[nodiscard]] std::uint64_t count(Seat seat, Branch branch) const {
-    return replicas_.at(seat)->branches()[static_cast<std::size_t>(branch)];
+  [[nodiscard]] const Traffic& traffic(ReplicaIndex index) const;
+  [[nodiscard]] int wakes(ReplicaIndex index) const { return shells_.at(index).wakes; }
+  [[nodiscard]] std::uint64_t count(ReplicaIndex index, Branch branch) const {
+    return replicas_.at(index)->branches()[static_cast<std::size_t>(branch)];
   }
 
   // Of every note that any node has made: each sample, decision and verdict.
@@ -69,17 +69,17 @@ class Rig {
     std::optional<DiskState> disk;
   };
 
-  void wake(Seat seat, const Network& network);
-  void serve(Node auto& node, Seat seat, const Network& network);
-  [[nodiscard]] LocalTime clock_of(Seat seat) const;
-  [[nodiscard]] TrueTime due(Seat seat) const;
+  void wake(ReplicaIndex index, const Network& network);
+  void serve(Node auto& node, ReplicaIndex index, const Network& network);
+  [[nodiscard]] LocalTime clock_of(ReplicaIndex index) const;
+  [[nodiscard]] TrueTime due(ReplicaIndex index) const;
 
   SeaState sea_;
   int horizon_cycles_;
   Laws laws_;
   TrueTime now_;
   std::uint64_t lives_ = 0;
-  std::array<Shell, turbine_seat + 1> shells_;
+  std::array<Shell, turbine_node_index + 1> shells_;
   std::array<std::optional<Replica>, replicas_per_unit> replicas_;
   std::optional<Turbine> turbine_;
   std::multimap<TrueTime, Frame> in_flight_;  // by arrival

@@ -1,5 +1,3 @@
-#include "lab/scenario/director.hpp"
-
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -7,9 +5,10 @@
 #include <numeric>
 #include <set>
 
+#include "core/schedule/plan.hpp"
 #include "lab/scenario/crystals.hpp"
+#include "lab/scenario/director.hpp"
 #include "lab/scenario/scenario_file.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -56,10 +55,11 @@ class Play : Executor {
 
  private:
   TrueTime now() override { return now_; }
-  std::optional<Seat> leader_of(TurbineId /*turbine*/) override { return leader.seat; }
+  std::optional<ReplicaIndex> leader_of(TurbineId /*turbine*/) override { return leader.index; }
   UnitHosts holders_of(TurbineId id) override {
     UnitHosts hosts{};
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) hosts[seat] = holder({id, seat}).host;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+      hosts[index] = holder({id, index}).host;
     return hosts;
   }
   void record(const Entry& entry) override { faults.push_back(entry); }

@@ -3,11 +3,11 @@
 
 #include <set>
 
+#include "core/schedule/plan.hpp"
 #include "lab/scenario/auto_restart.hpp"
 #include "lab/scenario/crystals.hpp"
 #include "lab/scenario/garbage.hpp"
 #include "lab/scenario/workload.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -82,7 +82,7 @@ TEST(Crystals, AtTheExtremesDriftBothWaysAndStartApart) {
 
 void overhear_talk(Endpoint& peer, Endpoint& victim, NodeId victim_id, GarbageMaker& maker) {
   for (int exchange = 0; exchange < 5; ++exchange) {
-    if (const auto greeting = victim.next_greeting({})) peer.open(greeting->bytes, {});
+    if (const auto greeting = victim.next_challenge({})) peer.open(greeting->bytes, {});
     const Bytes frame = peer.seal(victim_id, TimeOnly{}, {}).bytes;
     maker.capture(frame);
     victim.open(frame, {});

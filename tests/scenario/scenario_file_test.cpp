@@ -1,12 +1,11 @@
-#include "lab/scenario/scenario_file.hpp"
-
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
+#include "config/toml_table.hpp"
+#include "core/schedule/plan.hpp"
 #include "lab/scenario/expectations.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/plan.hpp"
+#include "lab/scenario/scenario_file.hpp"
 
 namespace tidal::lab {
 namespace {

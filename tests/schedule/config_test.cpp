@@ -1,14 +1,13 @@
-#include "schedule/config/config.hpp"
-
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
-#include "schedule/address.hpp"
-#include "schedule/config/describe.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
+#include "config/config.hpp"
+#include "config/describe.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "schedule/refusal.hpp"
 
 namespace tidal {

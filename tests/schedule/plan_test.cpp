@@ -1,12 +1,11 @@
-#include "schedule/plan.hpp"
-
 #include <gmock/gmock.h>
 
 #include <map>
 #include <set>
 
-#include "schedule/figures.hpp"
-#include "schedule/loopback.hpp"
+#include "core/schedule/figures.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "schedule/refusal.hpp"
 
 namespace tidal {
@@ -18,7 +17,7 @@ using testing::HasSubstr;
 using testing::Pair;
 
 const ReplicaPlan& replica_of(const Schedule& schedule, NodeId id) {
-  return schedule.units[id.unit].replicas[id.seat];
+  return schedule.units[id.unit].replicas[id.index];
 }
 
 // How many time links lie between turbine 0 and the unit furthest from it.

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal {
 

@@ -1,18 +1,17 @@
-#include "schedule/stage.hpp"
-
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "base/hash.hpp"
-#include "base/random.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/describe.hpp"
-#include "schedule/figures.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
+#include "config/config.hpp"
+#include "config/describe.hpp"
+#include "core/base/hash.hpp"
+#include "core/base/random.hpp"
+#include "core/schedule/figures.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
+#include "core/schedule/verify.hpp"
 #include "schedule/refusal.hpp"
-#include "schedule/verify.hpp"
 
 namespace tidal {
 namespace {
@@ -44,14 +43,14 @@ bool leaders_are_even(const Schedule& schedule) {
 void expect_continuity(const Schedule& before, const Schedule& after) {
   std::set<Address> in_use;
   for (const TurbineId turbine : before.config.turbines_in_service()) {
-    for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-      in_use.insert(before.address_of(NodeId{turbine, seat}));
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+      in_use.insert(before.address_of(NodeId{turbine, index}));
     }
   }
   for (const TurbineId turbine : after.config.turbines_in_service()) {
     const bool is_old = before.config.in_service(turbine);
-    for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-      const NodeId node{turbine, seat};
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+      const NodeId node{turbine, index};
       if (is_old) {
         EXPECT_EQ(after.address_of(before.planned(node)), before.address_of(node));
         EXPECT_EQ(after.units[turbine].phase, before.units[turbine].phase);
@@ -114,10 +113,10 @@ TEST(Stage, KeepsMostTimeLinks) {
   const Schedule after = plan(grown(before.config, 10, 1));
   int kept = 0;
   for (TurbineId turbine = 0; turbine < 400; ++turbine) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      for (const NodeId peer : before.units[turbine].replicas[seat].distant_peers) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      for (const NodeId peer : before.units[turbine].replicas[index].distant_peers) {
         kept += static_cast<int>(
-            std::ranges::count(after.units[turbine].replicas[seat].distant_peers, peer));
+            std::ranges::count(after.units[turbine].replicas[index].distant_peers, peer));
       }
     }
   }
@@ -170,8 +169,8 @@ TEST(Stage, IsPlannedTheSameByEveryBuild) {
                                         {.retired_turbines = {2}, .retired_hosts = {4}});
   Hash places{};
   for (const UnitPlan& unit : plan(config).units) {
-    for (const ReplicaPlan& seat : unit.replicas) {
-      places = hash_of(std::array{places, hash_of(seat.address), hash_of(seat.distant_peers)});
+    for (const ReplicaPlan& index : unit.replicas) {
+      places = hash_of(std::array{places, hash_of(index.address), hash_of(index.distant_peers)});
     }
   }
   EXPECT_EQ(static_cast<std::uint64_t>(places), 11088966143895561421U);

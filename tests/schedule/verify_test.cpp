@@ -1,10 +1,9 @@
 // Each test breaks a sound schedule in one way, and expects the verifier to say which.
-#include "schedule/verify.hpp"
-
 #include <gmock/gmock.h>
 
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/verify.hpp"
 #include "schedule/refusal.hpp"
 
 namespace tidal {

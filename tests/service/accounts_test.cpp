@@ -5,10 +5,10 @@
 #include <fstream>
 #include <thread>
 
+#include "config/config.hpp"
+#include "core/schedule/loopback.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/loopback.hpp"
 #include "service/demo_array.hpp"
 
 namespace tidal {

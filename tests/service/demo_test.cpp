@@ -24,10 +24,10 @@ TEST_F(Demo, KillsTheLeaderAndBringsItBackByItself) {
   const json replicas = turbine()["replicas"];
   const json fault =
       json::parse(tidal({"demo", "kill-leader", "--turbine", "1", "--for-ms", "1500", "--json"}));
-  const int seat = fault["seats"][0];
-  const json& replica = replicas[seat];
+  const int index = fault["seats"][0];
+  const json& replica = replicas[index];
   EXPECT_EQ(replica["role"], "leading");
-  const std::string title = fmt::format("turbine 1 seat {} host {}", seat, int{replica["host"]});
+  const std::string title = fmt::format("turbine 1 seat {} host {}", index, int{replica["host"]});
   EXPECT_TRUE(
       eventually([&] { return !is_alive(before.at(title)) && turbine()["whole_replicas"] == 2; }));
 

@@ -4,12 +4,12 @@
 #include <cstdlib>
 
 #include "apps/site/init.hpp"
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/loopback.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/loopback.hpp"
 #include "service/demo_array.hpp"
 
 namespace tidal {

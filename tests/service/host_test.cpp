@@ -9,17 +9,17 @@
 #include <csignal>
 #include <deque>
 
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "gateway/json/status.hpp"
 #include "os/law_guard.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "os/udp_socket.hpp"
-#include "schedule/address.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
 #include "service/running_tidal.hpp"
 
 namespace tidal {

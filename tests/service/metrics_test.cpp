@@ -2,8 +2,8 @@
 
 #include <regex>
 
+#include "config/toml_table.hpp"
 #include "record/run_info.hpp"
-#include "schedule/config/toml_table.hpp"
 #include "service/demo_array.hpp"
 
 namespace tidal {

@@ -6,8 +6,8 @@
 #include <fstream>
 #include <future>
 
+#include "config/toml_table.hpp"
 #include "os/socket_address.hpp"
-#include "schedule/config/toml_table.hpp"
 #include "service/demo_array.hpp"
 
 namespace tidal {

@@ -12,6 +12,11 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/site/init.hpp"
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
 #include "gateway/client/access.hpp"
 #include "os/roll_call/caller.hpp"
 #include "os/roll_call/responder.hpp"
@@ -21,11 +26,6 @@
 #include "os/supervisor/supervisor.hpp"
 #include "os/true_clock.hpp"
 #include "os/udp_socket.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
-#include "schedule/stage.hpp"
 #include "service/running_tidal.hpp"
 
 namespace tidal {

@@ -1,16 +1,15 @@
-#include "os/supervisor/supervisor.hpp"
-
 #include <gtest/gtest.h>
 
 #include <csignal>
 #include <fstream>
 #include <thread>
 
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
+#include "os/supervisor/supervisor.hpp"
 #include "record/record_reader.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
 #include "service/running_tidal.hpp"
 
 namespace tidal::os {
@@ -22,7 +21,7 @@ class Supervised : public ::testing::Test {
     ASSERT_TRUE(eventually([&] { return supervisor_.all_commanded_at().has_value(); }));
   }
 
-  [[nodiscard]] Instance in_seat(Seat seat) const { return schedule_.planned({0, seat}); }
+  [[nodiscard]] Instance in_seat(ReplicaIndex index) const { return schedule_.planned({0, index}); }
 
   const ScratchFolder folder_;
   const LoopbackLease lease_{loopback_config(1, 3, 0, 0)};
@@ -72,12 +71,12 @@ TEST_F(Supervised, AControllerWhoseDiskIsGoneStillTakesPart) {
 
 TEST_F(Supervised, ALeaderKilledJustBeforeItsCommandHasAlreadyRecordedTheCycle) {
   std::optional<NodeId> leader;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    lab_.panel(in_seat(seat)).stop_before_command = true;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    lab_.panel(in_seat(index)).stop_before_command = true;
   }
   ASSERT_TRUE(eventually([&] {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      if (lab_.panel(in_seat(seat)).stopped_itself_at.load() != TrueTime{}) leader = {0, seat};
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (lab_.panel(in_seat(index)).stopped_itself_at.load() != TrueTime{}) leader = {0, index};
     }
     return leader.has_value();
   }));
@@ -94,7 +93,7 @@ TEST_F(Supervised, ALeaderKilledJustBeforeItsCommandHasAlreadyRecordedTheCycle) 
     const auto* verdict = std::get_if<Judged>(&entry.record);
     if (step != nullptr && entry.node == leader) stepped = step->cycle;
     if (decision != nullptr && entry.node == leader) decided = decision->cycle;
-    if (verdict != nullptr && verdict->replica == leader->seat) commanded = verdict->cycle;
+    if (verdict != nullptr && verdict->replica == leader->index) commanded = verdict->cycle;
   });
   EXPECT_GT(stepped, decided);
   EXPECT_GE(stepped, commanded);

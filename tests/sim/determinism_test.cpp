@@ -1,4 +1,4 @@
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 #include "lab/sim/campaign.hpp"
 #include "lab/sim/drawn_scenario.hpp"
 #include "sim/play.hpp"

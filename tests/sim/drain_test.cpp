@@ -1,5 +1,5 @@
 // Planned work on hosts, through the production gateway and replicas.
-#include "schedule/plan.hpp"
+#include "core/schedule/plan.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -15,7 +15,7 @@ std::int64_t commands_from(const sim::Run& run, HostId host, Duration from, Dura
   for (const NodeId replica : schedule.replicas_on(host)) {
     for (const auto& command : run.evidence.units.at(replica.unit).commands) {
       const Duration at = command.at - *run.report.run.judged_from;
-      if (from <= at && at < to && owner_of(command.epoch) == replica.seat) ++commands;
+      if (from <= at && at < to && owner_of(command.epoch) == replica.index) ++commands;
     }
   }
   return commands;
@@ -45,7 +45,7 @@ TEST(Drain, OutlivesAFoundingIfAnyReplicaRemembersIt) {
                            {at_s = 2, do = "kill", target = ["host:0", "host:1"], for_ms = 100},
                            {at_s = 4, do = "drain", target = "host:1"})",
                         {.duration_s = 5});
-  EXPECT_EQ(run.evidence.units.at(0).foundings.size(), 2);
+  EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 2);
   EXPECT_EQ(count(run, EventKind::drained), 1);
 }
 
@@ -76,7 +76,7 @@ TEST(Drain, LeavesADeafReplicaSureForTenCyclesWhateverItsClock) {
                                     {.duration_s = 2});
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
     const auto run = play(scenario);
-    EXPECT_EQ(count(run, EventKind::unsure), 0) << scenario.seed;
+    EXPECT_EQ(count(run, EventKind::unsynchronized), 0) << scenario.seed;
     EXPECT_EQ(count(run, EventKind::drained), 1);
     EXPECT_EQ(run.report.figures.missed_per_million, 0);
   }

@@ -45,12 +45,12 @@ TEST(Restarts, AreCountedFromTheRaiseOnAndOutliveAColdStart) {
   const auto run = play(scenario);
   std::vector<std::optional<std::uint32_t>> counts;
   for (const auto& decision : run.evidence.units.at(0).decisions) {
-    if (decision.seat != 0) continue;
+    if (decision.index != 0) continue;
     const auto count = decision.restarts.value;
     if (counts.empty() || counts.back() != count) counts.push_back(count);
   }
   EXPECT_THAT(counts, ElementsAre(std::nullopt, 0, 1, 2));
-  EXPECT_EQ(run.evidence.units.at(0).foundings.size(), 2);
+  EXPECT_EQ(run.evidence.units.at(0).cold_starts.size(), 2);
   EXPECT_EQ(count(run, EventKind::admitted), 6);
 }
 

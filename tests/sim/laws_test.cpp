@@ -1,7 +1,7 @@
 // Switches of the control law, and turbines of other ratings.
+#include "config/config.hpp"
+#include "core/schedule/plan.hpp"
 #include "os/law_guard.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/plan.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {

@@ -1,7 +1,7 @@
 // What the 400-turbine drills in scenarios/ show, on a tenth of the array.
+#include "core/schedule/plan.hpp"
 #include "lab/scenario/verbs.hpp"
 #include "lab/sim/sweep.hpp"
-#include "schedule/plan.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -103,10 +103,10 @@ TEST(MainJob, TwoLostHostsStopExactlyTheirSharedUnitsUntilAnOperatorRestartsThem
 
 TEST(MainJob, WithSyncOffClocksDriftApartAndNodesGoSilent) {
   Scenario scenario = scenario_with("", {.turbines = 8, .hosts = 4});
-  EXPECT_EQ(count(play(scenario), EventKind::unsure), 0);
+  EXPECT_EQ(count(play(scenario), EventKind::unsynchronized), 0);
   scenario.clocks.sync = Sync::off;
   const auto run = play(scenario);
-  EXPECT_GE(count(run, EventKind::unsure), 8);
+  EXPECT_GE(count(run, EventKind::unsynchronized), 8);
   EXPECT_FALSE(run.report.stopped_turbines.empty());
 }
 

@@ -1,11 +1,11 @@
 // What the checker and the exports make of a run in which a spare has taken a dead host's seat.
 #include <gmock/gmock.h>
 
+#include "config/toml_table.hpp"
 #include "lab/check/check.hpp"
 #include "lab/check/export.hpp"
 #include "lab/check/holders.hpp"
 #include "os/scratch_folder.hpp"
-#include "schedule/config/toml_table.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -49,7 +49,7 @@ TEST_F(MovedRecords, ASpareThatDidNotWaitBreaksP7) {
 TEST_F(MovedRecords, AMoveWhileAnotherReplicaIsNotWholeBreaksP7) {
   for (Noted<Decided>& note : unit.decisions) {
     const bool is_just_before = note.cycle < move.cycle && note.cycle + 20 > move.cycle;
-    if (is_just_before && note.seat != move.proposer) note.whole = false;
+    if (is_just_before && note.index != move.proposer) note.reintegrated = false;
   }
   EXPECT_THAT(complaints(), HasSubstr("had not been whole for 19 cycles"));
 }
@@ -63,10 +63,10 @@ TEST_F(MovedRecords, TheDiskOfTheReplacedHostExcusesNoLostSetpoint) {
   sim::Run cut = simulate(made);
   UnitEvidence& records = cut.evidence.units.at(0);
   Noted<Fault> old_disk = *std::ranges::find(records.faults, DiskFate::empty, &Fault::disk);
-  old_disk.seat = move.seat;
+  old_disk.index = move.index;
   old_disk.host = move.from;
   records.faults.push_back(old_disk);
-  records.foundings.back().from.revision = {};
+  records.cold_starts.back().from.revision = {};
   const auto broken = [&] {
     return check(cut.report.run, cut.evidence).tally(PromiseId::p3).broken;
   };
@@ -78,7 +78,7 @@ TEST_F(MovedRecords, TheDiskOfTheReplacedHostExcusesNoLostSetpoint) {
 
 TEST_F(MovedRecords, TheDeadHostExcusesNoGapOnceTheSpareIsWhole) {
   const Cycle first = move.cycle + 50;
-  const auto other = static_cast<Seat>((move.seat + 1) % replicas_per_unit);
+  const auto other = static_cast<ReplicaIndex>((move.index + 1) % replicas_per_unit);
   const Fault pause{.kind = FaultKind::pause, .until = move.at + 700ms};
   unit.faults.push_back({pause, move.at + 400ms, 0, other, Holders{unit}.in(other, first)});
   std::erase_if(unit.commands,
@@ -92,7 +92,7 @@ TEST_F(MovedRecords, TheExportEndsTheFaultWithTheMoveAndLeavesOutThatOfTheIdleSp
   simulate_into(out, scenario());
   export_csv(out);
   EXPECT_THAT(read_text_file(out / "moves.csv"),
-              testing::EndsWith(fmt::format("\n0,{},{},0,3\n", move.cycle.value, move.seat)));
+              testing::EndsWith(fmt::format("\n0,{},{},0,3\n", move.cycle.value, move.index)));
   const std::string faults = read_text_file(out / "faults.csv");
   EXPECT_THAT(faults, testing::EndsWith(fmt::format(",{}\n", move.cycle.value)));
   EXPECT_EQ(std::ranges::count(faults, '\n'), 2);

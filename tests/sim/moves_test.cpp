@@ -37,7 +37,7 @@ TEST(Spares, OneTakesTheSeatsOfAHostThatIsAwayAndHandsThemBack) {
     const auto run = play_kept(name);
     EXPECT_EQ(moves_to(40, run), 3) << name;
     EXPECT_EQ(moves_to(7, run), 3) << name;
-    EXPECT_EQ(count(run, EventKind::displaced), 6) << name;
+    EXPECT_EQ(count(run, EventKind::assigned_elsewhere), 6) << name;
     EXPECT_TRUE(run.report.recovered()) << name;
   }
 }

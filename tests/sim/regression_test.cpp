@@ -188,7 +188,7 @@ TEST(Regression, AMemberThatAnOverrideLeftBehindDoesNotBlockItsUnit) {
         {{at_s = 1.8, do = "pause", target = "host:{}", for_ms = 400}},
         {{at_s = 2.5, do = "restart_turbine", target = "turbine:0"}})",
                          away, (away + 1) % 3, (away + 2) % 3));
-    ASSERT_EQ(count(run, &UnitEvidence::foundings, std::mem_fn(&Founded::overridden)), 1);
+    ASSERT_EQ(count(run, &UnitEvidence::cold_starts, std::mem_fn(&ColdStarted::forced)), 1);
     EXPECT_TRUE(run.report.recovered()) << away;
   }
 }
@@ -219,7 +219,7 @@ TEST(Regression, AnOverrideLeavesOutNoReplicaThatOneOfTheOthersHears) {
   std::array hosts{0, 1, 2};
   do {
     const auto run = play(fmt::format(script, hosts[0], hosts[1], hosts[2]));
-    EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::founded_on_override)), 0);
+    EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::forced_cold_start)), 0);
     EXPECT_GT(count(run, EventKind::admitted), 0);
   } while (std::ranges::next_permutation(hosts).found);
 }
@@ -232,7 +232,7 @@ TEST(Regression, AnOverrideGoesAheadWithoutAReplicaThatIsHeardButHasNoSamples) {
   std::array hosts{0, 1, 2};
   do {
     const auto run = play(fmt::format(script, hosts[0], hosts[1]));
-    EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::founded_on_override)), 1);
+    EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::forced_cold_start)), 1);
   } while (std::ranges::next_permutation(hosts).found);
 }
 

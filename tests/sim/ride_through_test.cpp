@@ -124,11 +124,11 @@ TEST(Deputies, ServeNineTenthsOfTheCyclesThatHeavyLossCosts) {
     const Scenario scenario = scenario_with(
         R"({at_s = 0, do = "degrade", target = ["host:all", "plant"], loss_percent = 5})",
         {.turbines = turbines, .hosts = 8, .duration_s = 20, .horizon_cycles = horizon_cycles});
-    std::map<std::pair<TurbineId, Cycle>, std::set<Seat>> missed_by;
+    std::map<std::pair<TurbineId, Cycle>, std::set<ReplicaIndex>> missed_by;
     const auto note_lost_sample = [&](const Frame& frame) {
       const auto* sample = std::get_if<Sample>(&frame.message);
       const NodeId to = frame.header.to;
-      if (sample != nullptr) missed_by[{to.unit, sample->cycle}].insert(to.seat);
+      if (sample != nullptr) missed_by[{to.unit, sample->cycle}].insert(to.index);
     };
     const auto run = simulate(scenario, {.on_loss = note_lost_sample});
     EXPECT_TRUE(run.passed()) << summarize(run);

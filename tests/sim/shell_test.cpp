@@ -1,8 +1,8 @@
 // The simulator's own parts, apart from the protocol.
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/plan.hpp"
 #include "lab/sim/disk.hpp"
 #include "lab/sim/process.hpp"
-#include "schedule/plan.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {

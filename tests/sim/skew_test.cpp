@@ -1,8 +1,8 @@
 // How closely clocks keep together, where that once went wrong.
 #include <map>
 
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -21,15 +21,15 @@ TEST(Skew, NoUnitLeavesTheArrayWhileEveryLeaderIsDead) {
 // As many of the replicas that `unit` reads as can die without any unit losing two. Each has a host
 // to itself. Seat 1 is left with no distant peer at all.
 std::string deaths_around(TurbineId unit, const Schedule& schedule) {
-  std::map<TurbineId, Seat> dead{{unit, 0}};
-  for (const Seat survivor : {Seat{1}, Seat{2}}) {
+  std::map<TurbineId, ReplicaIndex> dead{{unit, 0}};
+  for (const ReplicaIndex survivor : {ReplicaIndex{1}, ReplicaIndex{2}}) {
     for (const NodeId peer : schedule.units[unit].replicas[survivor].distant_peers) {
-      dead.try_emplace(peer.unit, peer.seat);
+      dead.try_emplace(peer.unit, peer.index);
     }
   }
   std::string hosts;
-  for (const auto& [turbine, seat] : dead) {
-    hosts += fmt::format(R"("host:{}",)", schedule.units[turbine].replicas[seat].host);
+  for (const auto& [turbine, index] : dead) {
+    hosts += fmt::format(R"("host:{}",)", schedule.units[turbine].replicas[index].host);
   }
   return fmt::format(R"({{at_s = 0.1, do = "kill", target = [{}]}})", hosts);
 }
@@ -69,7 +69,7 @@ std::int64_t unsure_probes(const Run& run, Duration after) {
     for (const Fault& fault : unit.faults) end = std::max(end, fault.until.value_or(end));
   }
   return count(run, &UnitEvidence::probes, [&](const Noted<ClockProbe>& probe) {
-    return probe.at >= end + after && probe.state != ClockState::sure;
+    return probe.at >= end + after && probe.state != ClockState::synchronized;
   });
 }
 
@@ -92,7 +92,7 @@ TEST(Outage, AReplicaStaysSureWhileItsOnlyLivingPeerIsPausedForSixCycles) {
   const sim::Run run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
       {at_s = 0.5, do = "pause", target = "host:1", for_ms = 60, every_s = 0.2013, times = 10})",
                             {.turbines = 10, .setpoints_per_s = 0});
-  EXPECT_EQ(count(run, EventKind::unsure), 0);
+  EXPECT_EQ(count(run, EventKind::unsynchronized), 0);
 }
 
 // Readings on the slowest network are nearly as wide as the bound, so a few cycles are lost anyway.

@@ -4,16 +4,17 @@
 namespace tidal::lab::sim {
 namespace {
 
-Traffic last_traffic(const sim::Run& run, Seat seat) {
+Traffic last_traffic(const sim::Run& run, ReplicaIndex index) {
   Traffic last;
   for (const auto& totals : run.evidence.units.at(0).traffic) {
-    if (totals.seat == seat) last = totals.traffic;
+    if (totals.index == index) last = totals.traffic;
   }
   return last;
 }
 
-std::int64_t decisions(const sim::Run& run, Seat seat) {
-  return count(run, &UnitEvidence::decisions, [&](const auto& note) { return note.seat == seat; });
+std::int64_t decisions(const sim::Run& run, ReplicaIndex index) {
+  return count(run, &UnitEvidence::decisions,
+               [&](const auto& note) { return note.index == index; });
 }
 
 // The setpoints that a unit forms from after all three replicas were killed at 2.5 s.
@@ -23,10 +24,10 @@ Revision revision_found(std::string_view disk) {
                      {{at_s = 3.5, do = "reform", target = "turbine:0"}})",
                        disk),
            {.duration_s = 4});
-  const auto& foundings = run.evidence.units.at(0).foundings;
-  EXPECT_GE(foundings.size(), 2);
-  EXPECT_EQ(foundings.back().overridden, disk != "keep");
-  return foundings.back().from.revision;
+  const auto& cold_starts = run.evidence.units.at(0).cold_starts;
+  EXPECT_GE(cold_starts.size(), 2);
+  EXPECT_EQ(cold_starts.back().forced, disk != "keep");
+  return cold_starts.back().from.revision;
 }
 
 TEST(Verbs, AKilledReplicaStartsAgainAsANewcomer) {
@@ -47,10 +48,10 @@ TEST(Verbs, APausedReplicaKeepsItsMemoryButItsSocketOverflows) {
   const auto muted =
       play(R"({at_s = 0.5, do = "cut", target = "host:2", one_way = true, for_ms = 2000})");
   const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:2", for_ms = 2000})");
-  const Seat seat = run.evidence.units.at(0).faults.at(0).seat;
+  const ReplicaIndex index = run.evidence.units.at(0).faults.at(0).index;
   EXPECT_EQ(count(run, EventKind::admitted), 0);
-  EXPECT_NEAR(static_cast<double>(decisions(run, seat)), 100, 20);
-  EXPECT_LT(last_traffic(run, seat).delivered + 200, last_traffic(muted, seat).delivered);
+  EXPECT_NEAR(static_cast<double>(decisions(run, index)), 100, 20);
+  EXPECT_LT(last_traffic(run, index).delivered + 200, last_traffic(muted, index).delivered);
 }
 
 TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
@@ -59,7 +60,7 @@ TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
   EXPECT_GE(count(run, EventKind::leading), 1);
   const Noted<Fault>& cut = run.evidence.units.at(0).faults.at(0);
   const auto by_way_of_a_follower = [&](const Noted<Judged>& command) {
-    return command.at > cut.at && command.replica == cut.seat &&
+    return command.at > cut.at && command.replica == cut.index &&
            command.verdict == Verdict::accepted;
   };
   EXPECT_EQ(count(run, &UnitEvidence::commands, by_way_of_a_follower), 3);
@@ -69,15 +70,15 @@ TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
 TEST(Verbs, ADegradedLinkDuplicatesFrames) {
   const auto run =
       play(R"({at_s = 1, do = "degrade", target = "turbine:0", duplicate_percent = 50})");
-  EXPECT_GT(last_traffic(run, turbine_seat).stale, 200);
+  EXPECT_GT(last_traffic(run, turbine_node_index).stale, 200);
 }
 
 TEST(Verbs, ASteppedOrRacingClockSilencesItsReplica) {
   EXPECT_GE(count(play(R"({at_s = 1, do = "clock", target = "leader:0", step_us = 3000})"),
-                  EventKind::unsure),
+                  EventKind::unsynchronized),
             1);
   EXPECT_GE(count(play(R"({at_s = 1, do = "clock", target = "leader:0", drift_ppm = 20000})"),
-                  EventKind::unsure),
+                  EventKind::unsynchronized),
             1);
 }
 
@@ -96,7 +97,7 @@ TEST(Verbs, ABitFlippedAnywhereIsFoundAndCostsNoCycle) {
             role),
         {.turbines = 20, .hosts = 6, .duration_s = 13, .setpoints_per_s = 200});
     EXPECT_EQ(count(run, EventKind::corrupt), 500) << role;
-    EXPECT_EQ(count(run, EventKind::whole), 500) << role;
+    EXPECT_EQ(count(run, EventKind::reintegrated), 500) << role;
     EXPECT_EQ(run.report.figures.missed, 0) << role;
   }
 }

@@ -1,11 +1,10 @@
-#include "apps/site/diagnosis.hpp"
-
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "schedule/config/config.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
+#include "apps/site/diagnosis.hpp"
+#include "config/config.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 
 namespace tidal {
 namespace {

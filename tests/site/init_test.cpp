@@ -1,15 +1,14 @@
-#include "apps/site/init.hpp"
-
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "apps/site/init.hpp"
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/plan.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/plan.hpp"
 #include "schedule/refusal.hpp"
 
 namespace tidal {
@@ -63,7 +62,7 @@ TEST_F(Init, AHostGetsOnlyTheConfigAndTheKeysOfItsOwnLinks) {
   for (const LinkKeys& link :
        os::read_keyring(machine("10.1.0.2") / "keyring", {.hosts = {1}}, schedule).links) {
     ASSERT_TRUE(link.self.node.is_replica());
-    EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.seat].host, 1);
+    EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.index].host, 1);
   }
   EXPECT_EQ(fs::status(site_).permissions(), fs::perms::owner_all);
 }

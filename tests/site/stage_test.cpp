@@ -3,12 +3,12 @@
 #include "apps/site/init.hpp"
 #include "apps/site/site_folder.hpp"
 #include "apps/site/stage_request.hpp"
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/plan.hpp"
 #include "os/roll_call/calls.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/plan.hpp"
 #include "schedule/refusal.hpp"
 
 namespace tidal {

@@ -1,11 +1,10 @@
 // The rules of turbine/actuator.hpp and turbine/safe_stop.hpp, as a turbine's shell sees them.
-#include "turbine/actuator.hpp"
-
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
+#include "turbine/actuator.hpp"
 #include "turbine/notes_of.hpp"
 
 namespace tidal {
@@ -14,7 +13,7 @@ namespace {
 using testing::ElementsAre;
 using testing::FieldsAre;
 
-constexpr Cycle formation{50};
+constexpr Cycle generation{50};
 constexpr double too_fast_rad_s = 1.001 * reference_model.trip_speed_rad_s();
 
 class ActuatorTest : public testing::Test {
@@ -41,7 +40,8 @@ class ActuatorTest : public testing::Test {
   }
 
   [[nodiscard]] Command command(std::uint64_t epoch = 3) const {
-    return {cycle, Epoch{epoch}, {.pitch_mdeg = 9'000, .torque_nm = 8'000}, Revision{5}, formation};
+    return {
+        cycle, Epoch{epoch}, {.pitch_mdeg = 9'000, .torque_nm = 8'000}, Revision{5}, generation};
   }
 
   // Gives the verdict, if there is one yet.
@@ -59,11 +59,11 @@ class ActuatorTest : public testing::Test {
                  {owner_of(sent.epoch + 1), arrives_in});
   }
 
-  std::optional<Verdict> send_alone(Seat from, const Command& sent, std::int64_t lead = 1) {
+  std::optional<Verdict> send_alone(ReplicaIndex from, const Command& sent, std::int64_t lead = 1) {
     return offer(SoloCommand{sent, sent.cycle - lead}, {from, cycle});
   }
 
-  void ask_for_stop(Seat from) { offer(SafeStop{cycle}, {from, cycle}); }
+  void ask_for_stop(ReplicaIndex from) { offer(SafeStop{cycle}, {from, cycle}); }
 
   // A cycle that the majority serves, or tries to.
   std::optional<Verdict> serve(const Command& sent) {
@@ -85,12 +85,12 @@ class ActuatorTest : public testing::Test {
     for (const Judged& row : rows()) all.push_back(row.verdict);
     return all;
   }
-  [[nodiscard]] Echo echo() const { return actuator.echo(); }
-  [[nodiscard]] Latch latch() const { return echo().latch; }
+  [[nodiscard]] ActuatorFeedback feedback() const { return actuator.feedback(); }
+  [[nodiscard]] Latch latch() const { return feedback().latch; }
 
   Actuator actuator{{}, {}, {}, {}};
   Cycle cycle{100};
-  TurbineNotes notes;
+  TurbineLogEntries notes;
 };
 
 // ---- The fence ----
@@ -110,15 +110,15 @@ TEST_F(ActuatorTest, TakesOneCommandACycleAndObeysItAtOnce) {
 }
 
 TEST_F(ActuatorTest, NeedsTwoReplicasOfWhichOneOwnsTheEpoch) {
-  constexpr Seat leader = 1;
-  for (Seat from = 0; from < replicas_per_unit; ++from) {
-    for (Seat cosigner = 0; cosigner < replicas_per_unit; ++cosigner) {
+  constexpr ReplicaIndex leader = 1;
+  for (ReplicaIndex from = 0; from < replicas_per_unit; ++from) {
+    for (ReplicaIndex cosigner = 0; cosigner < replicas_per_unit; ++cosigner) {
       SCOPED_TRACE(testing::Message() << int{from} << " with " << int{cosigner});
       boot({});
       const bool valid = from != cosigner && (from == leader || cosigner == leader);
       EXPECT_EQ(offer(MajorityCommand{command(4), cosigner}, {from, cycle}),
                 valid ? Verdict::accepted : Verdict::wrong_owner);
-      EXPECT_EQ(echo().fence, Epoch{valid ? 4U : 0U});
+      EXPECT_EQ(feedback().fence, Epoch{valid ? 4U : 0U});
       if (!valid) continue;
       EXPECT_EQ(rows().back().replica, leader);
       EXPECT_EQ(rows().back().seconder, from + cosigner - leader);
@@ -133,18 +133,18 @@ TEST_F(ActuatorTest, EchoesOnlyThoseWhoSecondedTheFirstMajorityOfACycleInTime) {
   offer(MajorityCommand{command(6), 0}, {2, cycle});
   offer(MajorityCommand{command(3), 1}, {2, cycle});
   send_alone(2, command(3));
-  EXPECT_THAT(echo().seconded, FieldsAre(first, Epoch{3}, ElementsAre(false, true, false)));
+  EXPECT_THAT(feedback().relayed, FieldsAre(first, Epoch{3}, ElementsAre(false, true, false)));
   offer(MajorityCommand{command(3), 2}, {0, cycle});
   pass(2);
-  EXPECT_THAT(echo().seconded, FieldsAre(first, Epoch{3}, ElementsAre(false, true, true)));
+  EXPECT_THAT(feedback().relayed, FieldsAre(first, Epoch{3}, ElementsAre(false, true, true)));
   send(command(4));
-  EXPECT_THAT(echo().seconded, FieldsAre(cycle, Epoch{4}, ElementsAre(false, false, true)));
+  EXPECT_THAT(feedback().relayed, FieldsAre(cycle, Epoch{4}, ElementsAre(false, false, true)));
 }
 
 TEST_F(ActuatorTest, RejectsADeposedLeader) {
   serve(command(4));
   EXPECT_EQ(send(command(3)), Verdict::deposed);
-  EXPECT_EQ(echo().fence, Epoch{4});
+  EXPECT_EQ(feedback().fence, Epoch{4});
   actuator.raise_fence(Epoch{6});
   actuator.raise_fence(Epoch{2});
   EXPECT_EQ(send(command(5)), Verdict::deposed);
@@ -176,27 +176,27 @@ TEST_F(ActuatorTest, NoEpochFromBeyondTheNextCycleRaisesTheFence) {
   }
   EXPECT_EQ(send_alone(0, command(UINT64_MAX)), Verdict::impossible);
   next_cycle();
-  EXPECT_EQ(echo().fence, Epoch{});
+  EXPECT_EQ(feedback().fence, Epoch{});
   EXPECT_EQ(send(command(first_impossible)), Verdict::accepted);
 }
 
 TEST_F(ActuatorTest, KeepsTheNewestSecuredVersionEvenWhileStopped) {
   const auto naming = [&](std::uint64_t formed_in, std::uint64_t revision) {
     Command named = command();
-    named.secured = {Cycle{formed_in}, Revision{revision}};
+    named.durable = {Cycle{formed_in}, Revision{revision}};
     return named;
   };
   serve(naming(50, 7));
   send(naming(0, 0));
-  EXPECT_EQ(echo().secured, naming(50, 7).secured);
+  EXPECT_EQ(feedback().durable, naming(50, 7).durable);
 
   pass(100);
   EXPECT_EQ(serve(naming(50, 8)), Verdict::latched);
-  EXPECT_EQ(echo().secured, naming(50, 8).secured);
+  EXPECT_EQ(feedback().durable, naming(50, 8).durable);
   EXPECT_EQ(offer(MajorityCommand{naming(70, 9), 2}, {1, cycle}), Verdict::wrong_owner);
   send_alone(0, naming(70, 9));
   serve(naming(60, 2));
-  EXPECT_EQ(echo().secured, naming(60, 2).secured);
+  EXPECT_EQ(feedback().durable, naming(60, 2).durable);
 }
 
 // ---- The watchdog, and requests to stop ----
@@ -204,12 +204,12 @@ TEST_F(ActuatorTest, KeepsTheNewestSecuredVersionEvenWhileStopped) {
 TEST_F(ActuatorTest, HoldsTheLastCommandThroughEmptyCyclesAndEchoesThem) {
   send(command());
   pass(3);
-  EXPECT_EQ(echo().empty_cycles, 2);
-  EXPECT_EQ(echo().cycles_without_majority, 2);
+  EXPECT_EQ(feedback().empty_cycles, 2);
+  EXPECT_EQ(feedback().cycles_without_majority, 2);
   EXPECT_EQ(actuator.demand(1).pitch_deg, 9);
   serve();
-  EXPECT_EQ(echo().empty_cycles, 0);
-  EXPECT_EQ(echo().cycles_without_majority, 0);
+  EXPECT_EQ(feedback().empty_cycles, 0);
+  EXPECT_EQ(feedback().cycles_without_majority, 0);
 }
 
 TEST_F(ActuatorTest, HonoursOneSafeStopAtTheEndOfItsCycle) {
@@ -231,14 +231,14 @@ TEST_F(ActuatorTest, LetsACommandOverruleASafeStop) {
 
 TEST_F(ActuatorTest, WatchdogSleepsUntilTheFirstCommandThenBitesAfterFourEmptyCycles) {
   pass(100);
-  EXPECT_EQ(echo().cycles_without_majority, 0);
+  EXPECT_EQ(feedback().cycles_without_majority, 0);
   send(command());
   pass(4);
   EXPECT_FALSE(latch().is_set());
   pass(10);
   EXPECT_EQ(latch(), (Latch{Cycle{204}, StopCause::watchdog, true}));
-  EXPECT_EQ(echo().empty_cycles, 0);
-  EXPECT_EQ(echo().cycles_without_majority, 0);
+  EXPECT_EQ(feedback().empty_cycles, 0);
+  EXPECT_EQ(feedback().cycles_without_majority, 0);
   const Judged row = rows().back();
   EXPECT_EQ(row.kind, CommandKind::watchdog);
   EXPECT_EQ(row.cycle, Cycle{204});
@@ -251,8 +251,8 @@ TEST_F(ActuatorTest, ALateCycleNeitherAddsToTheEmptyCyclesNorResetsThem) {
   pass(2);
   for (int late = 0; late < 10; ++late) next_cycle(false);
   next_cycle();
-  EXPECT_EQ(echo().empty_cycles, 2);
-  EXPECT_EQ(echo().cycles_without_majority, 2);
+  EXPECT_EQ(feedback().empty_cycles, 2);
+  EXPECT_EQ(feedback().cycles_without_majority, 2);
   pass(2);
   EXPECT_EQ(latch().cause, StopCause::watchdog);
 }
@@ -278,29 +278,29 @@ TEST_F(ActuatorTest, AMajorityThatIsAlwaysLateDoesNotFeedTheCountOfEmptyCycles) 
   for (int empty = 1; empty < limits::watchdog_cycles; ++empty) {
     EXPECT_EQ(send(command(4), cycle + 1), Verdict::wrong_cycle);
     next_cycle();
-    EXPECT_EQ(echo().cycles_without_majority, 0);
-    EXPECT_EQ(echo().empty_cycles, empty);
+    EXPECT_EQ(feedback().cycles_without_majority, 0);
+    EXPECT_EQ(feedback().empty_cycles, empty);
   }
   send(command(4), cycle + 1);
   next_cycle();
   EXPECT_EQ(latch().cause, StopCause::watchdog);
-  EXPECT_EQ(echo().fence, Epoch{3});
+  EXPECT_EQ(feedback().fence, Epoch{3});
 }
 
 TEST_F(ActuatorTest, CountsEveryCycleMissedUntilAStopNeedsAPerson) {
   pass(10);
   send(command());
   pass(3);
-  EXPECT_EQ(echo().missed_cycles, 2U);
-  EXPECT_EQ(echo().last_missed, cycle - 1);
+  EXPECT_EQ(feedback().missed_cycles, 2U);
+  EXPECT_EQ(feedback().last_missed, cycle - 1);
 
   send(command());
   skip(7);
-  EXPECT_EQ(echo().missed_cycles, 9U);
+  EXPECT_EQ(feedback().missed_cycles, 9U);
 
   pass(500);
-  EXPECT_EQ(echo().missed_cycles, 9U + limits::watchdog_cycles + 50);
-  EXPECT_EQ(echo().last_missed, latch().since + 50);
+  EXPECT_EQ(feedback().missed_cycles, 9U + limits::watchdog_cycles + 50);
+  EXPECT_EQ(feedback().last_missed, latch().since + 50);
 }
 
 // ---- The latch and the trips ----
@@ -358,7 +358,7 @@ TEST_F(ActuatorTest, OnlyACommandThatNamesTheStopReleasesIt) {
   EXPECT_EQ(send(naming(Cycle{100})), Verdict::accepted);
   EXPECT_FALSE(latch().is_set());
   EXPECT_THAT(notes_of<LatchChanged>(notes).back(), FieldsAre(cycle, Latch{}));
-  EXPECT_EQ(echo().released_stops, 0U) << "that counts only ride-throughs";
+  EXPECT_EQ(feedback().released_stops, 0U) << "that counts only ride-throughs";
 }
 
 TEST_F(ActuatorTest, ATripDuringAStopVoidsTheRestartThatIsOnItsWay) {
@@ -414,10 +414,10 @@ TEST_F(DeputyTest, IsObeyedOnlyAtTheEndOfItsCycleAndOverrulesASafeStop) {
   EXPECT_EQ(rows()[0].replica, 1);
   EXPECT_EQ(rows()[0].decided, sent.cycle - 1);
   EXPECT_THAT(*actuator.obeyed_in(sent.cycle), FieldsAre(sent.epoch, sent.actuation, true));
-  EXPECT_EQ(echo().deputy_commands, 1U);
-  EXPECT_EQ(echo().missed_cycles, 0U);
-  EXPECT_EQ(echo().empty_cycles, 0);
-  EXPECT_EQ(echo().cycles_without_majority, 1);
+  EXPECT_EQ(feedback().deputy_commands, 1U);
+  EXPECT_EQ(feedback().missed_cycles, 0U);
+  EXPECT_EQ(feedback().empty_cycles, 0);
+  EXPECT_EQ(feedback().cycles_without_majority, 1);
 }
 
 TEST_F(DeputyTest, YieldsToTheMajorityWhicheverCameFirst) {
@@ -427,9 +427,9 @@ TEST_F(DeputyTest, YieldsToTheMajorityWhicheverCameFirst) {
   next_cycle();
   EXPECT_THAT(verdicts(), ElementsAre(Verdict::accepted));
   EXPECT_EQ(actuator.demand(1).pitch_deg, 9);
-  EXPECT_EQ(echo().deputy_commands, 0U);
+  EXPECT_EQ(feedback().deputy_commands, 0U);
   next_cycle();
-  EXPECT_EQ(echo().empty_cycles, 1) << "nothing is held over for the next cycle";
+  EXPECT_EQ(feedback().empty_cycles, 1) << "nothing is held over for the next cycle";
 }
 
 TEST_F(DeputyTest, IsObeyedExactlyWithinTheHorizon) {
@@ -440,7 +440,7 @@ TEST_F(DeputyTest, IsObeyedExactlyWithinTheHorizon) {
       const bool within = 1 <= lead && lead <= horizon_cycles;
       EXPECT_EQ(serve_alone(lead), within ? Verdict::accepted : Verdict::no_majority)
           << lead << " cycles after a decision, at horizon " << horizon_cycles;
-      EXPECT_EQ(echo().empty_cycles, within ? 0 : 1);
+      EXPECT_EQ(feedback().empty_cycles, within ? 0 : 1);
     }
   }
 }
@@ -452,22 +452,22 @@ TEST_F(DeputyTest, TheOneWithTheNewestDecisionIsChosenAndThenTheLowestSeat) {
   next_cycle();
   EXPECT_THAT(verdicts(), ElementsAre(Verdict::duplicate, Verdict::accepted, Verdict::duplicate));
   EXPECT_EQ(rows()[1].replica, 1);
-  EXPECT_EQ(echo().deputy_commands, 1U);
+  EXPECT_EQ(feedback().deputy_commands, 1U);
 }
 
 TEST_F(DeputyTest, NoneIsObeyedIfAnyOneDiffersInActuationOrRevision) {
-  for (Seat odd = 0; odd < replicas_per_unit; ++odd) {
+  for (ReplicaIndex odd = 0; odd < replicas_per_unit; ++odd) {
     for (const bool in_revision : {false, true}) {
       serve();
       notes.clear();
       Command different = pitching_to(in_revision ? 9'000 : 9'001);
       if (in_revision) different.revision = Revision{6};
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        send_alone(seat, seat == odd ? different : command(), seat == 1 ? 1 : 2);
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        send_alone(index, index == odd ? different : command(), index == 1 ? 1 : 2);
       }
       next_cycle();
       EXPECT_EQ(verdicts(), std::vector(3, Verdict::contradicted));
-      EXPECT_EQ(echo().empty_cycles, 1);
+      EXPECT_EQ(feedback().empty_cycles, 1);
     }
   }
 }
@@ -488,16 +488,16 @@ TEST_F(DeputyTest, MustBeOnTime) {
   next_cycle();
   EXPECT_EQ(send_alone(1, old), Verdict::wrong_cycle);
   next_cycle();
-  EXPECT_EQ(echo().empty_cycles, 2);
+  EXPECT_EQ(feedback().empty_cycles, 2);
 }
 
 TEST_F(DeputyTest, RaisesTheFenceOnlyIfItIsObeyed) {
   send_alone(1, command(7), 4);
   next_cycle();
-  EXPECT_EQ(echo().fence, Epoch{3});
+  EXPECT_EQ(feedback().fence, Epoch{3});
   send_alone(1, command(6));
   next_cycle();
-  EXPECT_EQ(echo().fence, Epoch{6});
+  EXPECT_EQ(feedback().fence, Epoch{6});
 }
 
 TEST_F(DeputyTest, CannotPutOffTheStopWhateverItSaysWasDecided) {
@@ -527,7 +527,7 @@ TEST_F(DeputyTest, GoesOnForAsLongAsTheMajorityIsSeenHoweverLate) {
     if (served >= 3) send(under_way[served - 3]);
     ASSERT_EQ(serve_alone(3), Verdict::accepted);
   }
-  EXPECT_EQ(echo().cycles_without_majority, 3);
+  EXPECT_EQ(feedback().cycles_without_majority, 3);
   send(under_way[0]);
   EXPECT_EQ(serve_alone(3), Verdict::no_majority);
 }
@@ -538,7 +538,7 @@ TEST_F(DeputyTest, AnOldMajorityCommandDoesNotUndoANewerOne) {
   send(command());
   send(old);
   next_cycle();
-  EXPECT_EQ(echo().cycles_without_majority, 0);
+  EXPECT_EQ(feedback().cycles_without_majority, 0);
 }
 
 TEST_F(DeputyTest, NeitherAFutureCycleNorOneReplicaSigningTwiceShowsAMajority) {
@@ -547,7 +547,7 @@ TEST_F(DeputyTest, NeitherAFutureCycleNorOneReplicaSigningTwiceShowsAMajority) {
   send(early);
   offer(MajorityCommand{command(), 0}, {0, cycle});
   next_cycle();
-  EXPECT_EQ(echo().cycles_without_majority, 1);
+  EXPECT_EQ(feedback().cycles_without_majority, 1);
 }
 
 TEST_F(DeputyTest, MayTrip) {
@@ -623,8 +623,8 @@ TEST_F(RideThroughTest, TheThirdCycleInARowWithAMajorityReleasesEitherKindOfStop
                           FieldsAre(Cycle{104}, Latch{}),
                           FieldsAre(Cycle{108}, Latch{Cycle{108}, StopCause::watchdog, true}),
                           FieldsAre(Cycle{111}, Latch{})));
-  EXPECT_EQ(echo().released_stops, 2U);
-  EXPECT_EQ(echo().missed_cycles, 3U + 6U);
+  EXPECT_EQ(feedback().released_stops, 2U);
+  EXPECT_EQ(feedback().missed_cycles, 3U + 6U);
 }
 
 TEST_F(RideThroughTest, ACycleWithNoTimelyMajorityStartsTheCountAgain) {
@@ -678,7 +678,7 @@ TEST_F(RideThroughTest, WhenItIsSwitchedOffEveryStopLatchesAtOnce) {
   next_cycle();
   expect_to_need_a_person();
   pass(500);
-  EXPECT_EQ(echo().missed_cycles, 1U + limits::watchdog_cycles);
+  EXPECT_EQ(feedback().missed_cycles, 1U + limits::watchdog_cycles);
   expect_to_need_a_person();
 }
 
@@ -716,7 +716,7 @@ TEST_F(RideThroughTest, AUnitThatHasFormedAnewEndsIt) {
     lose_majority();
     serve_for(served);
     Command forgetful = command();
-    forgetful.formation = cycle;
+    forgetful.generation = cycle;
     EXPECT_EQ(serve(forgetful), Verdict::latched);
     EXPECT_EQ(latch(), (Latch{since, StopCause::no_majority}));
     expect_to_need_a_person();
@@ -726,7 +726,7 @@ TEST_F(RideThroughTest, AUnitThatHasFormedAnewEndsIt) {
 TEST_F(RideThroughTest, TheFormationThatCountsIsThatOfTheLastMajorityObeyed) {
   boot({.horizon_cycles = 3});
   Command earlier = command();
-  earlier.formation = formation - 1;
+  earlier.generation = generation - 1;
   serve(earlier);
   serve();
   earlier.cycle = cycle;
@@ -779,7 +779,7 @@ class RandomFramesTest : public ActuatorTest, public testing::WithParamInterface
  protected:
   RandomFramesTest() : ActuatorTest({.horizon_cycles = GetParam(), .ride_through = 100ms}) {}
 
-  Seat any_seat() { return static_cast<Seat>(random.below(replicas_per_unit)); }
+  ReplicaIndex any_seat() { return static_cast<ReplicaIndex>(random.below(replicas_per_unit)); }
 
   void send_anything() {
     Command drawn = command(cycle.value / 10 + random.below(6));
@@ -793,7 +793,7 @@ class RandomFramesTest : public ActuatorTest, public testing::WithParamInterface
       ++stops_asked;
     } else if (random.chance(0.4)) {
       send_alone(any_seat(), drawn, static_cast<std::int64_t>(random.below(5)));
-    } else if (const Seat from = any_seat();
+    } else if (const ReplicaIndex from = any_seat();
                !offer(MajorityCommand{drawn, any_seat()}, {from, cycle})) {
       EXPECT_EQ(rows_with_majority_in(cycle), 1) << "only a copy may go without a row";
     }
@@ -835,14 +835,14 @@ TEST_P(RandomFramesTest, AcceptsAtMostOneRowACycleAndNoEpochBelowAnEarlierOne) {
   }
   EXPECT_EQ(accepted.size(), 3U) << "every kind of row should have come up";
   EXPECT_EQ(seen.size(), GetParam() > 0 ? 9U : 8U) << "and every verdict";
-  EXPECT_EQ(echo().deputy_commands > 0, GetParam() > 0);
+  EXPECT_EQ(feedback().deputy_commands > 0, GetParam() > 0);
   EXPECT_EQ(std::ranges::count(rows(), CommandKind::safe_stop, &Judged::kind), stops_asked);
 }
 
 TEST_P(RandomFramesTest, NeverRunsForFiveCyclesWithoutAMajorityNorObeysDuringAStop) {
   Latch stop;
   Cycle majority;
-  for (const TurbineNote& note : notes) {
+  for (const TurbineLogEntry& note : notes) {
     if (const auto* change = std::get_if<LatchChanged>(&note)) {
       ASSERT_FALSE(change->latch.recoverable && (stop.is_set() || is_trip(change->latch.cause)));
       if (!stop.is_set() && majority != Cycle{}) {
@@ -861,7 +861,7 @@ TEST_P(RandomFramesTest, NeverRunsForFiveCyclesWithoutAMajorityNorObeysDuringASt
       ASSERT_LT(row.cycle - majority, limits::watchdog_cycles);
     }
   }
-  EXPECT_GT(echo().released_stops, 20U);
+  EXPECT_GT(feedback().released_stops, 20U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Horizons, RandomFramesTest, testing::Values(0, 3));

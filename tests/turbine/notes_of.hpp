@@ -9,9 +9,9 @@
 namespace tidal {
 
 template <typename Note>
-std::vector<Note> notes_of(std::span<const TurbineNote> notes) {
+std::vector<Note> notes_of(std::span<const TurbineLogEntry> notes) {
   std::vector<Note> found;
-  for (const TurbineNote& note : notes) {
+  for (const TurbineLogEntry& note : notes) {
     if (const auto* match = std::get_if<Note>(&note)) found.push_back(*match);
   }
   return found;

@@ -1,8 +1,7 @@
-#include "turbine/turbine.hpp"
-
 #include <gmock/gmock.h>
 
 #include "turbine/notes_of.hpp"
+#include "turbine/turbine.hpp"
 
 namespace tidal {
 namespace {
@@ -12,17 +11,17 @@ using testing::ElementsAre;
 constexpr Timetable timetable{};
 constexpr Cycle running_cycle{1'000};
 
-constexpr Version secured{Cycle{2}, Revision{7}};
+constexpr Version durable{Cycle{2}, Revision{7}};
 
 // A turbine, and three stand-ins for replicas whose clocks are perfect and whose links are instant.
 class TurbineTest : public testing::Test {
  protected:
   TurbineTest() {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const LinkKey key{seat};
-      const std::array turbine_peer{Peer{.id = charter.self, .key = key}};
-      charter.peers.push_back({.id = NodeId::replica(0, seat), .key = key});
-      replicas.emplace_back(NodeId::replica(0, seat), Incarnation{1}, Hash{}, turbine_peer);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const LinkKey key{index};
+      const std::array turbine_peer{Peer{.id = node_config.self, .key = key}};
+      node_config.peers.push_back({.id = NodeId::replica(0, index), .key = key});
+      replicas.emplace_back(NodeId::replica(0, index), Incarnation{1}, Hash{}, turbine_peer);
     }
     boot({});
   }
@@ -30,29 +29,30 @@ class TurbineTest : public testing::Test {
   void boot(TurbineStart start) {
     start.incarnation = Incarnation{++lives};
     start.now = local();
-    turbine.emplace(charter, start);
+    turbine.emplace(node_config, start);
     wake = local();
     samples.clear();
   }
 
   [[nodiscard]] LocalTime local() const { return LocalTime{elapsed + oscillator_error}; }
   [[nodiscard]] Stamp stamp() const {
-    return {timetable.start_of(running_cycle) + elapsed, ClockState::sure};
+    return {timetable.start_of(running_cycle) + elapsed, ClockState::synchronized};
   }
 
-  void send(Seat from, const Message& message) {
-    const Datagram sealed = replicas[from].seal(charter.self, message, LocalTime{elapsed}, stamp());
+  void send(ReplicaIndex from, const Message& message) {
+    const Datagram sealed =
+        replicas[from].seal(node_config.self, message, LocalTime{elapsed}, stamp());
     turbine->receive(sealed.bytes, local());
   }
 
-  MajorityCommand signed_by(Seat cosigner, const Command& sent) {
-    return {sent, cosigner, replicas[cosigner].sign(charter.self, sent)};
+  MajorityCommand signed_by(ReplicaIndex cosigner, const Command& sent) {
+    return {sent, cosigner, replicas[cosigner].sign(node_config.self, sent)};
   }
 
   Verdict command(Cycle cycle, Epoch epoch = Epoch{3}) {
-    const Command sent{.cycle = cycle, .epoch = epoch, .formation = Cycle{2}, .secured = secured};
+    const Command sent{.cycle = cycle, .epoch = epoch, .generation = Cycle{2}, .durable = durable};
     send(owner_of(epoch + 1), signed_by(owner_of(epoch), sent));
-    return notes_of<Judged>(turbine->notes()).back().verdict;
+    return notes_of<Judged>(turbine->log_entries()).back().verdict;
   }
 
   // Lets the turbine oversleep by `late`, then run once.
@@ -61,7 +61,7 @@ class TurbineTest : public testing::Test {
     wake = turbine->advance(local()).at;
     if (disk_works) turbine->memory_saved(turbine->memory().used);
     while (const auto datagram = turbine->transmit(local())) deliver(*datagram);
-    for (const Seat seat : answering) answer(seat);
+    for (const ReplicaIndex index : answering) answer(index);
   }
 
   void run(int ticks) {
@@ -69,23 +69,23 @@ class TurbineTest : public testing::Test {
   }
 
   void deliver(const Datagram& datagram) {
-    const Delivery* frame = replicas[datagram.to.seat].open(datagram.bytes, LocalTime{elapsed});
+    const Delivery* frame = replicas[datagram.to.index].open(datagram.bytes, LocalTime{elapsed});
     if (frame == nullptr) return;
     if (const auto* sample = std::get_if<Sample>(&frame->message)) samples.push_back(*sample);
   }
 
-  void answer(Seat seat) {
-    while (const auto greeting = replicas[seat].next_greeting(LocalTime{elapsed}, stamp())) {
-      turbine->receive(greeting->bytes, local());
+  void answer(ReplicaIndex index) {
+    while (const auto challenge = replicas[index].next_challenge(LocalTime{elapsed}, stamp())) {
+      turbine->receive(challenge->bytes, local());
     }
-    send(seat, TimeOnly{});
+    send(index, TimeOnly{});
   }
 
   [[nodiscard]] Cycle sampled() const { return samples.at(samples.size() - 1).cycle; }
 
-  Charter charter{.self = NodeId::turbine(0), .timetable = timetable};
+  NodeConfig node_config{.self = NodeId::turbine(0), .timetable = timetable};
   std::vector<Endpoint> replicas;
-  std::vector<Seat> answering{0, 1, 2};
+  std::vector<ReplicaIndex> answering{0, 1, 2};
   std::optional<Turbine> turbine;
   bool disk_works = true;
   std::uint64_t lives = 0;
@@ -100,7 +100,7 @@ TEST_F(TurbineTest, SendsOnlyTimeWhileItsClockIsCold) {
   run(500);
   EXPECT_EQ(elapsed, 499 * 10ms);
   EXPECT_EQ(turbine->traffic().sent_for_time, 1'500U);
-  EXPECT_TRUE(turbine->notes().empty());
+  EXPECT_TRUE(turbine->log_entries().empty());
 }
 
 TEST_F(TurbineTest, WakesOnceACycleAndSamplesForAllThree) {
@@ -126,7 +126,7 @@ TEST_F(TurbineTest, JudgesACommandByItsArrivalThoughItsCycleIsStillOpen) {
   tick();
   elapsed += 10'001us;
   EXPECT_EQ(command(sampled()), Verdict::wrong_cycle);
-  const Judged row = notes_of<Judged>(turbine->notes()).back();
+  const Judged row = notes_of<Judged>(turbine->log_entries()).back();
   EXPECT_EQ(row.arrival_cycle, sampled() + 1);
   EXPECT_EQ(row.arrival, 1us);
 }
@@ -145,33 +145,33 @@ TEST_F(TurbineTest, TakesACommandOnlyIfAnotherReplicaSignedThatVeryCommand) {
   send_altered([](auto& frame) { frame.command.cycle = frame.command.cycle - 1; });
   send_altered([](auto& frame) { frame.command.epoch = Epoch{6}; });
   send_altered([](auto& frame) { frame.command.actuation.pitch_mdeg = 6; });
-  send_altered([](auto& frame) { frame.command.formation = Cycle{1}; });
-  send_altered([](auto& frame) { frame.command.secured = secured; });
+  send_altered([](auto& frame) { frame.command.generation = Cycle{1}; });
+  send_altered([](auto& frame) { frame.command.durable = durable; });
   send_altered([](auto& frame) { frame.command.released_stop = Cycle{1}; });
-  for (const Seat nobody : {turbine_seat, gateway_seat, Seat{255}}) {
+  for (const ReplicaIndex nobody : {turbine_node_index, gateway_node_index, ReplicaIndex{255}}) {
     send_altered([&](auto& frame) { frame.cosigner = nobody; });
   }
-  EXPECT_TRUE(notes_of<Judged>(turbine->notes()).empty());
+  EXPECT_TRUE(notes_of<Judged>(turbine->log_entries()).empty());
 
   send(0, signed_by(0, genuine));
   send(1, signed_by(1, genuine));
   send(1, signed_by(2, genuine));
   send(0, signed_by(2, genuine));
-  const auto rows = notes_of<Judged>(turbine->notes());
+  const auto rows = notes_of<Judged>(turbine->log_entries());
   EXPECT_EQ(std::ranges::count(rows, Verdict::wrong_owner, &Judged::verdict), 3);
   EXPECT_EQ(rows.back().verdict, Verdict::accepted);
 }
 
 TEST_F(TurbineTest, ObeysADeputyOnlyIfItsCharterGivesAHorizon) {
   for (const int horizon_cycles : {0, 3}) {
-    charter.timetable.timing.horizon_cycles = horizon_cycles;
+    node_config.timetable.timing.horizon_cycles = horizon_cycles;
     boot({});
     run(10);
     command(sampled());
     tick();
     send(1, SoloCommand{{.cycle = sampled(), .epoch = Epoch{3}}, sampled() - 1});
     tick();
-    EXPECT_EQ(samples.back().echo.accepted_cycle, sampled() - (horizon_cycles > 0 ? 1 : 2));
+    EXPECT_EQ(samples.back().feedback.accepted_cycle, sampled() - (horizon_cycles > 0 ? 1 : 2));
   }
 }
 
@@ -181,7 +181,7 @@ TEST_F(TurbineTest, RepeatsWhatItSampledInTheTwoCyclesBeforeAndInThisLife) {
     for (const PlantInput& earlier : samples.back().earlier) {
       const auto sent = std::ranges::find(samples, earlier.cycle, &Sample::cycle);
       EXPECT_TRUE(sent != samples.end() && sent->sensors == earlier.sensors &&
-                  sent->echo.latch.cause == earlier.stop);
+                  sent->feedback.latch.cause == earlier.stop);
       ages.push_back(sampled() - earlier.cycle);
     }
     return ages;
@@ -206,11 +206,11 @@ TEST_F(TurbineTest, RepeatsWhatItSampledInTheTwoCyclesBeforeAndInThisLife) {
 TEST_F(TurbineTest, TripsOnOverspeedThoughItsSpeedSensorIsStuckAndCommandsKeepComing) {
   run(10);
   turbine->set_sensor_fault(SensorFault::stuck);
-  for (int cycle = 0; cycle < 2'000 && !samples.back().echo.latch.is_set(); ++cycle) {
+  for (int cycle = 0; cycle < 2'000 && !samples.back().feedback.latch.is_set(); ++cycle) {
     ASSERT_EQ(command(sampled()), Verdict::accepted);  // fine pitch and no load
     tick();
   }
-  EXPECT_EQ(samples.back().echo.latch, (Latch{sampled(), StopCause::overspeed}));
+  EXPECT_EQ(samples.back().feedback.latch, (Latch{sampled(), StopCause::overspeed}));
   EXPECT_EQ(command(sampled()), Verdict::latched);
 }
 
@@ -218,10 +218,10 @@ TEST_F(TurbineTest, AStalledPlantSamplesLateAndStopsNothing) {
   run(10);
   command(sampled());
   const Cycle before = sampled();
-  turbine->clear_notes();
+  turbine->clear_log_entries();
   for (int stall = 0; stall < 10; ++stall) tick(45ms);
   EXPECT_EQ(sampled(), before + 50);
-  const auto noted = notes_of<Sampled>(turbine->notes());
+  const auto noted = notes_of<Sampled>(turbine->log_entries());
   EXPECT_EQ(noted.size(), 10U);
   EXPECT_EQ(noted.back().late, 5ms);
   EXPECT_FALSE(noted.back().on_time);
@@ -232,7 +232,7 @@ TEST_F(TurbineTest, EchoesWhomItHears) {
   run(10);
   answering = {0, 2};
   run(3);
-  EXPECT_THAT(samples.back().echo.hears, ElementsAre(true, false, true));
+  EXPECT_THAT(samples.back().feedback.hears, ElementsAre(true, false, true));
 }
 
 TEST_F(TurbineTest, NeverOpensACycleTwiceWhateverItsOscillatorDoes) {
@@ -244,7 +244,7 @@ TEST_F(TurbineTest, NeverOpensACycleTwiceWhateverItsOscillatorDoes) {
     EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time + 1ms)) << jump.count();
   }
   Cycle last;
-  for (const Sampled& note : notes_of<Sampled>(turbine->notes())) {
+  for (const Sampled& note : notes_of<Sampled>(turbine->log_entries())) {
     ASSERT_GT(note.cycle, last);
     last = note.cycle;
   }
@@ -278,10 +278,10 @@ TEST_F(TurbineTest, RejoinsARunningUnitParkedAndWithItsFenceAboveEveryOldEpoch) 
   EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
   const Sample& sample = samples.back();
   EXPECT_EQ(sample.sensors.pitch_mdeg, 90'000);
-  EXPECT_FALSE(sample.echo.latch.is_set());
-  EXPECT_EQ(sample.echo.secured, secured);
+  EXPECT_FALSE(sample.feedback.latch.is_set());
+  EXPECT_EQ(sample.feedback.durable, durable);
   EXPECT_EQ(command(sampled(), old_epoch), Verdict::deposed);
-  EXPECT_EQ(command(sampled(), sample.echo.fence), Verdict::accepted);
+  EXPECT_EQ(command(sampled(), sample.feedback.fence), Verdict::accepted);
 }
 
 TEST_F(TurbineTest, ReusesNoCycleThoughItsSaveIsOldAndTheReplicasTimeHasGoneBack) {
@@ -328,7 +328,7 @@ TEST_F(TurbineTest, StaysLatchedAcrossARestartAndThenNeedsAPerson) {
   ASSERT_TRUE(memory.latch.recoverable);
   boot({.memory = memory});
   run(160);
-  EXPECT_EQ(samples.at(0).echo.latch, (Latch{memory.latch.since, StopCause::watchdog}));
+  EXPECT_EQ(samples.at(0).feedback.latch, (Latch{memory.latch.since, StopCause::watchdog}));
 }
 
 TEST_F(TurbineTest, GuessesItsSavedCeilingAndHasAHigherOneToSave) {

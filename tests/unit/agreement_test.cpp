@@ -1,13 +1,12 @@
 // Short scripts of who hears what, in the orders that break naive protocols.
-#include "unit/agreement.hpp"
-
 #include <gtest/gtest.h>
 
 #include <map>
 
-#include "base/hash.hpp"
-#include "base/random.hpp"
-#include "unit/founding.hpp"
+#include "core/base/hash.hpp"
+#include "core/base/random.hpp"
+#include "core/unit/agreement.hpp"
+#include "core/unit/cold_start.hpp"
 
 namespace tidal {
 namespace {
@@ -24,54 +23,58 @@ constexpr std::array summing{InstalledLaw{{.step = summing_law}}};
 
 class Unit : public testing::Test {
  protected:
-  static constexpr Seat a = 0;
-  static constexpr Seat b = 1;
-  static constexpr Seat c = 2;
+  static constexpr ReplicaIndex a = 0;
+  static constexpr ReplicaIndex b = 1;
+  static constexpr ReplicaIndex c = 2;
   static constexpr Cycle now{2};
 
   // Founded by `a`, with cycle 1 decided by all.
   Unit() {
     for (Agreement& replica : replicas) replica.hear_sample(Cycle{0});
-    const Claim claim = replicas[a].claim(now, epoch_floor(now), true).value();
-    Founding founding;
-    for (const Seat seat : {a, b, c}) {
-      if (seat != a) replicas[seat].promise(claim);
-      founding.add(seat, lives[seat], {});
+    const Prepare prepare = replicas[a].prepare(now, epoch_floor(now), true).value();
+    ColdStart cold_start;
+    for (const ReplicaIndex index : {a, b, c}) {
+      if (index != a) replicas[index].promise(prepare);
+      cold_start.add(index, lives[index], {});
     }
-    replicas[a].found(founding.state(a, {}));
+    replicas[a].found(cold_start.state(a, {}));
     decide(a, propose(a, 1), {b, c});
   }
 
-  static Agreement blank(Seat seat, Incarnation life) { return {seat, life, {summing, 10ms}}; }
+  static Agreement blank(ReplicaIndex index, Incarnation life) {
+    return {index, life, {summing, 10ms}};
+  }
 
-  Proposal propose(Seat leader, std::uint64_t cycle, std::optional<Admission> admission = {}) {
+  Proposal propose(ReplicaIndex leader, std::uint64_t cycle,
+                   std::optional<Admission> admission = {}) {
     return replicas[leader].propose(
         Inputs{.sample = {{cycle}, {.flow_mm_s = 1}}, .proposer = leader, .admission = admission});
   }
 
-  void decide(Seat leader, const Proposal& proposal, std::initializer_list<Seat> followers) {
-    for (const Seat seat : followers) {
-      ASSERT_EQ(replicas[seat].consider(proposal), Acceptance::accepted);
+  void decide(ReplicaIndex leader, const Proposal& proposal,
+              std::initializer_list<ReplicaIndex> followers) {
+    for (const ReplicaIndex index : followers) {
+      ASSERT_EQ(replicas[index].consider(proposal), Acceptance::accepted);
       replicas[leader].count(
-          Vote{proposal.epoch, cycle_of(proposal), replicas[seat].accepted().hash});
+          Vote{proposal.epoch, cycle_of(proposal), replicas[index].accepted().hash});
     }
   }
 
-  Promise promise(Seat claimant, Seat granter) {
-    const Claim claim =
-        replicas[claimant].claim(now, replicas[granter].promised() + 1, false).value();
-    EXPECT_TRUE(replicas[granter].promise(claim));
+  Promise promise(ReplicaIndex claimant, ReplicaIndex granter) {
+    const Prepare prepare =
+        replicas[claimant].prepare(now, replicas[granter].promised() + 1, false).value();
+    EXPECT_TRUE(replicas[granter].promise(prepare));
     return replicas[granter].last_promise();
   }
 
-  bool take_over(Seat claimant, Seat granter) {
+  bool take_over(ReplicaIndex claimant, ReplicaIndex granter) {
     return replicas[claimant].count(granter, lives[granter], promise(claimant, granter));
   }
 
-  Admission restart(Seat seat) {
-    lives[seat] = Incarnation{static_cast<std::uint64_t>(lives[seat]) + 100};
-    replicas[seat] = blank(seat, lives[seat]);
-    return {seat, lives[seat]};
+  Admission restart(ReplicaIndex index) {
+    lives[index] = Incarnation{static_cast<std::uint64_t>(lives[index]) + 100};
+    replicas[index] = blank(index, lives[index]);
+    return {index, lives[index]};
   }
 
   std::array<Incarnation, 3> lives{Incarnation{1}, Incarnation{2}, Incarnation{3}};
@@ -90,7 +93,7 @@ TEST_F(Unit, ALeaderKnowsItsValueDecidedOnlyFromAMatchingVote) {
 TEST_F(Unit, ALeaderThatHasMadeAnOfferCountsNoLateVote) {
   const Proposal proposal = propose(a, 2);
   ASSERT_EQ(replicas[b].consider(proposal), Acceptance::accepted);
-  ASSERT_TRUE(replicas[a].promise(replicas[c].claim(now, proposal.epoch + 1, true).value()));
+  ASSERT_TRUE(replicas[a].promise(replicas[c].prepare(now, proposal.epoch + 1, true).value()));
   replicas[a].count(Vote{proposal.epoch, cycle_of(proposal), proposal.hash});
   EXPECT_FALSE(replicas[a].is_decided());
 }
@@ -145,7 +148,7 @@ TEST_F(Unit, ADeposedLeadersLaterCyclesLoseToTheHigherEpoch) {
 
 TEST_F(Unit, ANewcomerPromisesNothingAndVotesOnlyOnceItsAdmissionIsDecided) {
   const Admission admission = restart(c);
-  EXPECT_FALSE(replicas[c].promise(Claim{.epoch = {100}}));
+  EXPECT_FALSE(replicas[c].promise(Prepare{.epoch = {100}}));
   EXPECT_EQ(replicas[c].consider(propose(a, 2, admission)), Acceptance::not_named);
   const Proposal on_undecided = propose(a, 3);
   EXPECT_EQ(replicas[c].consider(on_undecided), Acceptance::not_named);
@@ -170,9 +173,9 @@ TEST_F(Unit, ALeaderThatDecidedAnAdmissionCanLeadOnThoughTheNewcomerIsLate) {
 // Else `a` and the new `c` would be a majority that knows nothing of what `b` and the old one did.
 TEST_F(Unit, NobodyVouchesForANewcomerWhoseAdmissionIsUndecided) {
   propose(a, 2, restart(c));
-  const Claim claim = replicas[a].claim(now, {}, false).value();
-  EXPECT_FALSE(replicas[c].promise(claim));
-  EXPECT_FALSE(replicas[a].count(c, lives[c], Promise{.epoch = claim.epoch}));
+  const Prepare prepare = replicas[a].prepare(now, {}, false).value();
+  EXPECT_FALSE(replicas[c].promise(prepare));
+  EXPECT_FALSE(replicas[a].count(c, lives[c], Promise{.epoch = prepare.epoch}));
 }
 
 // Were it counted, `b` could lead on while `a` and the new `c` went on deciding without it.
@@ -180,7 +183,7 @@ TEST_F(Unit, APromiseFromAnEarlierLifeIsVoid) {
   const Incarnation earlier = lives[c];
   Promise delayed = promise(b, c);
   decide(a, propose(a, 2, restart(c)), {b});
-  delayed.epoch = replicas[b].claim(now, delayed.epoch, false).value().epoch;
+  delayed.epoch = replicas[b].prepare(now, delayed.epoch, false).value().epoch;
   EXPECT_FALSE(replicas[b].count(c, earlier, delayed));
 }
 
@@ -192,8 +195,8 @@ TEST_F(Unit, ANewcomerHelpsFoundOnlyAboveAllThatItsEarlierLifePromised) {
   EXPECT_FALSE(offers_to(Epoch{1000}));
   replicas[c].hear_sample(now);
   EXPECT_FALSE(offers_to(in_flight.epoch - 1));
-  EXPECT_FALSE(replicas[c].claim(now, {}, true));
-  EXPECT_FALSE(replicas[b].claim(now, epoch_floor(now + 2), false));
+  EXPECT_FALSE(replicas[c].prepare(now, {}, true));
+  EXPECT_FALSE(replicas[b].prepare(now, epoch_floor(now + 2), false));
   EXPECT_TRUE(offers_to(epoch_floor(now + 2)));
 }
 
@@ -255,14 +258,14 @@ TEST_F(Unit, NobodyPredictsFromNothingOrFromAFormationWithNoDecision) {
   restart(c);
   EXPECT_FALSE(replicas[c].predict(sample_of(2), 3));
 
-  replicas[a].claim(now, {}, true).value();
-  Founding founding;
-  for (const Seat seat : {a, b, c}) founding.add(seat, lives[seat], {});
-  replicas[a].found(founding.state(a, {}));
+  replicas[a].prepare(now, {}, true).value();
+  ColdStart cold_start;
+  for (const ReplicaIndex index : {a, b, c}) cold_start.add(index, lives[index], {});
+  replicas[a].found(cold_start.state(a, {}));
   EXPECT_FALSE(replicas[a].predict(sample_of(2), 3));
-  Agreement founder = replicas[a];
-  founder.propose(Inputs{.sample = {Cycle{2}}});
-  EXPECT_FALSE(founder.predict(sample_of(2), 3));
+  Agreement initiator = replicas[a];
+  initiator.propose(Inputs{.sample = {Cycle{2}}});
+  EXPECT_FALSE(initiator.predict(sample_of(2), 3));
   ASSERT_TRUE(take_over(b, a));
   EXPECT_FALSE(replicas[b].predict(sample_of(2), 3));
 }
@@ -298,8 +301,8 @@ TEST_F(Unit, AVoteOfAnotherEpochOrForAnotherValueMovesNoHorizon) {
 
 TEST_F(Unit, AProposalOfAnEarlierCycleLeavesAClaimOpenAndIsBuiltOn) {
   const Proposal late = propose(a, 2);
-  const Claim claim = replicas[b].claim(Cycle{3}, {}, false).value();
-  ASSERT_TRUE(replicas[c].promise(claim));
+  const Prepare prepare = replicas[b].prepare(Cycle{3}, {}, false).value();
+  ASSERT_TRUE(replicas[c].promise(prepare));
   ASSERT_EQ(replicas[b].consider(late), Acceptance::accepted);
   ASSERT_TRUE(replicas[b].count(c, lives[c], replicas[c].last_promise()));
   EXPECT_EQ(hash_of(propose(b, 3).base), late.hash);
@@ -349,7 +352,7 @@ class Descendants : public testing::Test {
   GroundState any_step(const GroundState& base, Cycle cycle) {
     Inputs inputs{.sample = samples.at(cycle),
                   .earlier = earlier_than(cycle),
-                  .proposer = static_cast<Seat>(random.below(replicas_per_unit))};
+                  .proposer = static_cast<ReplicaIndex>(random.below(replicas_per_unit))};
     while (!inputs.requests.full() && random.chance(0.5)) {
       const Change change{.power_limit_w = static_cast<std::int32_t>(random.below(100'000)),
                           .run = random.chance(0.5),
@@ -367,8 +370,9 @@ class Descendants : public testing::Test {
       const GroundState alone = machine.control(decided, earlier_than(cycle), samples[cycle]);
       const GroundState next = any_step(base, cycle);
       ASSERT_EQ(next.actuation, alone.actuation) << cycle.value;
-      ASSERT_EQ(next.book.revision_in_force(), alone.book.revision_in_force()) << cycle.value;
-      ASSERT_EQ(next.book.in_force, alone.book.in_force) << cycle.value;
+      ASSERT_EQ(next.setpoint_state.revision_in_force(), alone.setpoint_state.revision_in_force())
+          << cycle.value;
+      ASSERT_EQ(next.setpoint_state.in_force, alone.setpoint_state.in_force) << cycle.value;
       expect_agreement(decided, next);
     }
   }
@@ -385,7 +389,7 @@ TEST_F(Descendants, OfADecidedStateAgreeOnEveryCommandWithinTheStartLead) {
     decided = any_step(decided, cycle);
     ASSERT_NO_FATAL_FAILURE(expect_agreement(decided, decided));
   }
-  EXPECT_GT(decided.book.revision_in_force(), Revision{1'000});
+  EXPECT_GT(decided.setpoint_state.revision_in_force(), Revision{1'000});
 }
 
 TEST(ATrip, StaysInTheStateUntilASampleShowsItLatched) {
@@ -403,17 +407,17 @@ TEST(ATrip, StaysInTheStateUntilASampleShowsItLatched) {
   EXPECT_EQ(trip_after(StopCause::overspeed), Trip::none);
 }
 
-TEST(Founding, TakesTheNewestFormationThenTheNewestRevision) {
-  Founding founding;
-  founding.add(0, Incarnation{1}, {.latest = {900}, .book = {.version = {{10}, {9}}}});
-  founding.add(1, Incarnation{2}, {.latest = {950}, .book = {.version = {{500}, {7}}}});
-  EXPECT_EQ(founding.hold({}), Hold::replica_missing);
-  founding.add(2, Incarnation{3}, {.latest = {940}, .book = {.version = {{500}, {8}}}});
-  EXPECT_EQ(founding.hold({{500}, {8}}), Hold::none);
-  EXPECT_EQ(founding.hold({{10}, {9}}), Hold::none);
-  EXPECT_EQ(founding.hold({{500}, {9}}), Hold::setpoints_lost);
-  EXPECT_EQ(founding.hold({{600}, {8}}), Hold::setpoints_lost);
-  EXPECT_EQ(founding.state(0, {}).book.version, (Version{{950}, {8}}));
+TEST(ColdStart, TakesTheNewestFormationThenTheNewestRevision) {
+  ColdStart cold_start;
+  cold_start.add(0, Incarnation{1}, {.latest = {900}, .setpoint_state = {.version = {{10}, {9}}}});
+  cold_start.add(1, Incarnation{2}, {.latest = {950}, .setpoint_state = {.version = {{500}, {7}}}});
+  EXPECT_EQ(cold_start.blocked_by({}), ColdStartBlock::replica_missing);
+  cold_start.add(2, Incarnation{3}, {.latest = {940}, .setpoint_state = {.version = {{500}, {8}}}});
+  EXPECT_EQ(cold_start.blocked_by({{500}, {8}}), ColdStartBlock::none);
+  EXPECT_EQ(cold_start.blocked_by({{10}, {9}}), ColdStartBlock::none);
+  EXPECT_EQ(cold_start.blocked_by({{500}, {9}}), ColdStartBlock::setpoints_lost);
+  EXPECT_EQ(cold_start.blocked_by({{600}, {8}}), ColdStartBlock::setpoints_lost);
+  EXPECT_EQ(cold_start.state(0, {}).setpoint_state.version, (Version{{950}, {8}}));
 }
 
 }  // namespace

@@ -17,14 +17,14 @@ class ALeaderToldThatTheOthersHaveRestarted : public testing::Test {
     for (; !found && patience > 0ns; patience -= Rig::trip) {
       unit.run(Rig::trip, [&](const Rig::Frame& frame, const Message& message) {
         const auto* sent = std::get_if<Kind>(&message);
-        if (sent != nullptr && frame.from.seat == leader) found = *sent;
+        if (sent != nullptr && frame.from.index == leader) found = *sent;
       });
     }
     return found;
   }
 
   void hear_from_both(const Message& message) {
-    for (const Seat from : {next_seat(1), next_seat(2)}) {
+    for (const ReplicaIndex from : {next_seat(1), next_seat(2)}) {
       unit.make(Forge{.from = {Rig::unit, from}, .to = leader, .message = message});
     }
   }
@@ -40,22 +40,22 @@ class ALeaderToldThatTheOthersHaveRestarted : public testing::Test {
   void hear_that_both_restarted() {
     unit.make(Mute{next_seat(1)});
     unit.make(Mute{next_seat(2)});
-    hear_from_both(Standing{.joining = true, .laws = fingerprints_of(Rig::shipped_laws())});
+    hear_from_both(Heartbeat{.joining = true, .laws = fingerprints_of(Rig::shipped_laws())});
   }
 
-  [[nodiscard]] Seat next_seat(int places) const {
-    return static_cast<Seat>((leader + places) % replicas_per_unit);
+  [[nodiscard]] ReplicaIndex next_seat(int places) const {
+    return static_cast<ReplicaIndex>((leader + places) % replicas_per_unit);
   }
 
   Insider unit = Insider::running();
-  Seat leader = 0;
+  ReplicaIndex leader = 0;
 };
 
 TEST_F(ALeaderToldThatTheOthersHaveRestarted, DoesNotClaimWhileItLeads) {
   lose_a_vote();
   ASSERT_TRUE(await<Proposal>(10ms));
   hear_that_both_restarted();
-  EXPECT_FALSE(await<Claim>(8ms));
+  EXPECT_FALSE(await<Prepare>(8ms));
 }
 
 // With the proposal that hands the lead back home, it stops leading before it has heard a vote.
@@ -71,10 +71,10 @@ TEST_F(ALeaderToldThatTheOthersHaveRestarted, CommandsNothingFromAFoundingState)
   while (cycle_of(last) != handover) last = await<Proposal>(15ms).value();
 
   hear_that_both_restarted();
-  const Claim claim = await<Claim>(8ms).value();
-  ASSERT_TRUE(claim.founding);
+  const Prepare prepare = await<Prepare>(8ms).value();
+  ASSERT_TRUE(prepare.cold_start);
   hear_from_both(Vote{.epoch = last.epoch, .cycle = handover, .hash = last.hash});
-  hear_from_both(Offer{.epoch = claim.epoch});
+  hear_from_both(ColdStartPromise{.epoch = prepare.epoch});
   const Insider told = unit;
   EXPECT_FALSE(await<SoloCommand>(2ms));
   unit = told;
@@ -93,8 +93,8 @@ TEST_F(ALeaderToldThatTheOthersHaveRestarted, OffersNoCycleInWhichItsFollowersMa
   const Epoch theirs = owner_of(epoch) == leader ? epoch + 1 : epoch;
   unit.make(Forge{.from = {Rig::unit, owner_of(theirs)},
                   .to = leader,
-                  .message = Claim{theirs, proposed, true, {}, true}});
-  EXPECT_EQ(await<Offer>(5ms).value().latest, proposed + limits::start_lead_cycles);
+                  .message = Prepare{theirs, proposed, true, {}, true}});
+  EXPECT_EQ(await<ColdStartPromise>(5ms).value().latest, proposed + limits::start_lead_cycles);
 }
 
 }  // namespace

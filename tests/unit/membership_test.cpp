@@ -1,13 +1,13 @@
-#include "unit/membership.hpp"
-
 #include <gtest/gtest.h>
+
+#include "core/unit/membership.hpp"
 
 namespace tidal {
 namespace {
 
 class Leadership : public testing::Test {
  protected:
-  void step(Seat proposer, std::array<bool, 3> present = {true, true, true}) {
+  void step(ReplicaIndex proposer, std::array<bool, 3> present = {true, true, true}) {
     cycle = cycle + 1;
     membership =
         next_membership(membership, {.sample = {cycle}, .proposer = proposer, .present = present});
@@ -17,16 +17,17 @@ class Leadership : public testing::Test {
     for (; cycles > 0; --cycles) step(membership.leader, present);
   }
 
-  bool order(std::optional<Seat> seat, Cycle seen, std::array<bool, 3> sound = {true, true, true}) {
-    if (!may_obey(membership, {seat, seen}, sound)) return false;
+  bool order(std::optional<ReplicaIndex> index, Cycle seen,
+             std::array<bool, 3> sound = {true, true, true}) {
+    if (!may_obey(membership, {index, seen}, sound)) return false;
     cycle = cycle + 1;
     membership = next_membership(membership, {.sample = {cycle},
                                               .proposer = membership.leader,
                                               .present = {true, true, true},
-                                              .drain = DrainOrder{seat, seen}});
+                                              .drain = DrainOrder{index, seen}});
     return true;
   }
-  bool order(std::optional<Seat> seat) { return order(seat, membership.drain.since); }
+  bool order(std::optional<ReplicaIndex> index) { return order(index, membership.drain.since); }
 
   // Seat 1 takes over, and leads for this many cycles before it hands back.
   int cycles_until_handed_back() {
@@ -104,39 +105,39 @@ TEST_F(Leadership, TriesTheThirdReplicaBeforeOneThatWasJustDeposed) {
 
 TEST_F(Leadership, LeavesADrainedReplicaAtOnceAndReturnsWhenTheDrainEnds) {
   lead_for(200);
-  ASSERT_TRUE(order(home_seat));
+  ASSERT_TRUE(order(preferred_leader));
   EXPECT_EQ(membership.leader, 1);
-  EXPECT_EQ(place_in_line(membership, home_seat), 2);
+  EXPECT_EQ(place_in_line(membership, preferred_leader), 2);
   lead_for(1'000);
   EXPECT_EQ(membership.leader, 1);
   ASSERT_TRUE(order(std::nullopt));
-  EXPECT_EQ(membership.leader, home_seat);
+  EXPECT_EQ(membership.leader, preferred_leader);
 }
 
 TEST_F(Leadership, StaysWithADrainedReplicaOnlyWhileNoOtherIsSteady) {
   lead_for(200);
-  ASSERT_TRUE(order(home_seat));
-  step(home_seat, {true, false, false});
+  ASSERT_TRUE(order(preferred_leader));
+  step(preferred_leader, {true, false, false});
   lead_for(500, {true, false, false});
-  EXPECT_EQ(membership.leader, home_seat);
+  EXPECT_EQ(membership.leader, preferred_leader);
   lead_for(100, {true, false, true});
   EXPECT_EQ(membership.leader, 2);
 }
 
 TEST_F(Leadership, ComesHomeToAReplacedHostWithoutItsPredecessorsStrikes) {
   for (int failures = 0; failures < 5; ++failures) cycles_until_handed_back_after_a_stall();
-  ASSERT_TRUE(order(home_seat));
+  ASSERT_TRUE(order(preferred_leader));
   lead_for(10, {false, true, true});
   ASSERT_TRUE(order(std::nullopt));
   lead_for(100);
-  EXPECT_EQ(membership.leader, home_seat);
+  EXPECT_EQ(membership.leader, preferred_leader);
 }
 
 using Draining = Leadership;
 
 TEST_F(Draining, NeedsTheOtherTwoSoundButNotTheReplicaItself) {
   EXPECT_FALSE(order(1, {}, {true, true, false}));
-  EXPECT_FALSE(order(turbine_seat));
+  EXPECT_FALSE(order(turbine_node_index));
   EXPECT_TRUE(order(1, {}, {true, false, true}));
 }
 

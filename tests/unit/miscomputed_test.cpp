@@ -1,7 +1,7 @@
 // A bit that flips while the leader computes leaves it with a wrong state that fits its own hash.
 #include <gtest/gtest.h>
 
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 #include "fuzz/insider.hpp"
 
 namespace tidal::fuzz {
@@ -23,17 +23,17 @@ TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
   wrong.actuation.pitch_mdeg ^= 1024;
   proposal->hash = hash_of(wrong);
 
-  unit.make(Mute{leader.seat});
-  for (const Seat follower : {Seat{1}, Seat{2}}) {
+  unit.make(Mute{leader.index});
+  for (const ReplicaIndex follower : {ReplicaIndex{1}, ReplicaIndex{2}}) {
     unit.make(Forge{.from = leader, .to = follower, .mends_proof = false, .message = *proposal});
   }
-  std::optional<Claim> claim;
-  for (const LocalTime end = unit.now() + 15ms; !claim && unit.now() < end;) {
+  std::optional<Prepare> prepare;
+  for (const LocalTime end = unit.now() + 15ms; !prepare && unit.now() < end;) {
     unit.run(Rig::trip, [&](const Rig::Frame& /*frame*/, const Message& message) {
-      if (const auto* sent = std::get_if<Claim>(&message)) claim = *sent;
+      if (const auto* sent = std::get_if<Prepare>(&message)) prepare = *sent;
     });
   }
-  const Epoch epoch = claim.value().epoch;
+  const Epoch epoch = prepare.value().epoch;
   unit.make(Forge{
       .from = leader, .to = owner_of(epoch), .message = Promise{epoch, proposal->epoch, wrong}});
   const Duration deadline = unit.now() + 3ms - cycle_began;

@@ -18,16 +18,16 @@ class AnOverride : public testing::Test {
     play({Mute{0}, Restart{0}}, 100ms);
     play({Change{.power_limit_w = 300'000}}, 100ms);
     EXPECT_EQ(unit.rig().last_obeyed().revision, newer);
-    play({Mute{2}, Mute{0}, Restart{.seat = 1, .keeps_disk = false}}, 500ms);
-    play({Forge{.from = Insider::gateway_id, .message = Override{seen}}, Mute{1}}, 0ms);
+    play({Mute{2}, Mute{0}, Restart{.index = 1, .keeps_disk = false}}, 500ms);
+    play({Forge{.from = Insider::gateway_id, .message = ForceColdStart{seen}}, Mute{1}}, 0ms);
   }
 
   void play(std::initializer_list<Move> moves, Duration then) {
     for (const Move& move : moves) unit.make(move);
     unit.run(then, [this](const Rig::Frame& /*frame*/, const Message& message) {
       const auto* proposal = std::get_if<Proposal>(&message);
-      if (proposal != nullptr && is_founding(proposal->base)) {
-        formed_from = proposal->base.book.version.revision;
+      if (proposal != nullptr && is_initial(proposal->base)) {
+        formed_from = proposal->base.setpoint_state.version.revision;
       }
     });
   }

@@ -4,14 +4,14 @@
 #include <map>
 #include <set>
 
-#include "base/hash.hpp"
-#include "base/random.hpp"
+#include "core/base/hash.hpp"
+#include "core/base/random.hpp"
 #include "rig/rig.hpp"
 
 namespace tidal {
 namespace {
 
-constexpr Seat leader = 0;
+constexpr ReplicaIndex leader = 0;
 constexpr int longest_horizon = limits::start_lead_cycles;
 
 Message message_in(const Rig::Frame& frame) {
@@ -54,7 +54,7 @@ int cycles_missed(Rig& rig, int cycles, const Rig::Network& network) {
   for (int half = 0; half < 2 * cycles; ++half) {
     const Cycle before = rig.last_obeyed().cycle;
     rig.run(5ms, [&](Rig::Frame& frame) {
-      if (frame.from.is_turbine() && frame.to.seat == leader && carries<Sample>(frame)) {
+      if (frame.from.is_turbine() && frame.to.index == leader && carries<Sample>(frame)) {
         const Cycle cycle = std::get<Sample>(message_in(frame)).cycle;
         EXPECT_EQ(cycle, latest.value_or(cycle - 1) + 1) << "the turbine skipped a cycle";
         latest = cycle;
@@ -73,11 +73,11 @@ class AtEitherHorizon : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Replica, AtEitherHorizon, testing::Values(0, longest_horizon));
 
 // A replica has three links in its unit, each with two directions: 64 ways to be cut off.
-Rig::Network cutting(Seat victim, unsigned cuts) {
+Rig::Network cutting(ReplicaIndex victim, unsigned cuts) {
   return [=](Rig::Frame& frame) {
-    const bool outgoing = frame.from.seat == victim;
-    if (frame.to.is_gateway() || (!outgoing && frame.to.seat != victim)) return true;
-    const Seat other = outgoing ? frame.to.seat : frame.from.seat;
+    const bool outgoing = frame.from.index == victim;
+    if (frame.to.is_gateway() || (!outgoing && frame.to.index != victim)) return true;
+    const ReplicaIndex other = outgoing ? frame.to.index : frame.from.index;
     const unsigned link = other - (other > victim ? 1U : 0U);
     return (cuts >> (2 * link + (outgoing ? 1 : 0)) & 1U) == 0;
   };
@@ -85,7 +85,7 @@ Rig::Network cutting(Seat victim, unsigned cuts) {
 
 TEST_P(AtEitherHorizon, NoWayOfCuttingOneReplicaOffCostsACycle) {
   const Rig healthy = running_unit(GetParam());
-  for (Seat victim = 0; victim < replicas_per_unit; ++victim) {
+  for (ReplicaIndex victim = 0; victim < replicas_per_unit; ++victim) {
     for (unsigned cuts = 0; cuts < 64; ++cuts) {
       const Rig::Network network = cutting(victim, cuts);
       Rig rig = healthy;
@@ -100,8 +100,8 @@ TEST(Replica, OneDeafFollowerDeposesNobody) {
   const Epoch epoch = rig.last_obeyed().epoch;
   int claims = 0;
   cycles_missed(rig, 10, [&](Rig::Frame& frame) {
-    claims += carries<Claim>(frame) ? 1 : 0;
-    return frame.to.seat != 1 || frame.from.is_turbine();
+    claims += carries<Prepare>(frame) ? 1 : 0;
+    return frame.to.index != 1 || frame.from.is_turbine();
   });
   EXPECT_GT(claims, 0);
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
@@ -110,7 +110,7 @@ TEST(Replica, OneDeafFollowerDeposesNobody) {
 // A calm unit repeats itself every eight cycles. This is one copy of it from each.
 std::vector<Rig> at_each_calm_phase(int horizon_cycles = 0) {
   std::vector<Rig> rigs{running_unit(horizon_cycles)};
-  while (std::ssize(rigs) < limits::calm_copy_period_cycles) {
+  while (std::ssize(rigs) < limits::steady_copy_period_cycles) {
     rigs.push_back(rigs.back());
     rigs.back().run(10ms, delivers);
   }
@@ -119,13 +119,13 @@ std::vector<Rig> at_each_calm_phase(int horizon_cycles = 0) {
 
 TEST_P(AtEitherHorizon, ACalmUnitSendsFramesWithoutNewsOnlyNowAndThen) {
   Rig rig = running_unit(GetParam());
-  using Row = std::array<int, turbine_seat + 1>;
-  std::array<Row, turbine_seat + 1> frames{};
-  std::vector<Seat> copiers;
+  using Row = std::array<int, turbine_node_index + 1>;
+  std::array<Row, turbine_node_index + 1> frames{};
+  std::vector<ReplicaIndex> copiers;
   cycles_missed(rig, 80, [&](Rig::Frame& frame) {
     if (frame.to.is_gateway() || frame.to.unit != Rig::unit) return true;
-    ++frames.at(frame.from.seat).at(frame.to.seat);
-    if (frame.to.seat != leader && carries<Vote>(frame)) copiers.push_back(frame.from.seat);
+    ++frames.at(frame.from.index).at(frame.to.index);
+    if (frame.to.index != leader && carries<Vote>(frame)) copiers.push_back(frame.from.index);
     return true;
   });
   const int solo_commands = GetParam() == 0 ? 40 : 80;
@@ -135,26 +135,27 @@ TEST_P(AtEitherHorizon, ACalmUnitSendsFramesWithoutNewsOnlyNowAndThen) {
 }
 
 // Until a proposal is not calm. The cut follows a sample at once, so its first cycle counts as 0.
-int calm_cycles_after_cut(Rig rig, Seat from, Seat to) {
+int calm_cycles_after_cut(Rig rig, ReplicaIndex from, ReplicaIndex to) {
   const Cycle first = rig.last_obeyed().cycle + 1;
-  std::int64_t calm = 40;
+  std::int64_t steady = 40;
   const auto network = [&](Rig::Frame& frame) {
     const Message message = message_in(frame);
     const auto* proposal = std::get_if<Proposal>(&message);
-    if (proposal != nullptr && !proposal->calm) calm = std::min(calm, cycle_of(*proposal) - first);
-    return frame.from.seat != from || frame.to != NodeId{Rig::unit, to};
+    if (proposal != nullptr && !proposal->steady)
+      steady = std::min(steady, cycle_of(*proposal) - first);
+    return frame.from.index != from || frame.to != NodeId{Rig::unit, to};
   };
   EXPECT_EQ(cycles_missed(rig, 40, network), 0);
-  return static_cast<int>(calm);
+  return static_cast<int>(steady);
 }
 
 // Nobody acts on a cut between the followers, so it leaves the unit calm for all 40 cycles.
 TEST(Replica, EachOneWayCutEndsTheCalmWithinFiveCycles) {
-  using Row = std::array<int, turbine_seat + 1>;
-  std::array<Row, turbine_seat + 1> slowest{};
+  using Row = std::array<int, turbine_node_index + 1>;
+  std::array<Row, turbine_node_index + 1> slowest{};
   for (const Rig& healthy : at_each_calm_phase()) {
-    for (Seat from = 0; from <= turbine_seat; ++from) {
-      for (Seat to = 0; to <= turbine_seat; ++to) {
+    for (ReplicaIndex from = 0; from <= turbine_node_index; ++from) {
+      for (ReplicaIndex to = 0; to <= turbine_node_index; ++to) {
         if (from == to) continue;
         slowest[from][to] = std::max(slowest[from][to], calm_cycles_after_cut(healthy, from, to));
       }
@@ -183,16 +184,17 @@ ClockState clock_state_in(const Rig::Frame& frame) {
 // Three cycles are counted from the node's next frame, since it may have just sent one.
 TEST(Replica, AnyNodeOfACalmUnitNoticesAJumpOfItsClockWithinThreeCycles) {
   for (const Rig& healthy : at_each_calm_phase()) {
-    for (Seat victim = 0; victim <= turbine_seat; ++victim) {
+    for (ReplicaIndex victim = 0; victim <= turbine_node_index; ++victim) {
       for (const Duration jump : {600us, -600us, 3'000us, -3'000us, 14'000us}) {
         Rig rig = healthy;
         rig.step_clock(victim, jump);
         std::optional<TrueTime> first;
         TrueTime noticed = TrueTime::max();
         rig.run(200ms, [&](Rig::Frame& frame) {
-          if (frame.from.seat != victim) return true;
+          if (frame.from.index != victim) return true;
           first = first.value_or(rig.now());
-          if (clock_state_in(frame) != ClockState::sure) noticed = std::min(noticed, rig.now());
+          if (clock_state_in(frame) != ClockState::synchronized)
+            noticed = std::min(noticed, rig.now());
           return true;
         });
         EXPECT_LE((noticed - first.value()) / 1ms, 30)
@@ -204,13 +206,13 @@ TEST(Replica, AnyNodeOfACalmUnitNoticesAJumpOfItsClockWithinThreeCycles) {
 
 TEST(Replica, ANewLeaderFindsTheOtherFollowerPresentWhoseverTurnItWas) {
   Rig healthy = running_unit();
-  for (int cycle = 0; cycle < limits::calm_copy_period_cycles; ++cycle) {
+  for (int cycle = 0; cycle < limits::steady_copy_period_cycles; ++cycle) {
     healthy.run(10ms, delivers);
     Rig rig = healthy;
     rig.stall(leader, 1h);
     std::vector<bool> present;
     cycles_missed(rig, 3, [&](Rig::Frame& frame) {
-      if (frame.to.seat == 2 && carries<Proposal>(frame)) {
+      if (frame.to.index == 2 && carries<Proposal>(frame)) {
         present.push_back(std::get<Proposal>(message_in(frame)).inputs.value().present[2]);
       }
       return true;
@@ -223,7 +225,7 @@ TEST(Replica, ALeaderThatIsCutOffFromANewcomerMakesWayForOneThatIsNot) {
   Rig rig = running_unit();
   const auto cut = [](Rig::Frame& frame) {
     return frame.to.is_gateway() ||
-           std::set{frame.from.seat, frame.to.seat} != std::set<Seat>{leader, 2};
+           std::set{frame.from.index, frame.to.index} != std::set<ReplicaIndex>{leader, 2};
   };
   rig.restart(2, true);
   EXPECT_EQ(cycles_missed(rig, 80, cut), 0);
@@ -236,7 +238,7 @@ TEST(Replica, ANewcomerThatNeverJoinsSoonStopsMovingTheLead) {
   std::set<Epoch> reigns;
   const auto hears_no_proposal = [&](Rig::Frame& frame) {
     if (carries<Proposal>(frame)) reigns.insert(std::get<Proposal>(message_in(frame)).epoch);
-    return frame.to.seat != 2 || !carries<Proposal>(frame);
+    return frame.to.index != 2 || !carries<Proposal>(frame);
   };
   rig.restart(2, true);
   EXPECT_EQ(cycles_missed(rig, 4'500, hears_no_proposal), 0);
@@ -251,7 +253,7 @@ TEST(Replica, ANewcomerWithAnotherLawIsNotAdmittedAndDisturbsNobody) {
   rig.restart(2, true, Rig::shipped_laws().last(1));
   int votes = 0;
   const auto count_votes = [&](Rig::Frame& frame) {
-    if (frame.from.seat == 2 && carries<Vote>(frame)) ++votes;
+    if (frame.from.index == 2 && carries<Vote>(frame)) ++votes;
     return true;
   };
   EXPECT_EQ(cycles_missed(rig, 300, count_votes), 0);
@@ -266,7 +268,7 @@ TEST(Replica, ALateLeaderAnswersAClaimWithItsProposal) {
   rig.stall(2, 1h);
   rig.stall(leader, 5500us);
   const auto falls_behind_again = [&](Rig::Frame& frame) {
-    if (carries<Proposal>(frame) && frame.from.seat == leader) rig.stall(leader, 5ms);
+    if (carries<Proposal>(frame) && frame.from.index == leader) rig.stall(leader, 5ms);
     return true;
   };
   EXPECT_EQ(cycles_missed(rig, 1, falls_behind_again), 0);
@@ -286,24 +288,24 @@ bool joins_replicas(const Rig::Frame& frame) {
   return frame.from.is_replica() && frame.to.is_replica();
 }
 
-Rig::Network losing_the_next_proposal_to(Seat seat) {
-  return [seat, lost = false](Rig::Frame& frame) mutable {
-    return frame.to.seat != seat || !carries<Proposal>(frame) || std::exchange(lost, true);
+Rig::Network losing_the_next_proposal_to(ReplicaIndex index) {
+  return [index, lost = false](Rig::Frame& frame) mutable {
+    return frame.to.index != index || !carries<Proposal>(frame) || std::exchange(lost, true);
   };
 }
 
-Echo next_echo(Rig& rig) {
-  Echo echo;
+ActuatorFeedback next_echo(Rig& rig) {
+  ActuatorFeedback feedback;
   rig.run(10ms, [&](Rig::Frame& frame) {
-    if (carries<Sample>(frame)) echo = std::get<Sample>(message_in(frame)).echo;
+    if (carries<Sample>(frame)) feedback = std::get<Sample>(message_in(frame)).feedback;
     return true;
   });
-  return echo;
+  return feedback;
 }
 
 TEST_P(AtEitherHorizon, NoStallOfOneReplicaAtAnyMomentCostsACycle) {
   const Rig healthy = running_unit(GetParam());
-  for (Seat victim = 0; victim < replicas_per_unit; ++victim) {
+  for (ReplicaIndex victim = 0; victim < replicas_per_unit; ++victim) {
     for (Duration span = 500us; span < 25ms; span += 35us) {
       Rig rig = healthy;
       rig.stall(victim, span);
@@ -343,7 +345,9 @@ TEST(Replica, ALeaderThatHasMissedAVoteRepeatsALostCommand) {
   Rig rig = running_unit();
   rig.stall(2, 1h);
   rig.run(10ms, delivers);
-  const auto cut = [](Rig::Frame& frame) { return frame.from.seat != 1 || !frame.to.is_turbine(); };
+  const auto cut = [](Rig::Frame& frame) {
+    return frame.from.index != 1 || !frame.to.is_turbine();
+  };
   EXPECT_EQ(cycles_missed(rig, cycles_on_old_readings, cut), 0);
 }
 
@@ -363,7 +367,7 @@ TEST(Replica, ADeputyServesTheCycleThatASleepingLeaderLoses) {
 
 TEST_P(AtEitherHorizon, TheLastTwoKeepTheirEpochOnASlowLink) {
   const Rig healthy = running_unit(GetParam());
-  for (const Seat dead : {Seat{1}, Seat{2}}) {
+  for (const ReplicaIndex dead : {ReplicaIndex{1}, ReplicaIndex{2}}) {
     for (Duration delay = 2ms; delay <= 3ms; delay += 100us) {
       Rig rig = healthy;
       rig.stall(dead, 1h);
@@ -375,8 +379,8 @@ TEST_P(AtEitherHorizon, TheLastTwoKeepTheirEpochOnASlowLink) {
         rig.run(10ms * cycles_on_old_readings, slow);
         rig.run(30ms, delivers);
       }
-      const Echo echo = next_echo(rig);
-      EXPECT_EQ(echo.missed_cycles + echo.deputy_commands, 0) << delay / 1us;
+      const ActuatorFeedback feedback = next_echo(rig);
+      EXPECT_EQ(feedback.missed_cycles + feedback.deputy_commands, 0) << delay / 1us;
       EXPECT_EQ(rig.last_obeyed().epoch, healthy.last_obeyed().epoch) << delay / 1us;
     }
   }
@@ -385,17 +389,17 @@ TEST_P(AtEitherHorizon, TheLastTwoKeepTheirEpochOnASlowLink) {
 TEST(Replica, ALoneSurvivorServesItsHorizonAndNoMore) {
   for (int horizon = 0; horizon <= longest_horizon; ++horizon) {
     const Rig healthy = running_unit(horizon);
-    for (Seat survivor = 0; survivor < replicas_per_unit; ++survivor) {
+    for (ReplicaIndex survivor = 0; survivor < replicas_per_unit; ++survivor) {
       Rig rig = healthy;
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        if (seat != survivor) rig.stall(seat, 1h);
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        if (index != survivor) rig.stall(index, 1h);
       }
       rig.run(100ms, delivers);
-      const Echo echo = next_echo(rig);
+      const ActuatorFeedback feedback = next_echo(rig);
       const Cycle decided = healthy.last_obeyed().cycle;
-      EXPECT_EQ(echo.deputy_commands, horizon) << int{survivor};
-      EXPECT_EQ(echo.accepted_cycle, decided + horizon) << int{survivor};
-      EXPECT_EQ(echo.latch.since, decided + (horizon == 0 ? 3 : 4)) << int{survivor};
+      EXPECT_EQ(feedback.deputy_commands, horizon) << int{survivor};
+      EXPECT_EQ(feedback.accepted_cycle, decided + horizon) << int{survivor};
+      EXPECT_EQ(feedback.latch.since, decided + (horizon == 0 ? 3 : 4)) << int{survivor};
     }
   }
 }
@@ -405,15 +409,15 @@ TEST(Replica, ProposalsThatComeACycleLateStillDecide) {
   Rig rig = running_unit(longest_horizon);
   rig.stall(2, 1h);
   const auto late = [](Rig::Frame& frame) {
-    if (frame.from.seat == leader && joins_replicas(frame)) frame.delay = 10ms;
+    if (frame.from.index == leader && joins_replicas(frame)) frame.delay = 10ms;
     return true;
   };
   rig.run(50ms, late);
   rig.run(100ms, delivers);
-  const Echo echo = next_echo(rig);
+  const ActuatorFeedback feedback = next_echo(rig);
   EXPECT_GT(rig.count(1, Branch::accepted_late), 0);
-  EXPECT_GT(echo.deputy_commands, longest_horizon);
-  EXPECT_EQ(echo.missed_cycles, 0);
+  EXPECT_GT(feedback.deputy_commands, longest_horizon);
+  EXPECT_EQ(feedback.missed_cycles, 0);
 }
 
 TEST(Replica, VotesThatComeACycleLateDeposeNobody) {
@@ -447,10 +451,10 @@ TEST_P(AtEitherHorizon, ATripOfOneCycleLatchesThoughItsCommandsAreLost) {
       }
       return !tripped || rig.now() > *tripped + cut || !frame.to.is_turbine();
     });
-    const Echo echo = next_echo(rig);
-    EXPECT_GT(echo.missed_cycles, 0);
-    EXPECT_EQ(echo.latch.cause, StopCause::overspeed);
-    EXPECT_TRUE(echo.latch.needs_restart());
+    const ActuatorFeedback feedback = next_echo(rig);
+    EXPECT_GT(feedback.missed_cycles, 0);
+    EXPECT_EQ(feedback.latch.cause, StopCause::overspeed);
+    EXPECT_TRUE(feedback.latch.needs_restart());
   }
 }
 
@@ -460,8 +464,8 @@ class CommandWatch {
   void see(const Rig::Frame& frame) {
     const Message message = message_in(frame);
     if (const auto* majority = std::get_if<MajorityCommand>(&message)) {
-      const Seat owner = owner_of(majority->command.epoch);
-      EXPECT_NE(frame.from.seat == owner, majority->cosigner == owner);
+      const ReplicaIndex owner = owner_of(majority->command.epoch);
+      EXPECT_NE(frame.from.index == owner, majority->cosigner == owner);
       compare(majority->command);
     } else if (const auto* solo = std::get_if<SoloCommand>(&message)) {
       if (solo->command.cycle <= solo->decided + longest_horizon) compare(solo->command);
@@ -472,7 +476,7 @@ class CommandWatch {
   void compare(const Command& command) {
     const Command& first = commands_.emplace(command.cycle, command).first->second;
     EXPECT_EQ(command.actuation, first.actuation) << "cycle " << command.cycle.value;
-    EXPECT_EQ(command.formation, first.formation) << "cycle " << command.cycle.value;
+    EXPECT_EQ(command.generation, first.generation) << "cycle " << command.cycle.value;
   }
 
   std::map<Cycle, Command> commands_;
@@ -514,12 +518,12 @@ TEST_P(AtEitherHorizon, NoMixOfLossStallsAndRestartsOfOneReplicaCostsACycle) {
   for (std::uint64_t seed = 0; seed < 60; ++seed) {
     Rig rig = healthy;
     Random random{seed};
-    const auto victim = static_cast<Seat>(seed % replicas_per_unit);
+    const auto victim = static_cast<ReplicaIndex>(seed % replicas_per_unit);
     for (int spell = 0; spell < 5; ++spell) {
       if (random.chance(0.3)) rig.stall(victim, 1us * random.below(12'000));
       if (random.chance(0.1)) rig.restart(victim, true);
       rig.run(1us * random.below(50'000), [&](Rig::Frame& frame) {
-        return (frame.from.seat != victim && frame.to.seat != victim) || random.chance(0.6);
+        return (frame.from.index != victim && frame.to.index != victim) || random.chance(0.6);
       });
       rig.run(1ms * random.below(700), delivers);
     }
@@ -542,15 +546,15 @@ TEST(Replica, DeputiesAndMajoritiesAgreeUnderLossDelayStallsAndRestarts) {
       return !random.chance(trouble);
     };
     for (int step = 0; step < 300; ++step) {
-      const auto seat = static_cast<Seat>(random.below(turbine_seat + 1));
-      if (random.chance(0.2)) rig.stall(seat, 1us * random.below(30'000));
-      if (random.chance(0.005)) rig.restart(seat, true);
+      const auto index = static_cast<ReplicaIndex>(random.below(turbine_node_index + 1));
+      if (random.chance(0.2)) rig.stall(index, 1us * random.below(30'000));
+      if (random.chance(0.005)) rig.restart(index, true);
       rig.run(1us * random.below(10'000), network);
     }
     rig.run(2s, delivers);
-    const Echo echo = next_echo(rig);
-    EXPECT_EQ(echo.cycles_without_majority, 0);
-    deputy_commands += echo.deputy_commands;
+    const ActuatorFeedback feedback = next_echo(rig);
+    EXPECT_EQ(feedback.cycles_without_majority, 0);
+    deputy_commands += feedback.deputy_commands;
   }
   EXPECT_GT(deputy_commands, 500);
 }

@@ -1,14 +1,13 @@
 // A turbine that gets more requests than its book has receipts for.
-#include "unit/revision_log.hpp"
-
 #include <gtest/gtest.h>
 
 #include <map>
 #include <set>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
+#include "core/unit/request_queue.hpp"
+#include "core/unit/revision_log.hpp"
 #include "fuzz/insider.hpp"
-#include "unit/request_desk.hpp"
 
 namespace tidal {
 namespace {
@@ -25,11 +24,11 @@ class Log : public testing::Test {
   // Decides ten requests, each as long before its expiry as can be.
   Requests step() {
     cycle = cycle + 1;
-    turn_to(book, cycle);
+    advance_to(setpoint_state, cycle);
     Requests requests;
     while (requests.size() < 10) {
       taken.push_back(numbered(taken.size() + 1, cycle + limits::request_lifetime_cycles));
-      enrol(book, requests.push_back(taken.back()), cycle);
+      assign_revision(setpoint_state, requests.push_back(taken.back()), cycle);
     }
     return requests;
   }
@@ -37,7 +36,7 @@ class Log : public testing::Test {
   void follow(int cycles) {
     for (; cycles > 0; --cycles) {
       const Requests requests = step();
-      log.extend(book, requests);
+      log.extend(setpoint_state, requests);
       log.forget_old(cycle);
     }
   }
@@ -48,7 +47,7 @@ class Log : public testing::Test {
 
   [[nodiscard]] bool would_repeat_any() const {
     return std::ranges::any_of(taken, [&](const Request& each) {
-      return is_due(book, each, cycle + 1) && log.rules_out(each, book);
+      return is_due(setpoint_state, each, cycle + 1) && log.rules_out(each, setpoint_state);
     });
   }
 
@@ -57,18 +56,18 @@ class Log : public testing::Test {
   }
 
   Cycle cycle{1000};
-  OrderBook book{.version = {.formation = {10}}};
-  RevisionLog log{book};
+  SetpointState setpoint_state{.version = {.generation = {10}}};
+  RevisionLog log{setpoint_state};
   std::vector<Request> taken;
 };
 
 TEST_F(Log, KnowsTheRevisionAndStartOfEachRequestForAsLongAsItMayBeAskedAbout) {
   follow(200);
   EXPECT_FALSE(would_repeat_any());
-  EXPECT_TRUE(log.rules_out(unseen(0), book));
+  EXPECT_TRUE(log.rules_out(unseen(0), setpoint_state));
   for (std::size_t index = 0; index < taken.size(); ++index) {
     const Cycle start{1004 + index / 10};
-    const auto found = log.enrolment_of(taken[index]);
+    const auto found = log.revision_of(taken[index]);
     ASSERT_EQ(found.has_value(), cycle - start <= limits::receipt_kept_cycles) << index;
     EXPECT_TRUE(found ? found->revision == Revision{index + 1} && found->start == start
                       : !log.covers(taken[index]))
@@ -80,8 +79,8 @@ TEST_F(Log, HasNoGapIfTheBookStillHasAllThatItMissed) {
   follow(20);
   miss(2);
   follow(1);
-  EXPECT_TRUE(log.rules_out(unseen(0), book));
-  EXPECT_EQ(log.enrolment_of(taken[200]).value().revision, Revision{201});
+  EXPECT_TRUE(log.rules_out(unseen(0), setpoint_state));
+  EXPECT_EQ(log.revision_of(taken[200]).value().revision, Revision{201});
 }
 
 TEST_F(Log, RulesOutOnlyWhatIsTooNewToLieInItsGap) {
@@ -92,8 +91,8 @@ TEST_F(Log, RulesOutOnlyWhatIsTooNewToLieInItsGap) {
   const Request oldest_beyond_doubt = unseen(limits::request_lifetime_cycles - 2);
   for (int cycles = 0; cycles < 40; ++cycles) {
     EXPECT_FALSE(would_repeat_any());
-    EXPECT_FALSE(log.rules_out(newest_in_doubt, book));
-    EXPECT_TRUE(log.rules_out(oldest_beyond_doubt, book));
+    EXPECT_FALSE(log.rules_out(newest_in_doubt, setpoint_state));
+    EXPECT_TRUE(log.rules_out(oldest_beyond_doubt, setpoint_state));
     follow(1);
   }
 }
@@ -104,24 +103,24 @@ TEST_F(Log, RulesOutNoRepeatInABookThatIsAnyWayAheadOfIt) {
   for (int cycles = 1; cycles < 60; ++cycles) {
     miss(1);
     EXPECT_FALSE(would_repeat_any()) << cycles;
-    EXPECT_EQ(log.rules_out(unseen(1), book), cycles <= 3) << cycles;
+    EXPECT_EQ(log.rules_out(unseen(1), setpoint_state), cycles <= 3) << cycles;
   }
 }
 
 TEST_F(Log, ForgetsWhatANewFormationHasLostThoughItsNumbersAreUsedAgain) {
   follow(20);
-  const OrderBook on_disk = book;
+  const SetpointState on_disk = setpoint_state;
   follow(1);
   const Request lost = taken.back();
   taken.resize(200);
-  book = on_disk;
-  book.version.formation = cycle;
+  setpoint_state = on_disk;
+  setpoint_state.version.generation = cycle;
   EXPECT_FALSE(would_repeat_any());
   taken.resize(300, taken.front());  // so that the next have other numbers
   follow(2);
   EXPECT_FALSE(would_repeat_any());
-  EXPECT_FALSE(log.enrolment_of(lost));
-  EXPECT_EQ(log.enrolment_of(taken[300]).value().revision, Revision{201});
+  EXPECT_FALSE(log.revision_of(lost));
+  EXPECT_EQ(log.revision_of(taken[300]).value().revision, Revision{201});
   EXPECT_EQ(log.setpoints_of(Revision{210}).value().power_limit_w, 310);
 }
 
@@ -148,15 +147,15 @@ TEST_F(Log, KnowsOnlyWhatTheLastRevisionLeftOfACycleWhoseRequestsItMissed) {
 TEST_F(Log, LetsALeaderThatHearsNoVoteProposeOnlyStopsOnceReceiptsWouldBeLost) {
   follow(5);
   miss(3);
-  RequestDesk desk;
+  RequestQueue requests;
   for (std::size_t number = 1000; number < 1005; ++number) {
-    desk.receive(numbered(number, cycle + 45), {}, cycle);
+    requests.receive(numbered(number, cycle + 45), {}, cycle);
   }
-  EXPECT_EQ(desk.due(book, log, cycle + 1, 1000).size(), 2);
+  EXPECT_EQ(requests.due(setpoint_state, log, cycle + 1, 1000).size(), 2);
   for (std::size_t number = 2000; number < 2003; ++number) {
-    desk.receive({RequestId{number}, cycle + 45, {.run = false}}, {}, cycle);
+    requests.receive({RequestId{number}, cycle + 45, {.run = false}}, {}, cycle);
   }
-  const Requests due = desk.due(book, log, cycle + 1, 1000);
+  const Requests due = requests.due(setpoint_state, log, cycle + 1, 1000);
   EXPECT_EQ(due.size(), 3);
   EXPECT_TRUE(std::ranges::all_of(due, is_stop, &Request::change));
 }
@@ -165,8 +164,8 @@ TEST_F(Log, LetsALeaderThatHearsNoVoteProposeOnlyStopsOnceReceiptsWouldBeLost) {
 class BusyUnit {
  public:
   void send(const Request& request) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      unit.make(Forge{.from = Insider::gateway_id, .to = seat, .message = request});
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      unit.make(Forge{.from = Insider::gateway_id, .to = index, .message = request});
     }
   }
 
@@ -213,10 +212,11 @@ class BusyUnit {
     const auto* proposal = std::get_if<Proposal>(&message);
     if (proposal == nullptr || proposal->epoch < epoch_) return;
     epoch_ = proposal->epoch;
-    const OrderBook& book = proposal->base.book;
-    Revision revision = book.last_without_receipt();
+    const SetpointState& setpoint_state = proposal->base.setpoint_state;
+    Revision revision = setpoint_state.last_without_receipt();
     history.erase(history.upper_bound(revision), history.end());
-    for (const Receipt& receipt : book.receipts) history[revision = revision + 1] = receipt.request;
+    for (const Receipt& receipt : setpoint_state.receipts)
+      history[revision = revision + 1] = receipt.request;
   }
 
   std::size_t sent_ = 0;
@@ -237,13 +237,13 @@ TEST(ABusyUnit, AppliesNoRepeatThroughPausesTakeoversAndColdStarts) {
     BusyUnit busy;
     Random random{seed};
     for (int fault = 0; fault < 40; ++fault) {
-      const auto seat = static_cast<Seat>(random.below(replicas_per_unit));
+      const auto index = static_cast<ReplicaIndex>(random.below(replicas_per_unit));
       if (random.chance(0.05)) {
-        for (Seat each = 0; each < replicas_per_unit; ++each) busy.unit.make(Restart{each});
+        for (ReplicaIndex each = 0; each < replicas_per_unit; ++each) busy.unit.make(Restart{each});
       } else if (random.chance(0.1)) {
-        busy.unit.make(Restart{seat});
+        busy.unit.make(Restart{index});
       } else {
-        busy.unit.stall(seat, 1ms * random.below(120));
+        busy.unit.stall(index, 1ms * random.below(120));
       }
       busy.run(1 + static_cast<int>(random.below(20)));
     }

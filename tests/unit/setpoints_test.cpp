@@ -2,10 +2,10 @@
 
 #include <set>
 
+#include "core/unit/request_queue.hpp"
+#include "core/unit/setpoint_state.hpp"
+#include "core/unit/state_machine.hpp"
 #include "fuzz/insider.hpp"
-#include "unit/order_book.hpp"
-#include "unit/request_desk.hpp"
-#include "unit/step.hpp"
 
 namespace tidal {
 namespace {
@@ -14,110 +14,111 @@ Request limit(std::uint64_t id, std::int32_t power_w, std::uint64_t expiry) {
   return {RequestId{id}, Cycle{expiry}, {.power_limit_w = power_w}};
 }
 
-TEST(OrderBook, PutsARevisionInForceAtItsStartAndNotBefore) {
-  OrderBook book;
-  enrol(book, limit(1, 1000, 120), Cycle{100});
-  enrol(book, {RequestId{2}, Cycle{120}, {.run = false}}, Cycle{101});
-  turn_to(book, Cycle{102});
-  EXPECT_EQ(book.in_force, Orders{});
-  turn_to(book, Cycle{103});
-  EXPECT_EQ(book.revision_in_force(), Revision{1});
-  EXPECT_EQ(book.in_force.setpoints, (Setpoints{.power_limit_w = 1000}));
-  turn_to(book, Cycle{9000});
-  EXPECT_EQ(book.in_force.setpoints, (Setpoints{.power_limit_w = 1000, .run = false}));
+TEST(SetpointState, PutsARevisionInForceAtItsStartAndNotBefore) {
+  SetpointState setpoint_state;
+  assign_revision(setpoint_state, limit(1, 1000, 120), Cycle{100});
+  assign_revision(setpoint_state, {RequestId{2}, Cycle{120}, {.run = false}}, Cycle{101});
+  advance_to(setpoint_state, Cycle{102});
+  EXPECT_EQ(setpoint_state.in_force, Orders{});
+  advance_to(setpoint_state, Cycle{103});
+  EXPECT_EQ(setpoint_state.revision_in_force(), Revision{1});
+  EXPECT_EQ(setpoint_state.in_force.setpoints, (Setpoints{.power_limit_w = 1000}));
+  advance_to(setpoint_state, Cycle{9000});
+  EXPECT_EQ(setpoint_state.in_force.setpoints, (Setpoints{.power_limit_w = 1000, .run = false}));
 }
 
-TEST(OrderBook, AppliesARequestOnceThoughItComesInEveryCycle) {
-  OrderBook book;
+TEST(SetpointState, AppliesARequestOnceThoughItComesInEveryCycle) {
+  SetpointState setpoint_state;
   for (Cycle cycle; cycle < Cycle{1000}; cycle = cycle + 1) {
-    turn_to(book, cycle);
-    enrol(book, limit(1, 1000, 500), cycle);
+    advance_to(setpoint_state, cycle);
+    assign_revision(setpoint_state, limit(1, 1000, 500), cycle);
   }
-  EXPECT_EQ(book.version.revision, Revision{1});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{1});
 }
 
-TEST(OrderBook, TakesNothingExpiredOrOutOfRange) {
+TEST(SetpointState, TakesNothingExpiredOrOutOfRange) {
   const StateMachine machine{.ratings = {.power_w = 300'000}};
   Inputs inputs{.sample = {Cycle{100}}};
   inputs.requests.push_back(limit(1, 1000, 99));
   inputs.requests.push_back(limit(2, -1, 120));
   inputs.requests.push_back(limit(3, 300'001, 120));
   inputs.requests.push_back({RequestId{4}, Cycle{120}, {.speed_limit_urad_s = 1}});
-  EXPECT_EQ(machine.step({}, {}, inputs).book.version.revision, Revision{0});
+  EXPECT_EQ(machine.step({}, {}, inputs).setpoint_state.version.revision, Revision{0});
   inputs.requests.push_back(limit(5, 300'000, 120));
-  EXPECT_EQ(machine.step({}, {}, inputs).book.version.revision, Revision{1});
+  EXPECT_EQ(machine.step({}, {}, inputs).setpoint_state.version.revision, Revision{1});
 }
 
-TEST(OrderBook, DropsItsOldestReceiptsToTakeMoreAndSoTakesAStopWhenFull) {
-  OrderBook book;
+TEST(SetpointState, DropsItsOldestReceiptsToTakeMoreAndSoTakesAStopWhenFull) {
+  SetpointState setpoint_state;
   Cycle cycle;
   for (std::uint64_t id = 1; cycle < Cycle{50}; cycle = cycle + 1) {
-    turn_to(book, cycle);
-    for (int nth = 0; nth < 12; ++nth) enrol(book, limit(id++, 1000, cycle.value), cycle);
+    advance_to(setpoint_state, cycle);
+    for (int nth = 0; nth < 12; ++nth)
+      assign_revision(setpoint_state, limit(id++, 1000, cycle.value), cycle);
   }
-  turn_to(book, cycle);
-  enrol(book, {RequestId{999}, cycle, {.run = false}}, cycle);
-  EXPECT_EQ(enrolment_of(book, RequestId{999}).value().revision, Revision{601});
-  EXPECT_TRUE(enrolment_of(book, RequestId{570}));
-  EXPECT_FALSE(enrolment_of(book, RequestId{569}));
-  EXPECT_EQ(book.dropped_start, Cycle{50});
+  advance_to(setpoint_state, cycle);
+  assign_revision(setpoint_state, {RequestId{999}, cycle, {.run = false}}, cycle);
+  EXPECT_EQ(revision_of(setpoint_state, RequestId{999}).value().revision, Revision{601});
+  EXPECT_TRUE(revision_of(setpoint_state, RequestId{570}));
+  EXPECT_FALSE(revision_of(setpoint_state, RequestId{569}));
+  EXPECT_EQ(setpoint_state.dropped_start, Cycle{50});
 }
 
 class Desk : public testing::Test {
  protected:
-  Desk() { desk.receive(request, NodeId::gateway(0), Cycle{1000}); }
+  Desk() { requests.receive(request, NodeId::gateway(0), Cycle{1000}); }
 
   std::optional<Outcome> outcome_at(std::uint64_t cycle) {
-    keeper.keep(book, Cycle{cycle});
+    persister.keep(setpoint_state, Cycle{cycle});
     Outbox outbox;
-    desk.answer(keeper, outbox);
+    requests.answer(persister, outbox);
     const Outbox::Letter* letter = outbox.next();
     if (letter == nullptr) return std::nullopt;
     return std::get<Answer>(letter->message).outcome;
   }
 
   const Request request = limit(1, 1000, 1020);
-  OrderBook book{.version = {.formation = {10}}};
-  BookKeeper keeper{OrderBook{}};
-  RequestDesk desk;
+  SetpointState setpoint_state{.version = {.generation = {10}}};
+  SetpointPersister persister{SetpointState{}};
+  RequestQueue requests;
 };
 
 TEST_F(Desk, SaysOnDiskOnlyAfterTheSync) {
-  enrol(book, request, Cycle{1001});
+  assign_revision(setpoint_state, request, Cycle{1001});
   EXPECT_EQ(outcome_at(1001), std::nullopt);
-  ASSERT_NE(keeper.next_save(), nullptr);
+  ASSERT_NE(persister.next_save(), nullptr);
   EXPECT_EQ(outcome_at(1025), std::nullopt);
-  keeper.save_finished(true);
+  persister.save_finished(true);
   EXPECT_EQ(outcome_at(1026), Outcome::on_disk);
 }
 
 TEST_F(Desk, TellsTheNewestSetpointsThoughTheyAreNotYetInForce) {
-  enrol(book, request, Cycle{1001});
-  keeper.keep(book, Cycle{1001});
-  keeper.next_save();
-  keeper.save_finished(true);
+  assign_revision(setpoint_state, request, Cycle{1001});
+  persister.keep(setpoint_state, Cycle{1001});
+  persister.next_save();
+  persister.save_finished(true);
   Outbox outbox;
-  desk.answer(keeper, outbox);
-  const Edition newest = std::get<Answer>(outbox.next()->message).newest;
-  EXPECT_EQ(newest.version, book.version);
+  requests.answer(persister, outbox);
+  const VersionedSetpoints newest = std::get<Answer>(outbox.next()->message).newest;
+  EXPECT_EQ(newest.version, setpoint_state.version);
   EXPECT_EQ(newest.setpoints.power_limit_w, 1000);
 }
 
 TEST_F(Desk, DoesNotTrustABookThatItOnlyRead) {
-  enrol(book, request, Cycle{1001});
-  keeper = BookKeeper{book};
+  assign_revision(setpoint_state, request, Cycle{1001});
+  persister = SetpointPersister{setpoint_state};
   EXPECT_EQ(outcome_at(1002), std::nullopt);
 }
 
 TEST_F(Desk, OwnsUpToAFailedSaveAndTriesAgainLater) {
-  enrol(book, request, Cycle{1001});
+  assign_revision(setpoint_state, request, Cycle{1001});
   outcome_at(1001);
-  keeper.next_save();
-  keeper.save_finished(false);
+  persister.next_save();
+  persister.save_finished(false);
   EXPECT_EQ(outcome_at(1002), Outcome::disk_failed);
-  EXPECT_EQ(keeper.next_save(), nullptr);
+  EXPECT_EQ(persister.next_save(), nullptr);
   outcome_at(1020);
-  EXPECT_NE(keeper.next_save(), nullptr);
+  EXPECT_NE(persister.next_save(), nullptr);
 }
 
 TEST_F(Desk, RefusesOnlyOnceTheExpiryIsPast) {
@@ -126,19 +127,20 @@ TEST_F(Desk, RefusesOnlyOnceTheExpiryIsPast) {
 }
 
 TEST_F(Desk, CannotRefuseOnceAReceiptMightHaveBeenDropped) {
-  enrol(book, limit(2, 1000, 970), Cycle{970});  // the first cycle in which it could be taken
-  turn_to(book, Cycle{1054});
+  assign_revision(setpoint_state, limit(2, 1000, 970),
+                  Cycle{970});  // the first cycle in which it could be taken
+  advance_to(setpoint_state, Cycle{1054});
   EXPECT_EQ(outcome_at(1054), Outcome::forgotten);
 }
 
 TEST_F(Desk, StillRefusesIfTheDroppedReceiptsAreTooOldToBeItsOwn) {
-  enrol(book, limit(2, 1000, 969), Cycle{969});
-  turn_to(book, Cycle{1054});
+  assign_revision(setpoint_state, limit(2, 1000, 969), Cycle{969});
+  advance_to(setpoint_state, Cycle{1054});
   EXPECT_EQ(outcome_at(1054), Outcome::expired);
 }
 
 TEST_F(Desk, CannotRefuseWhatAnEarlierFormationMightHaveApplied) {
-  book.version.formation = {1010};
+  setpoint_state.version.generation = {1010};
   EXPECT_EQ(outcome_at(1021), Outcome::forgotten);
 }
 
@@ -158,8 +160,8 @@ TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
     };
     unit.run(5ms);
     for (int cycle = 0; cycle < 12; ++cycle) {
-      if (cycle == 6) unit.make(Mute{turbine_seat});
-      if (cycle == 6 + gap) unit.make(Mute{turbine_seat});
+      if (cycle == 6) unit.make(Mute{turbine_node_index});
+      if (cycle == 6 + gap) unit.make(Mute{turbine_node_index});
       const Cycle now = unit.rig().last_obeyed().cycle;
       for (std::size_t nth = 0; nth < limits::requests_per_cycle; ++nth) {
         const Request request{.id = RequestId{++sent},
@@ -167,8 +169,8 @@ TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
                               .change = {1000, reference_model.speed_urad_s, false, now},
                               .seen = Revision{1},
                               .key = KeyCheck{}};
-        for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-          unit.make(Forge{.from = Insider::gateway_id, .to = seat, .message = request});
+        for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+          unit.make(Forge{.from = Insider::gateway_id, .to = index, .message = request});
         }
       }
       unit.run(10ms, measure);

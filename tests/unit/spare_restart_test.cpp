@@ -2,9 +2,9 @@
 // must not give one up before it knows who holds the seat.
 #include <gtest/gtest.h>
 
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
-#include "unit/spare_monitor.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/unit/spare_monitor.hpp"
 
 namespace tidal {
 namespace {
@@ -18,7 +18,7 @@ class RestartedSpare : public testing::Test {
     for (int round = 0; round < 2; ++round) {
       now_ += 10ms;
       monitor_.receive(replica_.seal(NodeId::monitor(spare), TimeOnly{}, now_).bytes, now_);
-      while (const auto greeting = monitor_.transmit(now_)) replica_.open(greeting->bytes, now_);
+      while (const auto challenge = monitor_.transmit(now_)) replica_.open(challenge->bytes, now_);
     }
   }
 
@@ -32,7 +32,7 @@ class RestartedSpare : public testing::Test {
   const std::array<Instance, 2> here_{{{place, spare}, {NodeId::monitor(spare), spare}}};
   const Keyring keyring_ = keyring_of(here_, schedule_, {});
   LocalTime now_;
-  SpareMonitor monitor_{monitor_charter_of(spare, schedule_, keyring_), Incarnation{1},
+  SpareMonitor monitor_{monitor_node_config_of(spare, schedule_, keyring_), Incarnation{1},
                         std::array{place}, now_};
   Endpoint replica_{place, Incarnation{2}, schedule_.timing_fingerprint,
                     peers_of(here_[0], schedule_, keyring_)};
@@ -41,7 +41,7 @@ class RestartedSpare : public testing::Test {
 TEST_F(RestartedSpare, KeepsAPlaceHoweverLongItsReplicaTakesToSayThatItHoldsIt) {
   EXPECT_TRUE(runs_it_after(1min));
   Assignment saved{Cycle{7}, replica_.assignment(0).hosts};
-  saved.hosts[place.seat] = spare;
+  saved.hosts[place.index] = spare;
   replica_.adopt(0, saved);
   let_the_replica_call();
   EXPECT_TRUE(runs_it_after(1min));

@@ -1,10 +1,10 @@
 // What a request may ask beyond its values, and how a full book bears up.
 #include <gtest/gtest.h>
 
-#include "control/shipped_laws.hpp"
-#include "unit/founding.hpp"
-#include "unit/order_book.hpp"
-#include "unit/request_desk.hpp"
+#include "core/control/shipped_laws.hpp"
+#include "core/unit/cold_start.hpp"
+#include "core/unit/request_queue.hpp"
+#include "core/unit/setpoint_state.hpp"
 
 namespace tidal {
 namespace {
@@ -20,7 +20,7 @@ class Terms : public testing::Test {
     return {.id = RequestId{++requests},
             .expiry = cycle + 45,
             .change = change,
-            .known_stop = book.last_stop};
+            .known_stop = setpoint_state.last_stop};
   }
 
   Request if_unchanged(const Change& change, std::uint64_t seen) {
@@ -31,21 +31,21 @@ class Terms : public testing::Test {
 
   // One cycle, with these requests newly at the desk.
   void step(std::initializer_list<Request> arrivals = {}) {
-    for (const Request& each : arrivals) desk.receive(each, NodeId::gateway(0), cycle);
+    for (const Request& each : arrivals) queue.receive(each, NodeId::gateway(0), cycle);
     cycle = cycle + 1;
-    const auto due = desk.due(book, keeper.log(), cycle, limits::datagram_bytes);
-    turn_to(book, cycle);
-    for (const Request& each : due) enrol(book, each, cycle);
-    keeper.keep(book, cycle, due);
+    const auto due = queue.due(setpoint_state, persister.log(), cycle, limits::datagram_bytes);
+    advance_to(setpoint_state, cycle);
+    for (const Request& each : due) assign_revision(setpoint_state, each, cycle);
+    persister.keep(setpoint_state, cycle, due);
   }
 
   void save() {
-    if (keeper.next_save() != nullptr) keeper.save_finished(true);
+    if (persister.next_save() != nullptr) persister.save_finished(true);
   }
 
   std::optional<Answer> answer_to(const Request& asked) {
     Outbox outbox;
-    desk.answer(keeper, outbox);
+    queue.answer(persister, outbox);
     for (Outbox::Letter* letter = nullptr; (letter = outbox.next()) != nullptr;
          letter->to.clear()) {
       const auto& answer = std::get<Answer>(letter->message);
@@ -55,20 +55,20 @@ class Terms : public testing::Test {
   }
 
   Cycle start_of(const Request& asked) const {
-    return enrolment_of(book, asked.id).value_or(Enrolment{}).start;
+    return revision_of(setpoint_state, asked.id).value_or(AssignedRevision{}).start;
   }
 
   std::uint64_t requests = 0;
   Cycle cycle{1000};
-  OrderBook book{.version = {.formation = {10}}};
-  BookKeeper keeper{OrderBook{}};
-  RequestDesk desk;
+  SetpointState setpoint_state{.version = {.generation = {10}}};
+  SetpointPersister persister{SetpointState{}};
+  RequestQueue queue;
 };
 
 TEST_F(Terms, OfTwoEditsOfOneValueInOneCycleTheSecondIsAConflict) {
   const Request second = if_unchanged({.power_limit_w = 2000}, 0);
   step({if_unchanged(power, 0), second});
-  EXPECT_EQ(book.newest().setpoints.power_limit_w, 1000);
+  EXPECT_EQ(setpoint_state.newest().setpoints.power_limit_w, 1000);
   EXPECT_FALSE(answer_to(second)) << "a power cut could still undo the first";
   save();
   const Answer answer = answer_to(second).value();
@@ -79,7 +79,7 @@ TEST_F(Terms, OfTwoEditsOfOneValueInOneCycleTheSecondIsAConflict) {
 TEST_F(Terms, AnEditOfAnotherValueIsNoConflict) {
   step({if_unchanged(power, 0), if_unchanged(speed, 0)});
   step({if_unchanged({.tuning = {200}}, 0), if_unchanged(power, 1)});
-  EXPECT_EQ(book.version.revision, Revision{4});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{4});
 }
 
 TEST_F(Terms, AConflictStandsThoughTheValueGoesBack) {
@@ -95,18 +95,18 @@ TEST_F(Terms, AConflictStandsThoughTheUnitFormsAgainWithoutTheOtherChange) {
   step({request({.power_limit_w = 5}), stale});
   save();
   ASSERT_EQ(answer_to(stale).value().outcome, Outcome::conflict);
-  book = {.version = {.formation = cycle}};
+  setpoint_state = {.version = {.generation = cycle}};
   step({stale});
   EXPECT_EQ(start_of(stale), Cycle{});
 }
 
 TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
-  book = {.version = {.formation = cycle}};
+  setpoint_state = {.version = {.generation = cycle}};
   cycle = cycle + 2 * limits::request_lifetime_cycles;
   Request informed = if_unchanged(power, 0);
   Request uninformed = if_unchanged(power, 0);
-  informed.key = KeyCheck{.shared_until = book.version.formation};
-  uninformed.key = KeyCheck{.shared_until = book.version.formation - 1};
+  informed.key = KeyCheck{.shared_until = setpoint_state.version.generation};
+  uninformed.key = KeyCheck{.shared_until = setpoint_state.version.generation - 1};
   step({request({.power_limit_w = 5}), informed});
   save();
   EXPECT_EQ(answer_to(informed).value().outcome, Outcome::conflict);
@@ -115,11 +115,11 @@ TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
 }
 
 TEST_F(Terms, NoKeyIsTakenThatMayHaveMetAConflictBeforeTheUnitFormed) {
-  book = {.version = {.formation = cycle}};
+  setpoint_state = {.version = {.generation = cycle}};
   cycle = cycle + 2 * limits::request_lifetime_cycles;
   Request conditional = if_unchanged(power, 0);
   Request plain = request(speed);
-  conditional.key = plain.key = KeyCheck{.shared_until = book.version.formation - 1};
+  conditional.key = plain.key = KeyCheck{.shared_until = setpoint_state.version.generation - 1};
   step({conditional, plain});
   EXPECT_EQ(start_of(conditional), Cycle{});
   EXPECT_NE(start_of(plain), Cycle{});
@@ -165,10 +165,10 @@ TEST_F(Terms, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
 TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
   int stops = 0;
   for (int round = 0; round < 200; ++round) {
-    for (int count = 0; count < 4; ++count) desk.receive(request({.run = true}), {}, cycle);
+    for (int count = 0; count < 4; ++count) queue.receive(request({.run = true}), {}, cycle);
     Request urgent = if_unchanged(stop, 0);
     urgent.start = cycle + 20;
-    const bool runs = book.newest().setpoints.run;
+    const bool runs = setpoint_state.newest().setpoints.run;
     round % 7 == 6 ? step({urgent}) : step();
     if (round % 7 == 6 && runs) {
       ASSERT_EQ(start_of(urgent), cycle + limits::start_lead_cycles) << round;
@@ -187,7 +187,7 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPassed) {
   step({timed});
   step({queued, request(stop)});
   while (cycle <= queued.expiry) step({timed, queued});  // as their gateway repeats them
-  EXPECT_FALSE(book.newest().setpoints.run);
+  EXPECT_FALSE(setpoint_state.newest().setpoints.run);
   EXPECT_EQ(answer_to(timed).value().outcome, Outcome::stopped_since);
 }
 
@@ -198,14 +198,14 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullDesk) {
   for (std::size_t count = 1; count < limits::waiting_requests; ++count) {
     Request later = request(power);
     later.start = cycle + 30;
-    desk.receive(later, {}, cycle);
+    queue.receive(later, {}, cycle);
   }
   const Request halt = request(stop);
   step({halt});
   save();
   ASSERT_EQ(answer_to(halt).value().outcome, Outcome::on_disk);
   while (cycle <= timed.expiry) step({timed});
-  EXPECT_FALSE(book.newest().setpoints.run);
+  EXPECT_FALSE(setpoint_state.newest().setpoints.run);
 }
 
 TEST_F(Terms, ASecondStopOutdatesOrdersAndRestartsThatKnewOnlyTheFirst) {
@@ -214,16 +214,16 @@ TEST_F(Terms, ASecondStopOutdatesOrdersAndRestartsThatKnewOnlyTheFirst) {
   const Request restart = request({.release_stop = Cycle{900}});
   step({request(stop)});
   step({run, restart});
-  EXPECT_EQ(book.version.revision, Revision{2});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{2});
 }
 
 TEST_F(Terms, AStopThatWasLostWithItsDisksIsNotTakenForALaterOneOfTheSameRevision) {
   step({request(stop)});
   const Request run = request({.run = true});
-  book = {.version = {.formation = cycle}};
+  setpoint_state = {.version = {.generation = cycle}};
   step({request(stop)});
   step({run});
-  EXPECT_FALSE(book.newest().setpoints.run);
+  EXPECT_FALSE(setpoint_state.newest().setpoints.run);
 }
 
 TEST_F(Terms, AnOrderToRunIsNotRefusedWhileABetterInformedAttemptCouldBeTaken) {
@@ -239,7 +239,7 @@ TEST_F(Terms, ARepeatOfAStopDoesNotCancelALaterOrderToRun) {
   save();
   ASSERT_TRUE(answer_to(earlier));
   step({request({.run = true}), earlier});
-  EXPECT_TRUE(book.newest().setpoints.run);
+  EXPECT_TRUE(setpoint_state.newest().setpoints.run);
 }
 
 // As the hottest turbine is asked, when a cycle is 25 ms.
@@ -256,14 +256,15 @@ TEST_F(Terms, ACrowdedBookStillAppliesEachRequestOnce) {
   std::vector<Request> all;
   for (int count = 0; count < 300; ++count) {
     cycle = cycle + 1;
-    turn_to(book, cycle);
+    advance_to(setpoint_state, cycle);
     all.push_back({RequestId{++requests}, cycle + limits::request_lifetime_cycles, power});
     for (const Request& each : all) {
-      if (keeper.log().rules_out(each, book)) enrol(book, each, cycle);
+      if (persister.log().rules_out(each, setpoint_state))
+        assign_revision(setpoint_state, each, cycle);
     }
-    keeper.keep(book, cycle);
+    persister.keep(setpoint_state, cycle);
   }
-  EXPECT_EQ(book.version.revision.value, all.size());
+  EXPECT_EQ(setpoint_state.version.revision.value, all.size());
 }
 
 TEST_F(Terms, AKeyIsNotTakenFromAGatewayThatMissedAnothersLoneWork) {
@@ -278,7 +279,7 @@ TEST_F(Terms, AKeyIsNotTakenFromAGatewayThatMissedAnothersLoneWork) {
   step({unaware});
   EXPECT_EQ(answer_to(unaware).value().outcome, Outcome::unchecked);
   step({keyed(1, cycle), unaware});
-  EXPECT_EQ(book.version.revision, Revision{3});
+  EXPECT_EQ(setpoint_state.version.revision, Revision{3});
 }
 
 TEST(AChange, IsInvalidIfNoLawTakesItsParameters) {
@@ -294,10 +295,10 @@ TEST(AChange, IsInvalidIfNoLawTakesItsParameters) {
 
 TEST_F(Terms, SavedParametersAreNotHandedToALawThatMeansOthers) {
   step({request({.power_limit_w = 5, .tuning = {200}, .tuned_for = LawFamily{1}})});
-  EXPECT_EQ(book.newest().setpoints.tuning_for(LawFamily{1}), Tuning{200});
-  EXPECT_EQ(book.newest().setpoints.tuning_for(LawFamily{2}), Tuning{});
+  EXPECT_EQ(setpoint_state.newest().setpoints.tuning_for(LawFamily{1}), Tuning{200});
+  EXPECT_EQ(setpoint_state.newest().setpoints.tuning_for(LawFamily{2}), Tuning{});
   step({request({.tuning = {0, 7}, .tuned_for = LawFamily{2}})});
-  EXPECT_EQ(book.newest().setpoints,
+  EXPECT_EQ(setpoint_state.newest().setpoints,
             (Setpoints{.power_limit_w = 5, .tuning = {0, 7}, .tuned_for = LawFamily{2}}));
 }
 

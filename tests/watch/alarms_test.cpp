@@ -1,11 +1,11 @@
 // Two gateways that watch 400 scripted turbines, and share their marks.
 #include <gmock/gmock.h>
 
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "gateway/alarms/alarm_list.hpp"
 #include "gateway/alarms/lookout.hpp"
 #include "gateway/survey/frame.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -40,7 +40,7 @@ class Alarms : public testing::Test {
 
   [[nodiscard]] Cycle cycle() const { return Cycle{1000} + now.time_since_epoch() / 10ms; }
   [[nodiscard]] HostId host_of(NodeId id) const {
-    return schedule.units[id.unit].replicas[id.seat].host;
+    return schedule.units[id.unit].replicas[id.index].host;
   }
   [[nodiscard]] bool is_alive(NodeId id) const {
     return !dead_hosts.contains(host_of(id)) && !dead_replicas.contains(id);
@@ -48,25 +48,25 @@ class Alarms : public testing::Test {
   [[nodiscard]] Survey survey() const { return survey_of(posts[0].view, schedule, now, {}); }
 
   [[nodiscard]] Report report_of(TurbineId turbine) const {
-    Report report{.cycle = cycle(), .role = Role::following, .sure = true};
+    Report report{.cycle = cycle(), .role = Role::following, .synchronized = true};
     int alive = 0;
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      report.membership.members[seat].present = is_alive({turbine, seat});
-      alive += is_alive({turbine, seat}) ? 1 : 0;
-      if (host_of({turbine, seat}) == drained) report.membership.drain.seat = seat;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      report.membership.members[index].present = is_alive({turbine, index});
+      alive += is_alive({turbine, index}) ? 1 : 0;
+      if (host_of({turbine, index}) == drained) report.membership.drain.index = index;
     }
-    report.sample.cycle = report.sample.echo.accepted_cycle = plant_died.value_or(cycle());
-    report.sample.echo.latch = latches[turbine];
-    report.sample.echo.released_stops = released[turbine];
-    report.whole = alive >= 2 && !plant_died;
-    if (report.whole) report.decided = cycle();
+    report.sample.cycle = report.sample.feedback.accepted_cycle = plant_died.value_or(cycle());
+    report.sample.feedback.latch = latches[turbine];
+    report.sample.feedback.released_stops = released[turbine];
+    report.reintegrated = alive >= 2 && !plant_died;
+    if (report.reintegrated) report.decided = cycle();
     return report;
   }
 
   void survey_from(Post& post, std::uint16_t index) {
     for (TurbineId turbine = 0; turbine < 400; ++turbine) {
       const Report report = report_of(turbine);
-      for (NodeId id{turbine}; id.is_replica(); ++id.seat) {
+      for (NodeId id{turbine}; id.is_replica(); ++id.index) {
         if (!is_alive(id) || post.deaf_to.contains(host_of(id))) continue;
         post.view.hear(id, report, now);
         if (latches[turbine].is_set()) post.lookout.hear_of_stop(turbine, latches[turbine]);
@@ -204,7 +204,7 @@ TEST_F(Alarms, FrequentStopsAreOneAlarmHoweverTheyAreSpread) {
 }
 
 TEST_F(Alarms, AFrameShowsNoValueThatIsHalfASecondOld) {
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) dead_replicas.insert({5, seat});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) dead_replicas.insert({5, index});
   run(400ms);
   const Json frame =
       Json::parse(frame_json(survey_of(posts[0].view, schedule, now - 100ms, {}), "0"));

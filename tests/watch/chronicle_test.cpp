@@ -35,7 +35,7 @@ class TheChronicle : public testing::Test {
       });
       gateway.advance(now());
       while (const auto datagram = gateway.transmit(now())) {
-        rig.deliver(datagram->to.seat, datagram->bytes);
+        rig.deliver(datagram->to.index, datagram->bytes);
       }
       if (now().time_since_epoch() % 100ms != 0ms) continue;
       history.record(chronicle.take(survey_of(gateway.view(), Rig::schedule(), now(), utc())));
@@ -51,7 +51,7 @@ class TheChronicle : public testing::Test {
   }
 
   Rig rig;
-  Gateway gateway{gateway_charter_of(0, Rig::schedule(), Rig::site_key), Incarnation{77}};
+  Gateway gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key), Incarnation{77}};
   Chronicle chronicle;
   History history{""};
   bool takes_commands = true;
@@ -99,7 +99,7 @@ TEST_F(TheChronicle, TellsOfAStopThatWasRiddenThroughButKeepsNoRecording) {
 TEST_F(TheChronicle, TakesNoStopThatLatchesForARestart) {
   takes_commands = false;
   run(300ms);
-  const Latch riding = gateway.view().turbine(Rig::unit, now()).sample.echo.latch;
+  const Latch riding = gateway.view().turbine(Rig::unit, now()).sample.feedback.latch;
   ASSERT_TRUE(riding.recoverable);
   run(3s);
   ASSERT_EQ(events("stop").size(), 1U);
@@ -116,7 +116,7 @@ TEST_F(TheChronicle, TakesNoStopThatLatchesForARestart) {
 
 TEST_F(TheChronicle, HasEveryCycleAroundAStopThatNoReplicaLivedToSee) {
   const Judged last = rig.last_obeyed();
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) rig.stall(seat, 1h);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) rig.stall(index, 1h);
   run(30s);
   rig.restart(2, false);
   run(10s);

@@ -1,8 +1,8 @@
-#include "wire/endpoint.hpp"
-
 #include <gtest/gtest.h>
 
 #include <vector>
+
+#include "core/wire/endpoint.hpp"
 
 namespace tidal {
 namespace {
@@ -21,7 +21,7 @@ class Link : public testing::Test {
  protected:
   Packet from(Endpoint& sender, NodeId to) {
     now += 10ms;
-    const Bytes bytes = sender.seal(to, Standing{}, now).bytes;
+    const Bytes bytes = sender.seal(to, Heartbeat{}, now).bytes;
     return {bytes.begin(), bytes.end()};
   }
   Packet to_bob() { return from(alice, bob_id); }
@@ -30,8 +30,8 @@ class Link : public testing::Test {
   void shake_hands() {
     bob_takes(to_bob());
     for (int round = 0; round < 2; ++round) {
-      while (const auto greeting = bob.next_greeting(now)) alice.open(greeting->bytes, now);
-      while (const auto greeting = alice.next_greeting(now)) bob.open(greeting->bytes, now);
+      while (const auto challenge = bob.next_challenge(now)) alice.open(challenge->bytes, now);
+      while (const auto challenge = alice.next_challenge(now)) bob.open(challenge->bytes, now);
     }
   }
 
@@ -45,8 +45,8 @@ TEST_F(Link, DeliversOnlyAfterOneExchangeOfGreetings) {
   shake_hands();
   EXPECT_TRUE(bob_takes(to_bob()));
   EXPECT_NE(alice.open(from(bob, alice_id), now), nullptr);
-  EXPECT_FALSE(alice.next_greeting(now));
-  EXPECT_FALSE(bob.next_greeting(now));
+  EXPECT_FALSE(alice.next_challenge(now));
+  EXPECT_FALSE(bob.next_challenge(now));
 }
 
 TEST_F(Link, UsesTheNewestFormatOfBothEndsThroughARollbackAndAnUpgrade) {
@@ -61,7 +61,7 @@ TEST_F(Link, UsesTheNewestFormatOfBothEndsThroughARollbackAndAnUpgrade) {
     EXPECT_EQ(header.format, build.newest);
     const Delivery* frame = bob.open(packet, now);
     ASSERT_NE(frame, nullptr);
-    EXPECT_TRUE(std::holds_alternative<Standing>(frame->message));
+    EXPECT_TRUE(std::holds_alternative<Heartbeat>(frame->message));
   }
 }
 
@@ -108,7 +108,7 @@ TEST_F(Link, RefusesTheWrongKeyWithoutAnswering) {
   alice = start(alice_id, 11, Hash{1}, LinkKey{2});
   EXPECT_FALSE(bob_takes(to_bob()));
   EXPECT_EQ(bob.traffic().forged, 1);
-  EXPECT_FALSE(bob.next_greeting(now));
+  EXPECT_FALSE(bob.next_challenge(now));
 }
 
 TEST_F(Link, RefusesANodeWithAnotherSchedule) {
@@ -181,7 +181,7 @@ TEST_F(Move, IsFollowedOnceTheNewMachineHasProvedItselfAndNoReplayUndoesIt) {
   now += 1s;
   start_alice(12, new_address);
   EXPECT_FALSE(bob_takes(to_bob()));
-  EXPECT_EQ(bob.next_greeting(now)->address, new_address);
+  EXPECT_EQ(bob.next_challenge(now)->address, new_address);
   EXPECT_EQ(where_bob_sends(), old_address);
   shake_hands();
   EXPECT_EQ(where_bob_sends(), new_address);
@@ -205,7 +205,7 @@ TEST_F(Link, DoesNotPassOnAFloodOfOldFrames) {
   for (int copy = 0; copy < 1000; ++copy) {
     now += 10us;
     bob_takes(old);
-    while (bob.next_greeting(now)) ++greetings;
+    while (bob.next_challenge(now)) ++greetings;
   }
   EXPECT_EQ(greetings, 5);
 }
@@ -227,7 +227,7 @@ TEST(ACandidate, IsNeitherDeliveredNorBelievedUntilItIsGivenTheSeat) {
                 .key = {static_cast<std::uint8_t>(host + own)},
                 .host = host,
                 .own_host = own,
-                .holds_at_first = !on_spare,
+                .initially_assigned = !on_spare,
                 .is_on_spare = on_spare};
   };
   const NodeId third = NodeId::replica(0, 2);
@@ -238,18 +238,18 @@ TEST(ACandidate, IsNeitherDeliveredNorBelievedUntilItIsGivenTheSeat) {
   const Assignment moved{Cycle{5}, {0, 9, 2}};
   spare.adopt(0, moved);
 
-  Standing standing;
-  standing.laws.push_back(Hash{7});
+  Heartbeat heartbeat;
+  heartbeat.laws.push_back(Hash{7});
   LocalTime now;
   const auto is_delivered = [&] {
     now += 10ms;
-    const bool delivered = alice.open(spare.seal(alice_id, standing, now).bytes, now) != nullptr;
-    while (const auto greeting = alice.next_greeting(now)) spare.open(greeting->bytes, now);
+    const bool delivered = alice.open(spare.seal(alice_id, heartbeat, now).bytes, now) != nullptr;
+    while (const auto challenge = alice.next_challenge(now)) spare.open(challenge->bytes, now);
     return delivered;
   };
   for (int call = 0; call < 3; ++call) EXPECT_FALSE(is_delivered());
   EXPECT_EQ(alice.seal(bob_id, TimeOnly{}, now).host, 1);
-  EXPECT_EQ(alice.laws_of({bob_id, 9}), standing.laws);
+  EXPECT_EQ(alice.laws_of({bob_id, 9}), heartbeat.laws);
 
   alice.adopt(0, moved);
   EXPECT_TRUE(is_delivered());
@@ -260,25 +260,25 @@ TEST(ANewGateway, BelievesTwoSparesThatSayTheSame) {
   const NodeId self = NodeId::gateway(0);
   const Assignment moved{Cycle{5}, {8, 9, 2}};
   std::vector<Peer> peers;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    peers.push_back({.id = {0, seat}, .host = seat});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    peers.push_back({.id = {0, index}, .host = index});
     for (const HostId spare : {HostId{8}, HostId{9}}) {
       peers.push_back(
-          {.id = {0, seat}, .host = spare, .holds_at_first = false, .is_on_spare = true});
+          {.id = {0, index}, .host = spare, .initially_assigned = false, .is_on_spare = true});
     }
   }
   Endpoint gateway{self, Incarnation{1}, {}, peers};
-  for (const Seat seat : {Seat{0}, Seat{1}}) {
+  for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) {
     EXPECT_EQ(gateway.assignment(0).since, Cycle{});
-    std::vector<Peer> its{{.id = self, .own_host = moved.hosts[seat]}};
-    for (Seat other = 0; other < replicas_per_unit; ++other) {
-      if (other != seat) its.push_back({.id = {0, other}, .host = moved.hosts[other]});
+    std::vector<Peer> its{{.id = self, .own_host = moved.hosts[index]}};
+    for (ReplicaIndex other = 0; other < replicas_per_unit; ++other) {
+      if (other != index) its.push_back({.id = {0, other}, .host = moved.hosts[other]});
     }
-    Endpoint spare{{0, seat}, Incarnation{2}, {}, its};
+    Endpoint spare{{0, index}, Incarnation{2}, {}, its};
     spare.adopt(0, moved);
     for (LocalTime now; now < LocalTime{30ms}; now += 10ms) {
       gateway.open(spare.seal(self, TimeOnly{}, now).bytes, now);
-      while (const auto greeting = gateway.next_greeting(now)) spare.open(greeting->bytes, now);
+      while (const auto challenge = gateway.next_challenge(now)) spare.open(challenge->bytes, now);
     }
   }
   EXPECT_EQ(gateway.assignment(0), moved);

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
 #include "apps/cli/commands.hpp"
+#include "config/config.hpp"
+#include "core/schedule/plan.hpp"
 #include "os/supervisor/keyrings.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal {
 namespace {

@@ -2,13 +2,13 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/operator_flags.hpp"
+#include "config/config.hpp"
 #include "gateway/json/hosts.hpp"
 #include "gateway/maintenance/candidate.hpp"
 #include "gateway/maintenance/law_rollout.hpp"
 #include "lab/law/trial_pages.hpp"
 #include "os/law_guard.hpp"
 #include "record/run_info.hpp"
-#include "schedule/config/config.hpp"
 
 namespace tidal {
 namespace {

@@ -2,7 +2,7 @@
 #include <exception>
 
 #include "apps/cli/commands.hpp"
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal {
 namespace {

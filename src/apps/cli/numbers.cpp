@@ -4,8 +4,8 @@
 
 #include <cstdlib>
 
-#include "base/ids.hpp"
-#include "base/limits.hpp"
+#include "core/base/ids.hpp"
+#include "core/base/limits.hpp"
 
 namespace tidal {
 

@@ -4,11 +4,11 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/numbers.hpp"
-#include "base/errors.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/describe.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
+#include "config/config.hpp"
+#include "config/describe.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 
 namespace tidal {
 namespace {

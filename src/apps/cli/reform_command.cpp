@@ -14,7 +14,7 @@ void add_reform_command(CLI::App& app) {
   CLI::App* command = app.add_subcommand(
       "reform", "Let a held unit go on from setpoints that may not be the newest");
   add_index_option(*command, "--turbine", flags->turbine, "Whose unit")->required();
-  command->add_option("--formation", flags->seen.formation.value, "As its hold shows")->required();
+  command->add_option("--formation", flags->seen.generation.value, "As its hold shows")->required();
   command->add_option("--revision", flags->seen.revision.value, "Likewise")->required();
   flags->gateway.add_to(*command);
   command->footer(

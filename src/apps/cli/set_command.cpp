@@ -4,7 +4,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/operator_flags.hpp"
-#include "control/arithmetic.hpp"
+#include "core/control/arithmetic.hpp"
 
 namespace tidal {
 namespace {

@@ -1,7 +1,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/numbers.hpp"
 #include "apps/service/service.hpp"
-#include "schedule/config/config.hpp"
+#include "config/config.hpp"
 
 namespace tidal {
 

@@ -1,10 +1,10 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/operator_flags.hpp"
+#include "config/config.hpp"
+#include "core/schedule/plan.hpp"
 #include "gateway/maintenance/rollout.hpp"
 #include "os/supervisor/launch.hpp"
 #include "os/this_build.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal {
 

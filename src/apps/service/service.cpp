@@ -9,6 +9,12 @@
 #include "apps/service/demo_login.hpp"
 #include "apps/service/service_launch.hpp"
 #include "apps/service/status_line.hpp"
+#include "config/config.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
+#include "core/schedule/verify.hpp"
 #include "gateway/client/client.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/disk_file.hpp"
@@ -21,12 +27,6 @@
 #include "os/true_clock.hpp"
 #include "record/file_format.hpp"
 #include "record/run_info.hpp"
-#include "schedule/address.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
-#include "schedule/stage.hpp"
-#include "schedule/verify.hpp"
 
 namespace tidal {
 namespace {

@@ -3,11 +3,11 @@
 #include <fmt/format.h>
 
 #include "apps/service/status_line.hpp"
-#include "base/hash.hpp"
-#include "base/random.hpp"
+#include "core/base/hash.hpp"
+#include "core/base/random.hpp"
+#include "core/schedule/plan.hpp"
 #include "os/entropy.hpp"
 #include "os/realtime.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal {
 namespace {

@@ -1,8 +1,8 @@
 // What `tidal up` and `tidal host` have in common.
 #pragma once
 
+#include "config/config.hpp"
 #include "os/supervisor/launch.hpp"
-#include "schedule/config/config.hpp"
 
 namespace tidal {
 

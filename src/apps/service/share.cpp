@@ -8,6 +8,9 @@
 
 #include "apps/service/service_launch.hpp"
 #include "apps/service/status_line.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
 #include "os/roll_call/caller.hpp"
 #include "os/roll_call/responder.hpp"
 #include "os/service_manager.hpp"
@@ -17,9 +20,6 @@
 #include "os/termination.hpp"
 #include "os/true_clock.hpp"
 #include "record/run_info.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/plan.hpp"
-#include "schedule/stage.hpp"
 
 namespace tidal {
 namespace {

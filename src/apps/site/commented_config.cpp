@@ -6,14 +6,14 @@
 #include <map>
 #include <utility>
 
-#include "base/errors.hpp"
-#include "schedule/address.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/address.hpp"
 
 namespace tidal {
 namespace {
 
 constexpr std::string_view example =
-#include "example_config.inc"
+#include "array.toml.inc"
     ;
 
 // Each begins and ends with a newline, so that every line of it follows one.

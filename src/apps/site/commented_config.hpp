@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "core/base/ids.hpp"
 
 namespace tidal {
 

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "core/schedule/address.hpp"
+#include "core/schedule/verify.hpp"
 #include "os/realtime.hpp"
-#include "schedule/address.hpp"
-#include "schedule/verify.hpp"
 
 namespace tidal {
 namespace {

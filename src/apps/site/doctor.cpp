@@ -3,13 +3,13 @@
 #include <algorithm>
 #include <future>
 
+#include "config/config.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/plan.hpp"
 #include "gateway/client/client.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/address.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal {
 namespace {

@@ -5,16 +5,16 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/disk_file.hpp"
 #include "os/roll_call/calls.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/plan.hpp"
-#include "schedule/stage.hpp"
 
 namespace tidal {
 namespace {

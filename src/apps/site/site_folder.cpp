@@ -6,11 +6,11 @@
 #include <future>
 
 #include "apps/site/init.hpp"
+#include "config/config.hpp"
+#include "core/schedule/stage.hpp"
 #include "gateway/maintenance/candidate.hpp"
 #include "os/disk_file.hpp"
 #include "os/supervisor/keyrings.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/stage.hpp"
 
 namespace tidal {
 namespace {

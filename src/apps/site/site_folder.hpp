@@ -7,8 +7,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "core/schedule/schedule.hpp"
 #include "os/descriptor.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal {
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <boost/lexical_cast/try_lexical_convert.hpp>
 
-#include "base/errors.hpp"
-#include "schedule/address.hpp"
-#include "schedule/loopback.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/loopback.hpp"
 
 namespace tidal {
 namespace {

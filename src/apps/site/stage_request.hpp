@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "schedule/stage.hpp"
+#include "core/schedule/stage.hpp"
 
 namespace tidal {
 

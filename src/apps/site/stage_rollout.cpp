@@ -6,15 +6,15 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/site/site_folder.hpp"
+#include "config/config.hpp"
+#include "config/describe.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/figures.hpp"
+#include "core/schedule/plan.hpp"
 #include "gateway/json/names.hpp"
 #include "gateway/maintenance/engineer.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "os/true_clock.hpp"
-#include "schedule/config/config.hpp"
-#include "schedule/config/describe.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/figures.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal {
 namespace {

@@ -1,4 +1,4 @@
-// Takes a running array through one stage (schedule/stage.hpp):
+// Takes a running array through one stage (core/schedule/stage.hpp):
 //
 //   1. plan it, verify it and print it; stop the turbines that it retires
 //   2. append it to the config as `in_progress`, and have every machine reload that

@@ -1,6 +1,6 @@
 #include "gateway/accounts/credentials.hpp"
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 #include "gateway/accounts/digest.hpp"
 #include "gateway/json/names.hpp"
 #include "os/supervisor/secrets.hpp"

@@ -1,5 +1,5 @@
-// BLAKE2b, for text that an attacker may choose or must not learn. base/hash.hpp is faster, but
-// stands up only to accidents.
+// BLAKE2b, for text that an attacker may choose or must not learn. core/base/hash.hpp is faster,
+// but stands up only to accidents.
 #pragma once
 
 #include <fmt/format.h>

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal::gateway {
 namespace {

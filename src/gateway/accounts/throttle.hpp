@@ -6,7 +6,7 @@
 #include <map>
 #include <string>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::gateway {
 

@@ -6,7 +6,7 @@
 #include <array>
 #include <string_view>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::gateway {
 

@@ -19,7 +19,7 @@ bool is_released(const AlarmPoint& point, const Survey& survey) {
   const TurbineView& turbine = survey.turbines[point.subject];
   if (turbine.state == TurbineState::retired) return true;
   const std::int64_t since = turbine.sample.cycle - point.stop;
-  return turbine.is_measured() && turbine.sample.echo.latch.since != point.stop &&
+  return turbine.is_measured() && turbine.sample.feedback.latch.since != point.stop &&
          (since > 0 || since < -longest_lag_cycles);
 }
 

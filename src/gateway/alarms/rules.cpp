@@ -43,7 +43,7 @@ AlarmRules::AlarmRules(const Schedule& schedule, const Survey& survey,
     if (turbine.is_measured()) {
       silent_plants_[plant] = Opinion::normal;
       plant_records_[plant] =
-          std::max(plant_records_[plant], abnormal_if(turbine.sample.echo.losing_records));
+          std::max(plant_records_[plant], abnormal_if(turbine.sample.feedback.losing_records));
     } else if (silent_plants_[plant] == Opinion::unknown) {
       silent_plants_[plant] = Opinion::abnormal;
     }
@@ -81,18 +81,18 @@ Opinion AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
                   abnormal_if(!turbine.is_measured()));
   }
   if (!turbine.is_measured()) return Opinion::unknown;
-  const bool is_held = turbine.hold != Hold::none;
+  const bool is_held = turbine.hold != ColdStartBlock::none;
   if (kind == AlarmKind::unit_held) return abnormal_if(is_held);
-  return unless(is_held || turbine.sample.echo.latch.needs_restart(),
+  return unless(is_held || turbine.sample.feedback.latch.needs_restart(),
                 abnormal_if(turbine.condition != Condition::commanded));
 }
 
 Opinion AlarmRules::on_replicas_of(TurbineId id) const {
   Opinion opinion = Opinion::normal;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const bool is_drained = survey_.turbines[id].drain.seat == seat;
-    if (survey_.health[id][seat] != Health::down || is_drained) continue;
-    const HostSurvey& host = survey_.hosts[survey_.holders[id][seat]];
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const bool is_drained = survey_.turbines[id].drain.index == index;
+    if (survey_.health[id][index] != Health::down || is_drained) continue;
+    const HostSurvey& host = survey_.hosts[survey_.holders[id][index]];
     if (host.state != HostState::lost) return Opinion::abnormal;
     opinion = Opinion::unknown;
   }
@@ -116,7 +116,7 @@ Opinion AlarmRules::on_host(AlarmKind kind, HostId id) const {
   if (is_lost) return Opinion::unknown;
   if (kind == AlarmKind::disk_failing) return abnormal_if(host.failing_disks > 0);
   if (kind == AlarmKind::host_records_lost) return abnormal_if(host.is_losing_records);
-  return abnormal_if(std::ranges::count(host.replicas, Health::unsure) > 0);
+  return abnormal_if(std::ranges::count(host.replicas, Health::unsynchronized) > 0);
 }
 
 Opinion AlarmRules::on_zone(const Zone& zone) const {

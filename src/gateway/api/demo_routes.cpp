@@ -28,8 +28,8 @@ json json_of(const DemoFault& fault) {
   json object{{"fault", name_of(fault.kind)},
               {target_field(fault.kind), fault.target},
               {"for_ms", fault.for_ms}};
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (fault.kills(seat)) object["seats"].push_back(seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (fault.kills(index)) object["seats"].push_back(index);
   }
   return object;
 }
@@ -96,10 +96,10 @@ DemoFault DemoRoutes::parse_fault(std::string_view body) const {
 }
 
 // A deposed leader's last report may still be fresh, so the highest epoch decides.
-Seat DemoRoutes::leader_of(TurbineId turbine, LocalTime now) const {
+ReplicaIndex DemoRoutes::leader_of(TurbineId turbine, LocalTime now) const {
   const Report* newest = nullptr;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const std::optional<Heard>& heard = array_.replica(turbine, seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<Heard>& heard = array_.replica(turbine, index);
     if (!array_.is_fresh(heard, now) || heard->report.role != Role::leading) continue;
     if (newest == nullptr || heard->report.epoch > newest->epoch) newest = &heard->report;
   }

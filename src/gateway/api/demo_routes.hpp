@@ -17,7 +17,7 @@ class DemoRoutes {
   void get_demo(const Call& call) const;
   void post_fault(const Call& call) const;
   [[nodiscard]] os::DemoFault parse_fault(std::string_view body) const;
-  [[nodiscard]] Seat leader_of(TurbineId turbine, LocalTime now) const;
+  [[nodiscard]] ReplicaIndex leader_of(TurbineId turbine, LocalTime now) const;
 
   const ArrayView& array_;
   const ArrayConfig& config_;

@@ -25,8 +25,9 @@ std::optional<std::string> objection_to(Format format, const Gateway& gateway,
   const ArrayView& array = gateway.view();
   const std::optional<NodeId> replica = obstacle_to(format, array, now);
   if (!replica) return std::nullopt;
-  const bool is_heard = array.is_fresh(array.replica(replica->unit, replica->seat), now);
-  return fmt::format("replica {} of turbine {} {}; see `tidal hosts`", replica->seat, replica->unit,
+  const bool is_heard = array.is_fresh(array.replica(replica->unit, replica->index), now);
+  return fmt::format("replica {} of turbine {} {}; see `tidal hosts`", replica->index,
+                     replica->unit,
                      is_heard ? fmt::format("does not speak format {}", format) : "is not heard");
 }
 

@@ -57,10 +57,10 @@ ReconfigurationCalls::Order HostRoutes::read_move(const Call& call) const {
   for (const Goal& goal : order.goals) {
     const UnitHosts holders =
         holders_of(goal.turbine, gateway_.view().turbine(goal.turbine, call.now), schedule);
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const std::optional<HostId> wanted = goal.hosts[seat];
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const std::optional<HostId> wanted = goal.hosts[index];
       if (!wanted) continue;
-      ++before[fmt::format("on_host_{}", holders[seat])];
+      ++before[fmt::format("on_host_{}", holders[index])];
       ++after[fmt::format("on_host_{}", *wanted)];
     }
   }

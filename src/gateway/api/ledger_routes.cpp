@@ -4,9 +4,9 @@
 
 #include <sstream>
 
+#include "core/schedule/address.hpp"
 #include "gateway/json/parsed.hpp"
 #include "gateway/ledger/audit_search.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::gateway {
 namespace {

@@ -1,8 +1,8 @@
 #include "gateway/api/status_routes.hpp"
 
+#include "config/describe.hpp"
 #include "gateway/core/submission.hpp"
 #include "gateway/json/status.hpp"
-#include "schedule/config/describe.hpp"
 
 namespace tidal::gateway {
 namespace {

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal::gateway {
 

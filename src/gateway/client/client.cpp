@@ -5,10 +5,10 @@
 #include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_future.hpp>
 
+#include "core/unit/setpoint_state.hpp"
 #include "gateway/client/cycle_estimate.hpp"
 #include "gateway/client/submit.hpp"
 #include "gateway/json/requests.hpp"
-#include "unit/order_book.hpp"
 
 namespace tidal::gateway {
 namespace {

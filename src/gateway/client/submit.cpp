@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
+#include "core/unit/setpoint_state.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
 #include "os/entropy.hpp"
-#include "unit/order_book.hpp"
 
 namespace tidal::gateway {
 namespace {

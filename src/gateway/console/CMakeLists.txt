@@ -1,4 +1,4 @@
-tidal_library(gateway_console fmt::fmt)
+tidal_library(gateway_console . fmt::fmt)
 
 # The gateway serves its own console, so that the two cannot be of different versions.
 find_program(NODE node REQUIRED)

@@ -22,8 +22,8 @@ bool is_deciding(const Report& report) {
 }
 
 bool is_obeyed(const Sample& sample) {
-  const Cycle accepted = sample.echo.accepted_cycle;
-  return !sample.echo.latch.is_set() && accepted != Cycle{} &&
+  const Cycle accepted = sample.feedback.accepted_cycle;
+  return !sample.feedback.latch.is_set() && accepted != Cycle{} &&
          accepted + lag_cycles >= sample.cycle;
 }
 
@@ -31,10 +31,10 @@ bool is_obeyed(const Sample& sample) {
 TurbineState state_of(const TurbineView& view) {
   using enum TurbineState;
   if (view.condition == Condition::stale) return unheard;
-  if (view.hold != Hold::none) return held;
+  if (view.hold != ColdStartBlock::none) return held;
   if (view.condition == Condition::silent) return no_samples;
-  if (view.sample.echo.latch.needs_restart()) return safe_stop;
-  if (view.sample.echo.latch.is_set()) return riding_through;
+  if (view.sample.feedback.latch.needs_restart()) return safe_stop;
+  if (view.sample.feedback.latch.is_set()) return riding_through;
   if (!view.mode) return not_commanded;
   if (!view.newest.setpoints.run) return view.mode == Mode::parked ? switched_off : stopping;
   switch (*view.mode) {
@@ -48,7 +48,7 @@ TurbineState state_of(const TurbineView& view) {
 
 }  // namespace
 
-std::optional<Seat> leader_of(const TurbineView& turbine) {
+std::optional<ReplicaIndex> leader_of(const TurbineView& turbine) {
   if (turbine.whole_replicas == 0) return std::nullopt;
   return turbine.leader;
 }
@@ -72,8 +72,8 @@ void ArrayView::follow(TurbineNumbers numbers) {
 void ArrayView::hear(NodeId replica, const Report& report, LocalTime arrived) {
   Unit& unit = units_[replica.unit];
   note_majority(unit, report, arrived);
-  unit.replicas[replica.seat] = Heard{report, arrived};
-  if (is_deciding(report) || (report.sure && !is_heard_deciding(unit, arrived))) {
+  unit.replicas[replica.index] = Heard{report, arrived};
+  if (is_deciding(report) || (report.synchronized && !is_heard_deciding(unit, arrived))) {
     unit.cycle = report.cycle;
     unit.cycle_told = arrived;
   }
@@ -99,7 +99,7 @@ void ArrayView::note_sample(Unit& unit, const Report& report, LocalTime arrived)
     return;
   }
   unit.sample = report.sample;
-  unit.stops.hear(report.sample.echo.latch, arrived);
+  unit.stops.hear(report.sample.feedback.latch, arrived);
   const auto waited = std::clamp<std::int64_t>(report.cycle - report.sample.cycle, 0, stale_cycles);
   unit.sample_taken = arrived - cycle_length_ * waited;
   if (report.sample.cycle != Cycle{} && waited < stale_cycles) note_releases(unit, arrived);
@@ -107,7 +107,7 @@ void ArrayView::note_sample(Unit& unit, const Report& report, LocalTime arrived)
 
 // Those before the first sample that this gateway heard may be of any age, and are left out.
 void ArrayView::note_releases(Unit& unit, LocalTime arrived) {
-  const std::uint32_t count = unit.sample.echo.released_stops;
+  const std::uint32_t count = unit.sample.feedback.released_stops;
   const std::size_t added = growth(unit.released_stops.value_or(count), count);
   unit.released_stops = count;
   for (std::size_t left = std::min(added, frequent_stops_count); left > 0; --left) {
@@ -119,7 +119,7 @@ void ArrayView::note_releases(Unit& unit, LocalTime arrived) {
 void ArrayView::note_decisions(Unit& unit, const Report& report, LocalTime arrived) const {
   unit.mode = report.actuation.mode;
   if (arrived - unit.formation_told >= stale_after() &&
-      report.newest.version.formation < unit.newest.version.formation) {
+      report.newest.version.generation < unit.newest.version.generation) {
     unit.newest = {};
   }
   if (report.decided > unit.membership_decided || arrived - unit.membership_told >= stale_after()) {
@@ -133,9 +133,9 @@ void ArrayView::note_decisions(Unit& unit, const Report& report, LocalTime arriv
   }
 }
 
-void ArrayView::hear(TurbineId turbine, const Edition& edition, LocalTime arrived) {
+void ArrayView::hear(TurbineId turbine, const VersionedSetpoints& edition, LocalTime arrived) {
   Unit& unit = units_[turbine];
-  if (edition.version.formation >= unit.newest.version.formation) unit.formation_told = arrived;
+  if (edition.version.generation >= unit.newest.version.generation) unit.formation_told = arrived;
   if (edition.version <= unit.newest.version) return;
   unit.newest = edition;
   ++editions_heard_;
@@ -152,22 +152,22 @@ TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
                    .configuration = unit.configuration,
                    .law = unit.law,
                    .law_fault = unit.law_fault};
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const std::optional<Heard>& heard = unit.replicas[seat];
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<Heard>& heard = unit.replicas[index];
     if (!heard) continue;
     view.age = std::clamp(now - heard->arrived, 0ns, view.age.value_or(Duration::max()));
     if (!is_fresh(heard, now)) continue;
     const Report& report = heard->report;
-    view.whole[seat] = report.whole && is_deciding(report);
-    if (view.whole[seat]) ++view.whole_replicas;
-    view.sound[seat] = view.whole[seat] && !report.disk_failing;
-    view.configured[seat] = view.whole[seat] && report.configuration_saved &&
-                            report.configuration == view.configuration;
-    view.hold = std::max(view.hold, report.hold);
+    view.whole[index] = report.reintegrated && is_deciding(report);
+    if (view.whole[index]) ++view.whole_replicas;
+    view.sound[index] = view.whole[index] && !report.disk_failing;
+    view.configured[index] = view.whole[index] && report.configuration_saved &&
+                             report.configuration == view.configuration;
+    view.hold = std::max(view.hold, report.blocked_by);
     if (report.newest.version > view.at_hand.version) view.at_hand = report.newest;
   }
   // A newcomer that is cut off may believe in a hold that the others have overcome.
-  if (is_heard_deciding(unit, now)) view.hold = Hold::none;
+  if (is_heard_deciding(unit, now)) view.hold = ColdStartBlock::none;
   view.condition = condition_of(turbine, now);
   // The law knows nothing of a safe stop, and goes on trying to start a rotor that is braked.
   if (view.condition == Condition::commanded) view.mode = unit.mode;
@@ -192,7 +192,7 @@ Condition ArrayView::condition_of(TurbineId turbine, LocalTime now) const {
     return Condition::silent;
   }
   if (!is_heard_deciding(unit, now)) return Condition::no_majority;
-  if (sample.echo.latch.needs_restart()) return Condition::stopped;
+  if (sample.feedback.latch.needs_restart()) return Condition::stopped;
   return is_obeyed(sample) ? Condition::commanded : Condition::waiting;
 }
 
@@ -207,18 +207,18 @@ Summary ArrayView::summary(LocalTime now) const {
     if (view.state == TurbineState::retired) continue;
     ++summary.units_by_whole_replicas.at(view.whole_replicas);
     summary.whole_replicas += view.whole_replicas;
-    if (view.drain.seat) ++summary.drained_replicas;
+    if (view.drain.index) ++summary.drained_replicas;
     if (view.stops_often) ++summary.stops_often;
     if (!view.is_measured()) {
       ++summary.stale;
       continue;
     }
     if (view.condition == Condition::commanded) ++summary.commanded;
-    const Echo& echo = view.sample.echo;
-    if (echo.latch.needs_restart()) ++summary.stopped;
-    summary.missed_cycles += echo.missed_cycles;
-    summary.released_stops += echo.released_stops;
-    summary.deputy_commands += echo.deputy_commands;
+    const ActuatorFeedback& feedback = view.sample.feedback;
+    if (feedback.latch.needs_restart()) ++summary.stopped;
+    summary.missed_cycles += feedback.missed_cycles;
+    summary.released_stops += feedback.released_stops;
+    summary.deputy_commands += feedback.deputy_commands;
     summary.power_w += view.sample.sensors.power_w;
     summary.power_limit_w += power_limit_of(view);
   }
@@ -229,21 +229,22 @@ bool ArrayView::is_fresh(const std::optional<Heard>& heard, LocalTime now) const
   return heard && now - heard->arrived < stale_after();
 }
 
-bool ArrayView::is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const {
-  const std::optional<Heard>& own = replica(turbine, seat);
+bool ArrayView::is_refused_for_its_law(TurbineId turbine, ReplicaIndex index, LocalTime now) const {
+  const std::optional<Heard>& own = replica(turbine, index);
   if (!own || own->report.role != Role::joining) return false;
   const Unit& unit = units_[turbine];
   return is_heard_deciding(unit, now) && !contains(own->report.build.laws, unit.law);
 }
 
-bool ArrayView::is_refused_for_its_format(TurbineId turbine, Seat seat, LocalTime now) const {
-  const std::optional<Heard>& own = replica(turbine, seat);
+bool ArrayView::is_refused_for_its_format(TurbineId turbine, ReplicaIndex index,
+                                          LocalTime now) const {
+  const std::optional<Heard>& own = replica(turbine, index);
   if (!own || own->report.role != Role::joining) return false;
   const Formats speaks = own->report.build.formats;
   return std::ranges::any_of(units_[turbine].replicas, [&](const auto& heard) {
     if (!is_fresh(heard, now)) return false;
     const Format format = heard->report.configuration.format;
-    return format > speaks.newest || (heard->report.whole && format < speaks.oldest());
+    return format > speaks.newest || (heard->report.reintegrated && format < speaks.oldest());
   });
 }
 

@@ -15,11 +15,11 @@
 #include <span>
 #include <vector>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
+#include "core/wire/frames.hpp"
 #include "gateway/core/calendar.hpp"
 #include "gateway/core/stop_times.hpp"
 #include "gateway/core/turbine_numbers.hpp"
-#include "wire/frames.hpp"
 
 namespace tidal::gateway {
 
@@ -73,15 +73,16 @@ struct TurbineView {
   TurbineState state = TurbineState::unheard;
   Cycle cycle;  // estimated for now; zero if no replica with a sure clock was ever heard
   std::optional<Duration> age;  // of the sample if it is current, or else of the last report
-  Edition newest;               // that any replica has told of
+  VersionedSetpoints newest;    // that any replica has told of
   Sample sample;                // likewise
   std::optional<Mode> mode;     // the control law's, while the actuator obeys it
   std::uint8_t whole_replicas = 0;
   bool stops_often = false;  // as far as this gateway has seen
-  Hold hold = Hold::none;
-  Edition at_hand;  // the newest among the replicas heard lately: what a held unit would form from
-  Drain drain;      // as last decided. It stays while the drained replica is down
-  Seat leader = 0;  // likewise
+  ColdStartBlock hold = ColdStartBlock::none;
+  VersionedSetpoints
+      at_hand;  // the newest among the replicas heard lately: what a held unit would form from
+  Drain drain;  // as last decided. It stays while the drained replica is down
+  ReplicaIndex leader = 0;                           // likewise
   std::array<bool, replicas_per_unit> whole{};       // by its own word, in a unit that decides
   std::array<bool, replicas_per_unit> sound{};       // whole, and with a disk that works
   Configuration configuration;                       // as last decided
@@ -96,7 +97,7 @@ struct TurbineView {
 };
 
 // The replica that the unit has decided on, while it decides anything.
-std::optional<Seat> leader_of(const TurbineView& turbine);
+std::optional<ReplicaIndex> leader_of(const TurbineView& turbine);
 
 // The most that it may make: its setpoint, or zero if it is ordered to stop.
 std::int32_t power_limit_of(const TurbineView& turbine);
@@ -133,9 +134,9 @@ class ArrayView {
   void follow(TurbineNumbers numbers);
 
   void hear(NodeId replica, const Report& report, LocalTime arrived);
-  void hear(TurbineId turbine, const Edition& edition, LocalTime arrived);
+  void hear(TurbineId turbine, const VersionedSetpoints& edition, LocalTime arrived);
   void hear(NodeId replica, SavedStop saved, LocalTime arrived) {
-    units_[replica.unit].stops.hear(replica.seat, saved.stop, arrived);
+    units_[replica.unit].stops.hear(replica.index, saved.stop, arrived);
   }
 
   // Grows whenever any turbine's newest setpoints change.
@@ -146,16 +147,18 @@ class ArrayView {
   [[nodiscard]] Calendar calendar(LocalTime now, UtcTime utc) const {
     return {now, utc, median_cycle(now), cycle_length_};
   }
-  [[nodiscard]] const std::optional<Heard>& replica(TurbineId turbine, Seat seat) const {
-    return units_[turbine].replicas[seat];
+  [[nodiscard]] const std::optional<Heard>& replica(TurbineId turbine, ReplicaIndex index) const {
+    return units_[turbine].replicas[index];
   }
   [[nodiscard]] bool is_fresh(const std::optional<Heard>& heard, LocalTime now) const;
 
   // Whether it stays out of its unit because it lacks the control law that runs there.
-  [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, Seat seat, LocalTime now) const;
+  [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, ReplicaIndex index,
+                                            LocalTime now) const;
 
   // Whether it stays out because it does not speak the format that another replica there is in.
-  [[nodiscard]] bool is_refused_for_its_format(TurbineId turbine, Seat seat, LocalTime now) const;
+  [[nodiscard]] bool is_refused_for_its_format(TurbineId turbine, ReplicaIndex index,
+                                               LocalTime now) const;
 
   // Each turbine's cycle. The median stands in for any that is not known, and is zero if none is.
   [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
@@ -190,7 +193,7 @@ class ArrayView {
     LawFault law_fault{};
     Cycle membership_decided;
     LocalTime membership_told;
-    Edition newest;
+    VersionedSetpoints newest;
     LocalTime formation_told;  // when a replica last named that of `newest`
     Sample sample;
     LocalTime sample_taken;

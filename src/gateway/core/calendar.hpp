@@ -6,8 +6,8 @@
 
 #include <chrono>
 
-#include "base/ids.hpp"
-#include "base/time.hpp"
+#include "core/base/ids.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::gateway {
 

@@ -21,27 +21,27 @@ std::optional<Obstacle> obstacle_to(NodeId replica, std::optional<Cycle> ordered
                                     const TurbineView& view) {
   const auto& [drained, since] = view.drain;
   if (!is_deciding(view)) return Obstacle{replica.unit, Kind::no_answer};
-  if (drained && drained != replica.seat) {
+  if (drained && drained != replica.index) {
     return Obstacle{replica.unit, Kind::other_drained, *drained};
   }
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (seat != replica.seat && !view.sound[seat]) {
-      return Obstacle{replica.unit, Kind::other_not_whole, seat};
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (index != replica.index && !view.sound[index]) {
+      return Obstacle{replica.unit, Kind::other_not_whole, index};
     }
   }
   if (!drained) {
     const bool overtaken = ordered_against && ordered_against != since;
     return Obstacle{replica.unit, overtaken ? Kind::overtaken : Kind::no_answer};
   }
-  if (view.leader == replica.seat) return Obstacle{replica.unit, Kind::still_leading};
+  if (view.leader == replica.index) return Obstacle{replica.unit, Kind::still_leading};
   return std::nullopt;
 }
 
 // The replica's own host may be dead, so only the rest of its unit need speak.
 bool have_others_reported(NodeId replica, const ArrayView& array, LocalTime since) {
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const std::optional<Heard>& heard = array.replica(replica.unit, seat);
-    if (seat != replica.seat && (!heard || heard->arrived <= since)) return false;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<Heard>& heard = array.replica(replica.unit, index);
+    if (index != replica.index && (!heard || heard->arrived <= since)) return false;
   }
   return true;
 }
@@ -104,9 +104,9 @@ bool Drainer::pursue_drain(Job& job, const ArrayView& array, LocalTime now) {
 
   for (auto& [replica, ordered_against] : job.errands) {
     const Drain drain = array.turbine(replica.unit, now).drain;
-    if (!looks_possible || drain.seat) continue;
+    if (!looks_possible || drain.index) continue;
     ordered_against = drain.since;
-    letters_.push_back({replica.unit, {replica.seat, drain.since}});
+    letters_.push_back({replica.unit, {replica.index, drain.since}});
   }
   return false;
 }
@@ -128,7 +128,7 @@ bool Drainer::pursue_undrain(Job& job, const ArrayView& array, LocalTime now) {
   for (const auto& [replica, ordered_against] : job.errands) {
     const TurbineView view = array.turbine(replica.unit, now);
     // An order that is still on its way is voided by any that is decided before it.
-    const bool in_force = view.drain.seat == replica.seat || ordered_against == view.drain.since;
+    const bool in_force = view.drain.index == replica.index || ordered_against == view.drain.since;
     if (in_force) letters_.push_back({replica.unit, {std::nullopt, view.drain.since}});
     if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, Kind::no_answer});
   }

@@ -1,8 +1,8 @@
 // Drains a host in all of its units, or in none.
 //
-// Each unit decides for itself whether it can spare a replica (unit/membership.hpp), so no race
-// between gateways can drain two of its three. A gateway only asks, and reads the decisions off the
-// reports. If any unit will not have it, the others are asked to take their replica back.
+// Each unit decides for itself whether it can spare a replica (core/unit/membership.hpp), so no
+// race between gateways can drain two of its three. A gateway only asks, and reads the decisions
+// off the reports. If any unit will not have it, the others are asked to take their replica back.
 //
 // A drained replica still leads if no other can, and a dead one passes for whole until its last
 // report is stale. So a drain is granted only once newer reports have confirmed that it may be.
@@ -24,8 +24,8 @@ enum class DrainOutcome : std::uint8_t {
 struct Obstacle {
   // The earlier in this list, the more it is to blame.
   enum class Kind : std::uint8_t {
-    other_drained,    // the replica in `seat` is drained
-    other_not_whole,  // the replica in `seat` is not whole, or its disk is failing
+    other_drained,    // the replica in `index` is drained
+    other_not_whole,  // the replica in `index` is not whole, or its disk is failing
     overtaken,        // another engineer's order came first
     still_leading,    // nobody has taken over from it
     no_answer,
@@ -34,7 +34,7 @@ struct Obstacle {
 
   TurbineId turbine = 0;
   Kind kind = Kind::no_answer;
-  Seat seat = 0;
+  ReplicaIndex index = 0;
 };
 
 using DrainTicket = Ordinal<struct DrainTicketTag>;

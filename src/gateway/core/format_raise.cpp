@@ -4,10 +4,10 @@ namespace tidal::gateway {
 
 std::optional<NodeId> obstacle_to(Format format, const ArrayView& array, LocalTime now) {
   for (const TurbineId turbine : array.numbers().in_service()) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const std::optional<Heard>& heard = array.replica(turbine, seat);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const std::optional<Heard>& heard = array.replica(turbine, index);
       if (!heard || !array.is_fresh(heard, now) || !heard->report.build.formats.speaks(format)) {
-        return NodeId::replica(turbine, seat);
+        return NodeId::replica(turbine, index);
       }
     }
   }

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/unit/setpoint_state.hpp"
 #include "os/law_guard.hpp"
-#include "unit/order_book.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -30,20 +30,20 @@ std::size_t share_for_new(std::size_t share) { return share * 3 / 4; }
 // any other, and releases it whichever way it goes.
 Reason objection_to_restart(Cycle named, const TurbineView& view, Cycle known) {
   if (!view.is_measured()) return Reason::unheard;
-  const Latch& latch = view.sample.echo.latch;
+  const Latch& latch = view.sample.feedback.latch;
   if (!latch.is_set()) return Reason::not_stopped;
   const bool is_meant = latch.since == (named == the_latched_stop ? known : named);
   return is_meant ? Reason::none : Reason::other_stop;
 }
 
 bool is_latched(const TurbineView& view) {
-  return view.is_measured() && view.sample.echo.latch.needs_restart();
+  return view.is_measured() && view.sample.feedback.latch.needs_restart();
 }
 
 }  // namespace
 
-GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
-                                  std::vector<Peer> peers) {
+GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
+                                         std::vector<Peer> peers) {
   return {.self = NodeId::gateway(index),
           .schedule = schedule.timing_fingerprint,
           .cycle_length = schedule.config.timing.cycle,
@@ -55,23 +55,25 @@ GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
           .laws = os::installed_laws()};
 }
 
-GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
-                                  const SiteKey& site_key) {
-  return gateway_charter_of(index, schedule, peers_of(NodeId::gateway(index), schedule, site_key));
+GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
+                                         const SiteKey& site_key) {
+  return gateway_node_config_of(index, schedule,
+                                peers_of(NodeId::gateway(index), schedule, site_key));
 }
 
-Gateway::Gateway(const GatewayCharter& charter, Incarnation incarnation, Formats formats)
-    : endpoint_(charter.self, incarnation, charter.schedule, charter.peers, {}, formats),
-      view_(charter.turbines, charter.cycle_length, charter.ratings),
-      share_(limits::waiting_requests / std::max<std::size_t>(charter.gateways, 2)),
-      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(charter.self.unit)),
-      laws_(charter.laws) {
-  view_.follow({charter.turbines, charter.retired_turbines});
+Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats)
+    : endpoint_(node_config.self, incarnation, node_config.schedule, node_config.peers, {},
+                formats),
+      view_(node_config.turbines, node_config.cycle_length, node_config.ratings),
+      share_(limits::waiting_requests / std::max<std::size_t>(node_config.gateways, 2)),
+      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(node_config.self.unit)),
+      laws_(node_config.laws) {
+  view_.follow({node_config.turbines, node_config.retired_turbines});
 }
 
-void Gateway::relink(const GatewayCharter& charter) {
-  endpoint_.relink(charter.peers);
-  view_.follow({charter.turbines, charter.retired_turbines});
+void Gateway::relink(const GatewayNodeConfig& node_config) {
+  endpoint_.relink(node_config.peers);
+  view_.follow({node_config.turbines, node_config.retired_turbines});
 }
 
 void Gateway::receive(Bytes bytes, LocalTime arrived) {
@@ -120,15 +122,15 @@ Ticket Gateway::submit(Submission submission, LocalTime now) {
 }
 
 void Gateway::tell_unit(TurbineId turbine, const auto& message) {
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    outbox_.push_back({NodeId::replica(turbine, seat), message});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    outbox_.push_back({NodeId::replica(turbine, index), message});
   }
 }
 
 bool Gateway::reform(TurbineId turbine, Version seen, LocalTime now) {
   const TurbineView view = view_.turbine(turbine, now);
-  if (view.hold == Hold::none || view.at_hand.version != seen) return false;
-  tell_unit(turbine, Override{seen});
+  if (view.hold == ColdStartBlock::none || view.at_hand.version != seen) return false;
+  tell_unit(turbine, ForceColdStart{seen});
   return true;
 }
 
@@ -151,7 +153,7 @@ LocalTime Gateway::advance(LocalTime now) {
 }
 
 std::optional<Datagram> Gateway::transmit(LocalTime now) {
-  if (auto greeting = endpoint_.next_greeting(now)) return greeting;
+  if (auto challenge = endpoint_.next_challenge(now)) return challenge;
   // Work that was under way as a turbine was retired runs out of time.
   while (!outbox_.empty() && view_.numbers().is_retired(outbox_.front().to.unit))
     outbox_.pop_front();
@@ -176,7 +178,7 @@ void Gateway::count(NodeId replica, const Answer& answer, LocalTime now) {
     const auto entry = next++;
     Errand& errand = entry->second;
     if (!errand.request || errand.request->id != answer.request) continue;
-    errand.tally.count(replica.seat, answer);
+    errand.tally.count(replica.index, answer);
     if (errand.tally.is_final()) finish_or_reissue(entry, now);
   }
 }
@@ -272,16 +274,16 @@ Request Gateway::request_for(const Job& job, const Errand& errand, const Turbine
   if (const auto& label = job.submission.label; label && !label->checks.empty()) {
     request.key = label->checks[errand.place];
   }
-  if (request.change.release_stop) request.change.release_stop = view.sample.echo.latch.since;
+  if (request.change.release_stop) request.change.release_stop = view.sample.feedback.latch.since;
   return request;
 }
 
 void Gateway::ask(Errands::iterator entry, LocalTime now) {
   const Errand& errand = entry->second;
   if (now >= errand.deadline || !errand.request) return finish(entry, errand.tally.result());
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (errand.tally.awaits(seat)) {
-      outbox_.push_back({NodeId::replica(entry->first.first, seat), *errand.request});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (errand.tally.awaits(index)) {
+      outbox_.push_back({NodeId::replica(entry->first.first, index), *errand.request});
     }
   }
   // Once its start has come, a change for many has been decided, and waits only for disks. Those

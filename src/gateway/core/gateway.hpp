@@ -17,7 +17,7 @@
 #include <set>
 #include <vector>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/drainer.hpp"
 #include "gateway/core/reconfigurer.hpp"
@@ -26,7 +26,7 @@
 namespace tidal::gateway {
 
 // All that a gateway needs to know of the schedule and the keys.
-struct GatewayCharter {
+struct GatewayNodeConfig {
   NodeId self;
   Hash schedule{};
   Duration cycle_length{};
@@ -38,10 +38,10 @@ struct GatewayCharter {
   Laws laws;
 };
 
-GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
-                                  std::vector<Peer> peers);
-GatewayCharter gateway_charter_of(std::uint16_t index, const Schedule& schedule,
-                                  const SiteKey& site_key);
+GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
+                                         std::vector<Peer> peers);
+GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
+                                         const SiteKey& site_key);
 
 // Names a submission within one life of one gateway.
 using Ticket = Ordinal<struct TicketTag>;
@@ -54,7 +54,7 @@ struct Finished {
 class Gateway {
  public:
   // The incarnation is random and never zero. It also seeds the ids that the gateway makes.
-  Gateway(const GatewayCharter& charter, Incarnation incarnation, Formats formats = {});
+  Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats = {});
 
   void receive(Bytes bytes, LocalTime arrived);
 
@@ -91,7 +91,7 @@ class Gateway {
   [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
 
   // Takes new keys, or a new plan's turbines and links.
-  void relink(const GatewayCharter& charter);
+  void relink(const GatewayNodeConfig& node_config);
 
  private:
   struct Job {
@@ -120,7 +120,7 @@ class Gateway {
 
   struct Outgoing {
     NodeId to;
-    std::variant<Request, Override, DrainOrder, Reconfiguration> message;
+    std::variant<Request, ForceColdStart, DrainOrder, Reconfiguration> message;
   };
 
   void tell_unit(TurbineId turbine, const auto& message);

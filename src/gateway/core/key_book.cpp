@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/hash.hpp"
-#include "unit/order_book.hpp"
+#include "core/base/hash.hpp"
+#include "core/unit/setpoint_state.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -33,7 +33,7 @@ bool keep_common(std::vector<KnownStops>& known, const std::vector<KnownStops>& 
 }
 
 bool has_no_stop_latched(const TurbineView& view) {
-  return view.is_measured() && !view.sample.echo.latch.is_set();
+  return view.is_measured() && !view.sample.feedback.latch.is_set();
 }
 
 }  // namespace
@@ -175,8 +175,8 @@ const KeyClaim& KeyBook::add(const Entry& entry, LocalTime now) {
 KeyBook::Snapshot KeyBook::snapshot(LocalTime now) const {
   Snapshot snapshot{now, std::vector<Cycle>(array_.turbines())};
   for (TurbineId turbine = 0; turbine < array_.turbines(); ++turbine) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const std::optional<Heard>& heard = array_.replica(turbine, seat);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const std::optional<Heard>& heard = array_.replica(turbine, index);
       Cycle& decided = snapshot.decided[turbine];
       if (heard) decided = std::max(decided, heard->report.decided);
     }

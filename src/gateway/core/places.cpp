@@ -8,9 +8,9 @@ namespace tidal::gateway {
 UnitHosts holders_of(TurbineId turbine, const TurbineView& view, const Schedule& schedule) {
   const Assignment& decided = view.configuration.assignment;
   UnitHosts hosts = decided.hosts;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (decided.since == Cycle{} || hosts[seat] >= schedule.config.hosts.size()) {
-      hosts[seat] = schedule.first_holder({turbine, seat}).host;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (decided.since == Cycle{} || hosts[index] >= schedule.config.hosts.size()) {
+      hosts[index] = schedule.initial_instance({turbine, index}).host;
     }
   }
   return hosts;
@@ -21,8 +21,8 @@ std::optional<TurbineId> unit_in_doubt(HostId host, const ArrayView& array,
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     const TurbineView view = array.turbine(turbine, now);
     if (view.condition != Condition::stale && view.configuration != Configuration{}) continue;
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const auto instances = schedule.instances_of({turbine, seat});
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const auto instances = schedule.instances_of({turbine, index});
       if (instances.size() > 1 && std::ranges::count(instances, host, &Instance::host) > 0)
         return turbine;
     }
@@ -35,8 +35,8 @@ std::vector<NodeId> replicas_held_by(HostId host, const ArrayView& array, const 
   std::vector<NodeId> replicas;
   for (const TurbineId turbine : array.numbers().in_service()) {
     const UnitHosts holders = holders_of(turbine, array.turbine(turbine, now), schedule);
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      if (holders[seat] == host) replicas.push_back({turbine, seat});
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (holders[index] == host) replicas.push_back({turbine, index});
     }
   }
   return replicas;
@@ -52,11 +52,11 @@ std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& arr
     const UnitHosts holders = holders_of(turbine, view, schedule);
     const bool is_known = view.configuration != Configuration{};
     Goal goal{turbine};
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const ReplicaPlan& plan = schedule.units[turbine].replicas[seat];
-      const bool is_meant = !host || host == plan.host || host == holders[seat];
-      const bool is_settled = is_known && holders[seat] == plan.host && !plan.previous;
-      if (is_meant && !is_settled) goal.hosts[seat] = plan.host;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const ReplicaPlan& plan = schedule.units[turbine].replicas[index];
+      const bool is_meant = !host || host == plan.host || host == holders[index];
+      const bool is_settled = is_known && holders[index] == plan.host && !plan.previous;
+      if (is_meant && !is_settled) goal.hosts[index] = plan.host;
     }
     if (goal.hosts != Goal{}.hosts) goals.push_back(goal);
   }

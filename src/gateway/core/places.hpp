@@ -4,8 +4,8 @@
 
 #include <vector>
 
+#include "core/schedule/schedule.hpp"
 #include "gateway/core/reconfigurer.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::gateway {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "unit/reconfiguration.hpp"
+#include "core/unit/reconfiguration.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -18,10 +18,10 @@ constexpr std::size_t units_at_once = 32;
 // The configuration itself if the goal is reached. Seats that would have to swap hosts stay put.
 Configuration next_towards(const Goal& goal, Configuration next) {
   UnitHosts& hosts = next.assignment.hosts;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const std::optional<HostId> host = goal.hosts[seat];
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<HostId> host = goal.hosts[index];
     if (!host || std::ranges::count(hosts, *host) > 0) continue;
-    hosts[seat] = *host;
+    hosts[index] = *host;
     return next;
   }
   if (goal.format.value_or(next.format) != next.format) {
@@ -34,9 +34,9 @@ Configuration next_towards(const Goal& goal, Configuration next) {
 
 bool is_reached(const Goal& goal, const TurbineView& view) {
   const Configuration& now = view.configuration;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const std::optional<HostId> host = goal.hosts[seat];
-    if (host && (now.assignment.hosts[seat] != *host || !view.configured[seat])) return false;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<HostId> host = goal.hosts[index];
+    if (host && (now.assignment.hosts[index] != *host || !view.configured[index])) return false;
   }
   return next_towards(goal, now) == now && std::ranges::count(view.configured, true) >= 2;
 }
@@ -46,11 +46,11 @@ Setback setback_of(const Goal& goal, const TurbineView& view) {
   if (view.whole_replicas == 0) return {goal.turbine, no_answer};
   const UnitHosts& hosts = view.configuration.assignment.hosts;
   const Configuration next = next_towards(goal, view.configuration);
-  const std::optional<Seat> moving = moved_seat(view.configuration, next);
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (seat == moving) continue;
-    if (moving && seat == view.drain.seat) return {goal.turbine, drained, hosts[seat]};
-    if (!view.sound[seat]) return {goal.turbine, not_whole, hosts[seat]};
+  const std::optional<ReplicaIndex> moving = moved_replica(view.configuration, next);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (index == moving) continue;
+    if (moving && index == view.drain.index) return {goal.turbine, drained, hosts[index]};
+    if (!view.sound[index]) return {goal.turbine, not_whole, hosts[index]};
   }
   if (moving) return {goal.turbine, not_heard, next.assignment.hosts[*moving]};
   return {goal.turbine, not_ready};

@@ -1,6 +1,6 @@
 // Brings units to the hosts, law or format that an engineer wants, one change at a time.
 //
-// Each unit decides for itself (unit/reconfiguration.hpp). A gateway only asks, and reads the
+// Each unit decides for itself (core/unit/reconfiguration.hpp). A gateway only asks, and reads the
 // outcome off the reports. A goal says where to end and not what to do, so a job that was cut short
 // is finished by giving it again, to any gateway.
 #pragma once

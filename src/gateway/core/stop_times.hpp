@@ -9,8 +9,8 @@
 #include <algorithm>
 #include <array>
 
-#include "base/time.hpp"
-#include "wire/frames.hpp"
+#include "core/base/time.hpp"
+#include "core/wire/frames.hpp"
 
 namespace tidal::gateway {
 
@@ -24,8 +24,8 @@ struct KnownStops {
 
 class StopTimes {
  public:
-  void hear(Seat seat, StopId saved, LocalTime arrived) {
-    if (disks_[seat].stop != saved) disks_[seat] = {saved, arrived};
+  void hear(ReplicaIndex index, StopId saved, LocalTime arrived) {
+    if (disks_[index].stop != saved) disks_[index] = {saved, arrived};
   }
 
   void hear(const Latch& latch, LocalTime arrived) {
@@ -38,9 +38,9 @@ class StopTimes {
   [[nodiscard]] KnownStops known_by(LocalTime time) const {
     KnownStops known;
     if (latched_by_ <= time) known.latched = latched_stop_;
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const OnDisk& one = disks_[seat];
-      const OnDisk& next = disks_[(seat + 1) % replicas_per_unit];
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const OnDisk& one = disks_[index];
+      const OnDisk& next = disks_[(index + 1) % replicas_per_unit];
       if (one.stop == next.stop && std::max(one.by, next.by) <= time) known.saved = one.stop;
     }
     return known;

@@ -5,7 +5,7 @@
 #include <functional>
 #include <numeric>
 
-#include "unit/order_book.hpp"
+#include "core/unit/setpoint_state.hpp"
 
 namespace tidal::gateway {
 namespace {

@@ -11,7 +11,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 #include "gateway/core/stop_times.hpp"
 #include "record/names.hpp"
 
@@ -90,8 +90,8 @@ struct TurbineResult {
   Cycle released_stop;              // the stop that a restart named
   Cycle expiry;                     // zero if the gateway was to choose it, and sent nothing
   std::optional<Setpoints> before;  // if saved, and a replica that answered saw the decision
-  std::optional<Edition> current;   // on a conflict
-  RequestId reissued_as{};          // of a stop that expired here; the rest is about this request
+  std::optional<VersionedSetpoints> current;  // on a conflict
+  RequestId reissued_as{};  // of a stop that expired here; the rest is about this request
 
   [[nodiscard]] bool has_expired() const {
     return outcome == RequestOutcome::refused && reason == Reason::expired;

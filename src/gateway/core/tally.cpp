@@ -4,8 +4,8 @@
 
 namespace tidal::gateway {
 
-bool Tally::awaits(Seat seat) const {
-  const std::optional<Answer>& answer = answers_[seat];
+bool Tally::awaits(ReplicaIndex index) const {
+  const std::optional<Answer>& answer = answers_[index];
   return !answer || answer->outcome != Outcome::on_disk;
 }
 
@@ -41,9 +41,9 @@ TurbineResult Tally::result() const {
 }
 
 const Answer* Tally::on_two_disks() const {
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const std::optional<Answer>& one = answers_[seat];
-    const std::optional<Answer>& next = answers_[(seat + 1) % replicas_per_unit];
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<Answer>& one = answers_[index];
+    const std::optional<Answer>& next = answers_[(index + 1) % replicas_per_unit];
     if (one && next && one->outcome == Outcome::on_disk && next->outcome == Outcome::on_disk &&
         one->revision == next->revision && one->start == next->start) {
       return &*one;
@@ -52,8 +52,8 @@ const Answer* Tally::on_two_disks() const {
   return nullptr;
 }
 
-Edition Tally::newest() const {
-  Edition newest;
+VersionedSetpoints Tally::newest() const {
+  VersionedSetpoints newest;
   for (const std::optional<Answer>& answer : answers_) {
     if (answer && answer->newest.version > newest.version) newest = answer->newest;
   }

@@ -10,10 +10,10 @@ namespace tidal::gateway {
 
 class Tally {
  public:
-  void count(Seat seat, const Answer& answer) { answers_[seat] = answer; }
+  void count(ReplicaIndex index, const Answer& answer) { answers_[index] = answer; }
 
   // Whether asking this replica again could still help.
-  [[nodiscard]] bool awaits(Seat seat) const;
+  [[nodiscard]] bool awaits(ReplicaIndex index) const;
 
   // Whether further answers cannot improve on `result`.
   [[nodiscard]] bool is_final() const;
@@ -23,7 +23,7 @@ class Tally {
 
  private:
   [[nodiscard]] const Answer* on_two_disks() const;
-  [[nodiscard]] Edition newest() const;
+  [[nodiscard]] VersionedSetpoints newest() const;
   [[nodiscard]] int said(Outcome outcome) const;
 
   std::array<std::optional<Answer>, replicas_per_unit> answers_;

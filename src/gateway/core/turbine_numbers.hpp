@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/ids.hpp"
+#include "core/base/ids.hpp"
 
 namespace tidal::gateway {
 

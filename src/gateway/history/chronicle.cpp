@@ -24,7 +24,7 @@ Readings readings_of(const TurbineView& turbine) {
 }
 
 // The count starts again with the turbine's interface.
-std::uint32_t missed_between(const Echo& before, const Echo& after) {
+std::uint32_t missed_between(const ActuatorFeedback& before, const ActuatorFeedback& after) {
   if (after.last_missed <= before.last_missed) return 0;
   const bool has_restarted = after.missed_cycles <= before.missed_cycles;
   return after.missed_cycles - (has_restarted ? 0 : before.missed_cycles);
@@ -35,8 +35,8 @@ std::uint32_t missed_between(const Echo& before, const Echo& after) {
 void Chronicle::hear(TurbineId turbine, const Report& report) {
   // A replica that is cut off from its turbine goes on reporting its last sample.
   if (report.cycle - report.sample.cycle > 2 * limits::report_period_cycles) return;
-  hear_of(turbine, report.sample.echo.latch);
-  for (const Moment& moment : report.recorded) {
+  hear_of(turbine, report.sample.feedback.latch);
+  for (const BlackBoxEntry& moment : report.recorded) {
     hear_of(turbine, moment.latch);
     if (moments_heard_.emplace(turbine, moment.cycle).second) {
       next_.moments.emplace_back(turbine, moment);
@@ -57,9 +57,9 @@ Chapter Chronicle::take(const Survey& survey) {
   for (TurbineId id = 0; id < static_cast<TurbineId>(survey.turbines.size()); ++id) {
     const TurbineView& turbine = survey.turbines[id];
     next_.readings.push_back(readings_of(turbine));
-    if (!turbine.is_measured() || turbine.sample.echo.accepted_cycle == Cycle{}) continue;
+    if (!turbine.is_measured() || turbine.sample.feedback.accepted_cycle == Cycle{}) continue;
     // A ride-through is told once it is over, so that its missed cycles are one event.
-    if (turbine.sample.echo.latch.recoverable) continue;
+    if (turbine.sample.feedback.latch.recoverable) continue;
     if (last_measured_[id].is_measured()) {
       compare(id, last_measured_[id], turbine);
       compare(id, last_measured_[id].configuration, turbine.configuration);
@@ -75,8 +75,8 @@ Chapter Chronicle::take(const Survey& survey) {
 }
 
 void Chronicle::compare(TurbineId id, const TurbineView& before, const TurbineView& after) {
-  const Echo& was = before.sample.echo;
-  const Echo& is = after.sample.echo;
+  const ActuatorFeedback& was = before.sample.feedback;
+  const ActuatorFeedback& is = after.sample.feedback;
   const auto note = [&](std::string_view kind, Cycle cycle, nlohmann::json details) {
     next_.events.push_back({id, kind, cycle, std::move(details)});
   };
@@ -111,11 +111,11 @@ void Chronicle::compare(TurbineId id, const TurbineView& before, const TurbineVi
 void Chronicle::compare(TurbineId id, const Configuration& before, const Configuration& after) {
   const auto& [since, hosts] = after.assignment;
   if (before == Configuration{} || since <= before.assignment.since) return;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const HostId from = before.assignment.hosts[seat];
-    if (hosts[seat] == from) continue;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const HostId from = before.assignment.hosts[index];
+    if (hosts[index] == from) continue;
     next_.events.push_back(
-        {id, "moved", since, {{"replica", seat}, {"from_host", from}, {"host", hosts[seat]}}});
+        {id, "moved", since, {{"replica", index}, {"from_host", from}, {"host", hosts[index]}}});
   }
 }
 

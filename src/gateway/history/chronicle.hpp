@@ -19,7 +19,7 @@ struct Chapter {
   std::vector<Readings> readings;  // the array's, and then each turbine's
   std::vector<TurbineEvent> events;
   std::vector<std::pair<TurbineId, Latch>> stops;  // that needed a restart, however briefly
-  std::vector<std::pair<TurbineId, Moment>> moments;
+  std::vector<std::pair<TurbineId, BlackBoxEntry>> moments;
 };
 
 class Chronicle {

@@ -24,15 +24,15 @@ constexpr std::array columns{"cycle",
                              "command_torque_nm",
                              "command_brake"};
 
-std::string_view outcome_of(const Moment& moment) {
+std::string_view outcome_of(const BlackBoxEntry& moment) {
   if (moment.command) return moment.command->from_deputy ? "deputy" : "commanded";
   return moment.latch.is_set() && moment.latch.since < moment.cycle ? "stopped" : "missed";
 }
 
-Json values_of(const Moment& moment) {
+Json values_of(const BlackBoxEntry& moment) {
   std::vector<int> heard;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    if (moment.hears[seat]) heard.push_back(seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (moment.hears[index]) heard.push_back(index);
   }
   const Sensors& sensors = moment.sensors;
   Json values{moment.cycle.value, outcome_of(moment), sensors.flow_mm_s, sensors.rotor_speed_urad_s,
@@ -59,7 +59,7 @@ void record_stop(Database& database, TurbineId turbine, const Latch& latch, File
                    name_of(latch.cause), at.count());
 }
 
-void record_moment(Database& database, TurbineId turbine, const Moment& moment) {
+void record_moment(Database& database, TurbineId turbine, const BlackBoxEntry& moment) {
   database.execute("INSERT OR IGNORE INTO moments VALUES (?, ?, ?)", turbine, moment.cycle.value,
                    values_of(moment).dump());
 }

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/schedule/address.hpp"
 #include "gateway/http/call.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::gateway {
 

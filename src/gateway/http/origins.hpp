@@ -5,8 +5,8 @@
 
 #include <set>
 
+#include "core/schedule/schedule.hpp"
 #include "gateway/http/messages.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::gateway {
 

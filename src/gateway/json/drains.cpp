@@ -59,7 +59,7 @@ DrainAnswer answer_for(const DrainResult& result, HostId host, bool draining,
   }
 
   const auto host_in = [&](const Obstacle& obstacle) {
-    return holders[obstacle.turbine][obstacle.seat];
+    return holders[obstacle.turbine][obstacle.index];
   };
   const bool refused = result.outcome == DrainOutcome::refused;
   DrainAnswer answer{refused ? HttpStatus::conflict : HttpStatus::gateway_timeout};

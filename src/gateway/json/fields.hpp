@@ -9,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal::gateway {
 

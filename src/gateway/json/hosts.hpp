@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "schedule/schedule.hpp"
-#include "wire/build.hpp"
+#include "core/schedule/schedule.hpp"
+#include "core/wire/build.hpp"
 
 namespace tidal::gateway {
 

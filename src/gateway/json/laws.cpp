@@ -1,11 +1,11 @@
 #include "gateway/json/laws.hpp"
 
+#include "config/ratings_keys.hpp"
 #include "gateway/json/fields.hpp"
 #include "gateway/json/hosts.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/json/values.hpp"
 #include "os/law_guard.hpp"
-#include "schedule/config/ratings_keys.hpp"
 
 namespace tidal::gateway {
 
@@ -37,8 +37,8 @@ LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config,
     LawFacts& facts = facts_for(service.laws, view.law);
     facts.running.push_back(turbine);
     if (view.law_fault != LawFault::none) facts.faulty.push_back(turbine);
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const std::optional<Heard>& heard = array.replica(turbine, seat);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const std::optional<Heard>& heard = array.replica(turbine, index);
       if (!heard || !array.is_fresh(heard, now)) continue;
       for (const Hash law : heard->report.build.laws) ++facts_for(service.laws, law).held_by;
     }

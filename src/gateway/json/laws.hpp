@@ -3,8 +3,8 @@
 
 #include <string>
 
+#include "core/schedule/schedule.hpp"
 #include "gateway/core/array_view.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::gateway {
 

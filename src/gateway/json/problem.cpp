@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal::gateway {
 namespace {

@@ -123,13 +123,13 @@ Submission parse_parameters(std::string_view body, const TurbineNumbers& turbine
 
 Version parse_reform(std::string_view body) {
   Fields fields{body};
-  const auto formation = fields.ordinal<Cycle>("formation", 0);
+  const auto generation = fields.ordinal<Cycle>("formation", 0);
   const auto revision = fields.ordinal<Revision>("revision", 0);
   fields.expect_no_more();
-  if (!formation || !revision) {
+  if (!generation || !revision) {
     throw InputError("give the formation and revision that the turbine's hold shows");
   }
-  return {*formation, *revision};
+  return {*generation, *revision};
 }
 
 std::string_view action_of(const Change& change) {
@@ -156,7 +156,7 @@ std::string to_json(const Submission& submission) {
 }
 
 std::string to_json(Version seen) {
-  return Json{{"formation", seen.formation.value}, {"revision", seen.revision.value}}.dump();
+  return Json{{"formation", seen.generation.value}, {"revision", seen.revision.value}}.dump();
 }
 
 std::string to_text(RequestId id) {

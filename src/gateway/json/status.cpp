@@ -20,10 +20,10 @@ void put(std::string& text, fmt::format_string<Values...> format, Values&&... va
   fmt::format_to(std::back_inserter(text), format, std::forward<Values>(values)...);
 }
 
-void put_edition(std::string& text, const Edition& edition) {
+void put_edition(std::string& text, const VersionedSetpoints& edition) {
   const auto& [version, setpoints, start] = edition;
   put(text, R"(,"formation":{},"revision":{},"power_limit_w":{},"speed_limit_urad_s":{},"run":{})",
-      version.formation.value, version.revision.value, setpoints.power_limit_w,
+      version.generation.value, version.revision.value, setpoints.power_limit_w,
       setpoints.speed_limit_urad_s, setpoints.run);
 }
 
@@ -31,10 +31,10 @@ void put_measurements(std::string& text, const Sample& sample) {
   const Sensors& sensors = sample.sensors;
   put(text, R"(,"flow_mm_s":{},"speed_urad_s":{},"pitch_mdeg":{},"power_w":{})", sensors.flow_mm_s,
       sensors.rotor_speed_urad_s, sensors.pitch_mdeg, sensors.power_w);
-  const Echo& echo = sample.echo;
-  put(text, R"(,"missed_cycles":{},"released_stops":{},"deputy_commands":{})", echo.missed_cycles,
-      echo.released_stops, echo.deputy_commands);
-  if (const Latch& latch = echo.latch; latch.needs_restart()) {
+  const ActuatorFeedback& feedback = sample.feedback;
+  put(text, R"(,"missed_cycles":{},"released_stops":{},"deputy_commands":{})",
+      feedback.missed_cycles, feedback.released_stops, feedback.deputy_commands);
+  if (const Latch& latch = feedback.latch; latch.needs_restart()) {
     put(text, R"(,"stop":{{"since":{},"cause":"{}"}})", latch.since.value, name_of(latch.cause));
   }
 }
@@ -56,7 +56,7 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) 
   if (view.restarts) put(text, R"(,"restarts":{})", *view.restarts);
   if (view.stops_often) text += R"(,"stops_often":true)";
   if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
-  if (view.hold != Hold::none) {
+  if (view.hold != ColdStartBlock::none) {
     put(text, R"(,"hold":{{"reason":"{}")", name_of(view.hold));
     put_edition(text, view.at_hand);
     text += '}';
@@ -65,9 +65,9 @@ void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) 
 
 void put_report(std::string& text, const Report& report) {
   put(text, R"(,"role":"{}","whole":{},"hold":"{}","epoch":{},"decided_cycle":{},"hash":"{:016x}")",
-      name_of(report.role), report.whole, name_of(report.hold), report.epoch.value,
+      name_of(report.role), report.reintegrated, name_of(report.blocked_by), report.epoch.value,
       report.decided.value, static_cast<std::uint64_t>(report.hash));
-  put(text, R"(,"clock_sure":{},"clock_bound_us":{},"disk_failing":{})", report.sure,
+  put(text, R"(,"clock_sure":{},"clock_bound_us":{},"disk_failing":{})", report.synchronized,
       report.clock_error / 1us, report.disk_failing);
   put(text, R"(,"build":"{}")", os::name_of(report.build));
   put_edition(text, report.newest);
@@ -120,18 +120,18 @@ std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedu
   put_turbine(text, turbine, view);
   const UnitHosts holders = holders_of(turbine, view, schedule);
   text += R"(,"replicas":[)";
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const std::optional<Heard>& heard = array.replica(turbine, seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<Heard>& heard = array.replica(turbine, index);
     const bool is_fresh = array.is_fresh(heard, now);
-    put(text, R"({}{{"replica":{},"host":{},"stale":{})", seat == 0 ? "" : ",", seat, holders[seat],
-        !is_fresh);
-    put(text, R"(,"planned_host":{})", schedule.planned({turbine, seat}).host);
-    put(text, R"(,"drained":{})", view.drain.seat == seat);
+    put(text, R"({}{{"replica":{},"host":{},"stale":{})", index == 0 ? "" : ",", index,
+        holders[index], !is_fresh);
+    put(text, R"(,"planned_host":{})", schedule.planned({turbine, index}).host);
+    put(text, R"(,"drained":{})", view.drain.index == index);
     if (heard) put(text, R"(,"age_ms":{})", std::max(now - heard->arrived, 0ns) / 1ms);
     if (heard && is_fresh) put_report(text, heard->report);
-    if (is_fresh && array.is_refused_for_its_law(turbine, seat, now)) {
+    if (is_fresh && array.is_refused_for_its_law(turbine, index, now)) {
       text += R"(,"refused":"other_law")";
-    } else if (is_fresh && array.is_refused_for_its_format(turbine, seat, now)) {
+    } else if (is_fresh && array.is_refused_for_its_format(turbine, index, now)) {
       text += R"(,"refused":"other_format")";
     }
     text += '}';

@@ -6,8 +6,8 @@
 #include <string>
 #include <string_view>
 
+#include "core/schedule/schedule.hpp"
 #include "gateway/core/array_view.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::gateway {
 

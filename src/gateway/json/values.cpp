@@ -3,10 +3,10 @@
 #include <map>
 #include <sstream>
 
+#include "core/unit/setpoint_state.hpp"
 #include "gateway/json/fields.hpp"
 #include "gateway/json/hosts.hpp"
 #include "os/law_guard.hpp"
-#include "unit/order_book.hpp"
 
 namespace tidal::gateway {
 namespace {

@@ -6,7 +6,7 @@
 // memory.
 #pragma once
 
-#include "base/ids.hpp"
+#include "core/base/ids.hpp"
 #include "gateway/ledger/ledger.hpp"
 
 namespace tidal::gateway {

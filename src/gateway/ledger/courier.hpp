@@ -5,7 +5,7 @@
 #include <functional>
 #include <string>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::gateway {
 

@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 
 namespace tidal::gateway {
 namespace {

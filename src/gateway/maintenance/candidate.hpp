@@ -1,5 +1,5 @@
 // A build that is meant to replace the one that runs. During an upgrade the two serve side by side,
-// so it is judged before anything is stopped. wire/build.hpp has the rule.
+// so it is judged before anything is stopped. core/wire/build.hpp has the rule.
 #pragma once
 
 #include <filesystem>

@@ -76,7 +76,7 @@ std::size_t units_yet_to_move(const Reply& reply, const Schedule& schedule) {
   const auto answer = nlohmann::json::parse(reply.body, nullptr, /*allow_exceptions=*/false);
   std::set<TurbineId> reached;
   if (answer.contains("reached")) answer["reached"].get_to(reached);
-  const auto moves = [](const ReplicaPlan& seat) { return seat.previous.has_value(); };
+  const auto moves = [](const ReplicaPlan& index) { return index.previous.has_value(); };
   return std::ranges::count_if(schedule.config.turbines_in_service(), [&](TurbineId turbine) {
     return std::ranges::any_of(schedule.units[turbine].replicas, moves) &&
            !reached.contains(turbine);

@@ -3,10 +3,10 @@
 
 #include <array>
 
+#include "core/wire/endpoint.hpp"
 #include "gateway/core/submission.hpp"
 #include "gateway/ledger/ledgers.hpp"
 #include "gateway/metrics/exposition.hpp"
-#include "wire/endpoint.hpp"
 
 namespace tidal::gateway {
 

@@ -17,13 +17,13 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
     }
   };
   each("turbine_missed_cycles_total", "Cycles with no command, as the actuator counts them.",
-       [](const Sample& it) { return it.echo.missed_cycles; });
+       [](const Sample& it) { return it.feedback.missed_cycles; });
   each("turbine_safe_stop", "Whether a safe stop is latched, and needs a restart.",
-       [](const Sample& it) { return it.echo.latch.needs_restart(); });
+       [](const Sample& it) { return it.feedback.latch.needs_restart(); });
   each("turbine_released_stops_total", "Safe stops that were ridden through.",
-       [](const Sample& it) { return it.echo.released_stops; });
+       [](const Sample& it) { return it.feedback.released_stops; });
   each("turbine_deputy_commands_total", "Commands obeyed with only one replica behind them.",
-       [](const Sample& it) { return it.echo.deputy_commands; });
+       [](const Sample& it) { return it.feedback.deputy_commands; });
   each("turbine_power_watts", "Electrical power.",
        [](const Sample& it) { return it.sensors.power_w; });
 
@@ -37,7 +37,7 @@ void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
   }
   out.metric("turbines_losing_records", "Turbines whose log of commands has a recent hole.")
       .value(std::ranges::count_if(turbines, [](const TurbineView& it) {
-        return it.is_measured() && it.sample.echo.losing_records;
+        return it.is_measured() && it.sample.feedback.losing_records;
       }));
 }
 

@@ -115,10 +115,11 @@ Block turbine_block(const TurbineView& turbine) {
   block[at::speed] = saturated(sensors.rotor_speed_urad_s / speed_step_urad_s);
   block[at::pitch] = saturated(sensors.pitch_mdeg / pitch_step_mdeg);
   block[at::torque] = saturated(sensors.torque_nm);
-  const Echo& echo = turbine.sample.echo;
-  block[at::stop_cause] = word(echo.latch.needs_restart() ? echo.latch.cause : StopCause::none);
-  block[at::released_stops] = word(echo.released_stops % no_value);
-  block[at::deputy_commands] = word(echo.deputy_commands % no_value);
+  const ActuatorFeedback& feedback = turbine.sample.feedback;
+  block[at::stop_cause] =
+      word(feedback.latch.needs_restart() ? feedback.latch.cause : StopCause::none);
+  block[at::released_stops] = word(feedback.released_stops % no_value);
+  block[at::deputy_commands] = word(feedback.deputy_commands % no_value);
   block[at::revision] = word(turbine.newest.version.revision.value % no_value);
   put_32(block, at::cycle_32, turbine.sample.cycle.value);
   block[at::power_limit] = word(setpoints.power_limit_w / power_step_w);

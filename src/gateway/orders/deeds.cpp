@@ -1,9 +1,9 @@
 #include "gateway/orders/deeds.hpp"
 
+#include "core/unit/setpoint_state.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
 #include "gateway/json/values.hpp"
-#include "unit/order_book.hpp"
 
 namespace tidal::gateway {
 namespace {

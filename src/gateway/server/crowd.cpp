@@ -7,8 +7,8 @@
 #include <boost/asio/detached.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "base/errors.hpp"
-#include "base/time.hpp"
+#include "core/base/errors.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::gateway {
 namespace {

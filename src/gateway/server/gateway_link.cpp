@@ -8,9 +8,9 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <list>
 
+#include "core/schedule/address.hpp"
 #include "gateway/accounts/digest.hpp"
 #include "gateway/server/crowd.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::gateway {
 namespace {

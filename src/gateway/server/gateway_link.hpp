@@ -5,8 +5,8 @@
 #include <boost/asio/io_context.hpp>
 #include <memory>
 
+#include "core/schedule/schedule.hpp"
 #include "gateway/ledger/courier.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::gateway {
 

@@ -9,7 +9,7 @@
 #include <boost/asio/ssl/context.hpp>
 #include <filesystem>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 #include "gateway/http/messages.hpp"
 #include "gateway/server/crowd.hpp"
 

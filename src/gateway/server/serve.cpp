@@ -40,7 +40,7 @@ class Shell : public Loop {
         self_(NodeId::gateway(brief.index)),
         records_(inheritance.ring(brief.records)),
         port_({self_}, brief.schedule.gateways.at(brief.index), inheritance.lab()),
-        gateway_(gateway_charter_of(brief.index, brief.schedule, brief.peers), incarnation_,
+        gateway_(gateway_node_config_of(brief.index, brief.schedule, brief.peers), incarnation_,
                  os::these_formats(inheritance.lab() != nullptr ? &inheritance.lab()->panel({self_})
                                                                 : nullptr)),
         api_(gateway_, *this,
@@ -103,7 +103,7 @@ class Shell : public Loop {
   }
 
   void follow(os::GatewayBrief brief) {
-    gateway_.relink(gateway_charter_of(brief.index, brief.schedule, std::move(brief.peers)));
+    gateway_.relink(gateway_node_config_of(brief.index, brief.schedule, std::move(brief.peers)));
     api_.follow(std::move(brief.schedule));
   }
 

@@ -5,7 +5,7 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
-#include "base/overloaded.hpp"
+#include "core/base/overloaded.hpp"
 
 namespace tidal::gateway {
 

@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::gateway {
 

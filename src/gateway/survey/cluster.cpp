@@ -57,8 +57,8 @@ Cluster::Cluster(const Schedule& schedule) : schedule_(schedule) {}
 
 void Cluster::hear_time(NodeId replica, ArrayTime sent, LocalTime arrived) {
   readings_.resize(schedule_.units.size());
-  readings_[replica.unit][replica.seat] = {sent.time_since_epoch() - arrived.time_since_epoch(),
-                                           arrived};
+  readings_[replica.unit][replica.index] = {sent.time_since_epoch() - arrived.time_since_epoch(),
+                                            arrived};
 }
 
 std::string Cluster::json(const Survey& survey, const GatewayStates& gateways) const {
@@ -67,11 +67,11 @@ std::string Cluster::json(const Survey& survey, const GatewayStates& gateways) c
   std::vector<ClockOffsets> by_unit(readings_.size());
   std::vector<ClockOffsets> by_host(survey.hosts.size());
   for (std::size_t unit = 0; unit < readings_.size(); ++unit) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const ClockReading& reading = readings_[unit][seat];
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const ClockReading& reading = readings_[unit][index];
       if (reading.arrived < oldest) continue;
       by_unit[unit].push_back(reading.offset);
-      by_host[survey.holders[unit][seat]].push_back(reading.offset);
+      by_host[survey.holders[unit][index]].push_back(reading.offset);
     }
   }
 

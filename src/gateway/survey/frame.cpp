@@ -57,7 +57,7 @@ std::vector<std::string> columns_of(const Survey& survey) {
       sensor("speed_urad_s", &Sensors::rotor_speed_urad_s),
       sensor("pitch_mdeg", &Sensors::pitch_mdeg),
       sensor("power_w", &Sensors::power_w),
-      version("formation", &Version::formation),
+      version("formation", &Version::generation),
       version("revision", &Version::revision),
       setpoint("power_limit_w", &Setpoints::power_limit_w),
       setpoint("speed_limit_urad_s", &Setpoints::speed_limit_urad_s),
@@ -73,12 +73,12 @@ std::string frame_json(const Survey& survey, std::string_view alarm_counts_json)
   std::vector<std::size_t> stops_often;
   for (std::size_t id = 0; id < survey.turbines.size(); ++id) {
     View turbine = survey.turbines[id];
-    const Latch& latch = turbine.sample.echo.latch;
+    const Latch& latch = turbine.sample.feedback.latch;
     if (turbine.is_measured() && latch.needs_restart()) {
       stops.push_back(fmt::format(R"({{"turbine":{},"since":{},"cause":"{}"}})", id,
                                   latch.since.value, name_of(latch.cause)));
     }
-    if (turbine.hold != Hold::none) held.push_back(id);
+    if (turbine.hold != ColdStartBlock::none) held.push_back(id);
     if (turbine.stops_often) stops_often.push_back(id);
   }
   return fmt::format(R"({{"utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"

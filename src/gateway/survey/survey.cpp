@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "core/unit/membership.hpp"
 #include "gateway/core/places.hpp"
-#include "unit/membership.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -13,39 +13,39 @@ using Reports = std::array<const Report*, replicas_per_unit>;
 
 Reports fresh_reports(const ArrayView& array, TurbineId turbine, LocalTime now) {
   Reports reports{};
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const std::optional<Heard>& heard = array.replica(turbine, seat);
-    if (heard && array.is_fresh(heard, now)) reports[seat] = &heard->report;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<Heard>& heard = array.replica(turbine, index);
+    if (heard && array.is_fresh(heard, now)) reports[index] = &heard->report;
   }
   return reports;
 }
 
-Health health_of(Seat seat, const Reports& reports) {
+Health health_of(ReplicaIndex index, const Reports& reports) {
   if (reports == Reports{}) return Health::unknown;
   const Report* witness = nullptr;
   for (const Report* report : reports) {
-    if (report == nullptr || !report->whole) continue;
+    if (report == nullptr || !report->reintegrated) continue;
     if (witness == nullptr || report->decided > witness->decided) witness = report;
   }
-  const Report* own = reports[seat];
+  const Report* own = reports[index];
   if (witness == nullptr) return own == nullptr ? Health::down : Health::waiting;
-  if (witness->membership.members[seat].present) return Health::serving;
-  return own != nullptr && !own->sure ? Health::unsure : Health::down;
+  if (witness->membership.members[index].present) return Health::serving;
+  return own != nullptr && !own->synchronized ? Health::unsynchronized : Health::down;
 }
 
-void count_seat(HostSurvey& host, Seat seat, const TurbineView& turbine) {
-  if (turbine.whole[seat]) ++host.whole_replicas;
-  if (turbine.sound[seat]) ++host.sound_replicas;
-  if (turbine.drain.seat == seat) ++host.drained_replicas;
-  if (home_seat == seat) ++host.planned_leaders;
-  if (leader_of(turbine) == seat) ++host.leaders;
+void count_seat(HostSurvey& host, ReplicaIndex index, const TurbineView& turbine) {
+  if (turbine.whole[index]) ++host.whole_replicas;
+  if (turbine.sound[index]) ++host.sound_replicas;
+  if (turbine.drain.index == index) ++host.drained_replicas;
+  if (preferred_leader == index) ++host.planned_leaders;
+  if (leader_of(turbine) == index) ++host.leaders;
 }
 
 void count_report(HostSurvey& host, const Report& report) {
   host.builds.insert(report.build);
   if (report.disk_failing) ++host.failing_disks;
   host.is_losing_records = host.is_losing_records || report.losing_records;
-  if (report.sure) {
+  if (report.synchronized) {
     host.clock_bound = std::max(report.clock_error, host.clock_bound.value_or(0ns));
   } else {
     ++host.unsure_clocks;
@@ -56,7 +56,8 @@ HostState state_of(const HostSurvey& host) {
   const auto count = [&](Health health) { return std::ranges::count(host.replicas, health); };
   if (count(Health::unknown) == std::ssize(host.replicas)) return HostState::unknown;
   if (count(Health::serving) == std::ssize(host.replicas)) return HostState::up;
-  const bool is_lost = count(Health::serving) == 0 && count(Health::down) > count(Health::unsure);
+  const bool is_lost =
+      count(Health::serving) == 0 && count(Health::down) > count(Health::unsynchronized);
   return is_lost ? HostState::lost : HostState::degraded;
 }
 
@@ -114,18 +115,18 @@ Survey survey_of(const ArrayView& array, const Schedule& schedule, LocalTime now
     auto& health = survey.health.emplace_back();
     const UnitHosts& holders = survey.holders.emplace_back(holders_of(id, turbine, schedule));
     if (turbine.state == TurbineState::retired) continue;
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      HostSurvey& host = survey.hosts[holders[seat]];
-      count_place(survey, schedule.planned({id, seat}).host, holders[seat]);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      HostSurvey& host = survey.hosts[holders[index]];
+      count_place(survey, schedule.planned({id, index}).host, holders[index]);
       host.turbines.push_back(id);
-      health[seat] = health_of(seat, reports);
-      host.replicas.push_back(health[seat]);
-      count_seat(host, seat, turbine);
-      if (reports[seat] == nullptr) continue;
-      count_report(host, *reports[seat]);
-      if (const Format format = reports[seat]->turbine_format)
+      health[index] = health_of(index, reports);
+      host.replicas.push_back(health[index]);
+      count_seat(host, index, turbine);
+      if (reports[index] == nullptr) continue;
+      count_report(host, *reports[index]);
+      if (const Format format = reports[index]->turbine_format)
         survey.turbine_formats.insert(format);
-      if (turbine.sound[seat]) survey.sound_builds.insert(reports[seat]->build);
+      if (turbine.sound[index]) survey.sound_builds.insert(reports[index]->build);
     }
   }
   add_host_states(survey, schedule, hears);

@@ -11,17 +11,17 @@
 #include <set>
 #include <vector>
 
+#include "core/schedule/schedule.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/core/calendar.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::gateway {
 
 enum class Health : std::uint8_t {
-  unknown,  // none of its unit is heard
-  down,     // its unit goes on without it, or is heard while it is not
-  unsure,   // its unit goes on without it, and it says that its clock is why
-  waiting,  // it is heard, but its unit decides nothing
+  unknown,         // none of its unit is heard
+  down,            // its unit goes on without it, or is heard while it is not
+  unsynchronized,  // its unit goes on without it, and it says that its clock is why
+  waiting,         // it is heard, but its unit decides nothing
   serving,
 };
 

@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "base/errors.hpp"
-#include "base/hash.hpp"
+#include "core/base/errors.hpp"
+#include "core/base/hash.hpp"
 #include "os/supervisor/secrets.hpp"
 
 namespace tidal::gateway {

@@ -120,12 +120,12 @@ std::string refusal_of(const Json& replica) {
 }
 
 std::string replica_row(const Json& replica) {
-  const std::string seat =
+  const std::string index =
       fmt::format("{:>7}{:>6}  ", plain(replica, "replica"), plain(replica, "host"));
   const std::string drained = replica.at("drained") == true ? "  drained" : "";
-  if (replica.at("stale") == true) return seat + "not heard" + drained + '\n';
+  if (replica.at("stale") == true) return index + "not heard" + drained + '\n';
   return fmt::format(
-      "{}{:<11}{:>10}{:>10}  {}{:>10}  {}{}{}{}{}\n", seat, plain(replica, "role"),
+      "{}{:<11}{:>10}{:>10}  {}{:>10}  {}{}{}{}{}\n", index, plain(replica, "role"),
       plain(replica, "epoch"), plain(replica, "decided_cycle"), plain(replica, "hash"),
       replica.at("clock_sure") == true ? plain(replica, "clock_bound_us") : "unsure",
       plain(replica, "build"), drained, replica.at("whole") == true ? "" : "  not whole",

@@ -7,10 +7,10 @@
 
 #include <memory>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/address.hpp"
 #include "os/entropy.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::gateway {
 namespace {

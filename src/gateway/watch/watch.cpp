@@ -39,7 +39,7 @@ void Watch::advance() {
 }
 
 void Watch::hear(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived) {
-  if (report.sure) cluster_.hear_time(replica, sent, arrived);
+  if (report.synchronized) cluster_.hear_time(replica, sent, arrived);
   chronicle_.hear(replica.unit, report);
 }
 

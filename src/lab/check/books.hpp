@@ -10,7 +10,7 @@
 namespace tidal::lab {
 
 struct Amendment {
-  Enrolled enrolled;
+  RevisionAssigned enrolled;
   std::optional<Change> change;  // unless no client recorded it
 };
 
@@ -21,7 +21,7 @@ struct Book {
   std::vector<Amendment> amendments;
   std::size_t inherited = 0;  // how many of those came from earlier formations
 
-  [[nodiscard]] const Founded* founding() const { return steps.front().founding; }
+  [[nodiscard]] const ColdStarted* cold_start() const { return steps.front().cold_start; }
   [[nodiscard]] Cycle first_cycle() const { return steps.front().note->cycle; }
   [[nodiscard]] Cycle last_cycle() const { return steps.back().note->cycle; }
 };
@@ -35,7 +35,7 @@ bool is_restarted(std::span<const Book> books, Cycle stop, Cycle cycle);
 // What is due in each cycle of a formation, asked in rising order.
 class InForce {
  public:
-  explicit InForce(const Book& book, const Ratings& ratings);
+  explicit InForce(const Book& setpoint_state, const Ratings& ratings);
 
   // Where a change is not on record, the step's own setpoints are believed, that once.
   void advance_to(const Stepped& step);

@@ -26,9 +26,9 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
     findings.lack("it was never commanded");
   }
   if (evidence.samples.empty()) findings.lack("no samples");
-  for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-    if (std::ranges::count(evidence.probes, seat, &Noted<ClockProbe>::seat) == 0) {
-      findings.lack(fmt::format("no clock probes from seat {}", seat));
+  for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+    if (std::ranges::count(evidence.probes, index, &Noted<ClockProbe>::index) == 0) {
+      findings.lack(fmt::format("no clock probes from seat {}", index));
     }
   }
   const bool was_asked = std::ranges::any_of(evidence.enrolments, [&](const auto& enrolled) {

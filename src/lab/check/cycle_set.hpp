@@ -15,7 +15,7 @@
 #include <boost/icl/interval_set.hpp>
 #pragma GCC diagnostic pop
 
-#include "base/ids.hpp"
+#include "core/base/ids.hpp"
 
 namespace tidal::lab {
 

@@ -10,16 +10,16 @@ namespace tidal::lab {
 namespace {
 
 auto lists_of(UnitEvidence& unit) {
-  return std::tie(unit.steps, unit.enrolments, unit.foundings, unit.decisions, unit.events,
+  return std::tie(unit.steps, unit.enrolments, unit.cold_starts, unit.decisions, unit.events,
                   unit.configurations, unit.law_faults, unit.samples, unit.commands, unit.latches,
                   unit.probes, unit.traffic, unit.requests, unit.faults, unit.held_saves,
                   unit.held_commands);
 }
 
 bool is_possible(const Entry& entry) {
-  const bool replica_note = entry.record.index() < std::variant_size_v<ReplicaNote>;
+  const bool replica_note = entry.record.index() < std::variant_size_v<ReplicaLogEntry>;
   return entry.node.unit < limits::turbines &&
-         (replica_note ? entry.node.is_replica() : entry.node.seat <= gateway_seat);
+         (replica_note ? entry.node.is_replica() : entry.node.index <= gateway_node_index);
 }
 
 // The furthest times and cycles that a value names. The rules add and subtract these unguarded.
@@ -52,7 +52,7 @@ UnitEvidence& Evidence::admit(const Entry& entry) {
   if (!is_possible(entry)) {
     throw InputError(
         fmt::format("seat {} of unit {} cannot have made one of the records under its name",
-                    entry.node.seat, entry.node.unit));
+                    entry.node.index, entry.node.unit));
   }
   Reach reach{.last_cycle = last_cycle};
   reach.take(entry.at);
@@ -72,7 +72,7 @@ void Evidence::add(const Entry& entry) {
   std::visit(
       [&]<typename T>(const T& record) {
         std::get<Notes<T>&>(lists_of(unit))
-            .push_back({record, entry.at, unit.count++, entry.node.seat, entry.host});
+            .push_back({record, entry.at, unit.count++, entry.node.index, entry.host});
       },
       entry.record);
 }

@@ -15,7 +15,7 @@ template <typename T>
 struct Noted : T {
   TrueTime at;
   std::uint32_t order = 0;  // grows within a unit, so it tells which of a node's notes came first
-  Seat seat = 0;
+  ReplicaIndex index = 0;
   HostId host = no_host;
 };
 
@@ -25,8 +25,8 @@ using Notes = std::vector<Noted<T>>;
 // Of one turbine and its replicas. Each node's notes are in the order in which it wrote them.
 struct UnitEvidence {
   Notes<Stepped> steps;
-  Notes<Enrolled> enrolments;
-  Notes<Founded> foundings;
+  Notes<RevisionAssigned> enrolments;
+  Notes<ColdStarted> cold_starts;
   Notes<Decided> decisions;
   Notes<Event> events;
   Notes<Configured> configurations;

@@ -99,7 +99,7 @@ class Exporter {
   template <typename T>
   void add_of_holder(const Entry& entry, const T& record) {
     const Holders& holders = holders_[entry.node.unit];
-    const Noted<T> note{record, entry.at, 0, entry.node.seat, entry.host};
+    const Noted<T> note{record, entry.at, 0, entry.node.index, entry.host};
     if constexpr (std::is_same_v<T, Fault>) {
       for (const auto& part : holders.suffered({note}))
         add_row(entry.node, part.at, static_cast<const Fault&>(part));
@@ -111,8 +111,8 @@ class Exporter {
   // The seat's new holder is a replica from then on, as if it had just started.
   void add_moves(std::size_t turbine) {
     for (const Move& move : holders_[turbine].moves()) {
-      moves_.add(turbine, move.cycle.value, move.seat, move.from, move.to);
-      events_.add(turbine, move.cycle.value, move.seat, name_of(EventKind::started));
+      moves_.add(turbine, move.cycle.value, move.index, move.from, move.to);
+      events_.add(turbine, move.cycle.value, move.index, name_of(EventKind::started));
     }
   }
 
@@ -127,12 +127,12 @@ class Exporter {
   }
 
   void add_row(NodeId node, TrueTime /*at*/, const Decided& decision) {
-    hashes_.add(node.unit, decision.cycle.value, node.seat,
+    hashes_.add(node.unit, decision.cycle.value, node.index,
                 fmt::format(FMT_COMPILE("{:016x}"), static_cast<std::uint64_t>(decision.hash)),
                 decision.revision.value);
     const std::optional<std::uint32_t> count = decision.restarts.value;
     if (count && std::exchange(last_restarts_[node], count) != count) {
-      restarts_.add(node.unit, decision.cycle.value, node.seat, *count);
+      restarts_.add(node.unit, decision.cycle.value, node.index, *count);
     }
   }
 
@@ -154,15 +154,15 @@ class Exporter {
     if (node.is_turbine()) {
       plant_faults_.add(fault.event, name_of(fault.kind), node.unit, from, to);
     } else {
-      faults_.add(fault.event, name_of(fault.kind), node.unit, node.seat, digit(fault.was_leader),
+      faults_.add(fault.event, name_of(fault.kind), node.unit, node.index, digit(fault.was_leader),
                   from, to);
     }
   }
 
   // Once a second is enough to lay a machine's other logs on array time.
   void add_row(NodeId node, TrueTime at, const ClockProbe& probe) {
-    if (probe.state != ClockState::sure || at.time_since_epoch() % 1s != 0ns) return;
-    clocks_.add(node.unit, node.seat, whole_us(at), whole_us(probe.time));
+    if (probe.state != ClockState::synchronized || at.time_since_epoch() % 1s != 0ns) return;
+    clocks_.add(node.unit, node.index, whole_us(at), whole_us(probe.time));
   }
 
   void add_row(NodeId /*node*/, TrueTime /*at*/, const auto& /*in_no_table*/) {}

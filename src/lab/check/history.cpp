@@ -18,7 +18,7 @@ auto by_hash(const Notes<T>& notes) {
 
 History::History(const UnitEvidence& evidence) {
   const auto steps = by_hash(evidence.steps);
-  auto unused_foundings = by_hash(evidence.foundings);
+  auto unused_foundings = by_hash(evidence.cold_starts);
   const auto step_before = [&](Hash hash, Cycle cycle) -> const Stepped* {
     const auto found = steps.find(hash);
     return found != steps.end() && found->second->cycle < cycle ? found->second : nullptr;
@@ -38,11 +38,11 @@ History::History(const UnitEvidence& evidence) {
       steps_.push_back({note});
     }
     Step& first = steps_.back();
-    const auto founding = unused_foundings.find(first.note->parent);
-    first.orphan = founding == unused_foundings.end();
+    const auto cold_start = unused_foundings.find(first.note->parent);
+    first.orphan = cold_start == unused_foundings.end();
     if (first.orphan) continue;
-    first.founding = founding->second;
-    unused_foundings.erase(founding);
+    first.cold_start = cold_start->second;
+    unused_foundings.erase(cold_start);
   }
   std::ranges::reverse(steps_);
 }

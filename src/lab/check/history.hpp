@@ -12,8 +12,8 @@ namespace tidal::lab {
 
 struct Step {
   const Stepped* note = nullptr;
-  const Founded* founding = nullptr;  // if it is the first of a formation
-  bool orphan = false;                // its parent is on no record
+  const ColdStarted* cold_start = nullptr;  // if it is the first of a formation
+  bool orphan = false;                      // its parent is on no record
 };
 
 class History {

@@ -13,9 +13,9 @@ UnitHosts first_to_decide(const Notes<Decided>& decisions) {
   UnitHosts hosts{no_host, no_host, no_host};
   std::array<std::optional<Cycle>, replicas_per_unit> earliest;
   for (const auto& decision : decisions) {
-    if (earliest.at(decision.seat) && earliest.at(decision.seat) <= decision.cycle) continue;
-    earliest.at(decision.seat) = decision.cycle;
-    hosts.at(decision.seat) = decision.host;
+    if (earliest.at(decision.index) && earliest.at(decision.index) <= decision.cycle) continue;
+    earliest.at(decision.index) = decision.cycle;
+    hosts.at(decision.index) = decision.host;
   }
   return hosts;
 }
@@ -44,50 +44,50 @@ void Holders::follow_history(const UnitEvidence& evidence) {
 
   const History history{evidence};
   for (const Step& step : history.steps()) {
-    if (const auto founding =
-            notes.extract(step.founding != nullptr ? step.founding->hash : Hash{})) {
+    if (const auto cold_start =
+            notes.extract(step.cold_start != nullptr ? step.cold_start->hash : Hash{})) {
       if (&step == history.steps().data())
-        first_ = founding.mapped()->configuration.assignment.hosts;
-      add(moves_, *founding.mapped(), step.note->cycle, true);
+        first_ = cold_start.mapped()->configuration.assignment.hosts;
+      add(moves_, *cold_start.mapped(), step.note->cycle, true);
     }
     if (const auto own = notes.extract(step.note->hash)) {
       add(moves_, *own.mapped(), step.note->cycle, false);
     }
   }
-  for (const Founded& founding : evidence.foundings) notes.erase(founding.hash);
+  for (const ColdStarted& cold_start : evidence.cold_starts) notes.erase(cold_start.hash);
   for (const auto& [hash, note] : notes) add(attempts_, *note, note->configuration.since, false);
 }
 
 void Holders::add(std::vector<Move>& to, const Noted<Configured>& note, Cycle cycle,
-                  bool is_founding) const {
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const HostId holder = in(seat, cycle);
-    const HostId next = note.configuration.assignment.hosts[seat];
+                  bool is_initial) const {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const HostId holder = in(index, cycle);
+    const HostId next = note.configuration.assignment.hosts[index];
     if (may_be_same(holder, next)) continue;
-    to.push_back({seat, holder, next, cycle, note.at, note.seat, is_founding});
+    to.push_back({index, holder, next, cycle, note.at, note.index, is_initial});
   }
 }
 
-HostId Holders::in(Seat seat, Cycle cycle) const {
-  HostId holder = first_.at(seat);
+HostId Holders::in(ReplicaIndex index, Cycle cycle) const {
+  HostId holder = first_.at(index);
   for (const Move& move : moves_) {
-    if (move.seat == seat && move.cycle <= cycle) holder = move.to;
+    if (move.index == index && move.cycle <= cycle) holder = move.to;
   }
   return holder;
 }
 
-HostId Holders::at(Seat seat, TrueTime time) const {
-  HostId holder = first_.at(seat);
+HostId Holders::at(ReplicaIndex index, TrueTime time) const {
+  HostId holder = first_.at(index);
   for (const Move& move : moves_) {
-    if (move.seat == seat && move.at <= time) holder = move.to;
+    if (move.index == index && move.at <= time) holder = move.to;
   }
   return holder;
 }
 
-bool Holders::has_held(Seat seat, HostId host, TrueTime by) const {
-  return seat == turbine_seat || may_be_same(first_.at(seat), host) ||
+bool Holders::has_held(ReplicaIndex index, HostId host, TrueTime by) const {
+  return index == turbine_node_index || may_be_same(first_.at(index), host) ||
          std::ranges::any_of(moves_, [&](const Move& move) {
-           return move.seat == seat && move.to == host && move.at <= by;
+           return move.index == index && move.to == host && move.at <= by;
          });
 }
 
@@ -98,7 +98,7 @@ Notes<Fault> Holders::suffered(const Notes<Fault>& faults) const {
     for (const Move& move : moves_) {
       const TrueTime moved = move.at;
       const bool is_meanwhile = fault.at < moved && moved < fault.until.value_or(TrueTime::max());
-      if (move.seat != fault.seat || !is_meanwhile) continue;
+      if (move.index != fault.index || !is_meanwhile) continue;
       if (is_by_holder(part)) parts.emplace_back(part).until = moved;
       part.at = moved;
       part.was_leader = false;

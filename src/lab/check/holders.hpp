@@ -11,16 +11,16 @@
 namespace tidal::lab {
 
 struct Move {
-  Seat seat = 0;
+  ReplicaIndex index = 0;
   HostId from = no_host;
   HostId to = no_host;
   Cycle cycle;  // the first that is not the old holder's
   TrueTime at;  // when it was proposed
-  Seat proposer = 0;
+  ReplicaIndex proposer = 0;
   bool is_by_founding = false;  // a cold start found the last move on no disk, and so undid it
 
   // For the rest of the unit, it is as if the seat's process had been killed and started at once.
-  Noted<Fault> restart{{.kind = FaultKind::kill, .until = at}, at, 0, seat, from};
+  Noted<Fault> restart{{.kind = FaultKind::kill, .until = at}, at, 0, index, from};
 };
 
 // Whether any replica has so much as proposed a move.
@@ -36,15 +36,15 @@ class Holders {
   [[nodiscard]] std::span<const Move> attempts() const { return attempts_; }
 
   // no_host if the records do not say.
-  [[nodiscard]] HostId in(Seat seat, Cycle cycle) const;
-  [[nodiscard]] HostId at(Seat seat, TrueTime time) const;
+  [[nodiscard]] HostId in(ReplicaIndex index, Cycle cycle) const;
+  [[nodiscard]] HostId at(ReplicaIndex index, TrueTime time) const;
 
   // Whether its writer held the seat as it wrote. A turbine always does.
   template <typename T>
   [[nodiscard]] bool is_by_holder(const Noted<T>& note) const {
-    return note.seat == turbine_seat || may_be_same(note.host, at(note.seat, note.at));
+    return note.index == turbine_node_index || may_be_same(note.host, at(note.index, note.at));
   }
-  [[nodiscard]] bool has_held(Seat seat, HostId host, TrueTime by) const;
+  [[nodiscard]] bool has_held(ReplicaIndex index, HostId host, TrueTime by) const;
 
   // The parts of these faults in which their victims held their seats.
   [[nodiscard]] Notes<Fault> suffered(const Notes<Fault>& faults) const;
@@ -56,7 +56,7 @@ class Holders {
  private:
   void follow_history(const UnitEvidence& evidence);
   void add(std::vector<Move>& to, const Noted<Configured>& note, Cycle cycle,
-           bool is_founding) const;
+           bool is_initial) const;
 
   UnitHosts first_{no_host, no_host, no_host};
   std::vector<Move> moves_;
@@ -65,7 +65,7 @@ class Holders {
 
 // Whether two records are of one seat on one host.
 bool is_same_writer(const auto& one, const auto& other) {
-  return one.seat == other.seat && Holders::may_be_same(one.host, other.host);
+  return one.index == other.index && Holders::may_be_same(one.host, other.host);
 }
 
 }  // namespace tidal::lab

@@ -105,7 +105,8 @@ void Measures::add_stops(const UnitRun& run, std::span<const Stop> stops) {
 void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outages) {
   std::vector<const Outage*> injected;
   for (const Outage& outage : outages) {
-    if (outage.seat() != turbine_seat && !outage.is(FaultKind::machine_stall) && !outage.is_move) {
+    if (outage.index() != turbine_node_index && !outage.is(FaultKind::machine_stall) &&
+        !outage.is_move) {
       injected.push_back(&outage);
     }
   }
@@ -114,7 +115,7 @@ void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outage
     if (!ended || !run.in_window(*ended)) continue;
     const TrueTime back = outage->back.value_or(*run.info.judged_until);
     const bool overtaken = std::ranges::any_of(injected, [&](const Outage* other) {
-      return other->seat() == outage->seat() && other->fault->at < back &&
+      return other->index() == outage->index() && other->fault->at < back &&
              other->fault->until.value_or(TrueTime::max()) > *ended;
     });
     if (!overtaken) add_rejoin(back - *ended);
@@ -125,9 +126,9 @@ void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outage
 void Measures::add_moves(const UnitRun& run, const Wholeness& wholeness) {
   for (const Move& move : run.holders.moves()) {
     ++counts_.moves;
-    const std::optional<Cycle> heard = wholeness.last_before(move.seat, move.cycle);
+    const std::optional<Cycle> heard = wholeness.last_before(move.index, move.cycle);
     if (!run.is_to_spare(move) || !heard) continue;
-    const CycleSet whole = wholeness.cycles(move.seat) - through({}, move.cycle);
+    const CycleSet whole = wholeness.cycles(move.index) - through({}, move.cycle);
     const Cycle filled = whole.empty() ? last_of(run.window) : first_of(*whole.begin());
     const Cycle due = *heard + run.cycles_in(run.info.spare_after);
     const auto waited = static_cast<double>(count(run.timeline.lived(through(due + 1, filled))));
@@ -166,9 +167,9 @@ void Measures::add_requests(const UnitRun& run, std::span<const Stop> stops) {
 // What a process sent between two of its totals is taken to be spread evenly between them. But not
 // where the window opens: cold clocks talk far more, so that stretch takes the rate of the next.
 void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
-  std::map<std::pair<Seat, Incarnation>, Notes<TrafficTotals>> processes;
+  std::map<std::pair<ReplicaIndex, Incarnation>, Notes<TrafficTotals>> processes;
   for (const auto& totals : evidence.traffic) {
-    Notes<TrafficTotals>& own = processes[{totals.seat, totals.process}];
+    Notes<TrafficTotals>& own = processes[{totals.index, totals.process}];
     if (own.empty()) own.push_back({{}, totals.at - traffic_totals_period});
     own.push_back(totals);
   }

@@ -13,14 +13,15 @@ std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault)
   const TrueTime until = fault.until.value_or(TrueTime::max());
   std::optional<TrueTime> start;
   const auto halted_at = [&](TrueTime at) { start = std::min(at, start.value_or(at)); };
-  const auto commands = [&](Seat seat, TrueTime at) {
-    if (seat == fault.seat && at + run.info.timing.cycle >= fault.at && at <= until) halted_at(at);
+  const auto commands = [&](ReplicaIndex index, TrueTime at) {
+    if (index == fault.index && at + run.info.timing.cycle >= fault.at && at <= until)
+      halted_at(at);
   };
   for (const auto& held : run.evidence.held_commands) {
-    if (held.at >= fault.at) commands(held.seat, held.at);
+    if (held.at >= fault.at) commands(held.index, held.at);
   }
   if (run.info.kind != RunKind::simulation) {
-    for (const auto& step : run.evidence.steps) commands(step.seat, step.at);
+    for (const auto& step : run.evidence.steps) commands(step.index, step.at);
     for (const Judged& command : run.evidence.commands) {
       if (command.is_solo()) commands(command.replica, run.timeline.start_of(command.cycle));
     }
@@ -29,7 +30,7 @@ std::optional<TrueTime> own_start(const UnitRun& run, const Noted<Fault>& fault)
     const bool halts =
         other.kind == FaultKind::kill || (other.kind == FaultKind::pause && !other.deferred);
     const bool meanwhile = other.at < until && other.until.value_or(TrueTime::max()) > fault.at;
-    if (halts && meanwhile && other.seat == fault.seat) halted_at(other.at);
+    if (halts && meanwhile && other.index == fault.index) halted_at(other.at);
   }
   return start;
 }
@@ -40,7 +41,7 @@ std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& f
   std::multimap<TrueTime, const Noted<Fault>*> ending_before;
   for (const auto& other : run.faults) {
     const bool ends_before = other.until && *other.until < fault.until.value_or(TrueTime::max());
-    if (other.deferred && other.seat == fault.seat && ends_before) {
+    if (other.deferred && other.index == fault.index && ends_before) {
       ending_before.emplace(*other.until, &other);
     }
   }
@@ -49,7 +50,7 @@ std::optional<TrueTime> deferred_start(const UnitRun& run, const Noted<Fault>& f
     if (held_until > other->at || own_start(run, *other)) held_until = until;
     if (held_until <= fault.at) continue;
     const auto ran_meanwhile = [&](const Noted<Decided>& note) {
-      return note.seat == fault.seat && note.at > held_until && note.at < own;
+      return note.index == fault.index && note.at > held_until && note.at < own;
     };
     const bool is_own =
         own && (own < held_until || std::ranges::any_of(run.evidence.decisions, ran_meanwhile));
@@ -70,7 +71,7 @@ std::optional<Cycle> first_lost(const UnitRun& run, const Noted<Fault>& fault) {
   // A turbine whose clock jumps ahead skips cycles, which then seem to have passed before the jump.
   const Notes<Sampled>& samples = run.evidence.samples;
   const auto next = std::ranges::upper_bound(samples, fault.at, {}, &Noted<Sampled>::at);
-  const bool may_skip = fault.seat == turbine_seat && fault.kind == FaultKind::clock;
+  const bool may_skip = fault.index == turbine_node_index && fault.kind == FaultKind::clock;
   return may_skip && next != samples.begin() ? std::prev(next)->cycle : struck;
 }
 

@@ -34,13 +34,13 @@ std::optional<TrueTime> replica_back(const UnitRun& run, const Wholeness& wholen
       ended + (fault.kind == FaultKind::clock ? cycles_to_notice * run.info.timing.cycle : 0ns);
   for (const auto& event : run.evidence.events) {
     if (event.at < hurt || event.at > found_out_by) continue;
-    const bool own = event.kind == EventKind::unsure || event.kind == EventKind::corrupt;
-    if (own ? event.seat == fault.seat
-            : event.kind == EventKind::absent && event.subject == fault.seat) {
+    const bool own = event.kind == EventKind::unsynchronized || event.kind == EventKind::corrupt;
+    if (own ? event.index == fault.index
+            : event.kind == EventKind::absent && event.subject == fault.index) {
       hurt = event.at + 1ns;
     }
   }
-  return wholeness.first_from(fault.seat, hurt, run.timeline.cycle_at(hurt));
+  return wholeness.first_from(fault.index, hurt, run.timeline.cycle_at(hurt));
 }
 
 std::optional<TrueTime> turbine_back(const UnitRun& run, const CycleSet& served, FaultKind kind,
@@ -61,10 +61,10 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const Wholeness& wholenes
                                    const FaultsByStart& faults, TrueTime killed,
                                    TrueTime restarted) {
   const auto two_replicas = [](const auto& seats) { return seats[0] + seats[1] + seats[2] >= 2; };
-  std::array<bool, turbine_seat + 1> hit{};
-  std::array<bool, turbine_seat + 1> wiped{};
+  std::array<bool, turbine_node_index + 1> hit{};
+  std::array<bool, turbine_node_index + 1> wiped{};
   for (const Move& move : run.holders.moves())
-    hit.at(move.seat) |= wholeness.is_unfilled(move, killed);
+    hit.at(move.index) |= wholeness.is_unfilled(move, killed);
   TrueTime calm = restarted;
   TrueTime ready = restarted;
   for (const Noted<Fault>& fault : faults) {
@@ -72,8 +72,8 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const Wholeness& wholenes
     const TrueTime until = fault.until.value_or(*run.info.judged_until);
     if (until + recovery_allowance < killed || !disables(fault, RunKind::simulation)) continue;
     if (fault.light_loss) continue;
-    hit.at(fault.seat) = true;
-    wiped.at(fault.seat) |= destroys(fault.disk);
+    hit.at(fault.index) = true;
+    wiped.at(fault.index) |= destroys(fault.disk);
     calm = std::max(calm, until);
     if (two_replicas(hit)) ready = calm + cold_start_allowance;
   }
@@ -84,14 +84,14 @@ std::optional<TrueTime> unit_ready(const UnitRun& run, const Wholeness& wholenes
 std::optional<TrueTime> deadline(const UnitRun& run, const Wholeness& wholeness,
                                  const FaultsByStart& faults, const Noted<Fault>& fault,
                                  TrueTime ended) {
-  if (fault.seat == turbine_seat && fault.kind == FaultKind::clock) {
+  if (fault.index == turbine_node_index && fault.kind == FaultKind::clock) {
     // A turbine whose clock went back opens no cycle until that clock has caught up. If that
     // outlasts the allowance, its unit still needs a few samples to resume.
     const TrueTime next_cycle = run.timeline.start_of(run.timeline.cycle_at(ended) + 1);
     return std::max(ended + recovery_allowance,
                     next_cycle + discovery_cycles * run.info.timing.cycle);
   }
-  if (fault.seat != turbine_seat || fault.kind != FaultKind::kill) {
+  if (fault.index != turbine_node_index || fault.kind != FaultKind::kill) {
     return ended + recovery_allowance;
   }
   std::optional<TrueTime> resumed = unit_ready(run, wholeness, faults, fault.at, ended);
@@ -107,18 +107,18 @@ std::optional<TrueTime> deadline(const UnitRun& run, const Wholeness& wholeness,
 // time.
 CycleSet lost_to_stall(const Noted<Fault>& stall, CycleRun active, const CycleSet& on_time) {
   const CycleSet cycles{CycleRun{active.lower(), active.upper() + 1}};
-  return stall.seat == turbine_seat ? cycles - on_time : cycles;
+  return stall.index == turbine_node_index ? cycles - on_time : cycles;
 }
 
 // The seat is filled only once both others have saved the move, so their disks can hold it up.
-Outage vacancy(const UnitRun& run, const Wholeness& wholeness, const FaultsByStart& faults,
+Outage missing(const UnitRun& run, const Wholeness& wholeness, const FaultsByStart& faults,
                const Move& move) {
   TrueTime unhindered = move.at;
   for (const Noted<Fault>& fault : faults) {
     if (!is_of_disk(fault) || fault.at > unhindered + recovery_allowance) continue;
     unhindered = std::max(unhindered, fault.until.value_or(*run.info.judged_until));
   }
-  const auto back = wholeness.first_from(move.seat, move.at, move.cycle);
+  const auto back = wholeness.first_from(move.index, move.at, move.cycle);
   const TrueTime end = std::min(back.value_or(TrueTime::max()), unhindered + recovery_allowance);
   return {&move.restart, only(move.cycle), back, through(move.cycle, run.timeline.cycle_at(end)),
           true};
@@ -134,35 +134,36 @@ bool is_of_disk(const Fault& fault) {
 Wholeness::Wholeness(const UnitEvidence& evidence) {
   std::array<CycleGatherer, replicas_per_unit> cycles;
   for (const auto& decision : evidence.decisions) {
-    if (!decision.whole) continue;
-    notes_.at(decision.seat).push_back(&decision);
-    cycles.at(decision.seat).add(decision.cycle);
+    if (!decision.reintegrated) continue;
+    notes_.at(decision.index).push_back(&decision);
+    cycles.at(decision.index).add(decision.cycle);
   }
   for (auto& notes : notes_) std::ranges::stable_sort(notes, {}, &Noted<Decided>::at);
   std::ranges::transform(cycles, cycles_.begin(), &CycleGatherer::finish);
 }
 
-std::optional<TrueTime> Wholeness::first_from(Seat seat, TrueTime time, Cycle cycle) const {
-  const auto& notes = notes_.at(seat);
+std::optional<TrueTime> Wholeness::first_from(ReplicaIndex index, TrueTime time,
+                                              Cycle cycle) const {
+  const auto& notes = notes_.at(index);
   auto note = std::ranges::lower_bound(notes, time, {}, &Noted<Decided>::at);
   while (note != notes.end() && (*note)->cycle < cycle) ++note;
   return note == notes.end() ? std::nullopt : std::optional{(*note)->at};
 }
 
-std::optional<Cycle> Wholeness::last_before(Seat seat, Cycle cycle) const {
-  const CycleSet before = cycles_.at(seat) & through({}, cycle - 1);
+std::optional<Cycle> Wholeness::last_before(ReplicaIndex index, Cycle cycle) const {
+  const CycleSet before = cycles_.at(index) & through({}, cycle - 1);
   return before.empty() ? std::nullopt : std::optional{last_of(*before.rbegin())};
 }
 
 bool Wholeness::is_unfilled(const Move& move, TrueTime time) const {
   return move.at <= time &&
-         time < first_from(move.seat, move.at, move.cycle).value_or(TrueTime::max());
+         time < first_from(move.index, move.at, move.cycle).value_or(TrueTime::max());
 }
 
 PlantRestarts::PlantRestarts(const UnitRun& run, const std::vector<Outage>& outages)
     : on_record_(run.info.is_experiment()) {
   for (const Outage& outage : outages) {
-    if (outage.seat() == turbine_seat && outage.is(FaultKind::kill)) dead_ += outage.active;
+    if (outage.index() == turbine_node_index && outage.is(FaultKind::kill)) dead_ += outage.active;
   }
 }
 
@@ -197,14 +198,15 @@ std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
     Outage& outage =
         outages.emplace_back(Outage{&fault, active, {}, {number_of(*first), end_of_time}});
     if (!fault.until) continue;
-    outage.back = fault.seat == turbine_seat ? turbine_back(run, served, fault.kind, *fault.until)
-                                             : replica_back(run, wholeness, fault, *fault.until);
+    outage.back = fault.index == turbine_node_index
+                      ? turbine_back(run, served, fault.kind, *fault.until)
+                      : replica_back(run, wholeness, fault, *fault.until);
     for (const auto end : {outage.back, deadline(run, wholeness, by_start, fault, *fault.until)}) {
       if (end) outage.lost = outage.lost & through(*first, run.timeline.cycle_at(*end));
     }
   }
   for (const auto moves : {run.holders.moves(), run.holders.attempts()}) {
-    for (const Move& move : moves) outages.push_back(vacancy(run, wholeness, by_start, move));
+    for (const Move& move : moves) outages.push_back(missing(run, wholeness, by_start, move));
   }
   return outages;
 }
@@ -214,7 +216,7 @@ CycleSet beyond_promise(const std::vector<Outage>& outages, bool (*counts)(const
   CycleSet turbine;
   for (const Outage& outage : outages) {
     if (!counts(outage) || outage.fault->light_loss) continue;
-    (outage.seat() == turbine_seat ? turbine : replicas.at(outage.seat())) += outage.lost;
+    (outage.index() == turbine_node_index ? turbine : replicas.at(outage.index())) += outage.lost;
   }
   return in_any_two(replicas) + turbine;
 }

@@ -23,13 +23,13 @@ class Wholeness {
   explicit Wholeness(const UnitEvidence& evidence);
 
   // The first such note from `time` on that is not about a cycle before `cycle`.
-  [[nodiscard]] std::optional<TrueTime> first_from(Seat seat, TrueTime time,
+  [[nodiscard]] std::optional<TrueTime> first_from(ReplicaIndex index, TrueTime time,
                                                    Cycle cycle = {}) const;
-  [[nodiscard]] std::optional<Cycle> last_before(Seat seat, Cycle cycle) const;
+  [[nodiscard]] std::optional<Cycle> last_before(ReplicaIndex index, Cycle cycle) const;
 
   // Whether the seat had moved by then, and had not been whole since.
   [[nodiscard]] bool is_unfilled(const Move& move, TrueTime time) const;
-  [[nodiscard]] const CycleSet& cycles(Seat seat) const { return cycles_.at(seat); }
+  [[nodiscard]] const CycleSet& cycles(ReplicaIndex index) const { return cycles_.at(index); }
 
  private:
   std::array<std::vector<const Noted<Decided>*>, replicas_per_unit> notes_;
@@ -44,7 +44,7 @@ struct Outage {
   bool is_move = false;  // no fault, but the seat is as empty as if its holder had restarted
 
   [[nodiscard]] bool is(FaultKind kind) const { return fault->kind == kind; }
-  [[nodiscard]] Seat seat() const { return fault->seat; }
+  [[nodiscard]] ReplicaIndex index() const { return fault->index; }
 };
 
 bool is_of_disk(const Fault& fault);

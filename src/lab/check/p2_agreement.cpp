@@ -19,7 +19,7 @@ void check_deputies_agree(const UnitRun& run, const History& history, Findings& 
   std::optional<Cycle> last;
   for (const Step& step : history.steps()) {
     const Cycle cycle = step.note->cycle;
-    if (step.founding != nullptr && last) {
+    if (step.cold_start != nullptr && last) {
       findings.expect(cycle - *last > run.info.timing.horizon_cycles, PromiseId::p2, cycle,
                       "formed anew within the horizon of cycle {}", last->value);
     }
@@ -42,12 +42,12 @@ void check_agreement(const UnitRun& run, const History& history, Findings& findi
     if (!run.is_on_record(decision.cycle)) {
       const Hash first = off_record.try_emplace(decision.cycle, decision.hash).first->second;
       findings.expect(decision.hash == first, PromiseId::p2, decision.cycle,
-                      "replica {} holds another state than its peer", decision.seat);
+                      "replica {} holds another state than its peer", decision.index);
       continue;
     }
     findings.expect(history.has(decision), PromiseId::p2, decision.cycle,
                     "replica {} holds {:016x} at revision {}, which is not the history's",
-                    decision.seat, static_cast<std::uint64_t>(decision.hash),
+                    decision.index, static_cast<std::uint64_t>(decision.hash),
                     decision.revision.value);
   }
 }

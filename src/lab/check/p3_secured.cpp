@@ -19,9 +19,9 @@ void check_never_falls(const UnitRun& run, const PlantRestarts& restarts, Findin
   for (std::size_t index = 1; index < samples.size(); ++index) {
     const Sampled& last = samples[index - 1];
     const Sampled& next = samples[index];
-    if (next.secured == last.secured || restarts.may_lie_between(last.cycle, next.cycle)) continue;
-    findings.expect(next.secured > last.secured, p3, next.cycle,
-                    "the turbine forgot that revision {} was secured", last.secured.revision.value);
+    if (next.durable == last.durable || restarts.may_lie_between(last.cycle, next.cycle)) continue;
+    findings.expect(next.durable > last.durable, p3, next.cycle,
+                    "the turbine forgot that revision {} was secured", last.durable.revision.value);
   }
 }
 
@@ -30,7 +30,7 @@ void check_never_falls(const UnitRun& run, const PlantRestarts& restarts, Findin
 CycleSet informed_cycles(const UnitRun& run, const Wholeness& wholeness,
                          const std::vector<Outage>& outages) {
   CycleSet calm = cycles_where(run.evidence.samples, &Sampled::on_time);
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) calm &= wholeness.cycles(seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) calm &= wholeness.cycles(index);
   for (const Outage& outage : outages) calm -= outage.lost + CycleSet{outage.active};
   CycleSet informed;
   for (const CycleRun& cycles : calm) {
@@ -42,34 +42,34 @@ CycleSet informed_cycles(const UnitRun& run, const Wholeness& wholeness,
 void check_keeps_up(const UnitRun& run, std::span<const Book> books, const CycleSet& informed,
                     Findings& findings) {
   std::map<std::pair<RequestId, Revision>, Cycle> first_formation;
-  for (const Book& book : books) {
-    if (book.founding() == nullptr) continue;
-    for (const auto& [enrolled, change] : book.amendments) {
+  for (const Book& setpoint_state : books) {
+    if (setpoint_state.cold_start() == nullptr) continue;
+    for (const auto& [enrolled, change] : setpoint_state.amendments) {
       first_formation.try_emplace({enrolled.request, enrolled.revision},
-                                  book.founding()->formation);
+                                  setpoint_state.cold_start()->generation);
     }
   }
   for (const auto& request : run.evidence.requests) {
-    const auto formation = first_formation.find({request.request, request.revision});
-    if (request.outcome != RequestOutcome::saved || formation == first_formation.end()) continue;
+    const auto generation = first_formation.find({request.request, request.revision});
+    if (request.outcome != RequestOutcome::saved || generation == first_formation.end()) continue;
     const Cycle earliest = run.timeline.cycle_at(request.at) + cycles_to_secure;
     const auto cycles = informed.lower_bound(only(earliest));
     if (cycles == informed.end()) continue;
     const Sampled* sample = run.timeline.sample_of(std::max(earliest, first_of(*cycles)));
     if (sample == nullptr) continue;
-    findings.expect(sample->secured >= Version{formation->second, request.revision}, p3,
+    findings.expect(sample->durable >= Version{generation->second, request.revision}, p3,
                     sample->cycle, "the turbine has not been told that revision {} is saved",
                     request.revision.value);
   }
 }
 
 void check_foundings(const UnitRun& run, Findings& findings) {
-  for (const Founded& founding : run.evidence.foundings) {
-    const Sampled* sample = run.timeline.sample_of(founding.formation);
-    if (founding.overridden || sample == nullptr) continue;
-    findings.expect(founding.from >= sample->secured, p3, founding.formation,
+  for (const ColdStarted& cold_start : run.evidence.cold_starts) {
+    const Sampled* sample = run.timeline.sample_of(cold_start.generation);
+    if (cold_start.forced || sample == nullptr) continue;
+    findings.expect(cold_start.from >= sample->durable, p3, cold_start.generation,
                     "formed by itself from revision {}, though {} was secured",
-                    founding.from.revision.value, sample->secured.revision.value);
+                    cold_start.from.revision.value, sample->durable.revision.value);
   }
 }
 

@@ -68,7 +68,8 @@ std::map<RequestId, const Requested*> first_attempts(const UnitEvidence& evidenc
 // A stop is saved only after it was sent, and after some replica has taken it. Only in the
 // simulator is a request at its gateway as soon as it is sent, so only there does the latter count.
 TrueTime surely_unsaved_at(const UnitRun& run, const Requested& stop) {
-  const auto taken = std::ranges::find(run.evidence.enrolments, stop.request, &Enrolled::request);
+  const auto taken =
+      std::ranges::find(run.evidence.enrolments, stop.request, &RevisionAssigned::request);
   return run.info.kind == RunKind::simulation ? taken->at : stop.sent;
 }
 
@@ -86,10 +87,10 @@ void check_restart(const UnitRun& run, const Requested& restart, Cycle start, Fi
 
 void check_starts(const UnitRun& run, std::span<const Book> books, Findings& findings) {
   const auto attempts = first_attempts(run.evidence);
-  for (const Book& book : books) {
+  for (const Book& setpoint_state : books) {
     Revision stop;
     TrueTime unsaved_at = TrueTime::min();
-    for (const auto& [enrolled, change] : book.amendments) {
+    for (const auto& [enrolled, change] : setpoint_state.amendments) {
       if (!change) continue;
       const Requested& request = *attempts.at(enrolled.request);
       if (change->run == false) {
@@ -109,7 +110,7 @@ void check_starts(const UnitRun& run, std::span<const Book> books, Findings& fin
 
 void check_terms(const Requested& request, std::span<const Amendment> amendments,
                  Findings& findings) {
-  const Enrolled& enrolled = amendments.back().enrolled;
+  const RevisionAssigned& enrolled = amendments.back().enrolled;
   const std::span<const Amendment> earlier = amendments.first(amendments.size() - 1);
   if (request.named_start != Cycle{}) {
     findings.expect(enrolled.start >= request.named_start, p3, enrolled.start,
@@ -135,10 +136,11 @@ void check_conflict(const Requested& request, std::span<const Book> books, Cycle
   const auto may_explain = [&](const Amendment& other) {
     return !other.change || set_the_same_value(*other.change, request.change);
   };
-  const bool is_real = is_conditional(request) && std::ranges::any_of(books, [&](const Book& book) {
-                         return !book.origin_known ||
-                                std::ranges::any_of(unseen(book.amendments, request), may_explain);
-                       });
+  const bool is_real =
+      is_conditional(request) && std::ranges::any_of(books, [&](const Book& setpoint_state) {
+        return !setpoint_state.origin_known ||
+               std::ranges::any_of(unseen(setpoint_state.amendments, request), may_explain);
+      });
   findings.expect(is_real, p3, answered, "a request was refused for a conflict that it had not");
 }
 

@@ -13,29 +13,30 @@ constexpr PromiseId p5 = PromiseId::p5;
 bool is_backdated(const UnitRun& run, const Noted<Judged>& command) {
   return command.arrival_cycle < command.cycle &&
          std::ranges::any_of(run.faults, [&](const Noted<Fault>& fault) {
-           return fault.kind == FaultKind::clock && fault.seat == turbine_seat &&
+           return fault.kind == FaultKind::clock && fault.index == turbine_node_index &&
                   fault.at >= run.timeline.start_of(command.cycle) && fault.at <= command.at;
          });
 }
 
 void check_speech(const UnitRun& run, Findings& findings) {
-  const Spells sure{run, EventKind::sure, {EventKind::unsure, EventKind::started}};
+  const Spells synchronized{
+      run, EventKind::synchronized, {EventKind::unsynchronized, EventKind::started}};
   for (const auto& step : run.evidence.steps) {
-    findings.expect(sure.held_at(step), p5, step.cycle, "replica {} proposed while unsure",
-                    step.seat);
+    findings.expect(synchronized.held_at(step), p5, step.cycle, "replica {} proposed while unsure",
+                    step.index);
   }
   for (const auto& decision : run.evidence.decisions) {
     // A follower decides by voting. A leader decides by hearing a vote, and sends nothing for it.
-    const bool only_heard_a_vote = owner_of(decision.epoch) == decision.seat;
-    findings.expect(sure.held_at(decision) || only_heard_a_vote, p5, decision.cycle,
-                    "replica {} voted while unsure", decision.seat);
+    const bool only_heard_a_vote = owner_of(decision.epoch) == decision.index;
+    findings.expect(synchronized.held_at(decision) || only_heard_a_vote, p5, decision.cycle,
+                    "replica {} voted while unsure", decision.index);
   }
   if (!run.info.has_one_clock()) return;
   for (const auto& command : run.evidence.commands) {
     if (command.kind != CommandKind::control || command.replica >= replicas_per_unit) continue;
     // This is the leader or a deputy. A follower that sends a command has voted, as judged above.
-    findings.expect(sure.held_sometime(command, run.timeline.start_of(command.cycle),
-                                       latest_sending(run, command)),
+    findings.expect(synchronized.held_sometime(command, run.timeline.start_of(command.cycle),
+                                               latest_sending(run, command)),
                     p5, command.cycle, "replica {} commanded while unsure", command.replica);
   }
 }
@@ -75,12 +76,12 @@ void check_clocks(const UnitRun& run, const std::vector<Outage>& outages, Findin
     const auto excuses = [&, at = instant](const Outage& one) { return is_too_soon(run, one, at); };
     if (clocks.size() < 2 || holds(blind, cycle) || std::ranges::any_of(outages, excuses)) continue;
     for (const SureClock& own : clocks) {
-      if (own.seat == turbine_seat) continue;
+      if (own.index == turbine_node_index) continue;
       const auto strangers = std::ranges::count_if(
           clocks, [&](const SureClock& other) { return abs(other.time - own.time) > furthest; });
       findings.expect(2 * static_cast<std::size_t>(strangers) < clocks.size(), p5, cycle,
                       "replica {} is sure, yet over {:.0f} us from {} of {} other sure clocks",
-                      own.seat, in_us(furthest), strangers, clocks.size() - 1);
+                      own.index, in_us(furthest), strangers, clocks.size() - 1);
     }
   }
 }

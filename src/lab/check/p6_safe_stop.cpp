@@ -30,9 +30,9 @@ CycleSet whole_cycles_of(const UnitRun& run, const Outage& outage) {
 CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
   std::array<CycleSet, replicas_per_unit> down;
   for (const Outage& outage : outages) {
-    if (outage.seat() == turbine_seat || outage.fault->deferred) continue;
+    if (outage.index() == turbine_node_index || outage.fault->deferred) continue;
     if (outage.is(FaultKind::kill) || outage.is(FaultKind::pause) || outage.fault->silenced) {
-      down.at(outage.seat()) += whole_cycles_of(run, outage);
+      down.at(outage.index()) += whole_cycles_of(run, outage);
     }
   }
   CycleSet recorded = in_any_two(down);
@@ -71,12 +71,12 @@ void check_no_guess(const UnitRun& run, const Votes& votes, const CycleSet& down
 }
 
 // Whether it had started, or been given the seat, and had yet to be admitted.
-bool is_newcomer(const UnitRun& run, Seat seat, TrueTime time) {
+bool is_newcomer(const UnitRun& run, ReplicaIndex index, TrueTime time) {
   const Noted<Event>* last = nullptr;
   for (const Noted<Event>& event : run.evidence.events) {
-    const bool tells = event.kind == EventKind::started || event.kind == EventKind::seated ||
+    const bool tells = event.kind == EventKind::started || event.kind == EventKind::assigned_here ||
                        event.kind == EventKind::admitted;
-    if (!tells || event.seat != seat || event.at > time || !run.holders.is_by_holder(event))
+    if (!tells || event.index != index || event.at > time || !run.holders.is_by_holder(event))
       continue;
     if (last == nullptr || event.at >= last->at) last = &event;
   }
@@ -90,14 +90,15 @@ void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
     if (!is_accepted(stop) || stop.kind == CommandKind::control) continue;
     if (stop.cycle > last_of(run.window)) continue;  // a retired turbine's replicas are ended
     const CycleRun lately = through(stop.cycle - most_cycles_to_stop, stop.cycle);
-    std::array<bool, turbine_seat + 1> troubled{};
+    std::array<bool, turbine_node_index + 1> troubled{};
     for (const Outage& outage : outages) {
-      troubled.at(outage.seat()) |= intersects(outage.lost, lately);
+      troubled.at(outage.index()) |= intersects(outage.lost, lately);
     }
-    const bool one_survivor = std::ranges::count(troubled, true) == 2 && !troubled[turbine_seat];
+    const bool one_survivor =
+        std::ranges::count(troubled, true) == 2 && !troubled[turbine_node_index];
     if (one_survivor && holds(down, stop.cycle) && holds(down, stop.cycle - 2)) {
       const auto survivor =
-          static_cast<Seat>(std::ranges::find(troubled, false) - troubled.begin());
+          static_cast<ReplicaIndex>(std::ranges::find(troubled, false) - troubled.begin());
       if (is_newcomer(run, survivor, stop.at)) continue;
       findings.expect(stop.kind == CommandKind::safe_stop, p6, stop.cycle,
                       "the last replica left the stop to the watchdog");
@@ -141,7 +142,7 @@ void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages
   const PlantRestarts restarts{run, outages};
   const Notes<Judged>& commands = run.evidence.commands;
   const CycleSet commanded = cycles_where(commands, is_accepted_control);
-  const CycleSet seconded =
+  const CycleSet relayed =
       cycles_where(commands, [&](const Judged& command) { return votes.bear_out(command); });
   const CycleSet tripped = cycles_where(commands, [](const Judged& command) {
     return is_accepted_control(command) && command.actuation.trip != Trip::none;
@@ -155,7 +156,7 @@ void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages
     const Sampled& last = samples[index - 1];
     const Sampled& next = samples[index];
     const bool may_be_new_plant = restarts.may_lie_between(last.cycle, next.cycle);
-    if (!running || holds(seconded, last.cycle)) of_majority.end();
+    if (!running || holds(relayed, last.cycle)) of_majority.end();
     if (!may_be_new_plant && holds(tripped, last.cycle)) {
       findings.expect(is_trip(next.stop_cause), p6, last.cycle, "a trip did not latch");
     }
@@ -164,13 +165,13 @@ void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages
     } else if (holds(commanded, last.cycle)) {
       running = true;
       of_commands.end();
-      if (!holds(seconded, last.cycle)) of_majority.extend(last, findings);
+      if (!holds(relayed, last.cycle)) of_majority.extend(last, findings);
     } else if (last.latched_stop != Cycle{}) {
       findings.expect(is_still_stopped(last, next), p6, next.cycle,
                       "the stop of cycle {} came loose", last.latched_stop.value);
     } else if (running) {
       of_commands.extend(last, findings);
-      if (!holds(seconded, last.cycle)) of_majority.extend(last, findings);
+      if (!holds(relayed, last.cycle)) of_majority.extend(last, findings);
     }
   }
 }
@@ -180,7 +181,7 @@ void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& ou
                                Findings& findings) {
   const Notes<Sampled>& samples = run.evidence.samples;
   for (const Outage& outage : outages) {
-    if (outage.seat() != turbine_seat || !outage.is(FaultKind::kill)) continue;
+    if (outage.index() != turbine_node_index || !outage.is(FaultKind::kill)) continue;
     if (destroys(outage.fault->disk) || !outage.fault->until) continue;
     const auto next =
         std::ranges::upper_bound(samples, *outage.fault->until, {}, &Noted<Sampled>::at);

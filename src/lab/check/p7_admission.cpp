@@ -16,12 +16,12 @@ bool is_birth(const Event& event) {
 
 // A founder is made a member by the offers that it drew, before anything is decided.
 bool founded_in_this_life(const UnitEvidence& evidence, const Noted<Stepped>& step) {
-  return std::ranges::any_of(evidence.foundings, [&](const Noted<Founded>& founding) {
+  return std::ranges::any_of(evidence.cold_starts, [&](const Noted<ColdStarted>& cold_start) {
     const auto reborn = [&](const Noted<Event>& event) {
-      return is_birth(event) && is_same_writer(event, step) && event.order > founding.order &&
+      return is_birth(event) && is_same_writer(event, step) && event.order > cold_start.order &&
              event.order < step.order;
     };
-    return is_same_writer(founding, step) && founding.order < step.order &&
+    return is_same_writer(cold_start, step) && cold_start.order < step.order &&
            std::ranges::none_of(evidence.events, reborn);
   });
 }
@@ -30,20 +30,20 @@ void check_taking_part(const UnitRun& run, const History& history, Findings& fin
   const Spells admitted{run, EventKind::admitted, {EventKind::started, EventKind::corrupt}};
   for (const auto& step : run.evidence.steps) {
     findings.expect(admitted.held_at(step) || founded_in_this_life(run.evidence, step), p7,
-                    step.cycle, "replica {} proposed before it was admitted", step.seat);
+                    step.cycle, "replica {} proposed before it was admitted", step.index);
   }
 
   std::array<int, replicas_per_unit> lives{};
   auto event = run.evidence.events.begin();
   for (const auto& decision : run.evidence.decisions) {
     for (; event != run.evidence.events.end() && event->order < decision.order; ++event) {
-      if (is_birth(*event)) ++lives.at(event->seat);
+      if (is_birth(*event)) ++lives.at(event->index);
     }
     findings.expect(admitted.held_at(decision), p7, decision.cycle,
-                    "replica {} voted before it was admitted", decision.seat);
-    if (lives.at(decision.seat) > 1 && run.is_on_record(decision.cycle)) {
+                    "replica {} voted before it was admitted", decision.index);
+    if (lives.at(decision.index) > 1 && run.is_on_record(decision.cycle)) {
       findings.expect(history.has(decision), p7, decision.cycle,
-                      "replica {} came back with another state", decision.seat);
+                      "replica {} came back with another state", decision.index);
     }
   }
 }
@@ -54,7 +54,7 @@ void check_deputies_admitted(const UnitRun& run, Findings& findings) {
   for (const auto& command : run.evidence.commands) {
     if (!is_obeyed_deputy(command) || command.replica >= replicas_per_unit) continue;
     const auto is_founders_step = [&](const Noted<Stepped>& step) {
-      return step.seat == command.replica && step.cycle >= command.decided &&
+      return step.index == command.replica && step.cycle >= command.decided &&
              step.cycle <= command.cycle && founded_in_this_life(run.evidence, step);
     };
     findings.expect(admitted.held_sometime(command, run.timeline.start_of(command.cycle),
@@ -66,21 +66,22 @@ void check_deputies_admitted(const UnitRun& run, Findings& findings) {
 }
 
 template <typename T>
-bool took_part(const Notes<T>& notes, Seat seat, TrueTime since, Cycle before) {
+bool took_part(const Notes<T>& notes, ReplicaIndex index, TrueTime since, Cycle before) {
   return std::ranges::any_of(notes, [&](const Noted<T>& note) {
-    return note.seat == seat && note.at >= since && note.cycle < before;
+    return note.index == index && note.at >= since && note.cycle < before;
   });
 }
 
 // One that takes over and proposes the last leader's value again makes no step, and may never hear
 // the vote. Its part shows in the voter's decision, under its epoch.
-bool proposed_again(const UnitEvidence& evidence, Seat seat, TrueTime since, Cycle before) {
+bool proposed_again(const UnitEvidence& evidence, ReplicaIndex index, TrueTime since,
+                    Cycle before) {
   return std::ranges::any_of(evidence.events, [&](const Noted<Event>& event) {
     const auto is_its_value = [&](const Noted<Decided>& decision) {
       return decision.cycle == event.cycle && decision.at >= event.at &&
-             owner_of(decision.epoch) == seat;
+             owner_of(decision.epoch) == index;
     };
-    return event.kind == EventKind::leading && event.seat == seat && event.at >= since &&
+    return event.kind == EventKind::leading && event.index == index && event.at >= since &&
            event.cycle < before && std::ranges::any_of(evidence.decisions, is_its_value);
   });
 }
@@ -89,25 +90,26 @@ bool proposed_again(const UnitEvidence& evidence, Seat seat, TrueTime since, Cyc
 // have had a hand in some earlier cycle, or the unit has formed anew.
 void check_sponsors(const UnitRun& run, Findings& findings) {
   const UnitEvidence& evidence = run.evidence;
-  std::map<std::pair<Seat, HostId>, TrueTime> born;
+  std::map<std::pair<ReplicaIndex, HostId>, TrueTime> born;
   for (const auto& event : evidence.events) {
-    const std::pair writer{event.seat, event.host};
-    if (is_birth(event) || event.kind == EventKind::seated) born[writer] = event.at;
+    const std::pair writer{event.index, event.host};
+    if (is_birth(event) || event.kind == EventKind::assigned_here) born[writer] = event.at;
     if (event.kind != EventKind::admitted || !born.contains(writer)) continue;
     const TrueTime birth = born.at(writer);
     const auto sponsored = [&](int places_on) {
-      const auto other = static_cast<Seat>((event.seat + places_on) % replicas_per_unit);
+      const auto other = static_cast<ReplicaIndex>((event.index + places_on) % replicas_per_unit);
       return took_part(evidence.steps, other, birth, event.cycle) ||
              took_part(evidence.decisions, other, birth, event.cycle) ||
              proposed_again(evidence, other, birth, event.cycle);
     };
-    const bool founded = std::ranges::any_of(evidence.foundings, [&](const auto& founding) {
-      return founding.at >= birth && founding.at <= event.at;
-    });
-    findings.expect(founded || (sponsored(1) && sponsored(2)) ||
+    const bool cold_started =
+        std::ranges::any_of(evidence.cold_starts, [&](const auto& cold_start) {
+          return cold_start.at >= birth && cold_start.at <= event.at;
+        });
+    findings.expect(cold_started || (sponsored(1) && sponsored(2)) ||
                         !run.is_on_record(run.timeline.cycle_at(birth)),
                     p7, event.cycle, "replica {} joined before the other two had admitted it",
-                    event.seat);
+                    event.index);
   }
 }
 
@@ -120,10 +122,10 @@ void check_wholeness(const UnitRun& run, const Wholeness& wholeness, Findings& f
           event.at < fault.at) {
         continue;
       }
-      const auto whole = wholeness.first_from(event.seat, event.at);
+      const auto whole = wholeness.first_from(event.index, event.at);
       findings.expect(!whole || *whole >= fault.until.value_or(*run.info.judged_until), p7,
                       run.timeline.cycle_at(whole.value_or(event.at)),
-                      "replica {} was whole before it could save anything", event.seat);
+                      "replica {} was whole before it could save anything", event.index);
     }
   }
 }

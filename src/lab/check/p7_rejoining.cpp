@@ -12,17 +12,17 @@ constexpr PromiseId p7 = PromiseId::p7;
 constexpr std::int64_t aftermath_cycles = 5;
 
 // A move waits for the disks of both other replicas, for as long as its seat is not filled.
-bool moves_during(const UnitRun& run, const Wholeness& wholeness, Seat seat,
+bool moves_during(const UnitRun& run, const Wholeness& wholeness, ReplicaIndex index,
                   const Noted<Fault>& fault) {
   return std::ranges::any_of(run.holders.moves(), [&](const Move& move) {
-    if (move.seat != seat || fault.until.value_or(TrueTime::max()) <= move.at) return false;
+    if (move.index != index || fault.until.value_or(TrueTime::max()) <= move.at) return false;
     return fault.at < move.at + recovery_allowance || wholeness.is_unfilled(move, fault.at);
   });
 }
 
 // The cycles in which the unit was deciding, and nothing stood in this replica's way.
 CycleSet left_alone(const UnitRun& run, const Wholeness& wholeness, const CycleSet& deciding,
-                    Seat seat) {
+                    ReplicaIndex index) {
   CycleSet cycles = deciding;
   for (const auto& fault : run.faults) {
     switch (fault.kind) {
@@ -34,7 +34,7 @@ CycleSet left_alone(const UnitRun& run, const Wholeness& wholeness, const CycleS
       case FaultKind::slow_disk:
       case FaultKind::full_disk:
       case FaultKind::failing_disk:
-        if (fault.seat != seat && !moves_during(run, wholeness, seat, fault)) continue;
+        if (fault.index != index && !moves_during(run, wholeness, index, fault)) continue;
         break;
       default: break;  // it takes both of the others to admit a replica
     }
@@ -44,9 +44,9 @@ CycleSet left_alone(const UnitRun& run, const Wholeness& wholeness, const CycleS
 }
 
 // Whether one save was held up for all of these cycles, but for the few that the next one takes.
-bool waited_for_disk(const UnitRun& run, Seat seat, const CycleRun& cycles) {
+bool waited_for_disk(const UnitRun& run, ReplicaIndex index, const CycleRun& cycles) {
   return std::ranges::any_of(run.evidence.held_saves, [&](const Noted<HeldSave>& save) {
-    return save.seat == seat && run.timeline.cycle_at(save.since) <= first_of(cycles) &&
+    return save.index == index && run.timeline.cycle_at(save.since) <= first_of(cycles) &&
            last_of(cycles) <= run.timeline.cycle_at(save.at) + aftermath_cycles;
   });
 }
@@ -69,12 +69,12 @@ std::vector<Rejoin> find_rejoins(const UnitRun& run, const Wholeness& wholeness)
   for (const auto& event : run.evidence.events) {
     if (event.kind == EventKind::started && run.in_window(event.at) &&
         run.holders.is_by_holder(event)) {
-      rejoins.push_back({event.at, wholeness.first_from(event.seat, event.at)});
+      rejoins.push_back({event.at, wholeness.first_from(event.index, event.at)});
     }
   }
   for (const Move& move : run.holders.moves()) {
     if (run.in_window(move.at))
-      rejoins.push_back({move.at, wholeness.first_from(move.seat, move.at)});
+      rejoins.push_back({move.at, wholeness.first_from(move.index, move.at)});
   }
   return rejoins;
 }
@@ -88,11 +88,11 @@ void check_recovery(const UnitRun& run, const History& history, const Wholeness&
     deciding += CycleRun{cycles.lower(), cycles.upper() + aftermath_cycles} & run.window;
   }
   const auto allowed = static_cast<std::uint64_t>(run.cycles_in(recovery_allowance));
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     for (const CycleRun& out :
-         left_alone(run, wholeness, deciding, seat) - wholeness.cycles(seat)) {
-      findings.expect(count(out) <= allowed || waited_for_disk(run, seat, out), p7, first_of(out),
-                      "replica {} was left alone for {} cycles, and was not whole in any", seat,
+         left_alone(run, wholeness, deciding, index) - wholeness.cycles(index)) {
+      findings.expect(count(out) <= allowed || waited_for_disk(run, index, out), p7, first_of(out),
+                      "replica {} was left alone for {} cycles, and was not whole in any", index,
                       count(out));
     }
   }
@@ -112,7 +112,7 @@ void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,
       continue;
     }
     // A death costs its cycles at once. What follows is the rejoin.
-    const bool dead_replica = outage.is(FaultKind::kill) && outage.seat() != turbine_seat;
+    const bool dead_replica = outage.is(FaultKind::kill) && outage.index() != turbine_node_index;
     explained +=
         through(first_of(outage.lost) - 1,
                 (dead_replica ? first_of(outage.lost) : last_of(outage.lost)) + aftermath_cycles);

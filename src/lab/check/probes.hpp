@@ -8,18 +8,18 @@
 namespace tidal::lab {
 
 struct SureClock {
-  Seat seat = 0;
+  ReplicaIndex index = 0;
   ArrayTime time;
 };
 
-using SureClocks = Bounded<SureClock, turbine_seat + 1>;
+using SureClocks = Bounded<SureClock, turbine_node_index + 1>;
 
 inline std::map<TrueTime, SureClocks> sure_clocks(const UnitRun& run) {
   std::map<TrueTime, SureClocks> instants;
   for (const auto& probe : run.evidence.probes) {
-    if (probe.state != ClockState::sure || !run.holders.is_by_holder(probe)) continue;
+    if (probe.state != ClockState::synchronized || !run.holders.is_by_holder(probe)) continue;
     SureClocks& clocks = instants[probe.at];
-    if (!clocks.full()) clocks.push_back({probe.seat, probe.time});
+    if (!clocks.full()) clocks.push_back({probe.index, probe.time});
   }
   return instants;
 }

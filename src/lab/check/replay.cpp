@@ -23,14 +23,15 @@ struct Expected {
 // The law of one formation, as it stands after some cycle.
 class LawReplay {
  public:
-  LawReplay(const UnitRun& run, const Book& book, Laws laws)
+  LawReplay(const UnitRun& run, const Book& setpoint_state, Laws laws)
       : run_(run),
         laws_(laws),
-        in_force_(book, run.info.ratings),
-        has_founding_(book.founding() != nullptr),
+        in_force_(setpoint_state, run.info.ratings),
+        has_founding_(setpoint_state.cold_start() != nullptr),
         known_(has_founding_),
-        cycle_(book.first_cycle()) {
-    const Configured* first = has_founding_ ? configured_by(book.founding()->hash) : nullptr;
+        cycle_(setpoint_state.first_cycle()) {
+    const Configured* first =
+        has_founding_ ? configured_by(setpoint_state.cold_start()->hash) : nullptr;
     next_ =
         first != nullptr ? first->configuration : Configuration{.law = laws.front().fingerprint};
     law_ = next_.law;
@@ -172,9 +173,9 @@ class Expectations {
       deputies.emplace(command.decided, &command);
     }
     decided_.reserve(run.evidence.steps.size());
-    for (const Book& book : books) {
-      LawReplay state{run, book, laws};
-      for (const Step& step : book.steps) {
+    for (const Book& setpoint_state : books) {
+      LawReplay state{run, setpoint_state, laws};
+      for (const Step& step : setpoint_state.steps) {
         const Cycle cycle = step.note->cycle;
         expect_sample(run, cycle, "decided", findings);
         decided_.push_back(state.step_to(*step.note, is_said_to_fail(run, *step.note, findings)));

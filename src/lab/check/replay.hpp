@@ -3,7 +3,7 @@
 // names, since the history may never reach its cycle.
 #pragma once
 
-#include "control/installed_law.hpp"
+#include "core/control/installed_law.hpp"
 #include "lab/check/books.hpp"
 #include "lab/check/findings.hpp"
 #include "lab/check/unit_run.hpp"

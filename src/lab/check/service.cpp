@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "schedule/ratings.hpp"
+#include "core/schedule/ratings.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -19,12 +19,12 @@ CycleSet without_memory(const UnitRun& run, const std::vector<Outage>& outages) 
   std::array<CycleSet, replicas_per_unit> blank;
   for (const Outage& outage : outages) {
     const Noted<Fault>& fault = *outage.fault;
-    if (fault.kind != FaultKind::kill || fault.seat == turbine_seat) continue;
+    if (fault.kind != FaultKind::kill || fault.index == turbine_node_index) continue;
     const auto next = std::ranges::find_if(decisions, [&](const Noted<Decided>& decision) {
-      return decision.seat == fault.seat && fault.until && decision.at > *fault.until;
+      return decision.index == fault.index && fault.until && decision.at > *fault.until;
     });
     const std::int64_t end = next == decisions.end() ? end_of_time : number_of(next->cycle);
-    blank.at(fault.seat) += CycleRun{number_of(run.timeline.cycle_at(fault.at)), end};
+    blank.at(fault.index) += CycleRun{number_of(run.timeline.cycle_at(fault.at)), end};
   }
   return in_any_two(blank);
 }

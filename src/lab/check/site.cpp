@@ -12,14 +12,14 @@ constexpr Duration longest_loss = 1min;
 // The cycles that one node noted, in its own order. Zero stands for a new start.
 using Trail = std::vector<std::pair<std::uint32_t, Cycle>>;
 
-Trail trail_of(const UnitEvidence& evidence, Seat seat, HostId host) {
+Trail trail_of(const UnitEvidence& evidence, ReplicaIndex index, HostId host) {
   Trail trail;
   for (const auto& decision : evidence.decisions) {
-    if (decision.seat == seat && decision.host == host)
+    if (decision.index == index && decision.host == host)
       trail.emplace_back(decision.order, decision.cycle);
   }
   for (const auto& event : evidence.events) {
-    if (event.seat == seat && event.host == host && event.kind == EventKind::started) {
+    if (event.index == index && event.host == host && event.kind == EventKind::started) {
       trail.emplace_back(event.order, Cycle{});
     }
   }
@@ -68,10 +68,10 @@ CycleRun site_window(const UnitEvidence& evidence, const Timing& timing) {
 CycleSet find_holes(const UnitEvidence& evidence, const Timing& timing, bool begins_late) {
   const std::int64_t longest = longest_loss / timing.cycle;
   CycleSet holes = holes_in(trail_of(evidence.samples), longest, begins_late);
-  std::set<std::pair<Seat, HostId>> writers;
-  for (const auto& decision : evidence.decisions) writers.emplace(decision.seat, decision.host);
-  for (const auto& [seat, host] : writers) {
-    holes += holes_in(trail_of(evidence, seat, host), longest, begins_late);
+  std::set<std::pair<ReplicaIndex, HostId>> writers;
+  for (const auto& decision : evidence.decisions) writers.emplace(decision.index, decision.host);
+  for (const auto& [index, host] : writers) {
+    holes += holes_in(trail_of(evidence, index, host), longest, begins_late);
   }
   return holes;
 }

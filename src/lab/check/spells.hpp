@@ -16,14 +16,14 @@ class Spells {
       : holders_(run.holders), blank_{{TrueTime::min(), 0, run.begins_late}} {
     for (const auto& event : run.evidence.events) {
       if (event.kind != begins && std::ranges::count(ends, event.kind) == 0) continue;
-      Switches& switches = switches_.try_emplace({event.seat, event.host}, blank_).first->second;
+      Switches& switches = switches_.try_emplace({event.index, event.host}, blank_).first->second;
       switches.push_back({event.at, event.order, event.kind == begins});
     }
   }
 
   template <typename T>
   [[nodiscard]] bool held_at(const Noted<T>& note) const {
-    const Switches& switches = switches_of(note.seat, note.host);
+    const Switches& switches = switches_of(note.index, note.host);
     return std::prev(std::ranges::upper_bound(switches, note.order, {}, &Switch::order))->on;
   }
 
@@ -31,8 +31,8 @@ class Spells {
   // its last decision.
   [[nodiscard]] bool held_sometime(const Judged& command, TrueTime from, TrueTime until) const {
     const auto held_for_holder_in = [&](Cycle cycle) {
-      const Seat seat = command.replica;
-      return held_sometime(switches_of(seat, holders_.in(seat, cycle)), from, until);
+      const ReplicaIndex index = command.replica;
+      return held_sometime(switches_of(index, holders_.in(index, cycle)), from, until);
     };
     return held_for_holder_in(command.cycle) ||
            (command.is_solo() && held_for_holder_in(command.decided));
@@ -52,16 +52,16 @@ class Spells {
                        [](const Switch& change) { return change.on; });
   }
 
-  [[nodiscard]] const Switches& switches_of(Seat seat, HostId host) const {
+  [[nodiscard]] const Switches& switches_of(ReplicaIndex index, HostId host) const {
     for (const auto& [writer, switches] : switches_) {
-      if (writer.first == seat && Holders::may_be_same(writer.second, host)) return switches;
+      if (writer.first == index && Holders::may_be_same(writer.second, host)) return switches;
     }
     return blank_;
   }
 
   const Holders& holders_;
   Switches blank_;
-  std::map<std::pair<Seat, HostId>, Switches> switches_;
+  std::map<std::pair<ReplicaIndex, HostId>, Switches> switches_;
 };
 
 }  // namespace tidal::lab

@@ -37,7 +37,7 @@ class StopFollower {
         })) {}
 
   // Comes before the changes that were noted as the sample's cycle opened.
-  void turn_to(Cycle cycle) {
+  void advance_to(Cycle cycle) {
     if (open_ == Cycle{} || cycle <= open_) return;
     if (is_recoverable() && objection_to_release(open_, budget_.least - slack()).empty()) {
       current().held_needlessly = true;
@@ -117,9 +117,10 @@ class StopFollower {
       return Obstacle::trip;
     }
     if (!last_majority_) return Obstacle::new_plant;
-    const auto is_new = [&](const Book& book) {
-      return book.founding() != nullptr && *last_majority_ < book.first_cycle() &&
-             book.first_cycle() <= cycle;
+    const auto is_new = [&](const Book& setpoint_state) {
+      return setpoint_state.cold_start() != nullptr &&
+             *last_majority_ < setpoint_state.first_cycle() &&
+             setpoint_state.first_cycle() <= cycle;
     };
     if (std::ranges::any_of(books_, is_new)) return Obstacle::new_formation;
     if (is_too_old(cycle)) return Obstacle::age;
@@ -182,30 +183,30 @@ class StopFollower {
 // One that takes over and proposes the last leader's value again notes no step.
 Votes::Votes(const UnitRun& run) : run_(run) {
   const UnitEvidence& evidence = run.evidence;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const auto is_own = [=](const auto& note) { return note.seat == seat; };
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const auto is_own = [=](const auto& note) { return note.index == index; };
     const auto takes_over = [=](const Noted<Event>& event) {
-      return event.seat == seat && event.kind == EventKind::leading;
+      return event.index == index && event.kind == EventKind::leading;
     };
-    stepped_.at(seat) = cycles_where(evidence.steps, is_own);
-    took_over_.at(seat) = cycles_where(evidence.events, takes_over);
+    stepped_.at(index) = cycles_where(evidence.steps, is_own);
+    took_over_.at(index) = cycles_where(evidence.events, takes_over);
     for (const auto& decision : evidence.decisions) {
-      if (is_own(decision)) decided_.at(seat).emplace_back(decision.cycle, decision.epoch);
+      if (is_own(decision)) decided_.at(index).emplace_back(decision.cycle, decision.epoch);
     }
-    std::ranges::sort(decided_.at(seat));
-    seconded_ += cycles_where(evidence.decisions, [&](const Noted<Decided>& decision) {
-      return is_own(decision) && owner_of(decision.epoch) != seat;
+    std::ranges::sort(decided_.at(index));
+    relayed_ += cycles_where(evidence.decisions, [&](const Noted<Decided>& decision) {
+      return is_own(decision) && owner_of(decision.epoch) != index;
     });
   }
 }
 
 bool Votes::is_decided(Cycle cycle) const {
-  return holds(seconded_, cycle) || !run_.is_on_record(cycle);
+  return holds(relayed_, cycle) || !run_.is_on_record(cycle);
 }
 
 bool Votes::bear_out(const Judged& command) const {
-  const Seat leader = command.replica;
-  const Seat follower = command.seconder.value_or(leader);
+  const ReplicaIndex leader = command.replica;
+  const ReplicaIndex follower = command.seconder.value_or(leader);
   if (leader == follower || std::max(leader, follower) >= replicas_per_unit) return false;
   const Cycle cycle = command.cycle;
   if (!run_.is_on_record(cycle)) return true;
@@ -215,7 +216,7 @@ bool Votes::bear_out(const Judged& command) const {
   const std::pair least{cycle, took_over ? Epoch{} : command.epoch};
   const auto vote = std::ranges::lower_bound(decided_.at(follower), least);
   return vote != decided_.at(follower).end() && *vote <= std::pair{cycle, command.epoch} &&
-         (took_over || holds(stepped_.at(leader), cycle)) && holds(seconded_, cycle);
+         (took_over || holds(stepped_.at(leader), cycle)) && holds(relayed_, cycle);
 }
 
 std::vector<Stop> follow_stops(const UnitRun& run, std::span<const Book> books,
@@ -231,7 +232,7 @@ std::vector<Stop> follow_stops(const UnitRun& run, std::span<const Book> books,
   };
   for (const auto& sample : run.evidence.samples) {
     take_changes(sample.order, sample.cycle - 1);
-    follower.turn_to(sample.cycle);
+    follower.advance_to(sample.cycle);
     take_changes(sample.order, sample.cycle);
     follower.take(sample);
   }

@@ -26,7 +26,7 @@ class Votes {
   std::array<CycleSet, replicas_per_unit> stepped_;
   std::array<CycleSet, replicas_per_unit> took_over_;
   std::array<std::vector<std::pair<Cycle, Epoch>>, replicas_per_unit> decided_;  // sorted
-  CycleSet seconded_;
+  CycleSet relayed_;
 };
 
 struct Stop {

@@ -7,8 +7,8 @@
 #include <utility>
 #include <vector>
 
-#include "base/ids.hpp"
-#include "base/time.hpp"
+#include "core/base/ids.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::lab {
 

@@ -2,9 +2,9 @@
 
 #include <netinet/in.h>
 
+#include "core/wire/endpoint.hpp"
 #include "lab/drill/priorities.hpp"
 #include "os/true_clock.hpp"
-#include "wire/endpoint.hpp"
 
 namespace tidal::lab {
 namespace {

@@ -21,29 +21,29 @@ void await_stop(pid_t process) {
 
 }  // namespace
 
-std::optional<Seat> ProcessExecutor::leader_of(TurbineId turbine) {
+std::optional<ReplicaIndex> ProcessExecutor::leader_of(TurbineId turbine) {
   const UnitHosts holders = holders_of(turbine);
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const Instance replica{{turbine, seat}, holders[seat]};
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const Instance replica{{turbine, index}, holders[index]};
     const os::LabPanel& panel = rig_.lab.panel(replica);
     const bool halted =
         panel.held_by != 0 || (armed_.contains(replica) && !panel.stop_before_command);
-    if (panel.leading && !halted) return seat;
+    if (panel.leading && !halted) return index;
   }
   return std::nullopt;
 }
 
 UnitHosts ProcessExecutor::holders_of(TurbineId turbine) {
   UnitHosts holders{};
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const HostId first = rig_.last_plan.units[turbine].replicas[seat].first_host;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const HostId first = rig_.last_plan.units[turbine].replicas[index].first_host;
     const auto claim = [&](Instance each) {
       return std::pair{rig_.lab.panel(each).seated_since.load(), each.host == first};
     };
-    const NodeId node{turbine, seat};
+    const NodeId node{turbine, index};
     const std::span instances{std::ranges::lower_bound(rig_.everyone, node, {}, &Instance::node),
                               std::ranges::upper_bound(rig_.everyone, node, {}, &Instance::node)};
-    holders[seat] = std::ranges::max(instances, {}, claim).host;
+    holders[index] = std::ranges::max(instances, {}, claim).host;
   }
   return holders;
 }

@@ -35,7 +35,7 @@ class ProcessExecutor final : public Executor {
   explicit ProcessExecutor(const Rig& rig) : rig_(rig), crew_(rig.supervisor.spare_cores()) {}
 
   TrueTime now() override { return os::true_now(); }
-  std::optional<Seat> leader_of(TurbineId turbine) override;
+  std::optional<ReplicaIndex> leader_of(TurbineId turbine) override;
   UnitHosts holders_of(TurbineId turbine) override;
   void record(const Entry& fault) override { rig_.logbook.add(fault); }
 

@@ -1,9 +1,9 @@
 #include "lab/drill/stage_runner.hpp"
 
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
 #include "gateway/maintenance/engineer.hpp"
 #include "os/true_clock.hpp"
-#include "schedule/plan.hpp"
-#include "schedule/stage.hpp"
 
 namespace tidal::lab {
 namespace {

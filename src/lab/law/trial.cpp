@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "control/arithmetic.hpp"
+#include "core/control/arithmetic.hpp"
 #include "os/law_guard.hpp"
 #include "os/true_clock.hpp"
 #include "record/names.hpp"

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "control/installed_law.hpp"
-#include "schedule/timing.hpp"
+#include "core/control/installed_law.hpp"
+#include "core/schedule/timing.hpp"
 
 namespace tidal::lab {
 

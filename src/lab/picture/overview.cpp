@@ -31,7 +31,7 @@ void add(Strip& sum, const Strip& more) {
 
 void add_part(Failover& failover, NodeId node, Cycle cycle, Part part) {
   if (!failover.covers(cycle) || !node.is_replica()) return;
-  Part& shown = failover.columns.at(cycle - failover.first).parts.at(node.seat);
+  Part& shown = failover.columns.at(cycle - failover.first).parts.at(node.index);
   shown = std::max(shown, part);
 }
 
@@ -41,7 +41,7 @@ void add(Failover& failover, NodeId node, const Stepped& step) {
 
 void add(Failover& failover, NodeId node, const Decided& decision) {
   add_part(failover, node, decision.cycle,
-           owner_of(decision.epoch) == node.seat ? Part::led : Part::followed);
+           owner_of(decision.epoch) == node.index ? Part::led : Part::followed);
 }
 
 void add(Failover& failover, NodeId /*turbine*/, const Sampled& sample) {
@@ -183,7 +183,7 @@ class Surveyor {
     for (const Entry& entry : unit.faults) {
       const auto& fault = std::get<Fault>(entry.record);
       const Failover::Hit hit{
-          entry.node.seat, fault.kind, std::max(place(entry.at), 0.0),
+          entry.node.index, fault.kind, std::max(place(entry.at), 0.0),
           std::min<double>(place(fault.until.value_or(until_)), Failover::cycles)};
       if (hit.from <= hit.until) failover.hits.push_back(hit);
     }

@@ -25,7 +25,7 @@ struct Failover {
   };
 
   struct Hit {
-    Seat seat = 0;
+    ReplicaIndex index = 0;
     FaultKind kind = FaultKind::kill;
     double from = 0;  // both in cycles from the first
     double until = 0;

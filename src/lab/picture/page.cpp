@@ -81,13 +81,13 @@ json json_of(const Failover& failover, const RunInfo& run) {
            {"cost", name_of(cost_of(failover))}};
   std::array<std::string, replicas_per_unit + 1> lanes{"", "", "", actuator_lane(failover)};
   for (const Failover::Column& column : failover.columns) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      lanes.at(seat) += static_cast<char>(column.parts.at(seat));
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      lanes.at(index) += static_cast<char>(column.parts.at(index));
     }
   }
   out["lanes"] = lanes;
-  for (const auto& [seat, kind, from, until] : failover.hits) {
-    out["faults"].push_back({seat, name_of(kind), hundredths(from), hundredths(until)});
+  for (const auto& [index, kind, from, until] : failover.hits) {
+    out["faults"].push_back({index, name_of(kind), hundredths(from), hundredths(until)});
   }
   for (const auto& [since, released] : failover.ride_throughs) {
     out["ride_throughs"].push_back(released - since);
@@ -97,7 +97,7 @@ json json_of(const Failover& failover, const RunInfo& run) {
   for (Epoch epoch; const Judged& command : failover.commands) {
     const std::int64_t column = command.arrival_cycle - failover.first;
     const double within = std::clamp(in_s(command.arrival) / in_s(run.timing.cycle), 0.0, 0.99);
-    const Seat sender = command.seconder.value_or(command.replica);
+    const ReplicaIndex sender = command.seconder.value_or(command.replica);
     if (!is_accepted_control(command)) {
       out["others"].push_back({sender, hundredths(static_cast<double>(column) + within),
                                name_of(command.kind), name_of(command.verdict),

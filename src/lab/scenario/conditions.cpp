@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "base/overloaded.hpp"
+#include "core/base/overloaded.hpp"
 #include "lab/scenario/crystals.hpp"
 
 namespace tidal::lab {
@@ -24,7 +24,7 @@ void Conditions::lift(std::uint64_t id, const Instances& instances) {
 Conditions::Condition Conditions::sum(const Held& held) {
   Condition total{.fate = held.condition.fate};
   for (const auto& entry : held.holds) {
-    const Hold& hold = entry.second;
+    const ColdStartBlock& hold = entry.second;
     const auto add =
         Overloaded{[&](const verb::Kill& kill) {
                      total.life = Life::dead;

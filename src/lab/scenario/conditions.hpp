@@ -36,14 +36,14 @@ class Conditions {
     double garbage_per_s = 0;
   };
 
-  struct Hold {
+  struct ColdStartBlock {
     const Verb* verb = nullptr;
     std::size_t nodes = 0;  // how many share it
   };
 
   struct Held {
-    std::map<std::uint64_t, Hold> holds;  // oldest first
-    Condition condition;                  // as the executor has it
+    std::map<std::uint64_t, ColdStartBlock> holds;  // oldest first
+    Condition condition;                            // as the executor has it
   };
 
   static Condition sum(const Held& held);

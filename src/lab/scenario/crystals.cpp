@@ -3,7 +3,7 @@
 namespace tidal::lab {
 
 os::Crystal crystal_of(const Scenario& scenario, NodeId node) {
-  Random random = random_for(scenario, Purpose::crystals).stream(node.unit).stream(node.seat);
+  Random random = random_for(scenario, Purpose::crystals).stream(node.unit).stream(node.index);
   const Clocks& clocks = scenario.clocks;
   os::Crystal crystal{.offset = Duration{random.below(clocks.offset.count() + 1)}};
   switch (clocks.pattern) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/overloaded.hpp"
+#include "core/base/overloaded.hpp"
 #include "lab/scenario/selection.hpp"
 #include "lab/scenario/verbs.hpp"
 
@@ -17,7 +17,7 @@ Instances within_reach(Instances selected, Reach reach, Executor& executor) {
   if (reach != Reach::turbines) return selected;
   Instances turbines;
   for (const auto& [node, host] : selected) {
-    if (node.is_turbine() || executor.holders_of(node.unit)[node.seat] == host) {
+    if (node.is_turbine() || executor.holders_of(node.unit)[node.index] == host) {
       turbines.push_back({NodeId::turbine(node.unit)});
     }
   }
@@ -168,8 +168,8 @@ std::vector<Entry> Director::faults_of(std::uint32_t index, const Firing& firing
                       .kind = *kind,
                       .disk = kill != nullptr ? kill->disk : DiskFate::keep,
                       .was_leader = node.is_replica() &&
-                                    holders_of(node.unit)[node.seat] == hit.host &&
-                                    executor_.leader_of(node.unit) == node.seat,
+                                    holders_of(node.unit)[node.index] == hit.host &&
+                                    executor_.leader_of(node.unit) == node.index,
                       .deferred = pause != nullptr && pause->before_send,
                       .silenced = firing.links && silences(*firing.links, hit, everyone_),
                       .light_loss = firing.links && firing.links->impairment.is_light_loss()};

@@ -34,7 +34,7 @@ class Executor {
 
   [[nodiscard]] virtual TrueTime now() = 0;
   // A live replica that takes itself for the leader, the likeliest if there are two.
-  [[nodiscard]] virtual std::optional<Seat> leader_of(TurbineId turbine) = 0;
+  [[nodiscard]] virtual std::optional<ReplicaIndex> leader_of(TurbineId turbine) = 0;
   // As last announced.
   [[nodiscard]] virtual UnitHosts holders_of(TurbineId turbine) = 0;
   virtual void record(const Entry& fault) = 0;

@@ -5,9 +5,9 @@
 
 #include <limits>
 
-#include "base/overloaded.hpp"
+#include "config/ratings_keys.hpp"
+#include "core/base/overloaded.hpp"
 #include "lab/scenario/verbs.hpp"
-#include "schedule/config/ratings_keys.hpp"
 
 namespace tidal::lab::form {
 

@@ -1,6 +1,6 @@
 #include "lab/scenario/garbage.hpp"
 
-#include "wire/endpoint.hpp"
+#include "core/wire/endpoint.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -15,7 +15,7 @@ Message draw_lie(Random& random) {
     case 0: return SafeStop{.cycle = cycle, .epoch = epoch};
     case 1:
       return SoloCommand{{.cycle = cycle, .epoch = epoch, .actuation = {.brake = true}}, cycle - 1};
-    case 2: return Claim{.epoch = epoch, .cycle = cycle};
+    case 2: return Prepare{.epoch = epoch, .cycle = cycle};
     default:
       return Request{.id = RequestId{random.next()}, .expiry = cycle, .change = {.run = false}};
   }
@@ -56,7 +56,8 @@ void GarbageMaker::make_noise() {
 
 // Sealed by the real code in the name of one of the victim's peers, but with a guessed key.
 void GarbageMaker::forge() {
-  const NodeId sender{victim_.unit, static_cast<Seat>((victim_.seat + 1 + random_.below(3)) % 4)};
+  const NodeId sender{victim_.unit,
+                      static_cast<ReplicaIndex>((victim_.index + 1 + random_.below(3)) % 4)};
   Peer victim{.id = victim_};
   for (std::uint8_t& byte : victim.key) byte = static_cast<std::uint8_t>(random_.next());
   Endpoint forger{sender, Incarnation{random_.next()}, schedule_, {&victim, 1}};

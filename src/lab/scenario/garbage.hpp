@@ -3,9 +3,9 @@
 
 #include <vector>
 
-#include "base/codec.hpp"
-#include "base/random.hpp"
-#include "schedule/schedule.hpp"
+#include "core/base/codec.hpp"
+#include "core/base/random.hpp"
+#include "core/schedule/schedule.hpp"
 
 namespace tidal::lab {
 

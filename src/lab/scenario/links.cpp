@@ -32,7 +32,7 @@ Instances at_fault(const LinkRule& rule, const std::function<UnitHosts(TurbineId
       lost = in_unit(rule.others, node.unit);
       std::erase(lost, instance);
       const UnitHosts holders = holders_of(node.unit);
-      const auto holds = [&](Instance each) { return holders[each.node.seat] == each.host; };
+      const auto holds = [&](Instance each) { return holders[each.node.index] == each.host; };
       if (std::ranges::count_if(lost, holds) == replicas_per_unit) lost = {instance};
     }
     charged.insert(charged.end(), lost.begin(), lost.end());

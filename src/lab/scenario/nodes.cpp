@@ -63,7 +63,8 @@ Instances all_instances(const Schedule& schedule) {
 Nodes all_nodes(const Schedule& schedule) {
   Nodes nodes;
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
-    for (Seat seat = 0; seat <= turbine_seat; ++seat) nodes.push_back({turbine, seat});
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+      nodes.push_back({turbine, index});
   }
   for (std::size_t index = 0; index < schedule.gateways.size(); ++index) {
     nodes.push_back(NodeId::gateway(static_cast<std::uint16_t>(index)));

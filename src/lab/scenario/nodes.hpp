@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "schedule/schedule.hpp"
+#include "core/schedule/schedule.hpp"
 
 namespace tidal::lab {
 

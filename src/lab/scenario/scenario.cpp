@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
-#include "schedule/stage.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
 
 namespace tidal::lab {
 

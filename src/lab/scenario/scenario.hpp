@@ -7,7 +7,7 @@
 #include <variant>
 #include <vector>
 
-#include "clock/array_clock.hpp"
+#include "core/clock/array_clock.hpp"
 #include "lab/scenario/links.hpp"
 #include "lab/scenario/selector.hpp"
 #include "record/records.hpp"

@@ -4,12 +4,12 @@
 #include <cmath>
 #include <utility>
 
-#include "control/law.hpp"
+#include "config/toml_table.hpp"
+#include "core/control/law.hpp"
+#include "core/schedule/plan.hpp"
 #include "lab/scenario/form.hpp"
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/scenario/verbs.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::lab {
 namespace {

@@ -100,8 +100,8 @@ void Selection::add(const Selector& selector, std::uint16_t number) {
     case Kind::follower:
       return selected_.push_back(holder(number, leader() + 1 + random_.below(2)));
     case Kind::unit:
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        selected_.push_back(holder(number, seat));
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        selected_.push_back(holder(number, index));
       }
       return;
     case Kind::hosts_of: {
@@ -116,8 +116,8 @@ void Selection::add(const Selector& selector, std::uint16_t number) {
 }
 
 Instance Selection::holder(TurbineId turbine, std::uint64_t nth_seat) {
-  const auto seat = static_cast<Seat>(nth_seat % replicas_per_unit);
-  return {NodeId::replica(turbine, seat), executor_.holders_of(turbine)[seat]};
+  const auto index = static_cast<ReplicaIndex>(nth_seat % replicas_per_unit);
+  return {NodeId::replica(turbine, index), executor_.holders_of(turbine)[index]};
 }
 
 void Selection::add_host(HostId host) {

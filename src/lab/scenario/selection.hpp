@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "base/random.hpp"
+#include "core/base/random.hpp"
 #include "lab/scenario/executor.hpp"
 #include "lab/scenario/selector.hpp"
 

@@ -6,8 +6,8 @@
 #include <charconv>
 #include <span>
 
-#include "base/errors.hpp"
-#include "base/limits.hpp"
+#include "core/base/errors.hpp"
+#include "core/base/limits.hpp"
 
 namespace tidal::lab {
 namespace {

@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "schedule/schedule.hpp"
+#include "core/schedule/schedule.hpp"
 
 namespace tidal::lab {
 

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "control/law.hpp"
+#include "core/control/law.hpp"
 
 namespace tidal::lab {
 namespace {

@@ -10,7 +10,7 @@
 #include <functional>
 #include <vector>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::lab::sim {
 

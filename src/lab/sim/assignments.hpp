@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "schedule/schedule.hpp"
-#include "wire/ground_state.hpp"
+#include "core/schedule/schedule.hpp"
+#include "core/wire/ground_state.hpp"
 
 namespace tidal::lab::sim {
 

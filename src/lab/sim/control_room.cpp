@@ -15,8 +15,8 @@ constexpr std::int64_t longest_silence_cycles = 15;
 bool hears_of(const GatewayProcess& gateway, TurbineId turbine) {
   const LocalTime since =
       gateway.local_now() - gateway.view().cycle_length() * longest_silence_cycles;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const auto& heard = gateway.view().replica(turbine, seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const auto& heard = gateway.view().replica(turbine, index);
     if (heard && heard->arrived >= since) return true;
   }
   return false;
@@ -67,8 +67,8 @@ void ControlRoom::reform(TurbineId turbine) {
   GatewayProcess* asked = running_gateway(0);
   if (asked == nullptr || !is_run(turbine)) return;
   Version newest;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const auto& heard = asked->view().replica(turbine, seat);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const auto& heard = asked->view().replica(turbine, index);
     if (!asked->view().is_fresh(heard, asked->local_now())) continue;
     newest = std::max(newest, heard->report.newest.version);
   }
@@ -78,8 +78,8 @@ void ControlRoom::reform(TurbineId turbine) {
 void ControlRoom::set_drained(HostId host, bool drained) {
   std::vector<NodeId> seats;
   for (const TurbineId turbine : turbines_) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      if (stage_.assignments.holders_of(turbine)[seat] == host) seats.push_back({turbine, seat});
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (stage_.assignments.holders_of(turbine)[index] == host) seats.push_back({turbine, index});
     }
   }
   if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(seats, drained);
@@ -89,9 +89,9 @@ void ControlRoom::hand_back(const std::vector<HostId>& hosts) {
   std::vector<gateway::Goal> goals;
   for (const TurbineId turbine : turbines_) {
     gateway::Goal goal{.turbine = turbine};
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const HostId planned = stage_.schedule.planned({turbine, seat}).host;
-      if (std::ranges::count(hosts, planned) > 0) goal.hosts[seat] = planned;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const HostId planned = stage_.schedule.planned({turbine, index}).host;
+      if (std::ranges::count(hosts, planned) > 0) goal.hosts[index] = planned;
     }
     if (goal.hosts != gateway::Goal{}.hosts) goals.push_back(goal);
   }
@@ -246,7 +246,7 @@ GatewayProcess* ControlRoom::running_gateway(std::size_t preferred) {
 Latch ControlRoom::latch_of(TurbineId turbine) {
   const GatewayProcess* asked = running_gateway(0);
   if (asked == nullptr) return {};
-  return asked->view().turbine(turbine, asked->local_now()).sample.echo.latch;
+  return asked->view().turbine(turbine, asked->local_now()).sample.feedback.latch;
 }
 
 }  // namespace tidal::lab::sim

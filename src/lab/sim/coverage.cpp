@@ -41,14 +41,14 @@ void count_notes(Coverage& coverage, std::string_view group, const Evidence& evi
 
 void count_reformations(Coverage& coverage, const Run& run) {
   std::uint64_t unaided = 0;
-  std::uint64_t overridden = 0;
+  std::uint64_t forced = 0;
   for (const UnitEvidence& unit : run.evidence.units) {
-    for (const Noted<Founded>& founded : unit.foundings) {
-      if (founded.at > run.report.run.judged_from) ++(founded.overridden ? overridden : unaided);
+    for (const Noted<ColdStarted>& cold_started : unit.cold_starts) {
+      if (cold_started.at > run.report.run.judged_from) ++(cold_started.forced ? forced : unaided);
     }
   }
   count(coverage, "re-formed: by itself", unaided);
-  count(coverage, "re-formed: by override", overridden);
+  count(coverage, "re-formed: by override", forced);
 }
 
 void count_law_switches(Coverage& coverage, const Evidence& evidence) {

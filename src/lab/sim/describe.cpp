@@ -24,8 +24,8 @@ std::string text(bool flag) { return flag ? "yes" : "no"; }
 std::string text(const Sensors& sensors) { return fmt::format("{}W", sensors.power_w); }
 std::string text(const LawState& /*law*/) { return "law"; }
 std::string text(const Actuation& actuation) { return fmt::format("{}mdeg", actuation.pitch_mdeg); }
-std::string text(const OrderBook& book) {
-  return text(book.version.formation) + "/" + text(book.version.revision);
+std::string text(const SetpointState& setpoint_state) {
+  return text(setpoint_state.version.generation) + "/" + text(setpoint_state.version.revision);
 }
 
 template <typename T>
@@ -65,7 +65,7 @@ std::string text(const T& value) {
 std::string describe(Instance instance) {
   const auto [node, host] = instance;
   if (node.is_replica()) {
-    return fmt::format("r{}.{}{}", node.unit, node.seat,
+    return fmt::format("r{}.{}{}", node.unit, node.index,
                        host == no_host ? "" : fmt::format("@{}", host));
   }
   return fmt::format("{}{}", node.is_turbine() ? 't' : node.is_gateway() ? 'g' : 'm', node.unit);

@@ -7,8 +7,8 @@
 #include <initializer_list>
 #include <vector>
 
-#include "base/random.hpp"
-#include "base/time.hpp"
+#include "core/base/random.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::lab::sim {
 

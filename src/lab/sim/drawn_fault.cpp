@@ -1,6 +1,6 @@
 #include "lab/sim/drawn_fault.hpp"
 
-#include "base/overloaded.hpp"
+#include "core/base/overloaded.hpp"
 
 namespace tidal::lab::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "control/law.hpp"
+#include "core/control/law.hpp"
 #include "lab/sim/drawn_ambush.hpp"
 #include "lab/sim/drawn_fault.hpp"
 #include "lab/sim/drawn_moves.hpp"

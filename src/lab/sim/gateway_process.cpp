@@ -43,12 +43,12 @@ bool GatewayProcess::has_written_down(Hash key) const {
   return std::ranges::count(claims_on_disk_, key, &gateway::KeyClaim::key) > 0;
 }
 
-gateway::GatewayCharter GatewayProcess::charter() const {
-  return gateway::gateway_charter_of(id().unit, schedule(), site_key);
+gateway::GatewayNodeConfig GatewayProcess::node_config() const {
+  return gateway::gateway_node_config_of(id().unit, schedule(), site_key);
 }
 
 void GatewayProcess::boot(DiskFate /*disk*/) {
-  gateway_.emplace(charter(), incarnation(), installed());
+  gateway_.emplace(node_config(), incarnation(), installed());
   keys_.emplace(static_cast<std::uint8_t>(id().unit), stage().schedule.gateways.size(), view());
   for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->hear(claim, local_now());
 }

@@ -35,7 +35,7 @@ class GatewayProcess final : public Process {
  private:
   void boot(DiskFate /*disk*/) override;
   void halt() override;
-  void relink() override { gateway_->relink(charter()); }
+  void relink() override { gateway_->relink(node_config()); }
   void receive(Bytes bytes, LocalTime arrived) override { gateway_->receive(bytes, arrived); }
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return gateway_->transmit(now); }
@@ -43,7 +43,7 @@ class GatewayProcess final : public Process {
   [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic* traffic() const override { return &gateway_->traffic(); }
 
-  [[nodiscard]] gateway::GatewayCharter charter() const;
+  [[nodiscard]] gateway::GatewayNodeConfig node_config() const;
 
   std::optional<gateway::Gateway> gateway_;
   std::optional<gateway::KeyBook> keys_;

@@ -4,13 +4,14 @@ namespace tidal::lab::sim {
 
 void MonitorProcess::boot(DiskFate disk) {
   if (disk == DiskFate::empty) run_only({});
-  monitor_.emplace(charter(), incarnation(), std::vector(places_.begin(), places_.end()),
+  monitor_.emplace(node_config(), incarnation(), std::vector(places_.begin(), places_.end()),
                    local_now());
 }
 
-MonitorCharter MonitorProcess::charter() const {
+MonitorNodeConfig MonitorProcess::node_config() const {
   const Instance self = instance();
-  return monitor_charter_of(self.host, schedule(), keyring_of({&self, 1}, schedule(), site_key));
+  return monitor_node_config_of(self.host, schedule(),
+                                keyring_of({&self, 1}, schedule(), site_key));
 }
 
 Wake MonitorProcess::advance(LocalTime now) {

@@ -2,8 +2,8 @@
 // asks for.
 #pragma once
 
+#include "core/unit/spare_monitor.hpp"
 #include "lab/sim/replica_process.hpp"
-#include "unit/spare_monitor.hpp"
 
 namespace tidal::lab::sim {
 
@@ -17,7 +17,7 @@ class MonitorProcess final : public Process {
  private:
   void boot(DiskFate disk) override;
   void halt() override { monitor_.reset(); }
-  void relink() override { monitor_->relink(charter()); }
+  void relink() override { monitor_->relink(node_config()); }
   void receive(Bytes bytes, LocalTime arrived) override { monitor_->receive(bytes, arrived); }
   Wake advance(LocalTime now) override;
   std::optional<Datagram> transmit(LocalTime now) override { return monitor_->transmit(now); }
@@ -25,7 +25,7 @@ class MonitorProcess final : public Process {
   [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic* traffic() const override { return nullptr; }
 
-  [[nodiscard]] MonitorCharter charter() const;
+  [[nodiscard]] MonitorNodeConfig node_config() const;
   void run_only(const std::set<NodeId>& places);
 
   ReplicaOf replica_of_;

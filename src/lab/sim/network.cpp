@@ -12,7 +12,7 @@ bool has_garbage(const Scenario& scenario) {
 }
 
 std::size_t index_of(NodeId node) {
-  return std::size_t{node.unit} * (monitor_seat + 1) + node.seat;
+  return std::size_t{node.unit} * (monitor_node_index + 1) + node.index;
 }
 
 }  // namespace

@@ -1,12 +1,13 @@
-// A simulated process with its socket and its clock. It runs the shell loop of clock/node.hpp, and
-// time passes between any two steps of that loop. So a kill or a pause can fall after the socket is
-// read and before the clock is, between two sends, or between sealing a frame and sending it.
+// A simulated process with its socket and its clock. It runs the shell loop of core/clock/node.hpp,
+// and time passes between any two steps of that loop. So a kill or a pause can fall after the
+// socket is read and before the clock is, between two sends, or between sealing a frame and sending
+// it.
 #pragma once
 
 #include <optional>
 #include <stdexcept>
 
-#include "clock/node.hpp"
+#include "core/clock/node.hpp"
 #include "lab/sim/stage.hpp"
 #include "os/oscillator.hpp"
 
@@ -69,14 +70,14 @@ class Process : private Handler {
   void interrupt();
 
   void write_notes_of(Node auto& node) {
-    for (const auto& note : node.notes()) {
+    for (const auto& note : node.log_entries()) {
       std::visit(
           [this](const auto& record) {
             stage_.record({advanced_, id(), record, id_.host});
           },
           note);
     }
-    node.clear_notes();
+    node.clear_log_entries();
   }
 
   // Does `task` after `delay`, unless this life of the process has ended by then.

@@ -7,7 +7,7 @@ namespace {
 
 // As scattered as on the most crowded disk.
 std::uint8_t disk_turn_of(NodeId replica) {
-  return static_cast<std::uint8_t>((5 * replica.unit + 8 * replica.seat) % limits::disk_turns);
+  return static_cast<std::uint8_t>((5 * replica.unit + 8 * replica.index) % limits::disk_turns);
 }
 
 }  // namespace
@@ -35,7 +35,7 @@ bool ReplicaProcess::finds_memory_corrupt() {
   for (const std::size_t bit : std::exchange(flips_, {})) {
     replica_->flip_state_bit(bit, true);
     if (replica_->checksum() == at_sleep) continue;
-    record(Event{{}, EventKind::corrupt, id().seat});
+    record(Event{{}, EventKind::corrupt, id().index});
     return true;
   }
   return false;
@@ -49,7 +49,7 @@ std::optional<Epoch> ReplicaProcess::reign() const {
 void ReplicaProcess::boot(DiskFate disk) {
   disk_.suffer(disk);
   store_.emplace(disk_, installed());
-  replica_ = std::make_unique<Replica>(charter_of(instance(), schedule(), site_key),
+  replica_ = std::make_unique<Replica>(node_config_of(instance(), schedule(), site_key),
                                        ReplicaStart{.incarnation = incarnation(),
                                                     .disk = store_->found(),
                                                     .now = local_now(),
@@ -77,7 +77,7 @@ Wake ReplicaProcess::advance(LocalTime now) {
 }
 
 void ReplicaProcess::write_notes() {
-  for (const ReplicaNote& note : replica_->notes()) {
+  for (const ReplicaLogEntry& note : replica_->log_entries()) {
     if (const auto* decided = std::get_if<Decided>(&note)) decided_epoch_ = decided->epoch;
   }
   write_notes_of(*replica_);
@@ -95,7 +95,7 @@ void ReplicaProcess::prefetch_node(Step next) const {
 void ReplicaProcess::save(const DiskState& state) {
   stage().assignments.hear(id().unit, state.assignment);
   later(draw_between(stage().random, 20us, 300us), [this, state] {
-    const bool written = store_->write(state, state.book.configuration.format);
+    const bool written = store_->write(state, state.setpoint_state.configuration.format);
     const Duration latency = disk_.draw_latency();
     later(latency, [this, written, latency] {
       synced_ = written && store_->sync();

@@ -3,9 +3,9 @@
 
 #include <memory>
 
+#include "core/unit/replica.hpp"
 #include "lab/sim/disk.hpp"
 #include "lab/sim/process.hpp"
-#include "unit/replica.hpp"
 
 namespace tidal::lab::sim {
 
@@ -27,7 +27,7 @@ class ReplicaProcess final : public Process {
 
   void boot(DiskFate disk) override;
   void halt() override;
-  void relink() override { replica_->relink(charter_of(instance(), schedule(), site_key)); }
+  void relink() override { replica_->relink(node_config_of(instance(), schedule(), site_key)); }
   bool finds_memory_corrupt() override;
   void receive(Bytes bytes, LocalTime arrived) override { replica_->receive(bytes, arrived); }
   Wake advance(LocalTime now) override;

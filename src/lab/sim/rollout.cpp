@@ -1,7 +1,7 @@
 #include "lab/sim/rollout.hpp"
 
+#include "core/schedule/plan.hpp"
 #include "lab/scenario/stalls.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::lab::sim {
 namespace {
@@ -72,9 +72,9 @@ void Rollout::begin_moving() {
   control_room_.run_only(schedule.config.turbines_in_service());
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     gateway::Goal goal{.turbine = turbine};
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      const ReplicaPlan& replica = schedule.units[turbine].replicas[seat];
-      if (replica.previous) goal.hosts[seat] = replica.host;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const ReplicaPlan& replica = schedule.units[turbine].replicas[index];
+      if (replica.previous) goal.hosts[index] = replica.host;
     }
     if (goal.hosts != gateway::Goal{}.hosts) goals_.push_back(goal);
   }

@@ -10,7 +10,8 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/plan.hpp"
 #include "lab/check/check.hpp"
 #include "lab/check/unit_run.hpp"
 #include "lab/scenario/director.hpp"
@@ -18,7 +19,6 @@
 #include "lab/sim/world.hpp"
 #include "record/record_writer.hpp"
 #include "record/run_folder.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::lab::sim {
 namespace {
@@ -84,8 +84,8 @@ class Simulation {
   // The checker takes it for a hog that never leaves, and so demands safety but no service.
   void record_overload() {
     for (TurbineId unit = 0; unit < world_.rollout().plans().back().config.turbines; ++unit) {
-      for (Seat seat = 0; seat <= turbine_seat; ++seat) {
-        const NodeId node{unit, seat};
+      for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+        const NodeId node{unit, index};
         if (stage_.overload.strikes(node)) {
           record({TrueTime{}, node, Fault{.kind = FaultKind::cpu_hog}});
         }

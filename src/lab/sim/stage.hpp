@@ -3,13 +3,13 @@
 
 #include <functional>
 
+#include "core/unit/branches.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/agenda.hpp"
 #include "lab/sim/assignments.hpp"
 #include "lab/sim/dice.hpp"
 #include "lab/sim/network.hpp"
 #include "lab/sim/trace.hpp"
-#include "unit/branches.hpp"
 
 namespace tidal::lab::sim {
 

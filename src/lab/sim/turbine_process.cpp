@@ -13,7 +13,7 @@ void TurbineProcess::set_sensor(SensorFault fault) {
 
 void TurbineProcess::boot(DiskFate /*disk*/) {
   const Scenario& scenario = stage().scenario;
-  turbine_ = std::make_unique<Turbine>(charter_of(id(), schedule(), site_key),
+  turbine_ = std::make_unique<Turbine>(node_config_of(id(), schedule(), site_key),
                                        TurbineStart{.incarnation = incarnation(),
                                                     .now = local_now(),
                                                     .sync = scenario.clocks.sync,
@@ -26,7 +26,7 @@ void TurbineProcess::boot(DiskFate /*disk*/) {
 }
 
 void TurbineProcess::write_notes() {
-  for (const TurbineNote& note : turbine_->notes()) {
+  for (const TurbineLogEntry& note : turbine_->log_entries()) {
     if (std::holds_alternative<LatchChanged>(note)) save_soon();
   }
   if (turbine_->awaits_save()) save_soon();

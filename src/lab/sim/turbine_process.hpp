@@ -18,7 +18,7 @@ class TurbineProcess final : public Process {
  private:
   void boot(DiskFate disk) override;
   void halt() override { turbine_.reset(); }
-  void relink() override { turbine_->relink(charter_of(id(), schedule(), site_key)); }
+  void relink() override { turbine_->relink(node_config_of(id(), schedule(), site_key)); }
   void receive(Bytes bytes, LocalTime arrived) override { turbine_->receive(bytes, arrived); }
   Wake advance(LocalTime now) override { return turbine_->advance(now); }
   std::optional<Datagram> transmit(LocalTime now) override { return turbine_->transmit(now); }

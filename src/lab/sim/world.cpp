@@ -32,14 +32,14 @@ void World::finish() {
   for (const auto& [instance, process] : processes_) process->kill();
 }
 
-std::optional<Seat> World::leader_of(TurbineId turbine) {
-  std::optional<Seat> leader;
+std::optional<ReplicaIndex> World::leader_of(TurbineId turbine) {
+  std::optional<ReplicaIndex> leader;
   std::optional<Epoch> latest;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-    const auto reign = replica({{turbine, seat}, holders_of(turbine)[seat]}).reign();
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const auto reign = replica({{turbine, index}, holders_of(turbine)[index]}).reign();
     if (reign <= latest) continue;
     latest = reign;
-    leader = seat;
+    leader = index;
   }
   return leader;
 }

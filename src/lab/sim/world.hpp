@@ -24,7 +24,7 @@ class World final : public Executor {
   [[nodiscard]] const Rollout& rollout() const { return rollout_; }
 
   [[nodiscard]] TrueTime now() override { return stage_.now(); }
-  [[nodiscard]] std::optional<Seat> leader_of(TurbineId turbine) override;
+  [[nodiscard]] std::optional<ReplicaIndex> leader_of(TurbineId turbine) override;
   [[nodiscard]] UnitHosts holders_of(TurbineId turbine) override {
     return stage_.assignments.holders_of(turbine);
   }

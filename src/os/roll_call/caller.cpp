@@ -7,12 +7,12 @@
 #include <map>
 #include <set>
 
+#include "core/schedule/address.hpp"
 #include "os/entropy.hpp"
 #include "os/termination.hpp"
 #include "os/this_build.hpp"
 #include "os/true_clock.hpp"
 #include "os/udp_socket.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::os {
 namespace {
@@ -21,7 +21,7 @@ constexpr Duration call_period = 40ms;
 constexpr std::size_t most_named = 3;
 
 bool is_settled(Instance each, const Schedule& schedule) {
-  return each == schedule.planned(each.node) && each == schedule.first_holder(each.node);
+  return each == schedule.planned(each.node) && each == schedule.initial_instance(each.node);
 }
 
 class Caller {

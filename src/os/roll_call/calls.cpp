@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <map>
 
-#include "schedule/address.hpp"
-#include "schedule/plan.hpp"
-#include "schedule/stage.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
 
 namespace tidal::os {
 namespace {

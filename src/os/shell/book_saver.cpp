@@ -31,7 +31,7 @@ void BookSaver::serve(const std::vector<Core>& cores) {
   while (!closing_) {
     bell_.wait_until();
     if (stage_ != Stage::saving) continue;
-    const Format format = state_.book.configuration.format;
+    const Format format = state_.setpoint_state.configuration.format;
     stage_ = store_.write(state_, format) && store_.sync() ? Stage::synced : Stage::failed;
   }
 }

@@ -5,10 +5,10 @@
 #include <optional>
 #include <thread>
 
+#include "core/wire/ground_state.hpp"
 #include "os/realtime.hpp"
 #include "os/shell/doorbell.hpp"
 #include "os/store.hpp"
-#include "wire/ground_state.hpp"
 
 namespace tidal::os {
 

@@ -3,13 +3,13 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include "core/unit/replica.hpp"
 #include "os/disk_file.hpp"
 #include "os/law_guard.hpp"
 #include "os/shell/book_saver.hpp"
 #include "os/shell/shell.hpp"
 #include "os/termination.hpp"
 #include "os/this_build.hpp"
-#include "unit/replica.hpp"
 
 namespace tidal::os {
 namespace {
@@ -18,21 +18,21 @@ class Controller {
  public:
   Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance,
              const std::vector<Core>& cores)
-      : seat_(brief.node.charter.self.seat),
-        tick_(brief.node.charter.timetable.timing.tick()),
+      : index_(brief.node.node_config.self.index),
+        tick_(brief.node.node_config.timetable.timing.tick()),
         appointment_(records.appointment()),
         lock_(lock_folder_if_there(brief.data_folder)),
         shell_(brief.node, records, inheritance),
         file_(std::filesystem::path{brief.data_folder} / store_file_name,
               StoreOf<DiskState>::file_bytes(), shell_.panel()),
-        replica_(brief.node.charter, {.incarnation = shell_.first_incarnation(),
-                                      .disk = store_.found(),
-                                      .now = shell_.now(),
-                                      .laws = installed_laws(),
-                                      .guard = LawGuard::call,
-                                      .sync = brief.node.sync,
-                                      .disk_turn = brief.disk_turn,
-                                      .build = controller_build(shell_.panel())}),
+        replica_(brief.node.node_config, {.incarnation = shell_.first_incarnation(),
+                                          .disk = store_.found(),
+                                          .now = shell_.now(),
+                                          .laws = installed_laws(),
+                                          .guard = LawGuard::call,
+                                          .sync = brief.node.sync,
+                                          .disk_turn = brief.disk_turn,
+                                          .build = controller_build(shell_.panel())}),
         saver_(store_, cores),
         flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
     require_readable(brief.data_folder, store_.foreign_format());
@@ -46,12 +46,12 @@ class Controller {
     at_sleep_ = replica_.checksum();
     for (bool is_new = true; !termination_requested();) {
       if (replica_.checksum() != at_sleep_) {
-        shell_.record(true_now(), Event{{}, EventKind::corrupt, seat_});
+        shell_.record(true_now(), Event{{}, EventKind::corrupt, index_});
         break;
       }
       const Alarm alarm = wake();
       at_sleep_ = replica_.checksum();
-      if (is_new && replica_.clock().state(shell_.now()) == ClockState::sure) {
+      if (is_new && replica_.clock().state(shell_.now()) == ClockState::synchronized) {
         raise_to_real_time(controller_priority);
         is_new = false;
       }
@@ -84,7 +84,7 @@ class Controller {
 
   void attend(LabPanel& panel) {
     panel.leading = replica_.is_leading();
-    if (replica_.holds_seat()) {
+    if (replica_.is_assigned()) {
       panel.seated_since = std::max(panel.seated_since.load(), replica_.assignment().since);
     }
     const std::uint32_t flips = panel.flips;
@@ -93,7 +93,7 @@ class Controller {
     if (!panel.flips_anywhere) at_sleep_ = replica_.checksum();  // as if during the wake
   }
 
-  Seat seat_;
+  ReplicaIndex index_;
   Duration tick_;
   Appointment& appointment_;
   Descriptor lock_;
@@ -115,7 +115,7 @@ void run_controller(const Inheritance& inheritance) {
   RecordRing& ring = inheritance.ring(first.records);
   const std::vector<Core> cores = allowed_cores();
   installed_laws();  // their trial has a guard of its own
-  const LawGuard guard{law_budget(first.charter.timetable.timing.slot)};
+  const LawGuard guard{law_budget(first.node_config.timetable.timing.slot)};
   while (!termination_requested()) {
     const auto brief = inheritance.brief<ControllerBrief>();
     Controller{brief, ring, inheritance, cores}.run(brief.node.core);

@@ -1,7 +1,7 @@
 // What the shell of a replica or of a turbine is told by its supervisor.
 #pragma once
 
-#include "clock/array_clock.hpp"
+#include "core/clock/array_clock.hpp"
 #include "os/oscillator.hpp"
 #include "os/realtime.hpp"
 #include "os/shared_memory.hpp"
@@ -9,7 +9,7 @@
 namespace tidal::os {
 
 struct NodeBrief {
-  Charter charter;
+  NodeConfig node_config;
   Crystal crystal;
   TrueTime origin;  // of its oscillator, which runs on through restarts
   Sync sync = Sync::on;

@@ -26,14 +26,14 @@ class Berth {
   Berth(const NodeBrief& brief, const PlantBrief& plant, const PlantMemory& memory,
         RecordRing& records, const Inheritance& inheritance)
       : shell_(brief, records, inheritance),
-        turbine_(brief.charter, {.incarnation = shell_.first_incarnation(),
-                                 .now = shell_.now(),
-                                 .sync = brief.sync,
-                                 .sea = plant.sea,
-                                 .memory = memory.found(brief.charter.self.unit),
-                                 .first_cycle = plant.first_cycle,
-                                 .formats = these_formats(shell_.panel())}),
-        remembered_{brief.charter.self.unit, turbine_.memory()} {}
+        turbine_(brief.node_config, {.incarnation = shell_.first_incarnation(),
+                                     .now = shell_.now(),
+                                     .sync = brief.sync,
+                                     .sea = plant.sea,
+                                     .memory = memory.found(brief.node_config.self.unit),
+                                     .first_cycle = plant.first_cycle,
+                                     .formats = these_formats(shell_.panel())}),
+        remembered_{brief.node_config.self.unit, turbine_.memory()} {}
 
   [[nodiscard]] TrueTime due() const { return due_; }
 

@@ -29,10 +29,10 @@ bool is_command(const Datagram& datagram) {
 }  // namespace
 
 Shell::Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inheritance)
-    : self_{brief.charter.self, brief.charter.host},
+    : self_{brief.node_config.self, brief.node_config.host},
       incarnation_(draw_incarnation()),
-      port_(self_, brief.charter.address, inheritance.lab()),
-      charters_(inheritance.board(), self_.node),
+      port_(self_, brief.node_config.address, inheritance.lab()),
+      node_configs_(inheritance.board(), self_.node),
       oscillator_(brief.crystal, brief.origin),
       records_(records),
       next_probe_(first_probe_after(true_now())),

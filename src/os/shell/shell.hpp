@@ -1,10 +1,10 @@
 // Connects one node to a real socket, its own oscillator and its record ring. One wake of the loop
-// in clock/node.hpp is `listen`, `advance` and `transmit`; none of them blocks or allocates.
+// in core/clock/node.hpp is `listen`, `advance` and `transmit`; none of them blocks or allocates.
 #pragma once
 
 #include <sched.h>
 
-#include "clock/node.hpp"
+#include "core/clock/node.hpp"
 #include "os/brief.hpp"
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
@@ -28,7 +28,7 @@ class Shell {
   [[nodiscard]] LocalTime now() const { return oscillator_.read(true_now()); }
   [[nodiscard]] Incarnation first_incarnation() const { return incarnation_; }
   [[nodiscard]] const Port& port() const { return port_; }
-  [[nodiscard]] bool is_retired() const { return charters_.is_withdrawn(); }
+  [[nodiscard]] bool is_retired() const { return node_configs_.is_withdrawn(); }
   [[nodiscard]] LabPanel* panel() const { return panel_; }
 
   void listen(Node auto& node, Inbox& inbox) {
@@ -36,7 +36,7 @@ class Shell {
     if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
     node.set_losing_records(records_.is_losing());
     if (panel_ != nullptr) follow_lab_clock();
-    charters_.update(node);  // while the outbox is empty
+    node_configs_.update(node);  // while the outbox is empty
     for (int batch = 0; batch < batches_per_wake; ++batch) {
       const auto arrivals = port_.receive(inbox);
       for (const auto& [bytes, at] : arrivals) node.receive(bytes, oscillator_.read(at));
@@ -69,10 +69,10 @@ class Shell {
   static constexpr int batches_per_wake = 16;
 
   void record_notes(Node auto& node) {
-    for (const auto& note : node.notes()) {
+    for (const auto& note : node.log_entries()) {
       std::visit([this](const auto& chosen) { record(advanced_at_, chosen); }, note);
     }
-    node.clear_notes();
+    node.clear_log_entries();
   }
 
   void record_measurements(const ArrayClock& clock, const Traffic& traffic, TrueTime woke);
@@ -82,7 +82,7 @@ class Shell {
   Instance self_;
   Incarnation incarnation_;
   Port port_;
-  BriefBoard::CharterReader charters_;
+  BriefBoard::CharterReader node_configs_;
   Oscillator oscillator_;
   RecordRing& records_;
   TrueTime advanced_at_;

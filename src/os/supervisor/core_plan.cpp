@@ -49,15 +49,15 @@ std::vector<Thirds> deal_thirds(const Schedule& schedule) {
   for (const UnitPlan& unit : schedule.units) {
     const auto crowding = [&](const Thirds& thirds) {
       int sum = 0;
-      for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-        sum += dealt[{unit.replicas[seat].first_host, thirds[seat]}];
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        sum += dealt[{unit.replicas[index].first_host, thirds[index]}];
       }
       return sum;
     };
     const auto best = std::min<Thirds>({{0, 1, 2}, {1, 2, 0}, {2, 0, 1}},
                                        [&](auto a, auto b) { return crowding(a) < crowding(b); });
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      ++dealt[{unit.replicas[seat].first_host, best[seat]}];
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      ++dealt[{unit.replicas[index].first_host, best[index]}];
     }
     all.push_back(best);
   }
@@ -73,9 +73,9 @@ std::map<NodeId, Core> place_by_thirds(const Schedule& schedule, std::span<const
   std::map<Core, int> tenants;
   for (const NodeId node : replicas) {
     // Each host begins elsewhere in the third, or all would put their odd replicas on one core.
-    const HostId host = schedule.units[node.unit].replicas[node.seat].host;
+    const HostId host = schedule.units[node.unit].replicas[node.index].host;
     const Core best = std::ranges::min(cores, {}, [&](Core core) {
-      return std::tuple{core % replicas_per_unit != thirds[node.unit][node.seat], tenants[core],
+      return std::tuple{core % replicas_per_unit != thirds[node.unit][node.index], tenants[core],
                         (core / replicas_per_unit + host) % (cores.size() / replicas_per_unit + 1)};
     });
     core_of[node] = best;
@@ -136,7 +136,7 @@ CorePlan plan_cores(const Schedule& schedule, std::vector<NodeId> nodes,
     const NodeId node = nodes[i];
     if (i > 0 && nodes[i - 1].unit != node.unit) ++turn;
     const auto choice = node.is_turbine() ? division.turbines : division.replicas;
-    plan.core_of[node] = choice[(turn + node.seat * seat_stride) % choice.size()];
+    plan.core_of[node] = choice[(turn + node.index * seat_stride) % choice.size()];
   }
   find_refuges(plan, division, false);
   return plan;

@@ -9,8 +9,8 @@
 #include <map>
 #include <vector>
 
+#include "core/schedule/schedule.hpp"
 #include "os/realtime.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::os {
 

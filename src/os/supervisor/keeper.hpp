@@ -9,7 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 #include "os/realtime.hpp"
 #include "os/supervisor/spawn.hpp"
 #include "os/supervisor/start_pace.hpp"

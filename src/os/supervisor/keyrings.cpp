@@ -9,11 +9,11 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "base/hash.hpp"
+#include "config/config.hpp"
+#include "core/base/hash.hpp"
+#include "core/schedule/address.hpp"
 #include "os/brief.hpp"
 #include "os/supervisor/secrets.hpp"
-#include "schedule/address.hpp"
-#include "schedule/config/config.hpp"
 
 namespace tidal::os {
 namespace {
@@ -138,25 +138,26 @@ std::string turbine_charter_json(TurbineId turbine, const Schedule& schedule,
   if (!schedule.config.in_service(turbine))
     throw InputError(fmt::format("turbine {} has been retired", turbine));
   const Instance self{NodeId::turbine(turbine)};
-  const Charter charter = charter_of(self, schedule, keys.keyring_for({&self, 1}, schedule));
+  const NodeConfig node_config =
+      node_config_of(self, schedule, keys.keyring_for({&self, 1}, schedule));
   const auto hex = [](const LinkKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); };
-  const Timing& timing = charter.timetable.timing;
+  const Timing& timing = node_config.timetable.timing;
   nlohmann::ordered_json json{
       {"turbine", turbine},
-      {"address", to_string(charter.address)},
-      {"schedule", fmt::format("{:016x}", static_cast<std::uint64_t>(charter.schedule))},
+      {"address", to_string(node_config.address)},
+      {"schedule", fmt::format("{:016x}", static_cast<std::uint64_t>(node_config.schedule))},
       {"cycle_ns", timing.cycle.count()},
-      {"phase_ns", charter.timetable.phase.count()},
+      {"phase_ns", node_config.timetable.phase.count()},
       {"slot_ns", timing.slot.count()},
       {"clock_bound_ns", timing.clock_bound.count()},
       {"drift_ppm", timing.drift_ppm},
       {"horizon_cycles", timing.horizon_cycles},
       {"ride_through_ns", timing.ride_through.count()}};
-  for (const Peer& peer : charter.peers) {
+  for (const Peer& peer : node_config.peers) {
     auto& replica = json["replicas"].emplace_back();
-    replica = {{"seat", peer.id.seat},
+    replica = {{"seat", peer.id.index},
                {"host", peer.host},
-               {"holds_at_first", peer.holds_at_first},
+               {"holds_at_first", peer.initially_assigned},
                {"on_spare", peer.is_on_spare},
                {"address", to_string(peer.address)},
                {"key", hex(peer.key)}};

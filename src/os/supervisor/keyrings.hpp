@@ -15,7 +15,7 @@ namespace tidal::os {
 
 inline constexpr const char* site_key_file_name = "site.key";
 
-// wire/keys.hpp says why a change takes three steps.
+// core/wire/keys.hpp says why a change takes three steps.
 enum class Rotation : std::uint8_t { none, accepting_next, accepting_last, last = accepting_last };
 
 struct SiteKeys {

@@ -35,8 +35,9 @@ std::vector<NodeId> Share::nodes(const Schedule& schedule) const {
   std::vector<NodeId> nodes;
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     const UnitPlan& unit = schedule.units[turbine];
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      if (std::ranges::count(hosts, unit.replicas[seat].host) > 0) nodes.push_back({turbine, seat});
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (std::ranges::count(hosts, unit.replicas[index].host) > 0)
+        nodes.push_back({turbine, index});
     }
     if (std::ranges::count(plants, unit.plant) > 0) nodes.push_back(NodeId::turbine(turbine));
   }
@@ -49,8 +50,8 @@ std::vector<Instance> Share::instances(const Schedule& schedule) const {
   std::vector<Instance> instances;
   for (const NodeId node : Share{{}, plants, gateways}.nodes(schedule)) instances.push_back({node});
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
-    for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
-      for (const Instance instance : schedule.instances_of({turbine, seat})) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      for (const Instance instance : schedule.instances_of({turbine, index})) {
         if (here.contains(instance.host)) instances.push_back(instance);
       }
     }

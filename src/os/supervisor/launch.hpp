@@ -7,12 +7,12 @@
 #include <string>
 #include <vector>
 
-#include "clock/array_clock.hpp"
+#include "core/clock/array_clock.hpp"
+#include "core/wire/keys.hpp"
 #include "os/demo_block.hpp"
 #include "os/lab_block.hpp"
 #include "os/oscillator.hpp"
 #include "turbine/sea.hpp"
-#include "wire/keys.hpp"
 
 namespace tidal::os {
 

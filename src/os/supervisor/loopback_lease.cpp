@@ -1,7 +1,7 @@
 #include "os/supervisor/loopback_lease.hpp"
 
+#include "core/schedule/address.hpp"
 #include "os/socket_address.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::os {
 namespace {

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "core/schedule/schedule.hpp"
 #include "os/descriptor.hpp"
-#include "schedule/schedule.hpp"
 
 namespace tidal::os {
 

@@ -20,10 +20,10 @@ LocalTime local(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
 
 }  // namespace
 
-MonitorThread::MonitorThread(MonitorCharter charter, Setup setup)
+MonitorThread::MonitorThread(MonitorNodeConfig node_config, Setup setup)
     : setup_(std::move(setup)),
-      port_({NodeId::monitor(charter.host), charter.host}, setup_.address, setup_.lab),
-      charter_(std::move(charter)),
+      port_({NodeId::monitor(node_config.host), node_config.host}, setup_.address, setup_.lab),
+      node_config_(std::move(node_config)),
       thread_([this](const std::stop_token& stop) {
         pin_to(setup_.cores);
         for (; !stop.stop_requested(); sleep_until(true_now() + beat)) {
@@ -36,9 +36,9 @@ MonitorThread::MonitorThread(MonitorCharter charter, Setup setup)
         }
       }) {}
 
-void MonitorThread::relink(MonitorCharter charter) {
+void MonitorThread::relink(MonitorNodeConfig node_config) {
   const std::scoped_lock lock{mutex_};
-  charter_ = std::move(charter);
+  node_config_ = std::move(node_config);
   has_new_charter_ = true;
 }
 
@@ -76,12 +76,13 @@ bool MonitorThread::follow_orders(LocalTime now) {
   if (is_killed_ || is_paused_) return false;
   const bool must_start = std::exchange(must_start_, false);
   if (!std::exchange(has_new_charter_, false) && !must_start) return true;
-  const MonitorCharter charter = charter_;
+  const MonitorNodeConfig node_config = node_config_;
   lock.unlock();
   if (must_start) {
-    monitor_.emplace(charter, draw_incarnation(), setup_.places_on_disk(), now, these_formats());
+    monitor_.emplace(node_config, draw_incarnation(), setup_.places_on_disk(), now,
+                     these_formats());
   } else {
-    monitor_->relink(charter);
+    monitor_->relink(node_config);
   }
   return true;
 }

@@ -6,9 +6,9 @@
 #include <mutex>
 #include <thread>
 
+#include "core/unit/spare_monitor.hpp"
 #include "os/port.hpp"
 #include "os/realtime.hpp"
-#include "unit/spare_monitor.hpp"
 
 namespace tidal::os {
 
@@ -24,9 +24,9 @@ class MonitorThread {
   };
 
   // Throws InputError if its port is taken.
-  MonitorThread(MonitorCharter charter, Setup setup);
+  MonitorThread(MonitorNodeConfig node_config, Setup setup);
 
-  void relink(MonitorCharter charter);
+  void relink(MonitorNodeConfig node_config);
 
   // For drills. It takes SIGKILL, SIGSTOP and SIGCONT as a process would.
   void signal(int number);
@@ -45,7 +45,7 @@ class MonitorThread {
   bool is_failing_ = false;
 
   std::mutex mutex_;  // over the orders that follow
-  MonitorCharter charter_;
+  MonitorNodeConfig node_config_;
   bool has_new_charter_ = false;
   bool is_killed_ = false;
   bool is_paused_ = false;

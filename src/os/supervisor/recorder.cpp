@@ -6,7 +6,7 @@
 #include <csignal>
 #include <cstdio>
 
-#include "base/overloaded.hpp"
+#include "core/base/overloaded.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::os {

@@ -6,13 +6,13 @@
 #include <algorithm>
 #include <map>
 
+#include "core/schedule/address.hpp"
 #include "os/disk_file.hpp"
 #include "os/shell/controller.hpp"
 #include "os/shell/plant.hpp"
 #include "os/socket_address.hpp"
 #include "os/this_build.hpp"
 #include "os/udp_socket.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::os {
 namespace {
@@ -77,10 +77,10 @@ void add_plant_posts(std::uint16_t plant, const Launch& launch, std::vector<Post
 // The folder is named for its host only away from the seat's first, where it has always been.
 std::string folder_name(Instance replica, const Schedule& schedule) {
   const auto [node, host] = replica;
-  const std::string seat = fmt::format("turbine-{}-seat-{}", node.unit, node.seat);
+  const std::string index = fmt::format("turbine-{}-seat-{}", node.unit, node.index);
   const bool is_first = node.unit < schedule.units.size() &&
-                        host == schedule.units[node.unit].replicas[node.seat].first_host;
-  return is_first ? seat : fmt::format("{}-host-{}", seat, host);
+                        host == schedule.units[node.unit].replicas[node.index].first_host;
+  return is_first ? index : fmt::format("{}-host-{}", index, host);
 }
 
 // Seat by seat, so that every unit has its two disks before any has its third. A real host's
@@ -88,9 +88,9 @@ std::string folder_name(Instance replica, const Schedule& schedule) {
 void deal_disk_turns(std::vector<Post>& posts) {
   constexpr std::size_t saves_per_turn = 50;
   std::size_t dealt = 0;
-  for (Seat seat = 0; seat < replicas_per_unit; ++seat) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     for (Post& post : posts) {
-      if (post.first().seat != seat) continue;
+      if (post.first().index != index) continue;
       post.disk_turn = static_cast<std::uint8_t>(dealt++ / saves_per_turn % limits::disk_turns);
     }
   }
@@ -126,7 +126,7 @@ std::vector<Post> planned_posts(const Launch& launch) {
 Post controller_post(Instance replica, const Launch& launch) {
   const auto [node, host] = replica;
   return {.nodes = {replica},
-          .title = fmt::format("turbine {} seat {} host {}", node.unit, node.seat, host),
+          .title = fmt::format("turbine {} seat {} host {}", node.unit, node.index, host),
           .program = launch.programs / "tidal-controller",
           .data_folder = launch.data / folder_name(replica, launch.schedule)};
 }
@@ -155,15 +155,16 @@ void prepare(const Post& post, const Schedule& schedule) {
 
 void post_brief(BriefBoard& board, const Post& post, const Launch& launch, TrueTime origin,
                 const std::function<Allotment(Instance)>& allotment_of) {
-  std::vector<Charter> charters;
+  std::vector<NodeConfig> node_configs;
   const auto node_brief = [&](Instance self) {
     const auto [records, core] = allotment_of(self);
-    return NodeBrief{charters.emplace_back(charter_of(self, launch.schedule, launch.keyring)),
-                     launch.crystal_of(self),
-                     origin,
-                     launch.sync,
-                     core,
-                     records};
+    return NodeBrief{
+        node_configs.emplace_back(node_config_of(self, launch.schedule, launch.keyring)),
+        launch.crystal_of(self),
+        origin,
+        launch.sync,
+        core,
+        records};
   };
   std::vector<std::byte> bytes;
   if (const Instance self = post.nodes.front(); self.node.is_replica()) {
@@ -179,7 +180,7 @@ void post_brief(BriefBoard& board, const Post& post, const Launch& launch, TrueT
     for (const Instance turbine : post.nodes) brief.turbines.push_back(node_brief(turbine));
     pack(brief, bytes);
   }
-  board.post(bytes, charters);
+  board.post(bytes, node_configs);
 }
 
 }  // namespace tidal::os

@@ -28,7 +28,7 @@ void Saboteur::play(const DemoFault& fault, const std::stop_token& stop) {
   const bool stalls = fault.kind == DemoFault::Kind::stall_host;
   if (stalls) signal_host(fault.target, SIGSTOP);
   for (const Instance each : supervisor_.processes()) {
-    if (each.node.is_replica() && each.node.unit == fault.target && fault.kills(each.node.seat)) {
+    if (each.node.is_replica() && each.node.unit == fault.target && fault.kills(each.node.index)) {
       supervisor_.kill_for(each, span);
     }
   }

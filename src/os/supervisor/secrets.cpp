@@ -6,7 +6,7 @@
 
 #include <fstream>
 
-#include "base/errors.hpp"
+#include "core/base/errors.hpp"
 
 namespace tidal::os {
 namespace {

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <mutex>
 
-#include "base/time.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::os {
 

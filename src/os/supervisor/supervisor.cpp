@@ -5,11 +5,11 @@
 
 #include <algorithm>
 
+#include "core/schedule/address.hpp"
 #include "os/supervisor/lifeguard.hpp"
 #include "os/supervisor/process_table.hpp"
 #include "os/supervisor/recorder.hpp"
 #include "os/true_clock.hpp"
-#include "schedule/address.hpp"
 
 namespace tidal::os {
 namespace {
@@ -108,13 +108,14 @@ struct Supervisor::Parts {
   }
 
   void run_monitor(HostId spare) {
-    MonitorCharter charter = monitor_charter_of(spare, launch.schedule, launch.keyring);
-    if (const auto monitor = table.find_monitor(spare)) return monitor->relink(std::move(charter));
+    MonitorNodeConfig node_config = monitor_node_config_of(spare, launch.schedule, launch.keyring);
+    if (const auto monitor = table.find_monitor(spare))
+      return monitor->relink(std::move(node_config));
     const MonitorThread::Setup setup{launch.schedule.address_of(NodeId::monitor(spare)), launch.lab,
                                      ordinary_cores,
                                      std::bind_front(&Parts::places_on_disk, this, spare),
                                      std::bind_front(&Parts::run_places, this, spare)};
-    table.enter(spare, std::make_shared<MonitorThread>(std::move(charter), setup));
+    table.enter(spare, std::make_shared<MonitorThread>(std::move(node_config), setup));
   }
 
   std::vector<NodeId> places_on_disk(HostId spare) {

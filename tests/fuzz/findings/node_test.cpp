@@ -1,7 +1,7 @@
 // What once crashed a node or stopped a unit. An overflow fails these only in the sanitized build.
 #include <gtest/gtest.h>
 
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 #include "fuzz/insider.hpp"
 
 namespace tidal::fuzz {
@@ -9,17 +9,18 @@ namespace {
 
 constexpr Cycle beyond_time{std::uint64_t{1} << 60U};
 
-Charter charter(Seat seat) {
-  return charter_of(NodeId{Rig::unit, seat}, Rig::schedule(), Rig::site_key);
+NodeConfig node_config(ReplicaIndex index) {
+  return node_config_of(NodeId{Rig::unit, index}, Rig::schedule(), Rig::site_key);
 }
 
 TEST(Findings, ClocksDecadesApartOverflowNothing) {
-  for (const Seat victim : {Seat{1}, turbine_seat}) play(clock_plot(victim, Duration::max() / 5));
+  for (const ReplicaIndex victim : {ReplicaIndex{1}, turbine_node_index})
+    play(clock_plot(victim, Duration::max() / 5));
 }
 
 // For six cycles, one replica names `epoch` to the others in every frame that can carry one, and
 // once to the turbine, always ahead of the leader. Returns the longest gap in the true commands.
-std::int64_t worst_gap_when_told_of(Epoch epoch, Seat liar) {
+std::int64_t worst_gap_when_told_of(Epoch epoch, ReplicaIndex liar) {
   Insider insider = Insider::running();
   Cycle served = insider.rig().last_obeyed().cycle;
   Cycle cycle;
@@ -39,19 +40,19 @@ std::int64_t worst_gap_when_told_of(Epoch epoch, Seat liar) {
     const NodeId from = NodeId::replica(Rig::unit, liar);
     Proposal forged = proposal.value();
     forged.epoch = epoch;
-    for (const Seat to : {Seat{0}, Seat{1}, Seat{2}}) {
+    for (const ReplicaIndex to : {ReplicaIndex{0}, ReplicaIndex{1}, ReplicaIndex{2}}) {
       for (const Message& message :
-           {Message{Standing{.promised = epoch}}, Message{Vote{.epoch = epoch, .cycle = cycle}},
-            Message{Claim{epoch, cycle}}, Message{Promise{.epoch = epoch}}, Message{forged}}) {
+           {Message{Heartbeat{.promised = epoch}}, Message{Vote{.epoch = epoch, .cycle = cycle}},
+            Message{Prepare{epoch, cycle}}, Message{Promise{.epoch = epoch}}, Message{forged}}) {
         insider.make(Forge{.from = from, .to = to, .message = message});
       }
     }
     if (round > 0) continue;
     const Command command{cycle, epoch};
-    const Seat other = owner_of(owner_of(epoch) == liar ? epoch + 1 : epoch);
+    const ReplicaIndex other = owner_of(owner_of(epoch) == liar ? epoch + 1 : epoch);
     for (const Message& message :
          {Message{MajorityCommand{command, other}}, Message{SoloCommand{command, cycle - 1}}}) {
-      insider.make(Forge{.from = from, .to = turbine_seat, .message = message});
+      insider.make(Forge{.from = from, .to = turbine_node_index, .message = message});
     }
   }
   EXPECT_EQ(insider.forged(), 6U * 10 + 2);
@@ -60,7 +61,7 @@ std::int64_t worst_gap_when_told_of(Epoch epoch, Seat liar) {
 
 TEST(Findings, NoFlippedBitOfOneReplicasEpochCostsMoreThanTwoCycles) {
   const Epoch epoch = Insider::running().rig().last_obeyed().epoch;
-  for (Seat liar = 0; liar < replicas_per_unit; ++liar) {
+  for (ReplicaIndex liar = 0; liar < replicas_per_unit; ++liar) {
     for (unsigned bit = 0; bit < 64; ++bit) {
       const Epoch flipped{epoch.value ^ (std::uint64_t{1} << bit)};
       EXPECT_LE(worst_gap_when_told_of(flipped, liar), 2) << "seat " << +liar << ", bit " << bit;
@@ -71,7 +72,7 @@ TEST(Findings, NoFlippedBitOfOneReplicasEpochCostsMoreThanTwoCycles) {
 // These are too near to be refused for long, so the unit must outbid them.
 TEST(Findings, NoEpochOfTheNextFewCyclesCostsMoreThanTwo) {
   const Epoch now = epoch_floor(Insider::running().rig().last_obeyed().cycle);
-  for (Seat liar = 0; liar < replicas_per_unit; ++liar) {
+  for (ReplicaIndex liar = 0; liar < replicas_per_unit; ++liar) {
     for (int ahead = 0; ahead < 120; ++ahead) {
       EXPECT_LE(worst_gap_when_told_of(now + ahead, liar), 2) << "seat " << +liar << ", " << ahead;
     }
@@ -93,24 +94,26 @@ TEST(Findings, ADeposedLeaderPassesOnNoVoteThatWasForItsSuccessor) {
       Forge{.from = {Rig::unit, 2}, .message = Vote{again.epoch, again.base.cycle, first.hash}});
   insider.make(Forge{.from = {Rig::unit, 1}, .message = again});
 
-  std::vector<Seat> cosigners;
+  std::vector<ReplicaIndex> cosigners;
   insider.run(5ms, [&](const Rig::Frame&, const Message& message) {
     if (const auto* sent = std::get_if<MajorityCommand>(&message))
       cosigners.push_back(sent->cosigner);
   });
-  EXPECT_EQ(cosigners, std::vector<Seat>{1});
+  EXPECT_EQ(cosigners, std::vector<ReplicaIndex>{1});
 }
 
 TEST(Findings, AReplicaTakesNoTimeFromAnImpossibleDisk) {
-  const OrderBook book{.version = {.formation = beyond_time + 1}};
-  const Replica replica{charter(0), {.incarnation = Incarnation{1}, .disk = DiskState{book}}};
+  const SetpointState setpoint_state{.version = {.generation = beyond_time + 1}};
+  const Replica replica{node_config(0),
+                        {.incarnation = Incarnation{1}, .disk = DiskState{setpoint_state}}};
   EXPECT_LT(abs(replica.clock().estimate({}).time_since_epoch()), 1s);
 }
 
 TEST(Findings, ATurbineTakesNoTimeFromAnImpossibleDiskButKeepsItsStop) {
   const Latch latch{Cycle{5}, StopCause::overspeed};
   const TurbineMemory memory{.used = beyond_time + 1, .ceiling = beyond_time + 2, .latch = latch};
-  const Turbine turbine{charter(turbine_seat), {.incarnation = Incarnation{1}, .memory = memory}};
+  const Turbine turbine{node_config(turbine_node_index),
+                        {.incarnation = Incarnation{1}, .memory = memory}};
   EXPECT_LT(abs(turbine.clock().estimate({}).time_since_epoch()), 1s);
   EXPECT_EQ(turbine.memory().used, Cycle{});
   EXPECT_EQ(turbine.memory().latch, latch);

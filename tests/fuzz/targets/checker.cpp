@@ -1,12 +1,12 @@
 // Whatever run.json and the records say, the checker gives a verdict or a reason for refusing.
 #include <nlohmann/json.hpp>
 
+#include "config/toml_table.hpp"
 #include "fuzz/target.hpp"
 #include "lab/check/check.hpp"
 #include "lab/scenario/scenario_file.hpp"
 #include "lab/sim/simulation.hpp"
 #include "os/scratch_folder.hpp"
-#include "schedule/config/toml_table.hpp"
 
 namespace tidal::fuzz {
 namespace {

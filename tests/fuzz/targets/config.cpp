@@ -1,10 +1,9 @@
 // A site's config is refused with a reason, or it is planned and can be written back.
-#include "schedule/config/config.hpp"
-
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
 #include "fuzz/target.hpp"
-#include "schedule/config/toml_table.hpp"
-#include "schedule/loopback.hpp"
-#include "schedule/plan.hpp"
 
 namespace tidal::fuzz {
 

@@ -1,9 +1,8 @@
 // Authentic frames that say anything, at any moment, crash no replica, turbine or gateway.
-#include "fuzz/insider.hpp"
-
 #include <set>
 #include <tuple>
 
+#include "fuzz/insider.hpp"
 #include "fuzz/target.hpp"
 
 namespace tidal::fuzz {
@@ -26,7 +25,7 @@ void add_echoes(const std::vector<Move>& story, std::vector<Input>& inputs) {
       if (!kinds.emplace(frame.from, frame.to, message.index()).second) return;
       std::vector<Move> moves{story.begin(), story.begin() + static_cast<std::ptrdiff_t>(place)};
       moves.emplace_back(Wait{static_cast<std::uint16_t>((insider.now() - began) / 1us)});
-      moves.emplace_back(Forge{.from = frame.from, .to = frame.to.seat, .message = message});
+      moves.emplace_back(Forge{.from = frame.from, .to = frame.to.index, .message = message});
       inputs.push_back(input_of(moves));
     });
   }
@@ -41,7 +40,8 @@ std::vector<Input> seeds() {
     add_echoes(story, inputs);
   }
   for (const Duration ahead : {Duration{1s}, Duration::max() / 5}) {
-    for (const Seat to : {Seat{1}, turbine_seat}) inputs.push_back(input_of(clock_plot(to, ahead)));
+    for (const ReplicaIndex to : {ReplicaIndex{1}, turbine_node_index})
+      inputs.push_back(input_of(clock_plot(to, ahead)));
   }
   return inputs;
 }

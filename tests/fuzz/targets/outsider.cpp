@@ -51,7 +51,7 @@ std::vector<Input> seeds() {
   std::size_t count = 0;
   for (const Packet& packet : scene().recorded) {
     if (count++ % frames_per_seed == 0) inputs.emplace_back();
-    inputs.back().push_back(std::byte{value_in<Header>(packet).to.seat});
+    inputs.back().push_back(std::byte{value_in<Header>(packet).to.index});
     append_piece(inputs.back(), packet);
   }
   return inputs;
@@ -67,7 +67,8 @@ std::size_t try_input(Bytes input) {
   std::size_t frames = 0;
   for (const Bytes piece : pieces_of(input)) {
     if (piece.empty()) continue;
-    const auto to = static_cast<Seat>(std::to_integer<int>(piece[0]) % (gateway_seat + 1));
+    const auto to =
+        static_cast<ReplicaIndex>(std::to_integer<int>(piece[0]) % (gateway_node_index + 1));
     attacked.deliver(to, input_of(piece.subspan(1)));  // a copy, so that ASan sees where it ends
     ++frames;
   }

@@ -1,7 +1,7 @@
 // A scenario is refused with a reason, or it can be written back, as replays depend on.
+#include "config/toml_table.hpp"
 #include "fuzz/target.hpp"
 #include "lab/scenario/scenario_file.hpp"
-#include "schedule/config/toml_table.hpp"
 
 namespace tidal::fuzz {
 

@@ -1,7 +1,6 @@
 // Whatever a disk holds, a node starts from it, and what it saves next is what it finds next.
 #include "os/store.hpp"
-
-#include "base/hash.hpp"
+#include "core/base/hash.hpp"
 #include "fuzz/target.hpp"
 #include "rig/rig.hpp"
 
@@ -96,10 +95,10 @@ std::optional<T> load_and_save(MemoryFile file, const T& next) {
 }  // namespace
 
 std::vector<Input> seeds() {
-  OrderBook book{.version = {Cycle{100}, Revision{1}}};
-  book.pending.push_back({});
-  book.receipts.push_back({RequestId{1}, 200});
-  return {seed_of(DiskState{book}), seed_of(TurbineMemory{Cycle{100}, Cycle{200}})};
+  SetpointState setpoint_state{.version = {Cycle{100}, Revision{1}}};
+  setpoint_state.pending.push_back({});
+  setpoint_state.receipts.push_back({RequestId{1}, 200});
+  return {seed_of(DiskState{setpoint_state}), seed_of(TurbineMemory{Cycle{100}, Cycle{200}})};
 }
 
 std::size_t try_input(Bytes input) {
@@ -111,14 +110,15 @@ std::size_t try_input(Bytes input) {
     mend_checksum(file.slot(index));
   }
 
-  const auto charter = [](Seat seat) {
-    return charter_of(NodeId{0, seat}, Rig::schedule(), SiteKey{});
+  const auto node_config = [](ReplicaIndex index) {
+    return node_config_of(NodeId{0, index}, Rig::schedule(), SiteKey{});
   };
-  if (const auto book = load_and_save(file, DiskState{{.version = {Cycle{7}}}})) {
-    Replica{charter(0), {.incarnation = Incarnation{1}, .disk = book}}.advance({});
+  if (const auto setpoint_state = load_and_save(file, DiskState{{.version = {Cycle{7}}}})) {
+    Replica{node_config(0), {.incarnation = Incarnation{1}, .disk = setpoint_state}}.advance({});
   }
   if (const auto memory = load_and_save(file, TurbineMemory{.used = Cycle{7}})) {
-    Turbine{charter(turbine_seat), {.incarnation = Incarnation{1}, .memory = memory}}.advance({});
+    Turbine{node_config(turbine_node_index), {.incarnation = Incarnation{1}, .memory = memory}}
+        .advance({});
   }
   return 0;
 }

@@ -1,1 +1,0 @@
-tidal_library(service tidal_roll_call tidal_config tidal_gateway_client tidal_gateway_tls)

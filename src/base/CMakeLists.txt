@@ -1,1 +1,0 @@
-tidal_library(base Boost::headers fmt::fmt PkgConfig::xxhash)

@@ -1,1 +1,0 @@
-tidal_library(clock tidal_wire)

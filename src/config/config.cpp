@@ -1,0 +1,289 @@
+#include "config/config.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <toml++/toml.h>
+
+#include <cmath>
+#include <regex>
+#include <sstream>
+
+#include "config/ratings_keys.hpp"
+#include "config/toml_table.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/stage.hpp"
+
+namespace tidal {
+namespace {
+
+using std::chrono::microseconds;
+
+constexpr std::string_view in_progress_line = "in_progress = true  # until its seats have moved\n";
+
+std::int64_t whole_us(Duration span) { return duration_cast<microseconds>(span).count(); }
+
+Timing read_timing(TomlTable table) {
+  const auto span = [&](std::string_view key, Duration fallback) {
+    return microseconds{table.integer(key, 1, whole_us(10s), whole_us(fallback))};
+  };
+  const Timing usual;
+  // The verifier knows the true range of these two, and says why.
+  const auto any = [&](std::string_view key, std::int64_t fallback) {
+    return static_cast<int>(table.integer(key, INT32_MIN, INT32_MAX, fallback));
+  };
+  const Timing timing{.cycle = span("cycle_us", usual.cycle),
+                      .slot = span("slot_us", usual.slot),
+                      .clock_bound = span("clock_bound_us", usual.clock_bound),
+                      .network_delay = span("network_delay_us", usual.network_delay),
+                      .drift_ppm = table.number("drift_ppm", 0, 10'000, usual.drift_ppm),
+                      .horizon_cycles = any("horizon_cycles", usual.horizon_cycles),
+                      .ride_through = 1ms * any("ride_through_ms", usual.ride_through / 1ms)};
+  table.refuse_other_keys();
+  return timing;
+}
+
+Ratings read_ratings(TomlTable table) {
+  Ratings ratings;
+  for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
+    if constexpr (std::is_integral_v<T>) {
+      value = static_cast<T>(table.integer(key, least, most, value));
+    } else {
+      value = table.number(key, least, most, value);
+    }
+  });
+  table.refuse_other_keys();
+  return ratings;
+}
+
+std::string read_address(TomlTable& table, std::string_view key,
+                         std::optional<std::string_view> fallback = {}) {
+  std::string address = table.text(key, fallback);
+  if (!parse_ip(address)) table.refuse(key, "must be an IPv4 address, like \"10.0.0.7\"");
+  return address;
+}
+
+std::uint16_t read_port(TomlTable& table, std::string_view key) {
+  return static_cast<std::uint16_t>(table.integer(key, 1, UINT16_MAX));
+}
+
+HostConfig read_host(TomlTable& table) {
+  return {{read_address(table, "address"), read_port(table, "first_port")},
+          table.text("zone", ""),
+          table.boolean("spare", false) ? HostRole::spare : HostRole::active};
+}
+
+PlantConfig read_plant(TomlTable& table) {
+  return {{read_address(table, "address"), read_port(table, "first_port")}};
+}
+
+ModbusConfig read_modbus(TomlTable& gateway) {
+  if (!gateway.has("modbus_port")) {
+    for (const char* key : {"modbus_address", "modbus_writes_as"}) {
+      if (gateway.has(key)) gateway.refuse(key, "needs a `modbus_port`");
+    }
+    return {};
+  }
+  return {read_address(gateway, "modbus_address", ModbusConfig{}.address),
+          read_port(gateway, "modbus_port"), gateway.text("modbus_writes_as", "")};
+}
+
+GatewayConfig read_gateway(TomlTable& table) {
+  return {{read_address(table, "address"), read_port(table, "port")},
+          read_address(table, "http_address", "127.0.0.1"),
+          read_port(table, "http_port"),
+          table.text("http_name", ""),
+          read_modbus(table)};
+}
+
+template <typename Machine>
+std::vector<Machine> read_machines(TomlTable& root, std::string_view key, std::size_t least,
+                                   std::size_t most, Machine (*read)(TomlTable&)) {
+  std::vector<Machine> machines;
+  for (TomlTable& table : root.tables(key)) {
+    machines.push_back(read(table));
+    table.refuse_other_keys();
+  }
+  if (machines.size() < least || machines.size() > most) {
+    root.refuse(key, fmt::format("is given {} times: give from {} to {} [[{}]] sections",
+                                 machines.size(), least, most, key));
+  }
+  return machines;
+}
+
+ArrayConfig read_stage(TomlTable& table, ArrayConfig array) {
+  const auto total = table.integer("turbines", array.turbines, limits::turbines, array.turbines);
+  const Stage stage{
+      .new_turbines = static_cast<TurbineId>(total - array.turbines),
+      .new_hosts = read_machines(table, "host", 0, limits::hosts, read_host),
+      .new_plants = read_machines(table, "plant", 0, limits::turbines, read_plant),
+      .retired_turbines = table.indexes("retire_turbines"),
+      .retired_hosts = table.indexes("retire_hosts"),
+      .worst_pair = static_cast<int>(table.integer("worst_pair", 1, limits::turbines, 0))};
+  const bool in_progress = table.boolean("in_progress", false);
+  table.refuse_other_keys();
+  try {
+    array = with_stage(std::move(array), stage);
+  } catch (const InputError& error) {
+    table.refuse("", fmt::format("is wrong: {}", error.what()));
+  }
+  array.stage_in_progress = in_progress;
+  return array;
+}
+
+ArrayConfig read_stages(TomlTable& root, ArrayConfig array) {
+  constexpr std::size_t most_stages = 1'000;
+  std::vector<TomlTable> stages = root.tables("stage");
+  if (stages.size() > most_stages) root.refuse("stage", "is given over a thousand times");
+  for (TomlTable& table : stages) {
+    if (array.stage_in_progress)
+      root.refuse("stage", "may be `in_progress` only if it is the last");
+    array = read_stage(table, std::move(array));
+  }
+  return array;
+}
+
+SiteFiles read_files(TomlTable table, const std::filesystem::path& folder) {
+  const auto path = [&](std::string_view key, const std::filesystem::path& fallback) {
+    return folder / table.text(key, fallback.native());
+  };
+  const SiteFiles usual;
+  SiteFiles files{.keyring = path("keyring", usual.keyring),
+                  .gateway_token = path("gateway_token", usual.gateway_token),
+                  .certificate = path("certificate", usual.certificate),
+                  .data = path("data", usual.data),
+                  .records_cap_mib = table.number("records_cap_mib", smallest_records_cap_mib,
+                                                  largest_records_cap_mib, usual.records_cap_mib)};
+  table.refuse_other_keys();
+  return files;
+}
+
+toml::table as_table(const Timing& timing) {
+  return toml::table{{"cycle_us", whole_us(timing.cycle)},
+                     {"slot_us", whole_us(timing.slot)},
+                     {"clock_bound_us", whole_us(timing.clock_bound)},
+                     {"network_delay_us", whole_us(timing.network_delay)},
+                     {"drift_ppm", timing.drift_ppm},
+                     {"horizon_cycles", timing.horizon_cycles},
+                     {"ride_through_ms", timing.ride_through / 1ms}};
+}
+
+toml::table as_table(const Ratings& ratings) {
+  toml::table table;
+  for_each_rating(ratings,
+                  [&](auto key, auto value, auto... /*range*/) { table.insert(key, value); });
+  return table;
+}
+
+toml::table as_table(const SiteFiles& files) {
+  return toml::table{{"keyring", files.keyring.string()},
+                     {"gateway_token", files.gateway_token.string()},
+                     {"certificate", files.certificate.string()},
+                     {"data", files.data.string()},
+                     {"records_cap_mib", files.records_cap_mib}};
+}
+
+toml::table as_table(const PortRange& ports) {
+  return toml::table{{"address", ports.address}, {"first_port", ports.first_port}};
+}
+
+toml::table as_table(const PlantConfig& plant) { return as_table(plant.ports); }
+
+toml::table as_table(const HostConfig& host) {
+  toml::table table = as_table(host.ports);
+  if (!host.zone.empty()) table.insert("zone", host.zone);
+  if (host.role == HostRole::spare) table.insert("spare", true);
+  return table;
+}
+
+toml::table as_table(const GatewayConfig& gateway) {
+  toml::table table{{"address", gateway.ports.address},
+                    {"port", gateway.ports.first_port},
+                    {"http_address", gateway.http_address},
+                    {"http_port", gateway.http_port}};
+  if (!gateway.http_name.empty()) table.insert("http_name", gateway.http_name);
+  if (const ModbusConfig& modbus = gateway.modbus; modbus.port != 0) {
+    table.insert("modbus_address", modbus.address);
+    table.insert("modbus_port", modbus.port);
+    if (!modbus.writes_as.empty()) table.insert("modbus_writes_as", modbus.writes_as);
+  }
+  return table;
+}
+
+void insert_machines(toml::table& root, std::string_view key, const auto& machines) {
+  toml::array list;
+  for (const auto& machine : machines) list.push_back(as_table(machine));
+  if (!list.empty()) root.insert(key, std::move(list));
+}
+
+std::string text_of(const toml::table& table) {
+  std::ostringstream text;
+  text << table << '\n';
+  return text.str();
+}
+
+}  // namespace
+
+SiteConfig read_config(const std::filesystem::path& file) {
+  return parse_config(read_text_file(file), file);
+}
+
+SiteConfig parse_config(std::string_view text, const std::filesystem::path& file) {
+  TomlTable root = TomlTable::parse(text, file.native());
+  SiteConfig config;
+  ArrayConfig& array = config.array;
+  array.turbines = static_cast<TurbineId>(root.integer("turbines", 1, limits::turbines));
+  array.spare_after =
+      1ms * std::llround(1'000 * root.number("spare_after_s", least_spare_after_s,
+                                             most_spare_after_s, in_s(array.spare_after)));
+  array.timing = read_timing(root.table("timing"));
+  array.ratings = read_ratings(root.table("ratings"));
+  array.hosts = read_machines(root, "host", replicas_per_unit, limits::hosts, read_host);
+  array.plants = read_machines(root, "plant", 1, array.turbines, read_plant);
+  array.gateways = read_machines(root, "gateway", 0, limits::gateways, read_gateway);
+  array = read_stages(root, std::move(array));
+  config.files = read_files(root.table("files"), file.parent_path());
+  root.refuse_other_keys();
+  return config;
+}
+
+std::string to_toml(const SiteConfig& config) {
+  if (!config.array.earlier_stages.empty()) {
+    return to_toml({before_last_stage(config.array), config.files}) + last_stage_toml(config.array);
+  }
+  toml::table root{{"turbines", config.array.turbines},
+                   {"spare_after_s", in_s(config.array.spare_after)},
+                   {"timing", as_table(config.array.timing)},
+                   {"ratings", as_table(config.array.ratings)},
+                   {"files", as_table(config.files)}};
+  insert_machines(root, "host", config.array.hosts);
+  insert_machines(root, "plant", config.array.plants);
+  insert_machines(root, "gateway", config.array.gateways);
+  return text_of(root);
+}
+
+std::string last_stage_toml(const ArrayConfig& config) {
+  const Stage stage = last_stage(config);
+  std::string text =
+      fmt::format("\n[[stage]]\n{}", config.stage_in_progress ? in_progress_line : "");
+  const auto add_list = [&](std::string_view key, const std::vector<std::uint16_t>& indexes) {
+    if (!indexes.empty()) text += fmt::format("{} = {}\n", key, indexes);
+  };
+  if (stage.new_turbines > 0) text += fmt::format("turbines = {}\n", config.turbines);
+  add_list("retire_turbines", stage.retired_turbines);
+  add_list("retire_hosts", stage.retired_hosts);
+  if (stage.worst_pair > 0) text += fmt::format("worst_pair = {}\n", stage.worst_pair);
+  for (const HostConfig& host : stage.new_hosts) {
+    text += "\n[[stage.host]]\n" + text_of(as_table(host));
+  }
+  for (const PlantConfig& plant : stage.new_plants) {
+    text += "\n[[stage.plant]]\n" + text_of(as_table(plant));
+  }
+  return text;
+}
+
+std::string with_stage_finished(const std::string& text) {
+  return std::regex_replace(text, std::regex{R"(\n[ \t]*in_progress[ \t]*=[^\n]*)"}, "");
+}
+
+}  // namespace tidal

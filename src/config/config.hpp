@@ -1,0 +1,45 @@
+// The site's one configuration file. deploy/array.toml is a commented example.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "core/schedule/schedule.hpp"
+
+namespace tidal {
+
+inline constexpr const char* site_config_name = "array.toml";  // in the folder of `tidal init`
+inline constexpr const char* up_config_name = "up.toml";  // in that of `tidal up`, which writes it
+
+// Where a machine keeps things. These are no part of the schedule, so machines may differ in them.
+struct SiteFiles {
+  std::filesystem::path keyring = "keyring";
+  std::filesystem::path gateway_token = "gateway.token";
+  std::filesystem::path certificate = "gateway.pem";
+  std::filesystem::path data = "data";
+  double records_cap_mib = 1024;  // for each `tidal host` or `tidal up`
+};
+
+inline constexpr double smallest_records_cap_mib = 0.1;
+inline constexpr double largest_records_cap_mib = 1e9;
+inline constexpr double least_spare_after_s = 1;
+inline constexpr double most_spare_after_s = 86'400;
+
+struct SiteConfig {
+  ArrayConfig array;
+  SiteFiles files;
+};
+
+// Relative paths in the file are taken from the file's own folder. Both throw InputError.
+SiteConfig read_config(const std::filesystem::path& file);
+SiteConfig parse_config(std::string_view text, const std::filesystem::path& file = "config");
+
+std::string to_toml(const SiteConfig& config);
+
+// A file is changed as text, so that its comments stay. This is appended to begin a stage,
+std::string last_stage_toml(const ArrayConfig& config);
+// and this is the file once that stage's seats have moved.
+std::string with_stage_finished(const std::string& text);
+
+}  // namespace tidal

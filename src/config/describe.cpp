@@ -1,0 +1,198 @@
+#include "config/describe.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <numeric>
+#include <set>
+
+#include "core/schedule/address.hpp"
+#include "core/schedule/figures.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/slot_table.hpp"
+#include "core/schedule/stage.hpp"
+
+namespace tidal {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::string fingerprint_text(const Schedule& schedule) {
+  return fmt::format("{:016x}", static_cast<std::uint64_t>(schedule.fingerprint));
+}
+
+std::string summary_text(const Schedule& schedule, const Figures& figures) {
+  const ArrayConfig& config = schedule.config;
+  const Timing& timing = config.timing;
+  return fmt::format(
+      "Schedule {}, verified\n"
+      "  turbines {}, hosts {}, spares {}, plants {}, gateways {}\n"
+      "  cycle {} ms, slot {} ms, network delay {} us, clock bound {} us, drift {} ppm\n"
+      "  deputies' horizon {} cycles, ride-through {} ms\n"
+      "  losing any one {} stops no turbine\n"
+      "  losing two hosts stops at most {}; {} of the {} pairs stop any\n",
+      fingerprint_text(schedule), config.turbines_in_service().size(),
+      config.hosts_that_are(HostRole::active).size(), schedule.spares.size(), config.plants.size(),
+      config.gateways.size(), in_ms(timing.cycle), in_ms(timing.slot), in_us(timing.network_delay),
+      in_us(timing.clock_bound), timing.drift_ppm, timing.horizon_cycles,
+      in_ms(timing.ride_through), config.hosts[0].zone.empty() ? "host" : "zone",
+      figures.worst_pair, figures.sharing_pairs, figures.host_pairs);
+}
+
+std::string slots_text(const Timing& timing) {
+  constexpr std::string_view row = "{:>7} {:>7}  {:<17} {:<16} {:<50} {}\n";
+  std::string text = fmt::format(row, "from ms", "to ms", "message", "sender", "task", "receivers");
+  for (const Activity& activity : slot_table) {
+    const Window window = window_of(activity, timing);
+    text += fmt::format(row, in_ms(window.opens), in_ms(window.closes), activity.name,
+                        activity.sender, activity.task, activity.receivers);
+  }
+  return text;
+}
+
+std::string hosts_text(const std::vector<HostConfig>& hosts, const Figures& figures) {
+  constexpr std::string_view row = "{:>4}  {:<15} {:<8} {:<7} {:>8} {:>7} {:>17}\n";
+  std::string text = fmt::format(row, "host", "address", "zone", "role", "replicas", "leaders",
+                                 "most in one phase");
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    const HostConfig& host = hosts[index];
+    const HostFigures& load = figures.hosts[index];
+    text += fmt::format(row, index, host.ports.address, host.zone.empty() ? "-" : host.zone,
+                        name_of(host.role), load.replicas, load.leaders, load.most_in_one_phase);
+  }
+  return text;
+}
+
+Json slots_json(const Timing& timing) {
+  Json slots;
+  for (const Activity& activity : slot_table) {
+    const Window window = window_of(activity, timing);
+    slots.push_back({{"message", activity.name},
+                     {"sender", activity.sender},
+                     {"task", activity.task},
+                     {"receivers", activity.receivers},
+                     {"from_us", in_us(window.opens)},
+                     {"to_us", in_us(window.closes)}});
+  }
+  return slots;
+}
+
+Json hosts_json(const std::vector<HostConfig>& hosts, const Figures& figures) {
+  Json list;
+  for (std::size_t index = 0; index < hosts.size(); ++index) {
+    list.push_back({{"host", index},
+                    {"address", hosts[index].ports.address},
+                    {"zone", hosts[index].zone},
+                    {"role", name_of(hosts[index].role)},
+                    {"replicas", figures.hosts[index].replicas},
+                    {"leaders", figures.hosts[index].leaders},
+                    {"most_in_one_phase", figures.hosts[index].most_in_one_phase}});
+  }
+  return list;
+}
+
+Json unit_json(const UnitPlan& unit, std::size_t turbine) {
+  Json json{{"turbine", turbine},
+            {"hosts", Json::array()},
+            {"phase_us", in_us(unit.phase)},
+            {"plant", unit.plant},
+            {"address", to_string(unit.turbine_address)}};
+  for (const ReplicaPlan& replica : unit.replicas) {
+    Json peers = Json::array();
+    for (const NodeId peer : replica.distant_peers) {
+      peers.push_back({{"turbine", peer.unit}, {"replica", peer.index}});
+    }
+    json["hosts"].push_back(replica.host);
+    json["replicas"].push_back({{"address", to_string(replica.address)}, {"distant_peers", peers}});
+    if (replica.previous) json["replicas"].back()["previous_host"] = replica.previous->host;
+  }
+  return json;
+}
+
+// Such as "0 to 4, 7".
+std::string ranges_text(const std::vector<std::uint16_t>& sorted) {
+  std::vector<std::string> ranges;
+  for (std::size_t first = 0, last = 0; first < sorted.size(); first = ++last) {
+    while (last + 1 < sorted.size() && sorted[last + 1] == sorted[last] + 1) ++last;
+    ranges.push_back(first == last ? std::to_string(sorted[first])
+                                   : fmt::format("{} to {}", sorted[first], sorted[last]));
+  }
+  return fmt::to_string(fmt::join(ranges, ", "));
+}
+
+std::string numbers_text(std::string_view change, const std::vector<std::uint16_t>& numbers) {
+  return numbers.empty() ? "" : fmt::format("  {:<18} {}\n", change, ranges_text(numbers));
+}
+
+std::string numbers_text(std::string_view change, std::size_t first, std::size_t end) {
+  std::vector<std::uint16_t> numbers(end - first);
+  std::iota(numbers.begin(), numbers.end(), static_cast<std::uint16_t>(first));
+  return numbers_text(change, numbers);
+}
+
+std::string span_text(const Schedule& schedule, const Figures& figures, int HostFigures::*figure) {
+  std::set<int> values;
+  for (const HostId host : schedule.config.hosts_that_are(HostRole::active)) {
+    values.insert(figures.hosts[host].*figure);
+  }
+  if (values.size() == 1) return std::to_string(*values.begin());
+  return fmt::format("{} to {}", *values.begin(), *values.rbegin());
+}
+
+}  // namespace
+
+std::string describe_stage(const Schedule& schedule) {
+  const ArrayConfig& config = schedule.config;
+  const Schedule before = plan(before_last_stage(config));
+  const Stage stage = last_stage(config);
+  const Figures was = figures_of(before);
+  const Figures now = figures_of(schedule);
+  std::string text = fmt::format("Stage {}, verified\n", config.earlier_stages.size());
+  text += numbers_text("new turbines", before.config.turbines, config.turbines);
+  text += numbers_text("new hosts", before.config.hosts.size(), config.hosts.size());
+  text += numbers_text("new plants", before.config.plants.size(), config.plants.size());
+  text += numbers_text("retired turbines", stage.retired_turbines);
+  text += numbers_text("retired hosts", stage.retired_hosts);
+  text += fmt::format("  {:<18} {}; no plan could move fewer than {}\n", "replicas to move",
+                      now.moves, fewest_moves(schedule));
+  for (const auto& [name, figure] : {std::pair{"replicas a host", &HostFigures::replicas},
+                                     std::pair{"leaders a host", &HostFigures::leaders}}) {
+    text += fmt::format("  {:<18} {} (before: {})\n", name, span_text(schedule, now, figure),
+                        span_text(before, was, figure));
+  }
+  return text + fmt::format("  {:<18} losing two hosts stops at most {} turbines (before: {})\n",
+                            "worst pair", now.worst_pair, was.worst_pair);
+}
+
+std::string describe(const Schedule& schedule) {
+  const Figures figures = figures_of(schedule);
+  return fmt::format("{}{}\n{}\n{}", summary_text(schedule, figures),
+                     schedule.config.stage_in_progress ? "\n" + describe_stage(schedule) : "",
+                     slots_text(schedule.config.timing),
+                     hosts_text(schedule.config.hosts, figures));
+}
+
+std::string describe_in_json(const Schedule& schedule) {
+  const Figures figures = figures_of(schedule);
+  const Timing& timing = schedule.config.timing;
+  Json json{{"fingerprint", fingerprint_text(schedule)},
+            {"cycle_us", in_us(timing.cycle)},
+            {"slot_us", in_us(timing.slot)},
+            {"clock_bound_us", in_us(timing.clock_bound)},
+            {"network_delay_us", in_us(timing.network_delay)},
+            {"drift_ppm", timing.drift_ppm},
+            {"horizon_cycles", timing.horizon_cycles},
+            {"ride_through_ms", in_ms(timing.ride_through)},
+            {"worst_pair", figures.worst_pair},
+            {"sharing_pairs", figures.sharing_pairs},
+            {"slots", slots_json(timing)},
+            {"hosts", hosts_json(schedule.config.hosts, figures)},
+            {"gateways", Json::array()}};
+  for (const Address gateway : schedule.gateways) json["gateways"].push_back(to_string(gateway));
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+    json["units"].push_back(unit_json(schedule.units[turbine], turbine));
+  }
+  return json.dump() + '\n';
+}
+
+}  // namespace tidal

@@ -1,0 +1,16 @@
+// A schedule as `tidal plan` prints it.
+#pragma once
+
+#include <string>
+
+#include "core/schedule/schedule.hpp"
+
+namespace tidal {
+
+std::string describe(const Schedule& schedule);          // the figures, the slots and the hosts
+std::string describe_in_json(const Schedule& schedule);  // those, and every unit in full
+
+// What the stage in progress changes.
+std::string describe_stage(const Schedule& schedule);
+
+}  // namespace tidal

@@ -1,0 +1,20 @@
+// The keys of a [ratings] table and their ranges, for a site's config and for a scenario alike.
+#pragma once
+
+#include "core/schedule/ratings.hpp"
+
+namespace tidal {
+
+// Calls `visit(key, field, least, most)`. The most power is what a Modbus register holds.
+void for_each_rating(auto& ratings, auto visit) {
+  visit("power_w", ratings.power_w, 10'000, 3'000'000);
+  visit("speed_urad_s", ratings.speed_urad_s, 500'000, 5'000'000);
+  visit("lowest_speed_urad_s", ratings.lowest_speed_urad_s, 300'000, 5'000'000);
+  visit("torque_nm", ratings.torque_nm, 10.0, 1e7);
+  visit("pitch_rate_deg_s", ratings.pitch_rate_deg_s, 1.0, 90.0);
+  visit("gear_ratio", ratings.gear_ratio, 1.0, 500.0);
+  visit("radius_m", ratings.radius_m, 1.0, 30.0);
+  visit("inertia_kg_m2", ratings.inertia_kg_m2, 100.0, 1e8);
+}
+
+}  // namespace tidal

@@ -1,0 +1,192 @@
+#include "config/toml_table.hpp"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <fstream>
+#include <set>
+#include <sstream>
+
+#include "core/base/errors.hpp"
+
+namespace tidal {
+
+std::string read_text_file(const std::filesystem::path& file) {
+  std::error_code ignored;
+  const std::ifstream stream{file};
+  if (!stream || std::filesystem::is_directory(file, ignored)) {
+    throw InputError{fmt::format(
+        "cannot read {}: check that it is a file, and that you may read it", file.string())};
+  }
+  std::ostringstream text;
+  text << stream.rdbuf();
+  return text.str();
+}
+
+struct TomlTable::State {
+  std::shared_ptr<const toml::table> table;  // keeps the whole document alive; null if absent
+  std::string source;
+  std::string prefix;  // "" at the top, "sea." within [sea]
+  std::set<std::string, std::less<>> asked;
+
+  const toml::node* ask(Key key) {
+    asked.emplace(key);
+    return find(key);
+  }
+
+  [[nodiscard]] const toml::node* find(Key key) const { return table ? table->get(key) : nullptr; }
+
+  [[nodiscard]] TomlTable child(Key key, const toml::table* inner) const {
+    return TomlTable{
+        std::make_shared<State>(State{{table, inner}, source, fmt::format("{}{}.", prefix, key)})};
+  }
+
+  [[noreturn]] void refuse(Key key, std::string_view complaint) const {
+    const toml::node* nearest = find(key) != nullptr ? find(key) : table.get();
+    const std::string line =
+        nearest != nullptr ? fmt::format(":{}", nearest->source().begin.line) : "";
+    const std::string name =
+        key.empty() ? prefix.substr(0, prefix.size() - 1) : prefix + std::string{key};
+    throw InputError{fmt::format("{}{}: `{}` {}", source, line, name, complaint)};
+  }
+
+  // `convert` gives nothing for a node that is not what is `wanted`.
+  template <typename T>
+  T value(Key key, const std::optional<T>& fallback, std::string_view wanted, auto convert) {
+    const toml::node* node = ask(key);
+    if (node == nullptr) {
+      if (!fallback) refuse(key, fmt::format("is missing: give {}", wanted));
+      return *fallback;
+    }
+    const std::optional<T> found = convert(*node);
+    if (!found) refuse(key, fmt::format("must be {}", wanted));
+    return *found;
+  }
+};
+
+namespace {
+
+template <typename T>
+std::optional<T> within(std::optional<T> value, T least, T most) {
+  return value && *value >= least && *value <= most ? value : std::nullopt;  // so never NaN
+}
+
+}  // namespace
+
+TomlTable TomlTable::parse(std::string_view text, std::string_view source) {
+  try {
+    auto document = std::make_shared<const toml::table>(toml::parse(text));
+    return TomlTable{std::make_shared<State>(State{std::move(document), std::string{source}})};
+  } catch (const toml::parse_error& error) {
+    throw InputError{fmt::format("{}:{}: not valid TOML: {}", source, error.source().begin.line,
+                                 error.description())};
+  }
+}
+
+bool TomlTable::has(Key key) { return state_->ask(key) != nullptr; }
+
+std::vector<std::string> TomlTable::keys() const {
+  std::vector<std::string> keys;
+  if (!state_->table) return keys;
+  for (const auto& entry : *state_->table) keys.emplace_back(entry.first.str());
+  return keys;
+}
+
+std::int64_t TomlTable::integer(Key key, std::int64_t least, std::int64_t most,
+                                std::optional<std::int64_t> fallback) {
+  return state_->value(key, fallback, fmt::format("a whole number from {} to {}", least, most),
+                       [&](const toml::node& node) {
+                         return within(node.value_exact<std::int64_t>(), least, most);
+                       });
+}
+
+double TomlTable::number(Key key, double least, double most, std::optional<double> fallback) {
+  return state_->value(
+      key, fallback, fmt::format("a number from {} to {}", least, most),
+      [&](const toml::node& node) { return within(node.value<double>(), least, most); });
+}
+
+bool TomlTable::boolean(Key key, std::optional<bool> fallback) {
+  return state_->value(key, fallback, "true or false",
+                       [](const toml::node& node) { return node.value_exact<bool>(); });
+}
+
+std::string TomlTable::text(Key key, std::optional<std::string_view> fallback) {
+  return std::string{state_->value(key, fallback, "a string in quotes", [](const toml::node& node) {
+    return node.value_exact<std::string_view>();
+  })};
+}
+
+std::size_t TomlTable::choice(Key key, const std::vector<std::string_view>& names,
+                              std::optional<std::size_t> fallback) {
+  return state_->value(key, fallback, fmt::format("one of \"{}\"", fmt::join(names, "\", \"")),
+                       [&](const toml::node& node) -> std::optional<std::size_t> {
+                         const auto found = std::find(names.begin(), names.end(),
+                                                      node.value_exact<std::string_view>());
+                         if (found == names.end()) return std::nullopt;
+                         return found - names.begin();
+                       });
+}
+
+std::vector<std::uint16_t> TomlTable::indexes(Key key) {
+  using Indexes = std::vector<std::uint16_t>;
+  return state_->value(key, std::optional{Indexes{}}, "a list of numbers, like [7, 12]",
+                       [](const toml::node& node) -> std::optional<Indexes> {
+                         if (!node.is_array()) return std::nullopt;
+                         Indexes items;
+                         for (const toml::node& item : *node.as_array()) {
+                           const auto index = item.value<std::uint16_t>();
+                           if (!item.is_integer() || !index) return std::nullopt;
+                           items.push_back(*index);
+                         }
+                         return items;
+                       });
+}
+
+std::vector<std::string> TomlTable::texts(Key key) {
+  const toml::node* node = state_->ask(key);
+  if (node == nullptr) return {};
+  if (node->is_string()) return {text(key)};
+  if (!node->is_array() || !node->is_homogeneous(toml::node_type::string)) {
+    refuse(key, "must be a string in quotes, or a list of one or more");
+  }
+  std::vector<std::string> items;
+  for (const toml::node& item : *node->as_array()) items.push_back(item.as_string()->get());
+  return items;
+}
+
+TomlTable TomlTable::table(Key key) {
+  const toml::node* node = state_->ask(key);
+  if (node == nullptr) return state_->child(key, nullptr);
+  if (!node->is_table()) refuse(key, fmt::format("must be a section: write [{}]", key));
+  return state_->child(key, node->as_table());
+}
+
+std::vector<TomlTable> TomlTable::tables(Key key) {
+  const toml::node* node = state_->ask(key);
+  if (node == nullptr) return {};
+  if (!node->is_array_of_tables()) {
+    refuse(key, fmt::format("must be a list of sections: write [[{}]] above each", key));
+  }
+  std::vector<TomlTable> items;
+  for (const toml::node& item : *node->as_array()) {
+    items.push_back(state_->child(key, item.as_table()));
+  }
+  return items;
+}
+
+void TomlTable::refuse_other_keys() const {
+  if (!state_->table) return;
+  for (const auto& entry : *state_->table) {
+    const Key key = entry.first.str();
+    if (state_->asked.contains(key)) continue;
+    refuse(key, fmt::format("is unknown: the keys here are {}", fmt::join(state_->asked, ", ")));
+  }
+}
+
+void TomlTable::refuse(Key key, std::string_view complaint) const {
+  state_->refuse(key, complaint);
+}
+
+}  // namespace tidal

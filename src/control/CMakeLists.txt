@@ -1,1 +1,0 @@
-tidal_library(control tidal_base)

@@ -1,0 +1,33 @@
+// The two laws that Tidal ships, and their parameters.
+#pragma once
+
+#include "core/control/law.hpp"
+
+namespace tidal {
+
+// A new value causes no jump in the command, because none of these is part of the state and the PI
+// loop yields only changes of pitch. The gains are given for fine pitch (0 degrees). They fall as
+// the pitch rises, since each further degree then sheds more load.
+inline constexpr auto shipped_parameters = std::to_array<Parameter>({
+    {"proportional_gain", "Degrees of pitch for each rad/s of error", 120, 150, 250},
+    {"integral_gain_per_s", "The same, for each second that the error lasts", 100, 250, 350},
+    {"gain_halving_deg", "The pitch at which both gains have fallen to half", 15, 25, 40},
+    {"power_ramp_kw_s", "How fast a new power limit is approached", 10, 150, 150},
+    {"speed_ramp_mrad_s2", "How fast a new speed limit is approached", 10, 100, 100},
+    {"cut_in_mm_s", "The mean flow at which the turbine starts", 500, 500, 1'500},
+    {"cut_out_mm_s", "The mean flow at which it parks", 2'000, 3'000, 3'000},
+    {"derating_from_mm_s", "The gust above which power and speed are lowered", 2'000, 2'900, 4'000},
+});
+
+// Torque below rated flow, pitch above it. It uses only the start of its memory.
+Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input);
+inline constexpr std::size_t pitch_and_brake_bytes = 64;
+inline constexpr ControlLaw pitch_and_brake{"pitch_and_brake", pitch_and_brake_law,
+                                            std::span{shipped_parameters}.first(7)};
+
+// The same, but it runs on through a storm, slower and at less power, where the other would park.
+Actuation storm_control_law(LawMemory& memory, const LawInput& input);
+inline constexpr ControlLaw storm_control{"storm_control", storm_control_law, shipped_parameters,
+                                          pitch_and_brake.name};
+
+}  // namespace tidal

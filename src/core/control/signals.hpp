@@ -1,0 +1,76 @@
+// What goes into and comes out of a control law. Integers, so that every host sees the same value.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "core/schedule/ratings.hpp"
+
+namespace tidal {
+
+struct Sensors {
+  std::int32_t flow_mm_s = 0;
+  std::int32_t rotor_speed_urad_s = 0;
+  std::int32_t pitch_mdeg = 0;
+  std::int32_t torque_nm = 0;  // at the generator
+  std::int32_t power_w = 0;
+
+  friend bool operator==(const Sensors&, const Sensors&) = default;
+};
+
+// The values of a law's parameters, by their places in its list. Zero stands for the usual one.
+using Tuning = std::array<std::uint16_t, 8>;
+
+// Names the laws that give each place of a Tuning the same meaning.
+enum class LawFamily : std::uint16_t {};
+
+struct Setpoints {
+  std::int32_t power_limit_w = reference_model.power_w;
+  std::int32_t speed_limit_urad_s = reference_model.speed_urad_s;
+  bool run = true;
+  Tuning tuning{};
+  LawFamily tuned_for{};
+
+  // Laws of any other family run on their usual values.
+  [[nodiscard]] Tuning tuning_for(LawFamily family) const {
+    return family == tuned_for ? tuning : Tuning{};
+  }
+
+  friend bool operator==(const Setpoints&, const Setpoints&) = default;
+};
+
+// What a turbine has until an operator sets something.
+constexpr Setpoints unlimited(const Ratings& ratings) {
+  return {ratings.power_w, ratings.speed_urad_s};
+}
+
+enum class Mode : std::uint8_t { parked, starting, generating, stopping, last = stopping };
+
+// A law that trips asks the actuator for a safe stop, which latches like any other.
+enum class Trip : std::uint8_t { none, overspeed, bad_sensor, faulty_law, last = faulty_law };
+
+// Why a unit has stopped running its law.
+enum class LawFault : std::uint8_t {
+  none,
+  out_of_range,
+  crashed,
+  overran,   // it did not return within its share of a slot
+  diverged,  // no two replicas got the same result from it
+  missing,   // the unit was saved under a law that this build lacks
+  last = missing,
+};
+
+struct Actuation {
+  std::int32_t pitch_mdeg = 0;
+  std::int32_t torque_nm = 0;
+  bool brake = false;
+  Mode mode = Mode::parked;  // for people; the actuator ignores it
+  Trip trip = Trip::none;
+
+  friend bool operator==(const Actuation&, const Actuation&) = default;
+};
+
+// All that a law may remember between cycles. All zeros at its first step.
+using LawMemory = std::array<std::uint64_t, 32>;
+
+}  // namespace tidal

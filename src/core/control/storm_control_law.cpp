@@ -1,0 +1,62 @@
+// A turbine that parks at cut-out loses the best of a storm, and waits long for the flow to fall.
+// The cut-out is there for the loads of a gust that meets a rotor at full speed and power. So this
+// law remembers the strongest gust of the last half minute, lowers both limits by how strong that
+// was, and in return cuts out later. It leaves the steering to pitch_and_brake_law, and in an
+// ordinary tide commands exactly the same.
+#include <algorithm>
+
+#include "core/control/arithmetic.hpp"
+#include "core/control/shipped_laws.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr std::size_t derating_place = 7;
+constexpr double full_derating_after_mm_s = 400;
+constexpr double power_given_up = 0.3;
+constexpr double speed_given_up = 0.2;
+constexpr double later_cut_out_mm_s = 400;
+
+constexpr std::uint32_t interval_us = 1'000'000;
+
+struct Gusts {
+  std::array<std::uint16_t, 30> peaks_mm_s;  // of each interval, the newest first
+  std::uint32_t into_interval_us;
+
+  void add(std::int32_t flow_mm_s, Duration elapsed) {
+    into_interval_us += static_cast<std::uint32_t>(std::clamp<Duration>(elapsed, 0s, 1s) / 1us);
+    if (into_interval_us >= interval_us) {
+      std::shift_right(peaks_mm_s.begin(), peaks_mm_s.end(), 1);
+      peaks_mm_s.front() = 0;
+      into_interval_us = 0;
+    }
+    const auto reading = static_cast<std::uint16_t>(std::clamp(flow_mm_s, 0, UINT16_MAX));
+    peaks_mm_s.front() = std::max(peaks_mm_s.front(), reading);
+  }
+};
+
+}  // namespace
+
+Actuation storm_control_law(LawMemory& memory, const LawInput& input) {
+  auto gusts = load<Gusts, pitch_and_brake_bytes>(memory);
+  gusts.add(input.sensors.flow_mm_s, input.elapsed);
+  store<pitch_and_brake_bytes>(memory, gusts);
+
+  const int from_mm_s =
+      shipped_parameters[derating_place].or_usual(input.setpoints.tuning[derating_place]);
+  const double share = std::clamp(
+      (std::ranges::max(gusts.peaks_mm_s) - from_mm_s) / full_derating_after_mm_s, 0.0, 1.0);
+  LawInput derated = input;
+  Setpoints& limits = derated.setpoints;
+  limits.power_limit_w =
+      std::min(limits.power_limit_w, rounded(input.ratings.power_w * (1 - share * power_given_up)));
+  limits.speed_limit_urad_s =
+      std::min(limits.speed_limit_urad_s,
+               rounded(input.ratings.speed_urad_s * (1 - share * speed_given_up)));
+  // That law uses the flow only to cut in and out.
+  if (input.sensors.flow_mm_s > from_mm_s / 2)
+    derated.sensors.flow_mm_s -= rounded(share * later_cut_out_mm_s);
+  return pitch_and_brake_law(memory, derated);
+}
+
+}  // namespace tidal

@@ -1,0 +1,198 @@
+#include "core/schedule/plan.hpp"
+
+#include <fmt/format.h>
+
+#include <deque>
+#include <set>
+#include <utility>
+
+#include "core/base/errors.hpp"
+#include "core/base/hash.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/distant_peers.hpp"
+#include "core/schedule/leaders.hpp"
+#include "core/schedule/placement.hpp"
+#include "core/schedule/rebalance.hpp"
+#include "core/schedule/stage.hpp"
+#include "core/schedule/verify.hpp"
+
+namespace tidal {
+namespace {
+
+// Hands out one machine's free ports, lowest first.
+class Ports {
+ public:
+  explicit Ports(const PortRange& range) : port_(range.first_port) {
+    const auto ip = parse_ip(range.address);
+    if (!ip) {
+      throw InputError{
+          fmt::format("\"{}\" is not an IPv4 address: write it like 10.0.0.7", range.address)};
+    }
+    ip_ = *ip;
+  }
+
+  void reserve(Address address) { reserved_.insert(address.port); }
+
+  // The first of `count` in a row, on a machine where none is reserved.
+  Address take_range(std::uint32_t count) {
+    if (port_ + count - 1 > UINT16_MAX) {
+      throw InputError{fmt::format("{} runs out of ports: lower its first_port", format_ip(ip_))};
+    }
+    return {ip_, static_cast<std::uint16_t>(std::exchange(port_, port_ + count))};
+  }
+
+  Address take() {
+    while (reserved_.contains(port_)) ++port_;
+    return take_range(1);
+  }
+
+ private:
+  std::uint32_t ip_ = 0;
+  std::uint32_t port_;
+  std::set<std::uint32_t> reserved_;
+};
+
+std::vector<Ports> ports_of(const auto& machines) {
+  std::vector<Ports> ports;
+  ports.reserve(machines.size());
+  for (const auto& machine : machines) ports.emplace_back(machine.ports);
+  return ports;
+}
+
+void require_sizes(const ArrayConfig& config) {
+  require_count("turbines", config.turbines, 1, limits::turbines);
+  require_count("turbines in service", config.turbines_in_service().size(), 1, limits::turbines);
+  require_count("hosts", config.hosts.size(), replicas_per_unit, limits::hosts);
+  require_count("active hosts", config.hosts_that_are(HostRole::active).size(), replicas_per_unit,
+                limits::hosts);
+  require_count("spares", config.hosts_that_are(HostRole::spare).size(), 0, limits::spares);
+  require_count("plants", config.plants.size(), 1, config.turbines);
+  require_count("gateways", config.gateways.size(), 0, limits::gateways);
+}
+
+Placement first_placement(const ArrayConfig& config, const Random& random) {
+  const std::vector<HostId> numbers = config.hosts_that_are(HostRole::active);
+  ArrayConfig active{.turbines = config.turbines};
+  for (const HostId host : numbers) active.hosts.push_back(config.hosts[host]);
+  Placement placement = place_units(active, random.stream(1));
+  choose_leaders(placement, numbers.size(), random.stream(2));
+  for (UnitHosts& unit : placement) {
+    for (HostId& host : unit) host = numbers[host];
+  }
+  return placement;
+}
+
+// The plants that a stage adds, or else all, share its new turbines in equal runs.
+void add_units(std::vector<UnitPlan>& units, const ArrayConfig& config) {
+  const std::size_t old_plants =
+      config.earlier_stages.empty() ? 0 : config.earlier_stages.back().plants;
+  const std::size_t first_plant = old_plants < config.plants.size() ? old_plants : 0;
+  std::vector<Ports> ports = ports_of(config.plants);
+  for (const UnitPlan& unit : units) ports[unit.plant].reserve(unit.turbine_address);
+
+  const std::size_t added = config.turbines - units.size();
+  for (std::size_t nth = 0; nth < added; ++nth) {
+    const std::size_t plant = first_plant + nth * (ports.size() - first_plant) / added;
+    units.push_back(
+        {.plant = static_cast<std::uint16_t>(plant),
+         .turbine_address = ports[plant].take(),
+         .phase = config.timing.cycle * static_cast<int>(phase_of(units.size())) / int{phases}});
+  }
+}
+
+// A seat that stays keeps its port. No other gets a port that was in use as the stage began.
+void lay_out(std::vector<UnitPlan>& units, const ArrayConfig& config, const Placement& placement) {
+  std::vector<Ports> ports = ports_of(config.hosts);
+  for (const UnitPlan& unit : units) {
+    if (unit.retired) continue;
+    for (const ReplicaPlan& replica : unit.replicas) ports[replica.host].reserve(replica.address);
+  }
+  const std::size_t old_units = units.size();
+  add_units(units, config);
+  for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
+    units[turbine].retired = !config.in_service(turbine);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      ReplicaPlan& replica = units[turbine].replicas[index];
+      const HostId host = placement[turbine][index];
+      replica.previous.reset();
+      if (turbine < old_units) {
+        if (host == replica.host) continue;
+        if (config.stage_in_progress) replica.previous = {replica.host, replica.address};
+      } else {
+        replica.first_host = host;
+      }
+      replica.host = host;
+      replica.address = ports[host].take();
+    }
+  }
+}
+
+// The config as it was after each of its stages, oldest first.
+std::deque<ArrayConfig> stages_of(const ArrayConfig& config) {
+  std::deque<ArrayConfig> stages{config};
+  while (!stages.front().earlier_stages.empty()) {
+    stages.push_front(before_last_stage(stages.front()));
+  }
+  return stages;
+}
+
+std::vector<UnitPlan> plan_units(const ArrayConfig& config) {
+  std::vector<UnitPlan> units;
+  Placement placement;
+  DistantPeers distant_peers;
+  for (const ArrayConfig& stage : stages_of(config)) {
+    require_sizes(stage);
+    // The same on every host, as they must all reach the same schedule.
+    const Random random{stage.earlier_stages.size()};
+    placement = units.empty() ? first_placement(stage, random)
+                              : rebalance(placement, stage, random.stream(1));
+    lay_out(units, stage, placement);
+    distant_peers.link(units, random.stream(3));
+  }
+  return units;
+}
+
+// Covers all that nodes must agree on: the timing, and who sits where and talks to whom. Addresses
+// are left out, so that a machine can be replaced by one with another while the rest run.
+Hash fingerprint_of(const Schedule& schedule) {
+  Hash hash =
+      hash_of(std::array{hash_of(schedule.config.timing), hash_of(schedule.config.ratings)});
+  for (UnitPlan unit : schedule.units) {
+    unit.turbine_address = {};
+    for (ReplicaPlan& replica : unit.replicas) {
+      replica.address = {};
+      if (replica.previous) replica.previous->address = {};
+    }
+    hash = hash_of(std::array{hash, hash_of(unit)});
+  }
+  for (const Location& spare : schedule.spares)
+    hash = hash_of(std::array{hash, hash_of(spare.host)});
+  return hash_of(
+      std::array{hash, hash_of(schedule.gateways.size()), hash_of(step_of(schedule.config))});
+}
+
+}  // namespace
+
+void require_count(std::string_view things, std::size_t count, std::size_t least,
+                   std::size_t most) {
+  if (count >= least && count <= most) return;
+  throw InputError{
+      fmt::format("cannot have {} {}: give from {} to {}", count, things, least, most)};
+}
+
+Schedule plan(const ArrayConfig& config) {
+  Schedule schedule{.config = config, .units = plan_units(config)};
+  for (Ports& ports : ports_of(config.gateways)) schedule.gateways.push_back(ports.take());
+  for (const HostId host : config.hosts_that_are(HostRole::spare)) {
+    Ports ports{config.hosts[host].ports};
+    schedule.spares.push_back({host, ports.take_range(1U + config.turbines)});
+  }
+  schedule.fingerprint = fingerprint_of(schedule);
+  schedule.timing_fingerprint =
+      hash_of(std::array{hash_of(config.timing), hash_of(config.ratings)});
+
+  verify(schedule);
+  return schedule;
+}
+
+}  // namespace tidal

@@ -1,0 +1,246 @@
+#include "core/schedule/verify.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <span>
+
+#include "core/base/errors.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/figures.hpp"
+#include "core/schedule/slot_table.hpp"
+
+namespace tidal {
+namespace {
+
+template <typename... Values>
+void require(bool holds, fmt::format_string<const Values&...> complaint, const Values&... values) {
+  if (!holds) throw InputError{"unsound schedule: " + fmt::format(complaint, values...)};
+}
+
+void verify_clock_bound(const Timing& timing) {
+  const Duration attainable = least_clock_bound(timing);
+  require(timing.clock_bound >= attainable,
+          "with this drift and network delay, clocks cannot be kept within {} us: "
+          "raise clock_bound_us to {} or more",
+          in_us(timing.clock_bound), std::ceil(in_us(attainable)));
+}
+
+// Tasks wait for late input, so an error between clocks does not add up from slot to slot. It needs
+// room only once, in the longest chain that P4 depends on. That is the first takeover, where the
+// claimant's clock may be late by the bound and the turbine's early by as much.
+void verify_slots(const Timing& timing) {
+  for (const Activity& activity : slot_table) {
+    const Window window = window_of(activity, timing);
+    const bool is_longest_chain = activity.first == Slot::first_takeover && activity.trips > 1;
+    const Duration needed =
+        timing.network_delay * activity.trips + (is_longest_chain ? 2 * timing.clock_bound : 0ns);
+    require(window.closes - window.opens >= needed,
+            "the {} needs {} us with this network and these clocks, but has {}: "
+            "lengthen slot_us and cycle_us",
+            activity.name, in_us(needed), in_us(window.closes - window.opens));
+    require(window.closes <= timing.cycle,
+            "the {} may end after {} us, in the next cycle: make cycle_us at least {} slots",
+            activity.name, in_us(window.closes), static_cast<int>(Slot::count));
+  }
+}
+
+void verify_fault_handling(const Timing& timing) {
+  require(0 <= timing.horizon_cycles && timing.horizon_cycles <= limits::start_lead_cycles,
+          "horizon_cycles is {}, but setpoints are known only {} cycles ahead: choose 0 to {}",
+          timing.horizon_cycles, limits::start_lead_cycles, limits::start_lead_cycles);
+  const Duration shortest = timing.cycle * limits::cycles_to_release;
+  require(timing.ride_through == 0ns || (shortest <= timing.ride_through &&
+                                         timing.ride_through <= limits::longest_ride_through),
+          "ride_through_ms is {}: choose 0, which latches every stop, or {} to {}",
+          in_ms(timing.ride_through), in_ms(shortest), in_ms(limits::longest_ride_through));
+}
+
+void verify_ratings(const Ratings& ratings) {
+  require(ratings.lowest_speed_urad_s <= ratings.speed_urad_s,
+          "lowest_speed_urad_s is above the rated speed: lower it to {} or less",
+          ratings.speed_urad_s);
+  const double needed_nm =
+      ratings.power_w / ratings.watts_per_torque_and_speed() / ratings.speed_rad_s();
+  require(std::fabs(ratings.torque_nm / needed_nm - 1) <= 0.1,
+          "rated power at rated speed takes {:.0f} Nm at this gear ratio, but torque_nm is {}: "
+          "check all four against the data sheet",
+          needed_nm, ratings.torque_nm);
+}
+
+// The planned host, and the previous one while the seat moves.
+Bounded<HostId, 2> hosts_of(const ReplicaPlan& replica) {
+  Bounded<HostId, 2> hosts;
+  hosts.push_back(replica.host);
+  if (replica.previous) hosts.push_back(replica.previous->host);
+  return hosts;
+}
+
+// Seats move in any order, so two must fail apart whichever of them has moved.
+void verify_apart(const ArrayConfig& config, const ReplicaPlan& one, const ReplicaPlan& another,
+                  TurbineId turbine) {
+  for (const HostId host : hosts_of(one)) {
+    const std::string& zone = config.hosts[host].zone;
+    for (const HostId other : hosts_of(another)) {
+      require(host != other, "turbine {} has two replicas on host {}", turbine, host);
+      require(zone.empty() || zone != config.hosts[other].zone,
+              "turbine {} has two replicas in zone \"{}\"", turbine, zone);
+    }
+  }
+}
+
+void verify_unit(const ArrayConfig& config, const UnitPlan& unit, TurbineId turbine) {
+  require(unit.retired != config.in_service(turbine),
+          "it differs from the config on whether turbine {} is retired", turbine);
+  if (unit.retired) return;
+  require(unit.plant < config.plants.size(), "turbine {} is in no plant", turbine);
+  require(unit.phase >= 0ns && unit.phase < config.timing.cycle,
+          "the phase of turbine {} is outside the cycle", turbine);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const ReplicaPlan& replica = unit.replicas[index];
+    for (const HostId host : hosts_of(replica)) {
+      require(host < config.hosts.size(), "turbine {} has a replica on no host", turbine);
+    }
+    require(config.hosts[replica.host].role == HostRole::active,
+            "turbine {} has a replica on host {}, which is spare or retired", turbine,
+            replica.host);
+    for (ReplicaIndex earlier = 0; earlier < index; ++earlier) {
+      verify_apart(config, replica, unit.replicas[earlier], turbine);
+    }
+  }
+}
+
+// Zones of unequal size cannot carry equal loads, so hosts are compared within their zone. Only a
+// first plan is free to choose its leaders: rebalance.hpp says why.
+void verify_balance(const Schedule& schedule) {
+  const std::vector<HostConfig>& hosts = schedule.config.hosts;
+  const std::vector<HostFigures> loads = figures_of(schedule).hosts;
+  const std::vector<HostId> active = schedule.config.hosts_that_are(HostRole::active);
+  for (std::size_t host = 0; host < hosts.size(); ++host) {
+    require(hosts[host].zone.empty() == hosts[0].zone.empty(),
+            "only one of hosts 0 and {} has a zone: give every host one, or none", host);
+  }
+  for (const HostId host : active) {
+    const auto [replicas, leaders, _] = loads[host];
+    for (const HostId other : std::span{active.begin(), std::ranges::lower_bound(active, host)}) {
+      require(
+          std::abs(replicas - loads[other].replicas) <= 1 || hosts[host].zone != hosts[other].zone,
+          "host {} runs {} replicas and host {} runs {}", host, replicas, other,
+          loads[other].replicas);
+    }
+    require(std::abs(replicas_per_unit * leaders - replicas) < replicas_per_unit ||
+                !schedule.config.earlier_stages.empty(),
+            "host {} leads {} of its {} units, not a third", host, leaders, replicas);
+  }
+}
+
+void verify_worst_pair(const Schedule& schedule) {
+  const int wanted = schedule.config.worst_pair;
+  if (wanted == 0) return;
+  const int found = figures_of(schedule).worst_pair;
+  require(found <= wanted, "two hosts share {} units, and worst_pair is {}: raise it, or add hosts",
+          found, wanted);
+}
+
+void verify_addresses(const Schedule& schedule) {
+  const ArrayConfig& config = schedule.config;
+  std::vector<Address> used;
+  const auto use = [&](Address address, const PortRange& machine) {
+    require(address.ip == parse_ip(machine.address) && address.port >= machine.first_port,
+            "a node of {} is given another machine's address or port", machine.address);
+    require(address.ip != 0 && address.port != 0,
+            "nobody can send to {}, port {}: give the machine's own address and a port",
+            machine.address, address.port);
+    used.push_back(address);
+  };
+  for (const TurbineId turbine : config.turbines_in_service()) {
+    const UnitPlan& unit = schedule.units[turbine];
+    use(unit.turbine_address, config.plants[unit.plant].ports);
+    for (const ReplicaPlan& replica : unit.replicas) {
+      use(replica.address, config.hosts[replica.host].ports);
+      if (const auto& old = replica.previous) use(old->address, config.hosts[old->host].ports);
+    }
+    for (const auto& [spare, _] : schedule.spares) {
+      use(schedule.address_of({NodeId::replica(turbine, 0), spare}), config.hosts[spare].ports);
+    }
+  }
+  for (const auto& [spare, monitor] : schedule.spares) use(monitor, config.hosts[spare].ports);
+  for (std::size_t index = 0; index < config.gateways.size(); ++index) {
+    use(schedule.gateways[index], config.gateways[index].ports);
+  }
+  std::sort(used.begin(), used.end());
+  if (const auto clash = std::adjacent_find(used.begin(), used.end()); clash != used.end()) {
+    require(false, "two nodes would use {}: move the first ports on that address further apart",
+            to_string(*clash));
+  }
+}
+
+void verify_distant_peers(const std::vector<UnitPlan>& units, NodeId self) {
+  const auto peers_of = [&](NodeId id) { return units[id.unit].replicas[id.index].distant_peers; };
+  for (const NodeId peer : peers_of(self)) {
+    require(peer.is_replica() && peer.unit < units.size() && peer.unit != self.unit &&
+                !units[peer.unit].retired,
+            "a distant peer of turbine {} is not a replica of another unit", self.unit);
+    const auto theirs = peers_of(peer);
+    require(std::count(theirs.begin(), theirs.end(), self) == 1,
+            "a time link between turbines {} and {} is one-sided or doubled", self.unit, peer.unit);
+  }
+}
+
+// Units that no chain of links joins would drift apart for ever.
+void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
+  std::vector<bool> reached(units.size());
+  for (std::size_t unit = 0; unit < units.size(); ++unit) reached[unit] = units[unit].retired;
+  const auto first =
+      static_cast<TurbineId>(std::find(reached.begin(), reached.end(), false) - reached.begin());
+  reached[first] = true;
+  for (std::vector<TurbineId> frontier{first}; !frontier.empty();) {
+    const TurbineId turbine = frontier.back();
+    frontier.pop_back();
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      verify_distant_peers(units, NodeId::replica(turbine, index));
+      for (const NodeId peer : units[turbine].replicas[index].distant_peers) {
+        if (!reached[peer.unit]) frontier.push_back(peer.unit);
+        reached[peer.unit] = true;
+      }
+    }
+  }
+  const auto cut_off = std::find(reached.begin(), reached.end(), false);
+  require(cut_off == reached.end(), "no time links lead from turbine {} to turbine {}", first,
+          cut_off - reached.begin());
+}
+
+}  // namespace
+
+// Three errors add up. A round trip measures another clock only to within one trip. Steering by
+// such readings leaves clocks up to half a trip apart. And then they drift, for as long as a
+// turbine would wait for its next command.
+Duration least_clock_bound(const Timing& timing) {
+  return timing.network_delay * 3 / 2 +
+         gain_over(timing.cycle * limits::watchdog_cycles, 2 * timing.drift_ppm);
+}
+
+void verify(const Timing& timing) {
+  verify_clock_bound(timing);
+  verify_slots(timing);
+  verify_fault_handling(timing);
+}
+
+void verify(const Schedule& schedule) {
+  const ArrayConfig& config = schedule.config;
+  require(!config.turbines_in_service().empty() && schedule.units.size() == config.turbines &&
+              schedule.gateways.size() == config.gateways.size(),
+          "it does not have exactly the config's turbines and gateways");
+  verify(config.timing);
+  verify_ratings(config.ratings);
+  for (TurbineId turbine = 0; turbine < config.turbines; ++turbine) {
+    verify_unit(config, schedule.units[turbine], turbine);
+  }
+  verify_balance(schedule);
+  verify_worst_pair(schedule);
+  verify_addresses(schedule);
+  verify_time_reaches_all(schedule.units);
+}
+
+}  // namespace tidal

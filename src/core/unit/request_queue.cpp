@@ -1,0 +1,145 @@
+#include "core/unit/request_queue.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/unit/setpoint_state.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr int answers_per_call = 8;  // the outbox has no room for more
+
+std::optional<Outcome> refusal_of(const Request& request, const SetpointPersister& persister) {
+  const SetpointState& setpoint_state = persister.setpoint_state();
+  if (may_repeat_a_key(setpoint_state, request)) return Outcome::unchecked;
+  if (!is_within_reach(request, persister.cycle())) return std::nullopt;
+  const bool certain =
+      postdates_generation(setpoint_state, request) && persister.log().covers(request);
+  // Were the other revision lost in a power cut, the conflict would go with it.
+  const std::optional<Revision> other = conflict_of(setpoint_state, request);
+  if (certain && other && persister.has_saved(*other)) return Outcome::conflict;
+  if (persister.cycle() <= request.expiry) return std::nullopt;
+  if (!certain) return Outcome::forgotten;
+  // Not before its expiry: another gateway may have sent it too, and have known of the stop.
+  return would_undo_a_stop(setpoint_state, request) ? Outcome::stopped_since : Outcome::expired;
+}
+
+std::optional<Answer> answer_to(const Request& request, const SetpointPersister& persister) {
+  const VersionedSetpoints newest = persister.setpoint_state().newest_setpoints();
+  if (const auto assigned = persister.log().revision_of(request)) {
+    const auto [revision, start] = *assigned;
+    const bool saved = persister.has_saved(revision);
+    if (!saved && !persister.failed_to_save(revision)) return std::nullopt;
+    return Answer{request.id, saved ? Outcome::on_disk : Outcome::disk_failed, revision, start,
+                  newest,     persister.log().setpoints_of(revision - 1)};
+  }
+  const std::optional<Outcome> refusal = refusal_of(request, persister);
+  if (!refusal) return std::nullopt;
+  return Answer{.request = request.id, .outcome = *refusal, .newest = newest};
+}
+
+enum class Urgency : std::uint8_t { stop, timed, plain };
+
+Urgency urgency_of(const Request& request) {
+  if (is_stop(request.change)) return Urgency::stop;
+  return request.start != Cycle{} ? Urgency::timed : Urgency::plain;
+}
+
+bool has_all_receipts_after(const SetpointState& setpoint_state, Cycle decided) {
+  return setpoint_state.version.generation < decided &&
+         setpoint_state.dropped_start <= decided + limits::start_lead_cycles;
+}
+
+bool may_be_taken(const auto& waiting, const SetpointState& setpoint_state, const RevisionLog& log,
+                  Cycle cycle) {
+  return is_due(setpoint_state, waiting.request, cycle) &&
+         (has_all_receipts_after(setpoint_state, waiting.checked_through) ||
+          log.rules_out(waiting.request, setpoint_state));
+}
+
+}  // namespace
+
+void RequestQueue::receive(const Request& request, NodeId from, Cycle now, Cycle checked_through) {
+  auto entry = std::find_if(waiting_.begin(), waiting_.end(),
+                            [&](const Waiting& each) { return each.request.id == request.id; });
+  if (entry == waiting_.end()) {
+    const bool full = waiting_.size() == limits::waiting_requests;
+    if (full && !is_stop(request.change)) return;
+    if (full) waiting_.erase(waiting_.begin());
+    entry = waiting_.insert(waiting_.end(), {request, now});
+  }
+  entry->checked_through = std::max(entry->checked_through, checked_through);
+  Recipients& gateways = entry->gateways;
+  if (from.is_gateway() && std::find(gateways.begin(), gateways.end(), from) == gateways.end()) {
+    gateways.push_back(from);
+  }
+}
+
+// Receipts must not leave the book before they are decided, or every replica's log would have a
+// gap. So a leader that hears no vote soon takes nothing but stops.
+Requests RequestQueue::due(const SetpointState& setpoint_state, const RevisionLog& log, Cycle cycle,
+                           std::size_t room_bytes) const {
+  const bool same_formation = setpoint_state.version.generation == log.version().generation;
+  const std::int64_t undecided =
+      same_formation ? setpoint_state.version.revision - log.version().revision : 0;
+  Requests chosen;
+  for (const Urgency urgency : {Urgency::stop, Urgency::timed, Urgency::plain}) {
+    for (const Waiting& each : waiting_) {
+      const bool crowded = std::cmp_greater_equal(undecided + std::ssize(chosen), limits::receipts);
+      if (chosen.full() || (crowded && urgency != Urgency::stop)) return chosen;
+      if (urgency_of(each.request) != urgency || !may_be_taken(each, setpoint_state, log, cycle))
+        continue;
+      const std::size_t bytes = Encoded{each.request}.bytes().size();
+      if (bytes > room_bytes) return chosen;
+      room_bytes -= bytes;
+      chosen.push_back(each.request);
+    }
+  }
+  return chosen;
+}
+
+std::optional<Request> RequestQueue::overlooked(const SetpointPersister& persister,
+                                                Cycle cycle) const {
+  if (persister.cycle() != cycle) return std::nullopt;
+  std::optional<Request> chosen;
+  for (const Waiting& each : waiting_) {
+    if (chosen && (is_stop(chosen->change) || !is_stop(each.request.change))) continue;
+    if (each.since < cycle &&
+        may_be_taken(each, persister.setpoint_state(), persister.log(), cycle + 1)) {
+      chosen = each.request;
+    }
+  }
+  return chosen;
+}
+
+std::optional<Cycle> RequestQueue::earliest_named_start() const {
+  std::optional<Cycle> earliest;
+  for (const Waiting& each : waiting_) {
+    if (urgency_of(each.request) != Urgency::timed) return std::nullopt;
+    earliest = std::min(earliest.value_or(each.request.start), each.request.start);
+  }
+  return earliest;
+}
+
+bool RequestQueue::answer(const SetpointPersister& persister, Outbox& outbox) {
+  int answered = 0;
+  std::erase_if(waiting_, [&](const Waiting& each) {
+    if (answered == answers_per_call) return false;
+    const auto answer = answer_to(each.request, persister);
+    if (!answer) return false;
+    outbox.post(each.gateways, *answer);
+    ++answered;
+    return true;
+  });
+  return answered == answers_per_call;
+}
+
+void RequestQueue::discard_stale(Cycle now) {
+  constexpr std::int64_t patience = limits::request_lifetime_cycles + limits::receipt_grace_cycles;
+  std::erase_if(waiting_, [&](const Waiting& each) {
+    return now < each.since || each.since + patience < now;
+  });
+}
+
+}  // namespace tidal

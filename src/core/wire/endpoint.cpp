@@ -1,0 +1,333 @@
+#include "core/wire/endpoint.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidal {
+namespace {
+
+// Replayed frames of past lives draw greetings too, and a flood of them must not be passed on.
+constexpr Duration greeting_spacing = 2ms;
+
+// A seat that is heard from is not given to a second machine that claims it.
+constexpr Duration silence_before_move = 500ms;
+
+// A proposal is the longest message. It takes only the requests that fit, and some always do.
+static_assert(max_frame_bytes - (limits::requests_per_cycle - 2) * max_encoded_bytes<Request>() <=
+              limits::datagram_bytes);
+
+// Too short to be a frame, so a command's signature can never pass for a frame's tag.
+static_assert(max_encoded_bytes<Command>() < max_encoded_bytes<Header>());
+
+bool is_plausible(const Header& header) {
+  return header.mark == frame_mark && is_within_horizon(header.held) &&
+         is_within_horizon(header.stamp.time.time_since_epoch());
+}
+
+template <typename Link>
+Link* find_in(std::span<Link> sorted, Instance peer) {
+  const auto found = std::ranges::partition_point(
+      sorted, [&](const Link& link) { return link.peer.instance() < peer; });
+  return found != sorted.end() && found->peer.instance() == peer ? &*found : nullptr;
+}
+
+bool is_in_unit(NodeId node) { return node.is_replica() || node.is_turbine(); }
+
+}  // namespace
+
+Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
+                   Address address, Formats formats)
+    : self_(self),
+      address_(address),
+      formats_(formats),
+      incarnation_(incarnation),
+      schedule_(schedule) {
+  links_.reserve(std::max(peers.size(), 2 * limits::links));
+  relink(peers);
+}
+
+// The room for a replica's or a turbine's links is reserved, so for them this allocates nothing.
+void Endpoint::relink(std::span<const Peer> peers) {
+  for (Link& link : links_) link.is_listed = false;
+  const std::size_t old = links_.size();
+  for (const Peer& peer : peers) {
+    Link* link = find_in(std::span{links_}.first(old), peer.instance());
+    if (link == nullptr) link = &links_.emplace_back(Link{.newest = {.address = peer.address}});
+    link->peer = peer;
+    link->is_listed = true;
+  }
+  std::erase_if(links_, [](const Link& link) { return !link.is_listed; });
+  std::ranges::sort(links_, {}, [](const Link& link) { return link.peer.instance(); });
+  greetings_.clear();
+  greetings_.reserve(links_.capacity());
+  fall_back_on_plan();
+}
+
+// For each unit of which no move is known, or whose holders the plan no longer allows.
+void Endpoint::fall_back_on_plan() {
+  const std::size_t units = links_.empty() ? 1 : index_of(links_.back().peer.id.unit) + 1;
+  assignments_.resize(std::max(assignments_.size(), units));
+  for (const Link& link : links_) {
+    const Peer& peer = link.peer;
+    if (!is_seat_of_interest(peer.id)) continue;
+    Assignment& known = assignments_[index_of(peer.id.unit)];
+    if (known.since != Cycle{} && !has_links_for(peer.id.unit, known.hosts)) known.since = {};
+  }
+  for (const Link& link : links_) {
+    const Peer& peer = link.peer;
+    if (!is_seat_of_interest(peer.id) || !peer.initially_assigned) continue;
+    Assignment& known = assignments_[index_of(peer.id.unit)];
+    if (known.since != Cycle{}) continue;
+    known.hosts[peer.id.index] = peer.host;
+    if (self_.is_replica()) known.hosts[self_.index] = peer.own_host;
+  }
+}
+
+const Assignment& Endpoint::assignment(TurbineId unit) const {
+  return assignments_.at(index_of(unit));
+}
+
+void Endpoint::adopt(TurbineId unit, const Assignment& assignment) {
+  Assignment& known = assignments_.at(index_of(unit));
+  if (assignment.since > known.since && has_links_for(unit, assignment.hosts)) known = assignment;
+}
+
+std::optional<LocalTime> Endpoint::last_heard(Instance peer) const {
+  const Link* link = find_in(std::span{links_}, peer);
+  if (link == nullptr || link->newest.incarnation == Incarnation{}) return std::nullopt;
+  return link->newest.arrived;
+}
+
+bool Endpoint::speaks(Instance peer, Format format) const {
+  const Link* link = find_in(std::span{links_}, peer);
+  return link != nullptr && link->newest.formats.speaks(format);
+}
+
+LawFingerprints Endpoint::laws_of(Instance candidate) const {
+  const Link* link = find_in(std::span{links_}, candidate);
+  return link != nullptr ? link->laws : LawFingerprints{};
+}
+
+std::size_t Endpoint::index_of(TurbineId unit) const { return is_in_unit(self_) ? 0 : unit; }
+
+// A replica of another unit is read only for its clock, and only on one host.
+bool Endpoint::is_seat_of_interest(NodeId peer) const {
+  return peer.is_replica() && (!is_in_unit(self_) || peer.unit == self_.unit);
+}
+
+bool Endpoint::has_links_for(TurbineId unit, const UnitHosts& hosts) const {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const Instance holder{{unit, index}, hosts[index]};
+    if (holder.node != self_ && find_in(std::span{links_}, holder) == nullptr) return false;
+  }
+  return true;
+}
+
+bool Endpoint::is_candidate(const Peer& peer) const {
+  return is_seat_of_interest(peer.id) &&
+         assignments_[index_of(peer.id.unit)].hosts[peer.id.index] != peer.host;
+}
+
+// Two spares may be all that is left of a unit, and a node that has just started knows neither.
+bool Endpoint::is_believed(const Link& link) const {
+  const Peer& peer = link.peer;
+  if (!peer.is_on_spare || !is_candidate(peer) || peer.host == peer.own_host) return true;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const Instance holder{{peer.id.unit, index}, link.told.hosts[index]};
+    const Link* other = find_in(std::span{links_}, holder);
+    if (other != nullptr && holder.host != peer.host && other->told == link.told) return true;
+  }
+  return false;
+}
+
+// A candidate is sent nothing else, so a greeting tells it if it is behind.
+void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is_challenge) {
+  const Peer& peer = link.peer;
+  if (!peer.id.is_turbine() && !is_seat_of_interest(peer.id)) return;
+  const Cycle since = assignments_[index_of(peer.id.unit)].since;
+  if (theirs.since == since) return;
+  link.told = theirs;
+  if (is_believed(link)) adopt(peer.id.unit, theirs);
+  if (theirs.since < since && is_in_unit(self_) && is_candidate(peer) && !is_challenge) {
+    greet(link, link.newest);
+  }
+}
+
+[[gnu::flatten]] const Delivery* Endpoint::open(Bytes bytes, LocalTime arrived) {
+  const Bytes signed_bytes = bytes.first(bytes.size() - std::min(bytes.size(), sizeof(Tag)));
+  Decoder decoder{signed_bytes};
+  Header header;
+  if (!decoder.get(header) || !is_plausible(header)) {
+    ++traffic_.malformed;
+    return nullptr;
+  }
+  Link* link = authentic_link(header, signed_bytes, bytes.last(sizeof(Tag)));
+  if (link == nullptr) {
+    ++traffic_.forged;
+    return nullptr;
+  }
+  if (header.schedule != schedule_) {
+    ++traffic_.other_schedule;
+    return nullptr;
+  }
+  if (!read_message(header, decoder)) {
+    ++traffic_.malformed;
+    return nullptr;
+  }
+  const bool is_challenge = std::holds_alternative<Challenge>(delivery_.message);
+  const bool fresh = is_fresh(*link, header, is_challenge, arrived);
+  if (fresh) compare_assignments(*link, header.assignment, is_challenge);
+  if (!fresh || is_candidate(link->peer)) {
+    const auto* heartbeat = std::get_if<Heartbeat>(&delivery_.message);
+    if (fresh && heartbeat != nullptr) link->laws = heartbeat->laws;
+    ++traffic_.stale;
+    return nullptr;
+  }
+
+  ++traffic_.delivered;
+  delivery_.from = header.from;
+  delivery_.incarnation = header.incarnation;
+  delivery_.formats = header.formats;
+  delivery_.stamp = header.stamp;
+  delivery_.held = header.held;
+  delivery_.overtaken = header.sequence < link->newest.sequence;
+  delivery_.round_trip.reset();
+  if (link->sent - header.echoed_sequence < link->sent_at.size()) {
+    const LocalTime sent = link->sent_at[header.echoed_sequence % link->sent_at.size()];
+    delivery_.round_trip = arrived - sent - header.held;
+  }
+  return &delivery_;
+}
+
+// The sender of a frame that cannot be read must still be greeted, or it would never learn why.
+bool Endpoint::read_message(const Header& header, Decoder& decoder) {
+  if (!formats_.speaks(header.format)) {
+    delivery_.message.emplace<TimeOnly>();
+    return true;
+  }
+  decoder.set_format(header.format);
+  return decoder.get(delivery_.message) && decoder.rest().empty();
+}
+
+Datagram Endpoint::seal(NodeId to, const Message& message, LocalTime now, Stamp stamp,
+                        std::optional<Format> unit_format) {
+  Link& link = link_to(to);
+  return seal(link, link.newest, message, now, stamp, unit_format);
+}
+
+std::optional<Datagram> Endpoint::next_challenge(LocalTime now, Stamp stamp) {
+  if (greetings_.empty()) return std::nullopt;
+  static constexpr Message challenge = Challenge{};
+  const DueGreeting due = greetings_.back();
+  greetings_.pop_back();
+  return seal(link_to(due.to), due.heard, challenge, now, stamp);
+}
+
+Tag Endpoint::sign(NodeId peer, const Command& command) {
+  return authenticate(link_to(peer).peer.key, Encoded{command}.bytes());
+}
+
+bool Endpoint::is_signed_by(NodeId peer, const Command& command, const Tag& signature) {
+  return link_to(peer).peer.has_sealed(Encoded{command}.bytes(), signature);
+}
+
+// To the seat's holder, if it is a seat.
+Endpoint::Link& Endpoint::link_to(NodeId peer) {
+  auto link =
+      std::ranges::partition_point(links_, [&](const Link& it) { return it.peer.id < peer; });
+  while (link != links_.end() && link->peer.id == peer && is_candidate(link->peer)) ++link;
+  ensure(link != links_.end() && link->peer.id == peer, "a frame for a node that is no peer");
+  return *link;
+}
+
+Endpoint::Link& Endpoint::link_to(Instance peer) {
+  Link* link = find_in(std::span{links_}, peer);
+  if (link == nullptr) broken_invariant("a frame for an instance that is no peer");
+  return *link;
+}
+
+Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_bytes,
+                                         Bytes tag_bytes) {
+  Link* link =
+      header.to == self_ ? find_in(std::span{links_}, {header.from, header.host}) : nullptr;
+  Tag tag;
+  std::memcpy(tag.data(), tag_bytes.data(), tag.size());
+  return link != nullptr && link->peer.has_sealed(signed_bytes, tag) ? link : nullptr;
+}
+
+bool Endpoint::is_fresh(Link& link, const Header& header, bool is_challenge, LocalTime arrived) {
+  const Heard heard{header.incarnation, header.sequence, arrived,
+                    header.address == Address{} ? link.peer.address : header.address,
+                    header.formats};
+  const bool is_taken = link.newest.incarnation != Incarnation{} &&
+                        abs(arrived - link.newest.arrived) < silence_before_move;
+  if (is_taken && heard.address != link.newest.address) return false;
+
+  const bool for_this_life = header.echoed_incarnation == incarnation_;
+  if (for_this_life && header.incarnation == link.newest.incarnation) return is_unseen(link, heard);
+
+  const bool switching = for_this_life && header.echoed_sequence > link.sent_before_switch;
+  if (switching) {
+    link.newest = heard;
+    link.laws.clear();
+    link.seen = ~std::uint64_t{0};
+    link.sent_before_switch = link.sent;
+  }
+  // A stranger needs a greeting to prove itself with. One who greeted first needs ours in return.
+  if (switching == is_challenge) greet(link, heard);
+  return switching;
+}
+
+bool Endpoint::is_unseen(Link& link, const Heard& heard) {
+  constexpr std::uint64_t window = 64;
+  if (heard.sequence > link.newest.sequence) {
+    const std::uint64_t ahead = heard.sequence - link.newest.sequence;
+    link.seen = (ahead < window ? link.seen << ahead : 0) | 1U;
+    link.newest = heard;
+    return true;
+  }
+  const std::uint64_t behind = link.newest.sequence - heard.sequence;
+  if (behind >= window || (link.seen >> behind & 1U) != 0) return false;
+  link.seen |= std::uint64_t{1} << behind;
+  return true;
+}
+
+void Endpoint::greet(Link& link, const Heard& heard) {
+  const bool too_soon = link.greeted_at && abs(heard.arrived - *link.greeted_at) < greeting_spacing;
+  if (too_soon || greetings_.size() == links_.size()) return;
+  link.greeted_at = heard.arrived;
+  greetings_.push_back({link.peer.instance(), heard});
+}
+
+[[gnu::flatten]] Datagram Endpoint::seal(Link& link, const Heard& echoed, const Message& message,
+                                         LocalTime now, Stamp stamp,
+                                         std::optional<Format> unit_format) {
+  link.sent_at[++link.sent % link.sent_at.size()] = now;
+  ++traffic_.sent;
+  if (std::holds_alternative<TimeOnly>(message)) ++traffic_.sent_for_time;
+
+  const Formats theirs = echoed.formats;
+  const Format format =
+      std::clamp(unit_format ? std::max(*unit_format, theirs.oldest()) : theirs.newest,
+                 formats_.oldest(), formats_.newest);
+  Encoder encoder{buffer_, format};
+  encoder.put(Header{.format = format,
+                     .formats = formats_,
+                     .schedule = schedule_,
+                     .from = self_,
+                     .to = link.peer.id,
+                     .address = address_,
+                     .incarnation = incarnation_,
+                     .sequence = link.sent,
+                     .echoed_incarnation = echoed.incarnation,
+                     .echoed_sequence = echoed.sequence,
+                     .held = now - echoed.arrived,
+                     .stamp = stamp,
+                     .host = link.peer.own_host,
+                     .assignment = is_in_unit(self_) ? assignments_.front() : Assignment{}});
+  encoder.put(message);
+  encoder.put(authenticate(link.peer.key, encoder.bytes()));
+  return {link.peer.id, echoed.address, encoder.bytes(), link.peer.host};
+}
+
+}  // namespace tidal

@@ -1,0 +1,274 @@
+// Every message that one node sends another. core/base/codec.hpp turns these declarations into
+// bytes, and core/wire/endpoint.hpp wraps them in a header and an authentication tag.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "core/base/time.hpp"
+#include "core/wire/build.hpp"
+#include "core/wire/ground_state.hpp"
+#include "core/wire/keys.hpp"
+
+namespace tidal {
+
+// ---- Between any two nodes ----
+
+// Answers a frame from a stranger, so that its next one can prove itself fresh.
+struct Challenge {};
+
+// Carries only the header's time stamps.
+struct TimeOnly {};
+
+// ---- Between a turbine and its replicas ----
+
+// A safe stop that is in force.
+struct Latch {
+  Cycle since;  // zero while there is none
+  StopCause cause = StopCause::none;
+  bool recoverable = false;  // the majority's return would release it; if not, it needs a person
+
+  [[nodiscard]] bool is_set() const { return since != Cycle{}; }
+  [[nodiscard]] bool needs_restart() const { return is_set() && !recoverable; }
+  friend bool operator==(const Latch&, const Latch&) = default;
+};
+
+// Which followers took the leader's command to the turbine in time. Each had accepted its value, so
+// this is as good as their votes.
+struct Relayed {
+  Cycle cycle;
+  Epoch epoch;
+  std::array<bool, replicas_per_unit> by{};
+};
+
+// What the actuator has seen. It is how a unit learns that its commands go nowhere.
+struct ActuatorFeedback {
+  Cycle accepted_cycle;
+  Epoch fence;  // commands of a lower epoch are rejected
+  // These two count the latest cycles in a row. They are zero if stopped or never yet commanded.
+  std::uint8_t empty_cycles = 0;
+  std::uint8_t cycles_without_majority = 0;
+  Relayed relayed;  // in the last cycle that had a majority
+  Latch latch;
+  Version durable;                              // the newest that any command has named
+  std::array<bool, replicas_per_unit> hears{};  // whose frames arrived in the last two cycles
+  bool losing_records = false;                  // its log of commands has a recent hole
+  // These three count from the turbine's start. Cycles that it slept through are missed too.
+  std::uint32_t missed_cycles = 0;
+  std::uint32_t deputy_commands = 0;
+  std::uint32_t released_stops = 0;  // by ride-through
+  Cycle last_missed;
+};
+
+struct Obeyed {
+  Epoch epoch;
+  Actuation actuation;
+  bool from_deputy = false;
+};
+
+// One cycle near a safe stop, as the turbine saw it; turbine/black_box.hpp says how it travels.
+struct BlackBoxEntry {
+  Cycle cycle;
+  Sensors sensors;
+  std::array<bool, replicas_per_unit> hears{};
+  std::optional<Obeyed> command;
+  Latch latch;  // as the cycle closed
+};
+
+struct Sample {
+  Cycle cycle;
+  Sensors sensors;
+  ActuatorFeedback feedback;
+  EarlierSamples earlier;
+  std::optional<BlackBoxEntry> recorded;
+
+  [[nodiscard]] PlantInput input() const { return {cycle, sensors, feedback.latch.cause}; }
+};
+
+struct Command {
+  Cycle cycle;
+  Epoch epoch;
+  Actuation actuation;
+  Revision revision;    // of the setpoints in force
+  Cycle generation;     // if it changes, the unit has lost the law's memory
+  Version durable;      // the newest known to be on two disks: evidence, should disks be lost
+  Cycle released_stop;  // the stop that an operator has released, if any
+};
+
+// A command with two replicas behind it: its sender, and one whose signature it carries. One of
+// them is the leader. Each works the command out for itself, and neither can forge the other's
+// signature, so the two match only if both computed the same.
+struct MajorityCommand {
+  Command command;
+  ReplicaIndex cosigner = 0;
+  Tag signature{};  // under the cosigner's key with the turbine
+};
+
+// A command with only its sender behind it: the leader's, sent along with its proposal, or that of
+// a follower which has had no proposal. It is obeyed only within the horizon, as a deputy's.
+struct SoloCommand {
+  Command command;
+  Cycle decided;  // the last cycle that the sender knows was decided
+};
+
+// Honoured at the end of its cycle, if no command was accepted in it.
+struct SafeStop {
+  Cycle cycle;
+  Epoch epoch;  // the sender's last, for the log only
+};
+
+// ---- Between the replicas of a unit; core/unit/agreement.hpp has the argument ----
+
+struct Proposal {
+  Epoch epoch;
+  bool members_are_committed =
+      false;            // those of `base` are decided, so a newcomer among them is in
+  bool steady = false;  // all has long been well, so only news need be told; see Replica::vote_for
+  GroundState base;
+  std::optional<Inputs> inputs;  // none if `base` is this cycle's value, proposed again
+  Hash hash{};                   // of the state that results
+  // What a follower needs besides that state to make a MajorityCommand.
+  Version durable;
+  Tag signature{};
+};
+
+struct Vote {
+  Epoch epoch;
+  Cycle cycle;
+  Hash hash{};      // as the voter computed it
+  Tag signature{};  // on the command, for the leader to make a MajorityCommand
+  bool hears_joiner = false;
+  bool fit_to_lead = false;   // it and the turbine hear each other
+  bool reintegrated = false;  // as in a Report, and its disk works
+  DiskVersion saved;
+  std::optional<Configuration> wanted;  // which it is ready to adopt
+  std::optional<Request> overlooked;    // one that seems not to have reached the leader
+};
+
+// "This cycle has no leader; let me." It binds nobody, not even its sender.
+struct Prepare {
+  Epoch epoch;
+  Cycle cycle;
+  bool cold_start = false;  // asks for offers, not promises
+  Incarnations admitted{};  // as the sender knows was decided; a newcomer among them may promise
+  bool hears_both = false;  // if not, a founding would leave a replica out
+  Epoch promised;           // the sender can still accept a proposal of this epoch or a higher one
+};
+
+// The sender will accept nothing below `epoch`, and this is the last value that it did accept.
+struct Promise {
+  Epoch epoch;
+  Epoch accepted_epoch;
+  std::optional<GroundState> accepted;  // a newcomer has none
+};
+
+// A promise to a founding claim, with the newest setpoints that the sender knows were decided.
+struct ColdStartPromise {
+  Epoch epoch;
+  Cycle latest;  // no life of the sender has voted in a later cycle, or can be deputy in one
+  SetpointState setpoint_state;
+  Drain drain;     // as it last knew
+  Cycle assigned;  // the Assignment::since that it goes by
+  Formats formats;
+};
+
+// What a replica says in a cycle in which it has nothing else to say.
+struct Heartbeat {
+  Epoch promised;
+  bool joining = false;              // it is no member
+  LawFingerprints laws;              // a newcomer that lacks its unit's law is not admitted
+  bool disagrees_with_both = false;  // see core/unit/divergence.hpp
+};
+
+// ---- Between replicas and gateways; a gateway sends Request, ForceColdStart or an order ----
+
+enum class Outcome : std::uint8_t {
+  on_disk,  // decided, and on the sender's disk. Two of these that match make an acknowledgement
+  disk_failed,    // decided, so it takes effect, but the sender could not save it
+  expired,        // never applied, and never will be
+  forgotten,      // too old for the sender to tell
+  conflict,       // overtaken by a revision that is on the sender's disk. Two make a refusal
+  unchecked,      // not taken, since a gateway that was alone may have served the same key
+  stopped_since,  // expired, and a stop that it did not know of stands in its way
+  last = stopped_since,
+};
+
+struct Answer {
+  RequestId request{};
+  Outcome outcome = Outcome::forgotten;
+  Revision revision;  // these two only if it was decided
+  Cycle start;
+  VersionedSetpoints newest;        // so that a gateway never shows less than it has acknowledged
+  std::optional<Setpoints> before;  // as the revision found them, if the sender saw that
+};
+
+// The newest operator's stop on the sender's disk. It goes to every gateway as soon as it is there,
+// and again in each report.
+struct SavedStop {
+  StopId stop{};
+};
+
+enum class Role : std::uint8_t { joining, following, leading, last = leading };
+
+// Why a unit that has lost its majority does not form again by itself.
+enum class ColdStartBlock : std::uint8_t {
+  none,
+  replica_missing,  // the absent disk may hold newer setpoints
+  setpoints_lost,   // the turbine has seen a saved revision that no disk now holds
+  last = setpoints_lost,
+};
+
+// An engineer's word to form despite a hold, from exactly these setpoints. Good for 100 cycles.
+struct ForceColdStart {
+  Version seen;
+};
+
+// `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing
+// if it is late, repeated or beaten by another. Good for 30 cycles.
+struct Reconfiguration {
+  Configuration wanted;
+};
+
+// One replica's view, sent to every gateway on a fixed period.
+struct Report {
+  Cycle cycle;  // by the sender's clock
+  Role role = Role::joining;
+  ColdStartBlock blocked_by = ColdStartBlock::none;
+  bool synchronized = false;
+  bool reintegrated = false;  // a present member whose disk has caught up
+  bool disk_failing = false;
+  bool losing_records = false;  // its host cannot keep them
+  Duration clock_error{};
+  Build build;
+  Sample sample;              // the last one heard
+  Format turbine_format = 0;  // the newest that its sender speaks
+  // From here on: of the last cycle that it knows was decided, or else from its disk.
+  Cycle decided;
+  Epoch epoch;
+  Hash hash{};
+  Membership membership;
+  Actuation actuation;
+  Hash law{};  // that is running
+  LawFault law_fault = LawFault::none;
+  VersionedSetpoints newest;  // in force or about to be; what the sender would offer to form from
+  SavedStop saved_stop;
+  Configuration configuration;
+  bool configuration_saved = false;
+  Since<9, std::optional<std::uint32_t>> restarts;
+  // What samples have brought since the last report.
+  Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
+};
+
+// ---- From replicas to spare hosts; see core/unit/spare_monitor.hpp ----
+
+struct MissingReplicas {
+  std::array<std::uint32_t, replicas_per_unit> silent_cycles{};  // for the sender, by seat
+  std::optional<ReplicaIndex> drained;
+};
+
+using Message =
+    std::variant<Challenge, TimeOnly, Sample, MajorityCommand, SoloCommand, SafeStop, Proposal,
+                 Vote, Prepare, Promise, ColdStartPromise, Heartbeat, Request, ForceColdStart,
+                 Answer, Report, DrainOrder, SavedStop, Reconfiguration, MissingReplicas>;
+
+}  // namespace tidal

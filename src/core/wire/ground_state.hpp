@@ -1,0 +1,275 @@
+// Everything that a unit replicates. It is bounded and fits one datagram, so catching up is hearing
+// one frame, and there is no log to ship or truncate. core/unit/state_machine.hpp says how it
+// moves.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "core/base/bounded.hpp"
+#include "core/base/hash.hpp"
+#include "core/base/ids.hpp"
+#include "core/base/limits.hpp"
+#include "core/control/signals.hpp"
+
+namespace tidal {
+
+// What operators have ordered.
+struct Orders {
+  Setpoints setpoints;
+  Cycle released_stop;  // names the one latched stop that may be lifted, by the cycle it began in
+
+  friend bool operator==(const Orders&, const Orders&) = default;
+};
+
+// What one request alters. The rest stays as it is.
+struct Change {
+  std::optional<std::int32_t> power_limit_w;
+  std::optional<std::int32_t> speed_limit_urad_s;
+  std::optional<bool> run;
+  std::optional<Cycle> release_stop;
+  Tuning tuning{};        // a zero leaves that parameter as it is
+  LawFamily tuned_for{};  // if that is not the setpoints' own, their tuning is dropped first
+
+  friend bool operator==(const Change&, const Change&) = default;
+};
+
+// Goes with a request that has an idempotency key; gateway/core/key_book.hpp has the argument.
+struct KeyCheck {
+  std::uint8_t gateway = 0;
+  bool alone = false;  // it could not tell all the others of this key
+  Cycle shared_until;  // it knows of every key that another gateway had used by then
+};
+
+// Applies at most once however often it is sent, and never after its expiry.
+struct Request {
+  RequestId id{};
+  Cycle expiry;
+  Change change;
+  Cycle start;                   // it is in force no earlier; zero for as soon as may be
+  std::optional<Revision> seen;  // it is refused if a value that it names has been set since
+  std::optional<KeyCheck> key;
+  StopId known_stop{};  // saved before the request reached a gateway. It can undo no other
+};
+
+// Orders the saved copies of one unit's setpoints.
+struct Version {
+  Cycle generation;  // the cycle in which the unit last formed from its disks
+  Revision revision;
+
+  friend constexpr auto operator<=>(const Version&, const Version&) = default;
+};
+
+struct DiskVersion {
+  Version setpoints;
+  Cycle configuration;
+  Cycle assignment;
+
+  friend constexpr auto operator<=>(const DiskVersion&, const DiskVersion&) = default;
+};
+
+// The setpoints as one revision left them.
+struct VersionedSetpoints {
+  Version version;
+  Setpoints setpoints;
+  Cycle start;
+};
+
+// Proof that a request became a revision. Every proposal carries some, so they are small.
+struct Receipt {
+  RequestId request{};
+  std::uint8_t start_low_byte = 0;  // SetpointState::start_of knows the rest
+};
+
+// The revisions that were decided in one cycle. They start together, so only their result is kept.
+struct PendingOrders {
+  Orders orders;
+  Cycle start;
+  std::uint8_t revisions = 0;
+};
+
+// The revisions that last set each value. Parameters are tuned together, so they count as one.
+struct LastSet {
+  Revision power_limit;
+  Revision speed_limit;
+  Revision run;
+  Revision tuning;
+};
+
+// When requests were last taken from gateways that were `alone`.
+struct IsolatedUse {
+  std::uint8_t gateway = 0;  // the latest such
+  Cycle latest;
+  Cycle latest_of_others;
+
+  [[nodiscard]] Cycle latest_but_for(std::uint8_t one) const {
+    return one == gateway ? latest_of_others : latest;
+  }
+};
+
+// Which hosts hold a unit's seats.
+struct Assignment {
+  Cycle since;  // when a seat last moved. While it is zero, the plan says who holds them
+  UnitHosts hosts{};
+
+  friend bool operator==(const Assignment&, const Assignment&) = default;
+};
+
+// What a unit is made of. It changes as core/unit/reconfiguration.hpp describes.
+struct Configuration {
+  Cycle since;  // when it was decided, which orders all of one unit's
+  Assignment assignment;
+  Hash law{};         // see core/control/fingerprint.hpp
+  Format format = 0;  // in which the state is hashed, saved and sent within the unit
+
+  friend bool operator==(const Configuration&, const Configuration&) = default;
+};
+
+// The part of the state that cannot be recomputed, and so the part that goes to disk.
+struct SetpointState {
+  Version version;  // of the newest revision, in force or not
+  Orders in_force;
+  // Both lists end at the newest revision and run oldest first, so entries need no number.
+  Bounded<PendingOrders, limits::start_lead_cycles> pending;
+  Bounded<Receipt, limits::receipts> receipts;
+  Cycle newest_start;   // of the newest revision
+  Cycle dropped_start;  // of the newest whose receipt is gone
+  LastSet last_set;
+  StopId last_stop{};  // the newest, even if it found the turbine stopped or has been lifted
+  IsolatedUse isolated_use;
+  Configuration configuration;
+  Since<9, std::uint32_t> restarts;  // latched stops that operators have lifted
+
+  [[nodiscard]] std::optional<std::uint32_t> counted_restarts() const {
+    return configuration.format >= 9 ? std::optional{restarts.value} : std::nullopt;
+  }
+  [[nodiscard]] Cycle start_of(const Receipt& receipt) const {
+    return newest_start - static_cast<std::uint8_t>(newest_start.value - receipt.start_low_byte);
+  }
+  [[nodiscard]] Revision revision_in_force() const {
+    Revision revision = version.revision;
+    for (const PendingOrders& each : pending) revision = revision - each.revisions;
+    return revision;
+  }
+  [[nodiscard]] Revision last_without_receipt() const {
+    return version.revision - std::ssize(receipts);
+  }
+  [[nodiscard]] const Orders& newest() const {
+    return pending.empty() ? in_force : pending.back().orders;
+  }
+  [[nodiscard]] VersionedSetpoints newest_setpoints() const {
+    return {version, newest().setpoints, newest_start};
+  }
+};
+
+// All that a replica saves.
+struct DiskState {
+  SetpointState setpoint_state;
+  Assignment assignment;  // that its links go by. The book's is ahead of it while a seat moves
+
+  [[nodiscard]] DiskVersion version() const {
+    return {setpoint_state.version, setpoint_state.configuration.since, assignment.since};
+  }
+};
+
+struct Member {
+  Incarnation incarnation{};  // the one life of this seat that may vote
+  bool present = false;       // absence costs a replica its turn to lead, never its vote
+  std::uint8_t lapses = 0;    // how often it has lately been deposed
+  std::uint8_t strikes = 0;   // how often that was not excused
+  bool excused = false;       // for the last time, unless it now goes absent
+  Cycle steady_since;
+};
+
+// The one replica that engineers may take out of service. It votes as before, but leads only if
+// nobody else can.
+struct Drain {
+  std::optional<ReplicaIndex> index;
+  Cycle since;  // when this was last decided
+};
+
+// Counts only against the Drain that its sender saw, so one that is late, repeated or beaten by
+// another engineer's does nothing.
+struct DrainOrder {
+  std::optional<ReplicaIndex> index;  // none to end the drain
+  Cycle seen;
+};
+
+using Incarnations = std::array<Incarnation, replicas_per_unit>;  // by seat
+
+struct Membership {
+  std::array<Member, replicas_per_unit> members;
+  ReplicaIndex leader = 0;  // who should propose the next cycle
+  Drain drain;
+};
+
+// The law that a unit runs, and how far it has got.
+struct LawState {
+  Hash fingerprint{};
+  LawFault fault = LawFault::none;  // it is not run again until a restart, or a switch to another
+  // Without the zeros at its end, so a law costs only the memory that it uses.
+  Bounded<std::uint64_t, LawMemory{}.size()> memory;
+
+  friend bool operator==(const LawState&, const LawState&) = default;
+};
+
+struct GroundState {
+  Cycle cycle;
+  Hash parent{};  // of the state before, so that one hash vouches for the whole history
+  Membership membership;
+  LawState law;
+  Actuation actuation;  // this cycle's
+  SetpointState setpoint_state;
+};
+
+// In the state's own format, so that every build which speaks that gets the same hash.
+inline Hash hash_of(const GroundState& state) {
+  return hash_of(state, state.setpoint_state.configuration.format);
+}
+
+struct Admission {
+  ReplicaIndex index = 0;
+  Incarnation incarnation{};
+};
+
+enum class StopCause : std::uint8_t {
+  none,
+  no_majority,  // a lone replica asked for it
+  watchdog,     // nobody was left to ask
+  overspeed,
+  bad_sensor,
+  faulty_law,
+  last = faulty_law,
+};
+
+constexpr bool is_trip(StopCause cause) {
+  return cause == StopCause::overspeed || cause == StopCause::bad_sensor ||
+         cause == StopCause::faulty_law;
+}
+
+// What the control law takes from one sample.
+struct PlantInput {
+  Cycle cycle;
+  Sensors sensors;
+  StopCause stop = StopCause::none;  // of the safe stop in force, if any
+};
+
+// All that the turbine sampled in the cycles just before some other, oldest first.
+using EarlierSamples = Bounded<PlantInput, limits::repeated_samples>;
+
+using Requests = Bounded<Request, limits::requests_per_cycle>;
+
+// All that one step of the ground state depends on. Agreeing on a cycle is agreeing on this.
+struct Inputs {
+  PlantInput sample;
+  EarlierSamples earlier;
+  ReplicaIndex proposer = 0;
+  std::array<bool, replicas_per_unit> present{};
+  std::optional<Admission> admission;
+  std::optional<DrainOrder> drain;
+  std::optional<Configuration> reconfiguration;
+  Requests requests;
+  bool law_diverged = false;  // see core/unit/divergence.hpp
+};
+
+}  // namespace tidal

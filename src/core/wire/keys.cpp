@@ -1,0 +1,170 @@
+#include "core/wire/keys.hpp"
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <set>
+
+namespace tidal {
+namespace {
+
+static_assert(sizeof(SiteKey) == crypto_kdf_KEYBYTES);
+static_assert(sizeof(LinkKey) == crypto_shorthash_siphashx24_KEYBYTES);
+static_assert(sizeof(Tag) == crypto_shorthash_siphashx24_BYTES);
+
+LinkKey key_between(Instance a, Instance b, const SiteKey& site_key) {
+  constexpr HostId host_mask = 0xfff;
+  static_assert(limits::hosts < host_mask && monitor_node_index < 16);
+  const auto number = [](Instance end) {
+    return std::uint64_t{end.node.unit} << 16U | std::uint64_t{end.node.index} << 12U |
+           (end.host & host_mask);
+  };
+  const std::uint64_t link = number(std::min(a, b)) << 32U | number(std::max(a, b));
+  LinkKey key;
+  crypto_kdf_derive_from_key(key.data(), key.size(), link, "tidalink", site_key.data());
+  return key;
+}
+
+auto ends_of(const LinkKeys& link) { return std::pair{link.self, link.peer}; }
+
+// The other nodes of its unit, and those that listen to every replica.
+std::vector<NodeId> nodes_known_to(NodeId node, const Schedule& schedule) {
+  std::vector<NodeId> nodes;
+  if (node.is_gateway() || node.is_monitor()) {
+    for (const TurbineId unit : schedule.config.turbines_in_service()) {
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        nodes.push_back(NodeId::replica(unit, index));
+      }
+    }
+  } else {
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
+      if (index != node.index) nodes.push_back({node.unit, index});
+    }
+  }
+  if (node.is_turbine()) return nodes;
+  for (std::size_t gateway = 0; gateway < schedule.gateways.size(); ++gateway) {
+    if (!node.is_gateway()) nodes.push_back(NodeId::gateway(static_cast<std::uint16_t>(gateway)));
+  }
+  for (const Location& spare : schedule.spares) {
+    if (!node.is_monitor()) nodes.push_back(NodeId::monitor(spare.host));
+  }
+  return nodes;
+}
+
+// A spare runs the replicas of one planned host, and those read each other's clocks. Or else a
+// small array that has lost two hosts would have no link left between its units. They form a
+// de Bruijn graph, in which each has four peers at most and is a few links from every other.
+std::set<NodeId> distant_peers_on_spare(NodeId self, const Schedule& schedule) {
+  static_assert(limits::distant_peers >= 4);
+  const std::vector<NodeId> all = schedule.replicas_on(schedule.planned(self).host);
+  const auto own = static_cast<std::size_t>(std::ranges::find(all, self) - all.begin());
+  std::set<NodeId> peers;
+  for (const std::size_t other : {2 * own, 2 * own + 1, own / 2, (own + all.size()) / 2}) {
+    peers.insert(all[other % all.size()]);
+  }
+  peers.erase(self);
+  return peers;
+}
+
+}  // namespace
+
+// SipHash with a 128-bit result: a keyed function made for short inputs, which needs no nonce.
+Tag authenticate(const LinkKey& key, Bytes bytes) {
+  Tag tag;
+  crypto_shorthash_siphashx24(tag.data(), reinterpret_cast<const unsigned char*>(bytes.data()),
+                              bytes.size(), key.data());
+  return tag;
+}
+
+bool is_authentic(const LinkKey& key, Bytes bytes, const Tag& tag) {
+  return crypto_verify_16(authenticate(key, bytes).data(), tag.data()) == 0;
+}
+
+const LinkKeys* Keyring::find(Instance self, Instance peer) const {
+  const auto found = std::ranges::lower_bound(links, std::pair{self, peer}, {}, ends_of);
+  return found != links.end() && ends_of(*found) == std::pair{self, peer} ? &*found : nullptr;
+}
+
+// Distant clocks are read between planned instances, and between those on one spare.
+std::vector<Instance> partners_of(Instance self, const Schedule& schedule) {
+  std::vector<Instance> partners;
+  for (const NodeId node : nodes_known_to(self.node, schedule)) {
+    const auto instances = schedule.instances_of(node);
+    partners.insert(partners.end(), instances.begin(), instances.end());
+  }
+  if (!self.node.is_replica()) return partners;
+  if (schedule.is_spare(self.host)) {
+    for (const NodeId distant : distant_peers_on_spare(self.node, schedule)) {
+      partners.push_back({distant, self.host});
+    }
+  }
+  if (self != schedule.planned(self.node)) return partners;
+  for (const NodeId distant :
+       schedule.units[self.node.unit].replicas[self.node.index].distant_peers) {
+    partners.push_back(schedule.planned(distant));
+  }
+  return partners;
+}
+
+Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule,
+                   const SiteKey& site_key, const std::optional<SiteKey>& spare_site_key) {
+  Keyring keyring;
+  for (const Instance self : instances) {
+    for (const Instance partner : partners_of(self, schedule)) {
+      LinkKeys link{self, partner, key_between(self, partner, site_key)};
+      if (spare_site_key) link.spare_key = key_between(self, partner, *spare_site_key);
+      keyring.links.push_back(link);
+    }
+  }
+  std::ranges::sort(keyring.links, {}, ends_of);
+  return keyring;
+}
+
+std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyring& keyring) {
+  std::vector<Peer> peers;
+  for (const Instance partner : partners_of(self, schedule)) {
+    const LinkKeys* link = keyring.find(self, partner);
+    ensure(link != nullptr, "a node was started without the keys of its links");
+    peers.push_back({.id = partner.node,
+                     .address = schedule.address_of(partner),
+                     .key = link->key,
+                     .spare_key = link->spare_key,
+                     .host = partner.host,
+                     .own_host = self.host,
+                     .initially_assigned = partner == schedule.initial_instance(partner.node),
+                     .is_on_spare = schedule.is_spare(partner.host)});
+  }
+  return peers;
+}
+
+NodeConfig node_config_of(Instance self, const Schedule& schedule, const Keyring& keyring) {
+  NodeConfig node_config{.self = self.node,
+                         .address = schedule.address_of(self),
+                         .schedule = schedule.timing_fingerprint,
+                         .timetable = schedule.timetable(self.node.unit),
+                         .host = self.host,
+                         .initially_assigned = self == schedule.initial_instance(self.node),
+                         .instances = schedule.instances_of(self.node),
+                         .spare_after = schedule.config.spare_after,
+                         .ratings = schedule.config.ratings};
+  for (const Peer& peer : peers_of(self, schedule, keyring)) node_config.peers.push_back(peer);
+  return node_config;
+}
+
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {
+  return peers_of(schedule.planned(node), schedule, keyring);
+}
+
+NodeConfig node_config_of(NodeId node, const Schedule& schedule, const Keyring& keyring) {
+  return node_config_of(schedule.planned(node), schedule, keyring);
+}
+
+std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
+  return peers_of(schedule.planned(node), schedule, site_key);
+}
+
+NodeConfig node_config_of(NodeId node, const Schedule& schedule, const SiteKey& site_key) {
+  return node_config_of(schedule.planned(node), schedule, site_key);
+}
+
+}  // namespace tidal

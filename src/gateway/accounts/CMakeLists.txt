@@ -1,1 +1,0 @@
-tidal_library(gateway_accounts tidal_gateway_ledger tidal_supervisor)

@@ -1,1 +1,0 @@
-tidal_library(gateway_alarms tidal_gateway_survey tidal_gateway_ledger)

@@ -1,1 +1,0 @@
-tidal_library(gateway_core tidal_record tidal_os)

@@ -1,1 +1,0 @@
-tidal_library(gateway_history tidal_gateway_survey tidal_gateway_storage)

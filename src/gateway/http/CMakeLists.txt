@@ -1,1 +1,0 @@
-tidal_library(gateway_http tidal_gateway_accounts)

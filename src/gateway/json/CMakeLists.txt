@@ -1,1 +1,0 @@
-tidal_library(gateway_json tidal_gateway_core tidal_os nlohmann_json::nlohmann_json)

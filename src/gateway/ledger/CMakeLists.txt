@@ -1,1 +1,0 @@
-tidal_library(gateway_ledger tidal_gateway_storage tidal_gateway_json)

@@ -1,1 +1,0 @@
-tidal_library(gateway_maintenance tidal_gateway_terminal tidal_supervisor)

@@ -1,1 +1,0 @@
-tidal_library(gateway_orders tidal_gateway_http)

@@ -1,1 +1,0 @@
-tidal_library(gateway_server tidal_gateway_api tidal_gateway_modbus tidal_os OpenSSL::SSL)

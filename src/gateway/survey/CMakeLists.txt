@@ -1,1 +1,0 @@
-tidal_library(gateway_survey tidal_gateway_json)

@@ -1,1 +1,0 @@
-tidal_library(gateway_terminal tidal_gateway_client tidal_supervisor)

@@ -1,1 +1,0 @@
-tidal_library(gateway_tls tidal_supervisor OpenSSL::Crypto)

@@ -1,1 +1,0 @@
-tidal_library(gateway_watch tidal_gateway_alarms tidal_gateway_history tidal_gateway_http)

@@ -1,1 +1,0 @@
-tidal_folders(scenario check picture law sim drill)

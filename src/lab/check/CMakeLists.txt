@@ -1,1 +1,0 @@
-tidal_library(check tidal_record tidal_os Threads::Threads)

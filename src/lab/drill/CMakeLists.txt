@@ -1,1 +1,0 @@
-tidal_library(drill tidal_scenario tidal_supervisor tidal_gateway_maintenance)

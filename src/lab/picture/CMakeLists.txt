@@ -1,2 +1,0 @@
-tidal_library(picture tidal_check)
-tidal_embed(picture page.html page.js)

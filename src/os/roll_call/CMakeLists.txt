@@ -1,1 +1,0 @@
-tidal_library(roll_call tidal_supervisor)

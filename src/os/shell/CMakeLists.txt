@@ -1,1 +1,0 @@
-tidal_library(shell tidal_os tidal_unit)

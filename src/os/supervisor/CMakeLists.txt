@@ -1,1 +1,0 @@
-tidal_library(supervisor tidal_os tidal_record PkgConfig::sodium)

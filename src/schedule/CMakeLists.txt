@@ -1,2 +1,0 @@
-tidal_library(schedule tidal_base)
-add_subdirectory(config)

@@ -1,1 +1,0 @@
-tidal_library(turbine tidal_clock)

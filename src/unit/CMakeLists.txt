@@ -1,1 +1,0 @@
-tidal_library(unit tidal_clock)

@@ -1,1 +1,0 @@
-tidal_library(wire tidal_schedule tidal_control PkgConfig::sodium)

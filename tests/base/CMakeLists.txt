@@ -1,1 +1,0 @@
-tidal_tests(base tidal_base)

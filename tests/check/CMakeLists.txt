@@ -1,1 +1,0 @@
-tidal_tests(check tidal_check tidal_sim)

@@ -1,1 +1,0 @@
-tidal_tests(clock tidal_clock)

@@ -1,1 +1,0 @@
-tidal_tests(control tidal_turbine)

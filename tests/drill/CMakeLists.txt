@@ -1,1 +1,0 @@
-tidal_tests(drill tidal_drill)

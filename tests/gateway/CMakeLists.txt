@@ -1,1 +1,0 @@
-tidal_tests(gateway tidal_gateway_server tidal_gateway_terminal tidal_gateway_tls)

@@ -1,2 +1,0 @@
-tidal_tests(law tidal_law_trial tidal_insider)
-

@@ -1,1 +1,0 @@
-tidal_tests(os tidal_supervisor tidal_shell)

@@ -1,1 +1,0 @@
-tidal_tests(picture tidal_picture tidal_sim)

@@ -1,1 +1,0 @@
-tidal_tests(record tidal_record)

@@ -1,1 +1,0 @@
-tidal_tests(scenario tidal_scenario)

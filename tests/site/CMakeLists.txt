@@ -1,1 +1,0 @@
-tidal_tests(site tidal_site)

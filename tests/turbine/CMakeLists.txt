@@ -1,1 +1,0 @@
-tidal_tests(turbine tidal_turbine)

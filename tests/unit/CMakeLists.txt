@@ -1,1 +1,0 @@
-tidal_tests(unit tidal_unit tidal_insider)

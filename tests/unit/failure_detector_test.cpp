@@ -1,0 +1,44 @@
+#include <gtest/gtest.h>
+
+#include "core/unit/failure_detector.hpp"
+
+namespace tidal {
+namespace {
+
+// Seat 0 has just heard both others vote in cycle 100.
+class ARoster : public testing::Test {
+ protected:
+  ARoster() {
+    detector.count_silence(last);
+    for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {
+      detector.heard(index, last);
+      detector.heard_taking_part(index, last, true);
+    }
+  }
+
+  const Cycle last{100};
+  FailureDetector detector{0};
+};
+
+TEST_F(ARoster, CountsNoCycleTwiceWhenItsClockGoesBack) {
+  for (const int cycles : {1, 9, 2, 10, 3}) detector.count_silence(last + cycles);
+  EXPECT_EQ(detector.silent_cycles(1), 3);
+  detector.count_silence(last - 50);
+  EXPECT_EQ(detector.silent_cycles(1), 0);
+}
+
+TEST_F(ARoster, MissesAReplicaThatFellSilentWhileNoCycleWasDecided) {
+  for (int cycles = 1; cycles <= 20; ++cycles) {
+    detector.heard(1, last + cycles);
+    detector.count_silence(last + cycles);
+  }
+  EXPECT_EQ(detector.present(last, last + 21), (std::array{true, true, false}));
+}
+
+TEST_F(ARoster, MissesNobodyForTheTimeThatItSleptThrough) {
+  detector.count_silence(last + 20);
+  EXPECT_EQ(detector.present(last, last + 21), (std::array{true, true, true}));
+}
+
+}  // namespace
+}  // namespace tidal

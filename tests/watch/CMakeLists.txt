@@ -1,1 +1,0 @@
-tidal_tests(watch tidal_gateway_alarms tidal_gateway_history tidal_rig)

@@ -1,1 +1,0 @@
-tidal_tests(wire tidal_wire)
