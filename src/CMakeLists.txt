@@ -20,7 +20,7 @@ tidal_library(shell os/shell tidal_os tidal_unit)
 tidal_library(supervisor os/supervisor tidal_os tidal_record PkgConfig::sodium)
 tidal_library(roll_call os/roll_call tidal_supervisor)
 tidal_library(gateway_tls gateway/tls tidal_supervisor OpenSSL::Crypto)
-tidal_library(site apps/site tidal_roll_call tidal_config tidal_gateway_maintenance tidal_gateway_tls
+tidal_library(site apps/site tidal_roll_call tidal_config tidal_client tidal_gateway_tls
               nlohmann_json::nlohmann_json)
 tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/array.toml) # which `tidal init` fills in
 
@@ -47,9 +47,9 @@ tidal_library(gateway_server gateway/server tidal_gateway_api tidal_gateway_modb
 
 # ---- Its client ----
 
-tidal_library(gateway_client gateway/client tidal_gateway_json OpenSSL::SSL Threads::Threads)
-tidal_library(gateway_terminal gateway/terminal tidal_gateway_client tidal_supervisor)
-tidal_library(gateway_maintenance gateway/maintenance tidal_gateway_terminal tidal_supervisor)
+tidal_library(client client tidal_gateway_json tidal_site OpenSSL::SSL Threads::Threads)
+# GCC 12 mistakes the allocator of an Asio coroutine for a mismatch, if it inlines only half of it.
+target_compile_options(tidal_client PRIVATE -Wno-mismatched-new-delete)
 
 # ---- The lab ----
 
@@ -59,20 +59,19 @@ tidal_library(picture lab/picture tidal_check)
 tidal_embed(picture lab/picture/page.html lab/picture/page.js)
 tidal_library(law_trial lab/law tidal_os tidal_record)
 tidal_library(sim lab/sim tidal_scenario tidal_check)
-tidal_library(drill lab/drill tidal_scenario tidal_supervisor tidal_gateway_maintenance)
+tidal_library(drill lab/drill tidal_scenario tidal_supervisor tidal_client)
 
 # ---- The programs ----
 
-tidal_library(service apps/service tidal_roll_call tidal_config tidal_gateway_client tidal_gateway_tls)
 add_subdirectory(apps/cli)
 
-add_executable(tidal-controller apps/controller/main.cpp)
+add_executable(tidal-controller apps/controller.cpp)
 tidal_whole_program(tidal-controller shell os unit clock wire control schedule base)
 
-add_executable(tidal-gateway apps/gateway/main.cpp)
+add_executable(tidal-gateway apps/gateway.cpp)
 target_link_libraries(tidal-gateway PRIVATE tidal_gateway_server)
 
-add_executable(tidal-plant apps/plant/main.cpp)
+add_executable(tidal-plant apps/plant.cpp)
 target_link_libraries(tidal-plant PRIVATE tidal_shell)
 # Every symbol is resolved at start, not in the middle of some cycle.
 target_link_options(tidal-plant PRIVATE LINKER:-z,now,--as-needed)

@@ -13,7 +13,7 @@ tidal_tests(record tidal_record)
 tidal_tests(os tidal_supervisor tidal_shell)
 tidal_tests(site tidal_site)
 
-tidal_tests(gateway tidal_gateway_server tidal_gateway_terminal tidal_gateway_tls)
+tidal_tests(gateway tidal_gateway_server tidal_status_pages tidal_client tidal_gateway_tls)
 tidal_tests(watch tidal_gateway_alarms tidal_gateway_history tidal_rig)
 
 tidal_tests(scenario tidal_scenario)

@@ -7,8 +7,8 @@
 #include <future>
 #include <map>
 
+#include "client/client.hpp"
 #include "core/base/time.hpp"
-#include "gateway/client/access.hpp"
 
 namespace tidal::bench {
 

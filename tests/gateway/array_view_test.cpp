@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
 
+#include "apps/cli/status_pages.hpp"
 #include "gateway/core/array_view.hpp"
 #include "gateway/json/status.hpp"
 #include "gateway/scripted_array.hpp"
-#include "gateway/terminal/pages.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -109,8 +109,8 @@ TEST_F(TheView, TellsClientsOfStopsAndHolds) {
   run(200ms);
   EXPECT_EQ(view(0).condition, Condition::no_majority);
   EXPECT_EQ(held_version_from(detail()), version);
-  EXPECT_THAT(turbine_page(detail()), HasSubstr("--formation 900 --revision 8"));
-  EXPECT_THAT(turbine_page(detail()), HasSubstr("at hand: 77 kW"));
+  EXPECT_THAT(turbine_page(detail()), HasSubstr("--generation 900 --revision 8"));
+  EXPECT_THAT(turbine_page(detail()), HasSubstr("available: 77 kW"));
 }
 
 TEST_F(TheView, DoesNotGoBackWhenTwoReplicasFreezeAndTheThirdRestartsBlank) {

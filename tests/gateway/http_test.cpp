@@ -10,7 +10,7 @@
 #include <future>
 #include <thread>
 
-#include "gateway/client/client.hpp"
+#include "client/client.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/json/status.hpp"
 #include "gateway/server/http_server.hpp"

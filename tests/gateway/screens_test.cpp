@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "apps/cli/status_pages.hpp"
 #include "gateway/json/status.hpp"
 #include "gateway/metrics/survey_metrics.hpp"
 #include "gateway/modbus/register_map.hpp"
@@ -11,8 +12,6 @@
 #include "gateway/survey/cluster.hpp"
 #include "gateway/survey/fleet.hpp"
 #include "gateway/survey/frame.hpp"
-#include "gateway/terminal/cells.hpp"
-#include "gateway/terminal/pages.hpp"
 
 namespace tidal::gateway {
 namespace {

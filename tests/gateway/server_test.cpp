@@ -11,7 +11,7 @@
 #include <future>
 #include <thread>
 
-#include "gateway/client/client.hpp"
+#include "client/client.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
 #include "gateway/server/gateway_link.hpp"

@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 
+#include "apps/cli/status_pages.hpp"
 #include "gateway/api/api.hpp"
 #include "gateway/described.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/manual_loop.hpp"
 #include "gateway/scripted_array.hpp"
-#include "gateway/terminal/watch_pages.hpp"
 
 namespace tidal::gateway {
 namespace {

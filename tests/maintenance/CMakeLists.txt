@@ -1,4 +1,4 @@
-tidal_tests(maintenance tidal_gateway_maintenance tidal_gateway_server tidal_shell tidal_rig)
+tidal_tests(maintenance tidal_client tidal_gateway_server tidal_shell tidal_rig)
 
 add_test(NAME maintenance.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad
          COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/rehearse-small ${CMAKE_BINARY_DIR})

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "gateway/client/client.hpp"
+#include "client/client.hpp"
 #include "os/scratch_folder.hpp"
 
 namespace tidal {

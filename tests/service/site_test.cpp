@@ -12,12 +12,12 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/site/init.hpp"
+#include "client/client.hpp"
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/loopback.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
-#include "gateway/client/access.hpp"
 #include "os/roll_call/caller.hpp"
 #include "os/roll_call/responder.hpp"
 #include "os/supervisor/keyrings.hpp"

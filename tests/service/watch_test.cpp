@@ -107,7 +107,7 @@ TEST_F(Watching, AStopIsAlarmedRecordedAndKeptThroughARestart) {
   EXPECT_THAT(tidal({"alarms", "shelve", alarm["id"]}), HasSubstr("shelved by"));
   EXPECT_THAT(tidal({"alarms", "ack", alarm["id"]}), HasSubstr("acknowledged by"));
   EXPECT_THAT(tidal({"alarms", "--search", "safe_stop-1-"}), testing::Not(HasSubstr(stop)));
-  EXPECT_THAT(tidal({"status", "--cluster"}), HasSubstr("gateway 1: in touch"));
+  EXPECT_THAT(tidal({"status", "--cluster"}), HasSubstr("gateway 1: reachable"));
 
   signal_gateway(0, SIGKILL);
   ASSERT_TRUE(eventually(is_recorded));

@@ -1,4 +1,9 @@
+# The tests compare these pages with what the gateway's other interfaces show.
+add_library(tidal_status_pages STATIC status_pages.cpp)
+target_link_libraries(tidal_status_pages PUBLIC tidal_gateway_json)
+
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX status_pages)
 
 # CLI11 takes far longer to compile than any command does, so the commands are compiled as one file,
 # and their private names must differ. The twin is never built: it shows clang-tidy each file alone.
@@ -16,7 +21,6 @@ add_dependencies(tidal tidal_commit)
 
 foreach(target tidal tidal_cli_for_lint)
   target_compile_definitions(${target} PRIVATE TIDAL_VERSION="${PROJECT_VERSION}")
-  target_link_libraries(${target} PRIVATE CLI11::CLI11 tidal_check tidal_config tidal_drill
-                        tidal_gateway_maintenance tidal_gateway_terminal tidal_picture tidal_service
-                        tidal_law_trial tidal_sim tidal_site)
+  target_link_libraries(${target} PRIVATE CLI11::CLI11 tidal_client tidal_status_pages
+                        tidal_drill tidal_picture tidal_law_trial tidal_sim)
 endforeach()

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <future>
 
+#include "client/client.hpp"
 #include "config/config.hpp"
 #include "core/schedule/address.hpp"
 #include "core/schedule/plan.hpp"
-#include "gateway/client/client.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/secrets.hpp"

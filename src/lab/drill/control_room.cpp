@@ -63,14 +63,16 @@ void ControlRoom::restart(TurbineId turbine) {
            .change = {.release_stop = gateway::the_latched_stop}});
 }
 
-void ControlRoom::reform(TurbineId turbine) { clients_[turbine % clients_.size()].reform(turbine); }
+void ControlRoom::reform(TurbineId turbine) {
+  clients_[turbine % clients_.size()].start_force_cold_start(turbine);
+}
 
 void ControlRoom::set_drained(HostId host, bool drained) {
-  clients_[host % clients_.size()].set_drained(host, drained, [](const gateway::Reply&) {});
+  clients_[host % clients_.size()].start_set_drained(host, drained);
 }
 
 void ControlRoom::hand_back(HostId host) {
-  clients_[host % clients_.size()].move_places(host, [](const gateway::Reply&) {});
+  clients_[host % clients_.size()].start_move_replicas(host);
 }
 
 void ControlRoom::serve_only(std::vector<TurbineId> turbines) {
@@ -79,15 +81,11 @@ void ControlRoom::serve_only(std::vector<TurbineId> turbines) {
 }
 
 void ControlRoom::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
-  clients_.front().reconfigure(gateway::law_switch_path,
-                               to_json(gateway::LawSwitch{turbines, std::string{law}}),
-                               [](const gateway::Reply&) {});
+  clients_.front().start_reconfigure(gateway::law_switch_path,
+                                     to_json(gateway::LawSwitch{turbines, std::string{law}}));
 }
 
-void ControlRoom::raise_format() {
-  clients_.front().reconfigure(gateway::format_path, gateway::format_order(newest_format),
-                               [](const gateway::Reply&) {});
-}
+void ControlRoom::raise_format() { clients_.front().start_raise_format(newest_format); }
 
 Views ControlRoom::finish() {
   watcher_ = {};

@@ -7,7 +7,7 @@
 #include <mutex>
 #include <thread>
 
-#include "gateway/client/client.hpp"
+#include "client/client.hpp"
 #include "lab/drill/acknowledgements.hpp"
 #include "lab/drill/logbook.hpp"
 #include "lab/scenario/auto_restart.hpp"

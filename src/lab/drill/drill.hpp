@@ -6,7 +6,7 @@
 #include <functional>
 #include <string_view>
 
-#include "gateway/client/access.hpp"
+#include "client/client.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "os/supervisor/launch.hpp"
 

@@ -1,8 +1,8 @@
 #include "lab/drill/stage_runner.hpp"
 
+#include "client/maintenance.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
-#include "gateway/maintenance/engineer.hpp"
 #include "os/true_clock.hpp"
 
 namespace tidal::lab {
@@ -81,7 +81,7 @@ void StageRunner::begin_stage() {
 
 // Says whether all have moved.
 bool StageRunner::move_seats() {
-  return gateway::units_yet_to_move(client_.move_places(std::nullopt), plan_in_force()) == 0;
+  return gateway::units_yet_to_move(client_.move_replicas(std::nullopt), plan_in_force()) == 0;
 }
 
 bool StageRunner::are_all_served() {

@@ -1,0 +1,287 @@
+// `tidal backup` and `tidal restore` copy what cannot be made again out of a running array, and
+// back into one: each turbine's saved setpoints and parameters, the accounts, and the audit trail.
+//
+// A backup is lines of JSON, of which the last is a hash of the others. Setpoints are restored like
+// any other change, so they are saved, audited and get new revisions. A ledger's entries are
+// restored as if they came from another gateway, so no later entry is undone.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "apps/cli/commands.hpp"
+#include "apps/cli/gateway_flags.hpp"
+#include "core/base/hash.hpp"
+#include "gateway/json/requests.hpp"
+#include "gateway/json/results.hpp"
+#include "gateway/json/status.hpp"
+#include "gateway/json/values.hpp"
+#include "gateway/ledger/rows.hpp"
+#include "os/supervisor/secrets.hpp"
+
+namespace tidal {
+namespace {
+
+using Json = nlohmann::json;
+using LineSink = std::function<void(const Json&)>;
+
+constexpr Duration backup_retry_period = 100ms;
+constexpr int backup_retries = 100;
+
+Hash chained_hash(Hash before, std::string_view line) {
+  return hash_of(std::array{before, hash_bytes(std::as_bytes(std::span{line}))});
+}
+
+std::string backup_trailer(Hash hash) {
+  return fmt::format(R"({{"backup":1,"hash":"{:016x}"}})", static_cast<std::uint64_t>(hash));
+}
+
+// `file` is replaced only once `fill` has given every line and all are synced. Only its owner can
+// read it.
+void write_backup(const std::filesystem::path& file,
+                  const std::function<void(const LineSink&)>& fill) {
+  os::PrivateDraft draft{file};
+  Hash hash{};
+  fill([&](const Json& json) {
+    const std::string line = json.dump();
+    hash = chained_hash(hash, line);
+    draft.write(line + '\n');
+  });
+  draft.write(backup_trailer(hash) + '\n');
+  draft.commit();
+}
+
+// Gives `take` no line unless the hash of all is right.
+void read_backup(const std::filesystem::path& file, const LineSink& take) {
+  std::ifstream stream{file};
+  if (!stream) os::fail_to("read " + file.string(), "name a file that `tidal backup` wrote");
+  std::size_t lines = 0;
+  std::string line;
+  for (Hash hash{}; std::getline(stream, line) && line != backup_trailer(hash); ++lines) {
+    hash = chained_hash(hash, line);
+  }
+  if (!stream) {
+    throw InputError(file.string() + " is damaged, cut short or no backup; nothing was restored");
+  }
+  for (stream.seekg(0); lines > 0 && std::getline(stream, line); --lines) {
+    take(Json::parse(line));
+  }
+}
+
+struct BackupCounts {
+  std::size_t turbines = 0;
+  std::set<TurbineId> left_out;
+  std::size_t entries = 0;
+
+  void count(const gateway::Stretch& stretch) {
+    entries += stretch.rows.size();
+    if (::isatty(STDERR_FILENO) == 1) fmt::print(stderr, "{} entries\r", entries);
+  }
+
+  [[nodiscard]] bool print(std::string_view verb, bool json) const {
+    if (json) {
+      fmt::print("{}\n",
+                 Json{{"turbines", turbines}, {"left_out", left_out}, {"entries", entries}}.dump());
+    } else {
+      fmt::print(
+          "{} the setpoints of {} turbines, and {} entries of accounts and the audit trail.\n",
+          verb, turbines, entries);
+      if (!left_out.empty()) {
+        fmt::print("Left out: turbines {}. See `tidal status`, and try again.\n",
+                   fmt::join(left_out, ", "));
+      }
+    }
+    return left_out.empty();
+  }
+};
+
+// Retries for a gateway whose disk is busy, or that is catching up.
+Json send_with_retries(gateway::Client& client, const std::string& method, const std::string& path,
+                       const std::string& body = {}) {
+  for (int retries = 0;; ++retries, std::this_thread::sleep_for(backup_retry_period)) {
+    gateway::Reply reply = client.send(method, path, body);
+    const gateway::HttpStatus status{reply.status};
+    const bool is_temporary = status == gateway::HttpStatus::too_many_requests ||
+                              status == gateway::HttpStatus::service_unavailable;
+    if (is_temporary && retries < backup_retries) continue;
+    return Json::parse(body_of(std::move(reply)));
+  }
+}
+
+std::string ledger_path(std::string_view name) { return fmt::format("/api/v1/ledgers/{}", name); }
+
+// For each turbine {"setpoints": ..., "parameters": ...}, or null if they are not known. A
+// retired turbine has an empty object.
+Json values_in_force(gateway::Client& client) {
+  const Json status = send_with_retries(client, "GET", gateway::status_path).at("turbines");
+  const Json parameters = send_with_retries(client, "GET", "/api/v1/parameters").at("turbines");
+  Json all;
+  for (std::size_t turbine = 0; turbine < status.size(); ++turbine) {
+    const Json& shown = status[turbine];
+    Json& values = all[turbine];
+    if (shown.value("state", "") == "retired") values = Json::object();
+    // A blocked unit shows what is on some disk, which may be older than what was saved.
+    const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold");
+    if (!is_known || !parameters.at(turbine).contains("parameters")) continue;
+    values["parameters"]["parameters"] = parameters[turbine]["parameters"];
+    for (const char* field : {"power_limit_w", "speed_limit_urad_s", "run"}) {
+      values["setpoints"][field] = shown.at(field);
+    }
+  }
+  return all;
+}
+
+// Turbines that need the same change get it together.
+void restore_values(gateway::Client& client, const Json& wanted, BackupCounts& counts) {
+  const Json present = values_in_force(client);
+  if (present.size() < wanted.size()) {
+    throw InputError(fmt::format("the backup is of {} turbines, and this array has {}",
+                                 wanted.size(), present.size()));
+  }
+  std::map<Json, std::vector<TurbineId>> by_change;
+  for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(wanted.size()); ++turbine) {
+    if (present[turbine] == Json::object()) continue;
+    if (wanted[turbine].is_null()) counts.left_out.insert(turbine);
+    for (const auto& part : wanted[turbine].items()) {
+      if (present[turbine].is_null() || present[turbine].at(part.key()) != part.value()) {
+        by_change[part.value()].push_back(turbine);
+      }
+    }
+  }
+  const Ratings ratings =
+      gateway::summary_from(send_with_retries(client, "GET", gateway::summary_path).dump())
+          .value_or(gateway::Summary{})
+          .ratings;
+  std::vector<gateway::Submission> submissions;  // all are parsed first, since one may be refused
+  for (const auto& [values, turbines] : by_change) {
+    Json body = values;
+    body["turbines"] = turbines;
+    const gateway::TurbineNumbers numbers{static_cast<TurbineId>(wanted.size())};
+    submissions.push_back(values.contains("parameters")
+                              ? gateway::parse_parameters(body.dump(), numbers)
+                              : gateway::parse_setpoints(body.dump(), numbers, ratings));
+  }
+  for (const gateway::Submission& submission : submissions) {
+    for (const gateway::TurbineResult& one : client.submit(submission).turbines) {
+      if (one.outcome != RequestOutcome::saved) counts.left_out.insert(one.turbine);
+    }
+  }
+  counts.turbines = wanted.size() - counts.left_out.size();
+}
+
+void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& put,
+                 BackupCounts& counts) {
+  const gateway::Watermarks marks = send_with_retries(client, "GET", ledger_path(ledger));
+  for (const auto& [life, last] : marks.by_life) {
+    for (std::int64_t after = 0; after < last;) {
+      const gateway::Stretch stretch = send_with_retries(
+          client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), life, after));
+      if (stretch.through <= after) throw std::runtime_error("a gateway was lost; try again");
+      put({{"ledger", ledger}, {"stretch", stretch}});
+      counts.count(stretch);
+      after = stretch.through;
+    }
+  }
+}
+
+void wait_until_on_disk(gateway::Client& client, const std::string& ledger,
+                        const gateway::Watermarks& marks) {
+  for (int retries = 0; !send_with_retries(client, "GET", ledger_path(ledger))
+                             .get<gateway::Watermarks>()
+                             .cover(marks);) {
+    if (++retries > backup_retries)
+      throw std::runtime_error("the gateway's disk has not taken them");
+    std::this_thread::sleep_for(backup_retry_period);
+  }
+}
+
+struct BackupFlags {
+  GatewayFlags gateway;
+  std::string file;
+  bool setpoints = false;  // the parts to restore
+  bool ledgers = false;
+};
+
+// Both return false if a turbine was left out.
+bool back_up(const BackupFlags& flags) {
+  gateway::Client client = flags.gateway.connect();
+  std::filesystem::path file = flags.file;
+  BackupCounts counts;
+  const Json values = values_in_force(client);
+  for (TurbineId turbine = 0; turbine < static_cast<TurbineId>(values.size()); ++turbine) {
+    if (values[turbine].is_null()) counts.left_out.insert(turbine);
+  }
+  counts.turbines = values.size() - counts.left_out.size();
+
+  // The earlier backup may be the last copy of the very setpoints that are left out.
+  if (!counts.left_out.empty() && exists(file)) {
+    fmt::print(stderr, "Keeping {0}, and writing {0}.partial instead.\n", file.string());
+    file += ".partial";
+  }
+  write_backup(file, [&](const LineSink& put) {
+    put({{"turbines", values}});
+    for (const char* ledger : {"accounts", "audit"}) {
+      copy_ledger(client, ledger, put, counts);
+    }
+  });
+  return counts.print("Backed up", flags.gateway.json());
+}
+
+bool restore(const BackupFlags& flags) {
+  gateway::Client client = flags.gateway.connect();
+  BackupCounts counts;
+  std::map<std::string, gateway::Watermarks> restored;
+  read_backup(flags.file, [&](const Json& line) {
+    if (flags.setpoints && line.contains("turbines")) {
+      restore_values(client, line["turbines"], counts);
+    } else if (flags.ledgers && line.contains("ledger")) {
+      const std::string ledger = line["ledger"];
+      const gateway::Stretch stretch = line.at("stretch");
+      send_with_retries(client, "POST", ledger_path(ledger), line["stretch"].dump());
+      restored[ledger].extend(stretch);
+      counts.count(stretch);
+    }
+  });
+  for (const auto& [ledger, marks] : restored) wait_until_on_disk(client, ledger, marks);
+  return counts.print("Restored", flags.gateway.json());
+}
+
+void add_backup_command(CLI::App& app) {
+  const auto flags = std::make_shared<BackupFlags>();
+  CLI::App* command = app.add_subcommand(
+      "backup", "Copy setpoints, parameters, accounts and the audit trail out of a running array");
+  command->add_option("file", flags->file, "To write; keep it as secret as a password")->required();
+  flags->gateway.add_to(*command);
+  command->footer(
+      "Example: tidal backup tidal.backup\n\n"
+      "Needs the site token. Exits with 1 if a turbine's setpoints are not known just now.");
+  command->callback([flags] { fail_unless(back_up(*flags)); });
+}
+
+void add_restore_command(CLI::App& app) {
+  const auto flags = std::make_shared<BackupFlags>();
+  CLI::App* command = app.add_subcommand("restore", "Put a backup into a running array");
+  command->add_option("file", flags->file, "As `tidal backup` wrote it")->required();
+  auto* parts = command->add_option_group("Parts")->require_option(1, 2);
+  parts->add_flag("--setpoints", flags->setpoints,
+                  "Set setpoints and parameters as they were; this may start or stop turbines");
+  parts->add_flag("--ledgers", flags->ledgers,
+                  "Add the accounts, tokens and audit entries that the gateways lack");
+  flags->gateway.add_to(*command);
+  command->footer(
+      "Example: tidal restore tidal.backup --setpoints\n\n"
+      "Safe to repeat. Exits with 1 if a turbine's setpoints were not saved.");
+  command->callback([flags] { fail_unless(restore(*flags)); });
+}
+
+}  // namespace
+
+void add_backup_commands(CLI::App& app) {
+  add_backup_command(app);
+  add_restore_command(app);
+}
+
+}  // namespace tidal

@@ -1,0 +1,60 @@
+// What every command that calls a gateway needs: which gateways to ask, with whose token, and
+// whether to print the answer as it came or as a page of text.
+//
+// Whatever here makes a call throws as `gateway::body_of` does.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
+
+#include "client/client.hpp"
+
+namespace tidal {
+
+// Turns a gateway's JSON into text for a terminal.
+using TextPage = std::string (*)(std::string_view json);
+
+// For one segment of a path, or one value of a query.
+std::string percent_encoded(std::string_view text);
+
+// Where `tidal login` keeps its session. While that file exists, commands for the same gateways
+// are given in the name of the person who logged in.
+std::filesystem::path session_file();
+std::optional<gateway::Access> saved_session();
+
+class GatewayFlags {
+ public:
+  void add_to(CLI::App& command);
+
+  [[nodiscard]] gateway::Access addresses() const;  // which may lack a token
+  [[nodiscard]] gateway::Access access() const;
+  [[nodiscard]] gateway::Client connect() const { return gateway::Client{access()}; }
+  [[nodiscard]] bool json() const { return json_; }
+
+  // The body as it is with --json, and otherwise as `page` shows it.
+  [[nodiscard]] std::string render(const std::string& body, TextPage page) const;
+  void print(gateway::Reply reply, TextPage page) const;
+  void get_and_print(const std::string& path, TextPage page) const;
+
+ private:
+  std::string dir_;
+  std::vector<std::string> gateways_;
+  std::string token_file_;
+  std::string authority_;
+  bool json_ = false;
+};
+
+// Those flags, and which turbines an order is for.
+struct OrderFlags : GatewayFlags {
+  enum class NoTurbine : std::uint8_t { is_an_error, means_all };
+
+  std::vector<TurbineId> named_turbines;  // none means all
+
+  void add_with_turbines_to(CLI::App& command, NoTurbine no_turbine);
+
+  // Those that were named, or else all in service. Throws InputError if one does not exist.
+  [[nodiscard]] std::vector<TurbineId> turbines(gateway::Client& client) const;
+};
+
+}  // namespace tidal

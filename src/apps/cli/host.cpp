@@ -1,0 +1,189 @@
+// `tidal host` runs one machine's share of a site around the clock, usually under systemd. It takes
+// a new config and keyring on SIGHUP.
+#include <fmt/format.h>
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "apps/cli/commands.hpp"
+#include "apps/cli/service.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/stage.hpp"
+#include "os/roll_call/caller.hpp"
+#include "os/roll_call/responder.hpp"
+#include "os/service_manager.hpp"
+#include "os/supervisor/keyrings.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "os/supervisor/supervisor.hpp"
+#include "os/termination.hpp"
+#include "os/true_clock.hpp"
+#include "record/run_info.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr Duration probe_span = 1s;
+constexpr Duration key_probe_span = 200ms;
+
+struct ShareOptions {
+  std::filesystem::path config;
+  os::Share share;
+  bool require_real_time = false;
+};
+
+// A site's machines have real clocks that differ. Only nodes that share one need simulated errors.
+bool shares_one_clock(const Schedule& schedule) {
+  return schedule.units.front().turbine_address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+os::Launch launch_for(const ShareOptions& options, const SiteConfig& site) {
+  if (options.require_real_time && !os::may_run_in_real_time()) {
+    throw InputError(
+        fmt::format("this user has no right to real-time priority; {}", os::how_to_get_real_time));
+  }
+  os::Launch launch = service_launch(site, options.share);
+  if (shares_one_clock(launch.schedule)) launch.crystal_of = random_clock_errors(site.array.timing);
+  launch.keyring = os::read_keyring(site.files.keyring, launch.share, launch.schedule);
+  if (!launch.share.gateways.empty()) launch.token = os::read_secret(site.files.gateway_token);
+  launch.certificate = site.files.certificate;
+  launch.data = site.files.data;
+  launch.run = site.files.data;
+  return launch;
+}
+
+class RunningShare {
+ public:
+  explicit RunningShare(const ShareOptions& options)
+      : config_file_(options.config),
+        config_text_(read_text_file(config_file_)),
+        launch_(launch_for(options, parse_config(config_text_, config_file_))) {
+    publish();
+  }
+
+  // Returns true after SIGINT or SIGTERM, and false if a process would not start and has said why.
+  // Throws std::runtime_error if the peers have other keys or another schedule, but never once they
+  // have agreed with this machine.
+  //
+  // The processes start before the peers have answered the probe. With the wrong keys or schedule
+  // they can do no harm, because the peers drop all that they send.
+  bool run() {
+    for (bool announced = false; !os::termination_requested();) {
+      if (peers_agree_) {
+        os::sleep_until(os::true_now() + service_poll_period);
+      } else {
+        check_peers();
+      }
+      if (supervisor_.any_refused_to_start()) return false;
+      if (!std::exchange(announced, true)) {
+        const std::size_t count = supervisor_.processes().size();
+        log_line(fmt::format("Running {} process{}{}.", count, count == 1 ? "" : "es",
+                             has_spare() ? ", and standing by as a spare" : ""));
+        os::notify_service_manager("READY=1");
+      }
+      if (os::take_reload_request()) reload();
+    }
+    return true;
+  }
+
+ private:
+  [[nodiscard]] bool has_spare() const {
+    return std::ranges::any_of(launch_.share.hosts,
+                               [&](HostId host) { return launch_.schedule.is_spare(host); });
+  }
+
+  void check_peers() {
+    const auto results =
+        os::call_roll(launch_.schedule, launch_.share, launch_.keyring, probe_span);
+    const os::Belonging verdict = os::judge_belonging(results);
+    const std::string mismatch = os::describe_dissent(results);
+    if (verdict == os::Belonging::stranger) throw std::runtime_error(mismatch);
+    if (!mismatch.empty() && !std::exchange(has_logged_mismatch_, true)) {
+      log_line(fmt::format("Carrying on, though {}.", mismatch));
+    }
+    peers_agree_ = verdict == os::Belonging::belongs || results.empty();
+  }
+
+  void reload() {
+    std::string text = config_text_;
+    try {
+      text = read_text_file(config_file_);
+      const SiteConfig site = parse_config(text, config_file_);
+      require_successor(launch_.schedule.config, site.array);
+      Schedule schedule = plan(site.array);
+      Keyring keyring = os::read_keyring(site.files.keyring, launch_.share, schedule);
+      if (!os::is_within_one_step(launch_.keyring, keyring)) {
+        throw InputError(site.files.keyring.string() +
+                         " skips a step of a rotation, or is another site's");
+      }
+      require_peers_to_understand(schedule, keyring);
+      supervisor_.reload(schedule, launch_.share, keyring);
+      const bool is_new_plan = schedule.fingerprint != launch_.schedule.fingerprint;
+      config_text_ = std::move(text);
+      launch_.schedule = std::move(schedule);
+      launch_.keyring = std::move(keyring);
+      publish();
+      log_line(is_new_plan ? "The new plan is in force." : "The new keyring is in force.");
+    } catch (const InputError& error) {
+      log_line(fmt::format("Keeping the old {}: {}",
+                           text == config_text_ ? "keyring" : "config and keyring", error.what()));
+    }
+  }
+
+  // Peers are probed at the new config's addresses, so a replaced machine cannot block the change.
+  void require_peers_to_understand(const Schedule& schedule, const Keyring& keyring) const {
+    const std::string behind = os::who_takes(
+        os::Stance::other_keys, os::call_roll(schedule, launch_.share, keyring, key_probe_span));
+    if (behind.empty()) return;
+    throw InputError(behind + " would not understand the new keyring; finish the last step there");
+  }
+
+  // Answers probes with the plan and keys in force, and writes a copy of both. A signal has no
+  // reply, so deploy/reload looks at that copy to learn whether the new files were taken.
+  void publish() {
+    responder_.emplace(launch_.schedule, launch_.share, launch_.keyring);
+    try {
+      if (const char* folder = ::secure_getenv("RUNTIME_DIRECTORY")) {
+        os::write_keyring(std::filesystem::path{folder} / "keyring", launch_.keyring);
+        os::write_private_file(std::filesystem::path{folder} / site_config_name, config_text_);
+      }
+      write_run_info(launch_.run, describe_run("tidal host", RunKind::site, launch_.schedule));
+    } catch (const InputError& error) {
+      log_line(error.what());  // a full disk must stop no turbine
+    }
+  }
+
+  std::filesystem::path config_file_;
+  std::string config_text_;
+  os::Launch launch_;
+  os::Supervisor supervisor_{launch_};
+  std::optional<os::Responder> responder_;
+  bool peers_agree_ = false;
+  bool has_logged_mismatch_ = false;
+};
+
+}  // namespace
+
+void add_host_command(CLI::App& app) {
+  auto options = std::make_shared<ShareOptions>();
+  auto* command = app.add_subcommand("host", "Run this machine's share of a site, until Ctrl-C");
+  command->add_option("--config", options->config, "The array's TOML file")->required();
+  command->add_flag("--require-real-time", options->require_real_time,
+                    "Refuse to start without the right to real-time priority");
+  auto* parts = command->add_option_group("Share", "By position in the config, counting from 0");
+  parts->add_option("--host", options->share.hosts, "The controllers of these hosts");
+  parts->add_option("--plant", options->share.plants, "These plant simulators");
+  parts->add_option("--gateway", options->share.gateways, "These gateways");
+  parts->require_option();
+  command->footer(
+      "Example: tidal host --config /etc/tidal/array.toml --host 7\n\n"
+      "SIGHUP makes it read its keyring again. Exits with 1 if its peers have other keys or\n"
+      "another schedule, and with 2 for a fault in its own files or rights.");
+  command->callback([options] {
+    os::catch_termination();
+    os::catch_reload();
+    if (!RunningShare{*options}.run()) throw CLI::RuntimeError(2);
+  });
+}
+
+}  // namespace tidal

@@ -1,0 +1,201 @@
+// `tidal law` lists the control laws, tests one on the simulated rotor, and rolls one out.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <thread>
+
+#include "apps/cli/commands.hpp"
+#include "apps/cli/gateway_flags.hpp"
+#include "client/upgrade.hpp"
+#include "config/config.hpp"
+#include "gateway/json/laws.hpp"
+#include "gateway/json/problem.hpp"
+#include "lab/law/trial_pages.hpp"
+#include "os/law_guard.hpp"
+#include "os/supervisor/launch.hpp"
+#include "record/run_info.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr std::size_t batch_growth = 8;
+constexpr std::size_t largest_batch = 400;
+constexpr std::int64_t watch_cycles = 100;
+
+// Like "0-6, 8-399".
+std::string as_ranges(std::span<const TurbineId> turbines) {
+  std::vector<std::string> ranges;
+  for (std::size_t first = 0, last = 0; first < turbines.size(); first = ++last) {
+    while (last + 1 < turbines.size() && turbines[last + 1] == turbines[last] + 1) ++last;
+    ranges.push_back(first == last ? fmt::to_string(turbines[first])
+                                   : fmt::format("{}-{}", turbines[first], turbines[last]));
+  }
+  return ranges.empty() ? "none" : fmt::to_string(fmt::join(ranges, ", "));
+}
+
+gateway::LawFacts find_law(const gateway::LawsInService& service, const std::string& law) {
+  const auto found = std::ranges::find(service.laws, law, &gateway::LawFacts::name);
+  if (found != service.laws.end()) return *found;
+  throw InputError(fmt::format("the array has no control law \"{}\"; see `tidal law list`", law));
+}
+
+// Returns what went wrong, if anything.
+std::optional<std::string> switch_batch(gateway::Client& client, const gateway::LawSwitch& batch,
+                                        Duration cycle) {
+  gateway::Reply reply = client.reconfigure(gateway::law_switch_path, to_json(batch));
+  if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::conflict)
+    return gateway::detail_of(reply.body);
+  fmt::print(stderr, "{}\n", gateway::detail_of(body_of(std::move(reply))));
+  std::this_thread::sleep_for(cycle * watch_cycles);
+  std::vector<TurbineId> faulty =
+      find_law(gateway::laws_from(body_of(client.get(gateway::laws_path))), batch.law).faulty;
+  if (faulty.empty()) return std::nullopt;
+  return fmt::format("{} is faulty, and has stopped turbine {}; switch back, then `tidal restart`",
+                     batch.law, as_ranges(faulty));
+}
+
+std::string laws_page(std::string_view laws_json) {
+  constexpr std::string_view row = "{:<20}  {:<16}  {:>16}  {}\n";
+  const gateway::LawsInService service = gateway::laws_from(laws_json);
+  std::string page = fmt::format(row, "law", "fingerprint", "held by replicas", "run by turbines");
+  for (const gateway::LawFacts& law : service.laws) {
+    page += fmt::format(row, law.name, law.fingerprint,
+                        fmt::format("{} of {}", law.held_by, service.turbines * replicas_per_unit),
+                        as_ranges(law.running) +
+                            (law.faulty.empty() ? "" : "; faulty at " + as_ranges(law.faulty)));
+  }
+  return page;
+}
+
+// Switches one turbine, then ever larger batches, and watches each batch for a moment. It stops at
+// the first batch in which a unit does not switch or finds the law faulty. Turbines that run the
+// law already are skipped, so an interrupted rollout is simply run again.
+bool roll_out_law(gateway::Client& client, const std::string& law, const OrderFlags& flags) {
+  const gateway::LawsInService service =
+      gateway::laws_from(body_of(client.get(gateway::laws_path)));
+  const gateway::LawFacts before = find_law(service, law);
+  std::vector<TurbineId> left = flags.turbines(client);
+  std::erase_if(
+      left, [&](TurbineId turbine) { return std::ranges::binary_search(before.running, turbine); });
+
+  std::optional<std::string> failure;
+  for (std::size_t size = 1; !left.empty() && !failure;
+       size = std::min(size * batch_growth, largest_batch)) {
+    const auto end = left.begin() + static_cast<std::ptrdiff_t>(std::min(size, left.size()));
+    failure = switch_batch(client, {{left.begin(), end}, law}, service.timing.cycle);
+    left.erase(left.begin(), end);
+  }
+  flags.print(client.get(gateway::laws_path), laws_page);
+  if (failure) fmt::print(stderr, "the rollout has stopped: {}\n", *failure);
+  return !failure;
+}
+
+// A law whose results depend on its process, for example on an address, looks deterministic within
+// one process. So its fingerprint here is also compared with the one in tidal-controller.
+lab::LawTrial try_here_and_in_a_controller(const InstalledLaw& law, const InstalledLaw& in_service,
+                                           const Timing& timing, const Ratings& ratings) {
+  lab::LawTrial trial = lab::try_law(law, in_service, timing, ratings);
+  const gateway::BuildFacts controller = gateway::target_build_in(os::own_folder(), {}).controller;
+  if (!trial.refusal && !controller.laws.contains(gateway::text_of(law.fingerprint))) {
+    trial.refusal = "it is not deterministic: it gives other results in tidal-controller than here";
+  }
+  return trial;
+}
+
+// Under the array's own timing and ratings, beside the law that most of its turbines run.
+lab::LawTrial try_for_array(const std::string& name, gateway::Client& client) {
+  const auto service = gateway::laws_from(gateway::body_of(client.get(gateway::laws_path)));
+  return try_here_and_in_a_controller(os::installed_law(name),
+                                      os::installed_law(service.most_used().name), service.timing,
+                                      service.ratings);
+}
+
+void add_law_list(CLI::App& command) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  flags->add_to(command);
+  CLI::Option* local =
+      command.add_flag("--build")->description("List this build's laws, without asking an array");
+  command.callback([flags, local] {
+    if (local->count() == 0) return flags->get_and_print(gateway::laws_path, laws_page);
+    for (const InstalledLaw& law : os::installed_laws()) {
+      fmt::print("{:<20}  {}\n", law.name, gateway::text_of(law.fingerprint));
+    }
+  });
+}
+
+void add_law_test(CLI::App& command) {
+  struct LawTestFlags {
+    std::string law;
+    std::string against{linked_laws().front().name};
+    std::optional<std::string> config;
+    std::string out = "law-test.html";
+    GatewayFlags gateway;
+  };
+  const auto flags = std::make_shared<LawTestFlags>();
+  command.add_option("law", flags->law, "As in `tidal law list`")->type_name("NAME")->required();
+  command.add_option("--out", flags->out, "Where the plots go")
+      ->type_name("FILE")
+      ->capture_default_str();
+  flags->gateway.add_to(command);
+  command.remove_option(command.get_option("--json"));
+  const auto offline = [](CLI::Option* option) { return option->excludes("--dir", "--gateway"); };
+  offline(command.add_option("--against", flags->against, "The law in service")
+              ->type_name("NAME")
+              ->capture_default_str());
+  offline(command.add_option("--config", flags->config, "The site's timing and ratings")
+              ->type_name("FILE"));
+  command.callback([flags, &command] {
+    lab::LawTrial trial;
+    if (command.count("--dir") + command.count("--gateway") > 0) {
+      gateway::Client client = flags->gateway.connect();
+      trial = try_for_array(flags->law, client);
+    } else {
+      const ArrayConfig site = flags->config ? read_config(*flags->config).array : ArrayConfig{};
+      trial = try_here_and_in_a_controller(os::installed_law(flags->law),
+                                           os::installed_law(flags->against), site.timing,
+                                           site.ratings);
+    }
+    write_text(flags->out, lab::trial_html(trial));
+    fmt::print("{}The plots are in {}.\n", lab::trial_table(trial), flags->out);
+    fail_unless(!trial.refusal);
+  });
+}
+
+void add_law_rollout(CLI::App& command) {
+  struct LawRolloutFlags {
+    std::string law;
+    bool untested = false;
+    OrderFlags order;
+  };
+  const auto flags = std::make_shared<LawRolloutFlags>();
+  command.add_option("law", flags->law, "As in `tidal law list`")->type_name("NAME")->required();
+  command.add_flag("--untested", flags->untested, "Do not run `tidal law test` on it first");
+  flags->order.add_with_turbines_to(command, OrderFlags::NoTurbine::is_an_error);
+  command.callback([flags] {
+    gateway::Client client = flags->order.connect();
+    if (!flags->untested) {
+      const lab::LawTrial trial = try_for_array(flags->law, client);
+      if (trial.refusal) fmt::print(stderr, "{} is refused: {}\n", flags->law, *trial.refusal);
+      fail_unless(!trial.refusal);
+    }
+    fail_unless(roll_out_law(client, flags->law, flags->order));
+  });
+}
+
+}  // namespace
+
+void add_law_command(CLI::App& app) {
+  CLI::App* law = app.add_subcommand("law", "List, test and roll out control laws");
+  law->footer("Example: tidal law rollout storm_control --turbine 7")->require_subcommand(1);
+  add_law_list(*law->add_subcommand("list", "Show each law, and which turbines run it")
+                    ->footer("Example: tidal law list"));
+  add_law_test(
+      *law->add_subcommand("test", "Try a law on the simulated rotor, beside the one in service")
+           ->footer("Example: tidal law test storm_control --dir run\n\n"
+                    "It asks an array only if one is named. Exits with 1 if the law is refused."));
+  add_law_rollout(
+      *law->add_subcommand("rollout", "Switch running turbines to a law, or back, as an engineer")
+           ->footer("Example: tidal law rollout storm_control --all"));
+}
+
+}  // namespace tidal

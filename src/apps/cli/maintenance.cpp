@@ -1,0 +1,279 @@
+// The commands with which an engineer changes a running array's machines and builds: hosts, drain,
+// wait, undrain, hand-back, upgrade, raise-format, grow and retire.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "apps/cli/commands.hpp"
+#include "apps/cli/gateway_flags.hpp"
+#include "client/stage_rollout.hpp"
+#include "client/upgrade.hpp"
+#include "config/config.hpp"
+#include "core/schedule/plan.hpp"
+#include "gateway/json/reconfigurations.hpp"
+#include "os/supervisor/launch.hpp"
+#include "os/this_build.hpp"
+
+namespace tidal {
+namespace {
+
+std::string_view service_of(const gateway::HostFacts& host) {
+  if (host.replicas == 0) return host.lost ? "lost" : "no replicas";
+  if (host.drained == 0) return "in service";
+  return host.drained == host.replicas ? "drained" : "partly drained";
+}
+
+std::string hosts_page(const gateway::Fleet& fleet) {
+  constexpr std::string_view row = "{:>4}  {:<14}  {:>8}  {:>12}  {:>7}  {:>7}  {}{}\n";
+  std::string page =
+      fmt::format(row, "host", "", "replicas", "reintegrated", "leading", "planned", "build", "");
+  for (const gateway::HostFacts& host : fleet.hosts) {
+    const std::string use = gateway::use_of(host.role, host.standing_in_for, host.replaced_by);
+    page += fmt::format(row, host.host, service_of(host), host.replicas, host.whole, host.leading,
+                        host.planned_leading, builds_of(host), use.empty() ? "" : "  " + use);
+  }
+  for (const auto& [format, units] : fleet.formats) {
+    page += fmt::format("{} units in format {}\n", units, format);
+  }
+  return page +
+         fmt::format("as seen by gateway {}, on {}\n", fleet.gateway, fleet.gateway_build.name);
+}
+
+void add_hosts_command(CLI::App& app) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  CLI::App* command =
+      app.add_subcommand("hosts", "Show each host's replicas, leaders, drain and build");
+  command->footer("Example: tidal hosts --json");
+  flags->add_to(*command);
+  command->callback([flags] {
+    gateway::Client client = flags->connect();
+    const gateway::Fleet fleet = fetch_fleet(client);
+    fmt::print("{}", flags->json() ? to_json(fleet) + '\n' : hosts_page(fleet));
+  });
+}
+
+struct OneHostFlags {
+  GatewayFlags gateway;
+  HostId host = 0;
+  Duration timeout = 60s;
+
+  void add_to(CLI::App& command) {
+    command.add_option("host", host, "By position in the config, counting from 0")
+        ->type_name("N")
+        ->required();
+    gateway.add_to(command);
+  }
+};
+
+void add_timeout_flag(CLI::App& command, Duration& timeout, const char* help) {
+  command
+      .add_option_function<std::uint16_t>(
+          "--timeout", [&timeout](std::uint16_t seconds) { timeout = seconds * 1s; }, help)
+      ->type_name("SECONDS")
+      ->default_str(std::to_string(timeout / 1s));
+}
+
+bool set_drained(const OneHostFlags& flags, bool drained) {
+  using gateway::HttpStatus;
+  gateway::Reply reply = flags.gateway.connect().set_drained(flags.host, drained);
+  const HttpStatus status{reply.status};
+  const bool failed = status == HttpStatus::conflict || status == HttpStatus::gateway_timeout;
+  const std::string body = failed ? reply.body : body_of(std::move(reply));
+  fmt::print("{}\n", flags.gateway.json() ? body : gateway::detail_of(body));
+  return !failed;
+}
+
+bool await_reintegrated(const OneHostFlags& flags) {
+  const HostId host = flags.host;
+  gateway::Client client = flags.gateway.connect();
+  if (const std::size_t hosts = fetch_fleet(client).hosts.size(); host >= hosts) {
+    throw InputError(
+        fmt::format("there is no host {}; they are numbered 0 to {}", host, hosts - 1));
+  }
+  std::string printed;
+  const bool is_done = await_steady(client, flags.timeout, [&](const gateway::Fleet& fleet) {
+    const std::string state = describe(fleet.hosts.at(host));
+    if (std::exchange(printed, state) != state) fmt::print(stderr, "host {}: {}\n", host, state);
+    return fleet.hosts.at(host).is_whole();
+  });
+  if (flags.gateway.json()) {
+    fmt::print("{}\n", nlohmann::json{{"host", host}, {"reintegrated", is_done}}.dump());
+  } else {
+    fmt::print(
+        "host {} is {}\n", host,
+        is_done ? "reintegrated" : "not reintegrated; see its log, and `tidal doctor` there");
+  }
+  return is_done;
+}
+
+void add_drain_commands(CLI::App& app) {
+  const auto flags = std::make_shared<OneHostFlags>();
+  CLI::App* drain =
+      app.add_subcommand("drain", "Move leadership off a host, so that it may be stopped");
+  flags->add_to(*drain);
+  drain->footer(
+      "Example: tidal drain 7\n\n"
+      "Exits with 0 once the host may be stopped, and with 1 if that would leave a unit with one "
+      "replica. The drain lasts, through restarts, until `tidal undrain`. But a drained host "
+      "leads if no other can, so repeat this just before you stop it.");
+  drain->callback([flags] { fail_unless(set_drained(*flags, true)); });
+
+  CLI::App* wait =
+      app.add_subcommand("wait", "Wait until all of a host's replicas are reintegrated");
+  flags->add_to(*wait);
+  add_timeout_flag(*wait, flags->timeout, "Give up, and exit with 1, after this long");
+  wait->footer("Example: tidal wait 7 --timeout 60");
+  wait->callback([flags] { fail_unless(await_reintegrated(*flags)); });
+
+  CLI::App* undrain =
+      app.add_subcommand("undrain", "Put a host back in service; its leaders return");
+  flags->add_to(*undrain);
+  undrain->footer("Example: tidal undrain 7");
+  undrain->callback([flags] { fail_unless(set_drained(*flags, false)); });
+}
+
+// Exits with 1 unless every unit reached its goal.
+void print_reconfiguration(const GatewayFlags& flags, gateway::Reply reply) {
+  const bool failed = gateway::HttpStatus{reply.status} == gateway::HttpStatus::conflict;
+  const std::string body = failed ? reply.body : body_of(std::move(reply));
+  fmt::print("{}", flags.render(body, gateway::reconfiguration_page));
+  fail_unless(!failed);
+}
+
+void add_hand_back_command(CLI::App& app) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  const auto host = std::make_shared<std::optional<HostId>>();
+  CLI::App* command =
+      app.add_subcommand("hand-back", "Move replicas from a spare back to their host");
+  command->add_option("--host", *host, "Only the replicas that this host holds or should hold")
+      ->type_name("N");
+  flags->add_to(*command);
+  command->footer(
+      "Example: tidal hand-back --host 7\n\n"
+      "The host must be running. Exits with 1 if a unit did not move, and says why. It is safe to "
+      "repeat.");
+  command->callback(
+      [flags, host] { print_reconfiguration(*flags, flags->connect().move_replicas(*host)); });
+}
+
+void add_upgrade_command(CLI::App& app) {
+  struct UpgradeFlags {
+    GatewayFlags gateway;
+    std::filesystem::path config;
+    gateway::UpgradeOptions options;
+  };
+  const auto flags = std::make_shared<UpgradeFlags>();
+  CLI::App* command =
+      app.add_subcommand("upgrade", "Move a running array to this build, one machine at a time");
+  command->add_option("--config", flags->config, "The array's TOML file")->required();
+  auto* action = command->add_option_group("Action");
+  action->add_flag("--check")->description(
+      "Only say whether this build can serve beside the array");
+  action
+      ->add_option("--restart", flags->options.restart,
+                   "A shell command that restarts one machine's service on this build. It is given "
+                   "TIDAL_ROLE (host or gateway), TIDAL_INDEX and TIDAL_ADDRESS")
+      ->type_name("COMMAND");
+  action->require_option(1);
+  command->add_flag("--all", flags->options.even_if_current,
+                    "Also restart what runs this build already, as for a new config");
+  add_timeout_flag(*command, flags->options.timeout, "How long a machine may take to reintegrate");
+  flags->gateway.add_to(*command);
+  command->footer(
+      "Example: tidal upgrade --config site/array.toml --check\n\n"
+      "Run the `tidal` of the build that you want: the new one to upgrade, the old one to roll "
+      "back. Exits with 1 if the build is refused, or at the first failure.");
+  command->callback([flags] {
+    flags->options.json = flags->gateway.json();
+    const auto target =
+        gateway::target_build_in(os::own_folder(), plan(read_config(flags->config).array));
+    fail_unless(upgrade_array(target, flags->options, flags->gateway.access()));
+  });
+}
+
+void add_raise_format_command(CLI::App& app) {
+  const auto flags = std::make_shared<GatewayFlags>();
+  CLI::App* command = app.add_subcommand(
+      "raise-format", "End an upgrade: move every unit to this build's format, for good");
+  flags->add_to(*command);
+  command->footer(
+      "Example: tidal raise-format\n\n"
+      "After this the older build can no longer serve. Exits with 1 unless every unit is in the "
+      "format; it is safe to repeat.");
+  command->callback([flags] {
+    print_reconfiguration(*flags, flags->connect().raise_format(os::these_formats().newest));
+  });
+}
+
+struct StageFlags {
+  StageRequest request;
+  StageOptions options;
+};
+
+void add_stage_flags(CLI::App& command, const std::shared_ptr<StageFlags>& flags,
+                     const std::string& example) {
+  command
+      .add_option("--worst-pair", flags->request.worst_pair,
+                  "Move more replicas, so that losing two hosts stops at most this many turbines")
+      ->type_name("N")
+      ->check(count_of_turbines());
+  command.add_option("--dir", flags->options.folder, "The folder of `tidal up` or `tidal init`")
+      ->type_name("DIR")
+      ->default_val("run");
+  command.add_flag("--check", flags->options.only_check, "Only print what would change");
+  command
+      .add_option("--reload", flags->options.reload,
+                  "For a site: a shell command that gives one machine its folder, and reloads or "
+                  "starts its services. It is given TIDAL_ADDRESS and TIDAL_FOLDER, and runs for "
+                  "up to ten machines at once")
+      ->type_name("COMMAND");
+  add_timeout_flag(command, flags->options.timeout, "How long a step may go without progress");
+  command.footer("Example: " + example +
+                 "\n\nIf it is interrupted, run it again. Exits with 1 at the first failure, and "
+                 "with 2 for a plan that is refused. The array runs on in either case.");
+  command.callback([flags] { fail_unless(roll_out_stage(flags->request, flags->options)); });
+}
+
+void add_grow_command(CLI::App& app) {
+  const auto flags = std::make_shared<StageFlags>();
+  StageRequest& request = flags->request;
+  CLI::App* command = app.add_subcommand("grow", "Add turbines and hosts to a running array");
+  command->add_option("--turbines", request.turbines, "How many in all, with any retired ones")
+      ->check(count_of_turbines());
+  const auto add_machines = [&](const char* flag, std::vector<std::string>& to, const char* help) {
+    command->add_option(flag, to, help)->type_name("ADDRESS");
+  };
+  add_machines("--hosts", request.hosts,
+               "New hosts, as ADDRESS or ADDRESS:ZONE; or for `tidal up`, how many in all");
+  add_machines("--spares", request.spares, "New spares, likewise");
+  add_machines("--plants", request.plants, "New plants, for the new turbines");
+  add_stage_flags(*command, flags, "tidal grow --dir run --turbines 400 --hosts 40");
+}
+
+void add_retire_command(CLI::App& app) {
+  const auto flags = std::make_shared<StageFlags>();
+  CLI::App* command = app.add_subcommand("retire", "Take turbines or hosts out of a running array");
+  auto* choice = command->add_option_group("What to retire");
+  const auto add_numbers = [&](const char* flag, std::vector<std::uint16_t>& to, const char* help) {
+    add_index_option(*choice, flag, to, help)->delimiter(',')->allow_extra_args(false);
+  };
+  add_numbers("--turbine", flags->request.retired_turbines,
+              "One turbine, or several like 3,4,17. Each is stopped first");
+  add_numbers("--host", flags->request.retired_hosts, "Or hosts, dead or alive");
+  choice->require_option(1);
+  add_stage_flags(*command, flags, "tidal retire --dir run --host 7");
+}
+
+}  // namespace
+
+void add_maintenance_commands(CLI::App& app) {
+  add_hosts_command(app);
+  add_drain_commands(app);
+  add_hand_back_command(app);
+  add_upgrade_command(app);
+  add_raise_format_command(app);
+  add_grow_command(app);
+  add_retire_command(app);
+}
+
+}  // namespace tidal

@@ -1,0 +1,357 @@
+// The commands that give turbines an order, and print its outcome at each: set, curtail, restart,
+// parameters and force-cold-start. Also `demo`, which orders a fault.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <cmath>
+#include <map>
+#include <set>
+#include <thread>
+
+#include "apps/cli/commands.hpp"
+#include "apps/cli/gateway_flags.hpp"
+#include "apps/cli/status_pages.hpp"
+#include "client/maintenance.hpp"
+#include "core/control/arithmetic.hpp"
+#include "gateway/json/requests.hpp"
+#include "gateway/json/results.hpp"
+#include "gateway/json/status.hpp"
+#include "gateway/json/values.hpp"
+#include "os/demo_block.hpp"
+
+namespace tidal {
+namespace {
+
+using Json = nlohmann::json;
+
+std::string result_line(const gateway::TurbineResult& one, const gateway::Result& result) {
+  if (one.current) {
+    return fmt::format("turbine {}: refused: someone else has set that; revision {} has {}\n",
+                       one.turbine, one.current->version.revision.value,
+                       gateway::values_json(one.current->setpoints, result.change).dump());
+  }
+  if (one.is_passed_over()) {
+    return fmt::format("turbine {}: needs no restart: {}\n", one.turbine, explain(one.reason));
+  }
+  if (one.outcome != RequestOutcome::saved) {
+    return fmt::format("turbine {}: {}: {}\n", one.turbine, name_of(one.outcome),
+                       explain(one.reason));
+  }
+  return fmt::format("turbine {}: saved as revision {}, in force from cycle {}{}\n", one.turbine,
+                     one.revision.value, one.start.value, result.is_late(one) ? " (late)" : "");
+}
+
+std::string result_page(const gateway::Result& result) {
+  const bool has_room = result.turbines.size() <= most_table_rows;
+  std::string text;
+  std::size_t rows = 0;
+  for (const gateway::TurbineResult& one : result.turbines) {
+    const bool is_ordinary = !result.is_late(one) && (one.reason == gateway::Reason::none ||
+                                                      one.reason == gateway::Reason::not_stopped);
+    if ((has_room || !is_ordinary) && ++rows <= most_table_rows) text += result_line(one, result);
+  }
+  if (!has_room) text += describe(result) + '\n';
+  if (!has_room && result.count(RequestOutcome::saved) > 0) {
+    text += fmt::format(
+        "In force at the last of them from cycle {}.\n",
+        std::ranges::max(result.turbines, {}, &gateway::TurbineResult::start).start.value);
+  }
+  if (result.count(RequestOutcome::unknown) > 0) {
+    text +=
+        fmt::format("Request {} may have been applied; `tidal status` shows what is in force.\n",
+                    gateway::to_text(result.id));
+  }
+  return text;
+}
+
+// Exits with 1 unless the change is saved.
+void submit_order(const OrderFlags& flags, const Change& change,
+                  std::optional<std::uint64_t> if_revision = {}) {
+  gateway::Client client = flags.connect();
+  const std::vector<TurbineId> turbines = flags.turbines(client);
+  const std::set<TurbineId> distinct{turbines.begin(), turbines.end()};
+  gateway::Submission submission{{distinct.begin(), distinct.end()}, change};
+  if (if_revision) submission.seen.assign(distinct.size(), Revision{*if_revision});
+  const gateway::Result result = client.submit(std::move(submission));
+  fmt::print("{}", flags.json() ? to_json(result) + '\n' : result_page(result));
+  fail_unless(result.succeeded());
+}
+
+// For an order that could overwrite what someone else has set.
+void add_if_revision_flag(CLI::App& command, std::optional<std::uint64_t>& revision) {
+  command
+      .add_option("--if-revision", revision,
+                  "Refuse if a value named has been set since this revision, as in `tidal status`")
+      ->type_name("N")
+      ->check(CLI::NonNegativeNumber.description(""));
+}
+
+Ratings fetch_ratings(const GatewayFlags& flags) {
+  const auto summary = gateway::summary_from(body_of(flags.connect().get(gateway::summary_path)));
+  if (!summary || summary->turbines == 0) throw InputError(gateway::not_a_gateway);
+  return summary->ratings;
+}
+
+struct SetFlags {
+  OrderFlags order;
+  std::optional<double> power_kw;
+  std::optional<double> speed_rad_s;
+  bool run = false;
+  bool stop = false;
+  std::optional<std::uint64_t> if_revision;
+};
+
+constexpr double w_per_kw = 1e3;
+constexpr double urad_per_rad = 1e6;
+
+std::optional<std::int32_t> scaled_flag(const char* flag, std::optional<double> value,
+                                        double factor, std::int32_t least, std::int32_t most) {
+  if (!value) return std::nullopt;
+  if (!is_between(*value, least / factor, most / factor)) {
+    throw InputError(
+        fmt::format("{}: give a number from {} to {}", flag, least / factor, most / factor));
+  }
+  return static_cast<std::int32_t>(std::lround(*value * factor));
+}
+
+Change change_of(const SetFlags& flags) {
+  const Ratings rated =
+      flags.power_kw || flags.speed_rad_s ? fetch_ratings(flags.order) : Ratings{};
+  Change change{
+      .power_limit_w = scaled_flag("--power-kw", flags.power_kw, w_per_kw, 0, rated.power_w),
+      .speed_limit_urad_s = scaled_flag("--speed-rad-s", flags.speed_rad_s, urad_per_rad,
+                                        rated.lowest_speed_urad_s, rated.speed_urad_s)};
+  if (flags.run || flags.stop) change.run = flags.run;
+  if (change == Change{}) throw InputError("give --power-kw, --speed-rad-s, --run or --stop");
+  return change;
+}
+
+void add_set_command(CLI::App& app) {
+  const auto flags = std::make_shared<SetFlags>();
+  CLI::App* command =
+      app.add_subcommand("set", "Change setpoints; those not named stay as they are");
+  command->add_option("--power-kw", flags->power_kw, "The most power to make, up to rated")
+      ->type_name("NUMBER");
+  command->add_option("--speed-rad-s", flags->speed_rad_s, "The fastest that the rotor may turn")
+      ->type_name("NUMBER");
+  auto* run = command->add_flag("--run", flags->run, "Generate whenever the flow allows");
+  command->add_flag("--stop", flags->stop, "Feather and park, until --run")->excludes(run);
+  command->footer("Example: tidal set --turbine 3,4,17 --power-kw 300");
+  flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
+  add_if_revision_flag(*command, flags->if_revision);
+  command->callback([flags] { submit_order(flags->order, change_of(*flags), flags->if_revision); });
+}
+
+void add_curtail_command(CLI::App& app) {
+  struct CurtailFlags {
+    OrderFlags order;
+    double percent = 0;
+  };
+  const auto flags = std::make_shared<CurtailFlags>();
+  CLI::App* command =
+      app.add_subcommand("curtail", "Limit the power of every turbine, or of those named");
+  command->add_option("percent,--percent", flags->percent, "Of rated power; 100 lifts the limit")
+      ->check(number_within(0, 100))
+      ->required();
+  command->footer("Example: tidal curtail 60");
+  flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::means_all);
+  command->callback([flags] {
+    submit_order(flags->order, gateway::curtailment(flags->percent, fetch_ratings(flags->order)));
+  });
+}
+
+void add_restart_command(CLI::App& app) {
+  struct RestartFlags {
+    OrderFlags order;
+    Cycle stop = gateway::the_latched_stop;
+  };
+  const auto flags = std::make_shared<RestartFlags>();
+  CLI::App* command = app.add_subcommand(
+      "restart", "Acknowledge a safe stop and restart; running turbines are left alone");
+  command->add_option("--stop", flags->stop.value, "Only the stop that began in this cycle")
+      ->type_name("CYCLE")
+      ->check(CLI::PositiveNumber.description(""));
+  command->footer("Example: tidal restart --turbine 7");
+  flags->order.add_with_turbines_to(*command, OrderFlags::NoTurbine::is_an_error);
+  command->callback([flags] { submit_order(flags->order, {.release_stop = flags->stop}); });
+}
+
+// Like "150", or "150 at 397 turbines; 100 at turbine 3, 4, 17" if they differ.
+std::string values_at(const Json& turbines, const std::string& parameter) {
+  constexpr std::size_t most_named = 4;
+  std::map<int, std::vector<int>> by_value;
+  for (const Json& each : turbines) {
+    if (!each.contains("parameters")) continue;
+    by_value[each.at("parameters").at(parameter)].push_back(each.at("turbine"));
+  }
+  std::vector<std::string> parts;
+  parts.reserve(by_value.size());
+  for (const auto& [value, where] : by_value) {
+    parts.push_back(where.size() == turbines.size() ? fmt::to_string(value)
+                    : where.size() > most_named
+                        ? fmt::format("{} at {} turbines", value, where.size())
+                        : fmt::format("{} at turbine {}", value, fmt::join(where, ", ")));
+  }
+  return parts.empty() ? "not known" : fmt::format("{}", fmt::join(parts, "; "));
+}
+
+std::string parameters_page(std::string_view law_json) {
+  const Json law = Json::parse(law_json);
+  std::string text = fmt::format("control law {}\n", law.value("law", ""));
+  for (const Json& each : law.at("parameters")) {
+    text += fmt::format("\n{} = {}\n  {}. From {} to {}, by default {}.\n", each.value("name", ""),
+                        values_at(law.at("turbines"), each.at("name")), plain(each, "meaning"),
+                        plain(each, "minimum"), plain(each, "maximum"), plain(each, "default"));
+  }
+  return text;
+}
+
+// From words like "power_ramp_kw_s=100".
+Change tuning_from_words(const std::vector<std::string>& assignments) {
+  Json values;
+  for (const std::string& word : assignments) {
+    const std::size_t sign = word.find('=');
+    if (sign == std::string::npos) throw InputError(fmt::format("write {} as NAME=VALUE", word));
+    const auto number = Json::parse(word.substr(sign + 1), nullptr, false);
+    values[word.substr(0, sign)] = number.is_number() ? number : Json{};
+  }
+  return gateway::tuning_from(values);
+}
+
+void add_parameters_command(CLI::App& app) {
+  struct ParametersFlags {
+    GatewayFlags gateway;
+    OrderFlags order;
+    std::vector<std::string> assignments;
+    std::optional<std::uint64_t> if_revision;
+  };
+  const auto flags = std::make_shared<ParametersFlags>();
+  CLI::App* show = app.add_subcommand("parameters", "Show or change the control law's parameters");
+  show->footer("Example: tidal parameters set power_ramp_kw_s=100 --all");
+  flags->gateway.add_to(*show);
+
+  CLI::App* set = show->add_subcommand("set", "Change some of them, as an engineer");
+  set->add_option("values", flags->assignments, "Like power_ramp_kw_s=100")
+      ->type_name("NAME=VALUE")
+      ->required();
+  flags->order.add_with_turbines_to(*set, OrderFlags::NoTurbine::is_an_error);
+  add_if_revision_flag(*set, flags->if_revision);
+
+  show->callback([flags, set] {
+    if (!set->parsed()) {
+      return flags->gateway.get_and_print("/api/v1/parameters", parameters_page);
+    }
+    submit_order(flags->order, tuning_from_words(flags->assignments), flags->if_revision);
+  });
+}
+
+// A unit honours the order for only a second, and the order may be lost on its way. So it is
+// repeated until the cold start is no longer blocked.
+bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen) {
+  constexpr Duration retry_period = 200ms;
+  constexpr int attempts = 15;
+  gateway::Client client = flags.connect();
+  const std::string path = gateway::turbine_path(turbine);
+  const auto blocked_at = [&] { return gateway::held_version_from(body_of(client.get(path))); };
+  if (blocked_at() != seen) {
+    flags.print(client.get(path), turbine_page);
+    fmt::print(stderr,
+               "refused: the unit's cold start is not blocked at this generation and revision\n");
+    return false;
+  }
+  bool blocked = true;
+  for (int attempt = 0; blocked && attempt < attempts; ++attempt) {
+    client.post(path + "/reform", gateway::to_json(seen));
+    std::this_thread::sleep_for(retry_period);
+    blocked = blocked_at().has_value();
+  }
+  flags.print(client.get(path), turbine_page);
+  if (blocked)
+    fmt::print(stderr,
+               "the unit has not started; it needs two replicas that can reach each other\n");
+  return !blocked;
+}
+
+void add_force_cold_start_command(CLI::App& app) {
+  struct ColdStartFlags {
+    GatewayFlags gateway;
+    TurbineId turbine = 0;
+    Version seen;
+  };
+  const auto flags = std::make_shared<ColdStartFlags>();
+  CLI::App* command = app.add_subcommand(
+      "force-cold-start", "Start a blocked unit from setpoints that may not be the newest");
+  command->alias("reform");
+  add_index_option(*command, "--turbine", flags->turbine, "The unit's turbine")->required();
+  command->add_option("--generation,--formation", flags->seen.generation.value, "Of the setpoints")
+      ->required();
+  command->add_option("--revision", flags->seen.revision.value, "Of the setpoints")->required();
+  flags->gateway.add_to(*command);
+  command->footer(
+      "Example: tidal force-cold-start --turbine 7 --generation 120345 --revision 18\n\n"
+      "`tidal status --turbine N` shows the setpoints, and this command with their numbers.");
+  command->callback(
+      [flags] { fail_unless(force_cold_start(flags->gateway, flags->turbine, flags->seen)); });
+}
+
+bool start_demo_fault(const GatewayFlags& flags, const Json& fault) {
+  using gateway::HttpStatus;
+  const gateway::Reply reply = flags.connect().send("POST", "/api/v1/demo/faults", fault.dump());
+  const bool began = HttpStatus{reply.status} == HttpStatus::accepted;
+  if (!began && HttpStatus{reply.status} != HttpStatus::conflict) body_of(reply);  // which throws
+  const std::string text = began ? "The fault has begun, and ends by itself. `tidal status "
+                                   "--watch` shows what comes of it."
+                                 : "refused: " + gateway::detail_of(reply.body);
+  fmt::print("{}\n", flags.json() ? reply.body : text);
+  return began;
+}
+
+void add_demo_fault(CLI::App& demo, const std::string& name, const std::string& target,
+                    const char* description) {
+  struct DemoFlags {
+    GatewayFlags gateway;
+    std::uint16_t target = 0;
+    std::uint32_t for_ms = os::DemoFault::usual_ms;
+  };
+  const auto flags = std::make_shared<DemoFlags>();
+  CLI::App* command = demo.add_subcommand(name, description);
+  add_index_option(*command, "--" + target, flags->target, "Which one, counting from 0")
+      ->required();
+  command->add_option("--for-ms", flags->for_ms, "Until it is undone")
+      ->check(CLI::Range(os::DemoFault::shortest_ms, os::DemoFault::longest_ms))
+      ->capture_default_str();
+  flags->gateway.add_to(*command);
+  command->footer("Example: tidal demo " + name + " --" + target + " 2 --for-ms 5000");
+  command->callback([=] {
+    const Json fault{{"fault", boost::replace_all_copy(name, "-", "_")},
+                     {target, flags->target},
+                     {"for_ms", flags->for_ms}};
+    fail_unless(start_demo_fault(flags->gateway, fault));
+  });
+}
+
+void add_demo_command(CLI::App& app) {
+  CLI::App* demo = app.add_subcommand("demo", "Break an array started by `tidal up`, for a while");
+  demo->require_subcommand(1);
+  demo->footer(
+      "Example: tidal demo kill-leader --turbine 2, beside `tidal status --turbine 2 --watch`");
+  add_demo_fault(*demo, "kill-leader", "turbine",
+                 "Kill a turbine's leader; another replica takes over");
+  add_demo_fault(*demo, "stall-host", "host", "Freeze every controller of one host");
+  add_demo_fault(*demo, "lose-two-replicas", "turbine",
+                 "Kill two replicas; the turbine stops safely, until `tidal restart`");
+}
+
+}  // namespace
+
+void add_order_commands(CLI::App& app) {
+  add_set_command(app);
+  add_curtail_command(app);
+  add_restart_command(app);
+  add_parameters_command(app);
+  add_force_cold_start_command(app);
+  add_demo_command(app);
+}
+
+}  // namespace tidal

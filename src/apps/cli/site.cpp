@@ -1,0 +1,211 @@
+// The commands that prepare a site, and need no running array: plan, init, doctor and keys.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "apps/cli/commands.hpp"
+#include "apps/site/doctor.hpp"
+#include "apps/site/init.hpp"
+#include "config/config.hpp"
+#include "config/describe.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "os/supervisor/keyrings.hpp"
+
+namespace tidal {
+namespace {
+
+struct PlanFlags {
+  std::optional<std::string> config;
+  std::optional<TurbineId> turbines;
+  HostId hosts = 0;
+  HostId zones = 0;
+  HostId spares = 0;
+  bool json = false;
+};
+
+ArrayConfig array_of(const PlanFlags& flags) {
+  if (flags.config) return read_config(*flags.config).array;
+  if (flags.turbines) {
+    return with_loopback_spares(loopback_config(*flags.turbines, flags.hosts, flags.zones),
+                                flags.spares);
+  }
+  throw InputError{"nothing to plan: give --config FILE, or --turbines N and --hosts H"};
+}
+
+void add_plan_command(CLI::App& app) {
+  auto flags = std::make_shared<PlanFlags>();
+  auto* command = app.add_subcommand("plan", "Compute, verify and print a schedule");
+  auto* config = command->add_option("--config", flags->config, "The array's TOML file");
+  auto* turbines = command->add_option("--turbines", flags->turbines, "Or: this many turbines")
+                       ->check(count_of_turbines())
+                       ->excludes(config);
+  auto* hosts = command->add_option("--hosts", flags->hosts, "on this many hosts")
+                    ->check(count_of_hosts())
+                    ->needs(turbines);
+  turbines->needs(hosts);
+  command->add_option("--zones", flags->zones, "in this many zones")->needs(hosts);
+  command->add_option("--spares", flags->spares, "with this many spare hosts more")->needs(hosts);
+  command->add_flag("--json", flags->json, "Print JSON, with every unit");
+  command->footer("Example: tidal plan --turbines 400 --hosts 40 --zones 3");
+  command->callback([flags] {
+    const Schedule schedule = plan(array_of(*flags));
+    fmt::print("{}", flags->json ? describe_in_json(schedule) : describe(schedule));
+  });
+}
+
+struct InitFlags {
+  std::string site;
+  SiteSketch sketch;
+  bool json = false;
+};
+
+void add_sketch_flags(CLI::App& command, SiteSketch& sketch) {
+  auto* turbines = command.add_option("--turbines", sketch.turbines, "For a new site: how many")
+                       ->check(count_of_turbines());
+  const auto add_machines = [&](const char* flag, std::vector<std::string>& to, const char* help) {
+    return command.add_option(flag, to, help)->type_name("ADDRESS")->needs(turbines);
+  };
+  turbines->needs(add_machines("--hosts", sketch.hosts, "Three or more; ADDRESS:ZONE gives zones"));
+  turbines->needs(add_machines("--plants", sketch.plants, "Where the turbines are simulated"));
+  add_machines("--spares", sketch.spares, "Up to four more hosts, to take over from dead ones");
+  add_machines("--gateways", sketch.gateways,
+               "Up to four; they serve operators on these addresses");
+  command.add_option("--data", sketch.data, "Where each machine saves setpoints and records")
+      ->type_name("DIR")
+      ->capture_default_str()
+      ->needs(turbines);
+}
+
+void print_site(const WrittenSite& written, const InitFlags& flags) {
+  if (flags.json) {
+    const nlohmann::json json{{"machines", written.machines},
+                              {"schedule_changed", written.schedule_changed}};
+    return fmt::print("{}\n", json.dump(2));
+  }
+  fmt::print(
+      "{0}/machines has a folder for each of {1} machines, to become its /etc/tidal.\n"
+      "The rest of {0} holds the keys of the entire site: keep it off them, and keep a copy.\n",
+      flags.site, written.machines.size());
+  if (written.schedule_changed) {
+    fmt::print(
+        "The schedule has CHANGED. If the array is running, stop all of it before you deploy.\n");
+  }
+}
+
+void add_init_command(CLI::App& app) {
+  auto flags = std::make_shared<InitFlags>();
+  auto* command = app.add_subcommand("init", "Write a site's config and keys, and each machine's");
+  command->add_option("site", flags->site, "The site's folder")->type_name("DIR")->required();
+  add_sketch_flags(*command, flags->sketch);
+  command->add_flag("--json", flags->json, "Print JSON");
+  command->footer(
+      "Example: tidal init site --turbines 12 --hosts 10.0.1.{1..6} --plants 10.0.9.1 --gateways "
+      "10.0.8.{1,2}\n\n"
+      "After editing DIR/array.toml, run it again with only DIR. It replaces no key.");
+  command->callback([flags] {
+    const bool is_new = flags->sketch.turbines > 0;
+    print_site(init_site(flags->site, is_new ? std::optional{flags->sketch} : std::nullopt),
+               *flags);
+  });
+}
+
+struct DoctorFlags {
+  std::string config = "/etc/tidal/array.toml";
+  int seconds = 10;
+  bool json = false;
+};
+
+void add_doctor_command(CLI::App& app) {
+  auto flags = std::make_shared<DoctorFlags>();
+  auto* command =
+      app.add_subcommand("doctor", "Measure this machine against the schedule; say what to change");
+  command->add_option("--config", flags->config, "This machine's copy of the config")
+      ->type_name("FILE")
+      ->capture_default_str();
+  command->add_option("--seconds", flags->seconds, "How long to measure")
+      ->check(CLI::Range(1, 600))
+      ->capture_default_str();
+  command->add_flag("--json", flags->json, "Print JSON");
+  command->footer(
+      "Example: tidal doctor --seconds 60\n\n"
+      "It is harmless beside a running array. Before one runs, start it on all machines at once.\n"
+      "On a gateway's machine it also counts the array's missed cycles and stops.\n"
+      "Exits with 0 if all is well, 1 if something should change, 2 for an unusable file.");
+  command->callback([flags] {
+    (void)std::fputs(fmt::format("Measuring for {} s.\n", flags->seconds).c_str(), stderr);
+    const Diagnosis diagnosis = examine(flags->config, flags->seconds * 1s);
+    fmt::print("{}", flags->json ? diagnosis.in_json() : diagnosis.in_words());
+    fail_unless(diagnosis.is_healthy());
+  });
+}
+
+std::string_view meaning_of(os::Rotation rotation) {
+  switch (rotation) {
+    case os::Rotation::accepting_next: return "Step 1 of 3: they also accept a new key.";
+    case os::Rotation::accepting_last: return "Step 2 of 3: they use the new key.";
+    case os::Rotation::none: break;
+  }
+  return "They accept one key, and no other.";
+}
+
+Schedule site_schedule(const std::filesystem::path& site) {
+  return plan(read_config(site / "array.toml").array);
+}
+
+void write_keys(const std::filesystem::path& site, bool rotate) {
+  const Schedule schedule = site_schedule(site);
+  const std::filesystem::path file = site / os::site_key_file_name;
+  // A site whose key has been lost must not be given another by accident.
+  const bool is_new = !std::filesystem::exists(site / "machines");
+  os::SiteKeys keys = is_new ? os::SiteKeys::read_or_draw(file) : os::SiteKeys::read(file);
+  if (rotate) {
+    keys.rotate();
+    keys.write(file);  // first, so that no keyring holds a key that a crash could lose
+  }
+  os::write_keyrings(site, schedule, keys);
+  fmt::print("Wrote the keyrings in {}. {}\nCopy each to its machine, and reload Tidal there{}.\n",
+             (site / "machines").string(), meaning_of(keys.rotation),
+             keys.rotation == os::Rotation::none ? "" : "; then run `tidal keys rotate`");
+}
+
+void print_turbine_config(const std::filesystem::path& site, TurbineId turbine) {
+  const Schedule schedule = site_schedule(site);
+  const auto keys = os::SiteKeys::read(site / os::site_key_file_name);
+  fmt::print("{}\n", os::turbine_charter_json(turbine, schedule, keys));
+}
+
+void add_keys_command(CLI::App& app) {
+  auto site = std::make_shared<std::filesystem::path>();
+  auto turbine = std::make_shared<TurbineId>();
+  auto* keys = app.add_subcommand("keys", "Write each machine's keyring, or change the keys");
+  keys->require_subcommand(1);
+  keys->footer("Example: tidal keys rotate --dir site");
+  const auto add = [&](const char* name, const char* description, const char* more_flags = "") {
+    auto* command = keys->add_subcommand(name, description);
+    command->add_option("--dir,--site", *site, "The folder that `tidal init` made")->required();
+    return command->footer(fmt::format("Example: tidal keys {} --dir site{}", name, more_flags));
+  };
+  add("write", "Write the keyrings, as for a machine with a new address")->callback([site] {
+    write_keys(*site, /*rotate=*/false);
+  });
+  add("rotate", "Take the next of the three steps to a new key")->callback([site] {
+    write_keys(*site, /*rotate=*/true);
+  });
+  add("turbine", "Print the keys and timing of a real turbine", " --turbine 7 > turbine.json")
+      ->callback([site, turbine] { print_turbine_config(*site, *turbine); })
+      ->add_option("--turbine", *turbine, "Its number, counting from 0")
+      ->required();
+}
+
+}  // namespace
+
+void add_site_commands(CLI::App& app) {
+  add_plan_command(app);
+  add_init_command(app);
+  add_doctor_command(app);
+  add_keys_command(app);
+}
+
+}  // namespace tidal

@@ -1,0 +1,300 @@
+#include "apps/cli/status_pages.hpp"
+
+#include <map>
+
+#include "gateway/json/hosts.hpp"
+#include "gateway/json/names.hpp"
+
+namespace tidal {
+namespace {
+
+using Json = nlohmann::json;
+
+using gateway::TurbineState;
+
+constexpr std::size_t map_columns = 50;
+
+std::string remark_on(const Json& turbine) {
+  if (turbine.value("state", "") == name_of(TurbineState::retired)) return "";
+  if (turbine.contains("hold")) return "cold start blocked: " + plain(turbine.at("hold"), "reason");
+  if (turbine.contains("stop")) {
+    const Json& stop = turbine.at("stop");
+    const std::string fault =
+        turbine.contains("law_fault") ? ", " + plain(turbine, "law_fault") : "";
+    return fmt::format("stop of cycle {}: {}{}", plain(stop, "since"), plain(stop, "cause"), fault);
+  }
+  if (turbine.at("condition") == "stale") {
+    return turbine.contains("age_ms")
+               ? fmt::format("last heard {} s ago", scaled(turbine, "age_ms", 1e3, 1))
+               : "never heard";
+  }
+  if (!turbine.value("run", true)) return "ordered to stop";
+  if (turbine.value("released_stops", 0U) == 0) return "";
+  return plain(turbine, "released_stops") + " ridden through" +
+         (turbine.contains("stops_often") ? ", often lately" : "");
+}
+
+// For one turbine, or for the summary of all.
+std::string counts_line(const Json& counts) {
+  return fmt::format("so far: {} stops ridden through   {} deputy commands   {} cycles missed\n",
+                     plain(counts, "released_stops"), plain(counts, "deputy_commands"),
+                     plain(counts, "missed_cycles"));
+}
+
+// Empty if all turbines run the same law.
+std::string laws_line(const Json& turbines) {
+  std::map<std::string, int> running;
+  for (const Json& turbine : turbines) {
+    if (turbine.contains("law")) ++running[turbine.at("law")];
+  }
+  if (running.size() < 2) return "";
+  std::string line;
+  for (const auto& [law, count] : running) line += fmt::format("{} on {}   ", count, law);
+  return line + "`tidal law list` shows which\n";
+}
+
+template <typename... Cells>
+std::string table_line(const Cells&... cells) {
+  std::string line =
+      fmt::format("{:>7}  {:<15}{:>8}{:>10}{:>7}{:>7}{:>7}{:>10}{:>10}  {}", cells...);
+  line.erase(line.find_last_not_of(' ') + 1);
+  return line + '\n';
+}
+
+std::string table_heading() {
+  return table_line("turbine", "state", "replicas", "flow m/s", "rad/s", "pitch", "kW", "limit kW",
+                    "revision", "");
+}
+
+std::string table_row(const Json& turbine) {
+  return table_line(plain(turbine, "turbine"), plain(turbine, "state"),
+                    plain(turbine, "whole_replicas") + "/3", scaled(turbine, "flow_mm_s", 1e3, 2),
+                    scaled(turbine, "speed_urad_s", 1e6, 2), scaled(turbine, "pitch_mdeg", 1e3, 1),
+                    scaled(turbine, "power_w", 1e3, 0), scaled(turbine, "power_limit_w", 1e3, 0),
+                    plain(turbine, "revision"), remark_on(turbine));
+}
+
+char symbol_of(const Json& turbine) {
+  using enum TurbineState;
+  const bool is_degraded = turbine.at("whole_replicas") != replicas_per_unit;
+  switch (gateway::named(turbine.value("state", ""), unheard)) {
+    case unheard:
+    case no_samples: return '?';
+    case retired: return ' ';
+    case safe_stop: return 'S';
+    case riding_through: return 'R';
+    case held:
+    case not_commanded: return '!';
+    case switched_off: return is_degraded ? 'o' : '-';
+    case parked:
+    case starting:
+    case generating:
+    case stopping: break;
+  }
+  if (turbine.contains("stops_often")) return 'r';
+  return is_degraded ? 'o' : '.';
+}
+
+std::string map_of(const Json& turbines) {
+  std::string text;
+  for (std::size_t id = 0; id < turbines.size(); ++id) {
+    if (id % map_columns == 0) text += fmt::format("\n{:>7} ", id);
+    if (id % 10 == 0) text += ' ';
+    text += symbol_of(turbines[id]);
+  }
+  return text +
+         "\n\n. healthy   - switched off   o replica lost   S safe stop   ! not commanded   ? no "
+         "data\nR riding through a stop   r has often done so lately\n";
+}
+
+std::string refusal_of(const Json& replica) {
+  return replica.at("refused") == "other_law" ? "  refused: another control law"
+                                              : "  refused: its build does not speak the format";
+}
+
+std::string replica_row(const Json& replica) {
+  const std::string start =
+      fmt::format("{:>7}{:>6}  ", plain(replica, "replica"), plain(replica, "host"));
+  const std::string drained = replica.at("drained") == true ? "  drained" : "";
+  if (replica.at("stale") == true) return start + "not heard" + drained + '\n';
+  return fmt::format(
+      "{}{:<11}{:>10}{:>10}  {}{:>10}  {}{}{}{}{}\n", start, plain(replica, "role"),
+      plain(replica, "epoch"), plain(replica, "decided_cycle"), plain(replica, "hash"),
+      replica.at("clock_sure") == true ? plain(replica, "clock_bound_us") : "unsynced",
+      plain(replica, "build"), drained, replica.at("whole") == true ? "" : "  not reintegrated",
+      replica.at("disk_failing") == true ? "  disk failing" : "",
+      replica.contains("refused")    ? refusal_of(replica)
+      : replica.at("hold") == "none" ? ""
+                                     : "  blocked: " + plain(replica, "hold"));
+}
+
+std::string advice_on_blocked_start(const Json& turbine) {
+  const Json& hold = turbine.at("hold");
+  std::string text = hold.at("reason") == "replica_missing"
+                         ? "A replica is missing, and its disk may hold newer setpoints.\n"
+                         : "The turbine has seen saved setpoints that no disk now holds.\n";
+  text += fmt::format(
+      "The newest available: {} kW, {} rad/s, {}.\n", scaled(hold, "power_limit_w", 1e3, 0),
+      scaled(hold, "speed_limit_urad_s", 1e6, 3), hold.at("run") == true ? "run" : "stop");
+  return text + fmt::format(
+                    "To start from these:\n  tidal force-cold-start --turbine {} --generation {} "
+                    "--revision {}\n",
+                    plain(turbine, "turbine"), plain(hold, "formation"), plain(hold, "revision"));
+}
+
+std::string event_text(const Json& event) {
+  const Json& kind = event.at("kind");
+  if (kind == "leader") return fmt::format("replica {} leads", plain(event, "replica"));
+  if (kind == "missed") return fmt::format("{} missed", plain(event, "count"));
+  if (kind == "ride_through") return fmt::format("{} ridden through", plain(event, "count"));
+  if (kind == "deputy") return fmt::format("{} commanded by a deputy", plain(event, "count"));
+  if (kind == "moved") {
+    return fmt::format("replica {} moved from host {} to host {}", plain(event, "replica"),
+                       plain(event, "from_host"), plain(event, "host"));
+  }
+  if (kind == "stop") return "safe stop: " + plain(event, "cause");
+  if (kind != "setpoint") return plain(event, "kind");
+  return fmt::format("revision {}: {} kW, {} rad/s, {}", plain(event, "revision"),
+                     scaled(event, "power_limit_w", 1e3, 0),
+                     scaled(event, "speed_limit_urad_s", 1e6, 3),
+                     event.at("run") == true ? "run" : "stop");
+}
+
+struct HistoryColumn {
+  const char* field;
+  const char* heading;
+  double per_unit;
+  int decimals;
+};
+
+constexpr std::array history_columns{HistoryColumn{"flow_mm_s", "flow m/s", 1e3, 2},
+                                     HistoryColumn{"speed_urad_s", "rad/s", 1e6, 2},
+                                     HistoryColumn{"pitch_mdeg", "pitch", 1e3, 1},
+                                     HistoryColumn{"power_w", "kW", 1e3, 0},
+                                     HistoryColumn{"power_limit_w", "limit kW", 1e3, 0},
+                                     HistoryColumn{"commanded", "commanded", 1, 0}};
+
+bool is_gap(const Json& history, std::size_t point) {
+  return history.at("power_w").at(point).is_null();
+}
+
+std::string history_cells(const Json& history, std::size_t point) {
+  if (is_gap(history, point)) return "   no data from here";
+  std::string text;
+  for (const auto& [field, heading, per_unit, decimals] : history_columns) {
+    if (!history.contains(field)) continue;
+    text +=
+        fmt::format("{:>11.{}f}", history.at(field).at(point).get<double>() / per_unit, decimals);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string array_page(std::string_view json) {
+  const Json status = Json::parse(json);
+  const Json& summary = status.at("summary");
+  const Json& turbines = status.at("turbines");
+  const std::size_t in_service = summary.at("turbines");
+  const Json states = summary.value("states", Json::object());
+  std::string text = fmt::format(
+      "cycle {}   {} of {} turbines commanded   {} stopped   {} of {} replicas reintegrated\n"
+      "{} generating   {} switched off   {} riding through   {} MW, limit {}\n",
+      plain(summary, "cycle"), plain(summary, "commanded"), in_service, plain(summary, "stopped"),
+      plain(summary, "whole_replicas"), in_service * replicas_per_unit, plain(states, "generating"),
+      plain(states, "switched_off"), plain(states, "riding_through"),
+      scaled(summary, "power_w", 1e6, 2), scaled(summary, "power_limit_w", 1e6, 2));
+  text += counts_line(summary) + laws_line(turbines);
+  if (summary.at("drained_replicas") != 0) {
+    text +=
+        plain(summary, "drained_replicas") + " replicas are drained; `tidal hosts` shows where\n";
+  }
+  if (turbines.size() > most_table_rows) text += map_of(turbines);
+
+  // When there is no room for all, those that need attention come first.
+  std::vector<const Json*> order;
+  for (const Json& turbine : turbines) order.push_back(&turbine);
+  if (order.size() > most_table_rows) {
+    std::ranges::stable_sort(order, {}, [](const Json* turbine) {
+      return std::string_view{"S!?Rro-."}.find(symbol_of(*turbine));
+    });
+    order.resize(most_table_rows / 2);
+  }
+  text += '\n' + table_heading();
+  for (const Json* turbine : order) text += table_row(*turbine);
+  if (order.size() < turbines.size()) {
+    text += fmt::format("{:>7}  and {} more\n", "...", turbines.size() - order.size());
+  }
+  return text;
+}
+
+std::string turbine_page(std::string_view json) {
+  const Json turbine = Json::parse(json);
+  std::string text = fmt::format(
+      "cycle {}   speed limit {} rad/s   law {}   format {}   restarts {}\n{}\n{}{}\n",
+      plain(turbine, "cycle"), scaled(turbine, "speed_limit_urad_s", 1e6, 3),
+      turbine.value("law", "unknown"), plain(turbine, "format"), plain(turbine, "restarts"),
+      counts_line(turbine), table_heading(), table_row(turbine));
+  text += "replica  host  role            epoch   decided  hash              clock us  build\n";
+  for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);
+  return turbine.contains("hold") ? text + '\n' + advice_on_blocked_start(turbine) : text;
+}
+
+std::string cluster_page(std::string_view json) {
+  const Json cluster = Json::parse(json);
+  const auto units = cluster.at("units_by_whole_replicas").get<std::array<int, 4>>();
+  std::string text = fmt::format(
+      "units with three reintegrated replicas {}, with two {}, with fewer {}\n"
+      "skew: at most {} us in a unit (silent past {}), about {} us across the array\n",
+      units[3], units[2], units[1] + units[0], plain(cluster, "unit_skew_us"),
+      plain(cluster, "clock_bound_us"), plain(cluster, "array_skew_us"));
+  text += fmt::format("horizon_cycles {}: {}\nride_through_ms {}: {}\n",
+                      plain(cluster, "horizon_cycles"),
+                      cluster.value("horizon_cycles", 0) == 0
+                          ? "every command has two replicas behind it"
+                          : "one replica may command alone for that long, as a deputy",
+                      plain(cluster, "ride_through_ms"),
+                      cluster.value("ride_through_ms", 0) == 0
+                          ? "every stop needs a restart"
+                          : "a majority that is back that soon releases its stop");
+  for (const Json& gateway : cluster.at("gateways")) {
+    const char* state = gateway.at("up") == true ? "reachable" : "unreachable";
+    text += fmt::format("gateway {}: {}\n", plain(gateway, "gateway"),
+                        gateway.at("self") == true ? "this one" : state);
+  }
+  constexpr std::string_view row = "\n{:>4}  {:<16}{:<9}{:<9}{:>12}{:>9}{:>10}{:>11}";
+  text += fmt::format(row, "host", "address", "zone", "state", "reintegrated", "leaders",
+                      "bound us", "offset us");
+  for (const Json& host : cluster.at("hosts")) {
+    text += fmt::format(
+        row, plain(host, "host"), plain(host, "address"), plain(host, "zone"), plain(host, "state"),
+        plain(host, "whole_replicas") + '/' + plain(host, "replicas"), plain(host, "leaders"),
+        plain(host, "clock_bound_us"), plain(host, "clock_offset_us"));
+    const std::string use = gateway::use_of(gateway::named(plain(host, "role"), HostRole::active),
+                                            host.at("standing_in_for"), host.at("replaced_by"));
+    if (!use.empty()) text += "  " + use;
+  }
+  return text + '\n';
+}
+
+std::string history_page(std::string_view json) {
+  const Json history = Json::parse(json);
+  std::multimap<std::int64_t, std::string> lines;
+  for (std::size_t point = 0; point < history.at("utc_ms").size(); ++point) {
+    if (point > 0 && is_gap(history, point) && is_gap(history, point - 1)) continue;
+    lines.emplace(history.at("utc_ms").at(point), history_cells(history, point));
+  }
+  for (const Json& event : history.value("events", Json::array())) {
+    lines.emplace(event.at("utc_ms"),
+                  fmt::format("   > cycle {}: {}", plain(event, "cycle"), event_text(event)));
+  }
+  std::string text =
+      fmt::format("{:<19}", "UTC, means of " + scaled(history, "step_ms", 1e3, 0) + " s");
+  for (const HistoryColumn& column : history_columns) {
+    if (history.contains(column.field)) text += fmt::format("{:>11}", column.heading);
+  }
+  for (const auto& [utc_ms, line] : lines) text += '\n' + utc_text(utc_ms) + line;
+  return text + '\n';
+}
+
+}  // namespace tidal

@@ -1,0 +1,43 @@
+// The array's present and past as text for a terminal, in the units that people use. Each page is
+// made from the JSON that the same command prints with --json.
+#pragma once
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <string_view>
+
+namespace tidal {
+
+inline constexpr std::size_t most_table_rows = 20;
+
+std::string array_page(std::string_view json);
+std::string turbine_page(std::string_view json);
+std::string cluster_page(std::string_view json);
+std::string history_page(std::string_view json);
+
+// One field as a cell of a table. A dash stands for a field that the gateway left out as stale.
+inline std::string plain(const nlohmann::json& object, const char* field) {
+  const nlohmann::json value = object.value(field, nlohmann::json{});
+  if (value.is_null()) return "-";
+  if (!value.is_string()) return value.dump();
+  std::string words = value;
+  std::ranges::replace(words, '_', ' ');
+  return words;
+}
+
+// Likewise, for a number that is shown in a larger unit.
+inline std::string scaled(const nlohmann::json& object, const char* field, double per_unit,
+                          int decimals) {
+  if (!object.contains(field)) return "-";
+  return fmt::format("{:.{}f}", object.at(field).get<double>() / per_unit, decimals);
+}
+
+inline std::string utc_text(std::int64_t utc_ms) {
+  return fmt::format("{:%F %T}", fmt::gmtime(std::time_t{utc_ms / 1000}));
+}
+
+}  // namespace tidal

@@ -1,0 +1,352 @@
+// `tidal up` runs an entire array on this machine, and shows its state in one line.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "apps/cli/commands.hpp"
+#include "apps/cli/service.hpp"
+#include "client/client.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/stage.hpp"
+#include "core/schedule/verify.hpp"
+#include "gateway/json/problem.hpp"
+#include "gateway/tls/authority.hpp"
+#include "os/disk_file.hpp"
+#include "os/supervisor/keyrings.hpp"
+#include "os/supervisor/loopback_lease.hpp"
+#include "os/supervisor/saboteur.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "os/supervisor/supervisor.hpp"
+#include "os/termination.hpp"
+#include "os/true_clock.hpp"
+#include "record/file_format.hpp"
+#include "record/run_info.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int login_attempts = 40;
+
+// The array runs on for this long after the last cycle that `tidal check` will judge, so that all
+// records of that cycle are written.
+constexpr Duration last_records_wait = 50ms;
+
+struct UpOptions {
+  std::filesystem::path folder;  // for secrets, data, records and access.json
+  std::optional<std::filesystem::path> config;
+  std::optional<double> records_cap_mib;
+  std::optional<std::string> modbus_writes_as;
+  std::optional<int> horizon_cycles;
+  std::optional<int> ride_through_ms;
+  std::optional<double> spare_after_s;
+  // These apply without a config. What is left out is fitted to the machine.
+  std::optional<TurbineId> turbines;
+  std::optional<HostId> hosts;
+  HostId spares = 0;
+};
+
+// Twelve turbines leave a core mostly idle. With 32 cores, the entire array fits.
+ArrayConfig fitted_config(const UpOptions& options) {
+  constexpr std::size_t full_array = 400;
+  const std::size_t cores = os::allowed_cores().size();
+  const std::size_t turbines = options.turbines.value_or(cores >= 32 ? full_array : 12 * cores);
+  if (!options.turbines)
+    log_line(fmt::format("Fitting the array to this machine's {} cores.", cores));
+  const std::size_t hosts = options.hosts.value_or(std::max<std::size_t>(turbines / 10, 6));
+  return with_loopback_spares(loopback_config(turbines, hosts), options.spares);
+}
+
+// Once an array has grown or shrunk, its disks fit only the config that lists those stages.
+SiteConfig config_to_run(const UpOptions& options) {
+  const fs::path file = options.folder / up_config_name;
+  if (std::error_code absent; fs::exists(file, absent)) {
+    if (SiteConfig last = read_config(file); !last.array.earlier_stages.empty()) {
+      log_line(fmt::format("This array has been through stages, so its size is taken from {}.",
+                           file.string()));
+      return {last.array, {.records_cap_mib = last.files.records_cap_mib}};
+    }
+  }
+  return options.config ? read_config(*options.config) : SiteConfig{fitted_config(options)};
+}
+
+SiteConfig with_options(SiteConfig site, const UpOptions& options) {
+  if (options.records_cap_mib) site.files.records_cap_mib = *options.records_cap_mib;
+  Timing& timing = site.array.timing;
+  timing.horizon_cycles = options.horizon_cycles.value_or(timing.horizon_cycles);
+  if (options.ride_through_ms) timing.ride_through = 1ms * *options.ride_through_ms;
+  if (options.spare_after_s) {
+    site.array.spare_after = 1ms * std::llround(1'000 * *options.spare_after_s);
+  }
+  for (GatewayConfig& gateway : site.array.gateways) {
+    gateway.modbus.writes_as = options.modbus_writes_as.value_or(gateway.modbus.writes_as);
+  }
+  return site;
+}
+
+// Each run is checked by itself, so the previous run's records are moved aside. Setpoints stay.
+void clear_last_run(const fs::path& folder) {
+  std::error_code absent;
+  fs::remove(folder / "access.json", absent);
+  fs::remove(folder / "report.json", absent);
+  fs::remove(folder / "report.html", absent);
+  if (!fs::exists(records_folder(folder), absent)) return;
+  fs::remove_all(folder / "previous-records", absent);
+  fs::rename(records_folder(folder), folder / "previous-records", absent);
+}
+
+os::Launch launch_in(const fs::path& folder, const SiteConfig& site) {
+  const SiteFiles names;
+  os::Launch launch = service_launch(site, os::Share::whole(site.array));
+  launch.crystal_of = random_clock_errors(site.array.timing);
+  launch.keyring = os::SiteKeys::read_or_draw(folder / os::site_key_file_name)
+                       .keyring_for(launch.share, launch.schedule);
+  launch.token = os::read_or_create_secret(folder / names.gateway_token);
+  launch.data = folder / names.data;
+  launch.certificate = folder / names.certificate;
+  launch.run = folder;
+  return launch;
+}
+
+bool every_gateway_sees_service(const gateway::Access& access) {
+  return std::ranges::all_of(access.gateways, [&](const std::string& url) {
+    const auto seen = gateway::Client{access.only(url)}.summary();
+    return seen && seen->commanded + seen->stopped >= seen->turbines;
+  });
+}
+
+// Returns the path of the authority's certificate, which is empty if no gateway needs TLS.
+fs::path certify_gateways(const ArrayConfig& config, const fs::path& folder) {
+  if (std::ranges::none_of(config.gateways, needs_tls)) return {};
+  std::vector<std::string> names(config.gateways.size());
+  std::ranges::transform(config.gateways, names.begin(), http_host_of);
+  gateway::issue_certificate(folder, names, folder);
+  return fs::absolute(folder / gateway::authority_file_name);
+}
+
+struct DemoLogin {
+  std::string name;
+  std::string password;
+};
+
+// Makes the account for the console, or resets its password to the one that is kept in `folder`.
+// Returns none if no gateway is ready for that.
+std::optional<DemoLogin> provide_login(const gateway::Access& access,
+                                       const std::filesystem::path& folder) {
+  using gateway::HttpStatus;
+  constexpr std::size_t password_digits = 20;
+  const DemoLogin login{
+      "demo", os::read_or_create_secret(folder / "demo.password").substr(0, password_digits)};
+
+  gateway::Client client{access};
+  const auto send = [&](const char* method, const std::string& path, nlohmann::json body) {
+    body["password"] = login.password;
+    return HttpStatus{client.send(method, "/api/v1/" + path, body.dump()).status};
+  };
+  HttpStatus status = send("POST", "accounts", {{"name", login.name}, {"role", "engineer"}});
+  if (status == HttpStatus::conflict) status = send("POST", "session", {{"name", login.name}});
+  if (status == HttpStatus::unauthorized) status = send("PATCH", "accounts/" + login.name, {});
+  const bool works = status == HttpStatus::created || status == HttpStatus::ok;
+  return works ? std::optional{login} : std::nullopt;
+}
+
+// Writes access.json. If no gateway can make the console's login yet and `waits_for_login` is set,
+// it returns false instead. The caller stops waiting in time, because a gateway's failing disk must
+// not keep clients from a running array.
+bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs::path& folder,
+              bool waits_for_login) {
+  const std::optional<DemoLogin> login = provide_login(access, folder);
+  if (!login && waits_for_login) return false;
+  nlohmann::json json{{"gateways", access.gateways},
+                      {"token", access.token},
+                      {"modbus_port", modbus_port},
+                      {"console", access.gateways.front() + '/'}};
+  if (!access.authority.empty()) json["authority"] = access.authority;
+  if (login) json["login"] = {{"name", login->name}, {"password", login->password}};
+  os::write_private_file(folder / "access.json", json.dump(2) + '\n');
+  log_line(fmt::format("The array is up; {} lets clients in. Ctrl-C stops it.",
+                       (folder / "access.json").string()));
+  log_line(login ? fmt::format("\n  Console   {}/\n  Name      {}\n  Password  {}\n",
+                               access.gateways.front(), login->name, login->password)
+                 : "The gateways could not make a login for the console.");
+  return true;
+}
+
+// Keeps the array's config in its folder, and puts in force any stage that is added to that file.
+class LiveConfig {
+ public:
+  LiveConfig(const fs::path& folder, const SiteConfig& site, Schedule schedule)
+      : folder_(folder), schedule_(std::move(schedule)) {
+    os::write_private_file(folder / up_config_name, to_toml(site));
+    record_retired(schedule_.config, os::true_now());
+  }
+
+  [[nodiscard]] const Schedule& schedule() const { return schedule_; }
+  [[nodiscard]] const std::map<TurbineId, TrueTime>& retired() const { return retired_; }
+
+  void follow(os::Supervisor& supervisor) {
+    const fs::path file = folder_ / up_config_name;
+    try {
+      std::error_code absent;
+      const fs::file_time_type written = fs::last_write_time(file, absent);
+      if (absent || std::exchange(written_, written) == written) return;
+      const ArrayConfig next = read_config(file).array;
+      Schedule schedule = plan(next);
+      if (schedule.fingerprint == schedule_.fingerprint) return;
+      require_successor(schedule_.config, next);
+      const os::Share share = os::Share::whole(next);
+      const auto keys = os::SiteKeys::read(folder_ / os::site_key_file_name);
+      const TrueTime began = os::true_now();
+      supervisor.reload(schedule, share, keys.keyring_for(share, schedule));
+      schedule_ = std::move(schedule);
+      record_retired(next, began);
+      log_line("The new plan is in force.");
+    } catch (const InputError& error) {
+      log_line(fmt::format("Keeping the old plan: {}", error.what()));
+    }
+  }
+
+ private:
+  void record_retired(const ArrayConfig& config, TrueTime at) {
+    for (const TurbineId turbine : config.retired_turbines) retired_.emplace(turbine, at);
+  }
+
+  fs::path folder_;
+  fs::file_time_type written_;  // of the file as last read
+  Schedule schedule_;
+  std::map<TurbineId, TrueTime> retired_;
+};
+
+std::string status_counts(const gateway::Summary& summary) {
+  const std::string ridden =
+      summary.released_stops > 0 ? fmt::format("  ridden through {}", summary.released_stops) : "";
+  return fmt::format(
+      "commanded {}/{}  stopped {}{}{}  switched off {}  reintegrated replicas {}/{}",
+      summary.commanded, summary.turbines, summary.stopped,
+      summary.stopped > 0 ? " (tidal restart)" : "", ridden,
+      summary.count(gateway::TurbineState::switched_off), summary.whole_replicas,
+      summary.turbines * replicas_per_unit);
+}
+
+// On a terminal, one line that is kept up to date. In a log, a line whenever a count changes, and
+// otherwise one a minute.
+class StatusLine {
+ public:
+  void show(const std::optional<gateway::Summary>& summary) {
+    const std::string counts = summary ? status_counts(*summary) : "no gateway answers";
+    std::string line = counts;
+    if (summary) line += fmt::format("  {:.2f} MW", static_cast<double>(summary->power_w) / 1e6);
+    if (stdout_is_terminal()) return log_line(line, "");
+
+    const TrueTime now = os::true_now();
+    if (counts == logged_counts_ && now - logged_at_ < 1min) return;
+    log_line(line);
+    logged_counts_ = counts;
+    logged_at_ = now;
+  }
+
+ private:
+  std::string logged_counts_;
+  TrueTime logged_at_;
+};
+
+void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config,
+                            const gateway::Access& access, const fs::path& folder) {
+  const std::uint16_t modbus_port = config.schedule().config.gateways.front().modbus.port;
+  gateway::Client client{access};
+  StatusLine line;
+  int attempts = 0;
+  for (bool announced = false; !os::termination_requested();) {
+    if (!announced && supervisor.all_commanded_at() && every_gateway_sees_service(access)) {
+      announced = announce(access, modbus_port, folder, ++attempts < login_attempts);
+    }
+    if (supervisor.any_refused_to_start()) throw InputError("the array cannot start without it");
+    config.follow(supervisor);
+    os::sleep_until(os::true_now() + service_poll_period);
+    line.show(client.summary());
+  }
+}
+
+void run_array(const UpOptions& options) {
+  os::catch_termination();
+  SiteConfig site = config_to_run(options);
+  std::optional<os::LoopbackLease> lease;
+  if (!options.config) site.array = lease.emplace(site.array).config();
+  site = with_options(std::move(site), options);
+  const ArrayConfig& config = site.array;
+  if (config.gateways.empty()) throw InputError("the config has no gateway; add a [[gateway]]");
+  verify(config.timing);  // before the previous run's records are moved
+
+  const fs::path& folder = options.folder;
+  const os::Descriptor lock = os::lock_folder(folder);
+  clear_last_run(folder);
+  os::Launch launch = launch_in(folder, site);
+  const os::DemoBlock demo;
+  launch.demo = &demo;
+
+  LiveConfig live{folder, site, launch.schedule};
+  write_run_info(folder, describe_run("tidal up", RunKind::service, launch.schedule));
+  const gateway::Access access{os::gateway_urls(config), launch.token,
+                               certify_gateways(config, folder)};
+  os::Supervisor supervisor{launch};
+  const os::Saboteur saboteur{demo, supervisor};
+  const std::size_t turbines = config.turbines_in_service().size();
+  log_line(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", turbines,
+                       turbines * replicas_per_unit, config.hosts_that_are(HostRole::active).size(),
+                       fmt::join(access.gateways, " ")));
+  watch_until_terminated(supervisor, live, access, folder);
+
+  fs::remove(folder / "access.json");
+  RunInfo info = describe_run("tidal up", RunKind::service, launch.schedule, live.schedule());
+  info.retired_turbines = live.retired();
+  info.judged_until = os::true_now();
+  os::sleep_until(*info.judged_until + last_records_wait);
+  supervisor.stop();
+  info.records_dropped = supervisor.records_dropped();
+  write_run_info(folder, info);
+  log_line(fmt::format("Stopped. `tidal check {}` judges the run.", folder.string()));
+}
+
+}  // namespace
+
+void add_up_command(CLI::App& app) {
+  auto options = std::make_shared<UpOptions>();
+  auto* command = app.add_subcommand("up", "Run an entire array on this machine, until Ctrl-C");
+  command
+      ->add_option("--dir", options->folder, "For keys, saved setpoints, records and access.json")
+      ->type_name("DIR")
+      ->default_val("run");
+  auto* config = command->add_option("--config", options->config, "The array's TOML file");
+  command->add_option("--turbines", options->turbines, "Or: this many; by default, what fits here")
+      ->check(count_of_turbines())
+      ->excludes(config);
+  command->add_option("--hosts", options->hosts, "on this many hosts")
+      ->check(count_of_hosts())
+      ->excludes(config);
+  command->add_option("--spares", options->spares, "with this many spare hosts more")
+      ->excludes(config);
+  command
+      ->add_option("--spare-after-s", options->spare_after_s,
+                   "How long a host must be dead before a spare takes over; by default, 20")
+      ->check(number_within(least_spare_after_s, most_spare_after_s));
+  command->add_option("--horizon-cycles", options->horizon_cycles,
+                      "How long one replica may command alone, 0 to 3; by default, 0");
+  command->add_option("--ride-through-ms", options->ride_through_ms,
+                      "How long a stop may be released without a restart; by default, 500");
+  command
+      ->add_option("--records-cap-mib", options->records_cap_mib,
+                   "The oldest records go beyond this; by default, 1024")
+      ->check(number_within(smallest_records_cap_mib, largest_records_cap_mib));
+  command
+      ->add_option("--modbus-writes-as", options->modbus_writes_as,
+                   "Allow Modbus writes, under this name in the audit trail")
+      ->type_name("NAME");
+  command->footer("Example: tidal up --dir run --turbines 24 --hosts 6");
+  command->callback([options] { run_array(*options); });
+}
+
+}  // namespace tidal

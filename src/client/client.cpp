@@ -1,0 +1,202 @@
+#include "client/client.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <boost/asio/use_future.hpp>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "client/submit.hpp"
+#include "gateway/json/problem.hpp"
+#include "gateway/json/requests.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+namespace asio = boost::asio;
+using asio::awaitable;
+
+constexpr const char* move_path = "/api/v1/places/move";
+constexpr const char* format_path = "/api/v1/format";
+
+constexpr std::int64_t drain_timeout_cycles = 400;  // the longest that a gateway spends on a drain
+// A gateway reconfigures 32 units at a time, and allows 300 cycles for each change.
+constexpr std::int64_t reconfiguration_timeout_cycles = 12'000;
+constexpr Duration send_timeout = 15s;  // enough to wait for a password's hash, and for two disks
+
+std::string move_body(std::optional<HostId> host) {
+  return host ? fmt::format(R"({{"host":{}}})", *host) : "{}";
+}
+
+std::string format_body(Format format) { return fmt::format(R"({{"format":{}}})", format); }
+
+}  // namespace
+
+Access read_access(const std::filesystem::path& file) {
+  std::ifstream stream{file};
+  if (!stream) {
+    throw InputError(fmt::format(
+        "cannot read {}; start an array with `tidal up`, or name one with --dir or --gateway",
+        file.string()));
+  }
+  try {
+    const auto access = nlohmann::json::parse(stream);
+    const std::string authority = access.value("authority", "");
+    return {access.at("gateways"), access.at("token"),
+            authority.empty() ? "" : file.parent_path() / authority};
+  } catch (const std::exception&) {
+    throw InputError(fmt::format(R"({} must be JSON like {{"gateways": [URL], "token": TOKEN}})",
+                                 file.string()));
+  }
+}
+
+std::string body_of(Reply reply) {
+  if (reply.status == 0) throw std::runtime_error("no gateway answers; " + reply.body);
+  const HttpStatus status{reply.status};
+  if (status == HttpStatus::ok || status == HttpStatus::created) return std::move(reply.body);
+  if (status == HttpStatus::unauthorized) {
+    throw InputError(
+        "the gateway refuses the token; `tidal login` again, or `tidal logout` to use the one in "
+        "the array's access.json");
+  }
+  if (status == HttpStatus::service_unavailable) throw std::runtime_error(detail_of(reply.body));
+  throw InputError(detail_of(reply.body));
+}
+
+// The client's thread, and its calls as coroutines that run on that thread.
+class Client::Impl {
+ public:
+  Impl(const Access& access, std::size_t preferred)
+      : gateways_(thread_.get_executor(), access, preferred) {}
+  Impl(const Impl&) = delete;
+  Impl& operator=(const Impl&) = delete;
+  ~Impl() { thread_.join(); }
+
+  template <typename T>
+  T wait_for(awaitable<T> call) {
+    return asio::co_spawn(thread_, std::move(call), asio::use_future).get();
+  }
+
+  // Only a bug can make a call throw.
+  template <typename T>
+  void start(
+      awaitable<T> call, std::function<void(T)> done = [](const T&) {}) {
+    asio::co_spawn(thread_, std::move(call),
+                   [done = std::move(done)](const std::exception_ptr& failure, T value) {
+                     if (failure) std::rethrow_exception(failure);
+                     done(std::move(value));
+                   });
+  }
+
+  awaitable<Reply> ask(std::string method, std::string path, std::string body) {
+    co_return co_await gateways_.ask(std::move(method), std::move(path), std::move(body),
+                                     hedged(cycles_.cycle_length()));
+  }
+
+  // This call must not go to two gateways at once, so a harmless one first finds a live gateway.
+  awaitable<Reply> send(std::string method, std::string path, std::string body) {
+    co_await ask("GET", "/healthz", {});
+    co_return co_await gateways_.ask(std::move(method), std::move(path), std::move(body),
+                                     one_at_a_time(send_timeout));
+  }
+
+  awaitable<Result> submit(Submission submission) {
+    return submit_through(gateways_, cycles_, std::move(submission));
+  }
+
+  awaitable<Reply> set_drained(HostId host, bool drained) {
+    const Cycles now = co_await cycles_.current();
+    std::string path = fmt::format("{}/{}/{}", hosts_path, host, drained ? "drain" : "undrain");
+    co_return co_await gateways_.ask("POST", std::move(path), "{}",
+                                     one_at_a_time(now.length * drain_timeout_cycles));
+  }
+
+  awaitable<Reply> reconfigure(std::string path, std::string body) {
+    co_await ask("GET", "/healthz", {});
+    const Duration timeout = cycles_.cycle_length() * reconfiguration_timeout_cycles;
+    co_return co_await gateways_.ask("POST", std::move(path), std::move(body),
+                                     one_at_a_time(timeout));
+  }
+
+  awaitable<Reply> force_cold_start(TurbineId turbine) {
+    const std::string path = turbine_path(turbine);
+    const Reply status = co_await ask("GET", path, {});
+    const std::optional<Version> seen = held_version_from(status.body);
+    if (!seen) co_return status;
+    co_return co_await ask("POST", path + "/reform", to_json(*seen));
+  }
+
+ private:
+  asio::thread_pool thread_{1};
+  GatewayPool gateways_;
+  CycleEstimate cycles_{gateways_};
+};
+
+Client::Client(const Access& access, std::size_t preferred)
+    : impl_(std::make_unique<Impl>(access, preferred)) {}
+
+Client::~Client() = default;
+
+Reply Client::get(std::string path) {
+  return impl_->wait_for(impl_->ask("GET", std::move(path), {}));
+}
+
+Reply Client::post(std::string path, std::string json) {
+  return impl_->wait_for(impl_->ask("POST", std::move(path), std::move(json)));
+}
+
+std::optional<Summary> Client::summary() { return summary_from(get(summary_path).body); }
+
+std::vector<Latch> Client::latches() { return latches_from(get(status_path).body); }
+
+Result Client::submit(Submission submission) {
+  return impl_->wait_for(impl_->submit(std::move(submission)));
+}
+
+Reply Client::send(std::string method, std::string path, std::string json) {
+  return impl_->wait_for(impl_->send(std::move(method), std::move(path), std::move(json)));
+}
+
+Reply Client::set_drained(HostId host, bool drained) {
+  return impl_->wait_for(impl_->set_drained(host, drained));
+}
+
+Reply Client::reconfigure(std::string path, std::string json) {
+  return impl_->wait_for(impl_->reconfigure(std::move(path), std::move(json)));
+}
+
+Reply Client::move_replicas(std::optional<HostId> host) {
+  return reconfigure(move_path, move_body(host));
+}
+
+Reply Client::raise_format(Format format) { return reconfigure(format_path, format_body(format)); }
+
+void Client::get(std::string path, std::function<void(Reply)> done) {
+  impl_->start(impl_->ask("GET", std::move(path), {}), std::move(done));
+}
+
+void Client::submit(Submission submission, std::function<void(Result)> done) {
+  impl_->start(impl_->submit(std::move(submission)), std::move(done));
+}
+
+void Client::start_set_drained(HostId host, bool drained) {
+  impl_->start(impl_->set_drained(host, drained));
+}
+
+void Client::start_reconfigure(std::string path, std::string json) {
+  impl_->start(impl_->reconfigure(std::move(path), std::move(json)));
+}
+
+void Client::start_move_replicas(HostId host) { start_reconfigure(move_path, move_body(host)); }
+
+void Client::start_raise_format(Format format) {
+  start_reconfigure(format_path, format_body(format));
+}
+
+void Client::start_force_cold_start(TurbineId turbine) {
+  impl_->start(impl_->force_cold_start(turbine));
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,91 @@
+// The caller's end of the gateways' HTTP interface, which the command line and the drills use.
+//
+// Any gateway may be dead or slow, so a client hedges: it also asks the next gateway when the first
+// has not answered in time. It labels each change of setpoints before the first attempt, so that
+// the change applies at most once however many gateways receive it.
+//
+// Each client has one thread, on which it runs callbacks; a callback must not block or throw.
+// Methods may be called from any thread, and any number of calls may be in flight.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "gateway/core/array_view.hpp"
+#include "gateway/core/submission.hpp"
+
+namespace tidal::gateway {
+
+inline constexpr const char* summary_path = "/api/v1/summary";
+inline constexpr const char* status_path = "/api/v1/status";
+inline constexpr const char* hosts_path = "/api/v1/hosts";
+
+inline std::string turbine_path(TurbineId turbine) {
+  return "/api/v1/turbines/" + std::to_string(turbine);
+}
+
+// Where an array's gateways are, and the token that they accept.
+struct Access {
+  std::vector<std::string> gateways;  // each like http://127.0.0.1:8080
+  std::string token;
+  std::filesystem::path authority;  // the certificate to trust for https; if empty, the system's
+
+  // For a question about one particular gateway, which no other may answer in its place.
+  [[nodiscard]] Access only(const std::string& url) const { return {{url}, token, authority}; }
+};
+
+// Reads the access.json that `tidal up` and `tidal init` write. Throws InputError.
+Access read_access(const std::filesystem::path& file);
+
+struct Reply {
+  unsigned status = 0;  // zero if no gateway answered, and then `body` says why
+  std::string body;
+};
+
+// The body of a successful reply. Throws InputError for a failure that the user can correct, and
+// std::runtime_error if no gateway could answer.
+std::string body_of(Reply reply);
+
+class Client {
+ public:
+  // Prefers gateway number `preferred`, modulo how many there are. Throws InputError for a bad URL.
+  explicit Client(const Access& access, std::size_t preferred = 0);
+  ~Client();  // waits until every call has been answered
+
+  // Hedged calls, so `post` is only for what is safe to repeat.
+  Reply get(std::string path);
+  Reply post(std::string path, std::string json);
+  std::optional<Summary> summary();  // none if no gateway gave one
+  std::vector<Latch> latches();      // by turbine; empty if no gateway gave them
+
+  // Leave the submission's label empty. The result has an entry for each turbine, whatever happens.
+  Result submit(Submission submission);
+
+  // These ask the next gateway only after the previous one has failed or timed out.
+  Reply send(std::string method, std::string path, std::string json = {});
+  Reply set_drained(HostId host, bool drained);
+
+  // So do these changes of the units' configuration, which may take minutes.
+  Reply reconfigure(std::string path, std::string json);
+  Reply move_replicas(std::optional<HostId> host);  // one host's, or all, to their planned hosts
+  Reply raise_format(Format format);
+
+  // For drills, which must not wait. Those without a callback discard the reply.
+  void get(std::string path, std::function<void(Reply)> done);
+  void submit(Submission submission, std::function<void(Result)> done);
+  void start_set_drained(HostId host, bool drained);
+  void start_reconfigure(std::string path, std::string json);
+  void start_move_replicas(HostId host);
+  void start_raise_format(Format format);
+  void start_force_cold_start(TurbineId turbine);  // from whichever setpoints the unit shows
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tidal::gateway

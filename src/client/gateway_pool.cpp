@@ -1,0 +1,258 @@
+#include "client/gateway_pool.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/asio/bind_cancellation_slot.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/redirect_error.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl/ssl_stream.hpp>
+#include <deque>
+
+#include "gateway/json/problem.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::beast::tcp_stream;
+using std::chrono::steady_clock;
+
+constexpr Duration longest_idle = 5s;  // well before a gateway closes an idle connection
+constexpr Duration demoted_for = 2s;
+
+// HOST:PORT, or nothing if `url` is not http[s]://HOST:PORT.
+std::string host_and_port_of(std::string_view url) {
+  if (!url.starts_with("http://") && !url.starts_with("https://")) return {};
+  url.remove_prefix(url.find('/') + 2);
+  if (url.ends_with('/')) url.remove_suffix(1);
+  return std::string{url};
+}
+
+asio::ssl::context tls_context(const std::string& host, const std::filesystem::path& authority) {
+  asio::ssl::context context{asio::ssl::context::tlsv13_client};
+  context.set_verify_mode(asio::ssl::verify_peer);
+  X509_VERIFY_PARAM* expected = SSL_CTX_get0_param(context.native_handle());
+  if (X509_VERIFY_PARAM_set1_ip_asc(expected, host.c_str()) != 1) {
+    X509_VERIFY_PARAM_set1_host(expected, host.data(), host.size());
+  }
+  boost::system::error_code error;
+  if (authority.empty()) {
+    context.set_default_verify_paths();
+  } else if (context.load_verify_file(authority, error); error) {
+    throw InputError(fmt::format("cannot read a certificate from {}; give the site's authority.crt",
+                                 authority.string()));
+  }
+  return context;
+}
+
+template <typename Stream>
+asio::awaitable<void> round_trip(Stream& stream, const http::request<http::string_body>& request,
+                                 http::response<http::string_body>& response) {
+  boost::beast::flat_buffer buffer;
+  buffer.reserve(64 * 1024);  // or a long body is read 512 bytes at a time
+  co_await http::async_write(stream, request, asio::use_awaitable);
+  co_await http::async_read(stream, buffer, response, asio::use_awaitable);
+}
+
+struct ClientConnection {
+  tcp_stream plain;
+  std::optional<boost::beast::ssl_stream<tcp_stream&>> secure;
+  steady_clock::time_point idle_since;
+
+  explicit ClientConnection(const asio::any_io_executor& executor) : plain(executor) {}
+
+  [[nodiscard]] std::string explain(boost::system::error_code error) {
+    const long result = secure ? SSL_get_verify_result(secure->native_handle()) : X509_V_OK;
+    if (result == X509_V_OK) return error.message();
+    return fmt::format("its certificate is not trusted ({}); give the site's authority.crt as --ca",
+                       X509_verify_cert_error_string(result));
+  }
+};
+
+// The open connections to one gateway: as many as there have lately been calls in flight.
+class ConnectionPool {
+ public:
+  // Throws InputError unless `url` is like http[s]://HOST:PORT and the host is known.
+  ConnectionPool(asio::any_io_executor executor, std::string url, const Access& access)
+      : executor_(std::move(executor)),
+        url_(std::move(url)),
+        host_(host_and_port_of(url_)),
+        authorization_("Bearer " + access.token) {
+    if (!std::ranges::all_of(access.token, [](char one) { return one > ' ' && one <= '~'; })) {
+      throw InputError("the token must be one word of printable ASCII");
+    }
+    boost::system::error_code unknown;
+    const std::size_t colon = host_.rfind(':');
+    const std::string name = host_.substr(0, colon);
+    if (colon != std::string::npos) {
+      addresses_ = tcp::resolver{executor_}.resolve(name, host_.substr(colon + 1), unknown);
+    }
+    if (addresses_.empty()) {
+      throw InputError(
+          fmt::format("cannot find gateway \"{}\"; write it as http[s]://HOST:PORT", url_));
+    }
+    if (url_.starts_with("https")) tls_ = tls_context(name, access.authority);
+  }
+
+  // One attempt.
+  asio::awaitable<Reply> exchange(std::string method, std::string path, std::string body,
+                                  Duration timeout) {
+    constexpr unsigned http_1_1 = 11;
+    http::request<http::string_body> request{http::string_to_verb(method), path, http_1_1};
+    request.set(http::field::host, host_);
+    request.set(http::field::authorization, authorization_);
+    if (!body.empty()) request.set(http::field::content_type, "application/json");
+    request.body() = std::move(body);
+    request.prepare_payload();
+
+    std::unique_ptr<ClientConnection> connection = take_connection();
+    http::response<http::string_body> response;
+    try {
+      connection->plain.expires_after(timeout);
+      if (!connection->plain.socket().is_open()) co_await connect(*connection);
+      if (connection->secure) {
+        co_await round_trip(*connection->secure, request, response);
+      } else {
+        co_await round_trip(connection->plain, request, response);
+      }
+    } catch (const boost::system::system_error& error) {
+      idle_.clear();  // if the gateway has died, its other connections are dead too
+      co_return Reply{.body = fmt::format("{}: {}", url_, connection->explain(error.code()))};
+    }
+    connection->idle_since = steady_clock::now();
+    if (response.keep_alive()) idle_.push_back(std::move(connection));
+    co_return Reply{response.result_int(), std::move(response.body())};
+  }
+
+ private:
+  asio::awaitable<void> connect(ClientConnection& connection) {
+    co_await connection.plain.async_connect(addresses_, asio::use_awaitable);
+    connection.plain.socket().set_option(tcp::no_delay{true});
+    if (!tls_) co_return;
+    connection.secure.emplace(connection.plain, *tls_);
+    co_await connection.secure->async_handshake(asio::ssl::stream_base::client,
+                                                asio::use_awaitable);
+  }
+
+  std::unique_ptr<ClientConnection> take_connection() {
+    const auto oldest = steady_clock::now() - longest_idle;
+    std::erase_if(idle_, [&](const auto& connection) { return connection->idle_since < oldest; });
+    if (idle_.empty()) return std::make_unique<ClientConnection>(executor_);
+    std::unique_ptr<ClientConnection> connection = std::move(idle_.back());
+    idle_.pop_back();
+    return connection;
+  }
+
+  asio::any_io_executor executor_;
+  std::string url_;
+  std::string host_;
+  std::string authorization_;
+  tcp::resolver::results_type addresses_;
+  std::optional<asio::ssl::context> tls_;
+  std::vector<std::unique_ptr<ClientConnection>> idle_;
+};
+
+}  // namespace
+
+struct GatewayPool::PooledGateway {
+  ConnectionPool connections;
+  steady_clock::time_point demoted_until;
+
+  void demote() { demoted_until = steady_clock::now() + demoted_for; }
+};
+
+struct GatewayPool::CallState {
+  HedgedCall call;
+  asio::steady_timer timer;  // cancelled whenever an attempt ends
+  std::deque<asio::cancellation_signal> attempts;
+  std::size_t in_flight = 0;
+  bool accepted = false;
+
+  asio::awaitable<void> wait_for_reply(
+      steady_clock::time_point deadline = steady_clock::time_point::max()) {
+    boost::system::error_code cancelled;
+    timer.expires_at(deadline);
+    co_await timer.async_wait(asio::redirect_error(asio::use_awaitable, cancelled));
+  }
+};
+
+GatewayPool::GatewayPool(const asio::any_io_executor& executor, const Access& access,
+                         std::size_t preferred)
+    : executor_(executor) {
+  const std::size_t count = access.gateways.size();
+  if (count == 0) throw InputError("no gateway is named; give the URL of at least one");
+  for (std::size_t nth = 0; nth < count; ++nth) {
+    gateways_.push_back({{executor, access.gateways[(preferred + nth) % count], access}});
+  }
+}
+
+GatewayPool::~GatewayPool() = default;
+
+asio::awaitable<void> GatewayPool::make(HedgedCall call) {
+  CallState state{std::move(call), asio::steady_timer{executor_}};
+  while (!state.accepted && state.attempts.size() < gateways_.size()) {
+    PooledGateway& gateway = best();
+    start_attempt(gateway, state);
+    if (state.attempts.size() == gateways_.size()) break;
+    co_await state.wait_for_reply(steady_clock::now() + state.call.timeouts.hedge_delay);
+    if (!state.accepted) gateway.demote();
+  }
+  while (!state.accepted && state.in_flight > 0) co_await state.wait_for_reply();
+
+  if (state.accepted) {
+    for (auto& signal : state.attempts) signal.emit(asio::cancellation_type::terminal);
+  } else {
+    start_attempt(best(), state);  // a gateway that has restarted fails once, on an old connection
+  }
+  while (state.in_flight > 0) co_await state.wait_for_reply();
+}
+
+asio::awaitable<Reply> GatewayPool::ask(std::string method, std::string path, std::string body,
+                                        CallTimeouts timeouts) {
+  Reply last;
+  HedgedCall call{std::move(method), std::move(path), body, body, timeouts};
+  call.accept = [&, is_read = call.method == "GET"](Reply reply, bool /*only_attempt*/) {
+    if (reply.status != 0 || last.status == 0) last = std::move(reply);
+    // Each gateway keeps its own recordings, so what one lacks another may have.
+    if (is_read && HttpStatus{last.status} == HttpStatus::not_found) return false;
+    return last.status != 0 && HttpStatus{last.status} != HttpStatus::service_unavailable;
+  };
+  co_await make(std::move(call));
+  co_return last;
+}
+
+void GatewayPool::demote_best() { best().demote(); }
+
+// The first gateway that is not demoted, or else the one that was demoted longest ago.
+GatewayPool::PooledGateway& GatewayPool::best() {
+  const auto now = steady_clock::now();
+  return *std::ranges::min_element(
+      gateways_, {}, [&](const PooledGateway& one) { return std::max(one.demoted_until, now); });
+}
+
+void GatewayPool::start_attempt(PooledGateway& gateway, CallState& state) {
+  const auto on_reply = [&gateway, &state](const std::exception_ptr& /*cancelled*/, Reply reply) {
+    --state.in_flight;
+    state.timer.cancel();
+    if (state.accepted) return;
+    state.accepted = state.call.accept(std::move(reply), state.attempts.size() == 1);
+    gateway.demoted_until = {};
+    if (!state.accepted) gateway.demote();
+  };
+  const HedgedCall& call = state.call;
+  const std::string& body = state.attempts.empty() ? call.body : call.retry_body;
+  ++state.in_flight;
+  asio::co_spawn(executor_,
+                 gateway.connections.exchange(call.method, call.path, body, call.timeouts.attempt),
+                 asio::bind_cancellation_slot(state.attempts.emplace_back().slot(), on_reply));
+}
+
+}  // namespace tidal::gateway

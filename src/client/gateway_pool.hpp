@@ -1,0 +1,71 @@
+// Which gateway to ask. Most calls are safe to repeat, so a client need not wait to learn whether a
+// slow gateway is dead. After a short delay it asks the next one as well, and takes the first
+// answer that is good enough: a hedged request (Dean and Barroso, "The Tail at Scale").
+#pragma once
+
+#include <boost/asio/any_io_executor.hpp>
+#include <boost/asio/awaitable.hpp>
+#include <list>
+
+#include "client/client.hpp"
+
+namespace tidal::gateway {
+
+struct CallTimeouts {
+  Duration hedge_delay{};  // from the start of one attempt to the start of the next
+  Duration attempt{};      // until an attempt is given up
+};
+
+// A healthy gateway usually answers for one turbine within the first, and always within the second.
+inline constexpr std::int64_t hedge_delay_cycles = 3;
+inline constexpr std::int64_t attempt_timeout_cycles = 250;
+
+constexpr CallTimeouts hedged(Duration cycle_length) {
+  return {cycle_length * hedge_delay_cycles, cycle_length * attempt_timeout_cycles};
+}
+
+// No hedging: the next gateway is asked only when the previous attempt has ended.
+constexpr CallTimeouts one_at_a_time(Duration timeout) { return {timeout, timeout}; }
+
+struct HedgedCall {
+  std::string method;
+  std::string path;
+  std::string body;        // for the first attempt
+  std::string retry_body;  // for later ones
+  CallTimeouts timeouts;
+
+  // Is given each reply, until it returns true. `only_attempt` if no other attempt has been made.
+  std::function<bool(Reply reply, bool only_attempt)> accept;
+};
+
+class GatewayPool {
+ public:
+  // Throws InputError for a bad URL or token, or if there is no gateway.
+  GatewayPool(const boost::asio::any_io_executor& executor, const Access& access,
+              std::size_t preferred);
+  ~GatewayPool();
+
+  // Makes at most one attempt more than there are gateways, and leaves none in flight.
+  boost::asio::awaitable<void> make(HedgedCall call);
+
+  // Takes the first reply of a gateway that is able to answer. If none is, it gives the last reply.
+  boost::asio::awaitable<Reply> ask(std::string method, std::string path, std::string body,
+                                    CallTimeouts timeouts);
+
+  // For a while, the gateway that would be asked first is asked last.
+  void demote_best();
+
+  [[nodiscard]] const boost::asio::any_io_executor& executor() const { return executor_; }
+
+ private:
+  struct PooledGateway;
+  struct CallState;
+
+  PooledGateway& best();
+  void start_attempt(PooledGateway& gateway, CallState& state);
+
+  boost::asio::any_io_executor executor_;
+  std::list<PooledGateway> gateways_;  // in order of preference
+};
+
+}  // namespace tidal::gateway

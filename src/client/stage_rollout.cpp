@@ -1,0 +1,382 @@
+#include "client/stage_rollout.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/lexical_cast/try_lexical_convert.hpp>
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "apps/site/init.hpp"
+#include "client/maintenance.hpp"
+#include "config/config.hpp"
+#include "config/describe.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/address.hpp"
+#include "core/schedule/figures.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "gateway/json/problem.hpp"
+#include "os/disk_file.hpp"
+#include "os/supervisor/keyrings.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "os/true_clock.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+using gateway::Client;
+using gateway::print_step;
+using Json = nlohmann::json;
+
+constexpr Duration poll_period = 200ms;
+constexpr std::size_t reloads_at_once = 10;
+
+std::vector<HostConfig> hosts_up_to(std::size_t total, const ArrayConfig& config, HostRole role) {
+  const std::size_t present = config.hosts_that_are(role).size();
+  if (!config.hosts.front().ports.address.starts_with("127.")) {
+    throw InputError("a number of hosts will do only on loopback; give the new hosts' addresses");
+  }
+  if (total < present) {
+    throw InputError(fmt::format("there are {} already; `tidal retire` takes one away", present));
+  }
+  return more_loopback_hosts(config, total - present, role);
+}
+
+std::vector<HostConfig> new_hosts(const std::vector<std::string>& named, const ArrayConfig& config,
+                                  HostRole role) {
+  HostId total = 0;
+  if (named.size() == 1 && boost::conversion::try_lexical_convert(named.front(), total)) {
+    return hosts_up_to(total, config, role);
+  }
+  std::vector<HostConfig> hosts;
+  for (const std::string& name : named) {
+    const std::size_t colon = name.find(':');
+    const HostConfig host{{name.substr(0, colon), config.hosts.front().ports.first_port},
+                          colon == std::string::npos ? "" : name.substr(colon + 1),
+                          role};
+    const auto listed = std::ranges::find(config.hosts, host.ports.address,
+                                          [](const HostConfig& it) { return it.ports.address; });
+    if (listed == config.hosts.end()) {
+      hosts.push_back(host);
+    } else if (listed->role != role || listed->zone != host.zone) {
+      throw InputError(fmt::format("{} is host {}, with another role or zone; give a new address",
+                                   host.ports.address, listed - config.hosts.begin()));
+    }
+  }
+  return hosts;
+}
+
+bool is_retired(const std::string& address, const ArrayConfig& config) {
+  const os::Share share = os::Share::at(config, address);
+  return !share.hosts.empty() && share.plants.empty() && share.gateways.empty() &&
+         std::ranges::all_of(share.hosts, [&](HostId host) {
+           return config.hosts[host].role == HostRole::retired;
+         });
+}
+
+// The folder that holds the array's config, and the way from there to the machines.
+class SiteFolder {
+ public:
+  // Unless it is only to check, this locks other engineers out. Throws InputError.
+  explicit SiteFolder(const StageOptions& options)
+      : folder_(options.folder), config_file_(folder_ / up_config_name), reload_(options.reload) {
+    std::error_code absent;
+    if (!fs::exists(config_file_, absent)) config_file_ = folder_ / site_config_name;
+    if (!fs::exists(config_file_, absent)) {
+      throw InputError(folder_.string() +
+                       " has no config; give the folder of `tidal up` or `tidal init`");
+    }
+    if (options.only_check) return;
+    if (is_site() && !reload_) {
+      throw InputError("give --reload, with a command that reloads one machine; or --check");
+    }
+    lock_ = os::lock_folder(folder_ / "stage.lock");
+  }
+
+  [[nodiscard]] const fs::path& config_file() const { return config_file_; }
+
+  // Gives every machine the config and its keys, and has it reload. Throws std::runtime_error after
+  // the first group in which a machine failed, unless that machine is retired.
+  void distribute(const ArrayConfig& config) const {
+    if (!is_site()) return fs::last_write_time(config_file_, fs::file_time_type::clock::now());
+    init_site(folder_, std::nullopt);
+    for (const std::vector<std::string>& group : reload_order(config)) {
+      std::vector<std::future<bool>> reloads;
+      for (const std::string& address : group) {
+        if (reloads.size() >= reloads_at_once) reloads[reloads.size() - reloads_at_once].wait();
+        reloads.push_back(std::async(std::launch::async, &SiteFolder::reload, this, address));
+      }
+      std::vector<std::string> failed;
+      for (std::size_t nth = 0; nth < group.size(); ++nth) {
+        if (!reloads[nth].get() && !is_retired(group[nth], config)) {
+          failed.push_back(group[nth]);
+        }
+      }
+      if (failed.empty()) continue;
+      throw std::runtime_error(fmt::format("{} did not take the new config; see the log there",
+                                           fmt::join(failed, ", ")));
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_site() const { return config_file_.filename() == site_config_name; }
+
+  [[nodiscard]] bool reload(const std::string& address) const {
+    const fs::path folder = fs::absolute(os::machine_folder(folder_, address));
+    return gateway::output_of(fmt::format("export TIDAL_ADDRESS={} TIDAL_FOLDER={}; exec >&2; {}",
+                                          address, gateway::shell_quoted(folder),
+                                          reload_.value_or("")))
+        .has_value();
+  }
+
+  fs::path folder_;
+  fs::path config_file_;
+  std::optional<std::string> reload_;
+  os::Descriptor lock_;
+};
+
+// A config, as its text and as the schedule that the text gives.
+struct PlannedConfig {
+  std::string text;
+  Schedule schedule;
+
+  PlannedConfig(std::string config, const fs::path& file)
+      : text(std::move(config)), schedule(plan(parse_config(text, file).array)) {}
+};
+
+// What a step still waits for.
+struct Remainder {
+  std::size_t count = 0;
+  std::string first;  // describes the first of them
+};
+
+class StageRollout {
+ public:
+  StageRollout(const SiteFolder& folder, const StageOptions& options)
+      : folder_(folder),
+        timeout_(options.timeout),
+        access_(gateway::read_access(options.folder / "access.json")),
+        client_(access_) {}
+
+  void begin(const PlannedConfig& present, const PlannedConfig& next) {
+    if (const Remainder behind = gateways_behind(present.schedule); behind.count > 0) {
+      throw std::runtime_error(
+          behind.first +
+          "; to finish an earlier stage, run `tidal grow` with only --dir and --reload");
+    }
+    const Stage stage = last_stage(next.schedule.config);
+    require_idle_spares(stage.retired_hosts, present.schedule);
+    if (!stage.retired_turbines.empty()) stop(stage.retired_turbines);
+    os::write_private_file(folder_.config_file(), next.text);
+  }
+
+  void finish(PlannedConfig plan) {
+    if (plan.schedule.config.stage_in_progress) {
+      distribute(plan.schedule, "the new plan");
+      move_replicas(plan.schedule);
+      plan = {with_stage_finished(plan.text), folder_.config_file()};
+      os::write_private_file(folder_.config_file(), plan.text);
+    }
+    distribute(plan.schedule, "its final keys");
+    const ArrayConfig& config = plan.schedule.config;
+    await([&] { return new_turbines_not_served(config); });
+    print_step("done", fmt::format("{} turbines on {} hosts", config.turbines_in_service().size(),
+                                   config.hosts_that_are(HostRole::active).size()));
+  }
+
+ private:
+  // A retired spare loses its keys at once, so it must hold no replica.
+  void require_idle_spares(const std::vector<HostId>& retired, const Schedule& present) {
+    const gateway::Fleet fleet = gateway::fetch_fleet(client_);
+    for (const HostId host : retired) {
+      if (!present.is_spare(host) || fleet.hosts.at(host).replicas == 0) continue;
+      throw std::runtime_error(fmt::format(
+          "spare {} holds replicas; hand them back, or retire their own host first", host));
+    }
+  }
+
+  void stop(const std::vector<TurbineId>& turbines) {
+    for (const auto& one : client_.submit({turbines, {.run = false}}).turbines) {
+      if (one.outcome == RequestOutcome::saved) continue;
+      throw std::runtime_error(fmt::format("the stop of turbine {} is not saved: {}", one.turbine,
+                                           gateway::explain(one.reason)));
+    }
+    print_step("stopping",
+               fmt::format("the stop is saved for turbine {}", fmt::join(turbines, ", ")));
+    await([&] {
+      return unfinished_among(
+          turbines, "is not at rest, with its stop in force", [](const Json& turbine) {
+            const std::string state = turbine.at("state");
+            return !turbine.value("run", true) && (state == "switched_off" || state == "safe_stop");
+          });
+    });
+  }
+
+  void distribute(const Schedule& schedule, std::string_view what) {
+    folder_.distribute(schedule.config);
+    await([&] { return gateways_behind(schedule); });
+    print_step("reloaded", fmt::format("every machine has {}", what));
+  }
+
+  void move_replicas(const Schedule& schedule) {
+    const int moves = figures_of(schedule).moves;
+    if (moves == 0) return;
+    const TrueTime began = os::true_now();
+    await([&] { return move_some(schedule); });
+    print_step("moved", fmt::format("{} replica{}, in {:.1f} s", moves, moves == 1 ? "" : "s",
+                                    in_s(os::true_now() - began)));
+  }
+
+  Remainder move_some(const Schedule& schedule) {
+    const gateway::Reply reply = client_.move_replicas(std::nullopt);
+    return {gateway::units_yet_to_move(reply, schedule), gateway::detail_of(reply.body)};
+  }
+
+  [[nodiscard]] Remainder gateways_behind(const Schedule& schedule) const {
+    Remainder behind;
+    for (const std::string& url : access_.gateways) {
+      Client client{access_.only(url)};
+      const auto fleet = gateway::fleet_from(client.get(gateway::hosts_path).body);
+      if (fleet && fleet->schedule == gateway::text_of(schedule.fingerprint)) continue;
+      if (behind.count++ > 0) continue;
+      behind.first = fmt::format("the gateway at {} {}", url,
+                                 fleet ? "runs another plan than the config's" : "does not answer");
+    }
+    return behind;
+  }
+
+  Remainder new_turbines_not_served(const ArrayConfig& config) {
+    std::vector<TurbineId> turbines = config.turbines_in_service();
+    std::erase_if(turbines,
+                  [&](TurbineId id) { return id < config.earlier_stages.back().turbines; });
+    return unfinished_among(turbines, "is not commanded by three replicas",
+                            [](const Json& turbine) {
+                              return turbine.at("condition") == "commanded" &&
+                                     turbine.at("whole_replicas") == replicas_per_unit;
+                            });
+  }
+
+  Remainder unfinished_among(std::vector<TurbineId> turbines, std::string_view problem,
+                             bool (*is_done)(const Json& turbine)) {
+    const Json status =
+        Json::parse(gateway::body_of(client_.get(gateway::status_path))).at("turbines");
+    std::erase_if(turbines, [&](TurbineId turbine) { return is_done(status.at(turbine)); });
+    if (turbines.empty()) return {};
+    return {turbines.size(), fmt::format("turbine {} {}", turbines.front(), problem)};
+  }
+
+  // Waits until nothing remains. Throws if the remainder has not shrunk within the timeout.
+  void await(const std::function<Remainder()>& poll) const {
+    std::size_t least = SIZE_MAX;
+    for (TrueTime progress = os::true_now();; os::sleep_until(os::true_now() + poll_period)) {
+      const Remainder left = poll();
+      if (left.count == 0) return;
+      if (left.count < least) progress = os::true_now();
+      least = std::min(least, left.count);
+      if (os::true_now() - progress < timeout_) continue;
+      throw std::runtime_error(left.first +
+                               (left.count > 1 ? fmt::format(" ({} are left)", left.count) : ""));
+    }
+  }
+
+  const SiteFolder& folder_;
+  Duration timeout_;
+  gateway::Access access_;
+  Client client_;
+};
+
+// Returns whether the step succeeded, and otherwise prints why not.
+bool attempt(const std::function<void()>& step, std::string_view state) {
+  try {
+    step();
+    return true;
+  } catch (const std::runtime_error& failure) {
+    print_step("stopped", fmt::format("{}. {} Run this again to go on.", failure.what(), state));
+    return false;
+  }
+}
+
+}  // namespace
+
+std::optional<Stage> stage_for(const StageRequest& request, const ArrayConfig& config) {
+  const TurbineId turbines = request.turbines.value_or(config.turbines);
+  if (turbines < config.turbines) {
+    throw InputError(
+        fmt::format("the turbines are numbered up to {} already; `tidal retire` takes one away",
+                    config.turbines - 1));
+  }
+  Stage stage{.new_turbines = static_cast<TurbineId>(turbines - config.turbines),
+              .new_hosts = new_hosts(request.hosts, config, HostRole::active),
+              .retired_turbines = request.retired_turbines,
+              .retired_hosts = request.retired_hosts};
+  ArrayConfig with_hosts = config;
+  std::ranges::copy(stage.new_hosts, std::back_inserter(with_hosts.hosts));
+  std::ranges::copy(new_hosts(request.spares, with_hosts, HostRole::spare),
+                    std::back_inserter(stage.new_hosts));
+  for (const std::string& address : request.plants) {
+    const auto address_of = [](const PlantConfig& plant) { return plant.ports.address; };
+    if (std::ranges::count(config.plants, address, address_of) > 0) continue;
+    stage.new_plants.push_back({{address, config.plants.front().ports.first_port}});
+  }
+  std::erase_if(stage.retired_turbines, [&](TurbineId turbine) {
+    return std::ranges::binary_search(config.retired_turbines, turbine);
+  });
+  std::erase_if(stage.retired_hosts, [&](HostId host) {
+    return host < config.hosts.size() && config.hosts[host].role == HostRole::retired;
+  });
+  const bool changes_worst_pair = request.worst_pair != config.worst_pair;
+  if (changes_worst_pair || !stage.is_empty()) stage.worst_pair = request.worst_pair;
+  return stage.is_empty() ? std::nullopt : std::optional{stage};
+}
+
+// A new unit takes the array's time from other units' replicas, so all of those must have their
+// links before its turbine starts. A new host probes the old ones as it starts, so it follows them.
+// Gateways come before plants, so that no turbine runs which an order to stop "all" would miss.
+// When turbines are retired, hosts come last.
+std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config) {
+  enum ReloadGroup : std::uint8_t { old_hosts, new_hosts, gateways, plants, count };
+  const ArrayConfig before = before_last_stage(config);
+  std::vector<std::vector<std::string>> groups(count);
+  for (const std::string& address : os::machine_addresses(config)) {
+    if (is_retired(address, before)) continue;
+    const os::Share share = os::Share::at(config, address);
+    ReloadGroup group = os::Share::at(before, address).hosts.empty() ? new_hosts : old_hosts;
+    if (share.hosts.empty()) group = gateways;
+    if (!share.plants.empty()) group = plants;
+    groups[group].push_back(address);
+  }
+  if (config.retired_turbines != before.retired_turbines) {
+    return {groups[gateways], groups[plants], groups[new_hosts], groups[old_hosts]};
+  }
+  return groups;
+}
+
+bool roll_out_stage(const StageRequest& request, const StageOptions& options) {
+  const SiteFolder folder{options};
+  const PlannedConfig present{read_text_file(folder.config_file()), folder.config_file()};
+  const ArrayConfig& config = present.schedule.config;
+  const std::optional<Stage> stage = stage_for(request, config);
+  if (stage && config.stage_in_progress) {
+    throw InputError(
+        "another stage is in progress; to finish it, run `tidal grow` with only --dir and "
+        "--reload");
+  }
+  const PlannedConfig next =
+      stage ? PlannedConfig{present.text + last_stage_toml(with_stage(config, *stage)),
+                            folder.config_file()}
+            : present;
+  fmt::print("{}\n", next.schedule.config.stage_in_progress ? describe_stage(next.schedule)
+                                                            : "The config says so already.");
+  (void)std::fflush(stdout);
+  if (options.only_check || next.schedule.config.earlier_stages.empty()) return true;
+
+  StageRollout rollout{folder, options};
+  if (stage && !attempt([&] { rollout.begin(present, next); }, "The config is unchanged.")) {
+    return false;
+  }
+  return attempt([&] { rollout.finish(next); }, "The array runs on.");
+}
+
+}  // namespace tidal

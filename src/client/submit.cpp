@@ -1,0 +1,175 @@
+#include "client/submit.hpp"
+
+#include <algorithm>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/use_awaitable.hpp>
+
+#include "core/unit/setpoint_state.hpp"
+#include "gateway/json/requests.hpp"
+#include "gateway/json/results.hpp"
+#include "os/entropy.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+namespace asio = boost::asio;
+using std::chrono::steady_clock;
+
+constexpr Duration estimate_refreshed_after = 500ms;
+constexpr Duration estimate_stale_after = 2s;
+constexpr int refresh_attempts = 5;  // a report period apart, for gateways that have just started
+
+// A gateway takes longer over many turbines than over one.
+constexpr std::int64_t turbines_per_further_cycle = 25;
+constexpr std::int64_t longest_hedge_delay_cycles = lifetime_cycles / 2;
+
+// A unit reports that a stop has expired only once it has a majority again, so one is usually
+// enough.
+constexpr int stop_reissues = 2;
+
+// Why a gateway rejected the HTTP request itself, if it did.
+Reason rejection_in(const Reply& reply) {
+  switch (HttpStatus{reply.status}) {
+    case HttpStatus::bad_request: return Reason::out_of_range;
+    case HttpStatus::unauthorized:
+    case HttpStatus::forbidden: return Reason::not_allowed;
+    default: return Reason::none;
+  }
+}
+
+// A restart is not hedged: once it has worked, a second attempt finds no stop to name.
+std::int64_t hedge_delay_cycles_for(const Submission& submission, Cycle now) {
+  if (submission.change.release_stop) return attempt_timeout_cycles;
+  const std::int64_t until_start = std::max(submission.start, now) - now;
+  const std::int64_t further = std::ssize(submission.turbines) / turbines_per_further_cycle;
+  return until_start + std::min(hedge_delay_cycles + further, longest_hedge_delay_cycles);
+}
+
+// A gateway may refuse a first attempt without asking the unit. That proves nothing once another
+// gateway has been asked too, so then only the replicas' own refusals stand.
+void mark_gateway_refusals_unknown(Result& result) {
+  for (TurbineResult& one : result.turbines) {
+    if (one.outcome == RequestOutcome::refused && one.reason != Reason::expired &&
+        one.reason != Reason::stopped_since && one.reason != Reason::conflict &&
+        one.reason != Reason::out_of_range) {
+      one.outcome = RequestOutcome::unknown;
+    }
+  }
+}
+
+// What one gateway's reply proves, if anything.
+std::optional<Result> result_in(const Reply& reply, bool only_attempt,
+                                const Submission& submission) {
+  std::optional<Result> result = result_from(reply.body);
+  if (const Reason reason = rejection_in(reply);
+      !result && only_attempt && reason != Reason::none) {
+    result = unsent(submission, RequestOutcome::refused, reason);
+  }
+  if (!result) return std::nullopt;
+  result->change = submission.change;
+  if (!only_attempt) mark_gateway_refusals_unknown(*result);
+  return result;
+}
+
+// Under one new label.
+asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
+                              Submission submission) {
+  const std::vector<TurbineId>& turbines = submission.turbines;
+  const TurbineId highest = turbines.empty() ? 0 : std::ranges::max(turbines);
+  const Cycles now = co_await estimate.current(highest);
+  const std::vector<Cycle>& cycles = now.by_turbine;
+
+  Label& label = submission.label.emplace(Label{RequestId{os::random_bits()}});
+  if (turbines.empty() || highest >= cycles.size()) {
+    const Reason reason = cycles.empty() ? Reason::no_gateway : Reason::out_of_range;
+    co_return unsent(submission, RequestOutcome::refused, reason);
+  }
+  label.expiries = expiries_for(turbines, cycles);
+  if (is_start(submission.change) && now.known_stops.size() == cycles.size()) {
+    for (const TurbineId turbine : turbines) label.known_stops.push_back(now.known_stops[turbine]);
+  }
+  submission.start = start_for(submission, cycles);
+
+  const std::int64_t delay = hedge_delay_cycles_for(submission, common_cycle(submission, cycles));
+  HedgedCall call{.method = "POST",
+                  .path = "/api/v1/" + std::string{action_of(submission.change)},
+                  .retry_body = to_json(submission),
+                  .timeouts = {now.length * delay, now.length * attempt_timeout_cycles}};
+  label.first_attempt = true;
+  call.body = to_json(submission);
+
+  std::optional<Result> best;
+  call.accept = [&](const Reply& reply, bool only_attempt) {
+    std::optional<Result> result = result_in(reply, only_attempt, submission);
+    if (!result) return false;
+    const std::size_t unknown = result->count(RequestOutcome::unknown);
+    if (!best || unknown < best->count(RequestOutcome::unknown)) best = std::move(result);
+    return unknown == 0;
+  };
+  co_await gateways.make(std::move(call));
+  co_return best ? std::move(*best)
+                 : unsent(submission, RequestOutcome::unknown, Reason::no_gateway);
+}
+
+}  // namespace
+
+asio::awaitable<Result> submit_through(GatewayPool& gateways, CycleEstimate& cycles,
+                                       Submission submission) {
+  Result result = co_await issue(gateways, cycles, submission);
+
+  // An expired request never applies, through any gateway, so a new id cannot apply it twice.
+  for (int left = is_stop(submission.change) ? stop_reissues : 0; left > 0; --left) {
+    Submission again{.change = result.change};
+    for (const TurbineResult& one : result.turbines) {
+      if (one.has_expired()) again.turbines.push_back(one.turbine);
+    }
+    if (again.turbines.empty()) break;
+    const Result later = co_await issue(gateways, cycles, std::move(again));
+    auto next = later.turbines.begin();
+    for (TurbineResult& one : result.turbines) {
+      if (!one.has_expired() || next == later.turbines.end()) continue;
+      one = *next++;
+      one.reissued_as = later.id;
+    }
+  }
+  co_return result;
+}
+
+asio::awaitable<Cycles> CycleEstimate::current(TurbineId highest_turbine) {
+  if (!is_fresh() || highest_turbine >= reported_.by_turbine.size()) {
+    co_await refresh();
+  } else if (steady_clock::now() - asked_at_ > estimate_refreshed_after) {
+    asio::co_spawn(gateways_.executor(), refresh(), asio::detached);
+  }
+  Cycles now = reported_;
+  if (!is_fresh()) now.by_turbine.clear();
+  const std::int64_t elapsed = (steady_clock::now() - reported_at_) / reported_.length;
+  for (Cycle& cycle : now.by_turbine) cycle = cycle + elapsed;
+  co_return now;
+}
+
+asio::awaitable<void> CycleEstimate::refresh() {
+  asked_at_ = steady_clock::now();
+  asio::steady_timer pause{gateways_.executor()};
+  for (int attempt = 0; attempt < refresh_attempts; ++attempt) {
+    const Reply reply = co_await gateways_.ask("GET", "/api/v1/cycles", {}, hedged(cycle_length()));
+    std::optional<Cycles> cycles = cycles_from(reply.body);
+    if (!cycles) co_return;
+    if (cycles->by_turbine.front() != Cycle{}) {
+      reported_ = std::move(*cycles);
+      reported_at_ = steady_clock::now();
+      co_return;
+    }
+    gateways_.demote_best();  // that gateway has had no report from the array yet
+    pause.expires_after(cycles->length * limits::report_period_cycles);
+    co_await pause.async_wait(asio::use_awaitable);
+  }
+}
+
+bool CycleEstimate::is_fresh() const {
+  return !reported_.by_turbine.empty() && steady_clock::now() - reported_at_ < estimate_stale_after;
+}
+
+}  // namespace tidal::gateway

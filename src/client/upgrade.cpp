@@ -1,0 +1,318 @@
+#include "client/upgrade.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "gateway/json/problem.hpp"
+#include "os/true_clock.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+constexpr Duration leaders_timeout = 5s;
+constexpr Duration transient_timeout = 2s;  // for a late replica, or a stop that is ridden through
+constexpr Duration retry_period = 200ms;
+
+BuildFacts build_of(const std::filesystem::path& program) {
+  const auto build = build_from(output_of(shell_quoted(program) + " --version").value_or(""));
+  if (!build) {
+    throw InputError(
+        fmt::format("{} does not print its version; keep all of a build's programs together",
+                    program.string()));
+  }
+  return *build;
+}
+
+std::optional<std::string> format_gap(const BuildFacts& target, const BuildFacts& running) {
+  if (std::abs(target.format - running.format) <= 1) return std::nullopt;
+  return fmt::format("{} has format {}, and {}, which runs now, has {}; go one format at a time",
+                     target.name, target.format, running.name, running.format);
+}
+
+std::optional<std::string> unsupported_format(const BuildFacts& build, const Fleet& fleet) {
+  const Formats speaks{build.format};
+  for (const auto& [format, units] : fleet.formats) {
+    if (format > speaks.newest) {
+      return fmt::format(
+          "{} units have been raised to format {}, which {} does not speak; the array can no "
+          "longer be rolled back to it",
+          units, format, build.name);
+    }
+    if (format < speaks.oldest()) {
+      return fmt::format(
+          "{} units are in format {}, which {} no longer speaks; first go to a build of format {}, "
+          "and run `tidal raise-format`",
+          units, format, build.name, format + 1);
+    }
+  }
+  for (const Format format : fleet.turbine_formats) {
+    if (std::abs(format - build.format) <= 1) continue;
+    return fmt::format(
+        "some turbines' interfaces have format {}, and could not talk to {}, which has {}; "
+        "first give them format {}",
+        format, build.name, build.format, speaks.oldest());
+  }
+  return std::nullopt;
+}
+
+struct UpgradeFailure : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
+class RollingUpgrade {
+ public:
+  RollingUpgrade(const TargetBuild& target, const UpgradeOptions& options, const Access& access)
+      : target_(target), options_(options), access_(access), client_(access) {}
+
+  bool run() {
+    if (const auto reason = incompatibility(target_, fetch_fleet(client_))) {
+      print("refused", *reason + ". Nothing was stopped.");
+      return false;
+    }
+    print("compatible", fmt::format("{} can serve beside what runs now", target_.controller.name));
+    if (!options_.restart) return true;
+    try {
+      upgrade_all();
+      return true;
+    } catch (const UpgradeFailure& failure) {
+      print("stopped",
+            fmt::format(
+                "{}. Run this again to go on, or the old build's `tidal upgrade` to roll back.",
+                failure.what()));
+      return false;
+    }
+  }
+
+ private:
+  void upgrade_all() {
+    const std::map<std::uint16_t, std::string> gateways = gateways_to_upgrade();
+    const std::vector<HostId> hosts = hosts_to_upgrade();
+    steps_ = hosts.size() + gateways.size();
+    for (const HostId host : hosts) upgrade_host(host);
+    for (const auto& [gateway, url] : gateways) upgrade_gateway(gateway, url);
+    print_summary();
+  }
+
+  // Their URLs, by number. Every gateway must have answered before anything is stopped.
+  [[nodiscard]] std::map<std::uint16_t, std::string> gateways_to_upgrade() const {
+    const ArrayConfig& config = target_.schedule.config;
+    std::map<std::uint16_t, std::string> gateways;
+    std::set<std::uint16_t> found;
+    for (const std::string& url : access_.gateways) {
+      Client client{access_.only(url)};
+      const Fleet fleet = fetch_fleet(client);
+      if (const auto reason = incompatibility(target_, fleet)) {
+        throw InputError(fmt::format("at gateway {}: {}", fleet.gateway, *reason));
+      }
+      found.insert(fleet.gateway);
+      const bool is_current = fleet.gateway_build.name == target_.gateway.name;
+      if (options_.even_if_current || !is_current) gateways[fleet.gateway] = url;
+    }
+    if (found.size() != config.gateways.size()) {
+      throw InputError(fmt::format("the config has {} gateways; name each with --gateway",
+                                   config.gateways.size()));
+    }
+    return gateways;
+  }
+
+  [[nodiscard]] bool is_current(const HostFacts& host) const {
+    return host.is_whole() &&
+           (host.replicas == 0 || host.builds == std::set{target_.controller.name});
+  }
+
+  // Such a host has no replica to report its build, so it is always restarted: on an old build it
+  // might be unable to take a replica over.
+  static bool is_standing_by(const HostFacts& host) {
+    return host.replicas == 0 && (host.role == HostRole::spare || !host.replaced_by.empty());
+  }
+
+  // Degraded hosts go first, because no host that shares a unit with one can be drained. A host
+  // that was only late for a moment does not count as degraded, and may need no restart at all.
+  std::vector<HostId> hosts_to_upgrade() {
+    std::vector<HostFacts> hosts = fetch_fleet(client_).hosts;
+    await_steady(client_, transient_timeout, [&](const Fleet& fleet) {
+      for (HostFacts& host : hosts) {
+        if (!host.is_whole()) host = fleet.hosts.at(host.host);
+      }
+      return std::ranges::all_of(hosts, &HostFacts::is_whole);
+    });
+    std::vector<HostId> degraded;
+    std::vector<HostId> healthy;
+    for (const HostFacts& host : hosts) {
+      if (host.replicas == 0 && host.role == HostRole::retired) continue;
+      if (host.is_absent()) {
+        has_skipped_ = true;
+        print(
+            "skipped",
+            fmt::format("host {} is lost, and holds no replica; give it {} before it starts again",
+                        host.host, target_.controller.name));
+      } else if (!host.is_whole() || host.drained > 0) {
+        degraded.push_back(host.host);
+      } else if (options_.even_if_current || !is_current(host) || is_standing_by(host)) {
+        healthy.push_back(host.host);
+      }
+    }
+    degraded.insert(degraded.end(), healthy.begin(), healthy.end());
+    return degraded;
+  }
+
+  void upgrade_host(HostId host) {
+    const std::string name = fmt::format("[{}/{}] host {}", ++step_, steps_, host);
+    const TrueTime began = os::true_now();
+    const std::size_t stopped = stopped_turbines();
+    drain(host);
+    print("drained", name + ": drained, restarting");
+    restart("host", host, target_.schedule.config.hosts[host].ports.address);
+    std::string state = "no gateway answers";
+    const bool is_back = await_steady(client_, options_.timeout, [&](const Fleet& fleet) {
+      state = describe(fleet.hosts.at(host));
+      return is_current(fleet.hosts.at(host));
+    });
+    if (!is_back) {
+      throw UpgradeFailure(fmt::format("host {} is not reintegrated on {}, and stays drained: {}",
+                                       host, target_.controller.name, state));
+    }
+    set_drained(host, false);
+    print("upgraded", fmt::format("{}: {}, back in service after {:.1f} s", name, state,
+                                  in_s(os::true_now() - began)));
+    if (stopped_turbines() > stopped) {
+      throw UpgradeFailure("a turbine has stopped meanwhile; find out why");
+    }
+  }
+
+  // A drained replica still leads if no other can, so the last thing before a restart is to check
+  // that none does.
+  void drain(HostId host) {
+    const TrueTime deadline = os::true_now() + options_.timeout;
+    while (os::true_now() < deadline) {
+      set_drained(host, true);
+      const HostFacts facts = fetch_fleet(client_).hosts.at(host);
+      if (facts.drained == facts.replicas && facts.leading == 0) return;
+      os::sleep_until(os::true_now() + retry_period);
+    }
+    throw UpgradeFailure(fmt::format(
+        "host {} was not restarted, as it keeps taking the lead; see its units' other hosts",
+        host));
+  }
+
+  void upgrade_gateway(std::uint16_t gateway, const std::string& url) {
+    restart("gateway", gateway, target_.schedule.config.gateways.at(gateway).ports.address);
+    Client client{access_.only(url)};
+    const bool serves = await_steady(client, options_.timeout, [&](const Fleet& fleet) {
+      return fleet.gateway_build.name == target_.gateway.name &&
+             std::ranges::all_of(fleet.hosts, [](const HostFacts& host) {
+               return host.is_whole() || host.is_absent();
+             });
+    });
+    if (!serves) {
+      throw UpgradeFailure(fmt::format("gateway {} does not show the entire array from {}", gateway,
+                                       target_.gateway.name));
+    }
+    print("upgraded", fmt::format("[{}/{}] gateway {}: serving ({})", ++step_, steps_, gateway,
+                                  target_.gateway.name));
+  }
+
+  void print_summary() {
+    int planned = 0;
+    int as_planned = 0;
+    await_steady(client_, leaders_timeout, [&](const Fleet& fleet) {
+      planned = as_planned = 0;
+      for (const HostFacts& host : fleet.hosts) {
+        planned += host.planned_leading;
+        as_planned += std::min(host.leading, host.planned_leading);
+      }
+      return as_planned == planned;
+    });
+    print(
+        "done",
+        fmt::format("every {}host runs {}, and {} of {} leaders are where the schedule wants them",
+                    has_skipped_ ? "living " : "", target_.controller.name, as_planned, planned) +
+            rollback_advice());
+  }
+
+  std::string rollback_advice() {
+    const std::vector<FormatFacts> formats = fetch_fleet(client_).formats;
+    if (formats.empty() || formats.front().format == target_.controller.format) return {};
+    return fmt::format(
+        ". You can roll back until `tidal raise-format` takes the array to format {}",
+        target_.controller.format);
+  }
+
+  void set_drained(HostId host, bool drained) {
+    const Reply reply = client_.set_drained(host, drained);
+    if (HttpStatus{reply.status} != HttpStatus::ok) throw UpgradeFailure(detail_of(reply.body));
+  }
+
+  void restart(std::string_view role, std::size_t index, std::string_view address) {
+    if (!output_of(fmt::format("export TIDAL_ROLE={} TIDAL_INDEX={} TIDAL_ADDRESS={}; exec >&2; {}",
+                               role, index, address, options_.restart.value_or("")))) {
+      throw UpgradeFailure(fmt::format("the restart command failed for {} {}", role, index));
+    }
+  }
+
+  // A stop that is being ridden through may yet latch, so this waits to see which way it goes.
+  std::size_t stopped_turbines() {
+    const TrueTime deadline = os::true_now() + transient_timeout;
+    for (;; os::sleep_until(os::true_now() + retry_period)) {
+      const Summary summary = client_.summary().value_or(Summary{});
+      const bool is_settled = summary.count(TurbineState::riding_through) == 0;
+      if (is_settled || os::true_now() >= deadline) return summary.stopped;
+    }
+  }
+
+  void print(std::string_view event, const std::string& detail) const {
+    if (!options_.json) return print_step(event, detail);
+    const nlohmann::json line{
+        {"event", event}, {"detail", detail}, {"step", step_}, {"steps", steps_}};
+    fmt::print("{}\n", line.dump());
+    (void)std::fflush(stdout);
+  }
+
+  const TargetBuild& target_;
+  const UpgradeOptions& options_;
+  const Access& access_;
+  Client client_;
+  std::size_t step_ = 0;
+  std::size_t steps_ = 0;
+  bool has_skipped_ = false;
+};
+
+}  // namespace
+
+TargetBuild target_build_in(const std::filesystem::path& programs, Schedule schedule) {
+  return {build_of(programs / "tidal-controller"), build_of(programs / "tidal-gateway"),
+          std::move(schedule)};
+}
+
+std::optional<std::string> incompatibility(const TargetBuild& target, const Fleet& fleet) {
+  if (fleet.builds.empty()) {
+    return "no replica is reintegrated, so there is nothing to compare this build with";
+  }
+  if (auto reason = unsupported_format(target.controller, fleet)) return reason;
+  for (const BuildFacts& running : fleet.builds) {
+    if (auto reason = format_gap(target.controller, running)) return reason;
+  }
+  for (const std::string& law : fleet.laws) {
+    if (target.controller.laws.contains(law)) continue;
+    return fmt::format(
+        "{} lacks the control law {}, which is in service; keep that law in the build "
+        "until no turbine runs it",
+        target.controller.name, law);
+  }
+  if (auto reason = format_gap(target.gateway, fleet.gateway_build)) return reason;
+  if (const std::string planned = text_of(target.schedule.fingerprint); planned != fleet.schedule) {
+    return fmt::format(
+        "from this config it plans schedule {}, and the array runs {}; only addresses may change "
+        "while it runs",
+        planned, fleet.schedule);
+  }
+  return std::nullopt;
+}
+
+bool upgrade_array(const TargetBuild& target, const UpgradeOptions& options, const Access& access) {
+  return RollingUpgrade{target, options, access}.run();
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,116 @@
+#include <gmock/gmock.h>
+
+#include "apps/site/init.hpp"
+#include "client/stage_rollout.hpp"
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/plan.hpp"
+#include "os/roll_call/calls.hpp"
+#include "os/scratch_folder.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "schedule/refusal.hpp"
+
+namespace tidal {
+namespace {
+
+using testing::HasSubstr;
+
+class SiteStage : public testing::Test {
+ protected:
+  [[nodiscard]] ArrayConfig after(const StageRequest& request) const {
+    return with_stage(first_, stage_for(request, first_).value());
+  }
+
+  static ArrayConfig finished(const ArrayConfig& config) {
+    return after_stages(config, config.earlier_stages.size());
+  }
+
+  const SiteSketch sketch_{.turbines = 8,
+                           .hosts = {"10.0.3.1", "10.0.3.2", "10.0.3.3", "10.0.3.4"},
+                           .plants = {"10.0.2.1"},
+                           .gateways = {"10.0.1.1"},
+                           .spares = {"10.0.4.1"}};
+  const std::string text_ = commented_config(sketch_);
+  const ArrayConfig first_ = parse_config(text_).array;
+  const StageRequest growth_{.turbines = 12, .hosts = {"10.0.0.1"}, .worst_pair = 6};
+};
+
+TEST_F(SiteStage, AskedForAgainIsNothingNew) {
+  EXPECT_EQ(stage_for(growth_, after(growth_)), std::nullopt);
+  const StageRequest retirement{.retired_turbines = {3}, .retired_hosts = {1}};
+  EXPECT_EQ(stage_for(retirement, after(retirement)), std::nullopt);
+  EXPECT_EQ(stage_for({}, after(growth_)), std::nullopt);
+}
+
+TEST_F(SiteStage, ThatWouldUndoOrRenumberIsRefused) {
+  const auto refusal = [&](const StageRequest& it) {
+    return refusal_of([&] { stage_for(it, first_); });
+  };
+  EXPECT_THAT(refusal({.turbines = 7}), HasSubstr("`tidal retire`"));
+  EXPECT_THAT(refusal({.hosts = {"10.0.4.1"}}), HasSubstr("is host 4, with another role"));
+  EXPECT_THAT(refusal({.hosts = {"6"}}), HasSubstr("only on loopback"));
+}
+
+TEST_F(SiteStage, ReachesOldHostsThenNewOnesThenGatewaysThenPlants) {
+  using Groups = std::vector<std::vector<std::string>>;
+  EXPECT_EQ(reload_order(after(growth_)),
+            (Groups{{"10.0.3.1", "10.0.3.2", "10.0.3.3", "10.0.3.4", "10.0.4.1"},
+                    {"10.0.0.1"},
+                    {"10.0.1.1"},
+                    {"10.0.2.1"}}));
+  const ArrayConfig smaller =
+      with_stage(after({.retired_hosts = {0, 4}}), {.retired_turbines = {0}});
+  EXPECT_EQ(reload_order(smaller),
+            (Groups{{"10.0.1.1"}, {"10.0.2.1"}, {}, {"10.0.3.2", "10.0.3.3", "10.0.3.4"}}));
+}
+
+TEST_F(SiteStage, IsTakenOnByARunningMachineOnlyForwards) {
+  const ArrayConfig begun = after(growth_);
+  const auto refusal = [](const ArrayConfig& now, const ArrayConfig& next) {
+    return refusal_of([&] { require_successor(now, next); });
+  };
+  EXPECT_EQ(refusal(first_, begun), "");
+  EXPECT_EQ(refusal(begun, finished(begun)), "");
+  EXPECT_THAT(refusal(finished(begun), begun), HasSubstr("older"));
+  EXPECT_THAT(refusal(begun, after({.turbines = 13})), HasSubstr("an earlier stage"));
+  ArrayConfig stronger = begun;
+  ++stronger.ratings.power_w;
+  EXPECT_THAT(refusal(first_, stronger), HasSubstr("the ratings"));
+  ArrayConfig slower = begun;
+  slower.timing.cycle = 11ms;
+  EXPECT_THAT(refusal(first_, slower), HasSubstr("takes a stop of the whole array"));
+}
+
+TEST_F(SiteStage, LetsAMachineStartAmongPeersThatAreOneStepAway) {
+  const auto version = [](const ArrayConfig& config) { return os::PlanVersion::of(plan(config)); };
+  const os::PlanVersion begun = version(after(growth_));
+  const os::PlanVersion done = version(finished(after(growth_)));
+  EXPECT_TRUE(version(first_).works_with(begun));
+  EXPECT_TRUE(done.works_with(begun));
+  EXPECT_FALSE(version(first_).works_with(done));
+}
+
+TEST_F(SiteStage, IsNoChangeOfScheduleToInit) {
+  const ScratchFolder scratch;
+  init_site(scratch / "site", sketch_);
+  os::write_private_file(scratch / "site/array.toml", text_ + last_stage_toml(after(growth_)));
+  const WrittenSite written = init_site(scratch / "site", std::nullopt);
+  EXPECT_FALSE(written.schedule_changed);
+  EXPECT_THAT(written.machines, testing::Contains("10.0.0.1"));
+}
+
+TEST_F(SiteStage, TakesARetiredHostOutOfTheInventoryOnceItsReplicasHaveMoved) {
+  const ScratchFolder scratch;
+  init_site(scratch / "site", sketch_);
+  const auto inventory_of = [&](const std::string& config) {
+    os::write_private_file(scratch / "site/array.toml", config);
+    init_site(scratch / "site", std::nullopt);
+    return read_text_file(scratch / "site/inventory.yml");
+  };
+  const std::string begun = text_ + last_stage_toml(after({.retired_hosts = {1}}));
+  EXPECT_THAT(inventory_of(begun), HasSubstr("10.0.3.2"));
+  EXPECT_THAT(inventory_of(with_stage_finished(begun)), testing::Not(HasSubstr("10.0.3.2")));
+}
+
+}  // namespace
+}  // namespace tidal

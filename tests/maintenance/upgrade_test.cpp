@@ -1,0 +1,203 @@
+// `tidal upgrade`: which builds it refuses, and when it restarts a host.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <thread>
+
+#include "client/upgrade.hpp"
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "gateway/json/status.hpp"
+#include "gateway/server/http_server.hpp"
+#include "gateway/test_address.hpp"
+#include "os/scratch_folder.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::HasSubstr;
+
+class ATargetBuild : public testing::Test {
+ protected:
+  std::string reason() { return incompatibility(target, fleet).value_or(""); }
+
+  TargetBuild target{{"new", 9, {"law"}}, {"new", 9}, {.fingerprint = Hash{7}}};
+  Fleet fleet{.gateway_build = {"old", 9},
+              .schedule = text_of(Hash{7}),
+              .builds = {{"old", 9, {"law"}}},
+              .laws = {"law"}};
+};
+
+TEST_F(ATargetBuild, MayDifferInNameAlone) { EXPECT_EQ(reason(), ""); }
+
+TEST_F(ATargetBuild, MayBeOneFormatAhead) {
+  target.controller.format = target.gateway.format = 10;
+  EXPECT_EQ(reason(), "");
+}
+
+TEST_F(ATargetBuild, IsRefusedTwoFormatsAhead) {
+  target.controller.format = 11;
+  EXPECT_THAT(reason(), HasSubstr("new has format 11, and old, which runs now, has 9"));
+}
+
+TEST_F(ATargetBuild, IsRefusedForItsGatewaysFormat) {
+  target.gateway.format = 11;
+  EXPECT_THAT(reason(), HasSubstr("format 11"));
+}
+
+TEST_F(ATargetBuild, MayBeARollbackUntilOneUnitsFormatIsRaised) {
+  target.controller.format = target.gateway.format = 8;
+  fleet.formats = {{8, 400}};
+  EXPECT_EQ(reason(), "");
+  fleet.formats = {{8, 399}, {9, 1}};
+  EXPECT_THAT(reason(), HasSubstr("can no longer be rolled back"));
+}
+
+TEST_F(ATargetBuild, IsRefusedIfTheLastFormatWasNeverRaised) {
+  target.controller.format = target.gateway.format = 10;
+  fleet.formats = {{8, 1}, {9, 399}};
+  EXPECT_THAT(reason(), HasSubstr("tidal raise-format"));
+}
+
+TEST_F(ATargetBuild, IsRefusedIfItWouldCutATurbineOff) {
+  fleet.turbine_formats = {8, 9};
+  EXPECT_EQ(reason(), "");
+  target.controller.format = target.gateway.format = 10;
+  EXPECT_THAT(reason(), HasSubstr("turbines' interfaces have format 8"));
+}
+
+TEST_F(ATargetBuild, IsRefusedUnlessItHoldsEveryLawInService) {
+  fleet.laws.insert("other");
+  EXPECT_THAT(reason(), HasSubstr("new lacks the control law other"));
+  target.controller.laws = {"law", "other", "a new one"};
+  EXPECT_EQ(reason(), "");
+}
+
+TEST_F(ATargetBuild, IsRefusedForItsSchedule) {
+  target.schedule.fingerprint = Hash{8};
+  EXPECT_THAT(reason(), HasSubstr("schedule"));
+}
+
+TEST_F(ATargetBuild, IsNotPassedByAGatewayThatHearsNobody) {
+  fleet.builds.clear();
+  EXPECT_NE(reason(), "");
+}
+
+}  // namespace
+// Runs against a scripted gateway, which shows one host with one replica.
+namespace {
+
+class AnUpgrade : public testing::Test {
+ protected:
+  AnUpgrade() { target_.schedule.config.gateways.resize(1); }
+  ~AnUpgrade() override { io_.stop(); }
+
+  // Just after its drain is first granted, the host becomes `then`, for that many polls.
+  bool upgrade_while(const HostFacts& then, int polls, Duration timeout = 60s) {
+    after_drain_ = then;
+    polls_after_drain_ = polls;
+    thread_ = std::jthread{[this] { io_.run(); }};
+    const std::string restart = fmt::format("cd {} && touch host-$TIDAL_INDEX && cp now restarted",
+                                            folder_.path().string());
+    return upgrade_array(target_, {.restart = restart, .timeout = timeout, .json = true},
+                         {{fmt::format("http://{}:{}", test_address, server_.port())}});
+  }
+
+  // Empty if it was not restarted.
+  [[nodiscard]] std::string host_at_restart() const {
+    std::string line;
+    std::getline(std::ifstream{folder_ / "restarted"}, line);
+    return line;
+  }
+
+  [[nodiscard]] bool has_restarted(HostId host) const {
+    return exists(folder_ / fmt::format("host-{}", host));
+  }
+
+  std::vector<HostFacts> idle_hosts;
+
+  // For a few polls after the host's restart a turbine rides through a stop. Then it is in this
+  // state.
+  std::optional<TurbineState> after_riding_through;
+
+ private:
+  Summary summary() {
+    Summary summary;
+    if (!after_riding_through || !exists(folder_ / "restarted")) return summary;
+    const auto state = --riding_polls_ >= 0 ? TurbineState::riding_through : *after_riding_through;
+    summary.turbines_by_state.at(static_cast<std::size_t>(state)) = 1;
+    summary.stopped = summary.count(TurbineState::safe_stop);
+    return summary;
+  }
+
+  std::string answer(const std::string& target) {
+    if (target.ends_with("/cycles")) return to_json(Cycles{10ms, {Cycle{1000}}});
+    if (target.ends_with("/summary")) return to_json(summary());
+    if (target.ends_with("/drain")) ++drains_;
+    if (target.ends_with("/hosts") && drains_ > 0) --polls_after_drain_;
+
+    HostFacts host{.drained = drains_ > 0 ? 1 : 0, .leading = drains_ > 0 ? 0 : 1};
+    if (drains_ > 0 && polls_after_drain_ >= 0) host = after_drain_;
+    host.replicas = host.whole = 1;
+    host.builds = {exists(folder_ / "restarted") ? "new" : "old"};
+    std::ofstream{folder_ / "now"}
+        << fmt::format("drained {}, leading {}", host.drained, host.leading);
+    std::vector<HostFacts> hosts = idle_hosts;
+    hosts.insert(hosts.begin(), host);
+    return to_json(Fleet{.gateway_build = target_.gateway,
+                         .schedule = text_of(target_.schedule.fingerprint),
+                         .cycle_us = 1000,
+                         .builds = {{"old"}},
+                         .hosts = hosts});
+  }
+
+  TargetBuild target_{{"new"}, {"new"}, plan(loopback_config(1, 3))};
+  HostFacts after_drain_;
+  int polls_after_drain_ = 0;
+  int drains_ = 0;
+  int riding_polls_ = 2;
+  ScratchFolder folder_;
+  boost::asio::io_context io_;
+  HttpServer server_{io_, test_address, 0, [this](const auto& request, const auto& respond) {
+                       respond(json_response(answer(request.target)));
+                     }};
+  std::jthread thread_;
+};
+
+TEST_F(AnUpgrade, GoesOnAfterAStopThatIsRiddenThrough) {
+  after_riding_through = TurbineState::generating;
+  EXPECT_TRUE(upgrade_while({}, 0));
+}
+
+TEST_F(AnUpgrade, RestartsAnIdleSpareAndPassesOverADeadHostThatWasReplaced) {
+  idle_hosts = {{.host = 1, .lost = true, .replaced_by = {0}},
+                {.host = 2, .role = HostRole::spare}};
+  EXPECT_TRUE(upgrade_while({}, 0));
+  EXPECT_FALSE(has_restarted(1));
+  EXPECT_TRUE(has_restarted(2));
+}
+
+TEST_F(AnUpgrade, HaltsForAStopThatLatchesOnlyAfterTheFirstPoll) {
+  after_riding_through = TurbineState::safe_stop;
+  EXPECT_FALSE(upgrade_while({}, 0));
+}
+
+TEST_F(AnUpgrade, WaitsForADrainedHostThatLeadsAgainToHandBack) {
+  EXPECT_TRUE(upgrade_while({.drained = 1, .leading = 1}, 3));
+  EXPECT_EQ(host_at_restart(), "drained 1, leading 0");
+}
+
+TEST_F(AnUpgrade, DoesNotRestartAHostWhoseDrainWasLost) {
+  EXPECT_TRUE(upgrade_while({.drained = 0, .leading = 0}, 3));
+  EXPECT_EQ(host_at_restart(), "drained 1, leading 0");
+}
+
+TEST_F(AnUpgrade, StopsAtADrainedHostThatGoesOnLeading) {
+  EXPECT_FALSE(upgrade_while({.drained = 1, .leading = 1}, 1'000'000, 300ms));
+  EXPECT_EQ(host_at_restart(), "");
+}
+
+}  // namespace
+}  // namespace tidal::gateway
