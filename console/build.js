@@ -26,7 +26,7 @@ function bundle(entry) {
   }).outputFiles[0].text;
 }
 
-const allowance = (text) => `'sha256-${createHash("sha256").update(text).digest("base64")}'`;
+const policyHash = (text) => `'sha256-${createHash("sha256").update(text).digest("base64")}'`;
 
 const script = bundle("main.tsx");
 const style = bundle("style/index.css");
@@ -37,8 +37,8 @@ const page = readFileSync(join(source, "index.html"), "utf8")
 writeFileSync(join(folder, "index.html"), page);
 writeFileSync(
   join(folder, "page.inc"),
-  `constexpr std::string_view script_hash = "${allowance(script)}";
-constexpr std::string_view style_hash = "${allowance(style)}";
+  `constexpr std::string_view script_hash = "${policyHash(script)}";
+constexpr std::string_view style_hash = "${policyHash(style)}";
 constexpr unsigned char page[] = {${Buffer.from(page).join()}};
 `,
 );

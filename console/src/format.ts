@@ -1,4 +1,5 @@
 // Numbers and times as operators read them. What is not known is a dash, never a zero.
+
 export const unknown = "–";
 
 const formats = [0, 1, 2, 3].map(
@@ -51,3 +52,6 @@ export function turbinesInBrief(turbines: readonly number[]): string {
   if (turbines.length === 1) return `Turbine ${listed}`;
   return listed.length <= 20 ? `Turbines ${listed}` : count(turbines.length, "turbine");
 }
+
+/** `length` consecutive integers. */
+export const upTo = (length: number, first = 0) => Array.from({ length }, (_, n) => first + n);

@@ -1,25 +1,21 @@
 // The console: a login, and then the page that the address names.
 import { render } from "preact";
 import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
-import { learnGateways, token } from "./api/gateways";
+import { fetchGateways, token } from "./api/gateways";
 import { turbineCount, watchUntil } from "./api/live";
 import { checkSession, identity } from "./api/session";
-import { useShortcut } from "./keys";
+import { go, route, selection, useShortcut } from "./navigation";
 import { AccountsPage } from "./pages/AccountsPage";
 import { AlarmsPage } from "./pages/AlarmsPage";
 import { ArrayPage } from "./pages/ArrayPage";
 import { AuditPage } from "./pages/AuditPage";
-import { Banner } from "./pages/Banner";
 import { ClusterPage } from "./pages/ClusterPage";
 import { ControlPage } from "./pages/ControlPage";
-import { showHelp } from "./pages/Help";
-import { Login } from "./pages/Login";
-import { selection } from "./pages/selection";
+import { Banner, Login, showHelp } from "./pages/Layout";
 import { StopPage } from "./pages/StopPage";
 import { TurbinePage } from "./pages/TurbinePage";
+import { ask, dismissAll, Prompts } from "./parts/Dialog";
 import { Field } from "./parts/Field";
-import { ask, dismissAll, Prompts } from "./parts/prompts";
-import { go, route } from "./route";
 
 const session_period_ms = 10_000;
 
@@ -84,7 +80,7 @@ function Console() {
 
 const App = () => (identity.value ? <Console /> : <Login />);
 
-// Learnt before the login, so that even that outlives the gateway that served this page.
-void Promise.allSettled([learnGateways(), token.value && checkSession()]).then(() =>
+// The other gateways are fetched first, so that a login works even if this one dies.
+void Promise.allSettled([fetchGateways(), token.value && checkSession()]).then(() =>
   render(<App />, document.body),
 );

@@ -1,4 +1,4 @@
-// A real array from `tidal up`, and the means to harm it.
+// A real array from `tidal up`, and ways to inject faults into it.
 import { execFile, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
@@ -7,16 +7,16 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
-export const patience_ms = 20_000;
+export const timeout_ms = 20_000;
 export const password = "slack water at noon";
 
 /** The first value that is not falsy. */
-export async function eventually<Value>(what: string, look: () => Value | Promise<Value>) {
-  for (const deadline = Date.now() + patience_ms; Date.now() < deadline; await sleep(50)) {
-    const value = await look();
+export async function eventually<Value>(what: string, poll: () => Value | Promise<Value>) {
+  for (const deadline = Date.now() + timeout_ms; Date.now() < deadline; await sleep(50)) {
+    const value = await poll();
     if (value) return value;
   }
-  throw new Error(`waited in vain for ${what}`);
+  throw new Error(`timed out waiting for ${what}`);
 }
 
 /** What `tidal up` writes in access.json. */
@@ -56,7 +56,7 @@ export async function startArray(...flags: string[]) {
     /** A command of `tidal` for this array, which must succeed. */
     tidal: (...words: string[]) => promisify(execFile)(program, [...words, "--dir", folder]),
 
-    /** To this array's processes whose command line matches. The dead are started again at once. */
+    /** Signals this array's processes whose command line matches. Killed ones restart at once. */
     signal(signal: "KILL" | "STOP" | "CONT", pattern: string) {
       const ours = ["--parent", `${up.pid}`, "--full", pattern];
       const { status } = spawnSync("pkill", [`-${signal}`, ...ours]);

@@ -2,7 +2,7 @@
 // variable CHROMIUM names.
 import { execSync } from "node:child_process";
 import { chromium, type Browser, type Page } from "playwright-core";
-import { password, patience_ms } from "./array";
+import { password, timeout_ms } from "./array";
 
 const laptop = { width: 1366, height: 768 };
 
@@ -15,7 +15,7 @@ export const launch = (env?: NodeJS.ProcessEnv) =>
 
 export async function open(browser: Browser) {
   const page = await browser.newPage({ viewport: laptop });
-  page.setDefaultTimeout(patience_ms);
+  page.setDefaultTimeout(timeout_ms);
   return page;
 }
 

@@ -5,16 +5,16 @@ import { describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { eventually } from "./array";
 import { button, cell, panel, setPowerLimit } from "./browser";
-import { array, deskOf, statusOf, useControlRoom } from "./control_room";
+import { array, loggedInPage, statusOf, useLiveArray } from "./fixture";
 
 const demoIsOver = () =>
   eventually("the last fault to end", async () => !(await array.call("/demo")).playing);
 
 describe("when controllers fail", () => {
-  useControlRoom();
+  useLiveArray();
 
   it("shows a lost leader, and who took over", async () => {
-    const page = await deskOf("olga", "turbine/0");
+    const page = await loggedInPage("olga", "turbine/0");
     const leader = page.getByRole("row", { name: "Leading" }).getByRole("cell").first();
     const first = await leader.textContent();
     await button(page, "Kill the leader").click();
@@ -29,7 +29,7 @@ describe("when controllers fail", () => {
   });
 
   it("shows a stop that was ridden through, and the limits in force", async () => {
-    const page = await deskOf("vic", "turbine/5");
+    const page = await loggedInPage("vic", "turbine/5");
     await demoIsOver();
     array.signal("STOP", "turbine 5 seat");
     await sleep(100);
@@ -44,7 +44,7 @@ describe("when controllers fail", () => {
   });
 
   it("leads from a safe stop's alarm to its recording, and on to a restart", async () => {
-    const page = await deskOf("olga", "turbine/3");
+    const page = await loggedInPage("olga", "turbine/3");
     await demoIsOver();
     await button(page, "Lose two replicas").click();
     await page.getByTestId("state").getByText("Safe stop").waitFor();
@@ -65,7 +65,10 @@ describe("when controllers fail", () => {
     assert.match(readFileSync(await download.path(), "utf8"), new RegExp(`^${since - 1},`, "m"));
 
     await page.getByRole("link", { name: "turbine 3" }).click();
-    await eventually("the unit to be whole", async () => (await statusOf(3)).whole_replicas === 3);
+    await eventually(
+      "the unit to be fully redundant",
+      async () => (await statusOf(3)).whole_replicas === 3,
+    );
     await setPowerLimit(page, 200);
     const saved = page.getByText(/^Saved for cycle/);
     await saved.waitFor();
@@ -81,7 +84,7 @@ describe("when controllers fail", () => {
   });
 
   it("shows a stalled host, and lets its alarm be shelved", async () => {
-    const page = await deskOf("olga", "cluster/2");
+    const page = await loggedInPage("olga", "cluster/2");
     await demoIsOver();
     await button(page, "Stall this host").click();
     await page.getByRole("gridcell", { name: "Host 2: lost" }).waitFor();
@@ -94,12 +97,12 @@ describe("when controllers fail", () => {
     await alarm.getByText("a fan is on order").waitFor();
   });
 
-  it("lets an engineer re-form a held unit", async () => {
-    const page = await deskOf("erin");
+  it("lets an engineer force the cold start of a blocked unit", async () => {
+    const page = await loggedInPage("erin");
     array.signal("STOP", "turbine 4 seat 2");
     array.signal("KILL", "turbine 4 seat [01]");
-    await cell(page, 4, "Held").dblclick();
-    await button(page, "Re-form with these").click();
+    await cell(page, 4, "Cold start blocked").dblclick();
+    await button(page, "Force a cold start").click();
     await button(page, "Confirm").click();
     await panel(page, "Replicas").getByText("Leading").waitFor();
   });

@@ -1,17 +1,18 @@
-// The page is never more sure than it has reason to be, and outlives any one gateway.
+// The page never shows stale data as live or an unknown outcome as known, and survives the loss of
+// any one gateway.
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
 import { eventually } from "./array";
 import { button, cell, liveFrom, panel, setPowerLimit } from "./browser";
-import { array, deskOf, statusOf, useControlRoom } from "./control_room";
+import { array, loggedInPage, statusOf, useLiveArray } from "./fixture";
 
 const isMarkedStale = (page: Page) => page.getByText("Data is stale").isVisible();
 
-/** A page whose clock stands still, at gateways that hang. What follows is not left to timing. */
-async function frozenDesk() {
-  const page = await deskOf("olga", "", (page) => page.clock.install());
+/** A page whose clock stands still, while the gateways hang, so that no test depends on timing. */
+async function frozenPage() {
+  const page = await loggedInPage("olga", "", (page) => page.clock.install());
   await page.clock.pauseAt((await page.evaluate(() => Date.now())) + 500);
   await page.getByText("Live from").waitFor();
   array.signal("STOP", "tidal-gateway");
@@ -21,11 +22,11 @@ async function frozenDesk() {
 }
 
 describe("when gateways fail", () => {
-  useControlRoom();
+  useLiveArray();
 
   for (const signal of ["KILL", "STOP"] as const) {
     it(`moves to the other gateway after a SIG${signal}, and stays logged in`, async () => {
-      const page = await deskOf("olga", "turbine/0");
+      const page = await loggedInPage("olga", "turbine/0");
       await liveFrom(page, array.gateways[0]!);
       array.signal(signal, "gateway 0");
       await liveFrom(page, array.gateways[1]!);
@@ -36,7 +37,7 @@ describe("when gateways fail", () => {
   }
 
   it("applies a change once, though its first answer was lost", async () => {
-    const page = await deskOf("olga", "turbine/1");
+    const page = await loggedInPage("olga", "turbine/1");
     const first = new Promise<number>((resolve) =>
       page.route(`${array.gateways[0]}/api/v1/setpoints`, async (route) => {
         resolve((await (await route.fetch()).json()).results[0].revision);
@@ -49,7 +50,7 @@ describe("when gateways fail", () => {
   });
 
   it("calls a change unknown if no gateway answers, even though it was applied", async () => {
-    const page = await deskOf("olga", "turbine/2");
+    const page = await loggedInPage("olga", "turbine/2");
     await page.route("**/setpoints", (route) => route.fetch().then(() => route.abort()));
     await setPowerLimit(page, 140);
     await panel(page, "Setpoints").getByText("140 kW").waitFor();
@@ -57,7 +58,7 @@ describe("when gateways fail", () => {
   });
 
   it("gets a stop through a link so slow that other changes expire on it", async () => {
-    const page = await deskOf("olga", "turbine/3");
+    const page = await loggedInPage("olga", "turbine/3");
     await page.route("**/setpoints", (route) => sleep(600).then(() => route.continue()));
     await button(page, "Stop").click();
     await page.getByText(/^Applied/).waitFor();
@@ -66,15 +67,15 @@ describe("when gateways fail", () => {
 
   it("dates a change by its turbine's own cycle, where that is not the array's", async () => {
     const ahead = 1_000_000;
-    const page = await deskOf("olga", "turbine/1");
-    let told = 0;
+    const page = await loggedInPage("olga", "turbine/1");
+    let answered = 0;
     await page.route("**/cycles", async (route) => {
       const json = await (await route.fetch()).json();
       json.cycles[1] += ahead;
       await route.fulfill({ json });
-      told++;
+      answered++;
     });
-    await eventually("the page has read the cycles", () => told > 1);
+    await eventually("the page has read the cycles", () => answered > 1);
     const sent = page.waitForRequest("**/setpoints");
     await setPowerLimit(page, 150);
     assert.ok((await sent).postDataJSON().expires_cycle[0] > ahead);
@@ -82,7 +83,7 @@ describe("when gateways fail", () => {
   });
 
   it("marks all data stale within a second of the stream's hanging", async () => {
-    const page = await frozenDesk();
+    const page = await frozenPage();
     await page.clock.runFor(900);
     assert.ok(await isMarkedStale(page));
     assert.ok(await cell(page, 0, "No current data").isVisible());
@@ -94,14 +95,14 @@ describe("when gateways fail", () => {
   });
 
   it("marks it stale the moment that a sleeping tab is looked at", async () => {
-    const page = await frozenDesk();
+    const page = await frozenPage();
     await page.clock.setSystemTime(Date.now() + 3_600_000); // and no timer has run
     await page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
     assert.ok(await isMarkedStale(page));
   });
 
   it("draws a gap in history as a gap", async () => {
-    const page = await deskOf("olga", "turbine/5");
+    const page = await loggedInPage("olga", "turbine/5");
     await button(page, "10 min").click(); // so that no earlier gap leaves the picture
     const trend = page.getByRole("img", { name: "Flow" });
     const gaps = async () =>

@@ -3,10 +3,10 @@ import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { eventually, password } from "./array";
 import { button, cell, logIn, panel, setPowerLimit } from "./browser";
-import { array, deskOf, statusOf, turbines, useControlRoom, visit } from "./control_room";
+import { array, loggedInPage, statusOf, turbines, useLiveArray, visit } from "./fixture";
 
 describe("at a healthy array", () => {
-  useControlRoom();
+  useLiveArray();
 
   it("lets in only the right password, and stays logged in over a reload", async () => {
     const page = await visit();
@@ -24,7 +24,7 @@ describe("at a healthy array", () => {
   });
 
   it("follows a curtailment of the array from confirmation to applied, and audits it", async () => {
-    const page = await deskOf("olga");
+    const page = await loggedInPage("olga");
     await button(page, "All").click();
     await page.getByLabel("New power limit").fill("300");
     await button(page, "Set power limit").click();
@@ -47,7 +47,10 @@ describe("at a healthy array", () => {
   });
 
   it("shows a conflict to the second of two operators who edit one value", async () => {
-    const [first, second] = [await deskOf("erin", "turbine/1"), await deskOf("olga", "turbine/1")];
+    const [first, second] = [
+      await loggedInPage("erin", "turbine/1"),
+      await loggedInPage("olga", "turbine/1"),
+    ];
     await second.getByLabel("New power limit").fill("100");
     await setPowerLimit(first, 200);
     await panel(second, "Setpoints").getByText("200 kW").waitFor();
@@ -57,8 +60,8 @@ describe("at a healthy array", () => {
     assert.equal((await statusOf(1)).power_limit_w, 200_000);
   });
 
-  it("stops unasked, past an open question and a change that is still pending", async () => {
-    const page = await deskOf("olga", "turbine/2");
+  it("stops without confirmation, despite an open dialog and a pending change", async () => {
+    const page = await loggedInPage("olga", "turbine/2");
     await page.route(
       "**/setpoints",
       (route) => route.request().postData()?.includes("power") || route.continue(),
@@ -73,7 +76,7 @@ describe("at a healthy array", () => {
   });
 
   it("does not look healthy with every turbine switched off", async () => {
-    const page = await deskOf("vic");
+    const page = await loggedInPage("vic");
     await array.call("/setpoints", { turbines: "all", run: false });
     await panel(page, "Generating").getByText("6 switched off").waitFor();
     await panel(page, "Needs attention").getByText("6 of 6 turbines switched off").waitFor();
@@ -81,7 +84,7 @@ describe("at a healthy array", () => {
   });
 
   it("can be worked by keyboard alone", async () => {
-    const page = await deskOf("olga");
+    const page = await loggedInPage("olga");
     const press = async (...keys: string[]) => {
       for (const key of keys) await page.keyboard.press(key);
     };
@@ -113,7 +116,7 @@ describe("at a healthy array", () => {
   });
 
   it("offers a viewer nothing to operate", async () => {
-    const page = await deskOf("vic", "turbine/0");
+    const page = await loggedInPage("vic", "turbine/0");
     const changes: string[] = [];
     page.on("request", (request) => request.method() === "POST" && changes.push(request.url()));
     await page.keyboard.press("Shift+S");
@@ -124,7 +127,7 @@ describe("at a healthy array", () => {
   });
 
   it("has no demo buttons at a real site", async () => {
-    const page = await deskOf("erin", "turbine/0");
+    const page = await loggedInPage("erin", "turbine/0");
     await button(page, "Kill the leader").waitFor();
     await page.route("**/demo", (route) => route.fulfill({ json: { demo: false } }));
     await button(page, "Kill the leader").waitFor({ state: "detached" });
@@ -139,7 +142,7 @@ describe("at a healthy array", () => {
   });
 
   it("lets an engineer tune the control law", async () => {
-    const page = await deskOf("erin", "control");
+    const page = await loggedInPage("erin", "control");
     const [{ name, minimum }] = (await array.call("/parameters")).parameters;
     await page.getByLabel(`New ${name}`).fill(`${minimum}`);
     await page.keyboard.press("Enter");
@@ -149,7 +152,7 @@ describe("at a healthy array", () => {
   });
 
   it("lets an engineer switch the control law, and back", async () => {
-    const page = await deskOf("erin", "control");
+    const page = await loggedInPage("erin", "control");
     for (const law of ["Storm control", "Pitch and brake"]) {
       await button(page.getByRole("row", { name: law }), `Switch ${turbines} to it`).click();
       await button(page, "Confirm").click();
@@ -160,7 +163,7 @@ describe("at a healthy array", () => {
   });
 
   it("lets an engineer drain a host, and undrain it", async () => {
-    const page = await deskOf("erin", "cluster/1");
+    const page = await loggedInPage("erin", "cluster/1");
     await button(page, "Drain").click();
     await button(page, "Confirm").click();
     await page.getByText("Host 1 is drained").waitFor();
@@ -172,19 +175,19 @@ describe("at a healthy array", () => {
   });
 
   it("lets an engineer make an account and a token, and end both", async () => {
-    const page = await deskOf("erin", "accounts");
+    const page = await loggedInPage("erin", "accounts");
     await button(page, "New account").click();
     await page.getByLabel("Name").fill("noor");
     await page.getByLabel("Password").fill(password);
     await button(page, "Make").click();
     await page.getByRole("row", { name: "noor Operator" }).waitFor();
 
-    const newcomer = await visit("accounts");
-    await logIn(newcomer, "noor");
-    await button(newcomer, "New token").click();
-    await newcomer.getByLabel("Name").fill("historian");
-    await button(newcomer, "Make").click();
-    const token = await newcomer.getByRole("textbox", { name: "Token" }).inputValue();
+    const noor = await visit("accounts");
+    await logIn(noor, "noor");
+    await button(noor, "New token").click();
+    await noor.getByLabel("Name").fill("historian");
+    await button(noor, "Make").click();
+    const token = await noor.getByRole("textbox", { name: "Token" }).inputValue();
     const headers = { Authorization: `Bearer ${token}` };
     const status = async () =>
       (await fetch(`${array.gateways[0]}/api/v1/summary`, { headers })).status;
@@ -195,6 +198,6 @@ describe("at a healthy array", () => {
     await eventually("the token to be refused", async () => (await status()) === 401);
     await button(page.getByRole("row", { name: "noor Operator" }), "Remove").click();
     await button(page, "Confirm").click();
-    await newcomer.getByText("Your session has ended").waitFor();
+    await noor.getByText("Your session has ended").waitFor();
   });
 });

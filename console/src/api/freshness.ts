@@ -1,7 +1,7 @@
 // How old is the newest frame? Not the time since it arrived: frames that queued up in a network or
 // a sleeping tab arrive in a burst, and would pass for live. Nor the browser's time less the
-// frame's, since the two clocks may be minutes apart. So the quickest frame of a connection sets
-// the offset between the clocks, and every other is as late as it falls behind that one.
+// frame's, since the two clocks may be minutes apart. So the quickest frame of a connection gives
+// the offset between the clocks, and any other frame's delay is measured against that one.
 
 /** The steady clock stops while a laptop sleeps, and the wall clock can be set back. */
 export interface Instant {

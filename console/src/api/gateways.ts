@@ -1,19 +1,31 @@
-// The array's gateways, and calls to them. Any will do, so a call that gets no answer goes to the
-// next; only the live stream decides which one comes first.
+// The array's gateways, and calls to them. Every gateway can answer every call, so a call that gets
+// no answer goes to the next one. Only the live stream changes which gateway is asked first.
 import { signal } from "@preact/signals";
-import type { Got } from "./types";
+import type { components, paths } from "./schema";
 
-const usual_patience_ms = 3000;
+/**
+ * schema.d.ts is generated from spec/openapi.json, so these types cannot drift from the gateway's.
+ */
+export type Schema<Name extends keyof components["schemas"]> = components["schemas"][Name];
+
+/** What a GET of this path answers. */
+export type GetBody<Path extends keyof paths> = paths[Path] extends {
+  get: { responses: { 200: { content: { "application/json": infer Body } } } };
+}
+  ? Body
+  : never;
+
+const default_timeout_ms = 3000;
 
 export const gateways = signal<readonly string[]>([location.origin]);
 
-/** Kept for as long as the tab, and good at every gateway. */
+/** Lasts as long as the browser tab, and is valid at every gateway. */
 export const token = signal(sessionStorage.getItem("token"));
 token.subscribe((value) =>
   value ? sessionStorage.setItem("token", value) : sessionStorage.removeItem("token"),
 );
 
-/** A gateway said no, for the reason in `message`. */
+/** A gateway refused a call, for the reason in `message`. */
 export class Problem extends Error {
   constructor(
     readonly status: number,
@@ -23,23 +35,23 @@ export class Problem extends Error {
   }
 }
 
-export function turnToNextGateway() {
+export function failOver() {
   const [first, ...others] = gateways.value;
   gateways.value = [...others, first!];
 }
 
-export async function learnGateways() {
-  const told = await get<Got<"/api/v1/gateways">>("/gateways");
+export async function fetchGateways() {
+  const answer = await get<GetBody<"/api/v1/gateways">>("/gateways");
   const [first] = gateways.value;
-  const others = told.gateways.filter((one) => !one.this && one.url !== first);
+  const others = answer.gateways.filter((one) => !one.this && one.url !== first);
   gateways.value = [first!, ...others.map((one) => one.url)];
 }
 
 export interface Call {
   method?: "GET" | "POST" | "PATCH" | "DELETE";
   body?: object;
-  patience_ms?: number;
-  /** For a call that has no end of its own. */
+  timeout_ms?: number;
+  /** Replaces the timeout, for a stream. */
   signal?: AbortSignal;
 }
 
@@ -52,7 +64,7 @@ export function callAt(gateway: string, path: string, call: Call = {}): Promise<
       ...(token.value && { Authorization: `Bearer ${token.value}` }),
       ...(call.body && { "Content-Type": "application/json" }),
     },
-    signal: call.signal ?? AbortSignal.timeout(call.patience_ms ?? usual_patience_ms),
+    signal: call.signal ?? AbortSignal.timeout(call.timeout_ms ?? default_timeout_ms),
   });
 }
 

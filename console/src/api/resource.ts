@@ -1,4 +1,4 @@
-// What the stream does not carry is asked for, again and again while a page shows it.
+// Data that the stream does not carry is polled for as long as a page shows it.
 import { signal, useComputed, useSignal } from "@preact/signals";
 import { useEffect } from "preact/hooks";
 import { between, instant, type Instant } from "./freshness";
@@ -6,12 +6,12 @@ import { gateways, get, sleep } from "./gateways";
 import { isStale, now, stale_after_ms } from "./live";
 
 /** Often enough that what is shown as current is under a second old. */
-export const live_ms = 200;
-export const each_second_ms = 1000;
-export const now_and_then_ms = 3000;
+export const fast_poll_ms = 200;
+export const poll_ms = 1000;
+export const slow_poll_ms = 3000;
 
-/** Raised by whatever changes something, so that every list is read again at once. */
-export const edits = signal(0);
+/** Incremented after each change made from this page, so that every resource is fetched at once. */
+export const editCount = signal(0);
 
 export interface Resource<Body> {
   value?: Body;
@@ -40,7 +40,7 @@ export function useResource<Body>(path: string, period_ms: number, version = 0):
       }
     })();
     return () => (wanted = false);
-  }, [path, version, edits.value, gateways.value]);
+  }, [path, version, editCount.value, gateways.value]);
 
   const isOld = useComputed(
     () => !!last.value && between(last.value.asked, now.value) > period_ms + stale_after_ms,

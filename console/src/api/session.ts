@@ -1,18 +1,17 @@
-// Who is at the console.
+// Who is logged in, and with which role.
 import { batch, signal } from "@preact/signals";
-import { callAny, get, Problem, token } from "./gateways";
-import type { Schema } from "./types";
+import { callAny, get, Problem, token, type Schema } from "./gateways";
 
 export type Role = Schema<"AccountRole">;
 export const roles: readonly Role[] = ["viewer", "operator", "engineer"];
 
-/** Passwords are slow to hash, on purpose, and wait their turn. */
-export const hashing_patience_ms = 15_000;
+/** Passwords are slow to hash, on purpose, and a gateway queues them. */
+export const hashing_timeout_ms = 15_000;
 
 export const identity = signal<Schema<"Identity"> | undefined>(undefined);
 
-/** Why the login page is showing, if not by choice. */
-export const farewell = signal("");
+/** Why the login page is showing, unless the user simply logged out. */
+export const logoutReason = signal("");
 
 /** Decides only which controls the page shows. The gateway decides what is allowed. */
 export const may = (least: Role) =>
@@ -22,7 +21,7 @@ export async function logIn(name: string, password: string) {
   const response = await callAny("/session", {
     method: "POST",
     body: { name, password },
-    patience_ms: hashing_patience_ms,
+    timeout_ms: hashing_timeout_ms,
   });
   const session: Schema<"Identity"> & { token: string } = await response.json();
   batch(() => {
@@ -31,7 +30,9 @@ export async function logIn(name: string, password: string) {
   });
 }
 
-/** Sessions end and roles change, so this is asked again now and then, and when the stream breaks. */
+/**
+ * Sessions end and roles change, so this is asked again now and then, and when the stream breaks.
+ */
 export async function checkSession() {
   const asked = token.value;
   try {
@@ -46,7 +47,7 @@ export async function checkSession() {
 export async function logOut() {
   const why = await callAny("/session", { method: "DELETE" }).then(
     () => "",
-    () => "No gateway could be told. This page has forgotten the session, which will expire.",
+    () => "No gateway could be reached. This page has forgotten the session, which will expire.",
   );
   forget(why);
 }
@@ -55,6 +56,6 @@ function forget(why: string) {
   batch(() => {
     token.value = null;
     identity.value = undefined;
-    farewell.value = why;
+    logoutReason.value = why;
   });
 }

@@ -1,9 +1,10 @@
-// The stream's columns as turbines, and what is abnormal about each.
+// A frame holds one column for each field. This turns the columns into turbines, and says how each
+// turbine's state is shown.
 import { computed } from "@preact/signals";
 import { words } from "../format";
-import type { Severity } from "../parts/Mark";
+import type { Severity } from "../parts/Panel";
+import type { Schema } from "./gateways";
 import { frame, newest, turbineCount, type Frame } from "./live";
-import type { Schema } from "./types";
 
 /** Zeros until the first frame. */
 export const ratings = computed(
@@ -17,7 +18,6 @@ type Columns = Frame["turbines"];
 export type Turbine = { [Name in keyof Columns]?: NonNullable<Columns[Name][number]> } & {
   id: number;
   stop?: Frame["stops"][number];
-  held?: boolean;
 };
 
 export const turbines = computed((): Turbine[] => {
@@ -27,7 +27,6 @@ export const turbines = computed((): Turbine[] => {
     for (const one of all) (one as Record<string, unknown>)[name] = column[one.id] ?? undefined;
   }
   for (const stop of frame.value.stops) all[stop.turbine]!.stop = stop;
-  for (const id of frame.value.held) all[id]!.held = true;
   return all;
 });
 
@@ -48,7 +47,7 @@ export interface State {
 const states: Record<Schema<"TurbineState">, State> = {
   unheard: { label: "Not heard", severity: "unknown" },
   no_samples: { label: "No samples", severity: "unknown" },
-  held: { label: "Held for an engineer", severity: "high" },
+  held: { label: "Cold start blocked", severity: "high" },
   safe_stop: { label: "Safe stop", severity: "high" },
   riding_through: { label: "Riding through", severity: "medium" },
   not_commanded: { label: "Not commanded", severity: "high" },
@@ -62,7 +61,7 @@ const states: Record<Schema<"TurbineState">, State> = {
 
 export function stateOf({ state, whole_replicas = 0 }: Turbine): State {
   if (!state) return { label: "No current data" };
-  // A page that has moved to a newer gateway may be told of a state that it does not know.
+  // A page that has moved to a newer gateway may receive a state that it does not know.
   const shown = states[state] ?? { label: words(state), severity: "unknown" };
   if (state === "retired") return shown;
   if (whole_replicas === 3 || (shown.severity && shown.severity !== "low")) return shown;

@@ -2,8 +2,7 @@
 import { useState } from "preact/hooks";
 import { count, number, timeOfDay, turbinesInBrief } from "../format";
 import { Dialog } from "../parts/Dialog";
-import { Mark } from "../parts/Mark";
-import { Panel } from "../parts/Panel";
+import { Mark, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
 import { changes, type Change } from "./orders";
 import { describeValues, groupsOf, verdictOn, type Verdict } from "./wording";
@@ -33,7 +32,7 @@ export function Changes() {
   );
 }
 
-function Said({ severity, text }: Verdict) {
+function VerdictText({ severity, text }: Verdict) {
   return (
     <span class="marked">
       {severity && <Mark severity={severity} />}
@@ -43,16 +42,16 @@ function Said({ severity, text }: Verdict) {
 }
 
 function Summary({ change }: { change: Change }) {
-  if (!change.outcomes) return <Said text="Pending…" />;
+  if (!change.outcomes) return <VerdictText text="Pending…" />;
   const groups = groupsOf(change.outcomes);
   const share = (turbines: number[]) => (groups.length > 1 ? `${number(turbines.length)} × ` : "");
   return (
     <>
       {groups.slice(0, groups_shown).map(({ severity, text, turbines }) => (
-        <Said severity={severity} text={share(turbines) + text} />
+        <VerdictText severity={severity} text={share(turbines) + text} />
       ))}
       {groups.length > groups_shown && (
-        <Said text={`and ${count(groups.length - groups_shown, "other outcome")}`} />
+        <VerdictText text={`and ${count(groups.length - groups_shown, "other outcome")}`} />
       )}
     </>
   );
@@ -70,7 +69,7 @@ function Detail({ change, onClose }: { change: Change; onClose: () => void }) {
         empty="Pending…"
         columns={[
           ["Turbine", (one) => one.turbine, "number"],
-          ["Outcome", (one) => <Said {...verdictOn(one)} />],
+          ["Outcome", (one) => <VerdictText {...verdictOn(one)} />],
           ["Before", (one) => one.previous && describeValues(one.previous)],
           ["Revision", (one) => one.revision, "number"],
         ]}

@@ -1,11 +1,12 @@
 // Setpoints for the chosen turbines. Everything is confirmed first, except a stop.
+import { callOnce, type GetBody, type Schema } from "../api/gateways";
+import { poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import { ratings, stopCauses, type Turbine } from "../api/turbines";
-import type { Schema } from "../api/types";
-import { useShortcut } from "../keys";
-import { confirm } from "../parts/prompts";
+import { useShortcut } from "../navigation";
+import { attempt, confirm } from "../parts/Dialog";
 import { restart, stop } from "./orders";
-import { confirmOrder, unlessChanged, ValueForm, whom, type Quantity } from "./ValueForm";
+import { confirmOrder, turbinesFact, unlessChanged, ValueForm, type Quantity } from "./ValueForm";
 
 const limitsOf = (rated: Schema<"Ratings">) =>
   ({
@@ -30,7 +31,7 @@ const limitsOf = (rated: Schema<"Ratings">) =>
 function confirmRestart(latched: readonly Turbine[]) {
   const stops = latched.map((one) => one.stop!);
   const causes = new Set(stops.map((one) => stopCauses[one.cause]));
-  const facts = { ...whom(latched.map((one) => one.id)), Cause: [...causes].join("; ") };
+  const facts = { ...turbinesFact(latched.map((one) => one.id)), Cause: [...causes].join("; ") };
   confirm("Restart?", facts, () => restart(stops));
 }
 
@@ -83,6 +84,29 @@ export function Operate({ chosen }: { chosen: readonly Turbine[] }) {
       ) : (
         <p class="muted">A viewer cannot change setpoints.</p>
       )}
+    </div>
+  );
+}
+
+const fault_ms = 5000;
+
+/** Buttons that inject faults. A real site's gateway offers none, and then nothing is shown. */
+export function Demo({ faults }: { faults: Record<string, Omit<Schema<"DemoFault">, "for_ms">> }) {
+  const { demo, playing } = useResource<GetBody<"/api/v1/demo">>("/demo", poll_ms).value ?? {};
+  if (!demo || !may("operator")) return null;
+  const inject = (name: string, fault: object) =>
+    attempt(
+      `${name}, for ${fault_ms / 1000} s`,
+      callOnce("/demo/faults", { method: "POST", body: { ...fault, for_ms: fault_ms } }),
+    );
+  return (
+    <div class="demo" role="group" aria-label="Demo faults">
+      <span>{playing ? "Demo: in progress" : "Demo"}</span>
+      {Object.entries(faults).map(([name, fault]) => (
+        <button aria-disabled={!!playing} onClick={() => inject(name, fault)}>
+          {name}
+        </button>
+      ))}
     </div>
   );
 }

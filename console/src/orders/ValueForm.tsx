@@ -2,9 +2,9 @@
 import { useRef, useState } from "preact/hooks";
 import { may } from "../api/session";
 import { number, ranges, unknown } from "../format";
-import { useShortcut } from "../keys";
-import { confirm } from "../parts/prompts";
-import { place, type Order } from "./orders";
+import { useShortcut } from "../navigation";
+import { confirm } from "../parts/Dialog";
+import { placeOrder, type Order } from "./orders";
 
 /** A value that an operator types, in units of `per` of the gateway's. */
 export interface Quantity {
@@ -31,15 +31,19 @@ function spread(seen: readonly Seen[], { digits, per }: Quantity): string {
 }
 
 /** The first line of every confirmation. */
-export const whom = (ids: readonly number[]) => ({
+export const turbinesFact = (ids: readonly number[]) => ({
   [ids.length > 1 ? `${ids.length} turbines` : "Turbine"]: ranges(ids),
 });
 
 export function confirmOrder(order: Order, facts: Record<string, string>) {
-  confirm(`${order.title}?`, { ...whom(order.turbines), ...facts }, () => place(order));
+  confirm(`${order.title}?`, { ...turbinesFact(order.turbines), ...facts }, () =>
+    placeOrder(order),
+  );
 }
 
-/** A change that meets a conflict wherever its value has been set since the operator saw it. */
+/**
+ * Makes a change conditional: it conflicts wherever the value was set since the operator saw it.
+ */
 export const unlessChanged = (seen: readonly Pick<Seen, "revision">[]) => ({
   if_revision: seen.map((one) => one.revision ?? 0),
 });
@@ -56,7 +60,7 @@ export function ValueForm({ quantity, seen, path, fieldsFor, shortcut }: ValuePr
   const { label, unit, per, digits } = quantity;
   const input = useRef<HTMLInputElement>(null);
   const [typed, setTyped] = useState("");
-  // An edit begins with its first key. What others change from then on is a conflict.
+  // An edit begins with its first keystroke. What others change from then on is a conflict.
   const base = useRef(seen);
   const ids = seen.map((one) => one.id);
   if (typed === "" || `${ids}` !== `${base.current.map((one) => one.id)}`) base.current = seen;
@@ -74,7 +78,7 @@ export function ValueForm({ quantity, seen, path, fieldsFor, shortcut }: ValuePr
     setTyped("");
   }
 
-  const isOpen = may(path === "/parameters" ? "engineer" : "operator");
+  const mayEdit = may(path === "/parameters" ? "engineer" : "operator");
   const isKnown = seen.some((one) => one.value !== undefined);
   return (
     <form class="value" onSubmit={submit}>
@@ -82,7 +86,7 @@ export function ValueForm({ quantity, seen, path, fieldsFor, shortcut }: ValuePr
       <span class="present">
         {spread(seen, quantity)} <small>{unit}</small>
       </span>
-      {isOpen && (
+      {mayEdit && (
         <>
           <input
             ref={input}

@@ -1,7 +1,7 @@
 // The changes made from this page, each followed from pending to applied.
 import { effect, signal } from "@preact/signals";
-import { frame, leadOf, utc_ms, type Frame } from "../api/live";
-import { edits } from "../api/resource";
+import { cycleOffsetOf, frame, utc_ms, type Frame } from "../api/live";
+import { editCount } from "../api/resource";
 import { identity } from "../api/session";
 import { turbines, type Turbine } from "../api/turbines";
 import { label, send, type Outcome } from "./send";
@@ -26,21 +26,21 @@ const stop_attempts = 3;
 
 /** Newest first. */
 export const changes = signal<readonly Change[]>([]);
-let made = 0;
+let lastKey = 0;
 
 function follow(title: string, turbines: readonly number[], outcomes: Promise<Outcome[]>) {
-  const key = ++made;
+  const key = ++lastKey;
   changes.value = [{ title, turbines, key, utc_ms: utc_ms.value }, ...changes.value].slice(
     0,
     changes_kept,
   );
   void outcomes.then((outcomes) => {
     changes.value = changes.value.map((one) => (one.key === key ? { ...one, outcomes } : one));
-    edits.value++;
+    editCount.value++;
   });
 }
 
-export function place({ title, path, turbines, fields }: Order) {
+export function placeOrder({ title, path, turbines, fields }: Order) {
   follow(
     title,
     turbines,
@@ -48,9 +48,9 @@ export function place({ title, path, turbines, fields }: Order) {
   );
 }
 
-/** Asks nobody and waits for nothing. Stopping twice does no harm, so it insists where it failed. */
+/** A stop needs no confirmation. Stopping twice does no harm, so it is retried where it failed. */
 export function stop(ids: readonly number[]) {
-  async function insist() {
+  async function sendWithRetries() {
     const outcomes = new Map<number, Outcome>();
     let left = ids;
     for (let attempt = 0; attempt < stop_attempts && left.length > 0; attempt++) {
@@ -64,7 +64,7 @@ export function stop(ids: readonly number[]) {
     }
     return [...outcomes.values()];
   }
-  follow("Stop", ids, insist());
+  follow("Stop", ids, sendWithRetries());
 }
 
 /** Each request names its stop, so that it cannot release a later one that nobody has seen. */
@@ -86,7 +86,7 @@ function isInForce(saved: Outcome, turbine: Turbine | undefined): boolean {
   const { summary } = frame.value ?? {};
   if (!summary || turbine?.condition !== "commanded") return false;
   const measured_cycle =
-    summary.cycle + leadOf(saved.turbine) - (turbine.age_ms! * 1000) / summary.cycle_us;
+    summary.cycle + cycleOffsetOf(saved.turbine) - (turbine.age_ms! * 1000) / summary.cycle_us;
   return turbine.revision! >= saved.revision! && measured_cycle > saved.start_cycle!;
 }
 
@@ -102,7 +102,7 @@ effect(() => {
   }));
 });
 
-// The next operator at this desk does not inherit the last one's list.
+// The next operator to log in must not see the previous one's list.
 effect(() => {
   if (!identity.value) changes.value = [];
 });

@@ -1,8 +1,8 @@
-// One change on its way to the array. With an id and an expiry, it may be given to several
-// gateways and still apply once; and a gateway that hung with it cannot apply it on waking.
-import { callAt, gateways, sleep } from "../api/gateways";
-import { cycle_ms, cycleNow, leadOf } from "../api/live";
-import type { Schema } from "../api/types";
+// Sends one change to the array, hedged over the gateways as in src/client. With an id and an
+// expiry, the change applies at most once however many gateways receive it, and a gateway that
+// hangs cannot apply it much later.
+import { callAt, gateways, sleep, type Schema } from "../api/gateways";
+import { cycle_ms, cycleNow, cycleOffsetOf } from "../api/live";
 
 export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
   reason?: Schema<"TurbineResult">["reason"] | "no_gateway" | "rejected";
@@ -12,12 +12,12 @@ export type Outcome = Omit<Schema<"TurbineResult">, "reason"> & {
 const lifetime_cycles = 42;
 const start_lead_cycles = 18;
 
-// How long one gateway has a change to itself, before the next is asked too. A change that has a
+// How long to wait for one gateway before the next is asked too. A change that has a
 // start cycle is answered only just before that cycle, so it gets longer.
-const head_start_cycles = 15;
-const timed_head_start_cycles = start_lead_cycles + 8;
+const hedge_delay_cycles = 15;
+const timed_hedge_delay_cycles = start_lead_cycles + 8;
 
-/** The replicas' own verdicts. Other refusals are one gateway's word, and another may differ. */
+/** The replicas' own refusals. Any other comes from one gateway, and another gateway may differ. */
 const finalReasons: readonly Outcome["reason"][] = [
   "conflict",
   "expired",
@@ -30,23 +30,28 @@ const randomId = () =>
     byte.toString(16).padStart(2, "0"),
   ).join("");
 
-/** Without an id each gateway makes a request of its own, so no refusal speaks for another's. */
+/**
+ * Without an id each gateway makes a request of its own, so a refusal says nothing about the
+ * others.
+ */
 const isFinal = ({ reason }: Outcome, hasId: boolean) => hasId && finalReasons.includes(reason);
 
-/** Where two gateways differ, the heavier outcome is the true one. */
-function weight(one: Outcome, hasId: boolean): number {
+/** Where two gateways differ, the more certain outcome is the true one. */
+function certainty(one: Outcome, hasId: boolean): number {
   if (one.outcome === "saved") return 4;
   if (one.outcome === "refused") return isFinal(one, hasId) ? 3 : 0;
   return one.reason === "no_gateway" ? 1 : 2;
 }
 
-const weightier = (one: Outcome, other: Outcome, hasId: boolean) =>
-  weight(other, hasId) > weight(one, hasId) ? other : one;
+const moreCertain = (one: Outcome, other: Outcome, hasId: boolean) =>
+  certainty(other, hasId) > certainty(one, hasId) ? other : one;
 
-/** Whether no other gateway could say otherwise. `isAlone` means that no other has been asked. */
-function isSettled(one: Outcome, isAlone: boolean, hasId: boolean): boolean {
+/**
+ * Whether no other gateway could say otherwise. `isOnlyAttempt` means that no other has been asked.
+ */
+function isSettled(one: Outcome, isOnlyAttempt: boolean, hasId: boolean): boolean {
   if (one.outcome !== "refused") return one.outcome === "saved";
-  return isAlone ? one.reason !== "unheard" : isFinal(one, hasId);
+  return isOnlyAttempt ? one.reason !== "unheard" : isFinal(one, hasId);
 }
 
 async function ask(gateway: string, path: string, body: { turbines: readonly number[] }) {
@@ -62,12 +67,15 @@ async function ask(gateway: string, path: string, body: { turbines: readonly num
   }
 }
 
-/** The fields that make a change apply once, and soon or never; and from one cycle, if `together`. */
+/**
+ * Fields that make a change apply at most once, and soon or never. If `together`, also at one
+ * cycle.
+ */
 export function label(turbines: readonly number[], together = false) {
   const cycle = cycleNow();
   return {
     id: randomId(),
-    expires_cycle: turbines.map((turbine) => cycle + leadOf(turbine) + lifetime_cycles),
+    expires_cycle: turbines.map((turbine) => cycle + cycleOffsetOf(turbine) + lifetime_cycles),
     ...(together && { start_cycle: cycle + start_lead_cycles }),
   };
 }
@@ -80,8 +88,8 @@ export async function send(
 ): Promise<Outcome[]> {
   const body = { ...fields, turbines };
   const hasId = "id" in body;
-  const head_start_ms =
-    cycle_ms.value * ("start_cycle" in body ? timed_head_start_cycles : head_start_cycles);
+  const hedge_delay_ms =
+    cycle_ms.value * ("start_cycle" in body ? timed_hedge_delay_cycles : hedge_delay_cycles);
 
   let known: Outcome[] | undefined;
   const attempts: Promise<void>[] = [];
@@ -89,14 +97,14 @@ export async function send(
   const settled = new Promise<"settled">((resolve) => (settle = () => resolve("settled")));
 
   for (const gateway of gateways.value) {
-    const mayRefuseAlone = attempts.length === 0 && hasId && { first_attempt: true };
-    const attempt = ask(gateway, path, { ...body, ...mayRefuseAlone }).then((heard) => {
-      known = heard.map((one, place) => (known ? weightier(known[place]!, one, hasId) : one));
-      const isAlone = attempts.length === 1;
-      if (known.every((one) => isSettled(one, isAlone, hasId))) settle();
+    const firstAttempt = attempts.length === 0 && hasId && { first_attempt: true };
+    const attempt = ask(gateway, path, { ...body, ...firstAttempt }).then((outcomes) => {
+      known = outcomes.map((one, index) => (known ? moreCertain(known[index]!, one, hasId) : one));
+      const isOnlyAttempt = attempts.length === 1;
+      if (known.every((one) => isSettled(one, isOnlyAttempt, hasId))) settle();
     });
     attempts.push(attempt);
-    if ((await Promise.race([settled, attempt, sleep(head_start_ms)])) === "settled") break;
+    if ((await Promise.race([settled, attempt, sleep(hedge_delay_ms)])) === "settled") break;
   }
   await Promise.race([settled, Promise.all(attempts)]);
   return known!;

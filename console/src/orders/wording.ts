@@ -1,7 +1,7 @@
 // Values and outcomes in an operator's words.
-import type { Schema } from "../api/types";
+import type { Schema } from "../api/gateways";
 import { kilowatts, number, radiansPerSecond } from "../format";
-import type { Severity } from "../parts/Mark";
+import type { Severity } from "../parts/Panel";
 import type { Progress } from "./orders";
 
 const reasons: Record<NonNullable<Progress["reason"]>, string> = {
@@ -10,7 +10,7 @@ const reasons: Record<NonNullable<Progress["reason"]>, string> = {
   expiry_too_far: "this page's count of cycles was off; try again",
   start_too_far: "this page's count of cycles was off; try again",
   busy: "too many requests are waiting; try again",
-  unheard: "the gateway has no news of the turbine",
+  unheard: "the gateway has no reports from the turbine",
   no_majority: "its controllers are not deciding cycles",
   not_stopped: "no safe stop is latched",
   other_stop: "it has stopped again since; look at the new stop first",
@@ -62,7 +62,7 @@ export interface Group extends Verdict {
   turbines: number[];
 }
 
-/** Turbines that fared alike, the failures first. */
+/** Turbines with the same outcome, the failures first. */
 export function groupsOf(outcomes: readonly Progress[]): Group[] {
   const groups = new Map<string, Group>();
   for (const one of outcomes) {

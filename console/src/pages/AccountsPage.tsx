@@ -1,12 +1,11 @@
 // One's own password and tokens; for an engineer, everyone's accounts and tokens.
-import { callOnce, type Call } from "../api/gateways";
-import { now_and_then_ms, useResource } from "../api/resource";
-import { hashing_patience_ms, identity, may, roles } from "../api/session";
-import type { Got, Schema } from "../api/types";
+import { callOnce, type Call, type GetBody, type Schema } from "../api/gateways";
+import { slow_poll_ms, useResource } from "../api/resource";
+import { hashing_timeout_ms, identity, may, roles } from "../api/session";
 import { dateAndTime, words } from "../format";
+import { ask, attempt, confirm, show } from "../parts/Dialog";
 import { Field } from "../parts/Field";
 import { Facts, Panel } from "../parts/Panel";
-import { ask, attempt, confirm, show } from "../parts/prompts";
 import { Table } from "../parts/Table";
 
 type Account = Schema<"Account">;
@@ -45,7 +44,7 @@ const roleField = (chosen: string) => (
 const submitting = (done: string, method: Call["method"], path: string) => (form: FormData) =>
   attempt(
     done,
-    callOnce(path, { method, body: Object.fromEntries(form), patience_ms: hashing_patience_ms }),
+    callOnce(path, { method, body: Object.fromEntries(form), timeout_ms: hashing_timeout_ms }),
   );
 
 export function AccountsPage() {
@@ -121,7 +120,7 @@ function accountActions({ name, role }: Account) {
 }
 
 function Accounts() {
-  const source = useResource<Got<"/api/v1/accounts">>("/accounts", now_and_then_ms);
+  const source = useResource<GetBody<"/api/v1/accounts">>("/accounts", slow_poll_ms);
   const fields = [nameField, roleField("operator"), passwordField("Password", "password")];
   const make = () =>
     ask("New account", fields, "Make", submitting("The account is made", "POST", "/accounts"));
@@ -165,7 +164,7 @@ async function makeToken(form: FormData) {
 }
 
 function Tokens() {
-  const source = useResource<Got<"/api/v1/tokens">>("/tokens", now_and_then_ms);
+  const source = useResource<GetBody<"/api/v1/tokens">>("/tokens", slow_poll_ms);
   const fields = [
     nameField,
     roleField("viewer"),

@@ -1,30 +1,31 @@
 // Alarms, to acknowledge, shelve and search; and the recordings of safe stops.
 import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
-import { callAny, query } from "../api/gateways";
+import { callAny, query, type GetBody, type Schema } from "../api/gateways";
 import { newest } from "../api/live";
-import { now_and_then_ms, useResource } from "../api/resource";
+import { slow_poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import { stopCauses } from "../api/turbines";
-import type { Got, Schema } from "../api/types";
 import { count, dateAndTime, timeOfDay, turbinesInBrief, words } from "../format";
-import { useShortcut } from "../keys";
+import { go, linkTo, selection, useShortcut } from "../navigation";
+import { ask, attempt } from "../parts/Dialog";
 import { Field, Search } from "../parts/Field";
-import { Mark } from "../parts/Mark";
-import { Choice, Panel } from "../parts/Panel";
-import { ask, attempt } from "../parts/prompts";
+import { Choice, Mark, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
-import { go, linkTo } from "../route";
-import { selection } from "./selection";
 
 type Alarm = Schema<"Alarm">;
 
 const views = { Current: "current", Shelved: "shelved", History: "all" };
-const shelves_s = { "1 hour": 3600, "15 minutes": 900, "8 hours": 28_800, "24 hours": 86_400 };
+const shelve_durations_s = {
+  "1 hour": 3600,
+  "15 minutes": 900,
+  "8 hours": 28_800,
+  "24 hours": 86_400,
+};
 
 export function useAlarms(filter: { show?: string; search?: string }) {
   const version = useComputed(() => newest.value?.frame.alarms?.version).value;
-  return useResource<Got<"/api/v1/alarms">>(`/alarms${query(filter)}`, now_and_then_ms, version);
+  return useResource<GetBody<"/api/v1/alarms">>(`/alarms${query(filter)}`, slow_poll_ms, version);
 }
 
 const post = (alarm: Alarm, action: string, body?: object) =>
@@ -44,7 +45,7 @@ function shelve(alarm: Alarm) {
     <>
       <p>{alarm.message}</p>
       <Field label="Reason" name="reason" maxLength={200} />
-      <Field label="For" name="for_s" options={shelves_s} />
+      <Field label="For" name="for_s" options={shelve_durations_s} />
     </>
   );
   ask("Shelve this alarm?", fields, "Shelve", (form) =>
@@ -148,7 +149,7 @@ const actions = (alarm: Alarm) =>
     <>
       {!alarm.acknowledged && <button onClick={() => acknowledge([alarm])}>Acknowledge</button>}
       {alarm.shelved ? (
-        <button onClick={() => attempt("Taken off the shelf", post(alarm, "shelve", { for_s: 0 }))}>
+        <button onClick={() => attempt("Unshelved", post(alarm, "shelve", { for_s: 0 }))}>
           Unshelve
         </button>
       ) : (
@@ -158,7 +159,7 @@ const actions = (alarm: Alarm) =>
   );
 
 function Stops() {
-  const source = useResource<Got<"/api/v1/stops">>("/stops", now_and_then_ms);
+  const source = useResource<GetBody<"/api/v1/stops">>("/stops", slow_poll_ms);
   return (
     <Panel title="Recordings of safe stops" source={source}>
       {source.value?.stops.length === 0 && <p class="empty">None</p>}

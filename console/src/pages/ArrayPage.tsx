@@ -1,19 +1,17 @@
-// The whole array on one screen.
+// The entire array on one screen.
 import { useState } from "preact/hooks";
+import type { Schema } from "../api/gateways";
 import { frame, inServiceCount, turbineCount } from "../api/live";
-import { each_second_ms, useResource } from "../api/resource";
+import { poll_ms, useResource } from "../api/resource";
 import { ratings, stateOf, turbines, type Turbine } from "../api/turbines";
-import type { Schema } from "../api/types";
 import { kilowatts, megawatts, metresPerSecond, number, turbinesInBrief } from "../format";
+import { go, linkTo, select, selectAll, selection } from "../navigation";
 import { Changes } from "../orders/Changes";
 import { Operate } from "../orders/Operate";
 import { Grid, type Cell } from "../parts/Grid";
-import { Mark } from "../parts/Mark";
-import { Choice, Figure, Panel } from "../parts/Panel";
+import { Choice, Figure, Mark, Panel } from "../parts/Panel";
 import { Plot, timesOf } from "../parts/Plot";
-import { go, linkTo } from "../route";
 import { useAlarms } from "./AlarmsPage";
-import { select, selectAll, selection } from "./selection";
 
 export function ArrayPage() {
   return (
@@ -35,7 +33,7 @@ function Totals() {
   const [span_s, setSpan] = useState(spans_s["1 min"]);
   const history = useResource<Schema<"ArrayHistory">>(
     `/history?last_s=${span_s}&points=300`,
-    each_second_ms,
+    poll_ms,
   );
   const { power_w = [], power_limit_w = [], flow_mm_s = [] } = history.value ?? {};
   const { x, span } = timesOf(history.value ?? { utc_ms: [], step_ms: 1 });
@@ -103,7 +101,7 @@ function Totals() {
 /** Up to this many, each cell has room for words. */
 const few_turbines = 60;
 
-/** Rows of whole tens make a turbine easy to find by its number. */
+/** Rows of a multiple of ten make a turbine easy to find by its number. */
 const columnsFor = (count: number) =>
   count <= few_turbines / 2 ? 5 : 10 * Math.ceil(Math.sqrt(count) / 10);
 
@@ -212,7 +210,10 @@ function Selected() {
   );
 }
 
-/** The alarm for frequent stops is the whole array's, and its turbines come and go. */
+/**
+ * The alarm for frequent stops belongs to the entire array, and the turbines that it concerns
+ * change.
+ */
 const turbinesOf = (alarm: Schema<"Alarm">) =>
   alarm.kind === "frequent_stops" ? frame.value?.stops_often : alarm.turbines;
 

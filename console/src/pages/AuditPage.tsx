@@ -1,18 +1,18 @@
 // Who changed what, from what, and at which cycle.
 import { useState } from "preact/hooks";
-import { query } from "../api/gateways";
-import { now_and_then_ms, useResource } from "../api/resource";
-import type { Got, Schema } from "../api/types";
+import { query, type GetBody, type Schema } from "../api/gateways";
+import { slow_poll_ms, useResource } from "../api/resource";
 import { count, dateAndTime, number, ranges, turbinesInBrief, words } from "../format";
 import { describeValues } from "../orders/wording";
 import { Search } from "../parts/Field";
-import { Mark } from "../parts/Mark";
-import { Panel } from "../parts/Panel";
+import { Mark, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
 
 type Entry = Schema<"AuditEntry"> & { times: number };
 
-/** A request that went to two gateways is in the trail twice, and must not look like two changes. */
+/**
+ * A request that went to two gateways is in the trail twice, and must not look like two changes.
+ */
 function withRepeatsFolded(entries: readonly Schema<"AuditEntry">[]): Entry[] {
   const folded = new Map<string, Entry>();
   for (const entry of entries) {
@@ -25,7 +25,9 @@ function withRepeatsFolded(entries: readonly Schema<"AuditEntry">[]): Entry[] {
 
 const values_shown = 4;
 
-/** An entry's values may be of any shape. Setpoints get their units, and the rest is spelled out. */
+/**
+ * An entry's values may be of any shape. Setpoints get their units, and the rest is spelled out.
+ */
 function describe(value: unknown): string {
   if (value === null || typeof value !== "object") return `${value ?? ""}`;
   if (Array.isArray(value)) {
@@ -55,9 +57,9 @@ const outcome = ({ outcome, detail, times }: Entry) => (
 export function AuditPage() {
   const [filter, setFilter] = useState({ text: "", turbine: "" });
   const [pages, setPages] = useState<string[]>([]); // where each page after the first begins
-  const source = useResource<Got<"/api/v1/audit">>(
+  const source = useResource<GetBody<"/api/v1/audit">>(
     `/audit${query({ ...filter, before: pages.at(-1) })}`,
-    now_and_then_ms,
+    slow_poll_ms,
   );
   const next = source.value?.next;
   function narrow(change: Partial<typeof filter>) {

@@ -1,23 +1,24 @@
-// The machines behind the turbines: how much redundancy is left, and how well the clocks agree.
-import { live_ms, useResource, type Resource } from "../api/resource";
-import type { Schema } from "../api/types";
-import { number } from "../format";
-import { Grid } from "../parts/Grid";
-import { Mark } from "../parts/Mark";
-import { Facts, Figure, Panel } from "../parts/Panel";
+// The machines behind the turbines: how much redundancy is left, how well the clocks agree, each
+// host in detail, and the schedule.
+import { callOnce, type Schema } from "../api/gateways";
+import { fast_poll_ms, useResource, type Resource } from "../api/resource";
+import { may } from "../api/session";
+import { count, number, unknown, upTo, words } from "../format";
+import { go, linkTo } from "../navigation";
+import { Demo } from "../orders/Operate";
+import { attempt, confirm } from "../parts/Dialog";
+import { Grid, type Cell } from "../parts/Grid";
+import { Facts, Figure, Mark, Panel, type Severity } from "../parts/Panel";
 import { Table } from "../parts/Table";
-import { go } from "../route";
-import { cellOf, HostPanel, type Host } from "./Host";
-import { Timetable } from "./Timetable";
 
 type Cluster = Schema<"Cluster">;
 
 const schedule_period_ms = 10_000;
 
 export function ClusterPage({ host }: { host: number }) {
-  const cluster = useResource<Cluster>("/cluster", live_ms);
+  const cluster = useResource<Cluster>("/cluster", fast_poll_ms);
   const schedule = useResource<Schema<"Schedule">>("/schedule", schedule_period_ms).value;
-  const fleet = useResource<Schema<"Fleet">>("/hosts", live_ms).value;
+  const fleet = useResource<Schema<"Fleet">>("/hosts", fast_poll_ms).value;
   const hosts = (cluster.value?.hosts ?? []).map((one): Host => ({
     ...fleet?.hosts[one.host],
     ...one,
@@ -29,13 +30,13 @@ export function ClusterPage({ host }: { host: number }) {
         <Grid
           label="Hosts"
           class="hosts"
-          cells={hosts.map(cellOf)}
+          cells={hosts.map(hostCell)}
           columns={10}
           selected={new Set([host])}
           onSelect={([chosen = host]) => go("cluster", chosen)}
         />
       </Panel>
-      {schedule && hosts[host] && <Timetable schedule={schedule} host={hosts[host]} />}
+      {schedule && hosts[host] && <SchedulePanel schedule={schedule} host={hosts[host]} />}
       <aside>
         {hosts[host] && <HostPanel host={hosts[host]} source={cluster} />}
         <WithoutMajority cluster={cluster} />
@@ -62,7 +63,7 @@ function Totals({ cluster, schedule }: Sources) {
   return (
     <div class="totals">
       <Panel title="Redundancy" source={cluster}>
-        <Figure value={number(three)} unit="units whole">
+        <Figure value={number(three)} unit="fully redundant units">
           <small class="marked">
             {!!(fewer || two) && <Mark severity={fewer ? "high" : "medium"} />}
             {number(two)} with two replicas, {number(fewer)} with fewer
@@ -127,6 +128,232 @@ function Gateways({ cluster, schedule }: Sources) {
           ["State", state],
         ]}
       />
+    </Panel>
+  );
+}
+
+type Host = Schema<"Cluster">["hosts"][number] &
+  Partial<Pick<Schema<"Fleet">["hosts"][number], "drained" | "builds">>;
+
+const drain_timeout_ms = 6000;
+const hand_back_timeout_ms = 60_000;
+
+const severities: Partial<Record<Host["state"], Severity>> = {
+  degraded: "medium",
+  lost: "medium",
+  unknown: "unknown",
+};
+
+const microseconds = (value: number | null) => (value === null ? unknown : `${number(value)} µs`);
+
+const isHeard = ({ state }: Host) => state === "up" || state === "degraded";
+
+function drainOf({ drained, replicas, leaders }: Host): string | undefined {
+  if (!drained) return undefined;
+  if (drained < replicas) return "partly drained";
+  return leaders > 0 ? `drained, leads ${leaders}` : "drained";
+}
+
+/** What a host is used for, unless it is an ordinary host in its planned use. */
+function assignmentOf({ role, standing_in_for, replaced_by }: Host): string | undefined {
+  if (replaced_by.length) return `replaced by host ${replaced_by.join(", ")}`;
+  if (standing_in_for.length) return `stands in for host ${standing_in_for.join(", ")}`;
+  return { active: undefined, spare: "idle spare", retired: "retired" }[role];
+}
+
+const isGone = ({ role, replicas }: Host) => role === "retired" && replicas === 0;
+
+function severityOf(host: Host): Severity | undefined {
+  if (isGone(host)) return undefined;
+  return severities[host.state] ?? (host.drained || host.replaced_by.length ? "low" : undefined);
+}
+
+function hostSummary(host: Host): string {
+  if (isGone(host)) return "retired";
+  if (host.replicas === 0 && host.replaced_by.length) {
+    return host.state === "up" ? "back, replaced" : `${host.state}, replaced`;
+  }
+  if (host.state === "up" && host.role === "spare" && !host.drained) {
+    return host.replicas ? `for host ${host.standing_in_for.join(", ")}` : "idle";
+  }
+  if (host.state === "up") return drainOf(host) ?? `leads ${host.leaders} of ${host.replicas}`;
+  if (host.state === "degraded") return `${host.whole_replicas} of ${host.replicas} replicas`;
+  return host.drained ? `${host.state}, drained` : host.state;
+}
+
+function hostCell(host: Host): Cell {
+  const { state, replicas, whole_replicas } = host;
+  const severity = severityOf(host);
+  const reintegrated =
+    replicas && `${whole_replicas} of ${count(replicas, "replica")} reintegrated`;
+  return {
+    label: `Host ${host.host}: ${[state, assignmentOf(host), reintegrated].filter(Boolean).join(", ")}`,
+    class: isGone(host) ? "retired" : `${severity ?? ""} ${isHeard(host) ? "" : "hatched"}`,
+    content: (
+      <>
+        {host.role === "spare" ? "Spare" : "Host"} {host.host}
+        {severity && <Mark severity={severity} />}
+        <small>{hostSummary(host)}</small>
+      </>
+    ),
+  };
+}
+
+function HandBack({ host }: { host: Host }) {
+  const to = host.role === "spare" ? host.standing_in_for.join(", ") : host.host;
+  const effect = "Each unit moves its replica from the spare, and runs on two for that moment.";
+  const offer = () =>
+    confirm(`Hand its replicas back to host ${to}?`, { Effect: effect }, () => {
+      void attempt(
+        `Host ${to} has its replicas back`,
+        callOnce("/places/move", {
+          method: "POST",
+          body: { host: host.host },
+          timeout_ms: hand_back_timeout_ms,
+        }),
+      );
+    });
+  return <button onClick={offer}>Hand back</button>;
+}
+
+function Maintenance({ host: all }: { host: Host }) {
+  const { host, drained, replicas, standing_in_for, replaced_by } = all;
+  const offer = (verb: "drain" | "undrain", effect: string, done: string) => () =>
+    confirm(`${words(verb)} host ${host}?`, { Effect: effect }, () => {
+      void attempt(
+        done,
+        callOnce(`/hosts/${host}/${verb}`, { method: "POST", timeout_ms: drain_timeout_ms }),
+      );
+    });
+  const drain = offer(
+    "drain",
+    "Other hosts take over its leaders, and no cycle is missed.",
+    `Host ${host} is drained, and may be stopped`,
+  );
+  const undrain = offer(
+    "undrain",
+    "Its replicas may lead again.",
+    `Host ${host} is back in service`,
+  );
+  return (
+    <div class="buttons">
+      <button disabled={drained === replicas} onClick={drain}>
+        Drain
+      </button>
+      <button disabled={!drained} onClick={undrain}>
+        Undrain
+      </button>
+      {standing_in_for.length + replaced_by.length > 0 && <HandBack host={all} />}
+    </div>
+  );
+}
+
+function HostPanel({ host, source }: { host: Host; source: Resource<unknown> }) {
+  const severity = severityOf(host);
+  const use = assignmentOf(host);
+  const hasReports = isHeard(host) && host.replicas > 0;
+  return (
+    <Panel title={`Host ${host.host}`} source={source}>
+      <div class="operate">
+        <Facts
+          of={{
+            State: (
+              <span class="marked">
+                {severity && <Mark severity={severity} />}
+                {[words(host.state), drainOf(host)].filter(Boolean).join(", ")}
+              </span>
+            ),
+            ...(use && { Use: words(use) }),
+            Address: host.address,
+            ...(host.zone && { Zone: host.zone }),
+            Build: host.builds?.join(", ") || unknown,
+            "Reintegrated replicas": `${host.whole_replicas} of ${host.replicas}`,
+            Leaders: host.leaders,
+            "Unsynchronized clocks": hasReports ? host.unsure_clocks : unknown,
+            "Widest clock bound": microseconds(host.clock_bound_us),
+            "Clock offset": microseconds(host.clock_offset_us),
+            "Failing disks": hasReports ? host.failing_disks : unknown,
+          }}
+        />
+        {may("engineer") && <Maintenance host={host} />}
+        {host.replicas > 0 && (
+          <Demo faults={{ "Stall this host": { fault: "stall_host", host: host.host } }} />
+        )}
+      </div>
+    </Panel>
+  );
+}
+
+type Schedule = Schema<"Schedule">;
+
+/** A row for each sender, or more than one where its slots overlap. */
+function rowsOf(slots: Schedule["slots"]) {
+  const rows: { sender: string; slots: Schedule["slots"] }[] = [];
+  for (const slot of slots) {
+    const row = rows.find(
+      (one) => one.sender === slot.sender && one.slots.at(-1)!.to_us <= slot.from_us,
+    );
+    if (row) row.slots.push(slot);
+    else rows.push({ sender: slot.sender, slots: [slot] });
+  }
+  const senders = rows.map((row) => row.sender);
+  return rows.sort((a, b) => senders.indexOf(a.sender) - senders.indexOf(b.sender));
+}
+
+/** Who sends what in each slot of a cycle, and when each unit's cycle begins. */
+function SchedulePanel({ schedule, host }: { schedule: Schedule; host: Host }) {
+  const { cycle_us, slot_us, units } = schedule;
+  const starts_us = upTo(Math.round(cycle_us / slot_us)).map((slot) => slot * slot_us);
+  const column = (at_us: number) => 2 + Math.floor(at_us / slot_us);
+  const rows = rowsOf(schedule.slots);
+  const beginning = (at_us: number) =>
+    units.filter((unit) => column(unit.phase_us) === column(at_us));
+  return (
+    <Panel
+      title="Schedule"
+      class="schedule"
+      tools={`One cycle of ${number(cycle_us, 0, 1000)} ms. Dashed: used only if the cycle is undecided`}
+    >
+      <div class="slots" style={{ "--slots": starts_us.length }}>
+        <div class="times">
+          <h3>From its sample</h3>
+          {starts_us.map((at_us) => (
+            <span>{at_us / 1000} ms</span>
+          ))}
+        </div>
+        {rows.map(({ sender, slots }, index) => (
+          <div>
+            <h3>{rows[index - 1]?.sender !== sender && words(sender)}</h3>
+            {slots.map(({ message, task, receivers, from_us, to_us }) => (
+              <span
+                class={`slot ${message.includes("takeover") ? "takeover" : ""}`}
+                style={{ gridColumn: `${column(from_us)} / ${column(to_us)}` }}
+                title={`${words(task)}; to ${receivers}`}
+              >
+                {message.replace(/^\w+ report/, "report").replace("repeated command", "repeat")}
+              </span>
+            ))}
+          </div>
+        ))}
+        <div class="phases">
+          <h3>Units by phase</h3>
+          {starts_us.map((at_us) => (
+            <span>{beginning(at_us).length}</span>
+          ))}
+        </div>
+        <div>
+          <h3>Those on host {host.host}</h3>
+          {starts_us.map((at_us) => (
+            <span class="units">
+              {beginning(at_us)
+                .filter((unit) => host.turbines.includes(unit.turbine))
+                .map(({ turbine }) => (
+                  <a href={linkTo("turbine", turbine)}>{turbine}</a>
+                ))}
+            </span>
+          ))}
+        </div>
+      </div>
     </Panel>
   );
 }

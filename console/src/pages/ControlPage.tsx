@@ -1,21 +1,21 @@
-// The control law's parameters, which engineers change like setpoints.
+// Which turbines run which control law, and the laws' parameters. Engineers may change both.
 import { useState } from "preact/hooks";
+import { callOnce, type Schema } from "../api/gateways";
 import { isInService } from "../api/live";
-import { each_second_ms, useResource } from "../api/resource";
+import { poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
-import type { Schema } from "../api/types";
-import { number, turbinesInBrief, words } from "../format";
+import { number, ranges, turbinesInBrief, unknown, words } from "../format";
+import { selection } from "../navigation";
 import { Changes } from "../orders/Changes";
-import { ValueForm } from "../orders/ValueForm";
-import { Choice, Panel } from "../parts/Panel";
+import { turbinesFact, ValueForm } from "../orders/ValueForm";
+import { attempt, confirm } from "../parts/Dialog";
+import { Choice, Mark, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
-import { Laws } from "./Laws";
-import { selection } from "./selection";
 
 type Parameter = Schema<"Law">["parameters"][number];
 
 export function ControlPage() {
-  const source = useResource<Schema<"Law">>("/parameters", each_second_ms);
+  const source = useResource<Schema<"Law">>("/parameters", poll_ms);
   const selected = [...selection.value].sort((a, b) => a - b);
   const [isForAll, setForAll] = useState(selected.length === 0);
   const chosen = source.value?.turbines.filter((one) =>
@@ -80,5 +80,60 @@ export function ControlPage() {
       </div>
       <Changes />
     </div>
+  );
+}
+
+type Law = Schema<"Laws">["laws"][number];
+
+const switch_timeout_ms = 15_000;
+
+function confirmSwitch({ name }: Law, turbines: number[]) {
+  const body = { turbines, law: name };
+  const facts = {
+    ...turbinesFact(turbines),
+    Effect: "Each switches at one agreed cycle, and keeps running.",
+  };
+  confirm(`Switch to ${words(name).toLowerCase()}?`, facts, () => {
+    void attempt(
+      `Switched to ${words(name).toLowerCase()}`,
+      callOnce("/laws/switch", { method: "POST", body, timeout_ms: switch_timeout_ms }),
+    );
+  });
+}
+
+function Laws({ chosen }: { chosen: readonly number[] }) {
+  const source = useResource<Schema<"Laws">>("/laws", poll_ms);
+  const replicas = 3 * (source.value?.turbines ?? 0);
+  const turbinesOf = ({ running, faulty }: Law) => (
+    <span class="marked">
+      {faulty.length > 0 && <Mark severity="high" />}
+      {ranges(running) || unknown}
+      {faulty.length > 0 && `; faulty at ${ranges(faulty)}`}
+    </span>
+  );
+  function action(law: Law) {
+    const others = chosen.filter((id) => !law.running.includes(id));
+    return (
+      may("engineer") && (
+        <button disabled={others.length === 0} onClick={() => confirmSwitch(law, others)}>
+          Switch{others.length > 0 && ` ${others.length}`} to it
+        </button>
+      )
+    );
+  }
+  return (
+    <Panel title="Control laws" class="laws" source={source}>
+      <Table
+        label="Laws"
+        rows={source.value?.laws}
+        empty="No law is known"
+        columns={[
+          ["Law", (law) => <strong>{words(law.name)}</strong>],
+          ["Run by turbines", turbinesOf, "wide"],
+          ["Held by replicas", (law) => `${law.held_by} of ${replicas}`, "number"],
+          ["", action],
+        ]}
+      />
+    </Panel>
   );
 }

@@ -1,18 +1,15 @@
 // The cycles around one safe stop, as its turbine saw them.
-import { callAny } from "../api/gateways";
-import { each_second_ms, useResource } from "../api/resource";
+import { callAny, type GetBody, type Schema } from "../api/gateways";
+import { poll_ms, useResource } from "../api/resource";
 import { stopCauses } from "../api/turbines";
-import type { Got, Schema } from "../api/types";
-import { dateAndTime, number, words } from "../format";
-import type { Severity } from "../parts/Mark";
-import { Panel } from "../parts/Panel";
-import { warn } from "../parts/prompts";
+import { dateAndTime, number, upTo, words } from "../format";
+import { linkTo } from "../navigation";
+import { warn } from "../parts/Dialog";
+import { Panel, type Severity } from "../parts/Panel";
 import { Trends, type Strip } from "../parts/Trends";
-import { linkTo } from "../route";
-import { upTo } from "../up_to";
 
-type Recording = Got<"/api/v1/stops/{stop}">;
-type Moment = Schema<"Moment">;
+type Recording = GetBody<"/api/v1/stops/{stop}">;
+type BlackBoxEntry = Schema<"Moment">;
 
 const cycles_each_side = 100;
 
@@ -27,7 +24,7 @@ async function download(id: string, format: "csv" | "json") {
 }
 
 export function StopPage({ id }: { id: string }) {
-  const source = useResource<Recording>(`/stops/${encodeURIComponent(id)}`, each_second_ms);
+  const source = useResource<Recording>(`/stops/${encodeURIComponent(id)}`, poll_ms);
   const recording = source.value;
   const tools = (["csv", "json"] as const).map((format) => (
     <button onClick={() => download(id, format).catch(warn)}>Export {format.toUpperCase()}</button>
@@ -64,12 +61,16 @@ export function StopPage({ id }: { id: string }) {
 
 function Recorded({ recording }: { recording: Recording }) {
   const x = upTo(2 * cycles_each_side + 1, -cycles_each_side);
-  const moments = new Map(recording.cycles.map((one) => [one.cycle - recording.since, one]));
-  const column = (name: Extract<keyof Moment, `${string}_${"s" | "w" | "mdeg"}`>) =>
-    x.map((at) => moments.get(at)?.[name] ?? null);
+  const entries = new Map(recording.cycles.map((one) => [one.cycle - recording.since, one]));
+  const column = (name: Extract<keyof BlackBoxEntry, `${string}_${"s" | "w" | "mdeg"}`>) =>
+    x.map((at) => entries.get(at)?.[name] ?? null);
 
-  function strip(label: string, holds: (moment: Moment) => boolean, severity?: Severity): Strip {
-    const marks = [...moments].filter(([, moment]) => holds(moment));
+  function strip(
+    label: string,
+    holds: (entry: BlackBoxEntry) => boolean,
+    severity?: Severity,
+  ): Strip {
+    const marks = [...entries].filter(([, entry]) => holds(entry));
     return { label, marks: marks.map(([at]) => ({ at, until: at + 1, text: label, severity })) };
   }
 
@@ -84,11 +85,11 @@ function Recorded({ recording }: { recording: Recording }) {
         power_w: column("power_w"),
       }}
       ordered={{ pitch_mdeg: { name: "command", values: column("command_pitch_mdeg") } }}
-      readings={moments.get(0) ?? {}}
+      readings={entries.get(0) ?? {}}
       rules={[0]}
       strips={[
-        ...upTo(3).map((seat) =>
-          strip(`Replica ${seat} heard`, (one) => one.replicas_heard.includes(seat)),
+        ...upTo(3).map((replica) =>
+          strip(`Replica ${replica} heard`, (one) => one.replicas_heard.includes(replica)),
         ),
         strip("Commanded", (one) => one.outcome === "commanded"),
         strip("By a deputy", (one) => one.outcome === "deputy"),

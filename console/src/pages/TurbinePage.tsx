@@ -1,25 +1,20 @@
 // One turbine: its trends lined up with its events, and the three replicas that control it.
 import { useState } from "preact/hooks";
-import { callAny } from "../api/gateways";
+import { callAny, type GetBody, type Schema } from "../api/gateways";
 import { turbineCount } from "../api/live";
-import { each_second_ms, live_ms, useResource, type Resource } from "../api/resource";
+import { fast_poll_ms, poll_ms, useResource, type Resource } from "../api/resource";
 import { may } from "../api/session";
 import { stateOf, stopCauses, turbines } from "../api/turbines";
-import type { Schema } from "../api/types";
-import { count, dateAndTime, number, timeOfDay, words } from "../format";
-import { useShortcut } from "../keys";
+import { count, dateAndTime, number, timeOfDay, unknown, upTo, words } from "../format";
+import { go, linkTo, useShortcut } from "../navigation";
 import { Changes } from "../orders/Changes";
-import { Operate } from "../orders/Operate";
+import { Demo, Operate } from "../orders/Operate";
 import { describeValues } from "../orders/wording";
-import { Demo } from "../parts/Demo";
-import { Mark, type Severity } from "../parts/Mark";
-import { Choice, Panel } from "../parts/Panel";
+import { attempt, confirm } from "../parts/Dialog";
+import { Choice, Mark, Panel, type Severity } from "../parts/Panel";
 import { timesOf } from "../parts/Plot";
-import { attempt, confirm } from "../parts/prompts";
+import { Table } from "../parts/Table";
 import { Trends } from "../parts/Trends";
-import { go, linkTo } from "../route";
-import { upTo } from "../up_to";
-import { Replicas, type Unit } from "./Replicas";
 
 type Event = Schema<"Event">;
 type History = Resource<Schema<"TurbineHistory">>;
@@ -46,8 +41,8 @@ const eventSeverities: Partial<Record<Event["kind"], Severity>> = {
 
 export function TurbinePage({ id }: { id: number }) {
   const [span_s, setSpan] = useState(spans_s["1 min"]);
-  const history: History = useResource(`/turbines/${id}/history?last_s=${span_s}`, each_second_ms);
-  const unit = useResource<Unit>(`/turbines/${id}`, live_ms);
+  const history: History = useResource(`/turbines/${id}/history?last_s=${span_s}`, poll_ms);
+  const unit = useResource<Unit>(`/turbines/${id}`, fast_poll_ms);
   return (
     <div class="page turbine">
       <Heading id={id} unit={unit.stale ? undefined : unit.value} />
@@ -154,35 +149,35 @@ function Setpoints({ id, hold }: { id: number; hold: Unit["hold"] }) {
   const turbine = turbines.value[id]!;
   return (
     <Panel title="Setpoints" tools={`Revision ${number(turbine.revision)}`}>
-      {hold ? <Hold id={id} hold={hold} /> : <Operate chosen={[turbine]} />}
+      {hold ? <BlockedColdStart id={id} hold={hold} /> : <Operate chosen={[turbine]} />}
     </Panel>
   );
 }
 
-function Hold({ id, hold }: { id: number; hold: NonNullable<Unit["hold"]> }) {
+function BlockedColdStart({ id, hold }: { id: number; hold: NonNullable<Unit["hold"]> }) {
   const { formation, revision, reason } = hold;
   const why = reason === "replica_missing" ? "a replica is missing" : "saved setpoints were lost";
   const facts = {
-    "Forms with": `${describeValues(hold)} (revision ${revision})`,
+    "Starts from": `${describeValues(hold)} (revision ${revision})`,
     Risk: "Newer setpoints may have been saved. If so, they are lost for good.",
   };
-  const reform = () =>
+  const force = () =>
     attempt(
-      `Turbine ${id} was told to re-form`,
+      `A cold start of turbine ${id} is ordered`,
       callAny(`/turbines/${id}/reform`, { method: "POST", body: { formation, revision } }),
     );
   return (
     <div class="operate">
       <p>
-        The unit has restarted and {why}, so it will not guess. The newest setpoints at hand are{" "}
-        <strong>{describeValues(hold)}</strong>.
+        The unit has restarted, and its cold start is blocked because {why}. The newest setpoints
+        available are <strong>{describeValues(hold)}</strong>.
       </p>
       {may("engineer") ? (
-        <button onClick={() => confirm(`Re-form turbine ${id}?`, facts, reform)}>
-          Re-form with these
+        <button onClick={() => confirm(`Force a cold start of turbine ${id}?`, facts, force)}>
+          Force a cold start
         </button>
       ) : (
-        <p class="muted">An engineer can re-form it.</p>
+        <p class="muted">An engineer can force a cold start.</p>
       )}
     </div>
   );
@@ -205,6 +200,69 @@ function Events({ id, history }: { id: number; history: History }) {
           </li>
         ))}
       </ul>
+    </Panel>
+  );
+}
+
+type Unit = GetBody<"/api/v1/turbines/{turbine}">;
+
+function problemOf(replica: Schema<"Replica">): string | undefined {
+  if (replica.stale) return "Not heard";
+  if (replica.refused === "other_format") return "Lacks the format";
+  if (replica.refused) return "Lacks the law";
+  if (replica.disk_failing) return "Disk failing";
+  if (!replica.clock_sure) return "Unsynchronized";
+  return replica.whole ? undefined : "Reintegrating";
+}
+
+function Replicas({ unit }: { unit: Resource<Unit> }) {
+  function health(replica: Schema<"Replica">) {
+    const problem = problemOf(replica);
+    return (
+      <span class="marked">
+        {problem && <Mark severity="medium" />}
+        {problem ?? "Reintegrated"}
+        {replica.drained && ", drained"}
+      </span>
+    );
+  }
+  return (
+    <Panel
+      title="Replicas"
+      class="replicas"
+      source={unit}
+      tools="Each hash is of the cycle beside it"
+    >
+      <Table
+        label="Replicas"
+        rows={unit.value?.replicas}
+        columns={[
+          ["Replica", (one) => one.replica],
+          [
+            "Host",
+            (one) => (
+              <>
+                <a href={linkTo("cluster", one.host)}>Host {one.host}</a>
+                {one.host !== one.planned_host && `, for ${one.planned_host}`}
+              </>
+            ),
+          ],
+          [
+            "Role",
+            (one) =>
+              one.role === "leading" ? <strong>Leading</strong> : words(one.role ?? unknown),
+          ],
+          ["Health", health],
+          ["Epoch", (one) => number(one.epoch), "number"],
+          ["Decided cycle", (one) => number(one.decided_cycle), "number"],
+          ["State hash", (one) => <code>{one.hash ?? unknown}</code>],
+          [
+            "Clock bound",
+            (one) => (one.clock_sure ? `± ${number(one.clock_bound_us)} µs` : unknown),
+            "number",
+          ],
+        ]}
+      />
     </Panel>
   );
 }

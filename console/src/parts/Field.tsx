@@ -1,7 +1,7 @@
 // Labelled inputs.
 import type { InputHTMLAttributes } from "preact";
 import { useRef } from "preact/hooks";
-import { useShortcut } from "../keys";
+import { useShortcut } from "../navigation";
 
 type Props = InputHTMLAttributes<HTMLInputElement> & {
   label: string;

@@ -1,8 +1,9 @@
-// Numbered cells, chosen by pointer or keys as in a file manager. The Tab key stops at it only once.
+// Numbered cells, chosen by pointer or keys as in a file manager. The Tab key stops at it only
+// once.
 import type { ComponentChildren } from "preact";
 import { useEffect, useId, useRef, useState } from "preact/hooks";
-import { nameOf } from "../keys";
-import { upTo } from "../up_to";
+import { upTo } from "../format";
+import { shortcutOf } from "../navigation";
 
 export interface Cell {
   label: string;
@@ -22,7 +23,7 @@ interface Props {
 }
 
 /** The cell that the keys act on, and the two ways to change the selection. */
-function useChoosing({ selected, multiple, onSelect }: Props) {
+function useGridSelection({ selected, multiple, onSelect }: Props) {
   const [moved, setCursor] = useState<number>();
   const cursor = (multiple ? moved : undefined) ?? [...selected][0] ?? 0;
   const anchor = useRef(cursor);
@@ -33,25 +34,25 @@ function useChoosing({ selected, multiple, onSelect }: Props) {
     onSelect(next);
   }
 
-  function moveTo(index: number, how: "select" | "extend" | "pass") {
+  function moveTo(index: number, mode: "select" | "extend" | "pass") {
     setCursor(index);
-    if (how === "extend" && multiple) {
+    if (mode === "extend" && multiple) {
       const first = Math.min(index, anchor.current);
       return onSelect(new Set(upTo(Math.abs(index - anchor.current) + 1, first)));
     }
     anchor.current = index;
-    if (how !== "pass") onSelect(new Set([index]));
+    if (mode !== "pass") onSelect(new Set([index]));
   }
 
   return { cursor, moveTo, toggle };
 }
 
-type Choosing = ReturnType<typeof useChoosing>;
+type GridSelection = ReturnType<typeof useGridSelection>;
 
-const howOf = (event: KeyboardEvent | PointerEvent) =>
+const modeOf = (event: KeyboardEvent | PointerEvent) =>
   event.shiftKey ? "extend" : event.ctrlKey || event.metaKey ? "pass" : "select";
 
-function hearKey(event: KeyboardEvent, props: Props, { cursor, moveTo, toggle }: Choosing) {
+function onKeyDown(event: KeyboardEvent, props: Props, { cursor, moveTo, toggle }: GridSelection) {
   const { cells, columns, multiple, onOpen, onSelect } = props;
   const moves: Record<string, number> = {
     ArrowLeft: cursor - 1,
@@ -62,11 +63,11 @@ function hearKey(event: KeyboardEvent, props: Props, { cursor, moveTo, toggle }:
     End: cells.length - 1,
   };
   const target = moves[event.key];
-  if (target !== undefined) moveTo(cells[target] ? target : cursor, howOf(event));
+  if (target !== undefined) moveTo(cells[target] ? target : cursor, modeOf(event));
   else if (event.key === " ") toggle(cursor);
   else if (event.key === "Enter") onOpen?.(cursor);
   else if (event.key === "Escape") onSelect(new Set());
-  else if (nameOf(event) === "Ctrl+A" && multiple) onSelect(new Set(upTo(cells.length)));
+  else if (shortcutOf(event) === "Ctrl+A" && multiple) onSelect(new Set(upTo(cells.length)));
   else return;
   event.preventDefault();
 }
@@ -74,20 +75,24 @@ function hearKey(event: KeyboardEvent, props: Props, { cursor, moveTo, toggle }:
 const indexAt = (event: Event) =>
   Number((event.target as Element).closest<HTMLElement>("[data-index]")?.dataset.index);
 
-function hearPointer(event: PointerEvent, { cells }: Props, { cursor, moveTo, toggle }: Choosing) {
+function onPointer(
+  event: PointerEvent,
+  { cells }: Props,
+  { cursor, moveTo, toggle }: GridSelection,
+) {
   const index = indexAt(event);
   if (!cells[index] || event.buttons !== 1) return;
-  const how = event.type === "pointerover" ? "extend" : howOf(event);
+  const mode = event.type === "pointerover" ? "extend" : modeOf(event);
   if (event.type === "pointerover" && index === cursor) return;
-  moveTo(index, how);
-  if (how === "pass") toggle(index);
+  moveTo(index, mode);
+  if (mode === "pass") toggle(index);
 }
 
 export function Grid(props: Props) {
   const { label, cells, columns, selected, multiple, onOpen } = props;
   const id = useId();
-  const choosing = useChoosing(props);
-  const { cursor } = choosing;
+  const selection = useGridSelection(props);
+  const { cursor } = selection;
   useEffect(
     () => document.getElementById(`${id}-${cursor}`)?.scrollIntoView({ block: "nearest" }),
     [cursor],
@@ -115,9 +120,9 @@ export function Grid(props: Props) {
       aria-label={label}
       aria-multiselectable={multiple}
       aria-activedescendant={`${id}-${cursor}`}
-      onKeyDown={(event) => hearKey(event, props, choosing)}
-      onPointerDown={(event) => hearPointer(event, props, choosing)}
-      onPointerOver={(event) => hearPointer(event, props, choosing)}
+      onKeyDown={(event) => onKeyDown(event, props, selection)}
+      onPointerDown={(event) => onPointer(event, props, selection)}
+      onPointerOver={(event) => onPointer(event, props, selection)}
       onDblClick={(event) => cells[indexAt(event)] && onOpen?.(indexAt(event))}
     >
       {upTo(Math.ceil(cells.length / columns)).map((row) => (

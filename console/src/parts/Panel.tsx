@@ -1,7 +1,27 @@
 // The boxes that pages are made of.
 import type { ComponentChildren } from "preact";
 import type { Resource } from "../api/resource";
-import { Mark } from "./Mark";
+
+export type Severity = "high" | "medium" | "low" | "unknown";
+
+const shapes: Record<Severity, string> = {
+  high: "M1 1h10v10H1z",
+  medium: "M6 .5 11.7 11H.3z",
+  low: "M6 1a5 5 0 1 0 0 10A5 5 0 0 0 6 1z",
+  unknown: "M6 0l6 6-6 6-6-6z",
+};
+
+/**
+ * The only colour on a page, with a shape for those who cannot tell colours. Hollow if
+ * acknowledged.
+ */
+export function Mark({ severity, hollow }: { severity: Severity; hollow?: boolean }) {
+  return (
+    <svg class={`mark ${severity} ${hollow ? "hollow" : ""}`} viewBox="0 0 12 12" aria-hidden>
+      <path d={shapes[severity]} />
+    </svg>
+  );
+}
 
 interface Props {
   title: string;

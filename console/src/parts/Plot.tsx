@@ -1,6 +1,6 @@
 // One trend. A null is a gap, and the line breaks there.
-import { useLayoutEffect, useRef } from "preact/hooks";
 import uPlot from "uplot";
+import { useLayoutEffect, useRef } from "preact/hooks";
 import { count } from "../format";
 
 export type Values = readonly (number | null)[];
@@ -16,7 +16,7 @@ export interface PlotProps {
   x: readonly number[];
   span: readonly [from: number, to: number];
   lines: readonly Line[];
-  /** The scale shows at least this much, so that noise does not look like news. */
+  /** The scale shows at least this much, so that noise is not magnified. */
   atLeast: readonly [least: number, most: number];
   per: number;
   rules?: readonly number[];

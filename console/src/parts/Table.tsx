@@ -12,7 +12,7 @@ interface Props<Row> {
   rows: readonly Row[] | undefined; // none until they are known, which is not the same as empty
   columns: readonly Column<Row>[];
   empty?: string;
-  /** Keeps the focus, and so a button's meaning, with its row when rows come and go. */
+  /** Keeps the focus on the same row's button when other rows come and go. */
   keyOf?: (row: Row) => string;
 }
 

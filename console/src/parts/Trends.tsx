@@ -1,9 +1,9 @@
 // Trends and strips of events, one above the other on a common axis.
 import { useState } from "preact/hooks";
+import type { Schema } from "../api/gateways";
 import { ratings } from "../api/turbines";
-import type { Schema } from "../api/types";
 import { number } from "../format";
-import type { Severity } from "./Mark";
+import type { Severity } from "./Panel";
 import { Plot, type PlotProps, type Values } from "./Plot";
 
 const signalsFor = (rated: Schema<"Ratings">) =>
