@@ -12,7 +12,7 @@ or `refused_mismatch`. We worked out what each needs. That found three bugs.
 | `latched` | a lone replica's safe stop arrives behind a command that trips, in the same cycle | 92 |
 
 Engineers had only ever overridden once all faults were over. Now 7% of seeds add
-[ambushes](../src/lab/sim/drawn_ambush.hpp), which fix the order of such faults and draw the rest. That is
+[ambushes](../src/lab/sim/generator.hpp), which fix the order of such faults and draw the rest. That is
 drawn last, so every other seed plays as before. The counts are from the first version of the cure below.
 
 **The first 4,000 seeds failed 19 times.** The member that was left behind had been the leader. It claimed

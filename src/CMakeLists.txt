@@ -55,9 +55,8 @@ target_compile_options(tidal_client PRIVATE -Wno-mismatched-new-delete)
 
 tidal_library(scenario lab/scenario tidal_config tidal_gateway_core tidal_os nlohmann_json::nlohmann_json)
 tidal_library(check lab/check tidal_record tidal_os)
-tidal_library(picture lab/picture tidal_check)
-tidal_embed(picture lab/picture/page.html lab/picture/page.js)
-tidal_library(law_trial lab/law tidal_os tidal_record)
+tidal_library(report lab/report tidal_check)
+tidal_embed(report lab/report/page.html lab/report/page.js)
 tidal_library(sim lab/sim tidal_scenario tidal_check)
 tidal_library(drill lab/drill tidal_scenario tidal_supervisor tidal_client)
 

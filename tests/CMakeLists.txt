@@ -17,9 +17,9 @@ tidal_tests(gateway tidal_gateway_server tidal_status_pages tidal_client tidal_g
 tidal_tests(watch tidal_gateway_alarms tidal_gateway_history tidal_rig)
 
 tidal_tests(scenario tidal_scenario)
-tidal_tests(check tidal_check tidal_sim)
-tidal_tests(picture tidal_picture tidal_sim)
-tidal_tests(law tidal_law_trial tidal_insider)
+tidal_tests(check tidal_report tidal_sim)
+tidal_tests(report tidal_report tidal_sim)
+tidal_tests(law tidal_sim tidal_insider)
 tidal_tests(drill tidal_drill)
 
 # Folders that need more than a line have a file of their own.

@@ -3,8 +3,7 @@
 
 #include "ages.hpp"
 #include "lab/drill/drill.hpp"
-#include "lab/drill/resize.hpp"
-#include "lab/scenario/scenario_file.hpp"
+#include "lab/scenario/scenario.hpp"
 
 namespace tidal::bench {
 namespace {
@@ -23,8 +22,8 @@ nlohmann::json watch_drill(const Flags& flags) {
   Showing showing;
   run_drill(scenario,
             {.out = flags.out,
-             .began = [&](const auto& access) { audience.emplace(access, flags.watchers); },
-             .ended = [&] { showing = audience->leave(); }});
+             .on_start = [&](const auto& access) { audience.emplace(access, flags.watchers); },
+             .on_end = [&] { showing = audience->leave(); }});
   return flags.watchers == 0 ? nlohmann::json::object() : ages_in(showing, flags.out);
 }
 

@@ -2,7 +2,7 @@
 
 #include <filesystem>
 
-#include "lab/scenario/scenario_file.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "skeleton/misses.hpp"
 
 namespace tidal::bench {

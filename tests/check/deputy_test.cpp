@@ -1,14 +1,14 @@
 // Steps through several samples, and the commands that one replica gives alone.
-#include "check/story.hpp"
+#include "check/scripted_unit.hpp"
 
 namespace tidal::lab {
 namespace {
 
 using testing::HasSubstr;
 
-class Steps : public Story {
+class Steps : public ScriptedUnit {
  protected:
-  Judged& command(std::uint64_t about) { return note<Judged>(about, turbine_node_index); }
+  Judged& command(std::uint64_t about) { return record<Judged>(about, turbine_node_index); }
 };
 
 TEST_F(Steps, OfThreeCyclesRunTheLawOnEverySampleWithItsOwnSetpoints) {
@@ -17,7 +17,7 @@ TEST_F(Steps, OfThreeCyclesRunTheLawOnEverySampleWithItsOwnSetpoints) {
   idle(2);
   serve();
   EXPECT_EQ(broken(), "");
-  note<Sampled>(113, turbine_node_index).sensors.flow_mm_s += 1;
+  record<Sampled>(113, turbine_node_index).sensors.flow_mm_s += 1;
   EXPECT_EQ(broken(), "P1 P4");
 }
 
@@ -25,7 +25,7 @@ TEST_F(Steps, OfFourCyclesJump) {
   fault(turbine_node_index, FaultKind::cut, 30ms);
   idle(3);
   serve();
-  note<Sampled>(112, turbine_node_index).sensors.flow_mm_s += 1;
+  record<Sampled>(112, turbine_node_index).sensors.flow_mm_s += 1;
   EXPECT_EQ(broken(), "");
 }
 
@@ -48,7 +48,7 @@ class Deputies : public Steps {
 TEST_F(Deputies, ServeWithinTheHorizonAndAreCounted) {
   deputise(3, 1);
   serve(5);
-  const Report verdict = report();
+  const RunReport verdict = report();
   EXPECT_TRUE(verdict.passed());
   EXPECT_EQ(verdict.figures.deputy_commands, 3);
   EXPECT_EQ(verdict.figures.unserved, 0);
@@ -116,7 +116,7 @@ TEST_F(Deputies, MustNameACycleThatAFollowerVotedFor) {
   EXPECT_EQ(broken(), "");
 }
 
-TEST_F(Deputies, MustBeSure) {
+TEST_F(Deputies, MustBeSynchronized) {
   serve();
   event(1, EventKind::unsynchronized);
   voting[1] = false;
@@ -125,7 +125,7 @@ TEST_F(Deputies, MustBeSure) {
   EXPECT_EQ(broken(), "P5");
 }
 
-TEST_F(Deputies, MayBecomeSureInTheWakeInWhichTheyCommand) {
+TEST_F(Deputies, MayBecomeSynchronizedInTheWakeInWhichTheyCommand) {
   event(1, EventKind::unsynchronized);
   voting[1] = false;
   serve();
@@ -151,9 +151,9 @@ TEST_F(Deputies, ThatContradictEachOtherBreakP2) {
   EXPECT_EQ(broken(), "P2");
 }
 
-TEST_F(Deputies, RuleOutANewFormationWithinTheHorizon) {
+TEST_F(Deputies, RuleOutANewGenerationWithinTheHorizon) {
   idle(2);
-  form({});
+  cold_start({});
   serve(3);
   EXPECT_EQ(broken(), "P2");
   info.timing.horizon_cycles = 2;

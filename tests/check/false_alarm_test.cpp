@@ -1,10 +1,10 @@
-// Records of a sound unit that the checker once held against it.
-#include "check/story.hpp"
+// Records of a correct unit that the checker once reported as violations.
+#include "check/scripted_unit.hpp"
 
 namespace tidal::lab {
 namespace {
 
-using NoFalseAlarm = Story;
+using NoFalseAlarm = ScriptedUnit;
 
 TEST_F(NoFalseAlarm, ForPausesThatWaitAtFollowersAndSoNeverBegin) {
   for (const ReplicaIndex follower : {ReplicaIndex{1}, ReplicaIndex{2}}) {
@@ -36,7 +36,7 @@ TEST_F(NoFalseAlarm, ForCyclesThatATurbinesClockJumpedOver) {
 }
 
 // The turbine waits 10 s for its clock to reach the next cycle, and only then can its unit recover.
-class AfterATurbinesClockWentFarBack : public Story {
+class AfterATurbinesClockWentFarBack : public ScriptedUnit {
  protected:
   std::int64_t breaches_of_p4_after_missing(int cycles) {
     serve();
@@ -57,24 +57,24 @@ TEST_F(AfterATurbinesClockWentFarBack, ItsUnitHasNoMoreThanTenCycles) {
   EXPECT_EQ(breaches_of_p4_after_missing(14), 1);
 }
 
-TEST_F(NoFalseAlarm, ForARetryOfARequestThatFormingAgainHadDropped) {
+TEST_F(NoFalseAlarm, ForARetryOfARequestThatAColdStartHadDropped) {
   const Version before = version;
   Requested& dropped = request({});
   dropped.outcome = RequestOutcome::unknown;
   serve(5);
-  form(before);
+  cold_start(before);
   serve(5);
   request({}).request = dropped.request;
   serve(5);
   for (Entry& entry : entries) {
-    if (auto* enrolled = std::get_if<RevisionAssigned>(&entry.record))
-      enrolled->request = dropped.request;
+    if (auto* assigned = std::get_if<RevisionAssigned>(&entry.record))
+      assigned->request = dropped.request;
   }
   EXPECT_EQ(broken(), "");
 }
 
 // The cycle lasts 30 ms, and the turbine says that the command came 3 ms into it.
-TEST_F(NoFalseAlarm, ForACommandFromAReplicaThatBecameSureInADrawnOutCycle) {
+TEST_F(NoFalseAlarm, ForACommandFromAReplicaThatBecameSynchronizedInADrawnOutCycle) {
   event(0, EventKind::unsynchronized);
   entries.back().at -= 1ms;
   add(0, 15ms, Event{cycle, EventKind::synchronized});
@@ -90,7 +90,7 @@ TEST_F(NoFalseAlarm, ForACommandThatTheTurbineDatesBeforeItsOwnCycle) {
   add(0, 1ms, Event{cycle, EventKind::synchronized});
   fault(turbine_node_index, FaultKind::clock, 1ms);
   serve(10);
-  auto& command = note<Judged>(110, turbine_node_index);
+  auto& command = record<Judged>(110, turbine_node_index);
   command.arrival_cycle = Cycle{109};
   command.verdict = Verdict::wrong_cycle;
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
@@ -104,7 +104,7 @@ TEST_F(NoFalseAlarm, ForACommandInADrawnOutCycleThatIsTheLastBeforeALeap) {
   Entry& synchronized = entries.back();
   const TrueTime read = now() + 25ms;
   idle();
-  Judged command = note<Judged>(109, turbine_node_index);
+  Judged command = record<Judged>(109, turbine_node_index);
   command.cycle = command.arrival_cycle = Cycle{110};
   command.verdict = Verdict::wrong_cycle;
   add(turbine_node_index, read - now(), command);
@@ -123,14 +123,14 @@ TEST_F(NoFalseAlarm, ForACommandInADrawnOutCycleThatIsTheLastBeforeALeap) {
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
 }
 
-TEST_F(NoFalseAlarm, ForASponsorWhoseOnlyPartWasToProposeAValueAgain) {
+TEST_F(NoFalseAlarm, ForAnAdmitterWhoseOnlyPartWasToProposeAValueAgain) {
   fault(2, FaultKind::kill, 100ms);
   serve(10);
   start(2);
   event(1, EventKind::leading);
   voting[1] = false;
   serve();
-  Epoch& epoch = note<Decided>(120, 0).epoch;
+  Epoch& epoch = record<Decided>(120, 0).epoch;
   epoch = epoch + 1;
   voting[1] = true;
   admit(2);

@@ -1,12 +1,12 @@
 // P4: which gaps and stops the faults in force excuse.
-#include "check/story.hpp"
+#include "check/scripted_unit.hpp"
 
 namespace tidal::lab {
 namespace {
 
 using testing::ElementsAre;
 
-class P4 : public Story {
+class P4 : public ScriptedUnit {
  protected:
   void miss(int cycles) {
     idle(cycles);
@@ -54,7 +54,7 @@ TEST_F(P4, CallsAStopThatLightLossCausedNeedless) {
   EXPECT_EQ(report().figures.needless_stops, 1);
 }
 
-TEST_F(P4, CountsAReplicaAsLostOnlyUntilItIsWholeAgain) {
+TEST_F(P4, CountsAReplicaAsLostOnlyUntilItIsReintegratedAgain) {
   fault(1, FaultKind::pause, 20ms);
   serve(10);
   fault(2, FaultKind::degrade);
@@ -103,7 +103,7 @@ TEST_F(P4, ExcusesNothingForAPauseThatNeverBegan) {
   EXPECT_EQ(broken(), "P4");
 }
 
-TEST_F(P4, ExcusesAWaitingPauseOnceItHasHeldACommand) {
+TEST_F(P4, ExcusesADeferredPauseOnceItHasHeldACommand) {
   fault(1, FaultKind::degrade);
   add(2, 0ms, Fault{.kind = FaultKind::pause, .deferred = true});
   serve(5);
@@ -112,7 +112,7 @@ TEST_F(P4, ExcusesAWaitingPauseOnceItHasHeldACommand) {
   EXPECT_EQ(broken(), "");
 }
 
-TEST_F(P4, ExcusesAWaitingPauseThatKeepsAHaltedReplicaDown) {
+TEST_F(P4, ExcusesADeferredPauseThatKeepsAHaltedReplicaDown) {
   fault(1, FaultKind::degrade);
   add(2, 0ms, Fault{.kind = FaultKind::pause, .deferred = true});
   fault(2, FaultKind::pause, 10ms);
@@ -121,7 +121,7 @@ TEST_F(P4, ExcusesAWaitingPauseThatKeepsAHaltedReplicaDown) {
   EXPECT_EQ(broken(), "");
 }
 
-TEST_F(P4, DoesNotBeginAWaitingPauseWithAnEarlierHaltOrThatOfAnother) {
+TEST_F(P4, DoesNotBeginADeferredPauseWithAnEarlierHaltOrThatOfAnother) {
   fault(2, FaultKind::pause, 10ms);
   serve(2);
   voting[2] = true;
@@ -192,7 +192,7 @@ class P4InADrill : public P4 {
   void idle_late(int cycles) {
     idle(cycles);
     for (int back = 1; back <= cycles; ++back) {
-      note<Sampled>((cycle - back).value, turbine_node_index).on_time = false;
+      record<Sampled>((cycle - back).value, turbine_node_index).on_time = false;
     }
   }
 };
@@ -258,7 +258,7 @@ TEST_F(P4, ChargesEveryCycleOfANeedlessStop) {
 TEST_F(P4, ChargesNothingForTheLawsOwnTrip) {
   flow_mm_s = -1;
   serve(20);
-  const Report verdict = report();
+  const RunReport verdict = report();
   EXPECT_TRUE(verdict.passed());
   EXPECT_EQ(verdict.figures.safe_stops, 1);
   EXPECT_EQ(verdict.figures.missed, 0);

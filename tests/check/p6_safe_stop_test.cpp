@@ -1,10 +1,10 @@
 // P6: what must follow the loss of two replicas.
-#include "check/story.hpp"
+#include "check/scripted_unit.hpp"
 
 namespace tidal::lab {
 namespace {
 
-class P6WithTwoDead : public Story {
+class P6WithTwoDead : public ScriptedUnit {
  protected:
   void SetUp() override {
     fault(1, FaultKind::kill);
@@ -16,7 +16,7 @@ TEST_F(P6WithTwoDead, HoldsWhenTheSurvivorAsksForTheStop) {
   idle(2);
   stop(CommandKind::safe_stop);
   idle(20);
-  const Report verdict = report();
+  const RunReport verdict = report();
   EXPECT_TRUE(verdict.passed());
   EXPECT_EQ(verdict.figures.needless_stops, 0);
   EXPECT_EQ(verdict.figures.missed, 2);
@@ -56,7 +56,7 @@ TEST_F(P6WithTwoDead, BreaksWhenTheStopComesLoose) {
   idle(2);
   stop(CommandKind::safe_stop);
   idle(3);
-  note<Sampled>(115, turbine_node_index).latched_stop = {};
+  record<Sampled>(115, turbine_node_index).latched_stop = {};
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -68,18 +68,18 @@ TEST_F(P6WithTwoDead, BreaksWhenANewPlantForgetsTheStop) {
   sleep(5);
   idle();
   EXPECT_EQ(broken(), "");
-  note<Sampled>(178, turbine_node_index).latched_stop = {};
+  record<Sampled>(178, turbine_node_index).latched_stop = {};
   EXPECT_EQ(broken(), "P6");
 }
 
-using P6 = Story;
+using P6 = ScriptedUnit;
 
 TEST_F(P6, WantsTheDecisionOfTheFollowerThatACommandNamesButNotTheLeaders) {
   voting = {false, true, false};
   serve();
   EXPECT_EQ(broken(), "");
   for (const ReplicaIndex named : {ReplicaIndex{0}, ReplicaIndex{2}, turbine_node_index}) {
-    note<Judged>(110, turbine_node_index).seconder = named;
+    record<Judged>(110, turbine_node_index).seconder = named;
     EXPECT_EQ(broken(), "P6");
   }
 }
@@ -94,18 +94,18 @@ TEST_F(P6, WantsTheLeaderToHaveProposed) {
 
 TEST_F(P6, WantsTheFollowersVoteToBeOfTheCommandsEpoch) {
   serve();
-  note<Decided>(110, 1).epoch = Epoch{897};
+  record<Decided>(110, 1).epoch = Epoch{897};
   EXPECT_EQ(broken(), "P6");
   add(0, -9ms, Event{Cycle{110}, EventKind::leading, 0});  // it has proposed that value again
   EXPECT_EQ(broken(), "");
-  note<Decided>(110, 1).epoch = Epoch{903};
+  record<Decided>(110, 1).epoch = Epoch{903};
   EXPECT_EQ(broken(), "P6");
 }
 
 TEST_F(P6, TakesNoLeadersDecisionForAVote) {
   voting = {false, true, false};
   serve();
-  note<Decided>(110, 1).epoch = Epoch{901};  // seat 1's own
+  record<Decided>(110, 1).epoch = Epoch{901};  // replica 1's own
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -116,9 +116,9 @@ TEST_F(P6, LetsOnlyAFirstTripTakeThePlaceOfAStop) {
   idle(3);
   const auto comes_loose = [&](StopCause before, StopCause after, std::uint64_t since) {
     for (const std::uint64_t held : {110, 111})
-      note<Sampled>(held, turbine_node_index).stop_cause = before;
-    note<Sampled>(112, turbine_node_index).stop_cause = after;
-    note<Sampled>(112, turbine_node_index).latched_stop = Cycle{since};
+      record<Sampled>(held, turbine_node_index).stop_cause = before;
+    record<Sampled>(112, turbine_node_index).stop_cause = after;
+    record<Sampled>(112, turbine_node_index).latched_stop = Cycle{since};
     return report().tally(PromiseId::p6).broken > 0;
   };
   EXPECT_FALSE(comes_loose(watchdog, overspeed, 112));
@@ -131,7 +131,7 @@ TEST_F(P6, BreaksWhenATripDoesNotLatch) {
   flow_mm_s = -1;
   serve(2);
   EXPECT_EQ(broken(), "");
-  note<Sampled>(111, turbine_node_index).stop_cause = StopCause::watchdog;
+  record<Sampled>(111, turbine_node_index).stop_cause = StopCause::watchdog;
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -144,9 +144,9 @@ TEST_F(P6, BelievesAMajorityThatWokeBeforeTheTurbineClosedItsCycleAndPutItsClock
   const TrueTime opened = now();
   serve();
   idle();
-  note<Judged>(111, turbine_node_index).seconder = 2;
-  note<Judged>(111, turbine_node_index).arrival = 9ms;
-  note<Sampled>(112, turbine_node_index).late = 3ms;
+  record<Judged>(111, turbine_node_index).seconder = 2;
+  record<Judged>(111, turbine_node_index).arrival = 9ms;
+  record<Sampled>(112, turbine_node_index).late = 3ms;
   second.until = opened + 8ms;
   EXPECT_EQ(broken(), "");
   second.until = opened + 10ms;
@@ -179,9 +179,9 @@ TEST_F(P6, BelievesAMajorityThatWokeBeforeItsPauseEndsOnRecord) {
   }
 }
 
-TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForThreeWholeCycles) {
+TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForThreeCompleteCycles) {
   info.kind = RunKind::drill;
-  for (const Duration lasts : {31ms, 41ms}) {  // two whole cycles, and three
+  for (const Duration lasts : {31ms, 41ms}) {  // two complete cycles, and three
     for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
       fault(index, FaultKind::cut, lasts).silenced = true;
     serve(10);
@@ -189,7 +189,7 @@ TEST_F(P6, BreaksInADrillOnACommandOnceTwoAreLostForThreeWholeCycles) {
   }
 }
 
-TEST_F(P6, BreaksOnACommandWhileTwoAreCutOffWhateverTheyNoted) {
+TEST_F(P6, BreaksOnACommandWhileTwoAreCutOffWhateverTheyRecorded) {
   fault(1, FaultKind::cut).silenced = true;
   Fault& second = fault(2, FaultKind::cut);
   serve(3);

@@ -1,5 +1,5 @@
 // P7: what a replica may do before it is admitted, and how long that may take.
-#include "check/story.hpp"
+#include "check/scripted_unit.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -7,7 +7,7 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-class P7AfterARestart : public Story {
+class P7AfterARestart : public ScriptedUnit {
  protected:
   void SetUp() override {
     fault(2, FaultKind::kill, 100ms);
@@ -24,7 +24,7 @@ class P7AfterARestart : public Story {
 
 TEST_F(P7AfterARestart, HoldsWhenTheReplicaWaitsToBeAdmitted) {
   rejoin_after(5);
-  const Report verdict = report();
+  const RunReport verdict = report();
   EXPECT_TRUE(verdict.passed());
   EXPECT_TRUE(verdict.recovered());
   EXPECT_EQ(verdict.figures.rejoin_ms_p99, 52);
@@ -43,14 +43,14 @@ TEST_F(P7AfterARestart, BreaksWhenTheReplicaAdmitsItself) {
 
 TEST_F(P7AfterARestart, BreaksWhenItComesBackWithAnotherState) {
   rejoin_after(5);
-  note<Decided>(125, 2).hash = Hash{1};
+  record<Decided>(125, 2).hash = Hash{1};
   EXPECT_EQ(broken(), "P2 P7");
 }
 
-TEST_F(P7AfterARestart, BreaksWhenItIsNotWholeInTwoSeconds) {
+TEST_F(P7AfterARestart, BreaksWhenItIsNotReintegratedInTwoSeconds) {
   serve(200);
   EXPECT_EQ(broken(), "");
-  EXPECT_THAT(report().unwhole_turbines, ElementsAre(0));
+  EXPECT_THAT(report().degraded_turbines, ElementsAre(0));
   serve(2);
   EXPECT_EQ(broken(), "P7");
 }
@@ -70,7 +70,7 @@ TEST_F(P7AfterARestart, WaitsForASaveThatASlowDiskHoldsButNoLonger) {
   EXPECT_EQ(broken(), "P7");
 }
 
-TEST_F(P7AfterARestart, BreaksWhenItIsWholeThoughItsDiskTakesNothing) {
+TEST_F(P7AfterARestart, BreaksWhenItIsReintegratedThoughItsDiskTakesNothing) {
   add(2, -10ms, Fault{.kind = FaultKind::full_disk});
   rejoin_after(5);
   EXPECT_EQ(broken(), "P7");
@@ -82,7 +82,7 @@ TEST_F(P7AfterARestart, BreaksWhenTheRejoinCostsACycle) {
   EXPECT_EQ(broken(), "P7");
 }
 
-TEST_F(P7AfterARestart, PutsAMissDownToAnyOtherFault) {
+TEST_F(P7AfterARestart, AttributesAMissToAnyOtherFault) {
   info.kind = RunKind::drill;
   fault(0, FaultKind::machine_stall, 5ms);
   idle();
@@ -90,7 +90,7 @@ TEST_F(P7AfterARestart, PutsAMissDownToAnyOtherFault) {
   EXPECT_EQ(broken(), "");
 }
 
-using P7 = Story;
+using P7 = ScriptedUnit;
 
 TEST_F(P7, BreaksWhenAReplicaDropsOutForNoReason) {
   voting[2] = false;

@@ -2,10 +2,10 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "check/story.hpp"
-#include "lab/check/export.hpp"
-#include "lab/check/findings.hpp"
-#include "lab/scenario/scenario_file.hpp"
+#include "check/scripted_unit.hpp"
+#include "lab/check/report.hpp"
+#include "lab/report/report_files.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/sim/simulation.hpp"
 #include "os/scratch_folder.hpp"
 #include "record/record_writer.hpp"
@@ -17,17 +17,17 @@ using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-using Measuring = Story;
-using MissingEvidence = Story;
-using Summary = Story;
+using Measuring = ScriptedUnit;
+using MissingEvidence = ScriptedUnit;
+using Summary = ScriptedUnit;
 
-TEST_F(Measuring, ACalmRunChecksEveryPromiseAndMissesNothing) {
+TEST_F(Measuring, AFaultlessRunChecksEveryPromiseAndMissesNothing) {
   request({});
   serve(10);
-  const Report verdict = report();
+  const RunReport verdict = report();
   EXPECT_TRUE(verdict.passed());
   EXPECT_TRUE(verdict.recovered());
-  for (const Tally& tally : verdict.promises) EXPECT_GT(tally.checked, 0);
+  for (const CheckCount& tally : verdict.promises) EXPECT_GT(tally.checked, 0);
   EXPECT_EQ(verdict.figures.first_cycle.value, 101);
   EXPECT_EQ(verdict.figures.last_cycle.value, 119);
   EXPECT_EQ(verdict.figures.missed, 0);
@@ -39,7 +39,7 @@ TEST(Findings, KeepTheEarliestViolationsOfEachPromiseInWhateverOrderTheyAreFound
     findings.expect(false, PromiseId::p1, Cycle{cycle}, "");
   }
   findings.expect(false, PromiseId::p2, Cycle{11}, "");
-  Report report;
+  RunReport report;
   findings.add_to(report);
   std::vector<std::uint64_t> cycles;
   for (const Violation& violation : report.violations) cycles.push_back(violation.cycle.value);
@@ -55,7 +55,7 @@ TEST_F(Measuring, ChargesALeaderFaultWithTheMissesOfTenCycles) {
   fault(0, FaultKind::degrade, 1ms).was_leader = true;
   fault(0, FaultKind::machine_stall, 1ms).was_leader = true;
   serve(10);
-  const Figures figures = report().figures;
+  const RunFigures figures = report().figures;
   EXPECT_EQ(figures.leader_faults, 2);
   EXPECT_EQ(figures.missed_per_leader_fault, 0.5);
   EXPECT_DOUBLE_EQ(figures.missed_per_million, 2e6 / 40);
@@ -66,7 +66,7 @@ TEST_F(Measuring, CountsTheCyclesOfARightfulStopAsUnservedThoughNotAsMissed) {
   idle(2);
   stop(CommandKind::safe_stop);
   idle(28);
-  const Figures figures = report().figures;
+  const RunFigures figures = report().figures;
   EXPECT_DOUBLE_EQ(figures.missed_per_million, 2e6 / 40);
   EXPECT_DOUBLE_EQ(figures.unserved_per_million, 31e6 / 40);
   EXPECT_EQ(figures.latched_stops, 1);
@@ -88,13 +88,13 @@ TEST_F(Measuring, TimesARequestFromWhenItWasDueUntilItsCommandArrived) {
   curtailment.curtailment = true;
   curtailment.due -= 100ms;
   serve(5);
-  const Figures figures = report().figures;
+  const RunFigures figures = report().figures;
   EXPECT_EQ(figures.setpoint_ack_ms_p99, 15);
   EXPECT_EQ(figures.setpoint_effect_ms_p99, 33);
   EXPECT_EQ(figures.curtail_effect_ms_max, 133);
 }
 
-TEST_F(Measuring, TakesSkewAmongSureClocksOnly) {
+TEST_F(Measuring, TakesSkewAmongSynchronizedClocksOnly) {
   clock_errors = {-30us, 0us, 0us, 40us};
   serve(5);
   add(1, 0ms, ClockProbe{ArrayTime{}, ClockState::synchronized});
@@ -209,7 +209,7 @@ TEST_F(MissingEvidence, IsExpectedOnlyAtTheVeryEndOfAKilledService) {
 
 TEST_F(MissingEvidence, DoesNotExcuseReplicasThatDisagreeAtTheVeryEnd) {
   serve(100);
-  note<Decided>((cycle - 2).value, 1).hash = Hash{1};
+  record<Decided>((cycle - 2).value, 1).hash = Hash{1};
   info.kind = RunKind::service;
   info.judged_until.reset();
   Evidence evidence;
@@ -220,17 +220,17 @@ TEST_F(MissingEvidence, DoesNotExcuseReplicasThatDisagreeAtTheVeryEnd) {
 TEST_F(MissingEvidence, LeavesWhatACapKeptToBeJudged) {
   serve(200);
   Evidence evidence{.losses = {.complete_from = TrueTime{1500ms}}};
-  note<Decided>(300, 1).hash = Hash{1};
+  record<Decided>(300, 1).hash = Hash{1};
   for (const Entry& entry : entries) {
     if (entry.at > TrueTime{1400ms} + 20ms * entry.node.index) evidence.add(entry);
   }
-  const Report verdict = check(info, evidence, summing);
+  const RunReport verdict = check(info, evidence, summing);
   ASSERT_EQ(verdict.violations.size(), 1);
   EXPECT_EQ(verdict.violations[0].cycle.value, 300);
   EXPECT_THAT(verdict.not_judged, Contains(testing::Field(&NotJudged::what, HasSubstr("cap"))));
 }
 
-class RunFolder : public Story {
+class RunFolder : public ScriptedUnit {
  protected:
   void SetUp() override {
     fault(2, FaultKind::kill, 25ms).was_leader = true;
@@ -240,7 +240,7 @@ class RunFolder : public Story {
     start(2);
     serve(2);
     write_run_info(folder.path(), info);
-    RecordWriter writer{folder.path(), "story"};
+    RecordWriter writer{folder.path(), "script"};
     for (const Entry& entry : entries) writer.append(entry);
   }
 
@@ -283,7 +283,7 @@ TEST_F(RunFolder, IsExportedWithEachGapAndWhetherThePlantWasLate) {
   serve();
   idle(3);
   {
-    RecordWriter writer{folder.path(), "story-sequel"};
+    RecordWriter writer{folder.path(), "script-sequel"};
     for (const Entry& entry : entries) writer.append(entry);
   }
   export_csv(folder.path());
@@ -297,7 +297,7 @@ TEST_F(RunFolder, IsExportedWithEachGapAndWhetherThePlantWasLate) {
 TEST_F(RunFolder, IsExportedWithTheReplicaThatAnEventIsAbout) {
   entries.clear();
   add(0, 0ms, Event{Cycle{115}, EventKind::drained, 2});
-  RecordWriter{folder.path(), "story-sequel"}.append(entries.at(0));
+  RecordWriter{folder.path(), "script-sequel"}.append(entries.at(0));
   export_csv(folder.path());
   EXPECT_THAT(lines("events.csv"), Contains("0,115,2,drained"));
 }
@@ -327,15 +327,15 @@ TEST(LongRun, GetsTheSameReportWhenItIsCheckedInBundles) {
     operators = { count = 2, setpoints_per_s = 50 }
     event = [{ at_s = 0.5, do = "kill", target = "hosts-of:0:2", for_ms = 300 }])",
                                            "the test");
-  const Report whole = sim::simulate_into(folder.path(), scenario, {}).report;
+  const RunReport in_memory = sim::simulate_into(folder.path(), scenario, {}).report;
   const auto files = [&] {
     return std::distance(std::filesystem::directory_iterator{folder.path()}, {});
   };
   const auto files_before = files();
   {
-    const Archive bundles{folder.path(), whole.run.turbines(), 1000};
+    const EvidenceReader bundles{folder.path(), in_memory.run.turbines(), 1000};
     EXPECT_THAT(bundles.outline().units, testing::Each(testing::Field(&UnitEvidence::count, 0)));
-    EXPECT_EQ(report_json(check(whole.run, bundles)), report_json(whole));
+    EXPECT_EQ(report_json(check(in_memory.run, bundles)), report_json(in_memory));
   }
   EXPECT_EQ(files(), files_before);
 }

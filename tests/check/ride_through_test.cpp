@@ -1,13 +1,13 @@
 // When a unit may release its own stop, when it must, and how each kind of stop is counted.
 
-#include "check/story.hpp"
+#include "check/scripted_unit.hpp"
 
 namespace tidal::lab {
 namespace {
 
 using testing::HasSubstr;
 
-class RideThrough : public Story {
+class RideThrough : public ScriptedUnit {
  protected:
   void SetUp() override { info.timing.ride_through = 500ms; }
 
@@ -33,7 +33,7 @@ TEST_F(RideThrough, IsNoGapAndNoLatchedStopButIsUnserved) {
   stall(10);
   recover();
   serve(10);
-  const Report result = report();
+  const RunReport result = report();
   EXPECT_TRUE(result.passed());
   EXPECT_TRUE(result.kept_running());
   EXPECT_EQ(result.figures.safe_stops, 1);
@@ -78,7 +78,7 @@ TEST_F(RideThrough, TakesThreeCyclesInARow) {
 TEST_F(RideThrough, CountsNoCommandThatCameLate) {
   stall(5);
   recover();
-  note<Judged>(117, turbine_node_index).arrival_cycle = Cycle{118};
+  record<Judged>(117, turbine_node_index).arrival_cycle = Cycle{118};
   EXPECT_THAT(verdict(), HasSubstr("the majority was not yet back"));
 }
 
@@ -94,8 +94,8 @@ TEST_F(RideThrough, IsBarredByATripThatTheTurbineNeverHeardOf) {
     return change != nullptr && is_trip(change->latch.cause);
   });
   for (const std::uint64_t held : {120, 121}) {
-    note<Sampled>(held, turbine_node_index).latched_stop = Cycle{112};
-    note<Sampled>(held, turbine_node_index).stop_cause = StopCause::no_majority;
+    record<Sampled>(held, turbine_node_index).latched_stop = Cycle{112};
+    record<Sampled>(held, turbine_node_index).stop_cause = StopCause::no_majority;
   }
   EXPECT_THAT(verdict(), HasSubstr("barred: a trip"));
 }
@@ -113,11 +113,11 @@ TEST_F(RideThrough, GivesWayToATripWhichLatches) {
   EXPECT_THAT(verdict(), HasSubstr("barred: a trip"));
 }
 
-TEST_F(RideThrough, IsBarredByANewFormation) {
+TEST_F(RideThrough, IsBarredByANewGeneration) {
   stall(5);
-  form({});
+  cold_start({});
   recover();
-  EXPECT_THAT(verdict(), HasSubstr("barred: a new formation"));
+  EXPECT_THAT(verdict(), HasSubstr("barred: a new generation"));
 }
 
 TEST_F(RideThrough, IsBarredByANewPlant) {
@@ -166,7 +166,7 @@ TEST_F(RideThrough, EndsRightfullyInALatchedStopIfTheStallIsLong) {
   EXPECT_FALSE(report().kept_running());
 }
 
-TEST_F(RideThrough, IsOwedIfAWitnessedStallWasShort) {
+TEST_F(RideThrough, IsOwedIfADetectedStallWasShort) {
   info.kind = RunKind::drill;
   for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}})
     fault(index, FaultKind::machine_stall, 35ms);
@@ -261,7 +261,7 @@ TEST_F(RideThrough, CountsALaterLatchedStopAgain) {
 TEST_F(RideThrough, IsNotOfferedForATrip) {
   flow_mm_s = -1;
   serve(2);
-  note<LatchChanged>(110, turbine_node_index).latch.recoverable = true;
+  record<LatchChanged>(110, turbine_node_index).latch.recoverable = true;
   EXPECT_THAT(verdict(), HasSubstr("left recoverable"));
 }
 
@@ -274,19 +274,19 @@ TEST_F(RideThrough, CountsTowardsTheWaitForASetpoint) {
   EXPECT_GT(report().figures.setpoint_effect_ms_p99, 150);
 }
 
-using OverspeedSwitch = Story;
+using OverspeedSwitch = ScriptedUnit;
 
 TEST_F(OverspeedSwitch, IsRightOnlyIfTheSampleShowsTheSpeed) {
   latch(StopCause::overspeed);
   speed_urad_s = reference_model.speed_urad_s / 100 * 126;
   serve(2);
   EXPECT_EQ(broken(), "");
-  note<Sampled>(110, turbine_node_index).sensors.rotor_speed_urad_s =
+  record<Sampled>(110, turbine_node_index).sensors.rotor_speed_urad_s =
       reference_model.speed_urad_s / 100 * 124;
   EXPECT_EQ(broken(), "P4");
   add(turbine_node_index, -30ms, Fault{.kind = FaultKind::sensor});
   EXPECT_EQ(broken(), "P4");
-  note<Sampled>(110, turbine_node_index).sensors.rotor_speed_urad_s =
+  record<Sampled>(110, turbine_node_index).sensors.rotor_speed_urad_s =
       0;  // stuck, as in the cycle before
   EXPECT_EQ(broken(), "");
 }

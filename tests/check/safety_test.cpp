@@ -1,72 +1,72 @@
 // P1, P2, P3 and P5, which no fault excuses.
-#include "check/story.hpp"
+#include "check/scripted_unit.hpp"
 
 namespace tidal::lab {
 namespace {
 
 using testing::HasSubstr;
 
-using P1 = Story;
-using P2 = Story;
-using P3 = Story;
-using P5 = Story;
+using P1 = ScriptedUnit;
+using P2 = ScriptedUnit;
+using P3 = ScriptedUnit;
+using P5 = ScriptedUnit;
 
 TEST_F(P1, BreaksOnASecondCommandInACycle) {
-  add(turbine_node_index, 0ms, note<Judged>(109, turbine_node_index));
+  add(turbine_node_index, 0ms, record<Judged>(109, turbine_node_index));
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, HoldsWhenALateCommandIsRejected) {
-  Judged& late = add(turbine_node_index, 0ms, note<Judged>(105, turbine_node_index));
+  Judged& late = add(turbine_node_index, 0ms, record<Judged>(105, turbine_node_index));
   late.arrival_cycle = cycle;
   late.verdict = Verdict::wrong_cycle;
   EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P1, BreaksWhenALateCommandIsAccepted) {
-  note<Judged>(105, turbine_node_index).arrival_cycle = {106};
+  record<Judged>(105, turbine_node_index).arrival_cycle = {106};
   EXPECT_EQ(broken(), "P1");
   EXPECT_EQ(report().figures.missed, 1);
 }
 
 TEST_F(P1, BreaksWhenTheEpochFalls) {
-  note<Judged>(105, turbine_node_index).epoch = note<Decided>(105, 1).epoch = {897};
+  record<Judged>(105, turbine_node_index).epoch = record<Decided>(105, 1).epoch = {897};
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnAnEpochThatIsAheadOfItsCycle) {
-  note<Judged>(109, turbine_node_index).epoch = note<Decided>(109, 1).epoch = {1107};
+  record<Judged>(109, turbine_node_index).epoch = record<Decided>(109, 1).epoch = {1107};
   EXPECT_EQ(broken(), "");
-  note<Judged>(109, turbine_node_index).epoch = note<Decided>(109, 1).epoch = {1110};
+  record<Judged>(109, turbine_node_index).epoch = record<Decided>(109, 1).epoch = {1110};
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnAnotherReplicasEpoch) {
-  note<Judged>(105, turbine_node_index).replica = 2;
+  record<Judged>(105, turbine_node_index).replica = 2;
   EXPECT_EQ(broken(), "P1 P6");  // nor did it propose
 }
 
 TEST_F(P1, BreaksWhenThePlantCountsACycleAgain) {
-  add(turbine_node_index, 0ms, note<Sampled>(103, turbine_node_index));
+  add(turbine_node_index, 0ms, record<Sampled>(103, turbine_node_index));
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnACommandThatTheLawWouldNotGive) {
-  ++note<Judged>(105, turbine_node_index).actuation.pitch_mdeg;
-  const Report verdict = report();
+  ++record<Judged>(105, turbine_node_index).actuation.pitch_mdeg;
+  const RunReport verdict = report();
   ASSERT_EQ(verdict.violations.size(), 1);
   EXPECT_THAT(summarize(verdict), HasSubstr("P1, turbine 0, cycle 105"));
   EXPECT_EQ(verdict.figures.missed, 1);
 }
 
 TEST_F(P1, BreaksWhenAStepUsedAnotherSampleThanThePlantTook) {
-  ++note<Sampled>(109, turbine_node_index).sensors.flow_mm_s;
+  ++record<Sampled>(109, turbine_node_index).sensors.flow_mm_s;
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnACommandThatNobodyDecided) {
   idle();
-  Judged& repeat = add(turbine_node_index, 0ms, note<Judged>(109, turbine_node_index));
+  Judged& repeat = add(turbine_node_index, 0ms, record<Judged>(109, turbine_node_index));
   repeat.cycle = repeat.arrival_cycle = {110};
   serve(5);
   EXPECT_EQ(broken(), "P1 P6");
@@ -84,27 +84,27 @@ TEST_F(P1, LetsOnlyAnOrderThatNamesTheStopLiftIt) {
 }
 
 TEST_F(P2, BreaksOnAnotherHash) {
-  note<Decided>(105, 2).hash = Hash{1};
+  record<Decided>(105, 2).hash = Hash{1};
   EXPECT_EQ(broken(), "P2");
 }
 
 TEST_F(P2, BreaksOnAnotherRevision) {
-  note<Decided>(105, 2).revision = {1};
+  record<Decided>(105, 2).revision = {1};
   EXPECT_EQ(broken(), "P2");
 }
 
 TEST_F(P2, BreaksWhenADecidedCycleIsLeftOffTheChain) {
-  note<Stepped>(109, 0).parent = note<Stepped>(107, 0).hash;
+  record<Stepped>(109, 0).parent = record<Stepped>(107, 0).hash;
   EXPECT_THAT(broken(), HasSubstr("P2"));
 }
 
 TEST_F(P2, BreaksOnAHoleInTheHistory) {
-  note<Stepped>(105, 0).parent = Hash{1};
+  record<Stepped>(105, 0).parent = Hash{1};
   EXPECT_EQ(broken(), "P2");
 }
 
 TEST_F(P2, AllowsAProposalThatCameToNothing) {
-  add(1, 0ms, note<Stepped>(105, 0)).hash = Hash{1};
+  add(1, 0ms, record<Stepped>(105, 0)).hash = Hash{1};
   EXPECT_EQ(broken(), "");
 }
 
@@ -112,7 +112,7 @@ TEST_F(P3, HoldsWhenASetpointTakesEffectAsPromised) {
   request({.power_limit_w = 1000});
   serve(10);
   EXPECT_EQ(broken(), "");
-  EXPECT_EQ(note<Judged>(113, turbine_node_index).actuation.torque_nm, 1000);
+  EXPECT_EQ(record<Judged>(113, turbine_node_index).actuation.torque_nm, 1000);
 }
 
 TEST_F(P3, BreaksWhenTheValueIsNotTheOneAskedFor) {
@@ -130,9 +130,9 @@ TEST_F(P3, BreaksWhenAnotherStartWasAcknowledged) {
 TEST_F(P3, BreaksWhenARevisionComesIntoForceLate) {
   request({});
   serve(10);
-  note<Stepped>(113, 0).revision = note<Judged>(113, turbine_node_index).revision = {};
+  record<Stepped>(113, 0).revision = record<Judged>(113, turbine_node_index).revision = {};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
-    note<Decided>(113, index).revision = {};
+    record<Decided>(113, index).revision = {};
   EXPECT_EQ(broken(), "P3");
 }
 
@@ -156,15 +156,15 @@ TEST_F(P3, BreaksWhenARequestAppliesTwice) {
   request({}).outcome = RequestOutcome::unknown;
   serve(5);
   for (Entry& entry : entries) {
-    if (auto* enrolled = std::get_if<RevisionAssigned>(&entry.record)) enrolled->request = first;
+    if (auto* assigned = std::get_if<RevisionAssigned>(&entry.record)) assigned->request = first;
   }
   EXPECT_EQ(broken(), "P3");
 }
 
-class P3AfterASavedSetpoint : public Story {
+class P3AfterASavedSetpoint : public ScriptedUnit {
  protected:
   std::string broken_after_forming(Version from, bool forced) {
-    form(from, forced);
+    cold_start(from, forced);
     serve(10);
     return broken();
   }
@@ -175,11 +175,11 @@ class P3AfterASavedSetpoint : public Story {
   }
 };
 
-TEST_F(P3AfterASavedSetpoint, HoldsWhenTheUnitFormsAgainWithIt) {
+TEST_F(P3AfterASavedSetpoint, HoldsWhenTheUnitColdStartsWithIt) {
   EXPECT_EQ(broken_after_forming(version, false), "");
 }
 
-TEST_F(P3AfterASavedSetpoint, BreaksWhenTheUnitFormsAgainWithoutIt) {
+TEST_F(P3AfterASavedSetpoint, BreaksWhenTheUnitColdStartsWithoutIt) {
   EXPECT_EQ(broken_after_forming({version.generation, {}}, false), "P3");
 }
 
@@ -188,13 +188,13 @@ TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineIsNotToldOfItEvenIfStopped) {
   serve(20);
   EXPECT_EQ(broken(), "P3");
   for (std::uint64_t later = 131; later < 140; ++later) {
-    note<Sampled>(later, turbine_node_index).durable = version;
+    record<Sampled>(later, turbine_node_index).durable = version;
   }
   EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineForgetsItUnlessThePlantIsNew) {
-  note<Sampled>(119, turbine_node_index).durable = version;
+  record<Sampled>(119, turbine_node_index).durable = version;
   serve();
   EXPECT_EQ(broken(), "P3");
   add(turbine_node_index, -15ms, Fault{.kind = FaultKind::kill, .until = now() - 12ms});
@@ -233,24 +233,24 @@ TEST_F(P3AfterASavedSetpoint, BreaksWhenTwoDisksWereDestroyedInTurn) {
   EXPECT_EQ(broken_after_forming({version.generation, {}}, false), "P3");
 }
 
-TEST_F(P3AfterASavedSetpoint, BreaksWhenAnOverrideLosesItThoughOnlyOneDiskWasGone) {
+TEST_F(P3AfterASavedSetpoint, BreaksWhenAForcedColdStartLosesItThoughOnlyOneDiskWasGone) {
   fault(1, FaultKind::kill, 0ms).disk = DiskFate::empty;
   idle();
   EXPECT_EQ(broken_after_forming({}, true), "P3");
 }
 
-TEST_F(P3AfterASavedSetpoint, BreaksWhenItOutlivesAnOverrideAndIsLostLater) {
+TEST_F(P3AfterASavedSetpoint, BreaksWhenItOutlivesAForcedColdStartAndIsLostLater) {
   EXPECT_EQ(broken_after_forming(version, true), "");
   EXPECT_EQ(broken_after_forming({}, false), "P3");
 }
 
-TEST_F(P5, BreaksOnAVoteWhileUnsure) {
+TEST_F(P5, BreaksOnAVoteWhileUnsynchronized) {
   event(2, EventKind::unsynchronized);
   serve();
   EXPECT_EQ(broken(), "P5");
 }
 
-TEST_F(P5, HoldsWhenTheUnsureKeepSilent) {
+TEST_F(P5, HoldsWhenTheUnsynchronizedKeepSilent) {
   event(2, EventKind::unsynchronized);
   voting[2] = false;
   serve(5);
@@ -274,7 +274,7 @@ TEST_F(P5, CountsAVoteUnderAnothersEpochEvenFromAReplicaThatHasBegunToLead) {
   EXPECT_EQ(broken(), "P5");
 }
 
-TEST_F(P5, BreaksWhenASureClockIsFarFromItsUnit) {
+TEST_F(P5, BreaksWhenASynchronizedClockIsFarFromItsUnit) {
   clock_errors[1] = 490us;
   serve(5);
   EXPECT_EQ(broken(), "");
@@ -306,7 +306,8 @@ TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineSkipsCycles) {
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 1);
 }
 
-// The turbine's clock goes back 10 s. A second into that long cycle, a replica is sure and wrong.
+// The turbine's clock goes back 10 s. A second into that long cycle, a replica believes it is
+// synchronized, and is wrong.
 TEST_F(P5, CountsThatMomentInTrueTimeWhenATurbineDrawsACycleOut) {
   fault(turbine_node_index, FaultKind::clock, 1ms);
   serve();

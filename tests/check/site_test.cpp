@@ -1,12 +1,12 @@
-// Records from machines that share no clock, and that may lose their newest to a power cut.
-#include "check/story.hpp"
+// Records from machines that share no clock, and that may lose their newest records in a power cut.
+#include "check/scripted_unit.hpp"
 
 namespace tidal::lab {
 namespace {
 
-class Site : public Story {
+class Site : public ScriptedUnit {
  protected:
-  // Each seat's machine was booted at another time.
+  // Each node's machine was booted at a different time.
   std::string broken_apart(RunKind kind = RunKind::site) {
     Evidence evidence;
     for (Entry entry : entries) {
@@ -18,13 +18,13 @@ class Site : public Story {
     return broken_in(verdict);
   }
 
-  void lose_last_notes_of_leader() {
+  void lose_last_records_of_leader() {
     std::erase_if(entries, [&](const Entry& entry) {
       return entry.node.index == 0 && entry.at > now() - 100ms;
     });
   }
 
-  Report verdict;
+  RunReport verdict;
 };
 
 TEST_F(Site, IsNotBlamedForItsMachinesDifferentTimes) {
@@ -38,7 +38,7 @@ TEST_F(Site, IsNotBlamedForItsMachinesDifferentTimes) {
 
 TEST_F(Site, StillHasItsCommandsReplayed) {
   serve(100);
-  ++note<Judged>(150, turbine_node_index).actuation.pitch_mdeg;
+  ++record<Judged>(150, turbine_node_index).actuation.pitch_mdeg;
   EXPECT_EQ(broken_apart(), "P1");
 }
 
@@ -49,13 +49,13 @@ TEST_F(Site, HasItsCommandsReplayedWhileAReplicaIsDown) {
   std::erase_if(entries,
                 [&](const Entry& entry) { return entry.node.index == 2 && entry.at > died; });
   EXPECT_EQ(broken_apart(), "");
-  ++note<Judged>(150, turbine_node_index).actuation.pitch_mdeg;
+  ++record<Judged>(150, turbine_node_index).actuation.pitch_mdeg;
   EXPECT_EQ(broken_apart(), "P1");
 }
 
-TEST_F(Site, MayLackANodesNotesOnlyBeforeItStartsAgain) {
+TEST_F(Site, MayLackANodesRecordsOnlyBeforeItStartsAgain) {
   serve(50);
-  lose_last_notes_of_leader();
+  lose_last_records_of_leader();
   const std::size_t cut = entries.size();
   start(0);
   admit(0);
@@ -64,9 +64,9 @@ TEST_F(Site, MayLackANodesNotesOnlyBeforeItStartsAgain) {
   EXPECT_EQ(broken_apart(), "");
   EXPECT_EQ(verdict.figures.missed, 0);
 
-  note<Decided>(155, 1).hash = Hash{1};
+  record<Decided>(155, 1).hash = Hash{1};
   EXPECT_EQ(broken_apart(), "P2");
-  note<Decided>(155, 1).hash = note<Decided>(155, 2).hash;
+  record<Decided>(155, 1).hash = record<Decided>(155, 2).hash;
 
   entries.erase(entries.begin() + static_cast<std::ptrdiff_t>(cut),
                 entries.begin() + static_cast<std::ptrdiff_t>(started));

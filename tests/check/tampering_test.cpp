@@ -3,7 +3,7 @@
 
 #include "core/base/random.hpp"
 #include "lab/check/check.hpp"
-#include "lab/scenario/scenario_file.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/sim/simulation.hpp"
 
 namespace tidal::lab {
@@ -56,7 +56,7 @@ TEST_F(Tampering, AStopWithOnlyOneDeathOnRecordBreaksP4) {
   EXPECT_TRUE(breaks(PromiseId::p4));
 }
 
-TEST_F(Tampering, ARestartedReplicaThatIsNeverSureBreaksP5) {
+TEST_F(Tampering, ARestartedReplicaThatIsNeverSynchronizedBreaksP5) {
   drop_events(EventKind::synchronized);
   EXPECT_TRUE(breaks(PromiseId::p5));
 }
@@ -71,23 +71,24 @@ TEST_F(Tampering, ARestartedReplicaThatIsNeverAdmittedBreaksP7) {
   EXPECT_TRUE(breaks(PromiseId::p7));
 }
 
-// A broken system leaves strange records, and is owed a report all the same.
-TEST_F(Tampering, NotesOutOfPlaceNeverCrashTheChecker) {
+// A broken system leaves strange records, and the checker must still produce a report.
+TEST_F(Tampering, RecordsOutOfPlaceNeverCrashTheChecker) {
   Random random{1};
-  const auto scramble = [&](auto& notes) {
+  const auto scramble = [&](auto& records) {
     if (random.chance(0.5)) return;
-    auto& one = notes.at(random.below(notes.size()));
-    auto& other = notes.at(random.below(notes.size()));
+    auto& one = records.at(random.below(records.size()));
+    auto& other = records.at(random.below(records.size()));
     std::swap(one.at, other.at);
     if constexpr (requires { one.cycle; }) one.cycle = {random.below(2 * other.cycle.value + 1)};
   };
   int failed = 0;
   for (int round = 0; round < 200; ++round) {
     Evidence evidence = run.evidence;
-    UnitEvidence& notes = evidence.units[0];
+    UnitEvidence& records = evidence.units[0];
     std::apply([&](auto&... lists) { (scramble(lists), ...); },
-               std::tie(notes.steps, notes.decisions, notes.events, notes.samples, notes.commands,
-                        notes.latches, notes.probes, notes.traffic, notes.faults));
+               std::tie(records.steps, records.decisions, records.events, records.samples,
+                        records.commands, records.latches, records.probes, records.traffic,
+                        records.faults));
     failed += check(run.report.run, evidence).passed() ? 0 : 1;
   }
   EXPECT_GT(failed, 150);

@@ -14,7 +14,7 @@
 
 #include "lab/check/check.hpp"
 #include "lab/drill/drill.hpp"
-#include "lab/scenario/scenario_file.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/sim/simulation.hpp"
 #include "os/realtime.hpp"
 #include "record/record_reader.hpp"
@@ -98,7 +98,7 @@ class Drills : public testing::Test {
 
   // For a drill whose one event hits one replica of every unit.
   void expect_of_each_unit(
-      const std::function<bool(const UnitEvidence&, const Noted<Fault>&)>& holds) const {
+      const std::function<bool(const UnitEvidence&, const Recorded<Fault>&)>& holds) const {
     const Evidence evidence = load_evidence(out_);
     for (TurbineId turbine = 0; turbine < scenario_.array.turbines; ++turbine) {
       const UnitEvidence& unit = evidence.units.at(turbine);
@@ -116,7 +116,7 @@ class Drills : public testing::Test {
               std::string{testing::UnitTest::GetInstance()->current_test_info()->name()}, "/", "-"),
           ::getpid());
   Scenario scenario_;
-  Report report_;
+  RunReport report_;
 };
 
 }  // namespace tidal::lab

@@ -17,18 +17,18 @@ INSTANTIATE_TEST_SUITE_P(, Faults, testing::Bool(), [](const auto& simulated) {
 // A late leader is replaced at any moment, so a fault can find a unit between two. Killing a
 // replica that does not lead causes no such change.
 bool changed_leader_around(const UnitEvidence& unit, TrueTime time) {
-  return std::ranges::any_of(unit.events, [&](const Noted<Event>& event) {
+  return std::ranges::any_of(unit.events, [&](const Recorded<Event>& event) {
     return event.kind == EventKind::leading && std::chrono::abs(event.at - time) <= 200ms;
   });
 }
 
 // The replica went on as a follower, or a stall held the unit up.
-bool had_no_command_to_hold(const UnitEvidence& unit, const Noted<Fault>& pause) {
-  const auto follows = [&](const Noted<Decided>& decision) {
+bool had_no_command_to_hold(const UnitEvidence& unit, const Recorded<Fault>& pause) {
+  const auto follows = [&](const Recorded<Decided>& decision) {
     return decision.index == pause.index && owner_of(decision.epoch) != pause.index &&
            decision.at > pause.at && decision.at < pause.at + 50ms;
   };
-  const auto stalls = [&](const Noted<Fault>& fault) {
+  const auto stalls = [&](const Recorded<Fault>& fault) {
     return fault.kind == FaultKind::machine_stall && fault.at <= pause.at + 30ms &&
            fault.until >= pause.at - 10ms;
   };
@@ -41,7 +41,7 @@ TEST_P(Faults, KilledLeadersAreReplacedAndComeBack) {
   if (is_simulated()) {
     EXPECT_EQ(report_.figures.leader_faults, scenario_.array.turbines);
   }
-  expect_of_each_unit([](const UnitEvidence& unit, const Noted<Fault>& kill) {
+  expect_of_each_unit([](const UnitEvidence& unit, const Recorded<Fault>& kill) {
     return kill.was_leader || changed_leader_around(unit, kill.at);
   });
   EXPECT_EQ(events_of(EventKind::started), 4U * scenario_.array.turbines);
@@ -92,7 +92,7 @@ TEST_P(Faults, TheCommandOfALeaderPausedBeforeItsSendArrivesAndIsRejected) {
     return command.verdict == Verdict::wrong_cycle && command.arrival_cycle - command.cycle > 3;
   };
   EXPECT_GE(count<Judged>(is_rejected_as_old), is_simulated() ? scenario_.array.turbines : 1U);
-  expect_of_each_unit([&](const UnitEvidence& unit, const Noted<Fault>& pause) {
+  expect_of_each_unit([&](const UnitEvidence& unit, const Recorded<Fault>& pause) {
     return std::ranges::any_of(unit.commands, is_rejected_as_old) ||
            (!is_simulated() && had_no_command_to_hold(unit, pause));
   });

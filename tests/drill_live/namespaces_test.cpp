@@ -10,9 +10,9 @@
 #include "config/config.hpp"
 #include "core/schedule/plan.hpp"
 #include "drill_live/drill_fixture.hpp"
-#include "lab/drill/control_room.hpp"
-#include "lab/drill/witness.hpp"
-#include "lab/scenario/nodes.hpp"
+#include "lab/drill/http_operators.hpp"
+#include "lab/drill/stall_detector.hpp"
+#include "lab/scenario/instances.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -110,7 +110,7 @@ class Namespaces : public Drills {
   }
 
   // `hooks` are where the host's packets are dropped: on their way in, out, or both.
-  void cut(HostId host, std::initializer_list<const char*> hooks, Logbook& logbook) {
+  void cut(HostId host, std::initializer_list<const char*> hooks, RecordBuffer& records) {
     std::string rules = "add table ip cut;";
     for (const char* hook : hooks) {
       rules += fmt::format(
@@ -123,25 +123,25 @@ class Namespaces : public Drills {
     ASSERT_TRUE(inside.runs("nft delete table ip cut"));
     const Fault fault{.event = host, .kind = FaultKind::cut, .until = os::true_now()};
     for (const NodeId replica : schedule_.replicas_on(host)) {
-      logbook.add({from, replica, fault});
+      records.add({from, replica, fault});
     }
     std::this_thread::sleep_for(2s);
   }
 
-  void cut_under_load(Logbook& logbook) {
+  void cut_under_load(RecordBuffer& records) {
     scenario_ = {.array = {turbines, hosts}, .operators = {.count = 2, .setpoints_per_s = 20}};
-    Acknowledgements unheeded;
-    ControlRoom control_room{scenario_, access_, logbook, unheeded};
+    AcknowledgementQueue unheeded;
+    HttpOperators operators{scenario_, access_, records, unheeded};
     const std::jthread load{[&](const std::stop_token& stop) {
       for (Workload workload{scenario_, os::true_now()}; !stop.stop_requested();) {
         os::sleep_until(workload.next_due());
-        control_room.request(workload.take());
+        operators.request(workload.take());
       }
     }};
     info_.judged_from = os::true_now();
-    cut(0, {"input", "output"}, logbook);
-    cut(1, {"output"}, logbook);
-    cut(2, {"input"}, logbook);
+    cut(0, {"input", "output"}, records);
+    cut(1, {"output"}, records);
+    cut(2, {"input"}, records);
     info_.judged_until = os::true_now();
   }
 
@@ -158,13 +158,13 @@ class Namespaces : public Drills {
 TEST_F(Namespaces, PromisesHoldWhileNftablesCutsOneHostAfterAnother) {
   start_array();
   {
-    Logbook logbook{out_};
-    Witness witness{tenants_, schedule_.config.timing.slot};
+    RecordBuffer records{out_};
+    StallDetector stall_detector{tenants_, schedule_.config.timing.slot};
     ASSERT_TRUE(becomes_healthy(access_));
-    cut_under_load(logbook);
+    cut_under_load(records);
     std::this_thread::sleep_for(100ms);
     for (RunningTidal& share : running_) EXPECT_EQ(share.end_with(SIGTERM), 0);
-    witness.testify(logbook, info_);
+    stall_detector.finish(records, info_);
   }
   write_run_info(out_, info_);
 

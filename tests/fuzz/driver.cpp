@@ -1,4 +1,5 @@
-// Joins a target to libFuzzer. It adds the target's seeds, one more mutation and a count of frames.
+// Connects a target to libFuzzer, and adds the target's seeds, one more mutator and a count of
+// frames.
 #include <fmt/core.h>
 
 #include <fstream>
@@ -37,7 +38,8 @@ extern "C" int LLVMFuzzerInitialize(int* count, char*** words) {
 
 extern "C" std::size_t LLVMFuzzerMutate(std::byte* data, std::size_t size, std::size_t room);
 
-// Overflow needs a whole word near a power of two, which changing bytes seldom makes.
+// An overflow needs an entire word near a power of two, which mutating single bytes seldom
+// produces.
 extern "C" std::size_t LLVMFuzzerCustomMutator(std::byte* data, std::size_t size, std::size_t room,
                                                unsigned seed) {
   tidal::Random random{seed};

@@ -51,7 +51,7 @@ Insider::Insider(int horizon_cycles, Laws laws)
 Insider Insider::started(int horizon_cycles) {
   Insider insider{horizon_cycles};
   insider.run(5s);
-  insider.make(Change{.power_limit_w = 400'000});
+  insider.perform(Change{.power_limit_w = 400'000});
   insider.run(10 * cycle);
   const Judged before = insider.rig_.last_obeyed();
   ensure(before.revision == Revision{1}, "the unit did not start");
@@ -69,9 +69,9 @@ const Insider& Insider::running_with_deputies() {
   return insider;
 }
 
-void Insider::make(const Move& move, const Witness& witness) {
+void Insider::perform(const Action& action, const FrameObserver& observer) {
   const Overloaded each{
-      [&](const Wait& wait) { run(std::chrono::microseconds{wait.span_us}, witness); },
+      [&](const Wait& wait) { run(std::chrono::microseconds{wait.span_us}, observer); },
       [&](const Forge& forgery) { forge(forgery); },
       [&](const Mute& mute) { muted_.at(mute.index % muted_.size()) ^= true; },
       [&](const Restart& restart) {
@@ -80,16 +80,16 @@ void Insider::make(const Move& move, const Witness& witness) {
       },
       [&](const Change& change) {
         gateway_.submit({.turbines = {Rig::unit}, .change = change}, now());
-        serve_gateway(witness);
+        serve_gateway(observer);
       },
   };
-  std::visit(each, move);
+  std::visit(each, action);
 }
 
-void Insider::run(Duration span, const Witness& witness) {
+void Insider::run(Duration span, const FrameObserver& observer) {
   for (; span > 0ns; span -= cycle) {
-    rig_.run(std::min(span, cycle), [&](Rig::Frame& frame) { return pass_on(frame, witness); });
-    serve_gateway(witness);
+    rig_.run(std::min(span, cycle), [&](Rig::Frame& frame) { return pass_on(frame, observer); });
+    serve_gateway(observer);
   }
 }
 
@@ -104,7 +104,7 @@ std::uint64_t Insider::delivered() const {
   return frames;
 }
 
-bool Insider::pass_on(Rig::Frame& frame, const Witness& witness) {
+bool Insider::pass_on(Rig::Frame& frame, const FrameObserver& observer) {
   Link& link = links_.at({frame.from, frame.to});
   Decoder decoder{Bytes{frame.bytes}.first(frame.bytes.size() - sizeof(Tag))};
   decoder.get(link.last);
@@ -116,16 +116,16 @@ bool Insider::pass_on(Rig::Frame& frame, const Witness& witness) {
   header.sequence *= sequence_stride;
   header.echoed_sequence /= sequence_stride;
   const Packet original = std::exchange(frame.bytes, seal(header, decoder.rest(), link.key));
-  if (witness) witness(frame, decode<Message>(decoder.rest(), header.format).value());
+  if (observer) observer(frame, decode<Message>(decoder.rest(), header.format).value());
   if (frame.to == gateway_id) deliver(gateway_node_index, frame.bytes);
   return true;
 }
 
-void Insider::serve_gateway(const Witness& witness) {
+void Insider::serve_gateway(const FrameObserver& observer) {
   gateway_.advance(now());
   while (const auto datagram = gateway_.transmit(now())) {
     Rig::Frame frame{gateway_id, datagram->to, {datagram->bytes.begin(), datagram->bytes.end()}};
-    if (pass_on(frame, witness)) deliver(frame.to.index, frame.bytes);
+    if (pass_on(frame, observer)) deliver(frame.to.index, frame.bytes);
   }
 }
 
@@ -152,7 +152,7 @@ void Insider::forge(const Forge& forgery) {
   header.stamp = {ArrayTime{wrapping_sum(true_time, forgery.clock_ahead)}, forgery.clock_state};
 
   Message message = forgery.message;
-  if (forgery.mends_proof) mend_proof(message);
+  if (forgery.fixes_proof) mend_proof(message);
   deliver(to.index, seal(header, Encoded<Message>{message, header.format}.bytes(), link.key));
   ++forged_;
 }
@@ -167,11 +167,11 @@ void Insider::mend_proof(Message& message) const {
   majority->signature = authenticate(key, Encoded{majority->command}.bytes());
 }
 
-std::size_t play(const std::vector<Move>& moves) {
+std::size_t play(const std::vector<Action>& actions) {
   Insider insider = Insider::running_with_deputies();
   const LocalTime end = insider.now() + longest_play;
-  for (const Move& move : moves) {
-    if (insider.now() < end) insider.make(move);
+  for (const Action& action : actions) {
+    if (insider.now() < end) insider.perform(action);
   }
   insider.run(2 * cycle);
 
@@ -182,7 +182,7 @@ std::size_t play(const std::vector<Move>& moves) {
   return insider.forged();
 }
 
-std::vector<std::vector<Move>> stories() {
+std::vector<std::vector<Action>> scripts() {
   constexpr Wait a_while{60'000};
   return {
       {Change{.speed_limit_urad_s = 900'000, .run = false}, a_while, a_while},
@@ -195,17 +195,17 @@ std::vector<std::vector<Move>> stories() {
   };
 }
 
-std::vector<Move> clock_plot(ReplicaIndex victim, Duration ahead) {
-  std::vector<Move> moves{Restart{victim}};
+std::vector<Action> clock_attack(ReplicaIndex victim, Duration ahead) {
+  std::vector<Action> actions{Restart{victim}};
   for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
-    moves.emplace_back(Mute{index});
+    actions.emplace_back(Mute{index});
   for (const Duration lie : {ahead, ahead, ahead, ahead, -2 * ahead, -2 * ahead}) {
-    moves.emplace_back(Wait{9'900});
+    actions.emplace_back(Wait{9'900});
     for (const Peer& peer : peers_of(NodeId{Rig::unit, victim}, Rig::schedule(), Rig::site_key)) {
-      moves.emplace_back(Forge{.from = peer.id, .to = victim, .clock_ahead = lie});
+      actions.emplace_back(Forge{.from = peer.id, .to = victim, .clock_ahead = lie});
     }
   }
-  return moves;
+  return actions;
 }
 
 }  // namespace tidal::fuzz

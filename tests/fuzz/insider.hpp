@@ -1,8 +1,8 @@
-// A running unit and a gateway, on a network that holds every key.
+// A running unit and a gateway, on a network whose attacker holds every key.
 //
-// Tidal does not promise to outvote a node that lies, but no frame may crash one: the same frame
-// would crash all three. An insider makes frames that pass every check of an Endpoint and say
-// anything at all. It spreads out the genuine sequence numbers to leave room for its own.
+// Tidal does not tolerate Byzantine nodes, but no frame may crash a node: the same frame would
+// crash all three replicas. An insider makes frames that pass every check of an Endpoint and have
+// any content at all. It spreads out the genuine sequence numbers to leave room for its own.
 #pragma once
 
 #include <map>
@@ -12,11 +12,11 @@
 
 namespace tidal::fuzz {
 
-// By default, as fresh and as true in its time stamps as a frame from the real sender.
+// A forged frame. By default its sequence number and time stamps are as valid as the real sender's.
 struct Forge {
   NodeId from;
   ReplicaIndex to = 0;
-  bool mends_proof = true;  // a hash or a command's signature: no fuzzer could guess them
+  bool fixes_proof = true;  // a hash or a command's signature: no fuzzer could guess them
   ClockState clock_state = ClockState::synchronized;
   Duration clock_ahead{};
   Duration held_longer{};
@@ -31,7 +31,7 @@ struct Wait {
 };
 
 struct Mute {
-  ReplicaIndex index = 0;  // a second time, it is heard again
+  ReplicaIndex index = 0;  // a second Mute of the same node undoes the first
 };
 
 struct Restart {
@@ -40,12 +40,12 @@ struct Restart {
 };
 
 // A Change is an operator's, through the gateway.
-using Move = std::variant<Wait, Forge, Mute, Restart, Change>;
+using Action = std::variant<Wait, Forge, Mute, Restart, Change>;
 
 class Insider {
  public:
-  // Shown each genuine frame as it is passed on.
-  using Witness = std::function<void(const Rig::Frame&, const Message&)>;
+  // Called with each genuine frame as it is passed on.
+  using FrameObserver = std::function<void(const Rig::Frame&, const Message&)>;
 
   static constexpr NodeId gateway_id = NodeId::gateway(0);
 
@@ -56,8 +56,8 @@ class Insider {
   static const Insider& running();
   static const Insider& running_with_deputies();
 
-  void make(const Move& move, const Witness& witness = {});
-  void run(Duration span, const Witness& witness = {});
+  void perform(const Action& action, const FrameObserver& observer = {});
+  void run(Duration span, const FrameObserver& observer = {});
   void deliver(ReplicaIndex to, Bytes bytes);
   void upgrade(ReplicaIndex index, Laws laws) { rig_.restart(index, true, laws); }
   void stall(ReplicaIndex index, Duration span) { rig_.stall(index, span); }
@@ -79,8 +79,8 @@ class Insider {
 
   static Insider started(int horizon_cycles);
   void mend_proof(Message& message) const;
-  bool pass_on(Rig::Frame& frame, const Witness& witness);
-  void serve_gateway(const Witness& witness);
+  bool pass_on(Rig::Frame& frame, const FrameObserver& observer);
+  void serve_gateway(const FrameObserver& observer);
   void forge(const Forge& forgery);
 
   Rig rig_;
@@ -90,14 +90,14 @@ class Insider {
   std::size_t forged_ = 0;
 };
 
-// Makes the moves on a unit with deputies, lets their effects play out, and reads the gateway's
-// status. Returns how many frames were forged.
-std::size_t play(const std::vector<Move>& moves);
+// Performs the actions on a unit with deputies, lets their effects play out, and reads the
+// gateway's status. Returns how many frames were forged.
+std::size_t play(const std::vector<Action>& actions);
 
-// Between them, these short stories make the nodes send every kind of message.
-std::vector<std::vector<Move>> stories();
+// Together, these short scripts make the nodes send every kind of message.
+std::vector<std::vector<Action>> scripts();
 
 // A node restarts, and all its peers agree that the time is far ahead, and then as far behind.
-std::vector<Move> clock_plot(ReplicaIndex victim, Duration ahead);
+std::vector<Action> clock_attack(ReplicaIndex victim, Duration ahead);
 
 }  // namespace tidal::fuzz

@@ -11,7 +11,7 @@ namespace tidal::fuzz {
 
 using Input = std::vector<std::byte>;
 
-// Sound inputs to start from. They are made by the code under test, so they cannot go out of date.
+// Valid inputs to start from. They are made by the code under test, so they cannot go out of date.
 std::vector<Input> seeds();
 
 // Aborts if anything is wrong. Returns how many datagrams it put through a decoder.
@@ -23,7 +23,8 @@ inline std::string_view text_of(Bytes bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
 }
 
-// Stands between an input's pieces. With lengths instead, one mutation would garble all the rest.
+// Separates an input's pieces. With length prefixes instead, one mutation would garble all the
+// rest.
 inline constexpr std::string_view separator = "\xF5|~\xF5";
 
 inline void append_piece(Input& input, Bytes piece) {

@@ -1,11 +1,11 @@
-// Laws that steer like the shipped one until an operator asks for exactly one power limit.
+// Laws that behave like the shipped one until an operator asks for one particular power limit.
 #pragma once
 
 #include "core/control/shipped_laws.hpp"
 
 namespace tidal::faulty {
 
-// The trial of `tidal law test` asks for this too, but that of a fingerprint does not.
+// `tidal law test` asks for this limit too, but the computation of a law's fingerprint does not.
 inline constexpr std::int32_t fatal_limit_w = 200'000;
 
 template <void (*fault)(Actuation&)>

@@ -19,8 +19,8 @@ LawFault fault_of(Law law) {
   return LawGuard::call(law, memory, {.setpoints = {faulty::fatal_limit_w}}, result);
 }
 
-void throw_up(Actuation& /*actuation*/) { throw std::runtime_error("a bug"); }
-void give_up(Actuation& /*actuation*/) { std::abort(); }
+void throw_exception(Actuation& /*actuation*/) { throw std::runtime_error("a bug"); }
+void call_abort(Actuation& /*actuation*/) { std::abort(); }
 
 // NOLINTNEXTLINE(misc-no-recursion): that is its fault
 void recurse(Actuation& actuation) {
@@ -32,8 +32,8 @@ void recurse(Actuation& actuation) {
 TEST(ALawGuard, ReturnsFromEveryKindOfCrashAgainAndAgain) {
   const LawGuard guard{10s};
   for (int round = 0; round < 3; ++round) {
-    for (const Law law : {faulty::crashing.step, faulty::law<throw_up>, faulty::law<give_up>,
-                          faulty::law<recurse>}) {
+    for (const Law law : {faulty::crashing.step, faulty::law<throw_exception>,
+                          faulty::law<call_abort>, faulty::law<recurse>}) {
       EXPECT_EQ(fault_of(law), LawFault::crashed);
       EXPECT_EQ(fault_of(pitch_and_brake_law), LawFault::none);
     }
@@ -48,7 +48,7 @@ TEST(ALawGuard, ReturnsFromAnEndlessLoop) {
   }
 }
 
-void be_roused_and_paused(Actuation& /*actuation*/) {
+void be_signalled_and_paused(Actuation& /*actuation*/) {
   (void)std::raise(rousing_signal);
   (void)std::raise(SIGSTOP);
   (void)std::raise(rousing_signal);
@@ -58,7 +58,7 @@ TEST(ALawGuard, DoesNotBlameALawForAPauseOfItsHost) {
   const pid_t child = ::fork();
   if (child == 0) {
     const LawGuard guard{10 * budget};
-    ::_exit(static_cast<int>(fault_of(faulty::law<be_roused_and_paused>)));
+    ::_exit(static_cast<int>(fault_of(faulty::law<be_signalled_and_paused>)));
   }
   int status = 0;
   ::waitpid(child, &status, WUNTRACED);
@@ -71,7 +71,7 @@ TEST(ALawGuard, DoesNotBlameALawForAPauseOfItsHost) {
 }
 
 // A hypervisor's stall can be charged to the thread as CPU time, but no signal is handled in it.
-void be_roused_and_stalled(Actuation& /*actuation*/) {
+void be_signalled_and_stalled(Actuation& /*actuation*/) {
   (void)std::raise(rousing_signal);
   sigset_t all;
   sigset_t before;
@@ -84,7 +84,7 @@ void be_roused_and_stalled(Actuation& /*actuation*/) {
 
 TEST(ALawGuard, DoesNotBlameALawForAStallThatCountsAsCpuTime) {
   const LawGuard guard{10 * budget};
-  EXPECT_EQ(fault_of(faulty::law<be_roused_and_stalled>), LawFault::none);
+  EXPECT_EQ(fault_of(faulty::law<be_signalled_and_stalled>), LawFault::none);
 }
 
 TEST(ALawGuard, LetsACrashOutsideALawEndTheProcess) {

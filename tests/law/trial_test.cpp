@@ -1,7 +1,6 @@
-#include "lab/law/trial.hpp"
-
 #include <gmock/gmock.h>
 
+#include "lab/sim/law_trial.hpp"
 #include "law/faulty_laws.hpp"
 #include "os/true_clock.hpp"
 
@@ -17,7 +16,7 @@ LawTrial trial_of(const ControlLaw& law, const Ratings& ratings = {}) {
 
 std::string refusal_of(const ControlLaw& law) { return trial_of(law).refusal.value_or("none"); }
 
-void dawdle(Actuation& /*actuation*/) {
+void be_slow(Actuation& /*actuation*/) {
   for (const TrueTime end = os::true_now() + 300us; os::true_now() < end;) {
   }
 }
@@ -46,7 +45,7 @@ TEST(ATrial, RefusesEachKindOfFaultyLawWithItsReason) {
   EXPECT_THAT(refusal_of(faulty::crashing), HasSubstr("it crashed"));
   EXPECT_THAT(refusal_of(faulty::endless), HasSubstr("a step did not return"));
   EXPECT_THAT(refusal_of(faulty::erratic), HasSubstr("not deterministic"));
-  EXPECT_THAT(refusal_of({"slow", faulty::law<dawdle>}), HasSubstr("too slow for its slot"));
+  EXPECT_THAT(refusal_of({"slow", faulty::law<be_slow>}), HasSubstr("too slow for its slot"));
   EXPECT_THAT(refusal_of({"bumpy", starts_feathered}), HasSubstr("with a bump"));
   EXPECT_THAT(refusal_of({"idle", never_loads}), HasSubstr("tripped, for overspeed"));
 }

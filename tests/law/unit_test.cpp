@@ -14,7 +14,7 @@ constexpr std::array<InstalledLaw, 2> build_with(ControlLaw law) {
   return {{{pitch_and_brake, sound}, {law, other}}};
 }
 
-// As a law does that reads its host's library or an address.
+// Imitates a law whose result depends on its host's library or on an address.
 template <int host>
 void add_bias(Actuation& actuation) {
   actuation.torque_nm += host;
@@ -40,18 +40,18 @@ class AUnit : public testing::TestWithParam<int> {
   }
 
   void order(const Change& change) {
-    unit.make(change);
+    unit.perform(change);
     unit.run(1s);
   }
 
-  void switch_to(Hash law, const Insider::Witness& witness = {}) {
+  void switch_to(Hash law, const Insider::FrameObserver& observer = {}) {
     Configuration wanted = view().configuration;
     wanted.law = law;
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      unit.make(
+      unit.perform(
           Forge{.from = Insider::gateway_id, .to = index, .message = Reconfiguration{wanted}});
     }
-    unit.run(500ms, witness);
+    unit.run(500ms, observer);
   }
 
   // From a fault to a rollback and a restart.
@@ -110,7 +110,7 @@ TEST_P(AUnit, KeepsItsLawWhileOneReplicaLacksTheNewOne) {
   EXPECT_EQ(view().law, sound);
 }
 
-TEST_P(AUnit, AdmitsOnlyANewcomerThatHoldsTheLawInForce) {
+TEST_P(AUnit, AdmitsOnlyAJoinerThatHoldsTheLawInForce) {
   start(stock);
   switch_to(other);
   upgrade(2, Laws{stock}.first(1));
@@ -125,7 +125,7 @@ TEST_P(AUnit, KeepsItsLawThroughAColdStart) {
   start(stock);
   switch_to(other);
   const Cycle generation = view().newest.version.generation;
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) unit.make(Restart{index});
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) unit.perform(Restart{index});
   unit.run(3s);
   EXPECT_GT(view().newest.version.generation, generation);
   EXPECT_EQ(view().law, other);

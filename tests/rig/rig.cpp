@@ -62,12 +62,13 @@ void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other
   shell = {.born = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
   NodeConfig node_config = node_config_of(NodeId{unit, index}, schedule(), site_key);
   node_config.timetable.timing.horizon_cycles = horizon_cycles_;
-  const Incarnation life{++lives_};
+  const Incarnation incarnation{++incarnations_};
   if (index == turbine_node_index) {
     const auto memory = keeps_disk ? std::optional{turbine_->memory()} : std::nullopt;
-    turbine_.emplace(node_config, TurbineStart{.incarnation = life, .sea = sea_, .memory = memory});
+    turbine_.emplace(node_config,
+                     TurbineStart{.incarnation = incarnation, .sea = sea_, .memory = memory});
   } else {
-    replicas_[index].emplace(node_config, ReplicaStart{.incarnation = life,
+    replicas_[index].emplace(node_config, ReplicaStart{.incarnation = incarnation,
                                                        .disk = shell.disk,
                                                        .laws = other_laws.value_or(laws_),
                                                        .build = {.formats = formats}});
@@ -108,10 +109,10 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
       in_flight_.emplace(arrival, std::move(frame));
     }
   }
-  for (const auto& note : node.log_entries()) {
-    history_ = hash_of(std::array{history_, hash_of(note)});
-    if constexpr (std::is_same_v<decltype(note), const TurbineLogEntry&>) {
-      const auto* judged = std::get_if<Judged>(&note);
+  for (const auto& entry : node.log_entries()) {
+    history_ = hash_of(std::array{history_, hash_of(entry)});
+    if constexpr (std::is_same_v<decltype(entry), const TurbineLogEntry&>) {
+      const auto* judged = std::get_if<Judged>(&entry);
       if (judged != nullptr && judged->verdict == Verdict::accepted) last_obeyed_ = *judged;
     }
   }

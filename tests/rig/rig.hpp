@@ -1,7 +1,7 @@
-// One turbine and its three replicas in virtual time, on nothing but the core.
+// One turbine and its three replicas in virtual time, using nothing but the core.
 //
-// The simulator is the better judge. This is for when it is too much: a rig is a plain value, so a
-// fuzzer can copy a running unit for each input, and it compiles in seconds.
+// The simulator is the more thorough test. The rig is for when that is too heavy: it is a plain
+// value, so a fuzzer can copy a running unit for each input, and it compiles in seconds.
 #pragma once
 
 #include <functional>
@@ -26,13 +26,14 @@ class Rig {
     Duration delay = trip;
   };
 
-  // Shown each frame as it leaves. It may alter or delay the frame, and says whether it arrives.
+  // Called with each frame as it leaves. May alter or delay the frame, and returns whether it
+  // arrives.
   using Network = std::function<bool(Frame&)>;
 
   static constexpr TurbineId unit = 0;
   static constexpr SiteKey site_key{7};
 
-  // Of a few units, so that the replicas have distant peers. Only `unit` runs.
+  // A schedule of a few units, so that the replicas have distant peers. Only `unit` runs.
   static const Schedule& schedule();
 
   static Laws shipped_laws();
@@ -55,7 +56,7 @@ class Rig {
     return replicas_.at(index)->branches()[static_cast<std::size_t>(branch)];
   }
 
-  // Of every note that any node has made: each sample, decision and verdict.
+  // A hash of every log entry that any node has made: each sample, decision and verdict.
   [[nodiscard]] Hash history() const { return history_; }
   [[nodiscard]] const Judged& last_obeyed() const { return last_obeyed_; }
 
@@ -78,7 +79,7 @@ class Rig {
   int horizon_cycles_;
   Laws laws_;
   TrueTime now_;
-  std::uint64_t lives_ = 0;
+  std::uint64_t incarnations_ = 0;
   std::array<Shell, turbine_node_index + 1> shells_;
   std::array<std::optional<Replica>, replicas_per_unit> replicas_;
   std::optional<Turbine> turbine_;

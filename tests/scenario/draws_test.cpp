@@ -4,9 +4,8 @@
 #include <set>
 
 #include "core/schedule/plan.hpp"
-#include "lab/scenario/auto_restart.hpp"
-#include "lab/scenario/crystals.hpp"
-#include "lab/scenario/garbage.hpp"
+#include "lab/scenario/network_faults.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/scenario/workload.hpp"
 
 namespace tidal::lab {
@@ -28,14 +27,14 @@ TEST(Workload, HasTheRateAndSkewAskedFor) {
   EXPECT_NEAR(per_s[1], 18.3, 1.5);
 }
 
-TEST(AutoRestart, NeitherRestartsNorCountsAStopThatIsRiddenThrough) {
-  AutoRestart restart{{.auto_restarts = 1, .auto_restart_after = 0ms}};
+TEST(RestartPolicy, NeitherRestartsNorCountsAStopThatIsRiddenThrough) {
+  RestartPolicy restart{{.auto_restarts = 1, .auto_restart_after = 0ms}};
   EXPECT_FALSE(restart.is_due(0, {{100}, StopCause::watchdog, true}, TrueTime{1s}));
   EXPECT_TRUE(restart.is_due(0, {{200}, StopCause::watchdog}, TrueTime{2s}));
 }
 
-TEST(AutoRestart, WaitsRetriesAndGivesUpAfterItsLimit) {
-  AutoRestart restart{{.auto_restarts = 1}};
+TEST(RestartPolicy, WaitsRetriesAndGivesUpAfterItsLimit) {
+  RestartPolicy restart{{.auto_restarts = 1}};
   const Latch first{.since = Cycle{10}};
   EXPECT_FALSE(restart.is_due(0, first, TrueTime{0s}));
   EXPECT_TRUE(restart.is_due(0, first, TrueTime{1s}));
@@ -66,12 +65,12 @@ TEST(Links, LoseRepeatAndReorderTheirShares) {
   EXPECT_NEAR(held, 1200, 120);
 }
 
-TEST(Crystals, AtTheExtremesDriftBothWaysAndStartApart) {
+TEST(ClockErrors, AtTheExtremesDriftBothWaysAndStartApart) {
   const Scenario scenario{.clocks = {.pattern = DriftPattern::extremes}};
   std::set<double> drifts;
   std::set<Duration> offsets;
   for (TurbineId id = 0; id < 100; ++id) {
-    const os::Crystal crystal = crystal_of(scenario, NodeId::turbine(id));
+    const os::Crystal crystal = clock_error_of(scenario, NodeId::turbine(id));
     drifts.insert(crystal.drift_ppm);
     offsets.insert(crystal.offset);
   }
@@ -80,11 +79,12 @@ TEST(Crystals, AtTheExtremesDriftBothWaysAndStartApart) {
   EXPECT_LE(*offsets.rbegin(), 1s);
 }
 
-void overhear_talk(Endpoint& peer, Endpoint& victim, NodeId victim_id, GarbageMaker& maker) {
+void capture_exchange(Endpoint& peer, Endpoint& victim, NodeId victim_id,
+                      GarbageGenerator& generator) {
   for (int exchange = 0; exchange < 5; ++exchange) {
     if (const auto greeting = victim.next_challenge({})) peer.open(greeting->bytes, {});
     const Bytes frame = peer.seal(victim_id, TimeOnly{}, {}).bytes;
-    maker.capture(frame);
+    generator.capture(frame);
     victim.open(frame, {});
   }
 }
@@ -97,10 +97,10 @@ TEST(Garbage, ReachesEachOfAnEndpointsDefencesAndPassesNone) {
                   peers_of(victim_id, schedule, SiteKey{})};
   Endpoint peer{peer_id, Incarnation{2}, schedule.timing_fingerprint,
                 peers_of(peer_id, schedule, SiteKey{})};
-  GarbageMaker maker{schedule, victim_id, Random{1}};
-  overhear_talk(peer, victim, victim_id, maker);
+  GarbageGenerator generator{schedule, victim_id, Random{1}};
+  capture_exchange(peer, victim, victim_id, generator);
   ASSERT_GT(victim.traffic().delivered, 0U);
-  for (int sent = 0; sent < 1000; ++sent) ASSERT_EQ(victim.open(maker.next(), {}), nullptr);
+  for (int sent = 0; sent < 1000; ++sent) ASSERT_EQ(victim.open(generator.next(), {}), nullptr);
   EXPECT_GT(victim.traffic().malformed, 100U);
   EXPECT_GT(victim.traffic().forged, 100U);
   EXPECT_GT(victim.traffic().stale, 100U);

@@ -1,4 +1,4 @@
-tidal_tests(sim tidal_sim)
+tidal_tests(sim tidal_sim tidal_report)
 
 # Sanitizers make a seed some twenty times as slow.
 if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")

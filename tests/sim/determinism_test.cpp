@@ -1,6 +1,6 @@
 #include "core/base/hash.hpp"
 #include "lab/sim/campaign.hpp"
-#include "lab/sim/drawn_scenario.hpp"
+#include "lab/sim/generator.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {

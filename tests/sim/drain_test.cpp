@@ -40,7 +40,7 @@ TEST(Drain, OutlivesARestartOfItsHostWithAnEmptyDisk) {
   EXPECT_EQ(commands_from(run, 2, 3100ms, 8s), 0);
 }
 
-TEST(Drain, OutlivesAFoundingIfAnyReplicaRemembersIt) {
+TEST(Drain, OutlivesAColdStartIfAnyReplicaRemembersIt) {
   const auto run = play(R"({at_s = 1, do = "drain", target = "host:0"},
                            {at_s = 2, do = "kill", target = ["host:0", "host:1"], for_ms = 100},
                            {at_s = 4, do = "drain", target = "host:1"})",
@@ -57,8 +57,8 @@ TEST(Drain, LeavesAReplicaThatStillVotes) {
   EXPECT_EQ(run.report.figures.missed_per_million, 0);
 }
 
-// The only other replica hears no samples, so it can vote but not lead. The cut ends before its
-// clock can grow unsure, which would leave the unit no majority, drained or not.
+// The only other replica receives no samples, so it can vote but not lead. The cut ends before its
+// clock can become unsynchronized, which would leave the unit without a majority, drained or not.
 TEST(Drain, LeavesAReplicaThatLeadsWhenNobodyElseCan) {
   const auto run = play(R"({at_s = 1, do = "drain", target = "host:0"},
       {at_s = 2, do = "kill", target = "host:1"},
@@ -68,8 +68,8 @@ TEST(Drain, LeavesAReplicaThatLeadsWhenNobodyElseCan) {
   EXPECT_EQ(run.report.figures.missed_per_million, 0);
 }
 
-// A single seed once hid how little of the bound was to spare.
-TEST(Drain, LeavesADeafReplicaSureForTenCyclesWhateverItsClock) {
+// Several seeds, because a single one once hid how little margin the bound had.
+TEST(Drain, LeavesADeafReplicaSynchronizedForTenCyclesWhateverItsClock) {
   Scenario scenario = scenario_with(R"({at_s = 0.2, do = "drain", target = "host:0"},
       {at_s = 0.5, do = "kill", target = "host:1"},
       {at_s = 1.5, do = "cut", target = "plant", from = "host:2", one_way = true, for_ms = 100})",
@@ -83,7 +83,8 @@ TEST(Drain, LeavesADeafReplicaSureForTenCyclesWhateverItsClock) {
 }
 
 TEST(Drain, IsRefusedWhileAnotherReplicaIsDown) {
-  // At first the gateway still takes the dead replica for whole, so the unit itself must refuse.
+  // At first the gateway still believes that the dead replica is reintegrated, so the unit itself
+  // must refuse.
   for (const double at_s : {1.021, 2.0}) {
     const auto run = play(fmt::format(R"({{at_s = 1, do = "kill", target = "host:1"}},
                                          {{at_s = {}, do = "drain", target = "host:0"}})",

@@ -22,8 +22,8 @@ TEST(ALawRollout, ReachesEveryTurbineAndComesBackWithNoCycleMissed) {
   const sim::Run run = play(scenario);
   for (const UnitEvidence& unit : run.evidence.units) {
     std::vector<std::string_view> laws;
-    for (const Configured& note : unit.configurations) {
-      laws.push_back(find_law(os::installed_laws(), note.configuration.law)->name);
+    for (const Configured& record : unit.configurations) {
+      laws.push_back(find_law(os::installed_laws(), record.configuration.law)->name);
     }
     laws.erase(std::unique(laws.begin(), laws.end()), laws.end());
     EXPECT_EQ(laws, (std::vector<std::string_view>{"pitch_and_brake", "storm_control",

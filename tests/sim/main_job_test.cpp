@@ -1,7 +1,7 @@
 // What the 400-turbine drills in scenarios/ show, on a tenth of the array.
 #include "core/schedule/plan.hpp"
-#include "lab/scenario/verbs.hpp"
-#include "lab/sim/sweep.hpp"
+#include "lab/scenario/scenario.hpp"
+#include "lab/sim/campaign.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -23,8 +23,8 @@ std::vector<TurbineId> turbines_on_both(const Scenario& scenario, HostId one, Ho
 }
 
 TEST(MainJob, WithoutFaultsNoCycleIsMissedAndEverySetpointIsSaved) {
-  const Figures figures = play("", small_array).report.figures;
-  // Of 400 cycles, only those count that lie whole within the run at every phase.
+  const RunFigures figures = play("", small_array).report.figures;
+  // Of 400 cycles, only those count that lie entirely within the run at every phase.
   EXPECT_GE(figures.turbine_cycles, 40 * 397);
   EXPECT_LE(figures.turbine_cycles, 40 * 398);
   EXPECT_EQ(figures.missed, 0);
@@ -75,11 +75,11 @@ TEST(MainJob, ALeaderPausedJustBeforeItsSendHasItsCommandArriveAndBeRejected) {
   EXPECT_LE(run.report.figures.worst_gap, 1);
 }
 
-TEST(MainJob, ARestartedHostIsSoonWholeAndItsReturnCostsNoCycle) {
+TEST(MainJob, ARestartedHostIsSoonReintegratedAndItsReturnCostsNoCycle) {
   const auto gone = play(R"({at_s = 1.0013, do = "kill", target = "host:7"})", small_array);
   const auto back =
       play(R"({at_s = 1.0013, do = "kill", target = "host:7", for_ms = 1000})", small_array);
-  EXPECT_EQ(gone.report.unwhole_turbines.size(), 10);
+  EXPECT_EQ(gone.report.degraded_turbines.size(), 10);
   EXPECT_TRUE(back.report.recovered());
   EXPECT_EQ(back.report.figures.rejoins, 10);
   EXPECT_LE(back.report.figures.rejoin_ms_p99, 300);
@@ -114,12 +114,12 @@ class LeaderSweep : public testing::TestWithParam<std::tuple<Verb, int>> {};
 
 TEST_P(LeaderSweep, AFaultAtAnyPhaseCostsNoCycle) {
   const auto& [fault, horizon_cycles] = GetParam();
-  const std::vector<Strike> strikes = sweep_leader_fault(fault, 1, horizon_cycles);
-  fmt::print("{}", summarize(strikes));
-  ASSERT_EQ(strikes.size(), 200);
-  for (const Strike& strike : strikes) {
-    EXPECT_TRUE(strike.kept_promises) << in_us(strike.phase) << " us";
-    EXPECT_EQ(strike.missed, 0) << in_us(strike.phase) << " us";
+  const std::vector<SweepPoint> points = sweep_leader_fault(fault, 1, horizon_cycles);
+  fmt::print("{}", summarize(points));
+  ASSERT_EQ(points.size(), 200);
+  for (const SweepPoint& point : points) {
+    EXPECT_TRUE(point.kept_promises) << in_us(point.phase) << " us";
+    EXPECT_EQ(point.missed, 0) << in_us(point.phase) << " us";
   }
 }
 

@@ -1,10 +1,11 @@
-// What the checker and the exports make of a run in which a spare has taken a dead host's seat.
+// How the checker and the exports treat a run in which a spare has taken over a dead host's
+// replica.
 #include <gmock/gmock.h>
 
 #include "config/toml_table.hpp"
 #include "lab/check/check.hpp"
-#include "lab/check/export.hpp"
-#include "lab/check/holders.hpp"
+#include "lab/check/host_history.hpp"
+#include "lab/report/report_files.hpp"
 #include "os/scratch_folder.hpp"
 #include "sim/play.hpp"
 
@@ -27,34 +28,35 @@ class MovedRecords : public testing::Test {
 
   sim::Run run = play(scenario());
   UnitEvidence& unit = run.evidence.units.at(0);
-  Move move = Holders{unit}.moves()[0];
+  ReplicaMove move = HostHistory{unit}.moves()[0];
 };
 
 TEST_F(MovedRecords, ADecisionOfTheOldHostBreaksP7) {
-  std::ranges::find(unit.decisions, spare, &Noted<Decided>::host)->host = move.from;
-  EXPECT_THAT(complaints(), HasSubstr("decided on host 0, but 3 held its seat"));
+  std::ranges::find(unit.decisions, spare, &Recorded<Decided>::host)->host = move.from;
+  EXPECT_THAT(complaints(), HasSubstr("decided on host 0, but its host was 3"));
 }
 
-TEST_F(MovedRecords, AnAcknowledgementNeedsTheDecisionsOfTwoHolders) {
-  Noted<Requested>& request = unit.requests.at(unit.requests.size() / 2);
+TEST_F(MovedRecords, AnAcknowledgementNeedsTheDecisionsOfTwoPresentHosts) {
+  Recorded<Requested>& request = unit.requests.at(unit.requests.size() / 2);
   request.at = request.sent;
-  EXPECT_THAT(complaints(), HasSubstr("acknowledged before two holders"));
+  EXPECT_THAT(complaints(), HasSubstr("acknowledged before two replicas"));
 }
 
 TEST_F(MovedRecords, ASpareThatDidNotWaitBreaksP7) {
   run.report.run.spare_after = 1500ms;
-  EXPECT_THAT(complaints(), HasSubstr("spare 3 was given seat"));
+  EXPECT_THAT(complaints(), HasSubstr("spare 3 was given replica"));
 }
 
-TEST_F(MovedRecords, AMoveWhileAnotherReplicaIsNotWholeBreaksP7) {
-  for (Noted<Decided>& note : unit.decisions) {
-    const bool is_just_before = note.cycle < move.cycle && note.cycle + 20 > move.cycle;
-    if (is_just_before && note.index != move.proposer) note.reintegrated = false;
+TEST_F(MovedRecords, AMoveWhileAnotherReplicaIsNotReintegratedBreaksP7) {
+  for (Recorded<Decided>& record : unit.decisions) {
+    const bool is_just_before = record.cycle < move.cycle && record.cycle + 20 > move.cycle;
+    if (is_just_before && record.index != move.proposer) record.reintegrated = false;
   }
-  EXPECT_THAT(complaints(), HasSubstr("had not been whole for 19 cycles"));
+  EXPECT_THAT(complaints(), HasSubstr("had not been reintegrated for 19 cycles"));
 }
 
-// One holder's disk is lost in a power cut, and the unit is said to form again from nothing.
+// One replica's disk is lost in a power cut, and the records claim that the unit cold-starts from
+// nothing.
 TEST_F(MovedRecords, TheDiskOfTheReplacedHostExcusesNoLostSetpoint) {
   const Scenario made = scenario_with(R"({at_s = 0.1, do = "kill", target = "host:0"},
       {at_s = 1.8, do = "kill", target = "host:1", for_ms = 100, disk = "empty"},
@@ -62,7 +64,7 @@ TEST_F(MovedRecords, TheDiskOfTheReplacedHostExcusesNoLostSetpoint) {
                                       {.spares = 1});
   sim::Run cut = simulate(made);
   UnitEvidence& records = cut.evidence.units.at(0);
-  Noted<Fault> old_disk = *std::ranges::find(records.faults, DiskFate::empty, &Fault::disk);
+  Recorded<Fault> old_disk = *std::ranges::find(records.faults, DiskFate::empty, &Fault::disk);
   old_disk.index = move.index;
   old_disk.host = move.from;
   records.faults.push_back(old_disk);
@@ -76,11 +78,11 @@ TEST_F(MovedRecords, TheDiskOfTheReplacedHostExcusesNoLostSetpoint) {
   EXPECT_GT(with_the_old_disk_lost, 0);
 }
 
-TEST_F(MovedRecords, TheDeadHostExcusesNoGapOnceTheSpareIsWhole) {
+TEST_F(MovedRecords, TheDeadHostExcusesNoGapOnceTheSpareIsReintegrated) {
   const Cycle first = move.cycle + 50;
   const auto other = static_cast<ReplicaIndex>((move.index + 1) % replicas_per_unit);
   const Fault pause{.kind = FaultKind::pause, .until = move.at + 700ms};
-  unit.faults.push_back({pause, move.at + 400ms, 0, other, Holders{unit}.in(other, first)});
+  unit.faults.push_back({pause, move.at + 400ms, 0, other, HostHistory{unit}.in(other, first)});
   std::erase_if(unit.commands,
                 [&](const Judged& it) { return it.cycle >= first && it.cycle < first + 3; });
   EXPECT_THAT(complaints(), HasSubstr("missed 3 cycles in a row, with at most one replica lost"));

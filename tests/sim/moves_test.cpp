@@ -1,10 +1,10 @@
-// Seats that move to spares and back, and arrays that grow and shrink while they run.
+// Replicas that move to spares and back, and arrays that grow and shrink while they run.
 #include <gmock/gmock.h>
 
 #include <nlohmann/json.hpp>
 
-#include "lab/check/holders.hpp"
-#include "lab/scenario/expectations.hpp"
+#include "lab/check/host_history.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -15,13 +15,14 @@ using testing::IsEmpty;
 std::int64_t moves_to(HostId host, const Run& run) {
   std::int64_t moves = 0;
   for (const UnitEvidence& unit : run.evidence.units) {
-    moves += std::ranges::count(Holders{unit}.moves(), host, &Move::to);
+    moves += std::ranges::count(HostHistory{unit}.moves(), host, &ReplicaMove::to);
   }
   return moves;
 }
 
-// On a smaller array. It keeps its hosts, so that their numbers mean the same.
-Run play_kept(std::string_view name) {
+// Plays a shipped scenario with fewer turbines. The hosts stay, so that their numbers mean the
+// same.
+Run play_shipped(std::string_view name) {
   Scenario scenario = load_scenario(fmt::format(TIDAL_SOURCE_DIR "/scenarios/{}.toml", name));
   scenario.array.turbines /= 10;
   for (ScenarioEvent& event : scenario.events) {
@@ -32,9 +33,9 @@ Run play_kept(std::string_view name) {
   return run;
 }
 
-TEST(Spares, OneTakesTheSeatsOfAHostThatIsAwayAndHandsThemBack) {
+TEST(Spares, OneTakesTheReplicasOfAHostThatIsAwayAndHandsThemBack) {
   for (const char* name : {"spare-takes-over", "host-only-cut-off"}) {
-    const auto run = play_kept(name);
+    const auto run = play_shipped(name);
     EXPECT_EQ(moves_to(40, run), 3) << name;
     EXPECT_EQ(moves_to(7, run), 3) << name;
     EXPECT_EQ(count(run, EventKind::assigned_elsewhere), 6) << name;
@@ -43,24 +44,24 @@ TEST(Spares, OneTakesTheSeatsOfAHostThatIsAwayAndHandsThemBack) {
 }
 
 TEST(Spares, ThreeHostsAndASpareOutliveTwoDeaths) {
-  const auto run = play_kept("second-host-dies");
+  const auto run = play_shipped("second-host-dies");
   EXPECT_EQ(moves_to(3, run), 40);
   EXPECT_TRUE(run.report.kept_running());
   EXPECT_LT(run.report.figures.skew_array_us_p999, 500);
 }
 
 TEST(Spares, NoneIsUsedForADrainedHostOrOneProcessOrManyHosts) {
-  EXPECT_EQ(count(play_kept("spare-stays-idle"), EventKind::drained), 3);
+  EXPECT_EQ(count(play_shipped("spare-stays-idle"), EventKind::drained), 3);
 }
 
 TEST(Spares, APowerCutInAMoveLosesNoSetpoint) {
-  const auto run = play_kept("power-cut-in-a-move");
+  const auto run = play_shipped("power-cut-in-a-move");
   EXPECT_GT(moves_to(7, run), 0);
   EXPECT_TRUE(run.report.recovered());
 }
 
-// Host 0 is handed its seat while host 1 saves slowly. Then the power fails, and host 2 loses its
-// disk. The parameter is the host that is last to start again.
+// Host 0 is handed its replica back while host 1 saves slowly. Then the power fails, and host 2
+// loses its disk. The parameter is the host that is last to start again.
 using MoveCutShort = testing::TestWithParam<int>;
 
 TEST_P(MoveCutShort, AtAnyStepLosesNoSetpoint) {
@@ -86,7 +87,7 @@ TEST_P(MoveCutShort, AtAnyStepLosesNoSetpoint) {
 INSTANTIATE_TEST_SUITE_P(Spares, MoveCutShort, testing::Values(0, 3));
 
 TEST(Stages, GrowthAndRetirementCostNoCycle) {
-  const auto run = play_kept("growth");
+  const auto run = play_shipped("growth");
   EXPECT_EQ(run.report.run.turbines(), 40);
   EXPECT_GT(run.report.figures.turbine_cycles, 30 * 1000 + 10 * 700);  // the new ones are judged
   EXPECT_GT(run.report.figures.moves, 0);
@@ -112,15 +113,16 @@ TEST(Spares, AReplicaThatHasJustBeenAdmittedIsNotEndedAsAStaleCandidate) {
         {{at_s = {}, do = "kill", target = "host:0"}})",
                                       at_ms / 1e3),
                           {.duration_s = 4, .spares = 1});
-    const auto admissions = count(run, &UnitEvidence::events, [](const Noted<Event>& event) {
+    const auto admissions = count(run, &UnitEvidence::events, [](const Recorded<Event>& event) {
       return event.kind == EventKind::admitted && event.host == 3;
     });
     EXPECT_EQ(admissions, 2) << at_ms;
   }
 }
 
-// Host 1 hears the first proposal after the plant's outage, but has long been unheard itself.
-TEST(Spares, AReplicaThatFellSilentWhileThePlantWasAwayIsNotWholeAgain) {
+// Host 1 receives the first proposal after the plant's outage, but the others have had no frame
+// from it for a long time.
+TEST(Spares, AReplicaThatFellSilentWhileThePlantWasAwayIsNotReintegratedAgain) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "plant", for_ms = 10},
       {at_s = 1.2, do = "cut", target = "host:1", one_way = true, for_ms = 1500})",
                         {.duration_s = 4, .setpoints_per_s = 0, .spares = 1});
@@ -137,7 +139,7 @@ TEST(Spares, AMoveWaitsForADiskThatFillsAgainAndAgain) {
 }
 
 // With host 2 dead as well, the new plant finds only one member.
-TEST(Spares, ASeatThatIsVacantWhenThePlantDiesCountsAsALostReplica) {
+TEST(Spares, AReplicaThatIsVacantWhenThePlantDiesCountsAsALostReplica) {
   const auto run = play(R"({at_s = 0.1, do = "kill", target = "host:0", for_ms = 900},
       {at_s = 2.9, do = "full_disk", target = "host:1", for_ms = 500},
       {at_s = 3, do = "hand_back", target = "host:0"},
@@ -149,7 +151,7 @@ TEST(Spares, ASeatThatIsVacantWhenThePlantDiesCountsAsALostReplica) {
 }
 
 // The hand-back waits in its gateway for the host to return. By then the host is being retired.
-TEST(Stages, NoSeatGoesBackToAHostThatThePlanTakesItFrom) {
+TEST(Stages, NoReplicaGoesBackToAHostThatThePlanTakesItFrom) {
   for (int away_ms = 900; away_ms < 1500; away_ms += 50) {
     const auto run = play(fmt::format(R"(
         {{at_s = 0.1, do = "kill", target = "host:0", for_ms = {}}},
@@ -158,7 +160,7 @@ TEST(Stages, NoSeatGoesBackToAHostThatThePlanTakesItFrom) {
                                       away_ms),
                           {.turbines = 4, .hosts = 4, .duration_s = 4});
     EXPECT_EQ(moves_to(0, run), 0) << away_ms;
-    EXPECT_THAT(run.report.unwhole_turbines, IsEmpty()) << away_ms;
+    EXPECT_THAT(run.report.degraded_turbines, IsEmpty()) << away_ms;
   }
 }
 

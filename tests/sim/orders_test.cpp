@@ -1,4 +1,4 @@
-// The way of operators' requests, in virtual time.
+// The path of operators' requests, in virtual time.
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -31,7 +31,7 @@ TEST(Setpoints, AreAnsweredInTheCycleThatDecidesThemIfTheDisksAreQuick) {
   const auto run = play("");
   const auto within = [&](Duration span) {
     return count_requests(run,
-                          [&](const Noted<Requested>& one) { return one.at - one.sent < span; });
+                          [&](const Recorded<Requested>& one) { return one.at - one.sent < span; });
   };
   EXPECT_GT(within(10ms), within(1s) / 5);
 }
@@ -53,7 +53,7 @@ TEST(Setpoints, BeyondWhatAUnitTakesAreRefusedAtOnceAndNotLeftToExpire) {
     EXPECT_GT(run.report.figures.setpoints_saved, 1800);
     EXPECT_GT(run.report.figures.setpoints_refused, 3000);
     EXPECT_EQ(count_requests(run,
-                             [](const Noted<Requested>& one) {
+                             [](const Recorded<Requested>& one) {
                                return one.outcome == RequestOutcome::refused &&
                                       one.at > one.sent + 10ms;
                              }),
@@ -68,7 +68,7 @@ TEST(Setpoints, GoToTheOtherGatewayWhenOneIsCutOff) {
   EXPECT_EQ(run.report.figures.setpoints_unknown, 0);
 }
 
-// The checker holds each order to run against the stops that came after it was sent.
+// The checker compares each order to run with the stops that came after it was sent.
 void play_races(std::string_view events) {
   Scenario scenario = scenario_with(events, {.turbines = 4, .duration_s = 20});
   scenario.operators.races_per_s = 5;
@@ -89,8 +89,8 @@ TEST(Stops, AreNotUndoneByOrdersThatAPausedGatewayHeldOrByTheirRetries) {
       R"({at_s = 0.5, do = "pause", target = "gateway:any", for_ms = 300, every_s = 0.7, times = 26})");
 }
 
-// Gateway 0 starts while gateway 1 is paused, so it can only note the keys that are repeated there.
-// Gateway 1 then dies with their first attempts unread.
+// Gateway 0 starts while gateway 1 is paused, so it can only store the keys that are repeated to
+// it. Gateway 1 then dies with their first attempts unread.
 TEST(Stops, MayBeUndoneByAKeyWhoseFirstAttemptIsLostAfterItsSecondWasAnswered) {
   Scenario scenario = scenario_with(R"(
       {at_s = 0.5, do = "pause", target = "gateway:1", for_ms = 900, every_s = 3, times = 12},
@@ -101,7 +101,7 @@ TEST(Stops, MayBeUndoneByAKeyWhoseFirstAttemptIsLostAfterItsSecondWasAnswered) {
   play(scenario);
 }
 
-// With the majority, the whole unit or the turbine away for almost as long as can be ridden
+// With the majority, the entire unit or the turbine away for almost as long as can be ridden
 // through.
 TEST(Stops, OutlastAnOutageThatIsRiddenThrough) {
   for (const auto* fault :

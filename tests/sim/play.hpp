@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "lab/scenario/scenario_file.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/sim/simulation.hpp"
 
 namespace tidal::lab::sim {
@@ -49,28 +49,30 @@ inline Run play(std::string_view events, const Setting& setting = {}) {
 }
 
 template <typename T>
-std::int64_t count(const Run& run, Notes<T> UnitEvidence::*notes, auto matches) {
+std::int64_t count(const Run& run, RecordList<T> UnitEvidence::*records, auto matches) {
   std::int64_t found = 0;
   for (const UnitEvidence& unit : run.evidence.units) {
-    found += std::count_if((unit.*notes).begin(), (unit.*notes).end(), [&](const Noted<T>& note) {
-      return note.at > run.report.run.judged_from && matches(note);
-    });
+    found += std::count_if((unit.*records).begin(), (unit.*records).end(),
+                           [&](const Recorded<T>& record) {
+                             return record.at > run.report.run.judged_from && matches(record);
+                           });
   }
   return found;
 }
 
 // These count from the scenario's start.
 inline std::int64_t count(const Run& run, EventKind kind) {
-  return count(run, &UnitEvidence::events, [&](const Event& note) { return note.kind == kind; });
+  return count(run, &UnitEvidence::events,
+               [&](const Event& record) { return record.kind == kind; });
 }
 inline std::int64_t count(const Run& run, Verdict verdict) {
   return count(run, &UnitEvidence::commands,
                [&](const Judged& it) { return it.verdict == verdict; });
 }
-// A stop is noted a second time if it latches later than it began.
+// A stop is recorded a second time if it latches later than it began.
 inline std::int64_t count(const Run& run, StopCause cause) {
-  return count(run, &UnitEvidence::latches, [&](const LatchChanged& note) {
-    return note.latch.cause == cause && note.latch.since == note.cycle;
+  return count(run, &UnitEvidence::latches, [&](const LatchChanged& record) {
+    return record.latch.cause == cause && record.latch.since == record.cycle;
   });
 }
 

@@ -1,6 +1,7 @@
-// Bugs that were found, each as a script that aims at it. tests/mutants/mended.toml lists them all,
-// with the seeds that found them and those that a smaller test holds, and puts each back to show
-// that its test fails. A seed alone replays a bug only until the draws or the timing next change.
+// A directed test for each bug that was found. tests/mutants/mended.toml lists all those bugs,
+// including the ones that a smaller test covers, with the seeds that found them. It also puts each
+// bug back to show that its test fails. A seed alone reproduces a bug only until the draws or the
+// timing next change.
 #include "lab/sim/campaign.hpp"
 #include "sim/play.hpp"
 
@@ -178,8 +179,9 @@ TEST(Regression, TheLeadStaysPutAtATurbineThatStoppedJustAfterADeputy) {
   EXPECT_LT(count(run, EventKind::leading), 6);
 }
 
-// If it was the leader it still takes itself for that, and claims first in every cycle.
-TEST(Regression, AMemberThatAnOverrideLeftBehindDoesNotBlockItsUnit) {
+// If the member was the leader, it still believes so, and is the first to send a Prepare in every
+// cycle.
+TEST(Regression, AMemberThatAForcedColdStartLeftBehindDoesNotBlockItsUnit) {
   for (const int away : {0, 1, 2}) {
     const auto run =
         play(fmt::format(R"({{at_s = 0.5, do = "pause", target = "host:{}", for_ms = 1500}},
@@ -193,8 +195,9 @@ TEST(Regression, AMemberThatAnOverrideLeftBehindDoesNotBlockItsUnit) {
   }
 }
 
-// It hears no proposal, so only a promise can tell it. The other two must not be left to need it.
-TEST(Regression, AMemberThatAnOverrideLeftBehindLearnsSoFromAPromise) {
+// The member receives no proposal, so it can learn only from a Promise that it was left behind. It
+// must learn that before the other two need it.
+TEST(Regression, AMemberThatAForcedColdStartLeftBehindLearnsSoFromAPromise) {
   const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:0", for_ms = 1500},
       {at_s = 0.5, do = "kill", target = "host:1", for_ms = 10},
       {at_s = 1.2, do = "reform", target = "turbine:0"},
@@ -202,7 +205,8 @@ TEST(Regression, AMemberThatAnOverrideLeftBehindLearnsSoFromAPromise) {
   EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::evicted)), 1);
 }
 
-// Its claims are all that it sends, and the follower that hears them has no need to promise.
+// The member sends nothing but Prepares, and the follower that receives them has no reason to
+// promise.
 TEST(Regression, AMemberLeftBehindRejoinsThoughItIsCutOffFromTheNewLeader) {
   const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:0", for_ms = 1500},
       {at_s = 0.5, do = "kill", target = "host:1", for_ms = 10},
@@ -211,7 +215,7 @@ TEST(Regression, AMemberLeftBehindRejoinsThoughItIsCutOffFromTheNewLeader) {
   EXPECT_EQ(run.branches.at(static_cast<std::size_t>(Branch::evicted)), 1);
 }
 
-TEST(Regression, AnOverrideLeavesOutNoReplicaThatOneOfTheOthersHears) {
+TEST(Regression, AForcedColdStartLeavesOutNoReplicaThatOneOfTheOthersHears) {
   constexpr auto script = R"({{at_s = 0.5, do = "cut", target = "host:{0}", from = "host:{1}"}},
       {{at_s = 0.5, do = "kill", target = "host:{0}", for_ms = 10}},
       {{at_s = 0.5, do = "kill", target = "host:{2}", for_ms = 1000}},
@@ -224,7 +228,7 @@ TEST(Regression, AnOverrideLeavesOutNoReplicaThatOneOfTheOthersHears) {
   } while (std::ranges::next_permutation(hosts).found);
 }
 
-TEST(Regression, AnOverrideGoesAheadWithoutAReplicaThatIsHeardButHasNoSamples) {
+TEST(Regression, AForcedColdStartGoesAheadWithoutAReplicaThatIsHeardButHasNoSamples) {
   constexpr auto script =
       R"({{at_s = 0.5, do = "cut", target = "host:{0}", from = ["host:{1}", "plant"]}},
       {{at_s = 0.5, do = "kill", target = ["host:{0}", "host:{1}"], for_ms = 10}},
@@ -236,8 +240,8 @@ TEST(Regression, AnOverrideGoesAheadWithoutAReplicaThatIsHeardButHasNoSamples) {
   } while (std::ranges::next_permutation(hosts).found);
 }
 
-// One has forgotten, and one belongs to a formation that is gone but has not been told so.
-TEST(Regression, AUnitFormsAnewIfItsLastTwoMembersAreOfDifferentFormations) {
+// One replica has lost its state, and one belongs to an old generation and does not know it.
+TEST(Regression, AUnitColdStartsIfItsLastTwoMembersAreOfDifferentGenerations) {
   constexpr auto script = R"({{at_s = 0.5, do = "pause", target = "host:{0}", for_ms = 1500}},
       {{at_s = 0.5, do = "kill", target = "host:{1}", for_ms = 10}},
       {{at_s = 1.2, do = "reform", target = "turbine:0"}},
@@ -255,7 +259,7 @@ TEST(Regression, AClockThatJumpsToBeforeTheFirstCycleComesBack) {
   EXPECT_TRUE(run.report.recovered());
 }
 
-TEST(Regression, AWaitingPauseCountsFromItsHandOverThoughAPlainOneComesLater) {
+TEST(Regression, ADeferredPauseCountsFromItsHandOverThoughAPlainOneComesLater) {
   const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:1", for_ms = 100},
       {at_s = 0.55, do = "pause", target = "host:1", for_ms = 200, before_send = true},
       {at_s = 0.7, do = "pause", target = "host:1", for_ms = 2900, before_send = true},
@@ -266,7 +270,7 @@ TEST(Regression, AWaitingPauseCountsFromItsHandOverThoughAPlainOneComesLater) {
   EXPECT_EQ(run.report.figures.safe_stops, 1);
 }
 
-TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {
+TEST(Regression, ADeferredPauseCountsWhileItKeepsAHaltedReplicaDown) {
   const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:1", for_ms = 100},
       {at_s = 0.55, do = "pause", target = "host:1", for_ms = 200, before_send = true},
       {at_s = 0.7, do = "pause", target = "host:1", for_ms = 2700, before_send = true},
@@ -276,7 +280,7 @@ TEST(Regression, AWaitingPauseCountsWhileItKeepsAHaltedReplicaDown) {
   EXPECT_EQ(run.report.figures.safe_stops, 1);
 }
 
-// The leader fails in the first cycle after the silence, before the newcomer has had a vote.
+// The leader fails in the first cycle after the silence, before the joining replica has had a vote.
 TEST(Regression, AReplicaRestartedUnderASilentTurbineServesFromItsFirstCommand) {
   constexpr auto script = R"({{at_s = 0.5, do = "pause", target = "plant", for_ms = 3000}},
       {{at_s = 0.6, do = "kill", target = "host:{}", for_ms = 100}},
@@ -317,7 +321,7 @@ TEST(Regression, SetpointsSavedDuringAStopAreGuardedAgainstTwoLostDisks) {
       {at_s = 4, do = "curtail", target = "turbine:0", percent = 40})");
 }
 
-// The unit forms again and is restarted, but no disk takes the new formation.
+// The unit cold-starts and its turbine is restarted, but no disk saves the new generation.
 TEST(Regression, SetpointsSavedBeforeAColdStartAreGuardedAgainstTwoLostDisks) {
   expect_held_when_two_disks_roll_back(
       R"({at_s = 3.2, do = "curtail", target = "turbine:0", percent = 40},

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "lab/scenario/expectations.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -15,14 +15,14 @@ namespace {
 constexpr std::uint64_t turbines = 20;
 
 // The file's own limits must hold.
-Report play_kept(std::string_view name, int horizon_cycles) {
+RunReport play_shipped(std::string_view name, int horizon_cycles) {
   Scenario scenario = load_scenario(fmt::format(TIDAL_SOURCE_DIR "/scenarios/{}.toml", name));
   scenario.array.turbines = turbines;
   scenario.array.hosts = 8;
   scenario.operators.count = 2;
   scenario.operators.setpoints_per_s = 10;
   scenario.timing.horizon_cycles = horizon_cycles;
-  Report report = play(scenario).report;
+  RunReport report = play(scenario).report;
   EXPECT_THAT(missed_expectations(scenario, report_json(report)), testing::IsEmpty()) << name;
   if (horizon_cycles == 0) {
     EXPECT_EQ(report.figures.deputy_commands, 0) << name;
@@ -38,7 +38,7 @@ INSTANTIATE_TEST_SUITE_P(RideThrough, AtHorizon, testing::Values(0, 3),
 // Four of each scenario's six outages last 70 ms or more.
 TEST_P(AtHorizon, OutagesOfUpTo400MsStopEveryTurbineAndNeedNobody) {
   for (const auto* name : {"all-hosts-paused", "plant-cut-off"}) {
-    const Report report = play_kept(name, GetParam());
+    const RunReport report = play_shipped(name, GetParam());
     EXPECT_GE(report.figures.released_stops, 4 * turbines) << name;
     EXPECT_GE(report.figures.resume_cycles_max, limits::cycles_to_release - 1) << name;
     EXPECT_TRUE(report.recovered()) << name;
@@ -46,16 +46,17 @@ TEST_P(AtHorizon, OutagesOfUpTo400MsStopEveryTurbineAndNeedNobody) {
 }
 
 TEST_P(AtHorizon, OutagesOfTwoSecondsLatchUntilAnOperatorRestarts) {
-  const Report all = play_kept("long-outages", GetParam());
+  const RunReport all = play_shipped("long-outages", GetParam());
   EXPECT_EQ(all.figures.latched_stops, 2 * turbines);
   EXPECT_TRUE(all.recovered());
 
-  const Report some = play_kept("two-hosts-killed", GetParam());
+  const RunReport some = play_shipped("two-hosts-killed", GetParam());
   EXPECT_GT(some.figures.latched_stops, 0);
   EXPECT_TRUE(some.recovered());
 }
 
-// After a short kill the unit forms anew before the stop is too old, and that must latch it too.
+// After a short kill the unit cold-starts before the stop is too old, and that must latch the stop
+// too.
 TEST_P(AtHorizon, TwoKilledHostsLatchTheStopHoweverSoonTheyAreBack) {
   for (const int for_ms : {10, 100, 500}) {
     const auto kill =
@@ -85,26 +86,26 @@ TEST_P(AtHorizon, StopsLatchOnceTheyHaveSpentTheBudget) {
         .duration_s = 30 * every_s + 1, .setpoints_per_s = 0, .horizon_cycles = GetParam()};
     return play(fmt::format(script, every_s), setting).report.figures;
   };
-  const Figures frequent = figures_with(1);
+  const RunFigures frequent = figures_with(1);
   EXPECT_NEAR(static_cast<double>(frequent.released_stops), 23, 1);
   EXPECT_EQ(frequent.latched_stops, 1);
 
-  const Figures rare = figures_with(3.6);
+  const RunFigures rare = figures_with(3.6);
   EXPECT_EQ(rare.released_stops, 30);
   EXPECT_EQ(rare.latched_stops, 0);
 }
 
 TEST_P(AtHorizon, OnePercentLossOnEveryLinkStopsNothing) {
-  EXPECT_EQ(play_kept("one-percent-loss", GetParam()).figures.safe_stops, 0);
+  EXPECT_EQ(play_shipped("one-percent-loss", GetParam()).figures.safe_stops, 0);
 }
 
 TEST_P(AtHorizon, StallsThatOutlastTheHorizonAreRiddenThrough) {
-  EXPECT_GT(play_kept("noisier-hosts", GetParam()).figures.released_stops, 0);
+  EXPECT_GT(play_shipped("noisier-hosts", GetParam()).figures.released_stops, 0);
 }
 
 TEST_P(AtHorizon, KilledLeadersAndHostsCostNoCycleAndAreSoonBack) {
   for (const auto* name : {"leaders-killed", "host-restart"}) {
-    const Figures figures = play_kept(name, GetParam()).figures;
+    const RunFigures figures = play_shipped(name, GetParam()).figures;
     EXPECT_EQ(figures.unserved, 0) << name;
     EXPECT_GT(figures.rejoins, 0) << name;
     EXPECT_LE(figures.rejoin_ms_p99, 57) << name;
@@ -113,8 +114,8 @@ TEST_P(AtHorizon, KilledLeadersAndHostsCostNoCycleAndAreSoonBack) {
 }
 
 TEST(Deputies, ServeEveryCycleThatAShortPauseCostsAUnitWithNoReplicaToSpare) {
-  EXPECT_GT(play_kept("no-replica-to-spare", 0).figures.unserved, 500);
-  EXPECT_EQ(play_kept("no-replica-to-spare", 3).figures.unserved, 0);
+  EXPECT_GT(play_shipped("no-replica-to-spare", 0).figures.unserved, 500);
+  EXPECT_EQ(play_shipped("no-replica-to-spare", 3).figures.unserved, 0);
 }
 
 // At 1% an array this small may lose no cycle even without them. At 5%, one sample in 8,000 reaches
@@ -125,14 +126,14 @@ TEST(Deputies, ServeNineTenthsOfTheCyclesThatHeavyLossCosts) {
         R"({at_s = 0, do = "degrade", target = ["host:all", "plant"], loss_percent = 5})",
         {.turbines = turbines, .hosts = 8, .duration_s = 20, .horizon_cycles = horizon_cycles});
     std::map<std::pair<TurbineId, Cycle>, std::set<ReplicaIndex>> missed_by;
-    const auto note_lost_sample = [&](const Frame& frame) {
+    const auto count_lost_sample = [&](const DecodedFrame& frame) {
       const auto* sample = std::get_if<Sample>(&frame.message);
       const NodeId to = frame.header.to;
       if (sample != nullptr) missed_by[{to.unit, sample->cycle}].insert(to.index);
     };
-    const auto run = simulate(scenario, {.on_loss = note_lost_sample});
+    const auto run = simulate(scenario, {.on_loss = count_lost_sample});
     EXPECT_TRUE(run.passed()) << summarize(run);
-    const Figures& figures = run.report.figures;
+    const RunFigures& figures = run.report.figures;
     const auto reached_nobody = std::ranges::count_if(missed_by, [&](const auto& each) {
       const Cycle cycle = each.first.second;
       return each.second.size() == replicas_per_unit && figures.first_cycle <= cycle &&
@@ -147,9 +148,9 @@ TEST(Deputies, ServeNineTenthsOfTheCyclesThatHeavyLossCosts) {
 }
 
 TEST(Deputies, ServeNineTenthsOfTheCyclesThatNoisyHostsCost) {
-  const std::uint64_t without = play_kept("noisy-hosts", 0).figures.unserved;
+  const std::uint64_t without = play_shipped("noisy-hosts", 0).figures.unserved;
   EXPECT_GT(without, 100);
-  EXPECT_LE(10 * play_kept("noisy-hosts", 3).figures.unserved, without);
+  EXPECT_LE(10 * play_shipped("noisy-hosts", 3).figures.unserved, without);
 }
 
 }  // namespace

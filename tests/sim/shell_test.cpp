@@ -11,9 +11,10 @@ namespace {
 using Payload = std::vector<std::byte>;
 
 // Asks for the same wake every time, and counts its turns.
-class Sleeper final : public Process {
+class Sleeper final : public SimulatedProcess {
  public:
-  Sleeper(Stage& stage, Wake wake) : Process(stage, {NodeId::replica(0, 0)}), asked(wake) {
+  Sleeper(Environment& env, Wake wake)
+      : SimulatedProcess(env, {NodeId::replica(0, 0)}), asked(wake) {
     set_wanted(true);
   }
 
@@ -30,19 +31,19 @@ class Sleeper final : public Process {
     return asked;
   }
   std::optional<Datagram> transmit(LocalTime /*now*/) override { return std::nullopt; }
-  void write_notes() override {}
+  void record_log_entries() override {}
   [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
   [[nodiscard]] const Traffic* traffic() const override { return nullptr; }
 };
 
 class Shell : public testing::Test {
  protected:
-  void pass(Duration span) { stage.agenda.run_until(stage.now() + span); }
+  void pass(Duration span) { env.queue.run_until(env.now() + span); }
 
   int turns_with_one_datagram(Wake wake) {
-    const Sleeper sleeper{stage, wake};
+    const Sleeper sleeper{env, wake};
     pass(10ms);
-    stage.network.send({NodeId::turbine(0)}, sleeper.instance(), stage.network.pack(Payload(8)));
+    env.network.send({NodeId::turbine(0)}, sleeper.instance(), env.network.pack(Payload(8)));
     pass(10ms);
     return sleeper.turns;
   }
@@ -50,12 +51,12 @@ class Shell : public testing::Test {
   Scenario scenario = scenario_with("");
   Schedule schedule = plan(array_config(scenario));
   Trace trace;
-  Stage stage{scenario, schedule, [](const Entry& /*unheeded*/) {}, trace, Random{1}};
+  Environment env{scenario, schedule, [](const Entry& /*unheeded*/) {}, trace, Random{1}};
 };
 
 TEST_F(Shell, ANodeThatKeepsAskingToWakeInThePastIsReported) {
-  const Sleeper sleeper{stage, {LocalTime{}}};
-  EXPECT_THROW(pass(1s), Spinning);
+  const Sleeper sleeper{env, {LocalTime{}}};
+  EXPECT_THROW(pass(1s), BusyLoopError);
 }
 
 TEST_F(Shell, ADatagramWakesANodeThatAskedForThat) {
@@ -73,7 +74,7 @@ TEST_F(Shell, RefusesToTraceATurbineThatTheRunLacks) {
 
 // The real shell sets its timer before its sends.
 TEST_F(Shell, AClockStepDuringATurnDoesNotMoveTheTimer) {
-  Sleeper sleeper{stage, {}};
+  Sleeper sleeper{env, {}};
   sleeper.asked.at = sleeper.local_now() + 10ms;
   while (sleeper.turns == 0) pass(1us);
   sleeper.step_clock(-1s);
@@ -81,48 +82,47 @@ TEST_F(Shell, AClockStepDuringATurnDoesNotMoveTheTimer) {
   EXPECT_EQ(sleeper.turns, 2);
 }
 
-using AgendaOfArray = testing::TestWithParam<std::size_t>;
+using EventQueueOfArray = testing::TestWithParam<std::size_t>;
 
 // Delays of every size, many of them equal, so that items meet by way of each wheel.
-TEST_P(AgendaOfArray, RunsItemsByTimeAndThenInTheOrderOfAdding) {
-  Agenda agenda{GetParam()};
+TEST_P(EventQueueOfArray, RunsItemsByTimeAndThenInTheOrderOfAdding) {
+  EventQueue queue{GetParam()};
   Random random{1};
   std::vector<std::pair<TrueTime, std::size_t>> added;
   std::vector<std::pair<TrueTime, std::size_t>> ran;
   const std::function<void()> add = [&] {
     const Duration grain{std::int64_t{1} << random.below(27)};
-    const TrueTime due =
-        rounded_up(agenda.now(), grain) + grain * static_cast<int>(random.below(3));
-    agenda.after(due - agenda.now(), [&, number = added.size()] {
-      ran.emplace_back(agenda.now(), number);
+    const TrueTime due = rounded_up(queue.now(), grain) + grain * static_cast<int>(random.below(3));
+    queue.after(due - queue.now(), [&, number = added.size()] {
+      ran.emplace_back(queue.now(), number);
       if (added.size() < 20'000) add();
     });
     added.emplace_back(due, added.size());
   };
   for (int round = 0; round < 500; ++round) {
     add();
-    const TrueTime limit = agenda.now() + draw_between(random, 0us, 300us);
-    agenda.run_until(limit);
-    ASSERT_EQ(agenda.now(), limit);
+    const TrueTime limit = queue.now() + draw_between(random, 0us, 300us);
+    queue.run_until(limit);
+    ASSERT_EQ(queue.now(), limit);
     ASSERT_EQ(std::ranges::count_if(added, [&](auto item) { return item.first <= limit; }),
               std::ssize(ran));
   }
-  agenda.run_until(TrueTime{10s});
+  queue.run_until(TrueTime{10s});
   std::ranges::sort(added);
   EXPECT_EQ(ran, added);
 }
 
-INSTANTIATE_TEST_SUITE_P(Shell, AgendaOfArray, testing::Values(1, 400, 4000));
+INSTANTIATE_TEST_SUITE_P(Shell, EventQueueOfArray, testing::Values(1, 400, 4000));
 
 TEST_F(Shell, APowerCutMayLoseTearOrKeepAnUnsyncedWriteButKeepsASyncedOne) {
   constexpr std::size_t bytes = 1024;
   std::map<std::string, int> found;
   for (int cut = 0; cut < 50; ++cut) {
-    Disk disk{stage, bytes};
+    SimulatedDisk disk{env, bytes};
     disk.write(0, Payload(bytes, std::byte{1}));
     disk.sync();
     disk.write(0, Payload(bytes, std::byte{2}));
-    disk.suffer(DiskFate::unsynced_lost);
+    disk.apply(DiskFate::unsynced_lost);
 
     Payload read(bytes);
     disk.read(0, read);

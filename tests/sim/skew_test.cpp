@@ -18,8 +18,8 @@ TEST(Skew, NoUnitLeavesTheArrayWhileEveryLeaderIsDead) {
   EXPECT_LT(play(scenario).report.figures.skew_array_us_p999, 500);
 }
 
-// As many of the replicas that `unit` reads as can die without any unit losing two. Each has a host
-// to itself. Seat 1 is left with no distant peer at all.
+// Kills as many of `unit`'s distant peers as can die without any unit losing two replicas. Each has
+// a host to itself. Replica 1 is left with no distant peer at all.
 std::string deaths_around(TurbineId unit, const Schedule& schedule) {
   std::map<TurbineId, ReplicaIndex> dead{{unit, 0}};
   for (const ReplicaIndex survivor : {ReplicaIndex{1}, ReplicaIndex{2}}) {
@@ -62,19 +62,20 @@ TEST(Skew, AReadingThatIsKeptForLongOnAJitteryNetworkDoesNotSwingTheClock) {
   EXPECT_LT(play(scenario).report.figures.skew_unit_us_p999, 350);
 }
 
-// Of every clock, at every probe from `after` past the end of the last fault that ends.
-std::int64_t unsure_probes(const Run& run, Duration after) {
+// Counts the unsynchronized probes of all clocks, from `after` past the end of the last fault that
+// ends.
+std::int64_t unsynchronized_probes(const Run& run, Duration after) {
   TrueTime end;
   for (const UnitEvidence& unit : run.evidence.units) {
     for (const Fault& fault : unit.faults) end = std::max(end, fault.until.value_or(end));
   }
-  return count(run, &UnitEvidence::probes, [&](const Noted<ClockProbe>& probe) {
+  return count(run, &UnitEvidence::probes, [&](const Recorded<ClockProbe>& probe) {
     return probe.at >= end + after && probe.state != ClockState::synchronized;
   });
 }
 
 // Clocks are probed every 50 ms, so the last five lengths end at each distance from a probe.
-TEST(Outage, EveryClockIsSureWithinThreeCyclesOfItsEnd) {
+TEST(Outage, EveryClockIsSynchronizedWithinThreeCyclesOfItsEnd) {
   const Setting setting{.turbines = 10, .hosts = 5, .duration_s = 1.2, .setpoints_per_s = 0};
   for (const auto* outage :
        {R"(do = "pause", target = "host:all")", R"(do = "cut", target = "plant")"}) {
@@ -82,13 +83,13 @@ TEST(Outage, EveryClockIsSureWithinThreeCyclesOfItsEnd) {
       for (const int length_ms : {25, 150, 410, 420, 430, 440, 450}) {
         const auto events =
             fmt::format("{{at_s = 0.6, {}, for_ms = {}}}, {}", outage, length_ms, death);
-        EXPECT_EQ(unsure_probes(play(events, setting), 30ms), 0) << events;
+        EXPECT_EQ(unsynchronized_probes(play(events, setting), 30ms), 0) << events;
       }
     }
   }
 }
 
-TEST(Outage, AReplicaStaysSureWhileItsOnlyLivingPeerIsPausedForSixCycles) {
+TEST(Outage, AReplicaStaysSynchronizedWhileItsOnlyLivingPeerIsPausedForSixCycles) {
   const sim::Run run = play(R"({at_s = 0.1, do = "kill", target = "host:0"},
       {at_s = 0.5, do = "pause", target = "host:1", for_ms = 60, every_s = 0.2013, times = 10})",
                             {.turbines = 10, .setpoints_per_s = 0});

@@ -1,4 +1,5 @@
-// A fault that does nothing would make every other test pass. Each verb must leave its mark.
+// A fault that did nothing would make every other test pass, so these check that each verb has an
+// effect.
 #include "sim/play.hpp"
 
 namespace tidal::lab::sim {
@@ -14,10 +15,10 @@ Traffic last_traffic(const sim::Run& run, ReplicaIndex index) {
 
 std::int64_t decisions(const sim::Run& run, ReplicaIndex index) {
   return count(run, &UnitEvidence::decisions,
-               [&](const auto& note) { return note.index == index; });
+               [&](const auto& record) { return record.index == index; });
 }
 
-// The setpoints that a unit forms from after all three replicas were killed at 2.5 s.
+// The revision that a unit cold-starts from after all three replicas were killed at 2.5 s.
 Revision revision_found(std::string_view disk) {
   const auto run =
       play(fmt::format(R"({{at_s = 2.5, do = "kill", target = "unit:0", for_ms = 100, disk = "{}"}},
@@ -30,7 +31,7 @@ Revision revision_found(std::string_view disk) {
   return cold_starts.back().from.revision;
 }
 
-TEST(Verbs, AKilledReplicaStartsAgainAsANewcomer) {
+TEST(Verbs, AKilledReplicaStartsAgainAsAJoiner) {
   const auto run = play(R"({at_s = 1, do = "kill", target = "follower:0", for_ms = 500})");
   EXPECT_EQ(count(run, EventKind::started), 1);
   EXPECT_EQ(count(run, EventKind::admitted), 1);
@@ -44,7 +45,8 @@ TEST(Verbs, ADiskIsFoundAsTheKillSaysAndOnlyAnEngineerAcceptsALoss) {
 }
 
 TEST(Verbs, APausedReplicaKeepsItsMemoryButItsSocketOverflows) {
-  // A calm unit sends fewer frames, so the measure is a replica that is as silent, but reads.
+  // A unit in steady state sends fewer frames, so the baseline is a replica that is just as silent
+  // but reads its socket.
   const auto muted =
       play(R"({at_s = 0.5, do = "cut", target = "host:2", one_way = true, for_ms = 2000})");
   const auto run = play(R"({at_s = 0.5, do = "pause", target = "host:2", for_ms = 2000})");
@@ -58,8 +60,8 @@ TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
   const auto run =
       play(R"({at_s = 1, do = "cut", target = "leader:0", from = "turbine:0", one_way = true})");
   EXPECT_GE(count(run, EventKind::leading), 1);
-  const Noted<Fault>& cut = run.evidence.units.at(0).faults.at(0);
-  const auto by_way_of_a_follower = [&](const Noted<Judged>& command) {
+  const Recorded<Fault>& cut = run.evidence.units.at(0).faults.at(0);
+  const auto by_way_of_a_follower = [&](const Recorded<Judged>& command) {
     return command.at > cut.at && command.replica == cut.index &&
            command.verdict == Verdict::accepted;
   };
@@ -149,13 +151,13 @@ TEST(Verbs, ACurtailmentOutlivesABlackout) {
 TEST(Verbs, OperatorsTurnToAnotherGatewayWhenTheirsDies) {
   const auto run = play(R"({at_s = 1, do = "kill", target = "gateway:0"})",
                         {.turbines = 8, .setpoints_per_s = 300});
-  const auto failed = [&](const Noted<Requested>& request) {
+  const auto failed = [&](const Recorded<Requested>& request) {
     return request.outcome != RequestOutcome::saved &&
            request.sent < *run.report.run.judged_until - 100ms;
   };
   // A client with a key also repeats itself unprovoked, so the kill must have come in between.
   const TrueTime killed = run.evidence.gateways.at(0).faults.at(0).at;
-  const auto retried = [&](const Noted<Requested>& request) {
+  const auto retried = [&](const Recorded<Requested>& request) {
     return request.retried && request.sent < killed && killed < request.at;
   };
   EXPECT_EQ(count(run, &UnitEvidence::requests, failed), 0);

@@ -25,21 +25,21 @@ class ALeaderToldThatTheOthersHaveRestarted : public testing::Test {
 
   void hear_from_both(const Message& message) {
     for (const ReplicaIndex from : {next_seat(1), next_seat(2)}) {
-      unit.make(Forge{.from = {Rig::unit, from}, .to = leader, .message = message});
+      unit.perform(Forge{.from = {Rig::unit, from}, .to = leader, .message = message});
     }
   }
 
   // A leader that has lately missed a vote stays up after its proposal, and so hears what follows.
   void lose_a_vote() {
-    unit.make(Mute{next_seat(1)});
+    unit.perform(Mute{next_seat(1)});
     unit.run(10ms);
-    unit.make(Mute{next_seat(1)});
+    unit.perform(Mute{next_seat(1)});
   }
 
   // Their votes are lost from now on.
   void hear_that_both_restarted() {
-    unit.make(Mute{next_seat(1)});
-    unit.make(Mute{next_seat(2)});
+    unit.perform(Mute{next_seat(1)});
+    unit.perform(Mute{next_seat(2)});
     hear_from_both(Heartbeat{.joining = true, .laws = fingerprints_of(Rig::shipped_laws())});
   }
 
@@ -60,9 +60,9 @@ TEST_F(ALeaderToldThatTheOthersHaveRestarted, DoesNotClaimWhileItLeads) {
 
 // With the proposal that hands the lead back home, it stops leading before it has heard a vote.
 TEST_F(ALeaderToldThatTheOthersHaveRestarted, CommandsNothingFromAFoundingState) {
-  unit.make(Mute{leader});
+  unit.perform(Mute{leader});
   unit.run(100ms);
-  unit.make(Mute{std::exchange(leader, 1)});
+  unit.perform(Mute{std::exchange(leader, 1)});
   const Insider before_handover = unit;
   Cycle handover;
   while (const auto proposal = await<Proposal>(15ms)) handover = cycle_of(*proposal);
@@ -91,9 +91,9 @@ TEST_F(ALeaderToldThatTheOthersHaveRestarted, OffersNoCycleInWhichItsFollowersMa
 
   const Epoch epoch = epoch_floor(proposed) + 9;
   const Epoch theirs = owner_of(epoch) == leader ? epoch + 1 : epoch;
-  unit.make(Forge{.from = {Rig::unit, owner_of(theirs)},
-                  .to = leader,
-                  .message = Prepare{theirs, proposed, true, {}, true}});
+  unit.perform(Forge{.from = {Rig::unit, owner_of(theirs)},
+                     .to = leader,
+                     .message = Prepare{theirs, proposed, true, {}, true}});
   EXPECT_EQ(await<ColdStartPromise>(5ms).value().latest, proposed + limits::start_lead_cycles);
 }
 

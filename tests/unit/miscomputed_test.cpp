@@ -23,9 +23,9 @@ TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
   wrong.actuation.pitch_mdeg ^= 1024;
   proposal->hash = hash_of(wrong);
 
-  unit.make(Mute{leader.index});
+  unit.perform(Mute{leader.index});
   for (const ReplicaIndex follower : {ReplicaIndex{1}, ReplicaIndex{2}}) {
-    unit.make(Forge{.from = leader, .to = follower, .mends_proof = false, .message = *proposal});
+    unit.perform(Forge{.from = leader, .to = follower, .fixes_proof = false, .message = *proposal});
   }
   std::optional<Prepare> prepare;
   for (const LocalTime end = unit.now() + 15ms; !prepare && unit.now() < end;) {
@@ -34,7 +34,7 @@ TEST(AStepThatTheLeaderMiscomputed, DoesNotComeBackByWayOfItsPromise) {
     });
   }
   const Epoch epoch = prepare.value().epoch;
-  unit.make(Forge{
+  unit.perform(Forge{
       .from = leader, .to = owner_of(epoch), .message = Promise{epoch, proposal->epoch, wrong}});
   const Duration deadline = unit.now() + 3ms - cycle_began;
   unit.run(10ms);  // the rig reads the turbine's verdicts only as the next cycle opens

@@ -22,8 +22,8 @@ class AnOverride : public testing::Test {
     play({Forge{.from = Insider::gateway_id, .message = ForceColdStart{seen}}, Mute{1}}, 0ms);
   }
 
-  void play(std::initializer_list<Move> moves, Duration then) {
-    for (const Move& move : moves) unit.make(move);
+  void play(std::initializer_list<Action> actions, Duration then) {
+    for (const Action& action : actions) unit.perform(action);
     unit.run(then, [this](const Rig::Frame& /*frame*/, const Message& message) {
       const auto* proposal = std::get_if<Proposal>(&message);
       if (proposal != nullptr && is_initial(proposal->base)) {

@@ -165,7 +165,7 @@ class BusyUnit {
  public:
   void send(const Request& request) {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      unit.make(Forge{.from = Insider::gateway_id, .to = index, .message = request});
+      unit.perform(Forge{.from = Insider::gateway_id, .to = index, .message = request});
     }
   }
 
@@ -239,9 +239,10 @@ TEST(ABusyUnit, AppliesNoRepeatThroughPausesTakeoversAndColdStarts) {
     for (int fault = 0; fault < 40; ++fault) {
       const auto index = static_cast<ReplicaIndex>(random.below(replicas_per_unit));
       if (random.chance(0.05)) {
-        for (ReplicaIndex each = 0; each < replicas_per_unit; ++each) busy.unit.make(Restart{each});
+        for (ReplicaIndex each = 0; each < replicas_per_unit; ++each)
+          busy.unit.perform(Restart{each});
       } else if (random.chance(0.1)) {
-        busy.unit.make(Restart{index});
+        busy.unit.perform(Restart{index});
       } else {
         busy.unit.stall(index, 1ms * random.below(120));
       }

@@ -160,8 +160,8 @@ TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
     };
     unit.run(5ms);
     for (int cycle = 0; cycle < 12; ++cycle) {
-      if (cycle == 6) unit.make(Mute{turbine_node_index});
-      if (cycle == 6 + gap) unit.make(Mute{turbine_node_index});
+      if (cycle == 6) unit.perform(Mute{turbine_node_index});
+      if (cycle == 6 + gap) unit.perform(Mute{turbine_node_index});
       const Cycle now = unit.rig().last_obeyed().cycle;
       for (std::size_t nth = 0; nth < limits::requests_per_cycle; ++nth) {
         const Request request{.id = RequestId{++sent},
@@ -170,7 +170,7 @@ TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
                               .seen = Revision{1},
                               .key = KeyCheck{}};
         for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-          unit.make(Forge{.from = Insider::gateway_id, .to = index, .message = request});
+          unit.perform(Forge{.from = Insider::gateway_id, .to = index, .message = request});
         }
       }
       unit.run(10ms, measure);

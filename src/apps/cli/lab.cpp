@@ -2,6 +2,7 @@
 // sweep.
 #include <fmt/core.h>
 #include <unistd.h>
+
 #include <algorithm>
 #include <csignal>
 #include <fstream>
@@ -13,16 +14,12 @@
 
 #include "apps/cli/commands.hpp"
 #include "lab/check/check.hpp"
-#include "lab/check/export.hpp"
 #include "lab/drill/drill.hpp"
-#include "lab/drill/resize.hpp"
-#include "lab/picture/page.hpp"
-#include "lab/scenario/expectations.hpp"
-#include "lab/scenario/scenario_file.hpp"
+#include "lab/report/report_files.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/sim/campaign.hpp"
-#include "lab/sim/drawn_scenario.hpp"
+#include "lab/sim/generator.hpp"
 #include "lab/sim/simulation.hpp"
-#include "lab/sim/sweep.hpp"
 #include "os/termination.hpp"
 #include "os/true_clock.hpp"
 
@@ -64,7 +61,7 @@ void add_verdict_flags(CLI::App& command, bool& json, const std::string& example
 
 // Writes report.html, prints the verdict, and exits with 1 unless the run passed. `failures` are
 // those that break no promise, such as a missed limit of the scenario.
-void give_verdict(const std::filesystem::path& run, const lab::Report& report,
+void give_verdict(const std::filesystem::path& run, const lab::RunReport& report,
                   const std::vector<std::string>& failures, bool json) {
   lab::write_page(run, report, shown_progress());
   clear_progress();
@@ -209,12 +206,12 @@ void drill_and_check(const DrillFlags& flags) {
     return !os::termination_requested();
   };
   os::catch_termination();
-  run_drill(
-      scenario,
-      {.out = flags.out, .tell = std::bind_front(&DrillFlags::print, flags), .carry_on = carry_on});
+  run_drill(scenario, {.out = flags.out,
+                       .log = std::bind_front(&DrillFlags::print, flags),
+                       .keep_going = carry_on});
   os::stop_catching_termination();
 
-  const lab::Report report = lab::check_folder(flags.out, progress);
+  const lab::RunReport report = lab::check_folder(flags.out, progress);
   give_verdict(flags.out, report, missed_expectations(scenario, report_json(report)), flags.json);
 }
 
@@ -295,7 +292,7 @@ nlohmann::json campaign_json(const sim::CampaignTotals& totals) {
                      {"unserved_per_million", totals.unserved_per_million()},
                      {"latched_stops", totals.latched_stops},
                      {"commit", this_commit()}};
-  for (int number = 1; const lab::Tally& tally : totals.promises) {
+  for (int number = 1; const lab::CheckCount& tally : totals.promises) {
     out["promises"][fmt::format("P{}", number++)] = {
         {"checked", tally.checked}, {"broken", tally.broken}, {"verdict", verdict_on(tally)}};
   }
@@ -316,9 +313,9 @@ bool run_seeds(const CampaignFlags& flags, SeedRange seeds) {
   const auto on_failure = [&](const sim::Run& run) {
     const std::uint64_t seed = run.report.run.seed;
     clear_progress();
-    fmt::print(log, "FAILED: {}  # {}\n", sim::replay_command(seed), first_complaint(run));
+    fmt::print(log, "FAILED: {}  # {}\n", sim::replay_command(seed), first_failure(run));
     std::ignore = std::fflush(log);
-    failures.push_back({{"seed", seed}, {"what", first_complaint(run)}});
+    failures.push_back({{"seed", seed}, {"what", first_failure(run)}});
     keep_scenarios(flags, seed);
   };
   const auto totals = sim::run_campaign(seeds.first, seeds.count, flags.jobs, on_failure,
@@ -362,7 +359,7 @@ void sweep_both_faults(std::uint64_t seed, int horizon_cycles, bool json) {
   const auto sweep = [&](const char* key, const char* title, const lab::Verb& fault) {
     const auto strikes = sim::sweep_leader_fault(fault, seed, horizon_cycles);
     text += fmt::format("{}: {}", title, summarize(strikes));
-    for (const sim::Strike& strike : strikes) {
+    for (const sim::SweepPoint& strike : strikes) {
       costs[key].push_back({{"phase_us", strike.phase / 1us},
                             {"missed", strike.missed},
                             {"passed", strike.kept_promises}});

@@ -10,7 +10,7 @@
 #include "config/config.hpp"
 #include "gateway/json/laws.hpp"
 #include "gateway/json/problem.hpp"
-#include "lab/law/trial_pages.hpp"
+#include "lab/sim/law_trial.hpp"
 #include "os/law_guard.hpp"
 #include "os/supervisor/launch.hpp"
 #include "record/run_info.hpp"

@@ -2,11 +2,10 @@
 
 #include <algorithm>
 
-#include "lab/check/ending.hpp"
 #include "lab/check/measures.hpp"
 #include "lab/check/promises.hpp"
 #include "lab/check/replay.hpp"
-#include "lab/check/site.hpp"
+#include "lab/check/service.hpp"
 #include "lab/check/window.hpp"
 
 namespace tidal::lab {
@@ -15,27 +14,28 @@ namespace {
 struct UnitVerdict {
   Findings findings;
   Measures measures;
-  Ending ending;
+  FinalState ending;
   std::uint64_t unreplayed = 0;
 };
 
 void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   const UnitEvidence& evidence = run.evidence;
-  if (boost::icl::is_empty(run.window)) findings.lack("no whole cycle lies in the window");
+  if (boost::icl::is_empty(run.window))
+    findings.add_missing_evidence("no complete cycle lies in the window");
   if (!run.begins_late && std::ranges::none_of(evidence.commands, is_accepted_control)) {
-    findings.lack("it was never commanded");
+    findings.add_missing_evidence("it was never commanded");
   }
-  if (evidence.samples.empty()) findings.lack("no samples");
+  if (evidence.samples.empty()) findings.add_missing_evidence("no samples");
   for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
-    if (std::ranges::count(evidence.probes, index, &Noted<ClockProbe>::index) == 0) {
-      findings.lack(fmt::format("no clock probes from seat {}", index));
+    if (std::ranges::count(evidence.probes, index, &Recorded<ClockProbe>::index) == 0) {
+      findings.add_missing_evidence(fmt::format("no clock probes from node {}", index));
     }
   }
-  const bool was_asked = std::ranges::any_of(evidence.enrolments, [&](const auto& enrolled) {
-    return enrolled.at + recovery_allowance < run.info.judged_until;  // so its client had an answer
+  const bool was_asked = std::ranges::any_of(evidence.revisions, [&](const auto& assigned) {
+    return assigned.at + recovery_allowance < run.info.judged_until;  // so its client had an answer
   });
   if (was_asked && evidence.requests.empty() && run.info.is_experiment()) {
-    findings.lack("its setpoints changed, but no client's record says so");
+    findings.add_missing_evidence("its setpoints changed, but no client's record says so");
   }
 }
 
@@ -45,79 +45,80 @@ UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Re
   Findings& findings = verdict.findings;
   look_for_missing_evidence(run, findings);
 
-  const Wholeness wholeness{run.evidence};
-  const History history{run.evidence};
-  const std::vector<Book> books = rebuild_books(run.evidence, history);
-  const Replay replayed = replay(run, books, laws, findings);
+  const Reintegration reintegration{run.evidence};
+  const DecisionHistory history{run.evidence};
+  const std::vector<GenerationLog> generations = rebuild_generations(run.evidence, history);
+  const Replay replayed = replay(run, generations, laws, findings);
   const CycleSet& served = replayed.served;
   verdict.unreplayed = replayed.unreplayed;
-  const std::vector<Outage> outages = find_outages(run, wholeness, served);
+  const std::vector<Outage> outages = find_outages(run, reintegration, served);
   const Votes votes{run};
-  const std::vector<Stop> stops = follow_stops(run, books, replayed, votes, outages);
+  const std::vector<StopEpisode> stops = follow_stops(run, generations, replayed, votes, outages);
   const Service service = measure_service(run, replayed, stops, outages);
 
-  check_fence(run, books, stops, findings);
+  check_fence(run, generations, stops, findings);
   check_agreement(run, history, findings);
-  check_setpoints(run, books, findings);
-  check_secured(run, books, wholeness, outages, findings);
+  check_setpoints(run, generations, findings);
+  check_durable_version(run, generations, reintegration, outages, findings);
   check_silence(run, outages, findings);
   check_safe_stops(run, outages, votes, stops, findings);
-  check_admission(run, history, wholeness, findings);
-  check_moves(run, wholeness, findings);
+  check_admission(run, history, reintegration, findings);
+  check_moves(run, reintegration, findings);
   if (can_judge_gaps(run.info)) {
     check_continuity(service, findings);
-    check_recovery(run, history, wholeness, findings);
+    check_recovery(run, history, reintegration, findings);
     check_rejoin_cost(run, outages, service, rejoins, findings);
   }
 
   verdict.measures.add_service(run, service);
   verdict.measures.add_stops(run, stops);
   verdict.measures.add_returns(run, outages);
-  verdict.measures.add_moves(run, wholeness);
+  verdict.measures.add_moves(run, reintegration);
   verdict.measures.add_requests(run, stops);
   if (run.info.has_one_clock()) {
     verdict.measures.add_skew(run);
     verdict.measures.add_traffic(run.info, run.evidence);
   }
 
-  verdict.ending = judge_ending(run, served, service, wholeness);
+  verdict.ending = judge_final_state(run, served, service, reintegration);
   return verdict;
 }
 
 // All that the rules for one unit need to know of the others.
-struct Survey {
+struct ArrayFacts {
   CycleWindows windows;
   std::vector<Rejoin> rejoins;
 };
 
-Survey survey(const RunInfo& whole_run, const Archive& archive, TurbineId turbines) {
-  std::vector<CycleRun> own_windows;
+ArrayFacts gather_array_facts(const RunInfo& full_run, const EvidenceReader& reader,
+                              TurbineId turbines) {
+  std::vector<CycleRange> own_windows;
   std::vector<Rejoin> rejoins;
   const auto look = [&](TurbineId turbine, const UnitEvidence& evidence) {
-    const std::optional<RunInfo> shorter = shorter_run(whole_run, turbine, evidence);
-    const RunInfo& info = shorter ? *shorter : whole_run;
-    const Timeline timeline{evidence.samples, info.timing.cycle};
+    const std::optional<RunInfo> shorter = shorter_run(full_run, turbine, evidence);
+    const RunInfo& info = shorter ? *shorter : full_run;
+    const CycleTimeline timeline{evidence.samples, info.timing.cycle};
     const UnitRun run{
         info, evidence, timeline,
         info.has_one_clock() ? own_window(info, timeline) : site_window(evidence, info.timing)};
-    return std::pair{run.window, find_rejoins(run, Wholeness{evidence})};
+    return std::pair{run.window, find_rejoins(run, Reintegration{evidence})};
   };
-  archive.read(turbines, look, [&](TurbineId /*turbine*/, const auto& seen) {
+  reader.read(turbines, look, [&](TurbineId /*turbine*/, const auto& seen) {
     own_windows.push_back(seen.first);
     std::ranges::copy(seen.second, std::back_inserter(rejoins));
   });
-  return {cycle_windows(whole_run, std::move(own_windows)), std::move(rejoins)};
+  return {cycle_windows(full_run, std::move(own_windows)), std::move(rejoins)};
 }
 
-void add_ending(Report& report, TurbineId turbine, const Ending& ending) {
+void add_final_state(RunReport& report, TurbineId turbine, const FinalState& ending) {
   if (ending.stopped) report.stopped_turbines.push_back(turbine);
   if (!ending.commanded) report.uncommanded_turbines.push_back(turbine);
-  if (!ending.whole) report.unwhole_turbines.push_back(turbine);
+  if (!ending.fully_redundant) report.degraded_turbines.push_back(turbine);
   if (ending.stalled) report.stalled_turbines.push_back(turbine);
 }
 
-Report open_report(const RunInfo& run, const Evidence& evidence) {
-  Report report{.run = run, .missing_evidence = evidence.losses.damage};
+RunReport open_report(const RunInfo& run, const Evidence& evidence) {
+  RunReport report{.run = run, .missing_evidence = evidence.losses.damage};
   if (run.records_dropped > 0) {
     report.missing_evidence.push_back(fmt::format("{} records were dropped", run.records_dropped));
   }
@@ -141,34 +142,35 @@ Report open_report(const RunInfo& run, const Evidence& evidence) {
          "skew, and the parts of P5 and P7 that compare two nodes' times: machines share no clock");
     skip({p1, p2, p6},
          "the history while a node was down, and the replay from any record that a power cut took "
-         "until its unit next formed");
+         "until its unit's next cold start");
   }
   if (evidence.losses.complete_from) {
     skip({all_promises.begin(), all_promises.end()},
-         fmt::format("the run's start, and the replay until each unit next formed: a cap dropped "
-                     "the oldest {} files",
-                     evidence.losses.files_capped));
+         fmt::format(
+             "the run's start, and the replay until each unit's next cold start: a cap dropped "
+             "the oldest {} files",
+             evidence.losses.files_capped));
   }
   return report;
 }
 
 }  // namespace
 
-Report check(const RunInfo& run, const Archive& archive, Laws laws) {
-  const Evidence& evidence = archive.outline();
+RunReport check(const RunInfo& run, const EvidenceReader& reader, Laws laws) {
+  const Evidence& evidence = reader.outline();
   if (Timetable{run.timing}.if_possible(evidence.last_cycle) != evidence.last_cycle) {
     throw InputError(
         fmt::format("a record has the impossible cycle {}", evidence.last_cycle.value));
   }
   const auto turbines =
       static_cast<TurbineId>(std::min<std::size_t>(run.turbines(), evidence.units.size()));
-  Report report = open_report(close_window(run, archive, turbines), evidence);
+  RunReport report = open_report(close_window(run, reader, turbines), evidence);
   const RunInfo& info = report.run;
   if (turbines == 0) return report;
 
-  const Survey array = survey(info, archive, turbines);
+  const ArrayFacts array = gather_array_facts(info, reader, turbines);
   const auto judge = [&](TurbineId id, const UnitEvidence& unit) {
-    const Timeline timeline{unit.samples, info.timing.cycle};
+    const CycleTimeline timeline{unit.samples, info.timing.cycle};
     const bool begins_late = evidence.losses.complete_from.has_value();
     const std::optional<RunInfo> shorter = shorter_run(info, id, unit);
     UnitRun unit_run{shorter ? *shorter : info, unit, timeline, array.windows.by_unit[id],
@@ -178,10 +180,10 @@ Report check(const RunInfo& run, const Archive& archive, Laws laws) {
   };
   Measures measures;
   std::uint64_t unreplayed = 0;
-  archive.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
+  reader.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
     verdict.findings.add_to(report);
     measures.merge(verdict.measures);
-    if (!info.retired_turbines.contains(id)) add_ending(report, id, verdict.ending);
+    if (!info.retired_turbines.contains(id)) add_final_state(report, id, verdict.ending);
     unreplayed += verdict.unreplayed;
   });
   if (unreplayed > 0) {
@@ -194,9 +196,9 @@ Report check(const RunInfo& run, const Archive& archive, Laws laws) {
   for (const UnitEvidence& gateway : evidence.gateways) {
     if (info.has_one_clock()) measures.add_traffic(info, gateway);
   }
-  if (info.kind == RunKind::service) {  // elsewhere each is timed from the end of its fault
-    for (const auto& [started, whole] : array.rejoins) {
-      measures.add_rejoin(whole.value_or(*info.judged_until) - started);
+  if (info.kind == RunKind::service) {  // experiments time each from the end of its fault
+    for (const auto& [started, reintegrated] : array.rejoins) {
+      measures.add_rejoin(reintegrated.value_or(*info.judged_until) - started);
     }
   }
   report.figures = measures.figures(info);
@@ -205,13 +207,14 @@ Report check(const RunInfo& run, const Archive& archive, Laws laws) {
   return report;
 }
 
-Report check_folder(const std::filesystem::path& run, const Progress& progress) {
+RunReport check_folder(const std::filesystem::path& run, const Progress& progress) {
   const RunInfo info = read_run_info(run);
   if (find_law(os::installed_laws(), info.law) == nullptr) {
     throw InputError(run.string() + " ran under the control law " + info.law +
                      ", which this build cannot replay; check it with the `tidal` of that law");
   }
-  Report report = check(info, Archive{run, info.turbines(), usual_bundle_bytes, progress});
+  RunReport report =
+      check(info, EvidenceReader{run, info.turbines(), usual_bundle_bytes, progress});
   write_report(run, report);
   return report;
 }

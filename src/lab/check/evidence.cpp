@@ -2,28 +2,32 @@
 
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <tuple>
 
+#include "record/file_format.hpp"
+#include "record/record_writer.hpp"
 #include "record/run_info.hpp"
 
 namespace tidal::lab {
 namespace {
 
 auto lists_of(UnitEvidence& unit) {
-  return std::tie(unit.steps, unit.enrolments, unit.cold_starts, unit.decisions, unit.events,
+  return std::tie(unit.steps, unit.revisions, unit.cold_starts, unit.decisions, unit.events,
                   unit.configurations, unit.law_faults, unit.samples, unit.commands, unit.latches,
                   unit.probes, unit.traffic, unit.requests, unit.faults, unit.held_saves,
                   unit.held_commands);
 }
 
 bool is_possible(const Entry& entry) {
-  const bool replica_note = entry.record.index() < std::variant_size_v<ReplicaLogEntry>;
+  const bool is_from_replica = entry.record.index() < std::variant_size_v<ReplicaLogEntry>;
   return entry.node.unit < limits::turbines &&
-         (replica_note ? entry.node.is_replica() : entry.node.index <= gateway_node_index);
+         (is_from_replica ? entry.node.is_replica() : entry.node.index <= gateway_node_index);
 }
 
-// The furthest times and cycles that a value names. The rules add and subtract these unguarded.
-struct Reach {
+// Checks that a value's times are in range and finds its highest cycle, because the rules add and
+// subtract these without overflow checks.
+struct RangeCheck {
   bool is_possible = true;
   Cycle last_cycle;
 
@@ -46,21 +50,32 @@ struct Reach {
   }
 };
 
+namespace fs = std::filesystem;
+
+constexpr std::size_t most_bundles = 512;          // each is an open file during the partition
+constexpr std::size_t most_bundles_in_memory = 8;  // a smaller run is not partitioned
+
+fs::path make_scratch_folder(const fs::path& run) {
+  std::string name = run / "sorting-XXXXXX";
+  if (::mkdtemp(name.data()) == nullptr) throw unwritable(run);
+  return name;
+}
+
 }  // namespace
 
 UnitEvidence& Evidence::admit(const Entry& entry) {
   if (!is_possible(entry)) {
     throw InputError(
-        fmt::format("seat {} of unit {} cannot have made one of the records under its name",
+        fmt::format("node {} of unit {} cannot have made one of the records under its name",
                     entry.node.index, entry.node.unit));
   }
-  Reach reach{.last_cycle = last_cycle};
-  reach.take(entry.at);
-  std::visit([&](const auto& record) { reach.take(record); }, entry.record);
-  if (!reach.is_possible) {
+  RangeCheck range{.last_cycle = last_cycle};
+  range.take(entry.at);
+  std::visit([&](const auto& record) { range.take(record); }, entry.record);
+  if (!range.is_possible) {
     throw InputError(fmt::format("a record of unit {} has an impossible time", entry.node.unit));
   }
-  last_cycle = reach.last_cycle;
+  last_cycle = range.last_cycle;
 
   std::vector<UnitEvidence>& owners = entry.node.is_gateway() ? gateways : units;
   if (owners.size() <= entry.node.unit) owners.resize(entry.node.unit + std::size_t{1});
@@ -71,7 +86,7 @@ void Evidence::add(const Entry& entry) {
   UnitEvidence& unit = admit(entry);
   std::visit(
       [&]<typename T>(const T& record) {
-        std::get<Notes<T>&>(lists_of(unit))
+        std::get<RecordList<T>&>(lists_of(unit))
             .push_back({record, entry.at, unit.count++, entry.node.index, entry.host});
       },
       entry.record);
@@ -82,6 +97,63 @@ Evidence load_evidence(const std::filesystem::path& run, const Progress& progres
   evidence.losses = read_records(
       run, [&](const Entry& entry) { evidence.add(entry); }, progress);
   return evidence;
+}
+
+// Delegates to another constructor, so that the destructor deletes the bundles even if this one
+// throws.
+EvidenceReader::EvidenceReader(const fs::path& run, TurbineId turbines, std::uint64_t bundle_bytes,
+                               const Progress& progress)
+    : EvidenceReader() {
+  progress_ = progress.stage("reading the records");
+  const std::size_t bundles = std::min(bytes_on_record(run) / bundle_bytes, most_bundles);
+  if (bundles <= most_bundles_in_memory) {
+    loaded_ = load_evidence(run, progress_);
+    return;
+  }
+  turbines_per_bundle_ = (turbines + bundles - 1) / bundles;
+  bundles_ = make_scratch_folder(run);
+  partition(run, turbines);
+}
+
+EvidenceReader::~EvidenceReader() {
+  std::error_code left_behind;
+  if (!bundles_.empty()) fs::remove_all(bundles_, left_behind);
+}
+
+void EvidenceReader::partition(const fs::path& run, TurbineId turbines) {
+  std::deque<RecordWriter> writers;
+  for (std::size_t first = 0; first < turbines; first += turbines_per_bundle_) {
+    writers.emplace_back(bundles_ / std::to_string(first), "bundle");
+  }
+  const Lanes lanes{reading_threads(), turbines_per_bundle_};
+  struct alignas(128) PaddedEvidence : Evidence {
+  };  // so that no two threads write to one cache line
+  std::vector<PaddedEvidence> outlines(lanes.count);
+  loaded_.losses = read_records(
+      run,
+      [&](const Entry& entry) {
+        if (entry.node.is_gateway()) return loaded_.add(entry);
+        outlines[lanes.of(entry.node)].admit(entry);
+        if (entry.node.unit < turbines) {
+          writers[entry.node.unit / turbines_per_bundle_].append(entry);
+        }
+      },
+      progress_, lanes);
+  for (const Evidence& outline : outlines) {
+    loaded_.units.resize(std::max(loaded_.units.size(), outline.units.size()));
+    loaded_.last_cycle = std::max(loaded_.last_cycle, outline.last_cycle);
+  }
+  for (RecordWriter& writer : writers) {
+    writer.flush();
+    if (writer.lost().total() > 0) throw unwritable(bundles_);
+  }
+}
+
+Evidence EvidenceReader::load_bundle(std::size_t first_turbine) const {
+  Evidence bundle = load_evidence(bundles_ / std::to_string(first_turbine));
+  if (!bundle.losses.damage.empty()) throw InputError(bundle.losses.damage.front());
+  bundle.units.resize(loaded_.units.size());
+  return bundle;
 }
 
 }  // namespace tidal::lab

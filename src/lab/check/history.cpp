@@ -2,29 +2,78 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+#include <utility>
 
 namespace tidal::lab {
 namespace {
 
 template <typename T>
-auto by_hash(const Notes<T>& notes) {
+auto by_hash(const RecordList<T>& records) {
   boost::unordered_flat_map<Hash, const T*> index;
-  index.reserve(notes.size());
-  for (const T& note : notes) index.emplace(note.hash, &note);
+  index.reserve(records.size());
+  for (const T& record : records) index.emplace(record.hash, &record);
   return index;
+}
+
+// Finds the decided generation that `from` goes back to. A cold start that was never decided may
+// still have reached a disk, so a later cold start may build on it.
+Version decided_origin(Version from, const UnitEvidence& evidence,
+                       std::span<const GenerationLog> earlier) {
+  for (;;) {
+    const auto is_named = [&](const ColdStarted* cold_start) {
+      return cold_start != nullptr && cold_start->generation == from.generation;
+    };
+    if (std::ranges::any_of(earlier, is_named, &GenerationLog::cold_start)) return from;
+    const auto undecided =
+        std::ranges::find_if(evidence.cold_starts, [&](const ColdStarted& cold_start) {
+          return is_named(&cold_start) && cold_start.from.revision == from.revision &&
+                 cold_start.from.generation < from.generation;
+        });
+    if (undecided == evidence.cold_starts.end()) return from;
+    from = undecided->from;
+  }
+}
+
+GenerationLog open_generation(std::span<const HistoryStep> steps, const UnitEvidence& evidence,
+                              std::span<const GenerationLog> earlier) {
+  GenerationLog generation{.steps = steps};
+  if (generation.cold_start() == nullptr) return generation;
+  const Version from = decided_origin(generation.cold_start()->from, evidence, earlier);
+  generation.base = from.revision;
+  generation.origin_known = from.revision == Revision{};
+  for (const GenerationLog& source : earlier) {
+    if (source.cold_start() == nullptr || source.cold_start()->generation != from.generation)
+      continue;
+    const std::int64_t kept = from.revision - source.base;
+    if (kept < 0 || kept > std::ssize(source.changes)) continue;
+    generation.base = source.base;
+    generation.origin_known = source.origin_known;
+    generation.changes.assign(source.changes.begin(), source.changes.begin() + kept);
+  }
+  generation.inherited = generation.changes.size();
+  return generation;
+}
+
+// A client that did not record which stop it named is taken to have named the right one.
+bool may_release(const AppliedChange& applied_change, Cycle stop, Cycle cycle) {
+  if (applied_change.assigned.start <= stop || applied_change.assigned.start > cycle) return false;
+  if (!applied_change.change) return true;
+  return applied_change.change->release_stop == stop ||
+         applied_change.change->release_stop == Cycle{};
 }
 
 }  // namespace
 
-History::History(const UnitEvidence& evidence) {
+DecisionHistory::DecisionHistory(const UnitEvidence& evidence) {
   const auto steps = by_hash(evidence.steps);
-  auto unused_foundings = by_hash(evidence.cold_starts);
+  auto unused_cold_starts = by_hash(evidence.cold_starts);
   const auto step_before = [&](Hash hash, Cycle cycle) -> const Stepped* {
     const auto found = steps.find(hash);
     return found != steps.end() && found->second->cycle < cycle ? found->second : nullptr;
   };
 
-  for (Cycle reached{UINT64_MAX};; reached = steps_.back().note->cycle) {
+  for (Cycle reached{UINT64_MAX};; reached = steps_.back().record->cycle) {
     const Decided* latest = nullptr;
     for (const Decided& decision : evidence.decisions) {
       if (decision.cycle >= reached || (latest != nullptr && decision.cycle <= latest->cycle)) {
@@ -33,25 +82,108 @@ History::History(const UnitEvidence& evidence) {
       if (step_before(decision.hash, reached) != nullptr) latest = &decision;
     }
     if (latest == nullptr) break;
-    for (const Stepped* note = step_before(latest->hash, reached); note != nullptr;
-         note = step_before(note->parent, note->cycle)) {
-      steps_.push_back({note});
+    for (const Stepped* record = step_before(latest->hash, reached); record != nullptr;
+         record = step_before(record->parent, record->cycle)) {
+      steps_.push_back({record});
     }
-    Step& first = steps_.back();
-    const auto cold_start = unused_foundings.find(first.note->parent);
-    first.orphan = cold_start == unused_foundings.end();
+    HistoryStep& first = steps_.back();
+    const auto cold_start = unused_cold_starts.find(first.record->parent);
+    first.orphan = cold_start == unused_cold_starts.end();
     if (first.orphan) continue;
     first.cold_start = cold_start->second;
-    unused_foundings.erase(cold_start);
+    unused_cold_starts.erase(cold_start);
   }
   std::ranges::reverse(steps_);
 }
 
-bool History::has(const Decided& decision) const {
-  const auto found = std::ranges::lower_bound(steps_, decision.cycle, {},
-                                              [](const Step& step) { return step.note->cycle; });
-  return found != steps_.end() && found->note->cycle == decision.cycle &&
-         found->note->hash == decision.hash && found->note->revision == decision.revision;
+bool DecisionHistory::has(const Decided& decision) const {
+  const auto found = std::ranges::lower_bound(
+      steps_, decision.cycle, {}, [](const HistoryStep& step) { return step.record->cycle; });
+  return found != steps_.end() && found->record->cycle == decision.cycle &&
+         found->record->hash == decision.hash && found->record->revision == decision.revision;
+}
+
+bool is_restarted(std::span<const GenerationLog> generations, Cycle stop, Cycle cycle) {
+  return std::ranges::any_of(generations, [&](const GenerationLog& generation) {
+    if (cycle < generation.first_cycle() || cycle > generation.last_cycle()) return false;
+    return !generation.origin_known ||
+           std::ranges::any_of(generation.changes, [&](const AppliedChange& change) {
+             return may_release(change, stop, cycle);
+           });
+  });
+}
+
+std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
+                                               const DecisionHistory& history) {
+  std::map<RequestId, Change> requested;
+  for (const Requested& request : evidence.requests) requested[request.request] = request.change;
+  std::map<Hash, std::map<Revision, RevisionAssigned>> assigned_by_step;
+  for (const RevisionAssigned& record : evidence.revisions) {
+    assigned_by_step[record.step][record.revision] = record;
+  }
+
+  std::vector<GenerationLog> generations;
+  for (std::span<const HistoryStep> rest = history.steps(); !rest.empty();) {
+    const auto next = std::find_if(rest.begin() + 1, rest.end(), [](const HistoryStep& step) {
+      return step.cold_start != nullptr || step.orphan;
+    });
+    GenerationLog generation = open_generation({rest.begin(), next}, evidence, generations);
+    for (const HistoryStep& step : generation.steps) {
+      const auto revisions = assigned_by_step.find(step.record->hash);
+      if (revisions == assigned_by_step.end()) continue;
+      for (const auto& [revision, assigned] : revisions->second) {
+        AppliedChange& applied_change = generation.changes.emplace_back(AppliedChange{assigned});
+        if (requested.contains(assigned.request))
+          applied_change.change = requested[assigned.request];
+      }
+    }
+    generations.push_back(std::move(generation));
+    rest = {next, rest.end()};
+  }
+  return generations;
+}
+
+SetpointsInForce::SetpointsInForce(const GenerationLog& generation, const Ratings& ratings)
+    : generation_(generation), setpoints_(unlimited(ratings)), known_(generation.origin_known) {}
+
+void SetpointsInForce::advance_to(const Stepped& step) {
+  apply_through(step.cycle);
+  if (!known_) setpoints_ = step.setpoints;
+  known_ = true;
+}
+
+bool SetpointsInForce::advance_to(Cycle cycle) {
+  apply_through(cycle);
+  if (known_) return true;
+  const auto same_revision =
+      std::ranges::lower_bound(generation_.steps, revision(), {},
+                               [](const HistoryStep& step) { return step.record->revision; });
+  known_ =
+      same_revision != generation_.steps.end() && same_revision->record->revision == revision();
+  if (known_) setpoints_ = same_revision->record->setpoints;
+  return known_;
+}
+
+void SetpointsInForce::apply_through(Cycle cycle) {
+  for (; applied_ < generation_.changes.size(); ++applied_) {
+    const auto& [assigned, change] = generation_.changes[applied_];
+    if (assigned.start > cycle) break;
+    known_ = known_ && change;
+    if (!change) {
+      ++unrecorded_;
+      continue;
+    }
+    // A client may not have recorded which stop it named.
+    if (const auto stop = change->release_stop) {
+      if (std::exchange(released_, *stop) != *stop || *stop == Cycle{}) ++restarts_;
+    }
+    const LawFamily family = change->tuning != Tuning{} ? change->tuned_for : setpoints_.tuned_for;
+    setpoints_ = {change->power_limit_w.value_or(setpoints_.power_limit_w),
+                  change->speed_limit_urad_s.value_or(setpoints_.speed_limit_urad_s),
+                  change->run.value_or(setpoints_.run), setpoints_.tuning_for(family), family};
+    std::ranges::transform(change->tuning, setpoints_.tuning, setpoints_.tuning.begin(),
+                           [](auto asked, auto old) { return asked != 0 ? asked : old; });
+  }
 }
 
 }  // namespace tidal::lab

@@ -1,8 +1,12 @@
-// What a unit decided: at most one step for each cycle, found by following hashes back from the
-// last decision to a founding, and from the last decision before that founding to the one before
-// it. Whatever was decided and is not on this line is a disagreement, which P2 reports.
+// Reconstructs what a unit decided: at most one step for each cycle, and the setpoint revisions of
+// each generation.
+//
+// The steps are found by following parent hashes back from the last decision to a cold start, then
+// from the last decision before that cold start to the previous one, and so on. Any decision that
+// is not on this chain is a disagreement, which P2 reports.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,21 +14,82 @@
 
 namespace tidal::lab {
 
-struct Step {
-  const Stepped* note = nullptr;
-  const ColdStarted* cold_start = nullptr;  // if it is the first of a formation
-  bool orphan = false;                      // its parent is on no record
+struct HistoryStep {
+  const Stepped* record = nullptr;
+  const ColdStarted* cold_start = nullptr;  // set in a generation's first step
+  bool orphan = false;                      // its parent is in no record
 };
 
-class History {
+class DecisionHistory {
  public:
-  explicit History(const UnitEvidence& evidence);
+  explicit DecisionHistory(const UnitEvidence& evidence);
 
-  [[nodiscard]] std::span<const Step> steps() const { return steps_; }  // oldest first
+  [[nodiscard]] std::span<const HistoryStep> steps() const { return steps_; }  // oldest first
   [[nodiscard]] bool has(const Decided& decision) const;
 
  private:
-  std::vector<Step> steps_;
+  std::vector<HistoryStep> steps_;
+};
+
+// One revision of the setpoints.
+struct AppliedChange {
+  RevisionAssigned assigned;
+  std::optional<Change> change;  // none if no client recorded it
+};
+
+// One generation's steps and setpoint revisions. The revisions are rebuilt from the history and
+// from the clients' own records, so that the replay need not trust a replica about the setpoints.
+struct GenerationLog {
+  std::span<const HistoryStep> steps;  // never empty
+  bool origin_known = false;           // every revision up to `base` is accounted for
+  Revision base;                       // the revision before the first of `requested`
+  std::vector<AppliedChange> changes;
+  std::size_t inherited = 0;  // how many changes came from earlier generations
+
+  [[nodiscard]] const ColdStarted* cold_start() const { return steps.front().cold_start; }
+  [[nodiscard]] Cycle first_cycle() const { return steps.front().record->cycle; }
+  [[nodiscard]] Cycle last_cycle() const { return steps.back().record->cycle; }
+};
+
+// Oldest first. The results point into the history.
+std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
+                                               const DecisionHistory& history);
+
+// Whether an operator's restart of the stop that began in `stop` was in force in `cycle`.
+bool is_restarted(std::span<const GenerationLog> generations, Cycle stop, Cycle cycle);
+
+// The setpoints that should be in force in each cycle of a generation. Ask in rising order of
+// cycles.
+class SetpointsInForce {
+ public:
+  explicit SetpointsInForce(const GenerationLog& generation, const Ratings& ratings);
+
+  // If a change is not on record, takes the step's own setpoints on trust for that revision.
+  void advance_to(const Stepped& step);
+
+  // For a cycle without a step, trusts any step that has the same revision in force. Returns
+  // whether the setpoints are known.
+  bool advance_to(Cycle cycle);
+
+  [[nodiscard]] Revision revision() const {
+    return generation_.base + static_cast<std::int64_t>(applied_);
+  }
+  [[nodiscard]] const Setpoints& setpoints() const { return setpoints_; }
+
+  // How many restarts have come into force. A change that is not on record may have been one.
+  [[nodiscard]] std::size_t restarts() const { return restarts_; }
+  [[nodiscard]] std::size_t unrecorded() const { return unrecorded_; }
+
+ private:
+  void apply_through(Cycle cycle);
+
+  const GenerationLog& generation_;
+  std::size_t applied_ = 0;
+  std::size_t restarts_ = 0;
+  std::size_t unrecorded_ = 0;
+  Cycle released_;
+  Setpoints setpoints_;
+  bool known_;
 };
 
 }  // namespace tidal::lab

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/check/probes.hpp"
+#include "lab/check/unit_run.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -26,20 +26,21 @@ void append(std::vector<Duration>& to, const std::vector<Duration>& more) {
   to.insert(to.end(), more.begin(), more.end());
 }
 
-// When the first command under a saved request arrived. The wait for an operator's restart does not
-// count, but that for a ride-through does.
+// When the first command under a saved request arrived. None if it had to wait for an operator's
+// restart; a wait for a ride-through does count.
 std::optional<TrueTime> took_effect(const UnitRun& run, std::span<const Judged* const> commands,
-                                    std::span<const Stop> stops, const Requested& request) {
+                                    std::span<const StopEpisode> stops, const Requested& request) {
   const auto first = std::ranges::lower_bound(commands, request.start, {}, &Judged::cycle);
   if (first == commands.end()) return std::nullopt;
-  const bool was_latched = std::ranges::any_of(
-      stops, [&](const Stop& stop) { return stop.latched && stop.released == (*first)->cycle; });
+  const bool was_latched = std::ranges::any_of(stops, [&](const StopEpisode& stop) {
+    return stop.latched && stop.released == (*first)->cycle;
+  });
   if (was_latched && !request.change.release_stop) return std::nullopt;
   return run.timeline.arrival_of(**first);
 }
 
-// How much of a gap is left from the cycle in which the last injected fault within it ended.
-std::uint64_t cycles_to_resume(const UnitRun& run, CycleRun gap) {
+// How many cycles of a gap remain after the last injected fault within it has ended.
+std::uint64_t cycles_to_resume(const UnitRun& run, CycleRange gap) {
   Cycle ended;
   for (const Fault& fault : run.faults) {
     if (!fault.until || fault.kind == FaultKind::machine_stall) continue;
@@ -56,10 +57,10 @@ void Measures::add_service(const UnitRun& run, const Service& service) {
   counts_.unserved += count(service.unserved);
   counts_.missed += count(service.missed);
   counts_.plant_late_cycles += count(service.plant_late);
-  for (const CycleRun& gap : service.missed) {
+  for (const CycleRange& gap : service.missed) {
     counts_.worst_gap = std::max(counts_.worst_gap, count(gap));
   }
-  for (const CycleRun& gap : service.unserved) {
+  for (const CycleRange& gap : service.unserved) {
     counts_.longest_unserved = std::max(counts_.longest_unserved, count(gap));
     counts_.resume_cycles_max = std::max(counts_.resume_cycles_max, cycles_to_resume(run, gap));
   }
@@ -88,11 +89,11 @@ void Measures::add_service(const UnitRun& run, const Service& service) {
   }
 }
 
-// Those from before the window count too, if they reach into it. Where a trip takes the place of a
-// latched stop, the turbine still needs a person only once.
-void Measures::add_stops(const UnitRun& run, std::span<const Stop> stops) {
+// Stops from before the window count if they reach into it. A trip that replaces a latched stop is
+// not counted again, since one restart releases both.
+void Measures::add_stops(const UnitRun& run, std::span<const StopEpisode> stops) {
   bool is_counted = false;
-  for (const Stop& stop : stops) {
+  for (const StopEpisode& stop : stops) {
     is_counted &= stop.takes_over;
     if (boost::icl::is_empty(stop.cycles & run.window)) continue;
     if (stop.latched && !std::exchange(is_counted, true)) ++counts_.latched_stops;
@@ -101,7 +102,8 @@ void Measures::add_stops(const UnitRun& run, std::span<const Stop> stops) {
   }
 }
 
-// A replica that never came back has waited until the end, unless another fault met it first.
+// A replica that never came back counts as waiting until the end. A wait that another fault
+// interrupted is left out.
 void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outages) {
   std::vector<const Outage*> injected;
   for (const Outage& outage : outages) {
@@ -122,31 +124,34 @@ void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outage
   }
 }
 
-// A spare is due spare_after from when the old holder was last whole.
-void Measures::add_moves(const UnitRun& run, const Wholeness& wholeness) {
-  for (const Move& move : run.holders.moves()) {
+// A spare is due `spare_after` from the last cycle in which the replica was reintegrated on its old
+// host.
+void Measures::add_moves(const UnitRun& run, const Reintegration& reintegration) {
+  for (const ReplicaMove& move : run.host_history.moves()) {
     ++counts_.moves;
-    const std::optional<Cycle> heard = wholeness.last_before(move.index, move.cycle);
-    if (!run.is_to_spare(move) || !heard) continue;
-    const CycleSet whole = wholeness.cycles(move.index) - through({}, move.cycle);
-    const Cycle filled = whole.empty() ? last_of(run.window) : first_of(*whole.begin());
-    const Cycle due = *heard + run.cycles_in(run.info.spare_after);
-    const auto waited = static_cast<double>(count(run.timeline.lived(through(due + 1, filled))));
+    const std::optional<Cycle> last_seen = reintegration.last_before(move.index, move.cycle);
+    if (!run.is_to_spare(move) || !last_seen) continue;
+    const CycleSet reintegrated = reintegration.cycles(move.index) - through({}, move.cycle);
+    const Cycle filled =
+        reintegrated.empty() ? last_of(run.window) : first_of(*reintegrated.begin());
+    const Cycle due = *last_seen + run.cycles_in(run.info.spare_after);
+    const auto waited =
+        static_cast<double>(count(run.timeline.real_cycles(through(due + 1, filled))));
     counts_.spare_ms_max = std::max(counts_.spare_ms_max, waited * in_ms(run.info.timing.cycle));
   }
 }
 
 void Measures::add_skew(const UnitRun& run) {
-  for (const auto& [instant, clocks] : sure_clocks(run)) {
+  for (const auto& [instant, clocks] : synchronized_clocks(run)) {
     if (!run.in_window(instant)) continue;
-    Spread spread;
-    for (const SureClock& clock : clocks) spread.include({clock.time, clock.time});
+    ClockRange spread;
+    for (const ProbedClock& clock : clocks) spread.include({clock.time, clock.time});
     if (clocks.size() > 1) unit_skews_.push_back(spread.latest - spread.earliest);
     array_spreads_[instant].include(spread);
   }
 }
 
-void Measures::add_requests(const UnitRun& run, std::span<const Stop> stops) {
+void Measures::add_requests(const UnitRun& run, std::span<const StopEpisode> stops) {
   if (run.evidence.requests.empty()) return;
   std::vector<const Judged*> commands;
   for (const Judged& command : run.evidence.commands) {
@@ -164,12 +169,13 @@ void Measures::add_requests(const UnitRun& run, std::span<const Stop> stops) {
   }
 }
 
-// What a process sent between two of its totals is taken to be spread evenly between them. But not
-// where the window opens: cold clocks talk far more, so that stretch takes the rate of the next.
+// The datagrams that a process sent between two totals are assumed to be spread evenly. The
+// interval in which the window opens takes the rate of the next one instead, because clocks
+// exchange far more during a cold start.
 void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
-  std::map<std::pair<ReplicaIndex, Incarnation>, Notes<TrafficTotals>> processes;
+  std::map<std::pair<ReplicaIndex, Incarnation>, RecordList<TrafficTotals>> processes;
   for (const auto& totals : evidence.traffic) {
-    Notes<TrafficTotals>& own = processes[{totals.index, totals.process}];
+    RecordList<TrafficTotals>& own = processes[{totals.index, totals.process}];
     if (own.empty()) own.push_back({{}, totals.at - traffic_totals_period});
     own.push_back(totals);
   }
@@ -190,15 +196,15 @@ void Measures::add_traffic(const RunInfo& run, const UnitEvidence& evidence) {
 
 void Measures::merge(const Measures& other) {
   for (const auto sum :
-       {&Figures::turbine_cycles, &Figures::unserved, &Figures::latched_stops, &Figures::missed,
-        &Figures::plant_late_cycles, &Figures::deputy_commands, &Figures::released_stops,
-        &Figures::machine_stall_gaps, &Figures::leader_faults, &Figures::safe_stops,
-        &Figures::needless_stops, &Figures::setpoints_saved, &Figures::setpoints_refused,
-        &Figures::setpoints_unknown, &Figures::moves}) {
+       {&RunFigures::turbine_cycles, &RunFigures::unserved, &RunFigures::latched_stops,
+        &RunFigures::missed, &RunFigures::plant_late_cycles, &RunFigures::deputy_commands,
+        &RunFigures::released_stops, &RunFigures::machine_stall_gaps, &RunFigures::leader_faults,
+        &RunFigures::safe_stops, &RunFigures::needless_stops, &RunFigures::setpoints_saved,
+        &RunFigures::setpoints_refused, &RunFigures::setpoints_unknown, &RunFigures::moves}) {
     counts_.*sum += other.counts_.*sum;
   }
-  for (const auto most : {&Figures::worst_gap, &Figures::longest_unserved,
-                          &Figures::resume_cycles_max, &Figures::safe_stop_cycles_max}) {
+  for (const auto most : {&RunFigures::worst_gap, &RunFigures::longest_unserved,
+                          &RunFigures::resume_cycles_max, &RunFigures::safe_stop_cycles_max}) {
     counts_.*most = std::max(counts_.*most, other.counts_.*most);
   }
   for (const auto list :
@@ -217,14 +223,14 @@ void Measures::merge(const Measures& other) {
   }
 }
 
-Figures Measures::figures(const RunInfo& run) const {
+RunFigures Measures::figures(const RunInfo& run) const {
   std::vector<Duration> array_skews;
   for (const auto& [instant, spread] : array_spreads_) {
     array_skews.push_back(spread.latest - spread.earliest);
   }
   const double turbine_s = run.turbines() * in_s(*run.judged_until - *run.judged_from);
 
-  Figures figures = counts_;
+  RunFigures figures = counts_;
   figures.unserved_per_million = 1e6 * ratio(counts_.unserved, counts_.turbine_cycles);
   figures.missed_per_million = 1e6 * ratio(counts_.missed, counts_.turbine_cycles);
   figures.missed_per_leader_fault = ratio(missed_at_leader_faults_, counts_.leader_faults);

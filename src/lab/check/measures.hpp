@@ -1,4 +1,5 @@
-// The figures of the report. Each unit is measured by itself; percentiles wait for them all.
+// Computes the report's figures. Each unit is measured separately, and percentiles are taken once
+// all units are merged.
 #pragma once
 
 #include <map>
@@ -10,11 +11,11 @@
 namespace tidal::lab {
 
 // The earliest and the latest of some clocks, read at one instant.
-struct Spread {
+struct ClockRange {
   ArrayTime earliest = ArrayTime::max();
   ArrayTime latest = ArrayTime::min();
 
-  void include(Spread other) {
+  void include(ClockRange other) {
     *this = {std::min(earliest, other.earliest), std::max(latest, other.latest)};
   }
 };
@@ -22,27 +23,27 @@ struct Spread {
 class Measures {
  public:
   void add_service(const UnitRun& run, const Service& service);
-  void add_stops(const UnitRun& run, std::span<const Stop> stops);
+  void add_stops(const UnitRun& run, std::span<const StopEpisode> stops);
   void add_returns(const UnitRun& run, const std::vector<Outage>& outages);
   void add_rejoin(Duration wait) { rejoin_waits_.push_back(wait); }
-  void add_moves(const UnitRun& run, const Wholeness& wholeness);
+  void add_moves(const UnitRun& run, const Reintegration& reintegration);
   void add_skew(const UnitRun& run);
-  void add_requests(const UnitRun& run, std::span<const Stop> stops);
+  void add_requests(const UnitRun& run, std::span<const StopEpisode> stops);
   void add_traffic(const RunInfo& run, const UnitEvidence& evidence);
 
   void merge(const Measures& other);
 
-  // All but the first and the last cycle.
-  [[nodiscard]] Figures figures(const RunInfo& run) const;
+  // Fills in every figure except `first_cycle` and `last_cycle`.
+  [[nodiscard]] RunFigures figures(const RunInfo& run) const;
 
  private:
-  Figures counts_;
+  RunFigures counts_;
   std::uint64_t missed_at_leader_faults_ = 0;
   double datagrams_ = 0;
   double time_datagrams_ = 0;
   std::vector<Duration> rejoin_waits_;
   std::vector<Duration> unit_skews_;
-  std::map<TrueTime, Spread> array_spreads_;
+  std::map<TrueTime, ClockRange> array_spreads_;
   std::vector<Duration> acknowledgement_waits_;
   std::vector<Duration> effect_waits_;
   std::vector<Duration> curtailment_waits_;

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 #include <functional>
-
-#include "lab/check/onset.hpp"
+#include <map>
 
 namespace tidal::lab {
 namespace {
@@ -11,8 +10,8 @@ namespace {
 // The longest that clocks which all start cold take to agree.
 constexpr Duration cold_start_allowance = 4s;
 
-// The records have them in the order in which they ended.
-using FaultsByStart = std::vector<std::reference_wrapper<const Noted<Fault>>>;
+// Faults are recorded as they end, so they need sorting by start.
+using FaultsByStart = std::vector<std::reference_wrapper<const Recorded<Fault>>>;
 
 bool disables(const Fault& fault, RunKind run) {
   switch (fault.kind) {
@@ -26,26 +25,28 @@ bool disables(const Fault& fault, RunKind run) {
   }
 }
 
-std::optional<TrueTime> replica_back(const UnitRun& run, const Wholeness& wholeness,
-                                     const Noted<Fault>& fault, TrueTime ended) {
+std::optional<TrueTime> replica_back(const UnitRun& run, const Reintegration& reintegration,
+                                     const Recorded<Fault>& fault, TrueTime ended) {
   const TrueTime found_out_by = ended + discovery_cycles * run.info.timing.cycle;
-  // Nobody can tell at once that a clock is wrong, so acting on it proves nothing for a while.
-  TrueTime hurt =
+  // A wrong clock takes time to detect, so the replica's first decisions after a clock fault do not
+  // show that it is back.
+  TrueTime recovering_from =
       ended + (fault.kind == FaultKind::clock ? cycles_to_notice * run.info.timing.cycle : 0ns);
   for (const auto& event : run.evidence.events) {
-    if (event.at < hurt || event.at > found_out_by) continue;
+    if (event.at < recovering_from || event.at > found_out_by) continue;
     const bool own = event.kind == EventKind::unsynchronized || event.kind == EventKind::corrupt;
     if (own ? event.index == fault.index
             : event.kind == EventKind::absent && event.subject == fault.index) {
-      hurt = event.at + 1ns;
+      recovering_from = event.at + 1ns;
     }
   }
-  return wholeness.first_from(fault.index, hurt, run.timeline.cycle_at(hurt));
+  return reintegration.first_from(fault.index, recovering_from,
+                                  run.timeline.cycle_at(recovering_from));
 }
 
 std::optional<TrueTime> turbine_back(const UnitRun& run, const CycleSet& served, FaultKind kind,
                                      TrueTime ended) {
-  // A clock that was stepped drags the unit about for a while before anything is missed.
+  // A stepped clock pulls the unit's time for a while before any cycle is missed.
   const Cycle from =
       run.timeline.cycle_at(ended) + (kind == FaultKind::clock ? discovery_cycles : 1);
   const auto next = served.lower_bound(only(from));
@@ -53,36 +54,37 @@ std::optional<TrueTime> turbine_back(const UnitRun& run, const CycleSet& served,
   return run.timeline.start_of(std::max(first_of(*next), from));
 }
 
-// A new plant must wait for its unit if two replicas failed with it: until they are back and have
-// found the time, or for an engineer if two disks are gone. A fault that begins once the plant is
-// overdue adds nothing, and nor does any number of faults of one replica. A seat that has moved
-// cannot be filled without samples, so it counts as failed if the plant dies first.
-std::optional<TrueTime> unit_ready(const UnitRun& run, const Wholeness& wholeness,
+// When the unit should be ready for a restarted plant. If two replicas failed along with the plant,
+// that is when they are back and synchronized; if two disks were destroyed there is no such time,
+// as the unit needs an engineer. A fault that begins once the unit is overdue extends nothing, and
+// nor does any number of faults of one replica. A replica that has just moved cannot be
+// reintegrated without samples, so it counts as failed if the plant dies first.
+std::optional<TrueTime> unit_ready(const UnitRun& run, const Reintegration& reintegration,
                                    const FaultsByStart& faults, TrueTime killed,
                                    TrueTime restarted) {
-  const auto two_replicas = [](const auto& seats) { return seats[0] + seats[1] + seats[2] >= 2; };
+  const auto two_replicas = [](const auto& nodes) { return nodes[0] + nodes[1] + nodes[2] >= 2; };
   std::array<bool, turbine_node_index + 1> hit{};
   std::array<bool, turbine_node_index + 1> wiped{};
-  for (const Move& move : run.holders.moves())
-    hit.at(move.index) |= wholeness.is_unfilled(move, killed);
-  TrueTime calm = restarted;
+  for (const ReplicaMove& move : run.host_history.moves())
+    hit.at(move.index) |= reintegration.is_incomplete(move, killed);
+  TrueTime faults_end = restarted;
   TrueTime ready = restarted;
-  for (const Noted<Fault>& fault : faults) {
+  for (const Recorded<Fault>& fault : faults) {
     if (fault.at > ready + recovery_allowance) break;
     const TrueTime until = fault.until.value_or(*run.info.judged_until);
     if (until + recovery_allowance < killed || !disables(fault, RunKind::simulation)) continue;
     if (fault.light_loss) continue;
     hit.at(fault.index) = true;
     wiped.at(fault.index) |= destroys(fault.disk);
-    calm = std::max(calm, until);
-    if (two_replicas(hit)) ready = calm + cold_start_allowance;
+    faults_end = std::max(faults_end, until);
+    if (two_replicas(hit)) ready = faults_end + cold_start_allowance;
   }
   return two_replicas(wiped) ? std::nullopt : std::optional{ready};
 }
 
 // The last moment at which the node can count as lost.
-std::optional<TrueTime> deadline(const UnitRun& run, const Wholeness& wholeness,
-                                 const FaultsByStart& faults, const Noted<Fault>& fault,
+std::optional<TrueTime> deadline(const UnitRun& run, const Reintegration& reintegration,
+                                 const FaultsByStart& faults, const Recorded<Fault>& fault,
                                  TrueTime ended) {
   if (fault.index == turbine_node_index && fault.kind == FaultKind::clock) {
     // A turbine whose clock went back opens no cycle until that clock has caught up. If that
@@ -94,7 +96,7 @@ std::optional<TrueTime> deadline(const UnitRun& run, const Wholeness& wholeness,
   if (fault.index != turbine_node_index || fault.kind != FaultKind::kill) {
     return ended + recovery_allowance;
   }
-  std::optional<TrueTime> resumed = unit_ready(run, wholeness, faults, fault.at, ended);
+  std::optional<TrueTime> resumed = unit_ready(run, reintegration, faults, fault.at, ended);
   const Cycle restart = run.timeline.cycle_at(ended);
   for (const auto& decision : run.evidence.decisions) {
     if (decision.cycle > restart) resumed = std::min(decision.at, resumed.value_or(decision.at));
@@ -102,26 +104,98 @@ std::optional<TrueTime> deadline(const UnitRun& run, const Wholeness& wholeness,
   return resumed ? std::optional{*resumed + recovery_allowance} : std::nullopt;
 }
 
-// A stall is seen, not chosen, so a busy machine must not add up to a standing excuse. It costs the
-// cycles that it overlaps and one after, and a plant only those of them that it did not sample on
-// time.
-CycleSet lost_to_stall(const Noted<Fault>& stall, CycleRun active, const CycleSet& on_time) {
-  const CycleSet cycles{CycleRun{active.lower(), active.upper() + 1}};
+// Stalls are observed, not injected, so a busy machine must not become a permanent excuse. A stall
+// excuses the cycles that it overlaps and one more. For the plant, it excuses only those of them
+// that were not sampled on time.
+CycleSet lost_to_stall(const Recorded<Fault>& stall, CycleRange active, const CycleSet& on_time) {
+  const CycleSet cycles{CycleRange{active.lower(), active.upper() + 1}};
   return stall.index == turbine_node_index ? cycles - on_time : cycles;
 }
 
-// The seat is filled only once both others have saved the move, so their disks can hold it up.
-Outage missing(const UnitRun& run, const Wholeness& wholeness, const FaultsByStart& faults,
-               const Move& move) {
+// The outage that a move causes. It ends only once both other replicas have saved the move, so
+// their disk faults extend it.
+Outage outage_of_move(const UnitRun& run, const Reintegration& reintegration,
+                      const FaultsByStart& faults, const ReplicaMove& move) {
   TrueTime unhindered = move.at;
-  for (const Noted<Fault>& fault : faults) {
+  for (const Recorded<Fault>& fault : faults) {
     if (!is_of_disk(fault) || fault.at > unhindered + recovery_allowance) continue;
     unhindered = std::max(unhindered, fault.until.value_or(*run.info.judged_until));
   }
-  const auto back = wholeness.first_from(move.index, move.at, move.cycle);
+  const auto back = reintegration.first_from(move.index, move.at, move.cycle);
   const TrueTime end = std::min(back.value_or(TrueTime::max()), unhindered + recovery_allowance);
   return {&move.restart, only(move.cycle), back, through(move.cycle, run.timeline.cycle_at(end)),
           true};
+}
+
+// A deferred pause (`before_send`) begins when its replica has a command to send alone, as the
+// leader or as a deputy. The simulator records that moment; in a drill it is inferred. The pause
+// also begins if a kill or a plain pause halts the replica, which then stays halted until the last
+// of these faults ends.
+std::optional<TrueTime> own_start(const UnitRun& run, const Recorded<Fault>& fault) {
+  const TrueTime until = fault.until.value_or(TrueTime::max());
+  std::optional<TrueTime> start;
+  const auto halted_at = [&](TrueTime at) { start = std::min(at, start.value_or(at)); };
+  const auto commands = [&](ReplicaIndex index, TrueTime at) {
+    if (index == fault.index && at + run.info.timing.cycle >= fault.at && at <= until)
+      halted_at(at);
+  };
+  for (const auto& held : run.evidence.held_commands) {
+    if (held.at >= fault.at) commands(held.index, held.at);
+  }
+  if (run.info.kind != RunKind::simulation) {
+    for (const auto& step : run.evidence.steps) commands(step.index, step.at);
+    for (const Judged& command : run.evidence.commands) {
+      if (command.is_solo()) commands(command.replica, run.timeline.start_of(command.cycle));
+    }
+  }
+  for (const auto& other : run.faults) {
+    const bool halts =
+        other.kind == FaultKind::kill || (other.kind == FaultKind::pause && !other.deferred);
+    const bool meanwhile = other.at < until && other.until.value_or(TrueTime::max()) > fault.at;
+    if (halts && meanwhile && other.index == fault.index) halted_at(other.at);
+  }
+  return start;
+}
+
+// A deferred pause also begins when another deferred pause, which did halt the replica, ends during
+// it.
+std::optional<TrueTime> deferred_start(const UnitRun& run, const Recorded<Fault>& fault) {
+  const std::optional<TrueTime> own = own_start(run, fault);
+  std::multimap<TrueTime, const Recorded<Fault>*> ending_before;
+  for (const auto& other : run.faults) {
+    const bool ends_before = other.until && *other.until < fault.until.value_or(TrueTime::max());
+    if (other.deferred && other.index == fault.index && ends_before) {
+      ending_before.emplace(*other.until, &other);
+    }
+  }
+  std::optional<TrueTime> held_until;
+  for (const auto& [until, other] : ending_before) {
+    if (held_until > other->at || own_start(run, *other)) held_until = until;
+    if (held_until <= fault.at) continue;
+    const auto ran_meanwhile = [&](const Recorded<Decided>& record) {
+      return record.index == fault.index && record.at > held_until && record.at < own;
+    };
+    const bool is_own =
+        own && (own < held_until || std::ranges::any_of(run.evidence.decisions, ran_meanwhile));
+    return is_own ? own : held_until;
+  }
+  return own;
+}
+
+// The first cycle that a fault costs its node, which is usually the one in which it is injected.
+// None for a deferred pause whose replica never had a command to send.
+std::optional<Cycle> first_lost(const UnitRun& run, const Recorded<Fault>& fault) {
+  const Cycle struck = run.timeline.cycle_at(fault.at);
+  if (fault.deferred) {
+    const auto start = deferred_start(run, fault);
+    if (!start) return std::nullopt;
+    return std::max(struck, run.timeline.cycle_at(*start));
+  }
+  // A turbine whose clock jumps ahead skips cycles, which then seem to have passed before the jump.
+  const RecordList<Sampled>& samples = run.evidence.samples;
+  const auto next = std::ranges::upper_bound(samples, fault.at, {}, &Recorded<Sampled>::at);
+  const bool may_skip = fault.index == turbine_node_index && fault.kind == FaultKind::clock;
+  return may_skip && next != samples.begin() ? std::prev(next)->cycle : struck;
 }
 
 }  // namespace
@@ -131,31 +205,31 @@ bool is_of_disk(const Fault& fault) {
   return fault.kind == slow_disk || fault.kind == full_disk || fault.kind == failing_disk;
 }
 
-Wholeness::Wholeness(const UnitEvidence& evidence) {
-  std::array<CycleGatherer, replicas_per_unit> cycles;
+Reintegration::Reintegration(const UnitEvidence& evidence) {
+  std::array<CycleSetBuilder, replicas_per_unit> cycles;
   for (const auto& decision : evidence.decisions) {
     if (!decision.reintegrated) continue;
-    notes_.at(decision.index).push_back(&decision);
+    decisions_.at(decision.index).push_back(&decision);
     cycles.at(decision.index).add(decision.cycle);
   }
-  for (auto& notes : notes_) std::ranges::stable_sort(notes, {}, &Noted<Decided>::at);
-  std::ranges::transform(cycles, cycles_.begin(), &CycleGatherer::finish);
+  for (auto& records : decisions_) std::ranges::stable_sort(records, {}, &Recorded<Decided>::at);
+  std::ranges::transform(cycles, cycles_.begin(), &CycleSetBuilder::finish);
 }
 
-std::optional<TrueTime> Wholeness::first_from(ReplicaIndex index, TrueTime time,
-                                              Cycle cycle) const {
-  const auto& notes = notes_.at(index);
-  auto note = std::ranges::lower_bound(notes, time, {}, &Noted<Decided>::at);
-  while (note != notes.end() && (*note)->cycle < cycle) ++note;
-  return note == notes.end() ? std::nullopt : std::optional{(*note)->at};
+std::optional<TrueTime> Reintegration::first_from(ReplicaIndex index, TrueTime time,
+                                                  Cycle cycle) const {
+  const auto& records = decisions_.at(index);
+  auto record = std::ranges::lower_bound(records, time, {}, &Recorded<Decided>::at);
+  while (record != records.end() && (*record)->cycle < cycle) ++record;
+  return record == records.end() ? std::nullopt : std::optional{(*record)->at};
 }
 
-std::optional<Cycle> Wholeness::last_before(ReplicaIndex index, Cycle cycle) const {
+std::optional<Cycle> Reintegration::last_before(ReplicaIndex index, Cycle cycle) const {
   const CycleSet before = cycles_.at(index) & through({}, cycle - 1);
   return before.empty() ? std::nullopt : std::optional{last_of(*before.rbegin())};
 }
 
-bool Wholeness::is_unfilled(const Move& move, TrueTime time) const {
+bool Reintegration::is_incomplete(const ReplicaMove& move, TrueTime time) const {
   return move.at <= time &&
          time < first_from(move.index, move.at, move.cycle).value_or(TrueTime::max());
 }
@@ -167,30 +241,31 @@ PlantRestarts::PlantRestarts(const UnitRun& run, const std::vector<Outage>& outa
   }
 }
 
-// A new plant must first find the time, so one that skips only a few cycles was merely late.
+// Without fault records, a restart is inferred from skipped cycles. A restarted plant must first
+// synchronize, so one that skips only a few was merely late.
 bool PlantRestarts::may_lie_between(Cycle last, Cycle next) const {
   constexpr std::int64_t quickest_restart_cycles = 4;
   return on_record_ ? intersects(dead_, through(last, next))
                     : next - last > quickest_restart_cycles;
 }
 
-CycleRun cycles_of(const Noted<Fault>& fault, const Timeline& timeline) {
+CycleRange cycles_of(const Recorded<Fault>& fault, const CycleTimeline& timeline) {
   return fault.until ? timeline.during(fault.at, *fault.until)
-                     : CycleRun{number_of(timeline.cycle_at(fault.at)), end_of_time};
+                     : CycleRange{number_of(timeline.cycle_at(fault.at)), end_of_time};
 }
 
-std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
+std::vector<Outage> find_outages(const UnitRun& run, const Reintegration& reintegration,
                                  const CycleSet& served) {
   FaultsByStart by_start{run.faults.begin(), run.faults.end()};
-  std::ranges::sort(by_start, {}, &Noted<Fault>::at);
+  std::ranges::sort(by_start, {}, &Recorded<Fault>::at);
   const CycleSet on_time = cycles_where(run.evidence.samples, &Sampled::on_time);
   std::vector<Outage> outages;
   for (const auto& fault : run.faults) {
     const auto first = first_lost(run, fault);
     if (!first || !disables(fault, run.info.kind)) continue;
-    const CycleRun active = cycles_of(fault, run.timeline);
+    const CycleRange active = cycles_of(fault, run.timeline);
     if (fault.kind == FaultKind::machine_stall) {
-      for (const CycleRun& lost : lost_to_stall(fault, active, on_time)) {
+      for (const CycleRange& lost : lost_to_stall(fault, active, on_time)) {
         outages.push_back({&fault, active, {}, lost});
       }
       continue;
@@ -200,13 +275,15 @@ std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
     if (!fault.until) continue;
     outage.back = fault.index == turbine_node_index
                       ? turbine_back(run, served, fault.kind, *fault.until)
-                      : replica_back(run, wholeness, fault, *fault.until);
-    for (const auto end : {outage.back, deadline(run, wholeness, by_start, fault, *fault.until)}) {
+                      : replica_back(run, reintegration, fault, *fault.until);
+    for (const auto end :
+         {outage.back, deadline(run, reintegration, by_start, fault, *fault.until)}) {
       if (end) outage.lost = outage.lost & through(*first, run.timeline.cycle_at(*end));
     }
   }
-  for (const auto moves : {run.holders.moves(), run.holders.attempts()}) {
-    for (const Move& move : moves) outages.push_back(missing(run, wholeness, by_start, move));
+  for (const auto moves : {run.host_history.moves(), run.host_history.attempts()}) {
+    for (const ReplicaMove& move : moves)
+      outages.push_back(outage_of_move(run, reintegration, by_start, move));
   }
   return outages;
 }

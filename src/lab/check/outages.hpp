@@ -1,6 +1,6 @@
-// When each node of a unit counts as lost: from a fault's start until it is back, but for no longer
-// than the recovery allowance after the fault ends. A stall of the machine gets no
-// such allowance. This decides what a unit is excused.
+// Works out when each node of a unit counts as lost, which decides what the unit is excused. A node
+// is lost from the start of a fault until it is back, but for no longer than the recovery allowance
+// after the fault ends. A stall of the machine gets no such allowance.
 #pragma once
 
 #include <optional>
@@ -10,38 +10,38 @@
 
 namespace tidal::lab {
 
-// A replica may find out this long after a fault that its clock or state was hurt, or be marked
-// absent for it. Decisions that it notes until then do not show that it is back.
+// For this long after a fault, a replica may still discover that its clock or state is damaged, or
+// be marked absent. Decisions that it records before such an event do not show that it is back.
 inline constexpr std::int64_t discovery_cycles = 10;
 
 // To notice a wrong clock takes a round trip with each of the others, and the next correction.
 inline constexpr std::int64_t cycles_to_notice = 3;
 
-// When each replica noted a decision as a whole member.
-class Wholeness {
+// When each replica recorded a decision as a reintegrated member.
+class Reintegration {
  public:
-  explicit Wholeness(const UnitEvidence& evidence);
+  explicit Reintegration(const UnitEvidence& evidence);
 
-  // The first such note from `time` on that is not about a cycle before `cycle`.
+  // The time of the first such decision at or after `time`, and for `cycle` or a later one.
   [[nodiscard]] std::optional<TrueTime> first_from(ReplicaIndex index, TrueTime time,
                                                    Cycle cycle = {}) const;
   [[nodiscard]] std::optional<Cycle> last_before(ReplicaIndex index, Cycle cycle) const;
 
-  // Whether the seat had moved by then, and had not been whole since.
-  [[nodiscard]] bool is_unfilled(const Move& move, TrueTime time) const;
+  // Whether the replica had moved by `time`, and had not yet been reintegrated.
+  [[nodiscard]] bool is_incomplete(const ReplicaMove& move, TrueTime time) const;
   [[nodiscard]] const CycleSet& cycles(ReplicaIndex index) const { return cycles_.at(index); }
 
  private:
-  std::array<std::vector<const Noted<Decided>*>, replicas_per_unit> notes_;
+  std::array<std::vector<const Recorded<Decided>*>, replicas_per_unit> decisions_;
   std::array<CycleSet, replicas_per_unit> cycles_;
 };
 
 struct Outage {
-  const Noted<Fault>* fault = nullptr;
-  CycleRun active;               // while the fault itself lasted
-  std::optional<TrueTime> back;  // when the node was of use again, if ever
-  CycleRun lost;
-  bool is_move = false;  // no fault, but the seat is as empty as if its holder had restarted
+  const Recorded<Fault>* fault = nullptr;
+  CycleRange active;             // while the fault itself lasted
+  std::optional<TrueTime> back;  // when the node was working again, if ever
+  CycleRange lost;
+  bool is_move = false;  // no fault, but the replica is out as if it had restarted
 
   [[nodiscard]] bool is(FaultKind kind) const { return fault->kind == kind; }
   [[nodiscard]] ReplicaIndex index() const { return fault->index; }
@@ -49,16 +49,16 @@ struct Outage {
 
 bool is_of_disk(const Fault& fault);
 
-// Faults of disks and sensors, and garbage, make no outage: control must go on through them.
-std::vector<Outage> find_outages(const UnitRun& run, const Wholeness& wholeness,
+// Disk faults, sensor faults and garbage cause no outage: control must continue through them.
+std::vector<Outage> find_outages(const UnitRun& run, const Reintegration& reintegration,
                                  const CycleSet& served);
 
-// Where one life of the plant may have ended and the next begun.
+// Where the plant may have restarted.
 class PlantRestarts {
  public:
   PlantRestarts(const UnitRun& run, const std::vector<Outage>& outages);
 
-  // Of the cycles of two samples in a row.
+  // The arguments are the cycles of two consecutive samples.
   [[nodiscard]] bool may_lie_between(Cycle last, Cycle next) const;
 
  private:
@@ -66,11 +66,11 @@ class PlantRestarts {
   CycleSet dead_;
 };
 
-// Where it lasted to the end, the end of time.
-CycleRun cycles_of(const Noted<Fault>& fault, const Timeline& timeline);
+// A fault that was never undone lasts until `end_of_time`.
+CycleRange cycles_of(const Recorded<Fault>& fault, const CycleTimeline& timeline);
 
-// The cycles in which two replicas, or the turbine, were lost to the outages that count. Light loss
-// never counts: it may explain one missing datagram, but it fails no node.
+// The cycles in which two replicas, or the turbine, were lost to the outages that `counts` selects.
+// Light loss never counts: it may explain one missing datagram, but it fails no node.
 CycleSet beyond_promise(const std::vector<Outage>& outages, bool (*counts)(const Outage&));
 
 }  // namespace tidal::lab

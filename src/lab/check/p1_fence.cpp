@@ -9,15 +9,16 @@ namespace {
 constexpr PromiseId p1 = PromiseId::p1;
 
 // Only a majority's command ends a stop: on an operator's restart, or by ride-through.
-void check_release(std::span<const Book> books, std::span<const Stop> stops, const Judged& command,
-                   Cycle since, Findings& findings) {
+void check_release(std::span<const GenerationLog> generations, std::span<const StopEpisode> stops,
+                   const Judged& command, Cycle since, Findings& findings) {
   const Cycle cycle = command.cycle;
   findings.expect(!command.is_solo(), p1, cycle, "a deputy released the stop of cycle {}",
                   since.value);
-  const auto stop = std::ranges::find_if(
-      stops, [&](const Stop& each) { return each.latch.since == since && each.released == cycle; });
-  const std::string objection = stop == stops.end() ? "no release is noted" : stop->objection;
-  findings.expect(objection.empty() || is_restarted(books, since, cycle), p1, cycle,
+  const auto stop = std::ranges::find_if(stops, [&](const StopEpisode& each) {
+    return each.latch.since == since && each.released == cycle;
+  });
+  const std::string objection = stop == stops.end() ? "no release is recorded" : stop->objection;
+  findings.expect(objection.empty() || is_restarted(generations, since, cycle), p1, cycle,
                   "accepted a command though nobody had released the stop of cycle {}, and {}",
                   since.value, objection);
 }
@@ -26,19 +27,20 @@ void check_epoch(const Judged& command, Epoch fence, Findings& findings) {
   const Cycle cycle = command.cycle;
   findings.expect(command.epoch >= fence, p1, cycle, "accepted epoch {} after epoch {}",
                   command.epoch.value, fence.value);
-  // A deputy commands under the epoch of the last value that it accepted. P6 judges its right to.
+  // A deputy commands under the epoch of the last value that it accepted. P6 checks whether it may.
   findings.expect(owner_of(command.epoch) == command.replica || command.is_solo(), p1, cycle,
                   "accepted epoch {} from replica {}, which does not own it", command.epoch.value,
                   command.replica);
-  // Nobody claims an epoch more than a cycle ahead. One that is would shut out every other leader.
+  // No replica prepares an epoch more than a cycle ahead. Such an epoch would fence out every other
+  // leader.
   findings.expect(claimed_in(command.epoch) <= cycle + 1, p1, cycle,
                   "accepted epoch {}, which is ahead of its cycle", command.epoch.value);
 }
 
 }  // namespace
 
-void check_fence(const UnitRun& run, std::span<const Book> books, std::span<const Stop> stops,
-                 Findings& findings) {
+void check_fence(const UnitRun& run, std::span<const GenerationLog> generations,
+                 std::span<const StopEpisode> stops, Findings& findings) {
   Cycle sampled;
   for (const Sampled& sample : run.evidence.samples) {
     findings.expect(sample.cycle > sampled, p1, sample.cycle, "sampled after cycle {}",
@@ -62,7 +64,7 @@ void check_fence(const UnitRun& run, std::span<const Book> books, std::span<cons
     fence = std::max(fence, command.epoch);
     const Sampled* sample = run.timeline.sample_of(command.cycle);
     if (sample != nullptr && sample->latched_stop != Cycle{} && run.is_on_record(command.cycle)) {
-      check_release(books, stops, command, sample->latched_stop, findings);
+      check_release(generations, stops, command, sample->latched_stop, findings);
     }
   }
 }

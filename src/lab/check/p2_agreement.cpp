@@ -1,5 +1,5 @@
-// P2: replicas hold the same state in every cycle. The history has one step for a cycle, so it is
-// enough that the history is unbroken and that every decision is on it.
+// P2: replicas hold the same state in every cycle. The history has at most one step for each cycle,
+// so it is enough to check that its chain is unbroken and that every decision is on it.
 #include <map>
 
 #include "lab/check/promises.hpp"
@@ -7,9 +7,9 @@
 namespace tidal::lab {
 namespace {
 
-// Deputies must all compute the same, so a new formation, which starts its law afresh, must wait
-// until the old one can have none.
-void check_deputies_agree(const UnitRun& run, const History& history, Findings& findings) {
+// All deputies must compute the same command. A new generation resets the law's memory, so it must
+// not begin while the old generation can still have deputies.
+void check_deputies_agree(const UnitRun& run, const DecisionHistory& history, Findings& findings) {
   for (const Judged& command : run.evidence.commands) {
     if (command.verdict != Verdict::contradicted) continue;
     findings.expect(false, PromiseId::p2, command.cycle,
@@ -17,11 +17,11 @@ void check_deputies_agree(const UnitRun& run, const History& history, Findings& 
                     command.replica);
   }
   std::optional<Cycle> last;
-  for (const Step& step : history.steps()) {
-    const Cycle cycle = step.note->cycle;
+  for (const HistoryStep& step : history.steps()) {
+    const Cycle cycle = step.record->cycle;
     if (step.cold_start != nullptr && last) {
       findings.expect(cycle - *last > run.info.timing.horizon_cycles, PromiseId::p2, cycle,
-                      "formed anew within the horizon of cycle {}", last->value);
+                      "cold-started within the horizon of cycle {}", last->value);
     }
     last = cycle;
   }
@@ -29,12 +29,12 @@ void check_deputies_agree(const UnitRun& run, const History& history, Findings& 
 
 }  // namespace
 
-void check_agreement(const UnitRun& run, const History& history, Findings& findings) {
-  for (const Step& step : history.steps()) {
-    if (!run.is_on_record(step.note->cycle - 1)) continue;
-    findings.expect(!step.orphan, PromiseId::p2, step.note->cycle,
+void check_agreement(const UnitRun& run, const DecisionHistory& history, Findings& findings) {
+  for (const HistoryStep& step : history.steps()) {
+    if (!run.is_on_record(step.record->cycle - 1)) continue;
+    findings.expect(!step.orphan, PromiseId::p2, step.record->cycle,
                     "built on {:016x}, which is not in the history",
-                    static_cast<std::uint64_t>(step.note->parent));
+                    static_cast<std::uint64_t>(step.record->parent));
   }
   check_deputies_agree(run, history, findings);
   std::map<Cycle, Hash> off_record;  // where steps may be missing, replicas can still be compared

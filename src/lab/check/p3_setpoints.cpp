@@ -1,4 +1,10 @@
-// P3: an acknowledged setpoint holds from its start cycle, for ever; a refused one never does.
+// P3: an acknowledged setpoint is in force from its start cycle and is never lost, and a refused
+// one never applies.
+//
+// A request's terms are kept too: it overwrites no value that its sender had not seen, starts no
+// earlier than the cycle that it names, and undoes no stop that came after it was sent. And to
+// guard against two lost disks, the turbine is told which setpoints are durable, and no unit
+// cold-starts from older ones unless it is forced to.
 #include <algorithm>
 #include <map>
 
@@ -9,137 +15,352 @@ namespace {
 
 constexpr PromiseId p3 = PromiseId::p3;
 
-struct Place {
-  std::size_t setpoint_state = 0;
-  std::size_t amendment = 0;
+// ---- Each request applies once, as acknowledged, and is never lost ----
+
+struct ChangeLocation {
+  std::size_t generation = 0;
+  std::size_t applied_change = 0;
 };
-using Places = std::multimap<RequestId, Place>;
+using ChangeLocations = std::multimap<RequestId, ChangeLocation>;
 
 std::uint64_t number_of(RequestId request) { return static_cast<std::uint64_t>(request); }
 
-Places place_requests(std::span<const Book> books, Findings& findings) {
-  Places places;
-  for (std::size_t index = 0; index < books.size(); ++index) {
-    const Book& setpoint_state = books[index];
-    for (std::size_t at = setpoint_state.inherited; at < setpoint_state.amendments.size(); ++at) {
-      const RevisionAssigned& enrolled = setpoint_state.amendments[at].enrolled;
-      // Forming again may drop a request that was never saved, and its retry then applies it anew.
-      const auto [first, last] = places.equal_range(enrolled.request);
+ChangeLocations locate_requests(std::span<const GenerationLog> generations, Findings& findings) {
+  ChangeLocations locations;
+  for (std::size_t index = 0; index < generations.size(); ++index) {
+    const GenerationLog& generation = generations[index];
+    for (std::size_t at = generation.inherited; at < generation.changes.size(); ++at) {
+      const RevisionAssigned& assigned = generation.changes[at].assigned;
+      // A cold start may drop a request that was never saved, and its retry then applies it again.
+      const auto [first, last] = locations.equal_range(assigned.request);
       const bool repeats = std::any_of(first, last, [&](const auto& earlier) {
-        const std::size_t then = earlier.second.amendment;
-        return then < at && setpoint_state.amendments[then].enrolled.request == enrolled.request;
+        const std::size_t then = earlier.second.applied_change;
+        return then < at && generation.changes[then].assigned.request == assigned.request;
       });
-      findings.expect(!repeats, p3, enrolled.start, "request {} was applied twice",
-                      number_of(enrolled.request));
-      places.emplace(enrolled.request, Place{index, at});
-      if (setpoint_state.cold_start() == nullptr) continue;
-      findings.expect(enrolled.revision == setpoint_state.base + static_cast<std::int64_t>(at + 1),
-                      p3, enrolled.start, "revision {} is out of turn", enrolled.revision.value);
+      findings.expect(!repeats, p3, assigned.start, "request {} was applied twice",
+                      number_of(assigned.request));
+      locations.emplace(assigned.request, ChangeLocation{index, at});
+      if (generation.cold_start() == nullptr) continue;
+      findings.expect(assigned.revision == generation.base + static_cast<std::int64_t>(at + 1), p3,
+                      assigned.start, "revision {} is out of turn", assigned.revision.value);
     }
   }
-  return places;
+  return locations;
 }
 
-void check_in_force(const UnitRun& run, const Book& setpoint_state, Findings& findings) {
-  if (run.info.is_experiment()) {  // which may start from an earlier run's disks
-    findings.expect(setpoint_state.origin_known, p3, setpoint_state.first_cycle(),
-                    "formed from revision {}, which was never decided", setpoint_state.base.value);
+void check_in_force(const UnitRun& run, const GenerationLog& generation, Findings& findings) {
+  if (run.info.is_experiment()) {  // a service may start from an earlier run's disks
+    findings.expect(generation.origin_known, p3, generation.first_cycle(),
+                    "cold-started from revision {}, which was never decided",
+                    generation.base.value);
   }
-  InForce due{setpoint_state, run.info.ratings};
-  for (const Step& step : setpoint_state.steps) {
-    const Stepped& note = *step.note;
-    due.advance_to(note);
-    findings.expect(note.revision == due.revision() && note.setpoints == due.setpoints(), p3,
-                    note.cycle, "revision {} ({} W) is in force, but {} ({} W) is due",
-                    note.revision.value, note.setpoints.power_limit_w, due.revision().value,
+  SetpointsInForce due{generation, run.info.ratings};
+  for (const HistoryStep& step : generation.steps) {
+    const Stepped& record = *step.record;
+    due.advance_to(record);
+    findings.expect(record.revision == due.revision() && record.setpoints == due.setpoints(), p3,
+                    record.cycle, "revision {} ({} W) is in force, but {} ({} W) is due",
+                    record.revision.value, record.setpoints.power_limit_w, due.revision().value,
                     due.setpoints().power_limit_w);
   }
 }
 
-// Where the request was applied from the cycle that it was promised, or else anywhere.
-std::optional<Place> find_place(const Places& places, std::span<const Book> books,
-                                const Requested& request) {
-  const auto [first, last] = places.equal_range(request.request);
+// Where the request was applied with the start cycle that its client was told, or else its first
+// application.
+std::optional<ChangeLocation> find_location(const ChangeLocations& locations,
+                                            std::span<const GenerationLog> generations,
+                                            const Requested& request) {
+  const auto [first, last] = locations.equal_range(request.request);
   const auto promised = std::find_if(first, last, [&](const auto& each) {
-    return books[each.second.setpoint_state].amendments[each.second.amendment].enrolled.start ==
+    return generations[each.second.generation].changes[each.second.applied_change].assigned.start ==
            request.start;
   });
   if (first == last) return std::nullopt;
   return (promised == last ? first : promised)->second;
 }
 
-// The disk of a host that has left its seat matters only until the next holder is whole.
-bool was_relieved(const UnitRun& run, const Noted<Fault>& fault) {
-  if (run.holders.is_by_holder(fault)) return false;
+// Whether a fault hit the disk of a host that its replica had left, after the replica was
+// reintegrated elsewhere. Such a disk no longer matters.
+bool was_replaced(const UnitRun& run, const Recorded<Fault>& fault) {
+  if (run.host_history.is_from_host(fault)) return false;
   std::optional<Cycle> left;
-  for (const Move& move : run.holders.moves()) {
+  for (const ReplicaMove& move : run.host_history.moves()) {
     if (move.index == fault.index && move.from == fault.host && move.at <= fault.at)
       left = move.cycle;
   }
-  return left && std::ranges::any_of(run.evidence.decisions, [&](const Noted<Decided>& note) {
-           return note.reintegrated && note.index == fault.index && note.cycle >= *left &&
-                  note.at < fault.at;
+  return left && std::ranges::any_of(run.evidence.decisions, [&](const Recorded<Decided>& record) {
+           return record.reintegrated && record.index == fault.index && record.cycle >= *left &&
+                  record.at < fault.at;
          });
 }
 
-// A setpoint is on two disks, so nothing can keep it if two are destroyed before either is whole
-// again. One after another is no excuse, and nor is an engineer's override, for which there is
-// only the replica's word.
+// A saved setpoint is on two disks, so it may be lost if two are destroyed before either replica is
+// reintegrated. Losing them one after the other is no excuse. Nor is a forced cold start, for which
+// the only evidence is the replica's own record.
 bool two_disks_were_lost(const UnitRun& run, TrueTime since, const ColdStarted& cold_start) {
   const UnitEvidence& evidence = run.evidence;
-  const TrueTime formed =
+  const TrueTime started =
       std::ranges::find(evidence.cold_starts, cold_start.hash, &ColdStarted::hash)->at;
   std::array<bool, turbine_node_index + 1> lost{};
   for (const auto& fault : evidence.faults) {
-    if (!destroys(fault.disk) || fault.at < since || fault.at > formed) continue;
-    if (!run.holders.has_held(fault.index, fault.host, formed) || was_relieved(run, fault))
+    if (!destroys(fault.disk) || fault.at < since || fault.at > started) continue;
+    if (!run.host_history.has_held(fault.index, fault.host, started) || was_replaced(run, fault))
       continue;
-    const auto mends = [&](const Noted<Decided>& note) {
-      return note.reintegrated && note.index == fault.index && note.at > fault.at &&
-             note.at < formed;
+    const auto reintegrates = [&](const Recorded<Decided>& record) {
+      return record.reintegrated && record.index == fault.index && record.at > fault.at &&
+             record.at < started;
     };
-    lost.at(fault.index) |= std::ranges::none_of(evidence.decisions, mends);
+    lost.at(fault.index) |= std::ranges::none_of(evidence.decisions, reintegrates);
   }
   return std::count(lost.begin(), lost.begin() + replicas_per_unit, true) >= 2;
 }
 
-void check_saved(const UnitRun& run, const Requested& request, Place place,
-                 std::span<const Book> books, Findings& findings) {
-  const RevisionAssigned& enrolled =
-      books[place.setpoint_state].amendments[place.amendment].enrolled;
-  findings.expect(enrolled.revision == request.revision && enrolled.start == request.start, p3,
+void check_saved(const UnitRun& run, const Requested& request, ChangeLocation location,
+                 std::span<const GenerationLog> generations, Findings& findings) {
+  const RevisionAssigned& assigned =
+      generations[location.generation].changes[location.applied_change].assigned;
+  findings.expect(assigned.revision == request.revision && assigned.start == request.start, p3,
                   request.start, "request {} was promised revision {}, but is {} from cycle {}",
-                  number_of(request.request), request.revision.value, enrolled.revision.value,
-                  enrolled.start.value);
-  for (const Book& later : books.subspan(place.setpoint_state + 1)) {
+                  number_of(request.request), request.revision.value, assigned.revision.value,
+                  assigned.start.value);
+  for (const GenerationLog& later : generations.subspan(location.generation + 1)) {
     if (later.cold_start() == nullptr) return;
-    const bool kept = place.amendment < later.inherited &&
-                      later.amendments[place.amendment].enrolled.request == request.request;
+    const bool kept = location.applied_change < later.inherited &&
+                      later.changes[location.applied_change].assigned.request == request.request;
     if (!kept && two_disks_were_lost(run, request.sent, *later.cold_start())) return;
-    if (!findings.expect(kept, p3, later.first_cycle(), "formed again without saved revision {}",
+    if (!findings.expect(kept, p3, later.first_cycle(), "cold-started without saved revision {}",
                          request.revision.value)) {
       return;
     }
   }
 }
 
+// ---- Its terms are kept ----
+
+bool set_the_same_value(const Change& one, const Change& other) {
+  return (one.power_limit_w && other.power_limit_w) ||
+         (one.speed_limit_urad_s && other.speed_limit_urad_s) || (one.run && other.run) ||
+         (one.tuning != Tuning{} && other.tuning != Tuning{});
+}
+
+bool is_conditional(const Requested& request) {
+  return request.seen && request.change.run.value_or(true);
+}
+
+// The changes that came after the revision that the operator had seen.
+std::span<const AppliedChange> unseen(std::span<const AppliedChange> changes,
+                                      const Requested& request) {
+  const auto first =
+      std::ranges::upper_bound(changes, request.seen.value_or(Revision{}), {},
+                               [](const AppliedChange& each) { return each.assigned.revision; });
+  return {first, changes.end()};
+}
+
+// The value that the last of `earlier` to set it gave it, unless that is not on record.
+template <typename Value>
+std::optional<Value> last_set(std::span<const AppliedChange> earlier, auto value_of) {
+  for (auto each = earlier.rbegin(); each != earlier.rend() && each->change; ++each) {
+    if (const std::optional<Value> value = std::invoke(value_of, *each->change)) return value;
+  }
+  return std::nullopt;
+}
+
+// Whether `reported` shows each value that `named` sets as `earlier` had left it.
+bool reports_correctly(const Setpoints& reported, const Change& named,
+                       std::span<const AppliedChange> earlier) {
+  const auto agrees = [&]<typename Value>(Value value, auto value_of) {
+    return !std::invoke(value_of, named) ||
+           last_set<Value>(earlier, value_of).value_or(value) == value;
+  };
+  for (std::size_t place = 0; place < reported.tuning.size(); ++place) {
+    const auto parameter = [place](const Change& change) {
+      return change.tuning[place] != 0 ? std::optional{change.tuning[place]} : std::nullopt;
+    };
+    if (!agrees(reported.tuning[place], parameter)) return false;
+  }
+  return agrees(reported.power_limit_w, &Change::power_limit_w) &&
+         agrees(reported.speed_limit_urad_s, &Change::speed_limit_urad_s) &&
+         agrees(reported.run, &Change::run);
+}
+
+// Each request as its client first sent it.
+std::map<RequestId, const Requested*> first_attempts(const UnitEvidence& evidence) {
+  std::map<RequestId, const Requested*> first;
+  for (const Requested& request : evidence.requests) {
+    const Requested*& known = first[request.request];
+    if (known == nullptr || request.sent < known->sent) known = &request;
+  }
+  return first;
+}
+
+// The latest time at which a stop was certainly not yet saved: when it was sent, or when a replica
+// first accepted it. The latter counts only in the simulator, where a request reaches its gateway
+// the moment it is sent.
+TrueTime surely_unsaved_at(const UnitRun& run, const Requested& stop) {
+  const auto taken =
+      std::ranges::find(run.evidence.revisions, stop.request, &RevisionAssigned::request);
+  return run.info.kind == RunKind::simulation ? taken->at : stop.sent;
+}
+
+void check_restart(const UnitRun& run, const Requested& restart, Cycle start, Findings& findings) {
+  for (const auto& record : run.evidence.latches) {
+    if (!record.latch.is_set() || record.latch.since != restart.change.release_stop) continue;
+    findings.expect(record.at <= restart.sent, p3, start,
+                    "the safe stop of cycle {} was undone by a restart that was sent before it",
+                    record.latch.since.value);
+    return;
+  }
+}
+
+// Checks the request that made the last of `changes`.
+void check_terms(const Requested& request, std::span<const AppliedChange> changes,
+                 Findings& findings) {
+  const RevisionAssigned& assigned = changes.back().assigned;
+  const std::span<const AppliedChange> earlier = changes.first(changes.size() - 1);
+  if (request.named_start != Cycle{}) {
+    findings.expect(assigned.start >= request.named_start, p3, assigned.start,
+                    "revision {} started before cycle {}, which was named", assigned.revision.value,
+                    request.named_start.value);
+  }
+  if (is_conditional(request)) {
+    const bool overwrites = std::ranges::any_of(unseen(earlier, request), [&](const auto& other) {
+      return other.change && set_the_same_value(*other.change, request.change);
+    });
+    findings.expect(!overwrites, p3, assigned.start, "revision {} overwrote a value unseen",
+                    assigned.revision.value);
+  }
+  if (request.before && request.start == assigned.start) {
+    findings.expect(reports_correctly(*request.before, request.change, earlier), p3, assigned.start,
+                    "revision {} was told other values than came before it",
+                    assigned.revision.value);
+  }
+}
+
+// A request that was refused for a conflict must really have had one.
+void check_conflict(const Requested& request, std::span<const GenerationLog> generations,
+                    Cycle answered, Findings& findings) {
+  const auto may_explain = [&](const AppliedChange& other) {
+    return !other.change || set_the_same_value(*other.change, request.change);
+  };
+  const bool is_real =
+      is_conditional(request) &&
+      std::ranges::any_of(generations, [&](const GenerationLog& generation) {
+        return !generation.origin_known ||
+               std::ranges::any_of(unseen(generation.changes, request), may_explain);
+      });
+  findings.expect(is_real, p3, answered, "a request was refused for a conflict that it had not");
+}
+
+// No start or restart undoes a stop that came after it was sent.
+void check_starts(const UnitRun& run, std::span<const GenerationLog> generations,
+                  Findings& findings) {
+  const auto attempts = first_attempts(run.evidence);
+  for (const GenerationLog& generation : generations) {
+    Revision stop;
+    TrueTime unsaved_at = TrueTime::min();
+    for (const auto& [assigned, change] : generation.changes) {
+      if (!change) continue;
+      const Requested& request = *attempts.at(assigned.request);
+      if (change->run == false) {
+        stop = assigned.revision;
+        unsaved_at = std::max(unsaved_at, surely_unsaved_at(run, request));
+      } else if (change->run || change->release_stop) {
+        const bool named_it = change->run && request.seen >= stop;
+        findings.expect(
+            named_it || request.sent >= unsaved_at, p3, assigned.start,
+            "the stop of revision {} was undone by revision {}, which was sent before it",
+            stop.value, assigned.revision.value);
+        check_restart(run, request, assigned.start, findings);
+      }
+    }
+  }
+}
+
+// ---- The turbine knows which version is durable ----
+
+// A vote, a command and a sample take three cycles. The rest allows for lost frames and takeovers.
+constexpr std::int64_t cycles_to_inform = 20;
+
+// The turbine's durable version never falls, except that a restarted plant has only what it last
+// saved, which may be a second old.
+void check_never_falls(const UnitRun& run, const PlantRestarts& restarts, Findings& findings) {
+  const RecordList<Sampled>& samples = run.evidence.samples;
+  for (std::size_t index = 1; index < samples.size(); ++index) {
+    const Sampled& last = samples[index - 1];
+    const Sampled& next = samples[index];
+    if (next.durable == last.durable || restarts.may_lie_between(last.cycle, next.cycle)) continue;
+    findings.expect(next.durable > last.durable, p3, next.cycle,
+                    "the turbine forgot that revision {} was durable", last.durable.revision.value);
+  }
+}
+
+// The cycles that follow `cycles_to_inform` in a row in which all three replicas were deciding and
+// no node was lost.
+CycleSet informed_cycles(const UnitRun& run, const Reintegration& reintegration,
+                         const std::vector<Outage>& outages) {
+  CycleSet steady = cycles_where(run.evidence.samples, &Sampled::on_time);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
+    steady &= reintegration.cycles(index);
+  for (const Outage& outage : outages) steady -= outage.lost + CycleSet{outage.active};
+  CycleSet informed;
+  for (const CycleRange& cycles : steady) {
+    informed += CycleRange{cycles.lower() + cycles_to_inform, cycles.upper()};
+  }
+  return informed;
+}
+
+void check_keeps_up(const UnitRun& run, std::span<const GenerationLog> generations,
+                    const CycleSet& informed, Findings& findings) {
+  std::map<std::pair<RequestId, Revision>, Cycle> first_generation;
+  for (const GenerationLog& generation : generations) {
+    if (generation.cold_start() == nullptr) continue;
+    for (const auto& [assigned, change] : generation.changes) {
+      first_generation.try_emplace({assigned.request, assigned.revision},
+                                   generation.cold_start()->generation);
+    }
+  }
+  for (const auto& request : run.evidence.requests) {
+    const auto generation = first_generation.find({request.request, request.revision});
+    if (request.outcome != RequestOutcome::saved || generation == first_generation.end()) continue;
+    const Cycle earliest = run.timeline.cycle_at(request.at) + cycles_to_inform;
+    const auto cycles = informed.lower_bound(only(earliest));
+    if (cycles == informed.end()) continue;
+    const Sampled* sample = run.timeline.sample_of(std::max(earliest, first_of(*cycles)));
+    if (sample == nullptr) continue;
+    findings.expect(sample->durable >= Version{generation->second, request.revision}, p3,
+                    sample->cycle, "the turbine has not been told that revision {} is saved",
+                    request.revision.value);
+  }
+}
+
+void check_cold_starts(const UnitRun& run, Findings& findings) {
+  for (const ColdStarted& cold_start : run.evidence.cold_starts) {
+    const Sampled* sample = run.timeline.sample_of(cold_start.generation);
+    if (cold_start.forced || sample == nullptr) continue;
+    findings.expect(cold_start.from >= sample->durable, p3, cold_start.generation,
+                    "cold-started by itself from revision {}, though {} was durable",
+                    cold_start.from.revision.value, sample->durable.revision.value);
+  }
+}
+
 }  // namespace
 
-void check_setpoints(const UnitRun& run, std::span<const Book> books, Findings& findings) {
-  for (const Book& setpoint_state : books) {
-    if (setpoint_state.cold_start() != nullptr) check_in_force(run, setpoint_state, findings);
+void check_setpoints(const UnitRun& run, std::span<const GenerationLog> generations,
+                     Findings& findings) {
+  for (const GenerationLog& generation : generations) {
+    if (generation.cold_start() != nullptr) check_in_force(run, generation, findings);
   }
-  check_starts(run, books, findings);
-  const Places places = place_requests(books, findings);
+  check_starts(run, generations, findings);
+  const ChangeLocations locations = locate_requests(generations, findings);
   for (const auto& request : run.evidence.requests) {
-    const auto place = find_place(places, books, request);
-    const bool applied = place.has_value();
+    const auto location = find_location(locations, generations, request);
+    const bool applied = location.has_value();
     if (applied) {
-      const std::span amendments{books[place->setpoint_state].amendments};
-      check_terms(request, amendments.first(place->amendment + 1), findings);
+      const std::span changes{generations[location->generation].changes};
+      check_terms(request, changes.first(location->applied_change + 1), findings);
     }
     if (request.conflict) {
-      check_conflict(request, books, run.timeline.cycle_at(request.at), findings);
+      check_conflict(request, generations, run.timeline.cycle_at(request.at), findings);
     }
     if (request.outcome == RequestOutcome::refused) {
       findings.expect(!applied, p3, run.timeline.cycle_at(request.at),
@@ -147,9 +368,17 @@ void check_setpoints(const UnitRun& run, std::span<const Book> books, Findings& 
     } else if (request.outcome == RequestOutcome::saved &&
                findings.expect(applied, p3, request.start, "saved request {} is not in the history",
                                number_of(request.request))) {
-      check_saved(run, request, *place, books, findings);
+      check_saved(run, request, *location, generations, findings);
     }
   }
+}
+
+void check_durable_version(const UnitRun& run, std::span<const GenerationLog> generations,
+                           const Reintegration& reintegration, const std::vector<Outage>& outages,
+                           Findings& findings) {
+  check_never_falls(run, PlantRestarts{run, outages}, findings);
+  check_keeps_up(run, generations, informed_cycles(run, reintegration, outages), findings);
+  check_cold_starts(run, findings);
 }
 
 }  // namespace tidal::lab

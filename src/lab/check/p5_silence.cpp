@@ -1,8 +1,7 @@
-// P5: a replica that is unsure of its clock is silent. That is worth something only if "sure" is
-// true, so the probes must bear it out.
-#include "lab/check/probes.hpp"
+// P5: a replica whose clock is unsynchronized sends no proposal, vote or command. That helps only
+// if a replica that believes it is synchronized really is, so this also compares the clock probes.
 #include "lab/check/promises.hpp"
-#include "lab/check/spells.hpp"
+#include "lab/check/unit_run.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -10,26 +9,26 @@ namespace {
 constexpr PromiseId p5 = PromiseId::p5;
 
 // A turbine whose clock goes back within a cycle may date its command before that cycle began.
-bool is_backdated(const UnitRun& run, const Noted<Judged>& command) {
+bool is_backdated(const UnitRun& run, const Recorded<Judged>& command) {
   return command.arrival_cycle < command.cycle &&
-         std::ranges::any_of(run.faults, [&](const Noted<Fault>& fault) {
+         std::ranges::any_of(run.faults, [&](const Recorded<Fault>& fault) {
            return fault.kind == FaultKind::clock && fault.index == turbine_node_index &&
                   fault.at >= run.timeline.start_of(command.cycle) && fault.at <= command.at;
          });
 }
 
-void check_speech(const UnitRun& run, Findings& findings) {
-  const Spells synchronized{
+void check_messages(const UnitRun& run, Findings& findings) {
+  const ReplicaFlag synchronized{
       run, EventKind::synchronized, {EventKind::unsynchronized, EventKind::started}};
   for (const auto& step : run.evidence.steps) {
-    findings.expect(synchronized.held_at(step), p5, step.cycle, "replica {} proposed while unsure",
-                    step.index);
+    findings.expect(synchronized.held_at(step), p5, step.cycle,
+                    "replica {} proposed while unsynchronized", step.index);
   }
   for (const auto& decision : run.evidence.decisions) {
-    // A follower decides by voting. A leader decides by hearing a vote, and sends nothing for it.
-    const bool only_heard_a_vote = owner_of(decision.epoch) == decision.index;
-    findings.expect(synchronized.held_at(decision) || only_heard_a_vote, p5, decision.cycle,
-                    "replica {} voted while unsure", decision.index);
+    // A follower decides by voting. A leader decides on receiving a vote, and sends nothing for it.
+    const bool only_received_a_vote = owner_of(decision.epoch) == decision.index;
+    findings.expect(synchronized.held_at(decision) || only_received_a_vote, p5, decision.cycle,
+                    "replica {} voted while unsynchronized", decision.index);
   }
   if (!run.info.has_one_clock()) return;
   for (const auto& command : run.evidence.commands) {
@@ -37,13 +36,14 @@ void check_speech(const UnitRun& run, Findings& findings) {
     // This is the leader or a deputy. A follower that sends a command has voted, as judged above.
     findings.expect(synchronized.held_sometime(command, run.timeline.start_of(command.cycle),
                                                latest_sending(run, command)),
-                    p5, command.cycle, "replica {} commanded while unsure", command.replica);
+                    p5, command.cycle, "replica {} commanded while unsynchronized",
+                    command.replica);
   }
 }
 
-// No node can know at once that a clock has broken its bound. It has until the end of the cycle in
-// which its time to notice runs out. That is true time, as a turbine's clock may skip many cycles
-// or draw one out.
+// No node can know at once that a clock has left its bound. It has until the end of the cycle in
+// which `cycles_to_notice` run out. That is measured in true time, because a turbine's clock may
+// skip many cycles or stretch one.
 bool is_too_soon(const UnitRun& run, const Outage& clock, TrueTime instant) {
   if (!clock.is(FaultKind::clock)) return false;
   const TrueTime noticed = clock.fault->at + cycles_to_notice * run.info.timing.cycle;
@@ -52,16 +52,17 @@ bool is_too_soon(const UnitRun& run, const Outage& clock, TrueTime instant) {
                   number_of(run.timeline.cycle_at(instant)));
 }
 
-// Nor can it know while it does not hear the rest.
+// The cycles in which a wrong clock cannot be detected, because another node of the unit is lost
+// too.
 CycleSet blind_cycles(const std::vector<Outage>& outages) {
   CycleSet blind;
   for (const Outage& clock : outages) {
     if (!clock.is(FaultKind::clock)) continue;
-    const CycleRun hurt{clock.lost.lower(), clock.lost.upper() + cycles_to_notice};
+    const CycleRange wrong{clock.lost.lower(), clock.lost.upper() + cycles_to_notice};
     for (const Outage& other : outages) {
-      if (&other == &clock || !intersects(other.lost, hurt)) continue;
-      blind += CycleRun{std::max(hurt.lower(), other.lost.lower()),
-                        other.lost.upper() + cycles_to_notice};
+      if (&other == &clock || !intersects(other.lost, wrong)) continue;
+      blind += CycleRange{std::max(wrong.lower(), other.lost.lower()),
+                          other.lost.upper() + cycles_to_notice};
     }
   }
   return blind;
@@ -71,31 +72,32 @@ CycleSet blind_cycles(const std::vector<Outage>& outages) {
 void check_clocks(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
   const CycleSet blind = blind_cycles(outages);
   const Duration furthest = 2 * run.info.timing.clock_bound;
-  for (const auto& [instant, clocks] : sure_clocks(run)) {
+  for (const auto& [instant, clocks] : synchronized_clocks(run)) {
     const Cycle cycle = run.timeline.cycle_at(instant);
     const auto excuses = [&, at = instant](const Outage& one) { return is_too_soon(run, one, at); };
     if (clocks.size() < 2 || holds(blind, cycle) || std::ranges::any_of(outages, excuses)) continue;
-    for (const SureClock& own : clocks) {
+    for (const ProbedClock& own : clocks) {
       if (own.index == turbine_node_index) continue;
-      const auto strangers = std::ranges::count_if(
-          clocks, [&](const SureClock& other) { return abs(other.time - own.time) > furthest; });
-      findings.expect(2 * static_cast<std::size_t>(strangers) < clocks.size(), p5, cycle,
-                      "replica {} is sure, yet over {:.0f} us from {} of {} other sure clocks",
-                      own.index, in_us(furthest), strangers, clocks.size() - 1);
+      const auto distant = std::ranges::count_if(
+          clocks, [&](const ProbedClock& other) { return abs(other.time - own.time) > furthest; });
+      findings.expect(
+          2 * static_cast<std::size_t>(distant) < clocks.size(), p5, cycle,
+          "replica {} is synchronized, yet over {:.0f} us from {} of {} other such clocks",
+          own.index, in_us(furthest), distant, clocks.size() - 1);
     }
   }
 }
 
 }  // namespace
 
-// A command was sent no later than it arrived. But its turbine's clock may have gone back since the
-// cycle of arrival was opened, so that is also reckoned backwards from the next sample, and the
-// later date is taken. If there is no such sample, or the count leaps before it, only the time of
-// the note is known. A command may leave in the very wake in which its sender becomes sure, so it
-// is also allowed the error of the turbine's clock.
-TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command) {
-  const Notes<Sampled>& samples = run.evidence.samples;
-  const auto next = std::ranges::lower_bound(samples, command.at, {}, &Noted<Sampled>::at);
+// A command was sent no later than it arrived. But the turbine's clock may have gone back since the
+// cycle of arrival began, so the arrival is also counted backwards from the next sample, and the
+// later time is taken. If there is no next sample, or the cycle number leaps before it, only the
+// time of the record is known. A command may be sent in the very wake in which its sender becomes
+// synchronized, so the error bound of the turbine's clock is added.
+TrueTime latest_sending(const UnitRun& run, const Recorded<Judged>& command) {
+  const RecordList<Sampled>& samples = run.evidence.samples;
+  const auto next = std::ranges::lower_bound(samples, command.at, {}, &Recorded<Sampled>::at);
   if (next == samples.end() || is_backdated(run, command)) return command.at;
   if (run.timeline.leaps_before(next->cycle)) return command.at;
   const Duration before = run.info.timing.cycle * (next->cycle - command.arrival_cycle);
@@ -105,7 +107,7 @@ TrueTime latest_sending(const UnitRun& run, const Noted<Judged>& command) {
 }
 
 void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
-  check_speech(run, findings);
+  check_messages(run, findings);
   if (run.info.has_one_clock()) check_clocks(run, outages, findings);
 }
 

@@ -1,4 +1,5 @@
-// P6: a unit that loses two replicas has its turbine stopped, and never guesses.
+// P6: when a unit loses two replicas, its turbine makes a safe stop, and is never commanded without
+// a majority's decision behind it.
 #include <algorithm>
 
 #include "lab/check/promises.hpp"
@@ -11,39 +12,39 @@ constexpr int most_cycles_to_stop = 5;
 constexpr int most_late_cycles_to_stop = 20;
 constexpr Duration time_to_save = 500ms;
 
-// A turbine that puts its clock forward dates the start of a cycle to before the end of the last.
-// A replica that is back within that overlap could still serve the earlier cycle.
-CycleSet whole_cycles_of(const UnitRun& run, const Outage& outage) {
-  CycleSet whole{CycleRun{outage.active.lower() + 1, outage.active.upper() - 1}};
+// The cycles that a fault covers from start to end. If a turbine steps its clock forward, a cycle
+// seems to start before the previous one has ended, and a replica that is back within that overlap
+// could still serve the earlier cycle.
+CycleSet complete_cycles_of(const UnitRun& run, const Outage& outage) {
+  CycleSet cycles{CycleRange{outage.active.lower() + 1, outage.active.upper() - 1}};
   const std::optional<TrueTime>& until = outage.fault->until;
-  if (!until) return whole;
-  const Notes<Sampled>& samples = run.evidence.samples;
-  const auto next = std::ranges::upper_bound(samples, *until, {}, &Noted<Sampled>::at);
-  if (next == samples.begin()) return whole;
+  if (!until) return cycles;
+  const RecordList<Sampled>& samples = run.evidence.samples;
+  const auto next = std::ranges::upper_bound(samples, *until, {}, &Recorded<Sampled>::at);
+  if (next == samples.begin()) return cycles;
   const Cycle open = std::prev(next)->cycle;
-  if (*until < run.timeline.start_of(open) + run.info.timing.cycle) whole -= only(open);
-  return whole;
+  if (*until < run.timeline.start_of(open) + run.info.timing.cycle) cycles -= only(open);
+  return cycles;
 }
 
-// The whole cycles in which two replicas were dead, paused or silenced. That is more than lost: a
-// replica that is lost to a wrong clock or a bad link may still vote.
+// The complete cycles in which two replicas were dead, paused or silenced. That is stronger than
+// lost: a replica that is lost to a wrong clock or a bad link may still vote.
 CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
   std::array<CycleSet, replicas_per_unit> down;
   for (const Outage& outage : outages) {
     if (outage.index() == turbine_node_index || outage.fault->deferred) continue;
     if (outage.is(FaultKind::kill) || outage.is(FaultKind::pause) || outage.fault->silenced) {
-      down.at(outage.index()) += whole_cycles_of(run, outage);
+      down.at(outage.index()) += complete_cycles_of(run, outage);
     }
   }
   CycleSet recorded = in_any_two(down);
   if (run.info.kind == RunKind::simulation) return recorded;
 
-  // A drill's record runs from before its first signal until after its last, which may take most of
-  // a cycle at either end. So it is not believed against the replicas' own notes in its first or
-  // last cycle.
+  // A drill records a fault from before its first signal until after its last, which may add most
+  // of a cycle at either end. So the first and the last cycle do not count as certain.
   CycleSet certain;
-  for (const CycleRun& cycles : recorded) {
-    if (count(cycles) > 2) certain += CycleRun{cycles.lower() + 1, cycles.upper() - 1};
+  for (const CycleRange& cycles : recorded) {
+    if (count(cycles) > 2) certain += CycleRange{cycles.lower() + 1, cycles.upper() - 1};
   }
   return certain;
 }
@@ -64,32 +65,35 @@ void check_no_guess(const UnitRun& run, const Votes& votes, const CycleSet& down
                       "replica {} commanded alone on cycle {}, for which nobody had voted",
                       command.replica, decided.value);
     } else if (run.is_on_record(cycle)) {
-      findings.expect(votes.bear_out(command) && !holds(down, cycle), p6, cycle,
+      findings.expect(votes.confirm(command) && !holds(down, cycle), p6, cycle,
                       "replica {} commanded without a majority", command.replica);
     }
   }
 }
 
-// Whether it had started, or been given the seat, and had yet to be admitted.
-bool is_newcomer(const UnitRun& run, ReplicaIndex index, TrueTime time) {
-  const Noted<Event>* last = nullptr;
-  for (const Noted<Event>& event : run.evidence.events) {
-    const bool tells = event.kind == EventKind::started || event.kind == EventKind::assigned_here ||
-                       event.kind == EventKind::admitted;
-    if (!tells || event.index != index || event.at > time || !run.holders.is_by_holder(event))
+// Whether the replica had started, or moved to its host, and had not yet been admitted.
+bool is_joining(const UnitRun& run, ReplicaIndex index, TrueTime time) {
+  const Recorded<Event>* last = nullptr;
+  for (const Recorded<Event>& event : run.evidence.events) {
+    const bool is_relevant = event.kind == EventKind::started ||
+                             event.kind == EventKind::assigned_here ||
+                             event.kind == EventKind::admitted;
+    if (!is_relevant || event.index != index || event.at > time ||
+        !run.host_history.is_from_host(event))
       continue;
     if (last == nullptr || event.at >= last->at) last = &event;
   }
   return last != nullptr && last->kind != EventKind::admitted;
 }
 
-// The watchdog is for when nobody is left. A replica that is, and is well, must ask first.
+// The watchdog is for when no replica is left. A healthy survivor must request the stop before the
+// watchdog does.
 void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
                          const CycleSet& down, Findings& findings) {
-  for (const Noted<Judged>& stop : run.evidence.commands) {
+  for (const Recorded<Judged>& stop : run.evidence.commands) {
     if (!is_accepted(stop) || stop.kind == CommandKind::control) continue;
     if (stop.cycle > last_of(run.window)) continue;  // a retired turbine's replicas are ended
-    const CycleRun lately = through(stop.cycle - most_cycles_to_stop, stop.cycle);
+    const CycleRange lately = through(stop.cycle - most_cycles_to_stop, stop.cycle);
     std::array<bool, turbine_node_index + 1> troubled{};
     for (const Outage& outage : outages) {
       troubled.at(outage.index()) |= intersects(outage.lost, lately);
@@ -99,18 +103,18 @@ void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
     if (one_survivor && holds(down, stop.cycle) && holds(down, stop.cycle - 2)) {
       const auto survivor =
           static_cast<ReplicaIndex>(std::ranges::find(troubled, false) - troubled.begin());
-      if (is_newcomer(run, survivor, stop.at)) continue;
+      if (is_joining(run, survivor, stop.at)) continue;
       findings.expect(stop.kind == CommandKind::safe_stop, p6, stop.cycle,
                       "the last replica left the stop to the watchdog");
     }
   }
 }
 
-// The cycles in a row that a running turbine has gone without something. It may take longer to stop
-// if its samples leave late.
-class Lack {
+// Counts the consecutive cycles that a running turbine has gone without something. The limit is
+// higher if its samples leave late.
+class CyclesWithout {
  public:
-  explicit Lack(std::string_view what) : what_(what) {}
+  explicit CyclesWithout(std::string_view what) : what_(what) {}
 
   void end() { on_time_ = opened_ = 0; }
   void extend(const Sampled& sample, Findings& findings) {
@@ -135,23 +139,24 @@ bool is_still_stopped(const Sampled& last, const Sampled& next) {
   return next.latched_stop >= last.cycle && is_trip(next.stop_cause) && !is_trip(last.stop_cause);
 }
 
-// Whatever the cause, a turbine does not run on without commands, or on deputies' alone, or after a
-// trip. Nor does it leave a stop by itself. A new plant waits for its first command.
+// Whatever the cause, a turbine does not keep running without commands, or on deputies' commands
+// alone, or after a trip. Nor does it leave a stop by itself. A restarted plant waits for its first
+// command.
 void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages,
                           const Votes& votes, Findings& findings) {
   const PlantRestarts restarts{run, outages};
-  const Notes<Judged>& commands = run.evidence.commands;
+  const RecordList<Judged>& commands = run.evidence.commands;
   const CycleSet commanded = cycles_where(commands, is_accepted_control);
   const CycleSet relayed =
-      cycles_where(commands, [&](const Judged& command) { return votes.bear_out(command); });
+      cycles_where(commands, [&](const Judged& command) { return votes.confirm(command); });
   const CycleSet tripped = cycles_where(commands, [](const Judged& command) {
     return is_accepted_control(command) && command.actuation.trip != Trip::none;
   });
 
   bool running = false;
-  Lack of_commands{"a command"};
-  Lack of_majority{"a majority"};
-  const Notes<Sampled>& samples = run.evidence.samples;
+  CyclesWithout of_commands{"a command"};
+  CyclesWithout of_majority{"a majority"};
+  const RecordList<Sampled>& samples = run.evidence.samples;
   for (std::size_t index = 1; index < samples.size(); ++index) {
     const Sampled& last = samples[index - 1];
     const Sampled& next = samples[index];
@@ -176,15 +181,16 @@ void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages
   }
 }
 
-// A plant saves a stop off the cycle's thread, so it must keep only one that it had time to save.
+// The plant saves a stop asynchronously, so only a stop that it had time to save must survive its
+// restart.
 void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& outages,
                                Findings& findings) {
-  const Notes<Sampled>& samples = run.evidence.samples;
+  const RecordList<Sampled>& samples = run.evidence.samples;
   for (const Outage& outage : outages) {
     if (outage.index() != turbine_node_index || !outage.is(FaultKind::kill)) continue;
     if (destroys(outage.fault->disk) || !outage.fault->until) continue;
     const auto next =
-        std::ranges::upper_bound(samples, *outage.fault->until, {}, &Noted<Sampled>::at);
+        std::ranges::upper_bound(samples, *outage.fault->until, {}, &Recorded<Sampled>::at);
     if (next == samples.begin() || next == samples.end()) continue;
     const Sampled& last = *std::prev(next);
     const auto held = std::count_if(samples.begin(), next, [&](const Sampled& sample) {
@@ -203,12 +209,12 @@ void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& ou
 }  // namespace
 
 void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, const Votes& votes,
-                      std::span<const Stop> stops, Findings& findings) {
+                      std::span<const StopEpisode> stops, Findings& findings) {
   const CycleSet down = two_down(run, outages);
   check_no_guess(run, votes, down, findings);
   check_survivor_asks(run, outages, down, findings);
   check_actuator_stops(run, outages, votes, findings);
-  for (const Stop& stop : stops) {
+  for (const StopEpisode& stop : stops) {
     findings.expect(!stop.latched_late, p6, stop.latch.since,
                     "the stop was left recoverable when it should have latched");
   }

@@ -8,7 +8,8 @@
 namespace tidal::lab {
 namespace {
 
-// A step of no more cycles runs the law on every sample on its way. A longer one jumps.
+// A step that spans at most this many cycles runs the law on every sample in between. A longer one
+// skips them.
 constexpr std::int64_t longest_full_step = 3;
 
 // From the step that decides a new law to the first cycle in which it runs.
@@ -20,40 +21,40 @@ struct Expected {
   std::optional<Actuation> actuation;  // unless the law's memory cannot be known
 };
 
-// The law of one formation, as it stands after some cycle.
+// The law's state in one generation, after some cycle.
 class LawReplay {
  public:
-  LawReplay(const UnitRun& run, const Book& setpoint_state, Laws laws)
+  LawReplay(const UnitRun& run, const GenerationLog& generation, Laws laws)
       : run_(run),
         laws_(laws),
-        in_force_(setpoint_state, run.info.ratings),
-        has_founding_(setpoint_state.cold_start() != nullptr),
-        known_(has_founding_),
-        cycle_(setpoint_state.first_cycle()) {
+        in_force_(generation, run.info.ratings),
+        has_cold_start_(generation.cold_start() != nullptr),
+        known_(has_cold_start_),
+        cycle_(generation.first_cycle()) {
     const Configured* first =
-        has_founding_ ? configured_by(setpoint_state.cold_start()->hash) : nullptr;
+        has_cold_start_ ? configured_by(generation.cold_start()->hash) : nullptr;
     next_ =
         first != nullptr ? first->configuration : Configuration{.law = laws.front().fingerprint};
     law_ = next_.law;
   }
 
-  Expected step_to(const Stepped& step, bool is_said_to_fail) {
-    is_said_to_fail_ = is_said_to_fail;
+  Expected step_to(const Stepped& step, bool is_reported_failed) {
+    is_reported_failed_ = is_reported_failed;
     pass_cycles_before(step.cycle);
     in_force_.advance_to(step);
     const Expected expected{step.cycle, step.revision, run_law(step.cycle)};
-    if (const Configured* note = configured_by(step.hash))
-      next_ = {.since = step.cycle, .law = note->configuration.law};
+    if (const Configured* record = configured_by(step.hash))
+      next_ = {.since = step.cycle, .law = record->configuration.law};
     return expected;
   }
 
-  // What any majority would reach from here.
-  [[nodiscard]] Expected predict(Cycle cycle, bool is_said_to_fail) const {
+  // The command that any majority would compute for `cycle` from this state.
+  [[nodiscard]] Expected predict(Cycle cycle, bool is_reported_failed) const {
     LawReplay copy = *this;
-    copy.is_said_to_fail_ = is_said_to_fail;
+    copy.is_reported_failed_ = is_reported_failed;
     copy.pass_cycles_before(cycle);
     copy.known_ &= copy.in_force_.advance_to(cycle);
-    if (!has_founding_) return {cycle};
+    if (!has_cold_start_) return {cycle};
     return {cycle, copy.in_force_.revision(), copy.run_law(cycle)};
   }
 
@@ -83,7 +84,7 @@ class LawReplay {
                    .ratings = run_.info.ratings};
     switch_law_if_due(input);
     resume_on_restart(input);
-    known_ &= failed_ || is_said_to_fail_ || find_law(laws_, law_) != nullptr;
+    known_ &= failed_ || is_reported_failed_ || find_law(laws_, law_) != nullptr;
     if (!known_) return std::nullopt;
     Actuation actuation = call(input);
     if (last_.trip != Trip::none && !is_trip(sample->stop_cause)) actuation.trip = last_.trip;
@@ -108,9 +109,9 @@ class LawReplay {
   }
 
   [[nodiscard]] const Configured* configured_by(Hash step) const {
-    const auto& notes = run_.evidence.configurations;
-    const auto found = std::ranges::find(notes, step, &Configured::step);
-    return found == notes.end() ? nullptr : &*found;
+    const auto& records = run_.evidence.configurations;
+    const auto found = std::ranges::find(records, step, &Configured::step);
+    return found == records.end() ? nullptr : &*found;
   }
 
   void begin_afresh(LawInput& input) {
@@ -120,7 +121,7 @@ class LawReplay {
   }
 
   Actuation call(const LawInput& input) {
-    failed_ = failed_ || is_said_to_fail_;
+    failed_ = failed_ || is_reported_failed_;
     if (!failed_) {
       const LawResult result = find_law(laws_, law_)->run(memory_, input);
       if (result.fault == LawFault::none) return result.actuation;
@@ -133,14 +134,14 @@ class LawReplay {
   Laws laws_;
   Hash law_{};
   Configuration next_;  // as last decided
-  InForce in_force_;
-  bool has_founding_;
+  SetpointsInForce in_force_;
+  bool has_cold_start_;
   bool known_;
   Cycle cycle_;
   LawMemory memory_{};
   Actuation last_;
   bool failed_ = false;
-  bool is_said_to_fail_ = false;  // in this step, in a way that a replay cannot repeat
+  bool is_reported_failed_ = false;  // in this step, in a way that a replay cannot repeat
   std::size_t restarts_ = 0;
   std::size_t unrecorded_ = 0;
 };
@@ -152,20 +153,22 @@ void expect_sample(const UnitRun& run, Cycle cycle, std::string_view what, Findi
                   "{} without a sample", what);
 }
 
-// A result out of range is replayed. For any other fault it takes the unit's word, except in the
-// simulator, where nothing guards a law and every replica holds the same ones.
-bool is_said_to_fail(const UnitRun& run, const Stepped& step, Findings& findings) {
-  const auto& notes = run.evidence.law_faults;
-  const auto note = std::ranges::find(notes, step.hash, &LawFailed::step);
-  if (note == notes.end() || note->fault == LawFault::out_of_range) return false;
+// A result out of range is reproduced by the replay. Any other fault of the law is taken on trust
+// from the unit's records, except in the simulator, where laws are not guarded and every replica
+// has the same ones.
+bool is_reported_failed(const UnitRun& run, const Stepped& step, Findings& findings) {
+  const auto& records = run.evidence.law_faults;
+  const auto record = std::ranges::find(records, step.hash, &LawFailed::step);
+  if (record == records.end() || record->fault == LawFault::out_of_range) return false;
   findings.expect(run.info.kind != RunKind::simulation, PromiseId::p1, step.cycle,
-                  "its law was given up as {}", name_of(note->fault));
+                  "its law was given up as {}", name_of(record->fault));
   return true;
 }
 
 class Expectations {
  public:
-  Expectations(const UnitRun& run, std::span<const Book> books, Laws laws, Findings& findings) {
+  Expectations(const UnitRun& run, std::span<const GenerationLog> generations, Laws laws,
+               Findings& findings) {
     std::multimap<Cycle, const Judged*> deputies;  // by the decision that each names
     for (const Judged& command : run.evidence.commands) {
       if (!is_obeyed_deputy(command)) continue;
@@ -173,12 +176,13 @@ class Expectations {
       deputies.emplace(command.decided, &command);
     }
     decided_.reserve(run.evidence.steps.size());
-    for (const Book& setpoint_state : books) {
-      LawReplay state{run, setpoint_state, laws};
-      for (const Step& step : setpoint_state.steps) {
-        const Cycle cycle = step.note->cycle;
+    for (const GenerationLog& generation : generations) {
+      LawReplay state{run, generation, laws};
+      for (const HistoryStep& step : generation.steps) {
+        const Cycle cycle = step.record->cycle;
         expect_sample(run, cycle, "decided", findings);
-        decided_.push_back(state.step_to(*step.note, is_said_to_fail(run, *step.note, findings)));
+        decided_.push_back(
+            state.step_to(*step.record, is_reported_failed(run, *step.record, findings)));
         for (auto [each, end] = deputies.equal_range(cycle); each != end; ++each) {
           const Judged* deputy = each->second;
           const bool fails = deputy->actuation.trip == Trip::faulty_law;
@@ -190,7 +194,7 @@ class Expectations {
 
   [[nodiscard]] const std::vector<Expected>& decided() const { return decided_; }
 
-  // Null if it rests on nothing in the history.
+  // Null if the command is based on no step of the history.
   [[nodiscard]] const Expected* of(const Judged& command) const {
     if (command.is_solo()) {
       const auto found = predicted_.find(&command);
@@ -233,12 +237,13 @@ bool serves(const UnitRun& run, const Judged& command, const Expected* expected,
 
 }  // namespace
 
-Replay replay(const UnitRun& run, std::span<const Book> books, Laws laws, Findings& findings) {
-  const Expectations expectations{run, books, laws, findings};
+Replay replay(const UnitRun& run, std::span<const GenerationLog> generations, Laws laws,
+              Findings& findings) {
+  const Expectations expectations{run, generations, laws, findings};
   CycleSet tripped = cycles_where(expectations.decided(), [](const Expected& each) {
     return each.actuation && each.actuation->trip != Trip::none;
   });
-  CycleGatherer served;
+  CycleSetBuilder served;
   std::uint64_t unreplayed = 0;
   for (const Judged& command : run.evidence.commands) {
     if (!is_accepted_control(command) && !is_timely_majority(command)) continue;

@@ -1,24 +1,26 @@
-// Runs the control law along the history, on the plant's own samples and the rebuilt setpoints.
-// A command is correct if it is what comes out. A deputy's is worked out from the decision that it
-// names, since the history may never reach its cycle.
+// Replays the control law along the history, on the plant's own samples and the rebuilt setpoints.
+// A command is correct if it equals the replay's. A deputy's command is computed from the decision
+// that it names, because the history may never reach its cycle.
 #pragma once
 
 #include "core/control/installed_law.hpp"
-#include "lab/check/books.hpp"
-#include "lab/check/findings.hpp"
+#include "lab/check/history.hpp"
+#include "lab/check/report.hpp"
 #include "lab/check/unit_run.hpp"
 
 namespace tidal::lab {
 
 struct Replay {
   CycleSet served;   // the actuator accepted a correct command
-  CycleSet tripped;  // the law asked for a trip, whether or not the turbine heard of it
-  // Served in the window on trust, since the law's memory or a setpoint is not on record.
+  CycleSet tripped;  // the law asked for a trip, whether or not the turbine received it
+  // Commands in the window that were taken on trust, because the law's memory or a setpoint is not
+  // on record.
   std::uint64_t unreplayed = 0;
 };
 
-// Any other command that the actuator accepted breaks P1. One whose decision fell in a hole in the
-// records is taken to be correct.
-Replay replay(const UnitRun& run, std::span<const Book> books, Laws laws, Findings& findings);
+// An accepted command that is not correct breaks P1. One whose decision falls in a hole in the
+// records is assumed to be correct.
+Replay replay(const UnitRun& run, std::span<const GenerationLog> generations, Laws laws,
+              Findings& findings);
 
 }  // namespace tidal::lab

@@ -16,14 +16,14 @@ using nlohmann::json;
 constexpr std::size_t gaps_in_evidence_shown = 5;
 constexpr Duration longest_gap_while_running = 500ms;
 
-std::string_view verdict_on(const Report& report, PromiseId promise) {
+std::string_view verdict_on(const RunReport& report, PromiseId promise) {
   const bool skipped = std::ranges::any_of(report.not_judged, [&](const NotJudged& part) {
     return std::ranges::count(part.promises, promise) > 0;
   });
   return verdict_on(report.tally(promise), !skipped && report.missing_evidence.empty());
 }
 
-std::string verdict_on_promises(const Report& report) {
+std::string verdict_on_promises(const RunReport& report) {
   std::map<std::string_view, std::vector<std::string>> names;
   for (const PromiseId promise : all_promises) {
     names[verdict_on(report, promise)].push_back(name_of(promise));
@@ -36,14 +36,14 @@ std::string verdict_on_promises(const Report& report) {
                        : fmt::format("no promise broke, but {} not judged in full", in_doubt);
 }
 
-std::string verdict_on_farm(const Report& report) {
+std::string verdict_on_farm(const RunReport& report) {
   if (report.figures.turbine_cycles == 0) return "the farm was NOT seen running";
   if (report.kept_running()) return "the farm kept running";
   return fmt::format("the farm did NOT keep running ({} of {} turbines out at the end)",
                      report.uncommanded_turbines.size(), report.run.turbines());
 }
 
-json figures_json(const Figures& figures) {
+json figures_json(const RunFigures& figures) {
   return {{"first_cycle", figures.first_cycle.value},
           {"last_cycle", figures.last_cycle.value},
           {"turbine_cycles", figures.turbine_cycles},
@@ -102,8 +102,8 @@ json run_json(const RunInfo& run) {
           {"steal_s", steal_s ? json(*steal_s) : json(nullptr)}};
 }
 
-std::string summarize_figures(const Report& report) {
-  const Figures& figures = report.figures;
+std::string summarize_figures(const RunReport& report) {
+  const RunFigures& figures = report.figures;
   std::string text = fmt::format(
       "  missed     {} of {} cycles ({:.1f} per million), worst gap {}; plant late {}, "
       "machine stall gaps {}\n"
@@ -113,7 +113,8 @@ std::string summarize_figures(const Report& report) {
       "  skew       {:.0f} us in a unit, {:.0f} us across the array (p99.9)\n"
       "  setpoints  {} saved, {} refused, {} unknown; answered in {:.1f} ms, "
       "in effect in {:.1f} ms (p99)\n"
-      "  at the end {} turbines not commanded ({} stopped), {} units not whole; {} left so by "
+      "  at the end {} turbines not commanded ({} stopped), {} units not fully redundant; {} left "
+      "so by "
       "stalls\n",
       figures.missed, figures.turbine_cycles, figures.missed_per_million, figures.worst_gap,
       figures.plant_late_cycles, figures.machine_stall_gaps, figures.leader_faults,
@@ -123,10 +124,11 @@ std::string summarize_figures(const Report& report) {
       figures.setpoints_saved, figures.setpoints_refused, figures.setpoints_unknown,
       figures.setpoint_ack_ms_p99, figures.setpoint_effect_ms_p99,
       report.uncommanded_turbines.size(), report.stopped_turbines.size(),
-      report.unwhole_turbines.size(), report.stalled_turbines.size());
+      report.degraded_turbines.size(), report.stalled_turbines.size());
   if (figures.moves > 0) {
     text += fmt::format(
-        "  moves      {} seats; spares were whole at most {:.0f} ms after they were due\n",
+        "  moves      {} replicas; spares were reintegrated at most {:.0f} ms after they were "
+        "due\n",
         figures.moves, figures.spare_ms_max);
   }
   if (const auto& used = report.run.resources) {
@@ -143,35 +145,35 @@ std::string summarize_figures(const Report& report) {
 
 std::string name_of(PromiseId promise) { return fmt::format("P{}", static_cast<int>(promise) + 1); }
 
-std::string_view name_of(Obstacle obstacle) {
+std::string_view name_of(RideThroughObstacle obstacle) {
   return name_among(obstacle, "no reason", "ride-through is off", "a trip", "a new plant",
-                    "a new formation", "a spent budget", "its age");
+                    "a new generation", "a spent budget", "its age");
 }
 
-void add_tallies(Tallies& sum, const Tallies& more) {
+void add_tallies(CheckCounts& sum, const CheckCounts& more) {
   for (std::size_t promise = 0; promise < sum.size(); ++promise) {
     sum.at(promise).checked += more.at(promise).checked;
     sum.at(promise).broken += more.at(promise).broken;
   }
 }
 
-bool Report::passed() const {
+bool RunReport::passed() const {
   return missing_evidence.empty() &&
-         std::ranges::all_of(promises, [](const Tally& tally) { return tally.broken == 0; });
+         std::ranges::all_of(promises, [](const CheckCount& tally) { return tally.broken == 0; });
 }
 
-bool Report::kept_running() const {
+bool RunReport::kept_running() const {
   return figures.turbine_cycles > 0 && figures.latched_stops == 0 && uncommanded_turbines.empty() &&
          std::cmp_less_equal(figures.longest_unserved,
                              longest_gap_while_running / run.timing.cycle);
 }
 
-bool Report::recovered_but_for_stalls() const {
+bool RunReport::recovered_but_for_stalls() const {
   return std::ranges::includes(stalled_turbines, uncommanded_turbines) &&
-         std::ranges::includes(stalled_turbines, unwhole_turbines);
+         std::ranges::includes(stalled_turbines, degraded_turbines);
 }
 
-std::string_view verdict_on(const Tally& tally, bool judged_in_full) {
+std::string_view verdict_on(const CheckCount& tally, bool judged_in_full) {
   if (tally.broken > 0) return "broken";
   if (tally.checked == 0) return "not judged";
   return judged_in_full ? "held" : "partly judged";
@@ -182,7 +184,7 @@ std::string describe_service(double unserved_per_million, std::uint64_t latched_
                      latched_stops, latched_stops == 1 ? "" : "s");
 }
 
-json report_json(const Report& report) {
+json report_json(const RunReport& report) {
   json out = {
       {"passed", report.passed()},
       {"kept_running", report.kept_running()},
@@ -192,7 +194,7 @@ json report_json(const Report& report) {
       {"not_judged", json::array()},
       {"stopped_turbines", report.stopped_turbines},
       {"uncommanded_turbines", report.uncommanded_turbines},
-      {"unwhole_turbines", report.unwhole_turbines},
+      {"unwhole_turbines", report.degraded_turbines},
       {"stalled_turbines", report.stalled_turbines}};
   for (const PromiseId promise : all_promises) {
     const auto [checked, broken] = report.tally(promise);
@@ -211,12 +213,12 @@ json report_json(const Report& report) {
   return out;
 }
 
-void write_report(const std::filesystem::path& run, const Report& report) {
+void write_report(const std::filesystem::path& run, const RunReport& report) {
   write_text(run / "report.json",
              report_json(report).dump(2, ' ', false, json::error_handler_t::replace) + '\n');
 }
 
-std::string summarize(const Report& report) {
+std::string summarize(const RunReport& report) {
   const RunInfo& run = report.run;
   std::string text = fmt::format(
       "{}{}: {}: {}; {}\n  run        {} turbines, cycles {} to {}, commit {}\n  promises  ",
@@ -236,14 +238,30 @@ std::string summarize(const Report& report) {
     text += fmt::format("{}, turbine {}, cycle {}: {}\n", name_of(violation.promise),
                         violation.turbine, violation.cycle.value, violation.what);
   }
-  const std::span lacks{report.missing_evidence};
-  for (const std::string& lack : lacks.first(std::min(lacks.size(), gaps_in_evidence_shown))) {
-    text += fmt::format("Missing evidence: {}\n", lack);
+  const std::span gaps{report.missing_evidence};
+  for (const std::string& gap : gaps.first(std::min(gaps.size(), gaps_in_evidence_shown))) {
+    text += fmt::format("Missing evidence: {}\n", gap);
   }
   for (const NotJudged& part : report.not_judged) {
     text += fmt::format("Not judged: {}\n", part.what);
   }
   return text;
+}
+
+void Findings::add_to(RunReport& report) const {
+  add_tallies(report.promises, tallies_);
+  std::ranges::copy(missing_evidence_, std::back_inserter(report.missing_evidence));
+  for (const Violation& violation : violations_) keep_if_early(report.violations, violation);
+}
+
+void Findings::keep_if_early(std::vector<Violation>& kept, Violation violation) {
+  constexpr std::ptrdiff_t kept_per_promise = 5;
+  const PromiseId promise = violation.promise;
+  const auto place = std::ranges::upper_bound(kept, violation.cycle, {}, &Violation::cycle);
+  kept.insert(place, std::move(violation));
+  if (std::ranges::count(kept, promise, &Violation::promise) <= kept_per_promise) return;
+  const auto latest = std::ranges::find(kept.rbegin(), kept.rend(), promise, &Violation::promise);
+  kept.erase(std::prev(latest.base()));
 }
 
 }  // namespace tidal::lab

@@ -1,6 +1,8 @@
 // The checker's verdict and figures. docs/records.md says what each one means.
 #pragma once
 
+#include <fmt/format.h>
+
 #include <array>
 #include <cstdint>
 #include <filesystem>
@@ -18,14 +20,14 @@ inline constexpr std::array all_promises{PromiseId::p1, PromiseId::p2, PromiseId
 
 std::string name_of(PromiseId promise);
 
-struct Tally {
+struct CheckCount {
   std::uint64_t checked = 0;
   std::uint64_t broken = 0;
 };
 
-using Tallies = std::array<Tally, all_promises.size()>;  // by promise
+using CheckCounts = std::array<CheckCount, all_promises.size()>;  // by promise
 
-void add_tallies(Tallies& sum, const Tallies& more);
+void add_tallies(CheckCounts& sum, const CheckCounts& more);
 
 struct Violation {
   PromiseId promise = PromiseId::p1;
@@ -41,21 +43,21 @@ struct NotJudged {
 };
 
 // Why a stop is not ridden through.
-enum class Obstacle : std::uint8_t {
+enum class RideThroughObstacle : std::uint8_t {
   none,
   switched_off,
   trip,
   new_plant,  // no majority had commanded it before the stop
-  new_formation,
+  new_generation,
   budget,
   age,
   last = age,
 };
 
-std::string_view name_of(Obstacle obstacle);
+std::string_view name_of(RideThroughObstacle obstacle);
 
 // A percentile or a ratio of nothing is zero.
-struct Figures {
+struct RunFigures {
   Cycle first_cycle;
   Cycle last_cycle;
   std::uint64_t turbine_cycles = 0;
@@ -65,8 +67,9 @@ struct Figures {
   std::uint64_t resume_cycles_max = 0;
   std::uint64_t latched_stops = 0;
   std::uint64_t released_stops = 0;
-  // Stops that began as recoverable and ceased to be, by the reason.
-  std::array<std::uint64_t, static_cast<std::size_t>(Obstacle::last) + 1> ride_throughs_ended{};
+  // By reason, the stops that began as recoverable and ceased to be.
+  std::array<std::uint64_t, static_cast<std::size_t>(RideThroughObstacle::last) + 1>
+      ride_throughs_ended{};
   std::uint64_t deputy_commands = 0;
   std::uint64_t missed = 0;
   double missed_per_million = 0;
@@ -94,21 +97,21 @@ struct Figures {
   double sync_datagrams_per_node_s = 0;
 };
 
-struct Report {
+struct RunReport {
   RunInfo run;  // with its window closed
-  Tallies promises{};
+  CheckCounts promises{};
   std::vector<Violation> violations;          // the earliest few of each promise, oldest first
   std::vector<std::string> missing_evidence;  // a run with any has not passed
   std::vector<NotJudged> not_judged;
-  Figures figures;
+  RunFigures figures;
 
   // As the window closes.
   std::vector<TurbineId> stopped_turbines;      // held by a safe stop
   std::vector<TurbineId> uncommanded_turbines;  // those, and any other with no recent command
-  std::vector<TurbineId> unwhole_turbines;      // with fewer than three whole replicas
-  std::vector<TurbineId> stalled_turbines;      // of all those, left so by witnessed stalls alone
+  std::vector<TurbineId> degraded_turbines;     // with fewer than three reintegrated replicas
+  std::vector<TurbineId> stalled_turbines;      // those of the above that stalls alone explain
 
-  [[nodiscard]] const Tally& tally(PromiseId promise) const {
+  [[nodiscard]] const CheckCount& tally(PromiseId promise) const {
     return promises.at(static_cast<std::size_t>(promise));
   }
   [[nodiscard]] bool passed() const;
@@ -117,23 +120,63 @@ struct Report {
   [[nodiscard]] bool kept_running() const;
 
   [[nodiscard]] bool recovered() const {
-    return uncommanded_turbines.empty() && unwhole_turbines.empty();
+    return uncommanded_turbines.empty() && degraded_turbines.empty();
   }
   [[nodiscard]] bool recovered_but_for_stalls() const;
 };
 
 // "held", "broken", "partly judged" or "not judged".
-std::string_view verdict_on(const Tally& tally, bool judged_in_full = true);
+std::string_view verdict_on(const CheckCount& tally, bool judged_in_full = true);
 
-// With which every summary of a run, or of many, begins.
+// The phrase that opens every summary of a run or a campaign.
 std::string describe_service(double unserved_per_million, std::uint64_t latched_stops);
 
-nlohmann::json report_json(const Report& report);
+nlohmann::json report_json(const RunReport& report);
 
 // Writes that as `run`/report.json. Throws InputError.
-void write_report(const std::filesystem::path& run, const Report& report);
+void write_report(const std::filesystem::path& run, const RunReport& report);
 
 // A few lines for a person, each ending in a newline.
-std::string summarize(const Report& report);
+std::string summarize(const RunReport& report);
+
+// Collects the results of the rules for one unit.
+class Findings {
+ public:
+  explicit Findings(TurbineId turbine) : turbine_(turbine) {}
+
+  // Counts one check, and returns whether it held. The message is made only if it did not.
+  template <typename... Arguments>
+  bool expect(bool held, PromiseId promise, Cycle cycle, fmt::format_string<Arguments...> otherwise,
+              Arguments&&... arguments) {
+    CheckCount& tally = tallies_.at(static_cast<std::size_t>(promise));
+    ++tally.checked;
+    if (held) return true;
+    ++tally.broken;
+    keep_if_early(violations_, {promise, turbine_, cycle,
+                                fmt::format(otherwise, std::forward<Arguments>(arguments)...)});
+    return false;
+  }
+
+  // Counts many checks that held.
+  void credit(PromiseId promise, std::uint64_t checks) {
+    tallies_.at(static_cast<std::size_t>(promise)).checked += checks;
+  }
+
+  void add_missing_evidence(std::string_view what) {
+    missing_evidence_.push_back(fmt::format("turbine {}: {}", turbine_, what));
+  }
+
+  void add_to(RunReport& report) const;
+
+ private:
+  // One bug breaks a promise many times, and only the earliest violations are useful. `kept` stays
+  // sorted by cycle, although the rules find violations in another order.
+  static void keep_if_early(std::vector<Violation>& kept, Violation violation);
+
+  TurbineId turbine_;
+  CheckCounts tallies_{};
+  std::vector<Violation> violations_;
+  std::vector<std::string> missing_evidence_;
+};
 
 }  // namespace tidal::lab

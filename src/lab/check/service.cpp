@@ -3,28 +3,30 @@
 #include <algorithm>
 
 #include "core/schedule/ratings.hpp"
+#include "lab/check/promises.hpp"
 
 namespace tidal::lab {
 namespace {
 
 constexpr std::uint64_t longest_promised_gap = 2;
 
-// A unit that is within its promise for this many cycles in a row has had time to release a stop.
+// A unit that has lost at most one replica for this many cycles in a row has had time to release a
+// stop.
 constexpr std::uint64_t ample_cycles_to_release = 20;
 
 // The cycles in which two replicas had been killed, and neither had decided anything since. The
-// unit can then only form anew, without the law's memory.
+// unit can then only cold-start, without the law's memory.
 CycleSet without_memory(const UnitRun& run, const std::vector<Outage>& outages) {
-  const Notes<Decided>& decisions = run.evidence.decisions;
+  const RecordList<Decided>& decisions = run.evidence.decisions;
   std::array<CycleSet, replicas_per_unit> blank;
   for (const Outage& outage : outages) {
-    const Noted<Fault>& fault = *outage.fault;
+    const Recorded<Fault>& fault = *outage.fault;
     if (fault.kind != FaultKind::kill || fault.index == turbine_node_index) continue;
-    const auto next = std::ranges::find_if(decisions, [&](const Noted<Decided>& decision) {
+    const auto next = std::ranges::find_if(decisions, [&](const Recorded<Decided>& decision) {
       return decision.index == fault.index && fault.until && decision.at > *fault.until;
     });
     const std::int64_t end = next == decisions.end() ? end_of_time : number_of(next->cycle);
-    blank.at(fault.index) += CycleRun{number_of(run.timeline.cycle_at(fault.at)), end};
+    blank.at(fault.index) += CycleRange{number_of(run.timeline.cycle_at(fault.at)), end};
   }
   return in_any_two(blank);
 }
@@ -38,38 +40,39 @@ class Excuses {
         with_stalls_(beyond_promise(outages, [](const Outage&) { return true; })),
         without_memory_(without_memory(run, outages)) {}
 
-  [[nodiscard]] Excuse of(CycleRun gap) const {
+  [[nodiscard]] Excuse of(CycleRange gap) const {
     if (!judged_ || covers(injected_, gap)) return Excuse::injected_faults;
     return covers(with_stalls_, gap) ? Excuse::machine_stalls : Excuse::none;
   }
 
   // Stalls excuse a stop only if they leave none of the empty cycles that led to it unexplained.
-  [[nodiscard]] Excuse of_stop_after(CycleRun empty) const {
+  [[nodiscard]] Excuse of_stop_after(CycleRange empty) const {
     const Excuse excuse = of(empty);
     const bool in_part =
         excuse == Excuse::machine_stalls && count(with_stalls_ & empty) < count(empty);
     return in_part ? Excuse::none : excuse;
   }
 
-  [[nodiscard]] bool leave_time_to_release(CycleRun recoverable) const {
-    const CycleSet calm = CycleSet{recoverable} - with_stalls_ - without_memory_;
-    return judged_ && std::any_of(calm.begin(), calm.end(), [](const CycleRun& run) {
+  [[nodiscard]] bool leave_time_to_release(CycleRange recoverable) const {
+    const CycleSet tolerable = CycleSet{recoverable} - with_stalls_ - without_memory_;
+    return judged_ && std::any_of(tolerable.begin(), tolerable.end(), [](const CycleRange& run) {
              return count(run) >= ample_cycles_to_release;
            });
   }
 
-  // When the unit went beyond its promise, if it was so at some point of the gap.
-  [[nodiscard]] Cycle onset(CycleRun gap) const {
+  // The cycle in which the unit lost its second replica or its turbine, if that loss overlaps the
+  // gap.
+  [[nodiscard]] Cycle onset(CycleRange gap) const {
     const auto run = with_stalls_.find(gap);
     return run == with_stalls_.end() ? Cycle{} : first_of(*run);
   }
 
  private:
   // A moment with two replicas lost does not excuse a long gap before or after it.
-  static bool covers(const CycleSet& excused, CycleRun gap) {
+  static bool covers(const CycleSet& excused, CycleRange gap) {
     const CycleSet inside = excused & gap;
     const CycleSet rest = CycleSet{gap} - inside;
-    return !inside.empty() && std::all_of(rest.begin(), rest.end(), [](const CycleRun& run) {
+    return !inside.empty() && std::all_of(rest.begin(), rest.end(), [](const CycleRange& run) {
       return count(run) <= longest_promised_gap;
     });
   }
@@ -80,8 +83,8 @@ class Excuses {
   CycleSet without_memory_;
 };
 
-// The turbine's own switch acts just before a sample. After a sleep the rotor may have slowed a
-// little since, and a stuck sensor only repeats its last reading.
+// The turbine's overspeed switch acts just before a sample. If the plant slept, the rotor may have
+// slowed a little since then. A stuck sensor only repeats its last reading.
 bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
   const Sampled* sample = run.timeline.sample_of(cycle);
   const Sampled* before = run.timeline.sample_of(cycle - 1);
@@ -93,13 +96,14 @@ bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
       sample->sensors.rotor_speed_urad_s != before->sensors.rotor_speed_urad_s) {
     return false;
   }
-  return std::ranges::any_of(run.faults, [&](const Noted<Fault>& fault) {
+  return std::ranges::any_of(run.faults, [&](const Recorded<Fault>& fault) {
     return fault.kind == FaultKind::sensor &&
            holds(CycleSet{cycles_of(fault, run.timeline)}, cycle);
   });
 }
 
-// Deputies put off no stop, so the cycles that led to one include those that they served.
+// The last cycle before a stop that had a majority's command. Deputies do not postpone a stop, so
+// the cycles that they served count among those that led to it.
 Cycle last_majority(const UnitRun& run, const CycleSet& served, Cycle stop) {
   const auto after = served.lower_bound(only(stop));
   if (after == served.begin()) return stop - 1;
@@ -113,7 +117,7 @@ Cycle last_majority(const UnitRun& run, const CycleSet& served, Cycle stop) {
   return last;
 }
 
-StopVerdict judge_stop(const UnitRun& run, const Stop& stop, const Replay& replay,
+StopVerdict judge_stop(const UnitRun& run, const StopEpisode& stop, const Replay& replay,
                        const Excuses& excuses) {
   const Cycle since = stop.latch.since;
   if (is_trip(stop.latch.cause)) {
@@ -124,9 +128,10 @@ StopVerdict judge_stop(const UnitRun& run, const Stop& stop, const Replay& repla
   }
   if (holds(replay.served, since)) return {stop};
   const Cycle last = last_majority(run, replay.served, since);
-  const CycleRun gap = through(last + 1, since);
+  const CycleRange gap = through(last + 1, since);
   StopVerdict verdict{stop, excuses.of_stop_after(gap), since - std::max(last, excuses.onset(gap))};
-  if (stop.latched && (stop.ended_by == Obstacle::age || stop.ended_by == Obstacle::budget)) {
+  if (stop.latched &&
+      (stop.ended_by == RideThroughObstacle::age || stop.ended_by == RideThroughObstacle::budget)) {
     verdict.stop.held_needlessly |=
         excuses.leave_time_to_release(through(since + 1, *stop.latched - 1));
   }
@@ -134,23 +139,23 @@ StopVerdict judge_stop(const UnitRun& run, const Stop& stop, const Replay& repla
   return verdict;
 }
 
-// The cycles that stops held, each from the one in which it was latched.
-struct Held {
+// The cycles spent in stops, each from the cycle in which it began.
+struct StoppedCycles {
   CycleSet rightfully;
   CycleSet needlessly;
 };
 
-Held find_held(const UnitRun& run, const std::vector<StopVerdict>& stops) {
-  Held held;
-  const auto hold = [&](Cycle stop, CycleRun cycles) {
+StoppedCycles find_stopped_cycles(const UnitRun& run, const std::vector<StopVerdict>& stops) {
+  StoppedCycles stopped;
+  const auto add = [&](Cycle stop, CycleRange cycles) {
     const bool needless = std::ranges::any_of(stops, [&](const StopVerdict& known) {
       return known.stop.latch.since == stop && known.excuse == Excuse::none;
     });
-    (needless ? held.needlessly : held.rightfully) += cycles;
+    (needless ? stopped.needlessly : stopped.rightfully) += cycles;
   };
-  for (const StopVerdict& each : stops) hold(each.stop.latch.since, only(each.stop.latch.since));
+  for (const StopVerdict& each : stops) add(each.stop.latch.since, only(each.stop.latch.since));
 
-  const Notes<Sampled>& samples = run.evidence.samples;
+  const RecordList<Sampled>& samples = run.evidence.samples;
   for (auto first = samples.begin(); first != samples.end();) {
     const Cycle stop = first->latched_stop;
     const auto next = std::find_if(
@@ -158,49 +163,101 @@ Held find_held(const UnitRun& run, const std::vector<StopVerdict>& stops) {
     // A plant that is down, before or after these samples, changes nothing for a stopped turbine.
     const Cycle from = first == samples.begin() ? first->cycle : std::prev(first)->cycle + 1;
     const Cycle last = next == samples.end() ? last_of(run.window) : std::prev(next)->cycle;
-    if (stop != Cycle{}) hold(stop, through(from, last));
+    if (stop != Cycle{}) add(stop, through(from, last));
     first = next;
   }
-  return held;
+  return stopped;
 }
 
 // The stop that stands at the end may have been latched before the window opened.
-Excuse excuse_at_end(const UnitRun& run, const Replay& replay, std::span<const Stop> stops,
+Excuse excuse_at_end(const UnitRun& run, const Replay& replay, std::span<const StopEpisode> stops,
                      const Excuses& excuses, const Service& service) {
   if (service.stopped_at_end) {
-    const Stop* standing = nullptr;
-    for (const Stop& stop : stops) {
-      if (!stop.inherited && stop.latch.since <= last_of(run.window)) standing = &stop;
+    const StopEpisode* last_stop = nullptr;
+    for (const StopEpisode& stop : stops) {
+      if (!stop.inherited && stop.latch.since <= last_of(run.window)) last_stop = &stop;
     }
-    return standing != nullptr ? judge_stop(run, *standing, replay, excuses).excuse : Excuse::none;
+    return last_stop != nullptr ? judge_stop(run, *last_stop, replay, excuses).excuse
+                                : Excuse::none;
   }
   const bool in_gap =
       !service.long_gaps.empty() && service.long_gaps.back().cycles.upper() == run.window.upper();
   return in_gap ? service.long_gaps.back().excuse : Excuse::none;
 }
 
+// A turbine counts as commanded at the end, and a unit as fully redundant, if it was so in one of
+// this many last cycles.
+constexpr std::int64_t closing_cycles = 5;
+
+// Whether the unit was fully redundant after every injected fault had ended, and stayed so until a
+// stall hit it.
+bool redundant_until_stalled(const UnitRun& run, const CycleSet& fully_redundant) {
+  if (fully_redundant.empty() || run.info.kind == RunKind::simulation) return false;
+  const Cycle last_redundant = last_of(*fully_redundant.rbegin());
+  const CycleRange loss = through(last_redundant - discovery_cycles, last_redundant + 2);
+  bool stalled = false;
+  for (const auto& fault : run.faults) {
+    const CycleRange cycles = cycles_of(fault, run.timeline);
+    if (fault.kind == FaultKind::machine_stall) {
+      stalled = stalled || intersects(CycleSet{loss}, cycles);
+    } else if (last_of(cycles) >= last_redundant) {
+      return false;
+    }
+  }
+  return stalled;
+}
+
 }  // namespace
 
-Service measure_service(const UnitRun& run, const Replay& replay, std::span<const Stop> stops,
-                        const std::vector<Outage>& outages) {
+Service measure_service(const UnitRun& run, const Replay& replay,
+                        std::span<const StopEpisode> stops, const std::vector<Outage>& outages) {
   const CycleSet& served = replay.served;
-  Service service{.cycles = run.timeline.lived(run.window)};
+  Service service{.cycles = run.timeline.real_cycles(run.window)};
   const Excuses excuses{run, outages};
-  for (const Stop& stop : stops) {
+  for (const StopEpisode& stop : stops) {
     if (!stop.inherited && run.in_window(stop.latch.since)) {
       service.stops.push_back(judge_stop(run, stop, replay, excuses));
     }
   }
-  const Held held = find_held(run, service.stops);
+  const StoppedCycles stopped = find_stopped_cycles(run, service.stops);
   service.unserved = service.cycles - served;
-  service.missed = service.unserved - held.rightfully;
-  service.stopped_at_end = holds(held.rightfully + held.needlessly - served, last_of(run.window));
-  for (const CycleRun& gap : service.missed) {
+  service.missed = service.unserved - stopped.rightfully;
+  service.stopped_at_end =
+      holds(stopped.rightfully + stopped.needlessly - served, last_of(run.window));
+  for (const CycleRange& gap : service.missed) {
     if (count(gap) > longest_promised_gap) service.long_gaps.push_back({gap, excuses.of(gap)});
   }
   service.excuse_at_end = excuse_at_end(run, replay, stops, excuses, service);
   service.plant_late = service.missed - cycles_where(run.evidence.samples, &Sampled::on_time);
   return service;
+}
+
+void check_continuity(const Service& service, Findings& findings) {
+  findings.credit(PromiseId::p4, count(service.cycles));
+  for (const auto& [cycles, excuse] : service.long_gaps) {
+    findings.expect(excuse != Excuse::none, PromiseId::p4, first_of(cycles),
+                    "missed {} cycles in a row, with at most one replica lost", count(cycles));
+  }
+  for (const StopVerdict& each : service.stops) {
+    findings.expect(each.excuse != Excuse::none, PromiseId::p4, each.stop.latch.since, "{}",
+                    is_trip(each.stop.latch.cause) ? "tripped, with no cause in the samples"
+                    : each.stop.held_needlessly    ? "stayed stopped, though it could ride through"
+                                                   : "stopped, with at most one replica lost");
+  }
+}
+
+FinalState judge_final_state(const UnitRun& run, const CycleSet& served, const Service& service,
+                             const Reintegration& reintegration) {
+  const CycleRange closing{run.window.upper() - closing_cycles, run.window.upper()};
+  const CycleSet fully_redundant =
+      reintegration.cycles(0) & reintegration.cycles(1) & reintegration.cycles(2) & run.window;
+  FinalState ending{.stopped = service.stopped_at_end,
+                    .commanded = !service.stopped_at_end && intersects(served, closing),
+                    .fully_redundant = intersects(fully_redundant, closing)};
+  ending.stalled = !(ending.commanded && ending.fully_redundant) &&
+                   (ending.commanded || service.excuse_at_end == Excuse::machine_stalls) &&
+                   (ending.fully_redundant || redundant_until_stalled(run, fully_redundant));
+  return ending;
 }
 
 }  // namespace tidal::lab

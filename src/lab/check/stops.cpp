@@ -5,38 +5,38 @@
 namespace tidal::lab {
 namespace {
 
-// As docs/promises.md gives them. They are not taken from the turbine's code, on purpose.
+// These are from docs/promises.md, and deliberately not shared with the turbine's code.
 constexpr int cycles_to_release = 3;
-constexpr Duration whole_budget = 10s;
+constexpr Duration full_budget = 10s;
 constexpr Duration cost_of_reversal = 200ms;
-constexpr int refill_ratio = 6;  // a minute earns the whole budget
+constexpr int refill_ratio = 6;  // a minute refills the entire budget
 
-// What is left for ride-throughs. The records do not always show whether a person had a hand in a
-// release, or whether a plant is new, so there are two bounds.
-struct Budget {
-  Duration least = whole_budget;
-  Duration most = whole_budget;
+// The remaining ride-through budget. The records do not always show whether an operator caused a
+// release, or whether the plant restarted, so there is a lower and an upper bound.
+struct RideThroughBudget {
+  Duration least = full_budget;
+  Duration most = full_budget;
 
   void earn(Duration passed) {
     for (Duration* left : {&least, &most}) {
-      *left = std::min(*left + passed / refill_ratio, whole_budget);
+      *left = std::min(*left + passed / refill_ratio, full_budget);
     }
   }
 };
 
-class StopFollower {
+class StopTracker {
  public:
-  StopFollower(const UnitRun& run, std::span<const Book> books, const Replay& replay,
-               const Votes& votes, const std::vector<Outage>& outages)
+  StopTracker(const UnitRun& run, std::span<const GenerationLog> generations, const Replay& replay,
+              const Votes& votes, const std::vector<Outage>& outages)
       : run_(run),
-        books_(books),
+        books_(generations),
         tripped_(replay.tripped),
         restarts_(run, outages),
         majority_(cycles_where(run.evidence.commands, [&](const Judged& command) {
-          return is_timely_majority(command) && votes.bear_out(command);
+          return is_timely_majority(command) && votes.confirm(command);
         })) {}
 
-  // Comes before the changes that were noted as the sample's cycle opened.
+  // Call before taking the latch changes that were recorded as this cycle opened.
   void advance_to(Cycle cycle) {
     if (open_ == Cycle{} || cycle <= open_) return;
     if (is_recoverable() && objection_to_release(open_, budget_.least - slack()).empty()) {
@@ -46,9 +46,9 @@ class StopFollower {
     if (!in_force_ && holds(majority_, open_)) last_majority_ = open_;
     budget_.earn(run_.info.timing.cycle * std::min(cycle - open_, run_.cycles_in(1min)));
     if (cycle - open_ == 1 || !restarts_.may_lie_between(open_, cycle)) return;
-    budget_.most = whole_budget;
-    if (!run_.info.is_experiment()) return;  // it may as well have slept
-    budget_.least = whole_budget;
+    budget_.most = full_budget;
+    if (!run_.info.is_experiment()) return;  // the plant may only have slept
+    budget_.least = full_budget;
     last_majority_.reset();
     is_new_plant_ = true;
   }
@@ -64,7 +64,8 @@ class StopFollower {
     }
     if (is_recoverable() && (is_new_plant_ || is_too_old(sample.cycle))) {
       current().latched = sample.cycle;
-      current().ended_by = is_new_plant_ ? Obstacle::new_plant : Obstacle::age;
+      current().ended_by =
+          is_new_plant_ ? RideThroughObstacle::new_plant : RideThroughObstacle::age;
       current().latched_late |= !is_new_plant_ && run_.info.is_experiment();
     }
     is_new_plant_ = false;
@@ -76,25 +77,25 @@ class StopFollower {
     const bool is_new = !in_force_ || latch.since != current().latch.since;
     if (!is_new && (!is_recoverable() || latch.recoverable)) return;
     if (is_new) {
-      if (is_recoverable()) current().ended_by = Obstacle::trip;
+      if (is_recoverable()) current().ended_by = RideThroughObstacle::trip;
       begin(cycle, latch, end(cycle));
     }
-    Stop& stop = current();
+    StopEpisode& stop = current();
     if (latch.recoverable) {
       stop.latched_late = is_trip(latch.cause) || run_.info.timing.ride_through == 0ns;
       return;
     }
-    const Obstacle reason = obstacle(cycle, budget_.least - slack());
+    const RideThroughObstacle reason = obstacle(cycle, budget_.least - slack());
     stop.latched = cycle;
-    stop.held_needlessly |= reason == Obstacle::none && run_.info.is_experiment();
+    stop.held_needlessly |= reason == RideThroughObstacle::none && run_.info.is_experiment();
     if (!is_new) stop.ended_by = reason;
   }
 
-  std::vector<Stop> finish() { return std::move(stops_); }
+  std::vector<StopEpisode> finish() { return std::move(stops_); }
 
  private:
-  Stop& current() { return stops_.back(); }
-  [[nodiscard]] const Stop& current() const { return stops_.back(); }
+  StopEpisode& current() { return stops_.back(); }
+  [[nodiscard]] const StopEpisode& current() const { return stops_.back(); }
   [[nodiscard]] bool is_recoverable() const { return in_force_ && !current().latched; }
   [[nodiscard]] Duration slack() const { return run_.info.timing.cycle; }  // for rounding
   [[nodiscard]] Duration age(Cycle cycle) const {
@@ -105,31 +106,32 @@ class StopFollower {
     return age(cycle) > run_.info.timing.ride_through;
   }
 
-  // The sampled cycles in a row, in this stop and up to the open one, that had a majority.
+  // How many consecutive sampled cycles of this stop, up to `cycle`, had a majority's command.
   [[nodiscard]] int streak_through(Cycle cycle) const {
     return in_force_ && holds(majority_, cycle) ? majority_streak_ + 1 : 0;
   }
 
-  [[nodiscard]] Obstacle obstacle(Cycle cycle, Duration left) const {
+  [[nodiscard]] RideThroughObstacle obstacle(Cycle cycle, Duration left) const {
     const Latch& latch = current().latch;
-    if (run_.info.timing.ride_through == 0ns) return Obstacle::switched_off;
+    if (run_.info.timing.ride_through == 0ns) return RideThroughObstacle::switched_off;
     if (is_trip(latch.cause) || intersects(tripped_, through(latch.since, cycle))) {
-      return Obstacle::trip;
+      return RideThroughObstacle::trip;
     }
-    if (!last_majority_) return Obstacle::new_plant;
-    const auto is_new = [&](const Book& setpoint_state) {
-      return setpoint_state.cold_start() != nullptr &&
-             *last_majority_ < setpoint_state.first_cycle() &&
-             setpoint_state.first_cycle() <= cycle;
+    if (!last_majority_) return RideThroughObstacle::new_plant;
+    const auto is_new = [&](const GenerationLog& generation) {
+      return generation.cold_start() != nullptr && *last_majority_ < generation.first_cycle() &&
+             generation.first_cycle() <= cycle;
     };
-    if (std::ranges::any_of(books_, is_new)) return Obstacle::new_formation;
-    if (is_too_old(cycle)) return Obstacle::age;
-    return cost_of_reversal + age(cycle) > left ? Obstacle::budget : Obstacle::none;
+    if (std::ranges::any_of(books_, is_new)) return RideThroughObstacle::new_generation;
+    if (is_too_old(cycle)) return RideThroughObstacle::age;
+    return cost_of_reversal + age(cycle) > left ? RideThroughObstacle::budget
+                                                : RideThroughObstacle::none;
   }
 
   // Empty if the stop in force may be ridden through in this cycle.
   [[nodiscard]] std::string objection_to_release(Cycle cycle, Duration left) const {
-    if (const Obstacle found = obstacle(cycle, left); found != Obstacle::none) {
+    if (const RideThroughObstacle found = obstacle(cycle, left);
+        found != RideThroughObstacle::none) {
       return fmt::format("ride-through was barred: {}", name_of(found));
     }
     if (current().latched) return "it had latched";
@@ -152,7 +154,7 @@ class StopFollower {
 
   void release(Cycle cycle) {
     if (!in_force_) return;
-    Stop& stop = current();
+    StopEpisode& stop = current();
     stop.released = cycle;
     stop.objection = objection_to_release(cycle, budget_.most + slack());
     if (!stop.latched) {
@@ -164,28 +166,29 @@ class StopFollower {
   }
 
   const UnitRun& run_;
-  std::span<const Book> books_;
+  std::span<const GenerationLog> books_;
   const CycleSet& tripped_;
   PlantRestarts restarts_;
-  CycleSet majority_;  // its command reached the turbine in time
+  CycleSet majority_;  // the cycles in which a majority's command arrived in time
 
-  std::vector<Stop> stops_;
-  bool in_force_ = false;  // the last of them
+  std::vector<StopEpisode> stops_;
+  bool in_force_ = false;  // whether the last of `stops_` is
   Cycle open_;
   int majority_streak_ = 0;             // before the open cycle
   std::optional<Cycle> last_majority_;  // that this plant obeyed
   bool is_new_plant_ = false;
-  Budget budget_;
+  RideThroughBudget budget_;
 };
 
 }  // namespace
 
-// One that takes over and proposes the last leader's value again notes no step.
+// A new leader that proposes its predecessor's value again records no step, so takeovers are
+// tracked too.
 Votes::Votes(const UnitRun& run) : run_(run) {
   const UnitEvidence& evidence = run.evidence;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const auto is_own = [=](const auto& note) { return note.index == index; };
-    const auto takes_over = [=](const Noted<Event>& event) {
+    const auto is_own = [=](const auto& record) { return record.index == index; };
+    const auto takes_over = [=](const Recorded<Event>& event) {
       return event.index == index && event.kind == EventKind::leading;
     };
     stepped_.at(index) = cycles_where(evidence.steps, is_own);
@@ -194,7 +197,7 @@ Votes::Votes(const UnitRun& run) : run_(run) {
       if (is_own(decision)) decided_.at(index).emplace_back(decision.cycle, decision.epoch);
     }
     std::ranges::sort(decided_.at(index));
-    relayed_ += cycles_where(evidence.decisions, [&](const Noted<Decided>& decision) {
+    relayed_ += cycles_where(evidence.decisions, [&](const Recorded<Decided>& decision) {
       return is_own(decision) && owner_of(decision.epoch) != index;
     });
   }
@@ -204,14 +207,14 @@ bool Votes::is_decided(Cycle cycle) const {
   return holds(relayed_, cycle) || !run_.is_on_record(cycle);
 }
 
-bool Votes::bear_out(const Judged& command) const {
+bool Votes::confirm(const Judged& command) const {
   const ReplicaIndex leader = command.replica;
   const ReplicaIndex follower = command.seconder.value_or(leader);
   if (leader == follower || std::max(leader, follower) >= replicas_per_unit) return false;
   const Cycle cycle = command.cycle;
   if (!run_.is_on_record(cycle)) return true;
 
-  // A replica notes only its first decision in a cycle.
+  // A replica records only its first decision in a cycle.
   const bool took_over = holds(took_over_.at(leader), cycle);
   const std::pair least{cycle, took_over ? Epoch{} : command.epoch};
   const auto vote = std::ranges::lower_bound(decided_.at(follower), least);
@@ -219,11 +222,12 @@ bool Votes::bear_out(const Judged& command) const {
          (took_over || holds(stepped_.at(leader), cycle)) && holds(relayed_, cycle);
 }
 
-std::vector<Stop> follow_stops(const UnitRun& run, std::span<const Book> books,
-                               const Replay& replay, const Votes& votes,
-                               const std::vector<Outage>& outages) {
-  StopFollower follower{run, books, replay, votes, outages};
-  const Notes<LatchChanged>& changes = run.evidence.latches;
+std::vector<StopEpisode> follow_stops(const UnitRun& run,
+                                      std::span<const GenerationLog> generations,
+                                      const Replay& replay, const Votes& votes,
+                                      const std::vector<Outage>& outages) {
+  StopTracker follower{run, generations, replay, votes, outages};
+  const RecordList<LatchChanged>& changes = run.evidence.latches;
   auto change = changes.begin();
   const auto take_changes = [&](std::uint32_t before, Cycle last) {
     for (; change != changes.end() && change->order < before && change->cycle <= last; ++change) {

@@ -1,5 +1,5 @@
-// Follows each safe stop from its beginning to its end, and holds it against the conditions of
-// ride-through. The turbine's own word that a stop is recoverable is never enough.
+// Follows each safe stop from its beginning to its end, and checks it against the conditions for
+// ride-through. The turbine's own record that a stop is recoverable is never taken on trust.
 #pragma once
 
 #include <string>
@@ -9,17 +9,19 @@
 
 namespace tidal::lab {
 
-// What the replicas noted of their part in each cycle. Off the record, they are believed.
+// Which replicas proposed and voted in each cycle, by their own records. Cycles that are not on
+// record get the benefit of the doubt.
 class Votes {
  public:
   explicit Votes(const UnitRun& run);
 
-  // A follower accepted a value of this cycle.
+  // Whether a follower accepted a value for this cycle.
   [[nodiscard]] bool is_decided(Cycle cycle) const;
 
-  // Its leader proposed in that cycle, and the follower that it names decided it in that epoch, or
-  // in an earlier one if the leader has only just taken over. The leader may never hear so.
-  [[nodiscard]] bool bear_out(const Judged& command) const;
+  // Whether the command's leader proposed in its cycle, and the follower that it names decided that
+  // cycle in the same epoch, or in an earlier one if the leader has only just taken over. The
+  // leader need not have received the vote.
+  [[nodiscard]] bool confirm(const Judged& command) const;
 
  private:
   const UnitRun& run_;
@@ -29,24 +31,25 @@ class Votes {
   CycleSet relayed_;
 };
 
-struct Stop {
+struct StopEpisode {
   Latch latch;              // as it began
-  CycleRun cycles;          // in which it was in force
-  bool inherited = false;   // a plant came up with it, or the records begin with it
-  bool takes_over = false;  // from the stop before, which was still in force
+  CycleRange cycles;        // in which it was in force
+  bool inherited = false;   // the plant started with it, or the records begin with it
+  bool takes_over = false;  // it replaced a stop that was still in force
 
   std::optional<Cycle> latched;   // from then on it needed a person
   std::optional<Cycle> released;  // by a person or not
-  std::string objection;          // to that release as a ride-through, if there is one
+  std::string objection;          // why that release was no valid ride-through, if it was not
 
-  std::optional<Obstacle> ended_by;  // if it began as recoverable, and ceased to be
-  bool latched_late = false;         // it was called recoverable when it was too old, or a trip
-  bool held_needlessly = false;      // it latched or stayed, though ride-through allowed better
+  std::optional<RideThroughObstacle> ended_by;  // if it began as recoverable, and ceased to be
+  bool latched_late = false;     // it was called recoverable when it was too old, or a trip
+  bool held_needlessly = false;  // it latched or stayed, though ride-through allowed better
 };
 
-// Oldest first, of the whole record.
-std::vector<Stop> follow_stops(const UnitRun& run, std::span<const Book> books,
-                               const Replay& replay, const Votes& votes,
-                               const std::vector<Outage>& outages);
+// All stops on record, oldest first.
+std::vector<StopEpisode> follow_stops(const UnitRun& run,
+                                      std::span<const GenerationLog> generations,
+                                      const Replay& replay, const Votes& votes,
+                                      const std::vector<Outage>& outages);
 
 }  // namespace tidal::lab

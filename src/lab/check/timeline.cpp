@@ -10,13 +10,13 @@ constexpr Duration shortest_leap = 1min;
 
 }  // namespace
 
-Timeline::Timeline(const Notes<Sampled>& samples, Duration cycle_length)
+CycleTimeline::CycleTimeline(const RecordList<Sampled>& samples, Duration cycle_length)
     : cycle_length_(cycle_length) {
   marks_.reserve(samples.size());
   for (const auto& sample : samples) {
-    Mark mark{sample.cycle, sample.at - sample.late, &sample};
+    CycleStart mark{sample.cycle, sample.at - sample.late, &sample};
     if (!marks_.empty()) {
-      const Mark& last = marks_.back();
+      const CycleStart& last = marks_.back();
       if (mark.cycle <= last.cycle) continue;  // P1 reports it
       mark.start = std::max(mark.start, last.start);
       const Cycle expected = last.cycle + 1 + (mark.start - last.start) / cycle_length;
@@ -29,30 +29,30 @@ Timeline::Timeline(const Notes<Sampled>& samples, Duration cycle_length)
   if (marks_.empty()) marks_.emplace_back();
 }
 
-Cycle Timeline::cycle_at(TrueTime time) const {
-  const auto next = std::ranges::upper_bound(marks_, time, {}, &Mark::start);
+Cycle CycleTimeline::cycle_at(TrueTime time) const {
+  const auto next = std::ranges::upper_bound(marks_, time, {}, &CycleStart::start);
   if (next == marks_.begin()) {
     const std::int64_t back = (next->start - time + cycle_length_ - 1ns) / cycle_length_;
     return next->cycle - std::min(back, number_of(next->cycle));
   }
-  const Mark& last = *std::prev(next);
+  const CycleStart& last = *std::prev(next);
   const Cycle counted_on = last.cycle + (time - last.start) / cycle_length_;
   return next == marks_.end() ? counted_on : std::min(counted_on, next->cycle - 1);
 }
 
-TrueTime Timeline::start_of(Cycle cycle) const {
-  const Mark& mark = mark_near(cycle);
+TrueTime CycleTimeline::start_of(Cycle cycle) const {
+  const CycleStart& mark = mark_near(cycle);
   return mark.start + cycle_length_ * (cycle - mark.cycle);
 }
 
-const Sampled* Timeline::sample_of(Cycle cycle) const {
-  const Mark& mark = mark_near(cycle);
+const Sampled* CycleTimeline::sample_of(Cycle cycle) const {
+  const CycleStart& mark = mark_near(cycle);
   return mark.cycle == cycle ? mark.sample : nullptr;
 }
 
-// The last at or before the cycle, or else the first.
-const Timeline::Mark& Timeline::mark_near(Cycle cycle) const {
-  const auto next = std::ranges::upper_bound(marks_, cycle, {}, &Mark::cycle);
+// The last mark at or before the cycle, or else the first.
+const CycleTimeline::CycleStart& CycleTimeline::mark_near(Cycle cycle) const {
+  const auto next = std::ranges::upper_bound(marks_, cycle, {}, &CycleStart::cycle);
   return next == marks_.begin() ? *next : *std::prev(next);
 }
 

@@ -1,27 +1,29 @@
 // One unit's part of a run: what every rule starts from.
 #pragma once
 
-#include "lab/check/holders.hpp"
+#include <map>
+
+#include "lab/check/host_history.hpp"
 #include "lab/check/timeline.hpp"
 #include "record/run_info.hpp"
 
 namespace tidal::lab {
 
-// How long a replica may take to be whole again, once it is left alone.
+// How long a replica may take to be reintegrated, once no fault hinders it.
 inline constexpr Duration recovery_allowance = 2s;
 
-// A writer goes round its nodes ten times a second, and may be killed halfway.
+// A writer collects its nodes' records ten times a second, and may be killed partway through.
 inline constexpr Duration ragged_end = 200ms;
 
 struct UnitRun {
   const RunInfo& info;  // with its window closed
   const UnitEvidence& evidence;
-  const Timeline& timeline;
-  CycleRun window;
-  bool begins_late = false;  // a cap dropped the oldest records
+  const CycleTimeline& timeline;
+  CycleRange window;
+  bool begins_late = false;  // a size cap deleted the oldest records
   CycleSet holes;            // in a site's records
-  Holders holders{evidence};
-  Notes<Fault> faults = holders.suffered(evidence.faults);
+  HostHistory host_history{evidence};
+  RecordList<Fault> faults = host_history.effective_faults(evidence.faults);
 
   [[nodiscard]] bool in_window(Cycle cycle) const {
     return boost::icl::contains(window, number_of(cycle));
@@ -30,17 +32,17 @@ struct UnitRun {
     return time >= info.judged_from && time <= info.judged_until;
   }
 
-  // Whether every node's notes on this cycle should be at hand. A service may have been killed
-  // when it had written some nodes' last notes and not others'.
+  // Whether every node's records of this cycle should be present. A service may have been killed
+  // when it had written some nodes' last records and not others'.
   [[nodiscard]] bool is_on_record(Cycle cycle) const {
     if (!info.is_experiment() && cycle > last_of(window)) return false;
     if (holds(holes, cycle)) return false;
     return !begins_late || cycle >= first_of(window);
   }
 
-  // No engineer orders a seat to a spare.
-  [[nodiscard]] bool is_to_spare(const Move& move) const {
-    return !move.is_by_founding && std::ranges::count(info.spares, move.to) > 0;
+  // Engineers never order a move to a spare, so any such move is the spare's own takeover.
+  [[nodiscard]] bool is_to_spare(const ReplicaMove& move) const {
+    return !move.is_by_cold_start && std::ranges::count(info.spares, move.to) > 0;
   }
 
   [[nodiscard]] std::int64_t cycles_in(Duration span) const { return span / info.timing.cycle; }
@@ -54,10 +56,29 @@ inline bool is_obeyed_deputy(const Judged& command) {
   return is_accepted(command) && command.is_solo();
 }
 
-// It came in time with two replicas behind it, so only a stop can have kept it from being obeyed.
+// Whether the command arrived in time with two replicas behind it, so that only a stop can have
+// kept it from being obeyed.
 inline bool is_timely_majority(const Judged& command) {
   return command.seconder && command.cycle == command.arrival_cycle &&
          (is_accepted(command) || command.verdict == Verdict::latched);
+}
+
+struct ProbedClock {
+  ReplicaIndex index = 0;
+  ArrayTime time;
+};
+
+using ProbedClocks = Bounded<ProbedClock, turbine_node_index + 1>;
+
+// The unit's synchronized clocks, grouped by the instant at which they were probed.
+inline std::map<TrueTime, ProbedClocks> synchronized_clocks(const UnitRun& run) {
+  std::map<TrueTime, ProbedClocks> instants;
+  for (const auto& probe : run.evidence.probes) {
+    if (probe.state != ClockState::synchronized || !run.host_history.is_from_host(probe)) continue;
+    ProbedClocks& clocks = instants[probe.at];
+    if (!clocks.full()) clocks.push_back({probe.index, probe.time});
+  }
+  return instants;
 }
 
 }  // namespace tidal::lab

@@ -1,25 +1,37 @@
 // Which part of a run is judged for service: in true time, and in each turbine's cycles.
 #pragma once
 
-#include "lab/check/archive.hpp"
+#include "lab/check/evidence.hpp"
 #include "lab/check/unit_run.hpp"
 
 namespace tidal::lab {
 
 // Fills in whichever end was left open, and starts no earlier than the records are complete.
-RunInfo close_window(RunInfo run, const Archive& archive, TurbineId turbines);
+RunInfo close_window(RunInfo run, const EvidenceReader& reader, TurbineId turbines);
 
-// The run as a turbine saw it that was added or retired meanwhile. None for any other.
+// The run with its window narrowed for a turbine that was added or retired during it. None for any
+// other turbine.
 std::optional<RunInfo> shorter_run(const RunInfo& run, TurbineId turbine, const UnitEvidence& unit);
 
-// The whole cycles that one turbine had in the window.
-CycleRun own_window(const RunInfo& run, const Timeline& timeline);
+// The complete cycles that one turbine had in the window.
+CycleRange own_window(const RunInfo& run, const CycleTimeline& timeline);
 
 struct CycleWindows {
-  CycleRun common;                // the whole cycles that every turbine had in the window
-  std::vector<CycleRun> by_unit;  // the same, unless a unit's clock has left the array's
+  CycleRange common;                // the complete cycles that every turbine had in the window
+  std::vector<CycleRange> by_unit;  // the same, unless a unit's clock has left the array's
 };
 
-CycleWindows cycle_windows(const RunInfo& run, std::vector<CycleRun> own_windows);
+CycleWindows cycle_windows(const RunInfo& run, std::vector<CycleRange> own_windows);
+
+// The next two are for records gathered from the machines of a site. Those machines share no true
+// time, and aligning them by array time would let the clocks attest themselves. So such records are
+// judged only by cycle number and by each node's own order.
+//
+// From the turbine's first command until its plant may have stopped recording.
+CycleRange site_window(const UnitEvidence& evidence, const Timing& timing);
+
+// The cycles for which a power cut may have lost some node's records: those just after the last
+// record of each incarnation, and all before its first record if old files were deleted.
+CycleSet find_holes(const UnitEvidence& evidence, const Timing& timing, bool begins_late);
 
 }  // namespace tidal::lab

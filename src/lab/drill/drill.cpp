@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "lab/drill/priorities.hpp"
 #include "lab/drill/process_executor.hpp"
 #include "lab/drill/resource_meter.hpp"
-#include "lab/drill/witness.hpp"
-#include "lab/scenario/crystals.hpp"
-#include "lab/scenario/director.hpp"
+#include "lab/drill/stall_detector.hpp"
+#include "lab/drill/threads.hpp"
+#include "lab/scenario/runner.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
@@ -18,7 +18,7 @@ namespace {
 
 constexpr Duration start_timeout = 30s;
 constexpr Duration start_poll_period = 2ms;
-constexpr Duration chore_period = 100ms;
+constexpr Duration housekeeping_period = 100ms;
 constexpr int closing_cycles = 10;  // for the last acknowledged setpoint to reach its actuator
 
 RunInfo claim_folder(const Scenario& scenario, std::span<const Schedule> plans,
@@ -30,73 +30,70 @@ RunInfo claim_folder(const Scenario& scenario, std::span<const Schedule> plans,
   return info;
 }
 
-// With all its stages.
-ArrayConfig last_config(const Scenario& scenario) {
-  const std::vector<ArrayConfig> stages = stage_configs(scenario);
-  return stages.empty() ? array_config(scenario) : stages.back();
-}
-
-// Where each replica and turbine begins. A refuge is watched too, even if it has no tenant yet.
-std::map<os::Core, Instances> tenants_of_cores(const Schedule& schedule,
-                                               const os::Supervisor& supervisor) {
+// The replicas and turbines that start on each core. Fallback cores are included even if they are
+// empty.
+std::map<os::Core, Instances> nodes_by_core(const Schedule& schedule,
+                                            const os::Supervisor& supervisor) {
   const std::vector<os::Core> anywhere = os::allowed_cores();
-  std::map<os::Core, Instances> tenants;
+  std::map<os::Core, Instances> present;
   for (const Instance each : all_instances(schedule)) {
     const NodeId node = each.node;
     if (node.is_gateway() || node.is_monitor()) continue;
     const auto pinned = supervisor.core_of(node);
     for (const os::Core core : pinned ? std::vector{*pinned} : anywhere) {
-      tenants[core].push_back(each);
+      present[core].push_back(each);
     }
-    if (const auto refuge = supervisor.refuge_of(node)) tenants.try_emplace(*refuge);
+    if (const auto fallback = supervisor.refuge_of(node)) present.try_emplace(*fallback);
   }
-  return tenants;
+  return present;
 }
 
-// Keeps the director's appointments until the scenario's end, and its schedule up to date.
-std::jthread direct(Director& director, Schedule& schedule, const StageRunner& stages,
-                    Acknowledgements& acknowledgements, const std::vector<os::Core>& cores) {
+// Starts the thread that runs the scenario's events on time, and keeps the runner's schedule
+// current.
+std::jthread start_runner_thread(ScenarioRunner& runner, Schedule& schedule,
+                                 const StageRunner& stages, AcknowledgementQueue& acknowledgements,
+                                 const std::vector<os::Core>& cores) {
   return std::jthread{[&, cores](const std::stop_token& stop) {
-    take_place(cores, director_priority);
+    pin_and_prioritize(cores, runner_priority);
     for (bool over = false; !over && !stop.stop_requested();) {
-      const Duration idle = director.next_due() - os::true_now();
+      const Duration idle = runner.next_due() - os::true_now();
       for (const TurbineId turbine : acknowledgements.take(stop, idle)) {
-        director.acknowledged(turbine);
+        runner.acknowledged(turbine);
       }
-      over = os::true_now() >= director.end();
+      over = os::true_now() >= runner.end();
       const Schedule& in_force = stages.plan_in_force();
       if (in_force.fingerprint != schedule.fingerprint) schedule = in_force;
-      director.run_due();
+      runner.run_due();
     }
   }};
 }
 
 class Drill {
  public:
-  Drill(const Scenario& scenario, const DrillSetting& setting)
-      : scenario_(scenario), setting_(setting) {}
+  Drill(const Scenario& scenario, const DrillOptions& options)
+      : scenario_(scenario), options_(options) {}
 
   void run() {
     if (supervisor_.spare_cores().empty()) {
-      setting_.tell(
+      options_.log(
           "Without the right to real-time priority nothing is pinned: expect missed cycles. A "
           "stall of any core counts as a fault of every node, which makes P4 easier to keep.");
     }
     const bool played_out = play(await_first_commands());
     supervisor_.stop();
-    const Stalls stalls = witness_.testify(logbook_, info_, supervisor_.moves());
-    setting_.tell(
+    const StallSummary stalls = stall_detector_.finish(records_, info_, supervisor_.moves());
+    options_.log(
         fmt::format("Meanwhile cores stalled for {} slots or more {} times, for at most {:.1f} ms. "
                     "Replicas changed cores {} times.",
                     stall_slots, stalls.count, in_ms(stalls.longest), supervisor_.moves().size()));
     info_.records_dropped = supervisor_.records_dropped();
-    write_run_info(setting_.out, info_);
+    write_run_info(options_.out, info_);
     if (!played_out) {
       throw std::runtime_error(fmt::format(
-          "the drill was cut short; `tidal check {}` judges what ran", setting_.out.string()));
+          "the drill was cut short; `tidal check {}` judges what ran", options_.out.string()));
     }
-    if (!stage_trouble_.empty()) {
-      throw std::runtime_error("a stage was not finished: " + stage_trouble_);
+    if (!stage_error_.empty()) {
+      throw std::runtime_error("a stage was not finished: " + stage_error_);
     }
   }
 
@@ -106,10 +103,10 @@ class Drill {
             .share = os::Share::whole(schedule_.config),
             .keyring = keys_.keyring_for(os::Share::whole(schedule_.config), schedule_),
             .token = access_.token,
-            .programs = setting_.programs,
-            .data = setting_.out / "data",
-            .run = setting_.out,
-            .crystal_of = [this](Instance each) { return crystal_of(scenario_, each.node); },
+            .programs = options_.programs,
+            .data = options_.out / "data",
+            .run = options_.out,
+            .crystal_of = [this](Instance each) { return clock_error_of(scenario_, each.node); },
             .sea = sea_of(scenario_),
             .first_cycle = scenario_.array.first_cycle,
             .lab = &lab_,
@@ -119,24 +116,24 @@ class Drill {
   void reload(const Schedule& next) {
     const os::Share share = os::Share::whole(next.config);
     supervisor_.reload(next, share, keys_.keyring_for(share, next));
-    witness_.add(tenants_of_cores(next, supervisor_));
+    stall_detector_.add(nodes_by_core(next, supervisor_));
   }
 
-  void note(const StageRunner::Outcome& stages) {
+  void add_stage_results(const StageRunner::StageResults& stages) {
     info_.retired_turbines = stages.retired;
-    stage_trouble_ = stages.trouble;
+    stage_error_ = stages.error;
     for (const Duration took : stages.took) {
-      setting_.tell(fmt::format("A stage was finished in {:.1f} s.", in_s(took)));
+      options_.log(fmt::format("A stage was finished in {:.1f} s.", in_s(took)));
     }
   }
 
   TrueTime await_first_commands() {
     const TrueTime began = os::true_now();
     for (; os::true_now() < began + start_timeout; std::this_thread::sleep_for(start_poll_period)) {
-      if (!setting_.carry_on(0s)) throw std::runtime_error("the drill was ended before it began");
+      if (!options_.keep_going(0s)) throw std::runtime_error("the drill was ended before it began");
       if (const auto commanded = supervisor_.all_commanded_at()) {
-        setting_.tell(fmt::format("All {} turbines were commanded after {:.1f} s.",
-                                  scenario_.array.turbines, in_s(*commanded - began)));
+        options_.log(fmt::format("All {} turbines were commanded after {:.1f} s.",
+                                 scenario_.array.turbines, in_s(*commanded - began)));
         return *commanded;
       }
     }
@@ -146,74 +143,73 @@ class Drill {
         in_s(start_timeout), scenario_.array.turbines));
   }
 
-  // Says whether the scenario was played to its end.
+  // Returns whether the scenario was played to its end.
   bool play(TrueTime first_commanded) {
     os::sleep_until(first_commanded + lead_in(scenario_));
     disks_.keep_copies(supervisor_);
-    Acknowledgements acknowledgements;
-    ControlRoom control_room{scenario_, access_, logbook_, acknowledgements};
-    StageRunner stages{plans_, access_, control_room, std::bind_front(&Drill::reload, this)};
-    ProcessExecutor executor{{plans_.back(), everyone_, lab_, supervisor_, switchboard_, disks_,
-                              control_room, stages, logbook_}};
-    setting_.began(access_);
+    AcknowledgementQueue acknowledgements;
+    HttpOperators operators{scenario_, access_, records_, acknowledgements};
+    StageRunner stages{plans_, access_, operators, std::bind_front(&Drill::reload, this)};
+    ProcessExecutor executor{{plans_.back(), everyone_, lab_, supervisor_, link_faults_, disks_,
+                              operators, stages, records_}};
+    options_.on_start(access_);
     const ResourceMeter meter{supervisor_};
-    Director director{scenario_, schedule_, executor};
+    ScenarioRunner runner{scenario_, schedule_, executor};
 
-    const TrueTime end = director.end();
-    std::jthread directing =
-        direct(director, schedule_, stages, acknowledgements, supervisor_.spare_cores());
-    const bool played_out = do_chores_until(end);
-    if (!played_out) directing.request_stop();
-    directing.join();
-    director.finish();
+    const TrueTime end = runner.end();
+    std::jthread runner_thread =
+        start_runner_thread(runner, schedule_, stages, acknowledgements, supervisor_.spare_cores());
+    const bool played_out = do_housekeeping_until(end);
+    if (!played_out) runner_thread.request_stop();
+    runner_thread.join();
+    runner.finish();
     info_.judged_from = first_commanded;
     info_.judged_until = std::min(end, os::true_now());
     info_.resources = meter.read();
-    setting_.ended();
-    note(stages.finish());
+    options_.on_end();
+    add_stage_results(stages.finish());
 
-    if (const Views views = control_room.finish(); views.asked > 0) {
-      setting_.tell(
-          fmt::format("Operators got {} of the {} views of the array that they asked for.",
-                      views.served, views.asked));
+    if (const StatusPolls polls = operators.finish(); polls.asked > 0) {
+      options_.log(fmt::format("Operators got {} of the {} views of the array that they asked for.",
+                               polls.served, polls.asked));
     }
     std::this_thread::sleep_for(closing_cycles * scenario_.timing.cycle);
     return played_out;
   }
 
-  // All that may block is done here, on the one thread that has no deadline.
-  bool do_chores_until(TrueTime end) {
+  // Everything that may block is done here, on the one thread that has no deadline.
+  bool do_housekeeping_until(TrueTime end) {
     for (TrueTime now = os::true_now(); now < end; now = os::true_now()) {
-      if (!setting_.carry_on(scenario_.duration - (end - now))) return false;
-      logbook_.flush();
+      if (!options_.keep_going(scenario_.duration - (end - now))) return false;
+      records_.flush();
       disks_.keep_copies(supervisor_);
-      os::sleep_until(std::min(end, now + chore_period));
+      os::sleep_until(std::min(end, now + housekeeping_period));
     }
     return true;
   }
 
   const Scenario& scenario_;
-  const DrillSetting& setting_;
+  const DrillOptions& options_;
   os::LoopbackLease lease_{last_config(scenario_)};
   const std::vector<Schedule> plans_ = plans_up_to(lease_.config());
-  Schedule schedule_ = plans_.front();  // the director's, once it runs
+  Schedule schedule_ = plans_.front();  // belongs to the runner's thread once that starts
   const Instances everyone_ = all_instances(scenario_, schedule_);
   const os::SiteKeys keys_ = os::SiteKeys::drawn();
-  std::string stage_trouble_;
+  std::string stage_error_;
   gateway::Access access_{os::gateway_urls(schedule_.config), os::random_secret()};
-  RunInfo info_ = claim_folder(scenario_, plans_, setting_.out);
-  Logbook logbook_{setting_.out};
+  RunInfo info_ = claim_folder(scenario_, plans_, options_.out);
+  RecordBuffer records_{options_.out};
   os::LabBlock lab_{everyone_, scenario_.array.older_build};
-  Disks disks_{scenario_, lab_};
-  os::Supervisor supervisor_{launch()};  // after all that its processes use
-  Switchboard switchboard_{plans_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};
-  Witness witness_{tenants_of_cores(schedule_, supervisor_), scenario_.timing.slot};
+  DiskFaults disks_{scenario_, lab_};
+  os::Supervisor supervisor_{launch()};  // declared after all that its processes use
+  LinkFaults link_faults_{plans_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};
+  StallDetector stall_detector_{nodes_by_core(schedule_, supervisor_), scenario_.timing.slot};
 };
 
 }  // namespace
 
-void run_drill(const Scenario& scenario, const DrillSetting& setting) {
-  Drill{scenario, setting}.run();
+void run_drill(const Scenario& scenario, const DrillOptions& options) {
+  Drill{scenario, options}.run();
 }
 
 }  // namespace tidal::lab

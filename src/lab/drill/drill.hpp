@@ -12,23 +12,23 @@
 
 namespace tidal::lab {
 
-struct DrillSetting {
+struct DrillOptions {
   std::filesystem::path out;
   std::filesystem::path programs = os::own_folder();
 
-  // Hears each remark for a person, as a sentence.
-  std::function<void(std::string_view)> tell = [](std::string_view) {};
+  // Called with each remark for the user, as a sentence.
+  std::function<void(std::string_view)> log = [](std::string_view) {};
 
-  // Hears several times a second how much has been played. Returning false ends the drill.
-  std::function<bool(Duration played)> carry_on = [](Duration) { return true; };
+  // Called several times a second with the time played so far. Returning false ends the drill.
+  std::function<bool(Duration played)> keep_going = [](Duration) { return true; };
 
   // For a caller with clients of its own. The array is up during both calls.
-  std::function<void(const gateway::Access&)> began = [](const gateway::Access&) {};
-  std::function<void()> ended = [] {};
+  std::function<void(const gateway::Access&)> on_start = [](const gateway::Access&) {};
+  std::function<void()> on_end = [] {};
 };
 
-// Throws InputError for a folder or a machine that will not do, and std::runtime_error if the array
-// never starts or the drill is ended early. However it ends, no process outlives it.
-void run_drill(const Scenario& scenario, const DrillSetting& setting);
+// Throws InputError for an unsuitable folder or machine, and std::runtime_error if the array never
+// starts or the drill is ended early. No process outlives the call.
+void run_drill(const Scenario& scenario, const DrillOptions& options);
 
 }  // namespace tidal::lab

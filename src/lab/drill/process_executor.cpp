@@ -9,7 +9,8 @@
 namespace tidal::lab {
 namespace {
 
-// For a process that is a few instructions from stopping itself, even if its core has stalled.
+// Waits for a process that is a few instructions from stopping itself, even if its core has
+// stalled.
 void await_stop(pid_t process) {
   const TrueTime deadline = os::true_now() + 100ms;
   siginfo_t stop{};
@@ -22,10 +23,10 @@ void await_stop(pid_t process) {
 }  // namespace
 
 std::optional<ReplicaIndex> ProcessExecutor::leader_of(TurbineId turbine) {
-  const UnitHosts holders = holders_of(turbine);
+  const UnitHosts hosts = hosts_of_unit(turbine);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const Instance replica{{turbine, index}, holders[index]};
-    const os::LabPanel& panel = rig_.lab.panel(replica);
+    const Instance replica{{turbine, index}, hosts[index]};
+    const os::LabPanel& panel = parts_.lab.panel(replica);
     const bool halted =
         panel.held_by != 0 || (armed_.contains(replica) && !panel.stop_before_command);
     if (panel.leading && !halted) return index;
@@ -33,25 +34,25 @@ std::optional<ReplicaIndex> ProcessExecutor::leader_of(TurbineId turbine) {
   return std::nullopt;
 }
 
-UnitHosts ProcessExecutor::holders_of(TurbineId turbine) {
-  UnitHosts holders{};
+UnitHosts ProcessExecutor::hosts_of_unit(TurbineId turbine) {
+  UnitHosts hosts{};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const HostId first = rig_.last_plan.units[turbine].replicas[index].first_host;
-    const auto claim = [&](Instance each) {
-      return std::pair{rig_.lab.panel(each).seated_since.load(), each.host == first};
+    const HostId first = parts_.last_plan.units[turbine].replicas[index].first_host;
+    const auto rank = [&](Instance each) {
+      return std::pair{parts_.lab.panel(each).seated_since.load(), each.host == first};
     };
     const NodeId node{turbine, index};
-    const std::span instances{std::ranges::lower_bound(rig_.everyone, node, {}, &Instance::node),
-                              std::ranges::upper_bound(rig_.everyone, node, {}, &Instance::node)};
-    holders[index] = std::ranges::max(instances, {}, claim).host;
+    const std::span instances{std::ranges::lower_bound(parts_.everyone, node, {}, &Instance::node),
+                              std::ranges::upper_bound(parts_.everyone, node, {}, &Instance::node)};
+    hosts[index] = std::ranges::max(instances, {}, rank).host;
   }
-  return holders;
+  return hosts;
 }
 
 void ProcessExecutor::signal(const Instances& instances, int number) {
-  crew_.for_each(instances, [&](Instance each) {
-    rig_.lab.panel(each).held_by = number == SIGCONT ? 0 : number;
-    rig_.supervisor.signal(each, number);
+  pool_.for_each(instances, [&](Instance each) {
+    parts_.lab.panel(each).held_by = number == SIGCONT ? 0 : number;
+    parts_.supervisor.signal(each, number);
   });
 }
 
@@ -61,18 +62,18 @@ void ProcessExecutor::kill(const Instances& instances) {
   for (const Instance each : instances) {
     killed_at_[each] = time;
     armed_.erase(each);
-    rig_.lab.panel(each).stop_before_command = false;
+    parts_.lab.panel(each).stop_before_command = false;
   }
 }
 
 void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
-  crew_.for_each(instances, [&](Instance each) {
-    rig_.lab.panel(each).held_by = 0;
-    if (!each.node.is_replica()) return rig_.supervisor.restart(each);
-    rig_.lab.panel(each).leading = false;
-    rig_.supervisor.restart(each, [&disks = rig_.disks, &supervisor = rig_.supervisor, each, disk,
-                                   killed_at = killed_at_.at(each)] {
-      disks.spoil(each, supervisor.store_file(each), disk, killed_at);
+  pool_.for_each(instances, [&](Instance each) {
+    parts_.lab.panel(each).held_by = 0;
+    if (!each.node.is_replica()) return parts_.supervisor.restart(each);
+    parts_.lab.panel(each).leading = false;
+    parts_.supervisor.restart(each, [&disks = parts_.disks, &supervisor = parts_.supervisor, each,
+                                     disk, killed_at = killed_at_.at(each)] {
+      disks.apply(each, supervisor.store_file(each), disk, killed_at);
     });
   });
   for (const Instance each : instances) killed_at_.erase(each);
@@ -81,7 +82,7 @@ void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
 void ProcessExecutor::pause(const Instances& instances) { signal(instances, SIGSTOP); }
 
 void ProcessExecutor::pause_before_send(const Instances& instances) {
-  for (const Instance replica : instances) rig_.lab.panel(replica).stop_before_command = true;
+  for (const Instance replica : instances) parts_.lab.panel(replica).stop_before_command = true;
   armed_.insert(instances.begin(), instances.end());
 }
 
@@ -92,15 +93,15 @@ void ProcessExecutor::resume(const Instances& instances) {
   signal(instances, SIGCONT);
 }
 
-// A replica that has already read the order is about to stop itself. A SIGCONT that came before
-// that would be lost, and it would stay stopped.
+// A replica that has already read the flag is about to stop itself. A SIGCONT that came before that
+// would be lost, and the replica would stay stopped.
 void ProcessExecutor::disarm(Instance replica) {
-  if (rig_.lab.panel(replica).stop_before_command.exchange(false)) return;
-  if (const auto process = rig_.supervisor.pid_of(replica)) await_stop(*process);
+  if (parts_.lab.panel(replica).stop_before_command.exchange(false)) return;
+  if (const auto process = parts_.supervisor.pid_of(replica)) await_stop(*process);
 }
 
 void ProcessExecutor::flip_state_bit(Instance instance, std::size_t bit, bool anywhere) {
-  os::LabPanel& panel = rig_.lab.panel(instance);
+  os::LabPanel& panel = parts_.lab.panel(instance);
   panel.flipped_bit = static_cast<std::uint32_t>(bit);
   panel.flips_anywhere = anywhere;
   ++panel.flips;
@@ -108,20 +109,20 @@ void ProcessExecutor::flip_state_bit(Instance instance, std::size_t bit, bool an
 }
 
 void ProcessExecutor::step_clock(Instance instance, Duration step) {
-  os::LabPanel& panel = rig_.lab.panel(instance);
+  os::LabPanel& panel = parts_.lab.panel(instance);
   panel.clock_stepped = panel.clock_stepped.load() + step;
   ++panel.changes;
 }
 
 void ProcessExecutor::set_drift(Instance instance, double drift_ppm) {
-  os::LabPanel& panel = rig_.lab.panel(instance);
+  os::LabPanel& panel = parts_.lab.panel(instance);
   panel.drift_ppm = drift_ppm;
   panel.drift_forced = true;
   ++panel.changes;
 }
 
 void ProcessExecutor::set_disk(Instance instance, const DiskTrouble& trouble) {
-  os::LabPanel& panel = rig_.lab.panel(instance);
+  os::LabPanel& panel = parts_.lab.panel(instance);
   panel.disk_delay = trouble.delay;
   panel.disk_fault = trouble.full      ? os::DiskFault::full
                      : trouble.failing ? os::DiskFault::failing
@@ -129,17 +130,18 @@ void ProcessExecutor::set_disk(Instance instance, const DiskTrouble& trouble) {
 }
 
 void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
-  rig_.lab.panel({NodeId::turbine(turbine)}).sensor_fault = fault;
+  parts_.lab.panel({NodeId::turbine(turbine)}).sensor_fault = fault;
 }
 
-// An ordinary hog is on every core that the node can use. A thief makes just one core slow.
+// An ordinary hog runs on every core that the node can use. One that steals slows only the node's
+// own core.
 void ProcessExecutor::set_hog(Instance instance, std::optional<verb::CpuHog> hog) {
   auto& cores = hogged_[instance];
   for (const auto core : std::exchange(cores, {})) hogs_.set(core, std::nullopt);
   if (!hog) return;
-  cores.push_back(rig_.supervisor.core_of(instance.node));
-  const auto refuge = rig_.supervisor.refuge_of(instance.node);
-  if (refuge && hog->steal_percent == 0) cores.push_back(refuge);
+  cores.push_back(parts_.supervisor.core_of(instance.node));
+  const auto fallback = parts_.supervisor.refuge_of(instance.node);
+  if (fallback && hog->steal_percent == 0) cores.push_back(fallback);
   for (const auto core : cores) hogs_.set(core, hog);
 }
 

@@ -19,7 +19,8 @@ std::optional<double> pss_kib(pid_t process) {
   return std::nullopt;
 }
 
-// Since the machine started. The first line sums all cores, and its eighth number is the steal.
+// The steal time since boot. The first line of /proc/stat sums all cores, and its eighth number is
+// the steal time.
 std::optional<double> steal_so_far_s() {
   std::ifstream totals{"/proc/stat"};
   std::string name;
@@ -36,7 +37,7 @@ ResourceMeter::ResourceMeter(const os::Supervisor& supervisor)
     : supervisor_(supervisor), at_start_(spent()) {}
 
 ResourceUse ResourceMeter::read() const {
-  const Spent now = spent();
+  const CpuTotals now = spent();
   const double elapsed_s = in_s(now.by - at_start_.by);
   return {.controller_cores = in_s(now.controllers - at_start_.controllers) / elapsed_s,
           .plant_cores = in_s(now.plants - at_start_.plants) / elapsed_s,
@@ -47,8 +48,8 @@ ResourceUse ResourceMeter::read() const {
                          : std::nullopt};
 }
 
-ResourceMeter::Spent ResourceMeter::spent() const {
-  Spent total{.by = os::true_now(), .steal_s = steal_so_far_s()};
+ResourceMeter::CpuTotals ResourceMeter::spent() const {
+  CpuTotals total{.by = os::true_now(), .steal_s = steal_so_far_s()};
   for (const auto& [process, time] : supervisor_.cpu_times()) {
     const NodeId node = process.node;
     if (node.is_replica()) total.controllers += time;

@@ -1,4 +1,4 @@
-// What the array's processes cost the machine.
+// Measures the CPU time and memory that a drill's processes use, for the report.
 #pragma once
 
 #include "os/supervisor/supervisor.hpp"
@@ -11,12 +11,12 @@ class ResourceMeter {
   // Starts counting CPU time, that of killed processes included.
   explicit ResourceMeter(const os::Supervisor& supervisor);
 
-  // Cores since the start, and memory now. Reading a process's memory map holds up its page faults,
-  // so call this only once the judged window has closed.
+  // Mean CPU use since the start, and memory use now. Reading a process's memory map delays its
+  // page faults, so call this only after the judged window has closed.
   [[nodiscard]] ResourceUse read() const;
 
  private:
-  struct Spent {
+  struct CpuTotals {
     TrueTime by;
     Duration controllers{};
     Duration plants{};
@@ -24,11 +24,11 @@ class ResourceMeter {
     std::optional<double> steal_s;
   };
 
-  [[nodiscard]] Spent spent() const;
+  [[nodiscard]] CpuTotals spent() const;
   [[nodiscard]] double mean_controller_pss_kib() const;
 
   const os::Supervisor& supervisor_;
-  Spent at_start_;
+  CpuTotals at_start_;
 };
 
 }  // namespace tidal::lab

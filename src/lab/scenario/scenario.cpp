@@ -1,16 +1,40 @@
 #include "lab/scenario/scenario.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
 
 #include "core/schedule/loopback.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 
 namespace tidal::lab {
+namespace {
 
-Random random_for(const Scenario& scenario, Purpose purpose) {
-  constexpr std::uint64_t apart_from_executors = 0x5ce0'0000;
-  return Random{scenario.seed}.stream(apart_from_executors + static_cast<std::uint64_t>(purpose));
+void wrap_numbers(std::vector<Selector>& selectors, const ArraySize& array) {
+  using Kind = Selector::Kind;
+  for (Selector& selector : selectors) {
+    if (selector.kind == Kind::zone) continue;
+    selector.number %= static_cast<std::uint16_t>(population(selector.kind, array));
+  }
+}
+
+void fit(ScenarioEvent& event, const Scenario& scenario) {
+  wrap_numbers(event.target, scenario.array);
+  if (auto* cut = std::get_if<verb::Cut>(&event.verb)) wrap_numbers(cut->from, scenario.array);
+  if (auto* bad = std::get_if<verb::Degrade>(&event.verb)) wrap_numbers(bad->from, scenario.array);
+  while (event.times > 0 && event.at + event.every * (event.times - 1) >= scenario.duration) {
+    --event.times;
+  }
+}
+
+}  // namespace
+
+Random random_for(const Scenario& scenario, RandomStream stream) {
+  constexpr std::uint64_t first_stream = 0x5ce0'0000;
+  return Random{scenario.seed}.stream(first_stream + static_cast<std::uint64_t>(stream));
 }
 
 Duration lead_in(const Scenario& scenario) {
@@ -21,8 +45,28 @@ Duration lead_in(const Scenario& scenario) {
 
 SeaState sea_of(const Scenario& scenario) {
   SeaState sea = scenario.sea;
-  sea.seed = random_for(scenario, Purpose::sea).next();
+  sea.seed = random_for(scenario, RandomStream::sea).next();
   return sea;
+}
+
+os::Crystal clock_error_of(const Scenario& scenario, NodeId node) {
+  Random random = random_for(scenario, RandomStream::clocks).stream(node.unit).stream(node.index);
+  const Clocks& clocks = scenario.clocks;
+  os::Crystal crystal{.offset = Duration{random.below(clocks.offset.count() + 1)}};
+  switch (clocks.pattern) {
+    case DriftPattern::extremes:
+      crystal.drift_ppm = random.chance(0.5) ? clocks.drift_ppm : -clocks.drift_ppm;
+      break;
+    case DriftPattern::uniform:
+      crystal.drift_ppm = random.between(-clocks.drift_ppm, clocks.drift_ppm);
+      break;
+    case DriftPattern::wander:
+      crystal.wander_ppm = clocks.drift_ppm;
+      crystal.wander_period = 10s + std::chrono::milliseconds{random.below(20'000)};
+      crystal.wander_phase = random.fraction();
+      break;
+  }
+  return crystal;
 }
 
 ArrayConfig array_config(const Scenario& scenario) {
@@ -58,6 +102,23 @@ std::vector<ArrayConfig> stage_configs(const Scenario& scenario) {
   return configs;
 }
 
+ArrayConfig last_config(const Scenario& scenario) {
+  const std::vector<ArrayConfig> stages = stage_configs(scenario);
+  return stages.empty() ? array_config(scenario) : stages.back();
+}
+
+std::vector<Schedule> plans_up_to(const ArrayConfig& last) {
+  std::vector<Schedule> plans{plan(after_stages(last, 0))};
+  for (std::size_t stages = 1; stages <= last.earlier_stages.size(); ++stages) {
+    ArrayConfig config = after_stages(last, stages);
+    for (const bool in_progress : {true, false}) {
+      config.stage_in_progress = in_progress;
+      plans.push_back(plan(config));
+    }
+  }
+  return plans;
+}
+
 Instances all_instances(const Scenario& scenario, const Schedule& first) {
   Instances instances = all_instances(first);
   for (const ArrayConfig& config : stage_configs(scenario)) {
@@ -75,6 +136,46 @@ ArraySize full_size(const Scenario& scenario) {
     size.hosts += grow->new_hosts;
   }
   return size;
+}
+
+std::vector<std::string> missed_expectations(const Scenario& scenario,
+                                             const nlohmann::json& report) {
+  std::vector<std::string> missed;
+  for (const Expectation& expected : scenario.expectations) {
+    const int horizon = scenario.timing.horizon_cycles;
+    if (expected.horizon_cycles.value_or(horizon) != horizon) continue;
+    const auto figure = report.find(expected.figure);
+    if (figure == report.end() || !(figure->is_number() || figure->is_null())) {
+      missed.push_back(
+          fmt::format("[expect] names {}, which is no figure of report.json", expected.figure));
+    } else if (figure->is_null()) {
+      missed.push_back(fmt::format("{} was not measured in this run, so [expect] cannot limit it",
+                                   expected.figure));
+    } else if (figure->get<double>() > expected.at_most) {
+      missed.push_back(fmt::format("{} is {:g}, over the expected {:g}", expected.figure,
+                                   figure->get<double>(), expected.at_most));
+    }
+  }
+  return missed;
+}
+
+Scenario resized(Scenario scenario, const Resize& resize) {
+  ArraySize& array = scenario.array;
+  const double scale = 1.0 * resize.turbines.value_or(array.turbines) / array.turbines;
+  array.turbines = resize.turbines.value_or(array.turbines);
+  array.hosts = resize.hosts.value_or(array.hosts);
+  if (resize.duration_s) scenario.duration = round<Duration>(*resize.duration_s * 1s);
+
+  Operators& operators = scenario.operators;
+  operators.count = static_cast<std::uint16_t>(std::ceil(operators.count * scale));
+  operators.setpoints_per_s *= scale;
+
+  for (ScenarioEvent& event : scenario.events) fit(event, scenario);
+  std::erase_if(scenario.events, [](const ScenarioEvent& event) { return event.times == 0; });
+  scenario.expectations.clear();
+
+  // The round trip applies the parser's checks to the new scenario.
+  return parse_scenario(to_toml(scenario), "the resized scenario");
 }
 
 }  // namespace tidal::lab

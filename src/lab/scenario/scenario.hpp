@@ -2,14 +2,19 @@
 // docs/scenarios.md describes the file that they are read from.
 #pragma once
 
+#include <array>
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <variant>
 #include <vector>
 
 #include "core/clock/array_clock.hpp"
-#include "lab/scenario/links.hpp"
+#include "lab/scenario/network_faults.hpp"
 #include "lab/scenario/selector.hpp"
+#include "os/oscillator.hpp"
 #include "record/records.hpp"
 #include "turbine/machine.hpp"
 
@@ -25,7 +30,7 @@ struct Clocks {
 };
 
 // The simulator's healthy network: each trip takes `delay` and up to `jitter` more.
-struct Network {
+struct NetworkDelays {
   Duration delay = 30us;
   Duration jitter = 40us;
 };
@@ -36,11 +41,12 @@ struct Operators {
   std::optional<Duration> setpoints_until;
   double zipf = 0;
   double watch_hz = 0;
-  double dispatch_hz = 0;  // array-wide power limits
-  double variety = 0;  // the share of their setpoints that are something else: see Workload::vary
+  double dispatch_hz = 0;    // array-wide power limits
+  double variety = 0;        // the share of requests that Workload::vary alters
   double races_per_s = 0;    // orders to run with a stop close behind: see Workload::plan_race
   bool plain_stops = false;  // the stops in those races have no id
-  // They restart each stopped turbine at most this many times, this long after they see the stop.
+  // Operators restart each stopped turbine at most this many times, this long after they see it
+  // stop.
   std::uint32_t auto_restarts = 0;
   Duration auto_restart_after = 1s;
 };
@@ -53,7 +59,7 @@ struct Kill {
 struct Pause {
   bool before_send = false;  // not at once, but between a command's last check and its sending
 };
-// Pauses that come again and again, at each host independently: see StallSeries.
+// Repeated pauses, independent for each host: see StallSeries.
 struct Stall {
   double share_percent = 0;  // of the time
   Duration median{};
@@ -94,23 +100,24 @@ struct Curtail {
   double percent = 100;  // undone by asking for 100
 };
 struct RestartTurbine {};
-struct Reform {};    // an engineer overrides the hold of a unit that will not form by itself
-struct Drain {};     // undone by an undrain
-struct HandBack {};  // the seats that the plan gives a host, from the spares that took them
+struct ForceColdStart {};  // an engineer's order to a unit whose cold start is blocked
+struct DrainHost {};       // undone by an undrain
+struct HandBack {};        // moves a host's planned replicas back from the spares
 struct Grow {
   TurbineId new_turbines = 0;
   HostId new_hosts = 0;  // numbered after all others, spares included
 };
 struct Retire {};
 struct SetLaw {
-  std::string law;  // undone by asking for the build's first
+  std::string law;  // undone by switching to the build's first law
 };
-// Which build a node runs from its next start. This one acts as the older, by speaking its format.
+// Selects the build that a node runs from its next start. The present build stands in for the older
+// one by using the older format.
 struct Install {
   bool older_build = false;
 };
 struct RaiseFormat {};  // to the newest, in every unit
-struct Undrain {};
+struct UndrainHost {};
 
 }  // namespace verb
 
@@ -118,8 +125,56 @@ using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::Reform, verb::Drain, verb::HandBack, verb::Grow, verb::Retire, verb::SetLaw,
-                 verb::Install, verb::RaiseFormat, verb::Undrain>;
+                 verb::ForceColdStart, verb::DrainHost, verb::HandBack, verb::Grow, verb::Retire,
+                 verb::SetLaw, verb::Install, verb::RaiseFormat, verb::UndrainHost>;
+
+// What a verb can be applied to.
+enum class TargetScope : std::uint8_t {
+  nodes,
+  processes,  // replicas, gateways and the entire plant
+  clocks,     // replicas and turbines; other nodes keep no array time
+  replicas,
+  hosts,
+  turbines,  // each selected node stands for its unit's turbine
+  plan,      // turbines and hosts, by number
+  nothing,   // it takes no target
+};
+
+struct VerbTraits {
+  std::string_view name;
+  TargetScope scope = TargetScope::nodes;
+  std::optional<FaultKind> fault;  // how it is recorded; none for operators' actions
+};
+
+// In the order of Verb's alternatives.
+inline constexpr std::array<VerbTraits, std::variant_size_v<Verb>> verb_traits{{
+    {"kill", TargetScope::processes, FaultKind::kill},
+    {"pause", TargetScope::processes, FaultKind::pause},
+    {"stall", TargetScope::processes, FaultKind::pause},  // each of its pauses
+    {"cut", TargetScope::nodes, FaultKind::cut},
+    {"degrade", TargetScope::nodes, FaultKind::degrade},
+    {"clock", TargetScope::clocks, FaultKind::clock},
+    {"corrupt_state", TargetScope::replicas, FaultKind::corrupt_state},
+    {"garbage", TargetScope::nodes, FaultKind::garbage},
+    {"slow_disk", TargetScope::replicas, FaultKind::slow_disk},
+    {"full_disk", TargetScope::replicas, FaultKind::full_disk},
+    {"failing_disk", TargetScope::replicas, FaultKind::failing_disk},
+    {"sensor", TargetScope::turbines, FaultKind::sensor},
+    {"cpu_hog", TargetScope::nodes, FaultKind::cpu_hog},
+    {"curtail", TargetScope::turbines},
+    {"restart_turbine", TargetScope::turbines},
+    {"reform", TargetScope::turbines},
+    {"drain", TargetScope::hosts},
+    {"hand_back", TargetScope::hosts},
+    {"grow", TargetScope::nothing},
+    {"retire", TargetScope::plan},
+    {"set_law", TargetScope::turbines},
+    {"install", TargetScope::processes},
+    {"raise_format", TargetScope::nothing},
+    {"undrain", TargetScope::hosts},
+}};
+
+constexpr const VerbTraits& traits_of(const Verb& verb) { return verb_traits.at(verb.index()); }
 
 struct ScenarioEvent {
   Duration at{};
@@ -135,7 +190,7 @@ struct ScenarioEvent {
 struct Expectation {
   std::string figure;
   double at_most = 0;
-  std::optional<int> horizon_cycles;  // the only one at which it holds
+  std::optional<int> horizon_cycles;  // if set, it applies only at this horizon
 };
 
 struct Scenario {
@@ -146,16 +201,24 @@ struct Scenario {
   Timing timing;
   Ratings ratings;
   Clocks clocks;
-  Network network;
+  NetworkDelays network;
   SeaState sea;  // see sea_of
   Operators operators;
   std::vector<ScenarioEvent> events;
   std::vector<Expectation> expectations;
 };
 
-// Each use of the seed has a stream of its own, so adding load does not change whom faults hit.
-enum class Purpose : std::uint8_t {
-  crystals,
+// Both throw an InputError that names the file, the line, the key and the remedy.
+Scenario load_scenario(const std::filesystem::path& file);
+Scenario parse_scenario(std::string_view text, const std::string& file_name);
+
+// TOML that parses back to the same scenario.
+std::string to_toml(const Scenario& scenario);
+
+// Each use of the seed has a random stream of its own, so that adding load does not change which
+// nodes the faults hit.
+enum class RandomStream : std::uint8_t {
+  clocks,
   events,
   operators,
   sea,
@@ -165,28 +228,58 @@ enum class Purpose : std::uint8_t {
   races,
   laws
 };
-Random random_for(const Scenario& scenario, Purpose purpose);
+Random random_for(const Scenario& scenario, RandomStream stream);
 
-// How long after the first commands the scenario begins. The judged window opens with the first
-// cycle that is whole at every turbine, and an event that would come before that has to wait.
+// The delay from the first commands to the scenario's start. The judged window opens with the first
+// cycle that is complete at every turbine, so a scenario with an earlier event starts later.
 Duration lead_in(const Scenario& scenario);
 
 // The scenario's sea, with eddies drawn from the scenario's seed.
 SeaState sea_of(const Scenario& scenario);
 
+// The offset and drift of a node's clock before any fault. They depend only on the scenario's seed,
+// its [clocks] table and the node. The offset is never negative.
+os::Crystal clock_error_of(const Scenario& scenario, NodeId node);
+
 // The scenario's array on one machine, ready for `plan`.
 ArrayConfig array_config(const Scenario& scenario);
 
-// Whether it grows the array, or retires a part.
+// Whether the event grows the array or retires a part of it.
 bool is_stage(const ScenarioEvent& event);
 
-// The config as each such event leaves it, with its stage in progress. Throws InputError.
+// The config after each such event, with its stage in progress. Throws InputError.
 std::vector<ArrayConfig> stage_configs(const Scenario& scenario);
 
-// Those of the first schedule, and of every stage.
+// The config after all stages.
+ArrayConfig last_config(const Scenario& scenario);
+
+// Every plan on the way to `last`: the first, and then two for each stage, with the stage in
+// progress and with it finished.
+std::vector<Schedule> plans_up_to(const ArrayConfig& last);
+
+// The instances of the first schedule and of every stage.
 Instances all_instances(const Scenario& scenario, const Schedule& first);
 
-// With all that it grows to have, and all that it retires.
+// The array's size with all its growth, and without any retirement.
 ArraySize full_size(const Scenario& scenario);
+
+// Compares report.json with the scenario's [expect] table. Returns a sentence for each figure that
+// is over its limit, absent, or null (as CPU time is in a simulation).
+std::vector<std::string> missed_expectations(const Scenario& scenario,
+                                             const nlohmann::json& report);
+
+// A smaller array or a shorter run. Unset fields stay as the scenario has them.
+struct Resize {
+  std::optional<TurbineId> turbines;
+  std::optional<HostId> hosts;
+  std::optional<double> duration_s;
+
+  [[nodiscard]] bool is_asked() const { return turbines || hosts || duration_s; }
+};
+
+// Scales the operators and their requests with the turbines, wraps selectors' numbers around, and
+// drops firings past the new end. Also drops the expectations, which were stated for another array.
+// Throws InputError if no such array is possible.
+Scenario resized(Scenario scenario, const Resize& resize);
 
 }  // namespace tidal::lab

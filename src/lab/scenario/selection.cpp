@@ -27,7 +27,7 @@ Selection::Selection(const ArraySize& array, const Schedule& schedule, const Ins
 Instances Selection::resolve(std::span<const Selector> selectors) {
   drawn_for_earlier_lists_ = drawn_.size();
   for (const Selector& selector : selectors) {
-    // What the list names by number is not drawn as well.
+    // A host that the list names by number is excluded from the draws.
     if (selector.pick == Pick::numbered && selector.kind == Kind::host) drawn_.push_back(selector);
   }
   for (const Selector& selector : selectors) {
@@ -62,12 +62,12 @@ std::vector<std::uint16_t> Selection::all_of(Kind kind) const {
   }
 }
 
-// A fault that is drawn should hit something, so `any` passes over a host that controls nothing.
+// A random fault should hit something, so `any` skips a host that runs no replica.
 bool Selection::is_out_of_use(HostId host) const {
   const ArrayConfig& config = schedule_.config;
   return config.hosts[host].role != HostRole::active &&
          std::ranges::none_of(config.turbines_in_service(), [&](TurbineId turbine) {
-           return std::ranges::count(executor_.holders_of(turbine), host) > 0;
+           return std::ranges::count(executor_.hosts_of_unit(turbine), host) > 0;
          });
 }
 
@@ -96,18 +96,18 @@ void Selection::add(const Selector& selector, std::uint16_t number) {
       return;
     case Kind::plant:
     case Kind::turbine: return selected_.push_back({NodeId::turbine(number)});
-    case Kind::leader: return selected_.push_back(holder(number, leader()));
+    case Kind::leader: return selected_.push_back(instance_of(number, leader()));
     case Kind::follower:
-      return selected_.push_back(holder(number, leader() + 1 + random_.below(2)));
+      return selected_.push_back(instance_of(number, leader() + 1 + random_.below(2)));
     case Kind::unit:
       for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-        selected_.push_back(holder(number, index));
+        selected_.push_back(instance_of(number, index));
       }
       return;
     case Kind::hosts_of: {
       const std::uint64_t first = random_.below(replicas_per_unit);
       for (std::uint64_t nth = first; nth < first + selector.count; ++nth) {
-        add_host(holder(number, nth).host);
+        add_host(instance_of(number, nth).host);
       }
       return;
     }
@@ -115,9 +115,9 @@ void Selection::add(const Selector& selector, std::uint16_t number) {
   }
 }
 
-Instance Selection::holder(TurbineId turbine, std::uint64_t nth_seat) {
-  const auto index = static_cast<ReplicaIndex>(nth_seat % replicas_per_unit);
-  return {NodeId::replica(turbine, index), executor_.holders_of(turbine)[index]};
+Instance Selection::instance_of(TurbineId turbine, std::uint64_t nth_replica) {
+  const auto index = static_cast<ReplicaIndex>(nth_replica % replicas_per_unit);
+  return {NodeId::replica(turbine, index), executor_.hosts_of_unit(turbine)[index]};
 }
 
 void Selection::add_host(HostId host) {

@@ -1,5 +1,5 @@
-// Which nodes one firing of an event hits. Selectors are resolved only then, since who leads and
-// what `any` draws are not known before.
+// Decides which nodes one firing of an event hits. Selectors are resolved only as the event fires,
+// because the leaders and the draws for `any` are not known earlier.
 #pragma once
 
 #include <span>
@@ -10,10 +10,11 @@
 
 namespace tidal::lab {
 
-// Resolves the lists of one firing. In a second list, `any` turbine is the one that the first list
-// drew, so that a cut of "leader:any" from "turbine:any" is about one unit.
+// Resolves the selector lists of one firing. In a second list, `any` turbine is the one that the
+// first list drew, so that a cut of "leader:any" from "turbine:any" concerns a single unit.
 //
-// A seat stands for its present holder, and a host for all that it runs or may come to run.
+// A replica means its instance on its present host. A host means every instance that it runs or may
+// come to run.
 class Selection {
  public:
   Selection(const ArraySize& array, const Schedule& schedule, const Instances& everyone,
@@ -27,7 +28,7 @@ class Selection {
   std::uint16_t draw(Selector::Kind kind);
   [[nodiscard]] bool is_out_of_use(HostId host) const;
   void add(const Selector& selector, std::uint16_t number);
-  Instance holder(TurbineId turbine, std::uint64_t nth_seat);
+  Instance instance_of(TurbineId turbine, std::uint64_t nth_replica);
   void add_host(HostId host);
 
   const ArraySize& array_;

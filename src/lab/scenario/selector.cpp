@@ -26,7 +26,8 @@ std::string_view take_word(std::string_view& text) {
   return word;
 }
 
-// Zero for what is no number: the caller finds out by writing the selector back.
+// Returns zero for a word that is not a number. The caller detects that by printing the selector
+// and comparing.
 std::uint16_t to_number(std::string_view word) {
   std::uint16_t number = 0;
   std::from_chars(word.data(), word.data() + word.size(), number);

@@ -16,7 +16,7 @@ struct ArraySize {
   Cycle first_cycle;  // the array starts no earlier than this
   HostId spares = 0;  // numbered after the other hosts
   Duration spare_after = ArrayConfig{}.spare_after;
-  bool older_build = false;  // is what every node starts on; see verb::Install
+  bool older_build = false;  // every node starts on the older build; see verb::Install
 };
 
 struct Selector {
@@ -49,10 +49,10 @@ struct Selector {
 
 bool is_numbered_by_turbine(Selector::Kind kind);
 
-// How many there are to choose from.
+// How many of this kind the array has.
 std::size_t population(Selector::Kind kind, const ArraySize& array);
 
-// Throws InputError, also for what the array lacks.
+// Throws InputError for bad syntax, or for a node that the array lacks.
 Selector parse_selector(std::string_view text, const ArraySize& array);
 std::string to_string(const Selector& selector);
 

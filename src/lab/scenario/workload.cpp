@@ -11,16 +11,19 @@ namespace {
 
 constexpr double share_of_speed_limits = 0.15;
 
-// Whole microseconds, so that the last bit of a logarithm cannot make two machines' runs differ.
+// Rounds to microseconds, so that the last bit of a logarithm cannot make runs differ between
+// machines.
 Duration from_s(double seconds) { return std::chrono::microseconds{std::llround(seconds * 1e6)}; }
 
 Duration draw_gap(Random& random, double per_s) {
   return from_s(-std::log(1 - random.fraction()) / per_s);
 }
 
-std::int32_t percent_of(std::int32_t whole, double percent) {
-  return static_cast<std::int32_t>(std::lround(whole * percent / 100));
+std::int32_t percent_of(std::int32_t total, double percent) {
+  return static_cast<std::int32_t>(std::lround(total * percent / 100));
 }
+
+constexpr Duration restart_retry_period = 500ms;
 
 }  // namespace
 
@@ -35,9 +38,9 @@ OperatorRequest curtailment(TrueTime due, std::vector<TurbineId> turbines, doubl
 Workload::Workload(const Scenario& scenario, TrueTime start)
     : operators_(scenario.operators),
       ratings_(scenario.ratings),
-      random_(random_for(scenario, Purpose::operators)),
-      variety_(random_for(scenario, Purpose::variety)),
-      races_(random_for(scenario, Purpose::races)),
+      random_(random_for(scenario, RandomStream::operators)),
+      variety_(random_for(scenario, RandomStream::variety)),
+      races_(random_for(scenario, RandomStream::races)),
       turbines_(full_size(scenario).turbines) {
   std::iota(turbines_.begin(), turbines_.end(), 0);
   // Shuffled, or the busiest turbines would be neighbours in the schedule.
@@ -57,12 +60,13 @@ Workload::Workload(const Scenario& scenario, TrueTime start)
 }
 
 TrueTime Workload::next_due() const {
-  return std::min(
-      {next_setpoint_, next_dispatch_, racers_.empty() ? TrueTime::max() : racers_.begin()->first});
+  return std::min({next_setpoint_, next_dispatch_,
+                   race_requests_.empty() ? TrueTime::max() : race_requests_.begin()->first});
 }
 
 OperatorRequest Workload::take() {
-  if (!racers_.empty() && racers_.begin()->first == next_due()) return take_racer();
+  if (!race_requests_.empty() && race_requests_.begin()->first == next_due())
+    return take_race_request();
   return next_setpoint_ <= next_dispatch_ ? take_setpoint() : take_dispatch();
 }
 
@@ -86,8 +90,8 @@ OperatorRequest Workload::take_setpoint() {
   return request;
 }
 
-// Makes it a stop or a start, a change of parameters, or one for all turbines; and perhaps a
-// conditional one, or one with an idempotency key.
+// Turns the request into a stop, a start, a change of parameters or a curtailment of all turbines.
+// May also make it conditional, or give it an idempotency key.
 void Workload::vary(OperatorRequest& request) {
   const std::span<const Parameter> parameters = linked_laws().front().parameters;
   if (variety_.chance(0.15)) {
@@ -122,7 +126,7 @@ void Workload::plan_race(TrueTime after) {
     const auto sender =
         static_cast<std::uint16_t>(races_.below(std::max<std::size_t>(operators_.count, 1)));
     const OperatorRequest request{last_race_ + delay, sender, one, change};
-    return racers_.emplace(request.due, request)->second;
+    return race_requests_.emplace(request.due, request)->second;
   };
   const bool restarts = races_.chance(0.2);
   OperatorRequest& first =
@@ -140,10 +144,57 @@ void Workload::plan_race(TrueTime after) {
   plan(from_s(races_.between(0.1, 0.8)), {.run = true});
 }
 
-OperatorRequest Workload::take_racer() {
-  OperatorRequest request = std::move(racers_.extract(racers_.begin()).mapped());
+OperatorRequest Workload::take_race_request() {
+  OperatorRequest request = std::move(race_requests_.extract(race_requests_.begin()).mapped());
   if (request.due >= last_race_) plan_race(last_race_);
   return request;
+}
+
+gateway::Submission RequestTracker::submission_for(const OperatorRequest& request) const {
+  gateway::Submission submission{request.turbines, request.change};
+  if (!request.conditional) return submission;
+  for (const TurbineId turbine : request.turbines)
+    submission.seen.push_back(known_revisions_[turbine]);
+  return submission;
+}
+
+std::vector<Requested> RequestTracker::conclude(const OperatorRequest& request,
+                                                const gateway::Submission& sent, TrueTime sent_at,
+                                                const gateway::Result& result) {
+  std::vector<Requested> records;
+  for (const gateway::TurbineResult& each : result.turbines) {
+    Requested record{.request = result.id,
+                     .change = request.change,
+                     .curtailment = request.curtailment,
+                     .outcome = each.outcome,
+                     .revision = each.revision,
+                     .start = each.start,
+                     .due = request.due,
+                     .sent = sent_at,
+                     .named_start = result.start <= each.expiry ? result.start : Cycle{},
+                     .before = each.before,
+                     .conflict = each.current.has_value()};
+    if (each.reissued_as != RequestId{}) record.request = each.reissued_as;
+    if (!sent.seen.empty()) record.seen = sent.seen[records.size()];
+    if (each.released_stop != Cycle{}) record.change.release_stop = each.released_stop;
+    records.push_back(record);
+    Revision& known = known_revisions_[each.turbine];
+    known = std::max(known, each.current ? each.current->version.revision : each.revision);
+  }
+  return records;
+}
+
+bool RestartPolicy::is_due(TurbineId turbine, const Latch& latch, TrueTime now) {
+  if (!latch.needs_restart()) return false;
+  Stops& stops = stops_[turbine];
+  if (latch.since > stops.latest) {
+    stops = {.latest = latch.since,
+             .count = stops.count + 1,
+             .next_try = now + operators_.auto_restart_after};
+  }
+  if (stops.count > operators_.auto_restarts || now < stops.next_try) return false;
+  stops.next_try = now + restart_retry_period;
+  return true;
 }
 
 }  // namespace tidal::lab

@@ -6,8 +6,11 @@
 #include <mutex>
 #include <thread>
 
+#include "lab/check/host_history.hpp"
 #include "lab/scenario/workload.hpp"
-#include "lab/sim/drawn_scenario.hpp"
+#include "lab/sim/generator.hpp"
+#include "lab/sim/simulation.hpp"
+#include "record/names.hpp"
 
 namespace tidal::lab::sim {
 namespace {
@@ -34,7 +37,7 @@ void demand_recovery(Run& run) {
         fmt::format("no recovery: {} at turbine {}", what, fmt::join(turbines, ", ")));
   };
   demand_none(run.report.uncommanded_turbines, "no commands");
-  demand_none(run.report.unwhole_turbines, "a replica is not whole");
+  demand_none(run.report.degraded_turbines, "a replica is not reintegrated");
   demand_none(unsaved, "the closing setpoint was not saved");
 }
 
@@ -51,6 +54,140 @@ void add(CampaignTotals& totals, const std::vector<Run>& runs, const Coverage& c
     totals.coverage[branch].times += reached.times;
     totals.coverage[branch].seeds += reached.seeds;
   }
+}
+
+template <typename Enum>
+using Counts = std::array<std::uint64_t, static_cast<std::size_t>(Enum::last) + 1>;
+
+void count(Coverage& coverage, std::string branch, std::uint64_t times) {
+  Reached& reached = coverage[std::move(branch)];
+  reached.times += times;
+  reached.seeds = reached.times > 0 ? 1 : 0;
+}
+
+template <typename Enum>
+void count_each(Coverage& coverage, std::string_view group, const Counts<Enum>& counts) {
+  for (std::size_t index = 0; index < counts.size(); ++index) {
+    count(coverage, fmt::format("{}: {}", group, name_of(static_cast<Enum>(index))),
+          counts.at(index));
+  }
+}
+
+// Counts one kind of record, over all units, by the enum that `kind_of` extracts from it.
+template <typename T>
+void count_records(Coverage& coverage, std::string_view group, const Evidence& evidence,
+                   RecordList<T> UnitEvidence::*records, auto kind_of) {
+  using Enum = std::remove_cvref_t<std::invoke_result_t<decltype(kind_of), const T&>>;
+  Counts<Enum> counts{};
+  for (const UnitEvidence& unit : evidence.units) {
+    for (const T& record : unit.*records) {
+      ++counts.at(static_cast<std::size_t>(std::invoke(kind_of, record)));
+    }
+  }
+  count_each<Enum>(coverage, group, counts);
+}
+
+void count_cold_starts(Coverage& coverage, const Run& run) {
+  std::uint64_t unaided = 0;
+  std::uint64_t forced = 0;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    for (const Recorded<ColdStarted>& cold_started : unit.cold_starts) {
+      if (cold_started.at > run.report.run.judged_from) ++(cold_started.forced ? forced : unaided);
+    }
+  }
+  count(coverage, "cold start: by itself", unaided);
+  count(coverage, "cold start: forced", forced);
+}
+
+void count_law_switches(Coverage& coverage, const Evidence& evidence) {
+  std::uint64_t switches = 0;
+  for (const UnitEvidence& unit : evidence.units) {
+    for (std::size_t each = 1; each < unit.configurations.size(); ++each) {
+      if (unit.configurations[each].configuration.law !=
+          unit.configurations[each - 1].configuration.law)
+        ++switches;
+    }
+  }
+  count(coverage, "law: switch proposed", switches);
+}
+
+void count_raises(Coverage& coverage, const Run& run) {
+  std::uint64_t raises = 0;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    const auto format_of = [](const Configured& each) { return each.configuration.format; };
+    if (unit.configurations.empty()) continue;
+    const auto [lowest, highest] = std::ranges::minmax(unit.configurations, {}, format_of);
+    if (format_of(lowest) != format_of(highest)) ++raises;
+  }
+  count(coverage, "format: raised", raises);
+}
+
+void count_terms(Coverage& coverage, const Evidence& evidence) {
+  const auto count_if = [&](std::string_view what, auto is_one) {
+    std::uint64_t times = 0;
+    for (const UnitEvidence& unit : evidence.units) {
+      times += std::ranges::count_if(unit.requests, is_one);
+    }
+    count(coverage, fmt::format("request: {}", what), times);
+  };
+  count_if("conflict", [](const Requested& one) { return one.conflict; });
+  count_if("parameters", [](const Requested& one) { return one.change.tuning != Tuning{}; });
+  count_if("answered with the old values",
+           [](const Requested& one) { return one.before.has_value(); });
+  count_if("started as named", [](const Requested& one) {
+    return one.named_start != Cycle{} && one.start == one.named_start;
+  });
+  count_if("started late", [](const Requested& one) {
+    return one.named_start != Cycle{} && one.start > one.named_start;
+  });
+}
+
+void count_service(Coverage& coverage, const RunFigures& figures) {
+  count(coverage, "command: a deputy's obeyed", figures.deputy_commands);
+  count(coverage, "ride-through: released", figures.released_stops);
+  for (const RideThroughObstacle reason :
+       {RideThroughObstacle::trip, RideThroughObstacle::new_plant,
+        RideThroughObstacle::new_generation, RideThroughObstacle::budget,
+        RideThroughObstacle::age}) {
+    count(coverage, fmt::format("ride-through: ended by {}", name_of(reason)),
+          figures.ride_throughs_ended.at(static_cast<std::size_t>(reason)));
+  }
+}
+
+void count_moves(Coverage& coverage, const Run& run) {
+  std::array<std::uint64_t, 3> moves{};
+  auto& [to_spare, ordered, undone] = moves;
+  for (const UnitEvidence& unit : run.evidence.units) {
+    const HostHistory host_history{unit};
+    for (const ReplicaMove& move : host_history.moves()) {
+      const bool is_spare = std::ranges::count(run.report.run.spares, move.to) > 0;
+      ++(move.is_by_cold_start ? undone : is_spare ? to_spare : ordered);
+    }
+  }
+  count(coverage, "move: to a spare", to_spare);
+  count(coverage, "move: ordered", ordered);
+  count(coverage, "move: undone by a cold start", undone);
+}
+
+void count_run(Coverage& coverage, const Run& run) {
+  const Evidence& evidence = run.evidence;
+  count_records(coverage, "command", evidence, &UnitEvidence::commands, &Judged::verdict);
+  count_records(coverage, "event", evidence, &UnitEvidence::events, &Event::kind);
+  count_records(coverage, "fault", evidence, &UnitEvidence::faults, &Fault::kind);
+  count_records(coverage, "request", evidence, &UnitEvidence::requests, &Requested::outcome);
+  count_records(coverage, "latch", evidence, &UnitEvidence::latches,
+                [](const LatchChanged& changed) { return changed.latch.cause; });
+  for (std::size_t index = 0; index < branch_names.size(); ++index) {
+    count(coverage, fmt::format("replica: {}", branch_names.at(index)), run.branches.at(index));
+  }
+  count_cold_starts(coverage, run);
+  count_moves(coverage, run);
+  count_raises(coverage, run);
+  count_terms(coverage, evidence);
+  count_law_switches(coverage, evidence);
+  count_service(coverage, run.report.figures);
+  count(coverage, "checker: left a part not judged", run.report.not_judged.size());
+  count(coverage, "fault: on a leader", run.report.figures.leader_faults);
 }
 
 }  // namespace
@@ -100,7 +237,7 @@ std::string replay_command(std::uint64_t seed) {
   return fmt::format("tidal campaign --seeds {}", seed);
 }
 
-std::string first_complaint(const Run& run) {
+std::string first_failure(const Run& run) {
   if (!run.report.violations.empty()) {
     const Violation& first = run.report.violations.front();
     return fmt::format("{} at turbine {}, cycle {}: {}", name_of(first.promise), first.turbine,
@@ -116,7 +253,7 @@ std::string summarize(const CampaignTotals& totals) {
   }
   text += fmt::format("{:<44}{:>14}{:>10}\n", "Promises", "checked", "broken");
   for (const PromiseId promise : all_promises) {
-    const Tally& tally = totals.promises.at(static_cast<std::size_t>(promise));
+    const CheckCount& tally = totals.promises.at(static_cast<std::size_t>(promise));
     text += fmt::format("  {:<42}{:>14}{:>10}  {}\n", name_of(promise), tally.checked, tally.broken,
                         verdict_on(tally));
   }
@@ -125,6 +262,52 @@ std::string summarize(const CampaignTotals& totals) {
                     "of virtual time, {} failed\n",
                     describe_service(totals.unserved_per_million(), totals.latched_stops),
                     totals.seeds, in_s(totals.unit_time) / 3600, totals.failed);
+}
+
+Coverage coverage_of(const std::vector<Run>& runs) {
+  Coverage coverage;
+  for (const Run& run : runs) count_run(coverage, run);
+  return coverage;
+}
+
+std::vector<SweepPoint> sweep_leader_fault(const Verb& fault, std::uint64_t seed,
+                                           int horizon_cycles) {
+  constexpr Duration step = 50us;
+  constexpr Duration settled = 200ms;
+  Scenario scenario{.name = "leader fault", .seed = seed, .duration = 2 * settled};
+  scenario.timing.horizon_cycles = horizon_cycles;
+  scenario.array.turbines = 1;
+  scenario.array.hosts = replicas_per_unit;
+  scenario.events = {
+      {.verb = fault, .target = {parse_selector("leader:0", scenario.array)}, .lasts = 50ms}};
+
+  std::vector<SweepPoint> points;
+  for (Duration phase{}; phase < scenario.timing.cycle; phase += step) {
+    scenario.events.front().at = settled + phase;
+    const Run run = simulate(scenario);
+    const RunFigures& figures = run.report.figures;
+    ensure(figures.leader_faults == 1 || !run.passed(), "the sweep missed the leader");
+    points.push_back({phase, figures.missed, run.passed() && figures.safe_stops == 0});
+  }
+  return points;
+}
+
+std::string summarize(const std::vector<SweepPoint>& points) {
+  std::string stretches;
+  std::uint64_t missed = 0;
+  for (auto first = points.begin(); first != points.end();) {
+    const auto end = std::find_if(first, points.end(), [&](const SweepPoint& point) {
+      return point.missed != first->missed || point.kept_promises != first->kept_promises;
+    });
+    stretches += fmt::format("  {:.2f} to {:.2f} ms into the cycle: {} missed{}\n",
+                             in_ms(first->phase), in_ms(std::prev(end)->phase), first->missed,
+                             first->kept_promises ? "" : ", and FAILED");
+    missed += first->missed * (end - first);
+    first = end;
+  }
+  return fmt::format("{:.3f} cycles missed per leader fault, over {} faults in virtual time\n{}",
+                     static_cast<double>(missed) / static_cast<double>(points.size()),
+                     points.size(), stretches);
 }
 
 }  // namespace tidal::lab::sim

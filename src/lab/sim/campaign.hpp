@@ -1,16 +1,35 @@
-// Many drawn scenarios, each judged against the promises and then held to a full recovery.
+// Batches of simulated runs. A campaign runs the random scenarios of many seeds, checks the
+// promises, demands a full recovery and counts which rare branches were reached. A sweep repeats
+// one leader fault at every point of the cycle.
 #pragma once
 
 #include <functional>
+#include <map>
+#include <string>
+#include <vector>
 
-#include "lab/sim/coverage.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/sim/simulation.hpp"
 
 namespace tidal::lab::sim {
 
-// Runs each of the seed's scenarios. It is a failure to end with a turbine uncommanded, a replica
-// not whole, or the closing setpoint unsaved.
+// Runs each of the seed's scenarios. A run also fails if it ends with a turbine uncommanded, a
+// replica not reintegrated, or the closing setpoint unsaved.
 std::vector<Run> run_seed(std::uint64_t seed, const Trace& trace = {});
+
+// How often a rare branch was taken. A campaign that passes says nothing about branches that it
+// never reached.
+struct Reached {
+  std::uint64_t times = 0;
+  std::uint64_t seeds = 0;
+
+  friend bool operator==(const Reached&, const Reached&) = default;
+};
+
+using Coverage = std::map<std::string, Reached>;
+
+// The coverage of one seed's runs. Lists every branch, including those that were not reached.
+Coverage coverage_of(const std::vector<Run>& runs);
 
 struct CampaignTotals {
   std::uint64_t seeds = 0;
@@ -19,14 +38,14 @@ struct CampaignTotals {
   std::uint64_t turbine_cycles = 0;
   std::uint64_t unserved = 0;
   std::uint64_t latched_stops = 0;
-  Tallies promises{};
+  CheckCounts promises{};
   Coverage coverage;
 
   [[nodiscard]] double unserved_per_million() const;
 };
 
-// Calls back from one thread at a time, with the first run of a seed that failed. The totals do not
-// depend on `jobs`.
+// Calls `on_failure` with the first failed run of each seed, from one thread at a time. The totals
+// do not depend on `jobs`.
 CampaignTotals run_campaign(std::uint64_t first_seed, std::uint64_t count, unsigned jobs,
                             const std::function<void(const Run&)>& on_failure,
                             const Progress& progress = {});
@@ -36,8 +55,23 @@ std::string_view current_replay_command();
 std::string replay_command(std::uint64_t seed);
 
 // One line: the first thing that went wrong in a run that did not pass.
-std::string first_complaint(const Run& run);
+std::string first_failure(const Run& run);
 
 std::string summarize(const CampaignTotals& totals);
+
+// The result of one leader fault, in a run of its own.
+struct SweepPoint {
+  Duration phase{};  // into the cycle
+  std::uint64_t missed = 0;
+  bool kept_promises = false;  // and stopped nothing
+};
+
+// What a leader's fault costs depends on where in the cycle it falls. This applies `fault` to the
+// leader for 50 ms, starting at each 50 us of the cycle.
+std::vector<SweepPoint> sweep_leader_fault(const Verb& fault, std::uint64_t seed,
+                                           int horizon_cycles);
+
+// Missed cycles per leader fault, and a line for each stretch of the cycle with the same cost.
+std::string summarize(const std::vector<SweepPoint>& points);
 
 }  // namespace tidal::lab::sim

@@ -9,34 +9,36 @@ constexpr std::size_t block_bytes = 4096;
 
 }  // namespace
 
-bool Disk::read(std::size_t offset, std::span<std::byte> bytes) {
+bool SimulatedDisk::read(std::size_t offset, std::span<std::byte> bytes) {
   std::copy_n(cache_.data() + offset, bytes.size(), bytes.data());
   return true;
 }
 
-bool Disk::write(std::size_t offset, Bytes bytes) {
+bool SimulatedDisk::write(std::size_t offset, Bytes bytes) {
   if (trouble_.full) return false;
-  const bool fails = trouble_.failing && stage_.random.chance(0.5);
-  if (fails) bytes = bytes.first(stage_.random.below(std::min(bytes.size(), 4 * sector_bytes)));
+  const bool fails = trouble_.failing && env_.random.chance(0.5);
+  if (fails) bytes = bytes.first(env_.random.below(std::min(bytes.size(), 4 * sector_bytes)));
   std::copy(bytes.begin(), bytes.end(), cache_.data() + offset);
   return !fails;
 }
 
-bool Disk::sync() {
+bool SimulatedDisk::sync() {
   if (trouble_.failing) {
     flush_some_sectors();
-    cache_ = platter_;  // Linux does not try again
+    cache_ = platter_;  // Linux does not retry a failed write-back
     return false;
   }
   platter_ = cache_;
-  backups_.push_back({stage_.now(), platter_});
+  backups_.push_back({env_.now(), platter_});
   forget_all_but_stale();
   return true;
 }
 
-Duration Disk::draw_latency() { return trouble_.delay + draw_between(stage_.random, 500us, 4ms); }
+Duration SimulatedDisk::draw_latency() {
+  return trouble_.delay + draw_between(env_.random, 500us, 4ms);
+}
 
-void Disk::suffer(DiskFate fate) {
+void SimulatedDisk::apply(DiskFate fate) {
   switch (fate) {
     case DiskFate::keep: return;
     case DiskFate::unsynced_lost: flush_some_sectors(); break;
@@ -47,23 +49,24 @@ void Disk::suffer(DiskFate fate) {
   cache_ = platter_;
 }
 
-void Disk::forget_all_but_stale() {
-  while (backups_.size() > 1 && backups_[1].made + stale_disk_age <= stage_.now()) {
+void SimulatedDisk::forget_all_but_stale() {
+  while (backups_.size() > 1 && backups_[1].made + stale_disk_age <= env_.now()) {
     backups_.pop_front();
   }
 }
 
-// None of them, all of them, or a torn mixture.
-void Disk::flush_some_sectors() {
-  const double share = static_cast<double>(stage_.random.below(3)) / 2;
+// Flushes no sectors, all of them, or a random half, which tears the write.
+void SimulatedDisk::flush_some_sectors() {
+  const double share = static_cast<double>(env_.random.below(3)) / 2;
   for (std::size_t at = 0; at < cache_.size(); at += sector_bytes) {
-    if (stage_.random.chance(share)) std::copy_n(&cache_[at], sector_bytes, &platter_[at]);
+    if (env_.random.chance(share)) std::copy_n(&cache_[at], sector_bytes, &platter_[at]);
   }
 }
 
-// Where records begin. A block may be spared, and then an older record passes for the newest.
-void Disk::flip_some_bits() {
-  Random& random = stage_.random;
+// Flips a bit near the start of most blocks, where records begin. If a block is spared, an older
+// record may pass for the newest.
+void SimulatedDisk::flip_some_bits() {
+  Random& random = env_.random;
   for (std::size_t at = 0; at < platter_.size(); at += block_bytes) {
     if (random.chance(0.25)) continue;
     const std::byte bit = std::byte{1} << random.below(8);

@@ -1,18 +1,19 @@
-// One file on a simulated disk: a page cache over a platter, and all that can go wrong with them.
+// One file on a simulated disk: a page cache over a platter, with slow, failed, torn and lost
+// writes.
 #pragma once
 
 #include <deque>
 #include <vector>
 
 #include "lab/scenario/executor.hpp"
-#include "lab/sim/stage.hpp"
+#include "lab/sim/environment.hpp"
 #include "os/store.hpp"
 
 namespace tidal::lab::sim {
 
-class Disk final : public os::File {
+class SimulatedDisk final : public os::File {
  public:
-  Disk(Stage& stage, std::size_t bytes) : stage_(stage), cache_(bytes), platter_(bytes) {}
+  SimulatedDisk(Environment& env, std::size_t bytes) : env_(env), cache_(bytes), platter_(bytes) {}
 
   bool read(std::size_t offset, std::span<std::byte> bytes) override;
   bool write(std::size_t offset, Bytes bytes) override;
@@ -22,15 +23,15 @@ class Disk final : public os::File {
   Duration draw_latency();
   void set_trouble(const DiskTrouble& trouble) { trouble_ = trouble; }
 
-  // Its process has died. A stale disk goes back from this moment.
+  // Call when the file's process dies. The age of a stale disk counts back from this moment.
   void close() { forget_all_but_stale(); }
 
-  // What the next process is to find.
-  void suffer(DiskFate fate);
+  // Changes the file to what the next process is to find.
+  void apply(DiskFate fate);
 
-  // The file is deleted, and no backup will bring it back.
+  // Deletes the file for good: not even a stale disk brings it back.
   void erase() {
-    suffer(DiskFate::empty);
+    apply(DiskFate::empty);
     backups_.clear();
   }
 
@@ -46,10 +47,10 @@ class Disk final : public os::File {
   void flush_some_sectors();
   void flip_some_bits();
 
-  Stage& stage_;
+  Environment& env_;
   Image cache_;
   Image platter_;
-  std::deque<Backup> backups_;  // of each sync since the one that a stale disk goes back to
+  std::deque<Backup> backups_;  // one for each sync, back to the one that a stale disk restores
   DiskTrouble trouble_;
 };
 

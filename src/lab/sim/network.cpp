@@ -1,6 +1,6 @@
 #include "lab/sim/network.hpp"
 
-#include "lab/sim/stage.hpp"
+#include "lab/sim/environment.hpp"
 
 namespace tidal::lab::sim {
 namespace {
@@ -17,25 +17,27 @@ std::size_t index_of(NodeId node) {
 
 }  // namespace
 
-void Network::bind(Instance instance, Handler& socket) {
+void SimulatedNetwork::bind(Instance instance, EventHandler& socket) {
   const NodeId node = instance.node;
   sockets_.resize(std::max(sockets_.size(), index_of(node) + 1));
   sockets_[index_of(node)].emplace_back(instance.host, &socket);
-  if (has_garbage(stage_.scenario)) {
-    strangers_.emplace(instance, Stranger{{stage_.schedule, node, Random{stage_.random.next()}}});
+  if (has_garbage(env_.scenario)) {
+    attackers_.emplace(instance, Attacker{{env_.schedule, node, Random{env_.random.next()}}});
   }
 }
 
-Handler& Network::socket_of(Instance instance) const {
+EventHandler& SimulatedNetwork::socket_of(Instance instance) const {
   const auto& sockets = sockets_.at(index_of(instance.node));
   const auto found = std::ranges::find(sockets, instance.host, &Socket::first);
   ensure(found != sockets.end(), "a datagram for an instance that no plan has");
   return *found->second;
 }
 
-void Network::prefetch_socket(NodeId node) const { __builtin_prefetch(&sockets_[index_of(node)]); }
+void SimulatedNetwork::prefetch_socket(NodeId node) const {
+  __builtin_prefetch(&sockets_[index_of(node)]);
+}
 
-Packet& Network::pack(Bytes bytes) {
+Packet& SimulatedNetwork::pack(Bytes bytes) {
   if (unused_.empty()) recycle(packets_.emplace_back());
   Packet& packet = *unused_.back();
   unused_.pop_back();
@@ -44,34 +46,34 @@ Packet& Network::pack(Bytes bytes) {
   return packet;
 }
 
-void Network::send(Instance from, Instance to, Packet& packet) {
-  const Arrivals arrivals = draw_arrivals(links_.between(from, to), stage_.random);
-  stage_.trace.frame(stage_.now(), to, packet.bytes(), arrivals);
+void SimulatedNetwork::send(Instance from, Instance to, Packet& packet) {
+  const Arrivals arrivals = draw_arrivals(links_.between(from, to), env_.random);
+  env_.trace.frame(env_.now(), to, packet.bytes(), arrivals);
   if (arrivals.empty()) return recycle(packet);
 
-  if (!strangers_.empty()) strangers_.at(to).maker.capture(packet.bytes());
-  const auto& healthy = stage_.scenario.network;
+  if (!attackers_.empty()) attackers_.at(to).generator.capture(packet.bytes());
+  const auto& healthy = env_.scenario.network;
   for (std::size_t copy = 0; copy < arrivals.size(); ++copy) {
     const Duration trip =
-        healthy.delay + draw_between(stage_.random, 0ns, healthy.jitter) + arrivals[copy];
+        healthy.delay + draw_between(env_.random, 0ns, healthy.jitter) + arrivals[copy];
     const Packet& sent = copy == 0 ? packet : pack(packet.bytes());
-    stage_.agenda.at(stage_.now() + trip, socket_of(to), sent.token());
+    env_.queue.at(env_.now() + trip, socket_of(to), sent.token());
   }
 }
 
-void Network::set_garbage(Instance victim, double per_s) {
-  const auto stranger = strangers_.find(victim);
-  if (stranger == strangers_.end()) return;
-  const std::uint64_t number = ++stranger->second.flood;
+void SimulatedNetwork::set_garbage(Instance victim, double per_s) {
+  const auto attacker = attackers_.find(victim);
+  if (attacker == attackers_.end()) return;
+  const std::uint64_t number = ++attacker->second.flood;
   if (per_s > 0) flood(victim, number, duration_cast<Duration>(1s / per_s));
 }
 
-void Network::flood(Instance victim, std::uint64_t number, Duration mean_gap) {
-  const Duration gap = draw_between(stage_.random, 1ns, 2 * mean_gap + 1ns);
-  stage_.agenda.after(gap, [this, victim, number, mean_gap] {
-    Stranger& stranger = strangers_.at(victim);
-    if (stranger.flood != number) return;
-    socket_of(victim).handle(pack(stranger.maker.next()).token());
+void SimulatedNetwork::flood(Instance victim, std::uint64_t number, Duration mean_gap) {
+  const Duration gap = draw_between(env_.random, 1ns, 2 * mean_gap + 1ns);
+  env_.queue.after(gap, [this, victim, number, mean_gap] {
+    Attacker& attacker = attackers_.at(victim);
+    if (attacker.flood != number) return;
+    socket_of(victim).handle(pack(attacker.generator.next()).token());
     flood(victim, number, mean_gap);
   });
 }

@@ -1,5 +1,5 @@
-// Carries datagrams between simulated sockets, through whatever cuts and degradations are in force,
-// and plays the stranger who sends garbage.
+// The simulated network. It carries datagrams between sockets, applies the cuts and degradations
+// that are in force, and sends an attacker's garbage.
 #pragma once
 
 #include <bit>
@@ -8,35 +8,34 @@
 #include <map>
 #include <vector>
 
-#include "lab/scenario/garbage.hpp"
-#include "lab/scenario/links.hpp"
-#include "lab/sim/agenda.hpp"
+#include "lab/scenario/network_faults.hpp"
+#include "lab/sim/event_queue.hpp"
 
 namespace tidal::lab::sim {
 
-struct Stage;
+struct Environment;
 
-// A datagram, from when it is sealed until it is read. The network owns them all and uses each
-// again, so whoever holds one must pass it on or recycle it.
+// A datagram, from when it is sealed until it is read. The network owns and reuses all packets, so
+// whoever holds one must pass it on or recycle it.
 struct Packet {
   // Eight cache lines in all. A longer payload goes on the heap.
   alignas(cache_line_bytes) boost::container::small_vector<std::byte, 488> payload;
 
   [[nodiscard]] Bytes bytes() const { return {payload.data(), payload.size()}; }
 
-  // As an item of the agenda.
+  // Identifies the packet in the event queue.
   [[nodiscard]] std::uint64_t token() const { return std::bit_cast<std::uint64_t>(this); }
   static Packet& of(std::uint64_t token) { return *std::bit_cast<Packet*>(token); }
 };
 
 inline constexpr std::size_t usual_packet_bytes = 5 * cache_line_bytes;
 
-class Network {
+class SimulatedNetwork {
  public:
-  explicit Network(Stage& stage) : stage_(stage) {}
+  explicit SimulatedNetwork(Environment& env) : env_(env) {}
 
-  // The socket is handed the token of each packet as it arrives.
-  void bind(Instance instance, Handler& socket);
+  // `socket` gets the token of each packet as it arrives.
+  void bind(Instance instance, EventHandler& socket);
   void prefetch_socket(NodeId node) const;
 
   Packet& pack(Bytes bytes);
@@ -47,20 +46,20 @@ class Network {
   void set_garbage(Instance victim, double per_s);
 
  private:
-  struct Stranger {
-    GarbageMaker maker;
-    std::uint64_t flood = 0;  // counts changes of rate; each ends the flood before
+  struct Attacker {
+    GarbageGenerator generator;
+    std::uint64_t flood = 0;  // counts changes of rate, each of which ends the previous flood
   };
 
-  using Socket = std::pair<HostId, Handler*>;
+  using Socket = std::pair<HostId, EventHandler*>;
 
-  [[nodiscard]] Handler& socket_of(Instance instance) const;
+  [[nodiscard]] EventHandler& socket_of(Instance instance) const;
   void flood(Instance victim, std::uint64_t number, Duration mean_gap);
 
-  Stage& stage_;
+  Environment& env_;
   std::vector<boost::container::small_vector<Socket, 2>> sockets_;  // by node
-  std::map<Instance, Stranger>
-      strangers_;  // they listen all along, if the scenario has any garbage
+  // If the scenario has any garbage, these capture frames from the start.
+  std::map<Instance, Attacker> attackers_;
   LinkTable links_;
   std::deque<Packet> packets_;
   std::vector<Packet*> unused_;  // the last is taken first, since it is still in the cache

@@ -8,25 +8,26 @@
 #include <stdexcept>
 
 #include "core/clock/node.hpp"
-#include "lab/sim/stage.hpp"
+#include "lab/sim/environment.hpp"
 #include "os/oscillator.hpp"
 
 namespace tidal::lab::sim {
 
-// A node keeps asking to be woken at once, and does nothing. A real one would hold its core.
-class Spinning : public std::runtime_error {
+// Thrown if a node keeps asking to be woken at once and does nothing. A real one would occupy its
+// core.
+class BusyLoopError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
 
-class Process : private Handler {
+class SimulatedProcess : private EventHandler {
  public:
-  Process(Stage& stage, Instance id);
+  SimulatedProcess(Environment& env, Instance id);
 
-  // It runs while its host has a use for it, unless a fault has killed it. At first it is neither.
+  // A process runs while its host wants it and no fault has killed it. It begins unwanted.
   void set_wanted(bool wanted);
 
-  // Its machine has this plan from now on. A living node takes it at its next wake.
+  // Installs a schedule on the process's machine. A live node adopts it at its next wake.
   void set_plan(const Schedule& schedule);
   [[nodiscard]] bool has_new_plan() const { return has_new_plan_; }
 
@@ -48,50 +49,50 @@ class Process : private Handler {
   [[nodiscard]] bool is_alive() const { return incarnation_ != Incarnation{}; }
   [[nodiscard]] bool is_running() const { return is_alive() && !paused_; }
   [[nodiscard]] Incarnation incarnation() const { return incarnation_; }
-  [[nodiscard]] LocalTime local_now() const { return oscillator_.read(stage_.now()); }
+  [[nodiscard]] LocalTime local_now() const { return oscillator_.read(env_.now()); }
 
  protected:
-  enum class Step : std::uint8_t { wake, advance, seal, send };
+  enum class LoopStep : std::uint8_t { wake, advance, seal, send };
 
-  // The node inside.
+  // The interface to the node that the process runs.
   virtual void boot(DiskFate disk) = 0;
   virtual void halt() = 0;
   virtual void relink() = 0;
-  virtual bool finds_memory_corrupt() { return false; }  // as it wakes; if so, it starts again
+  virtual bool finds_memory_corrupt() { return false; }  // at each wake; true restarts the process
   virtual void receive(Bytes bytes, LocalTime arrived) = 0;
   virtual Wake advance(LocalTime now) = 0;
   virtual std::optional<Datagram> transmit(LocalTime now) = 0;
-  virtual void write_notes() = 0;
-  virtual void prefetch_node(Step /*next*/) const {}  // only while it is alive
+  virtual void record_log_entries() = 0;
+  virtual void prefetch_node(LoopStep /*next*/) const {}  // only while it is alive
   [[nodiscard]] virtual const ArrayClock* clock() const = 0;
   [[nodiscard]] virtual const Traffic* traffic() const = 0;  // null if it goes unrecorded
 
-  // For input that does not come through the socket.
+  // Wakes the process for input that does not come through the socket.
   void interrupt();
 
-  void write_notes_of(Node auto& node) {
-    for (const auto& note : node.log_entries()) {
+  void record_log_entries_of(Node auto& node) {
+    for (const auto& entry : node.log_entries()) {
       std::visit(
           [this](const auto& record) {
-            stage_.record({advanced_, id(), record, id_.host});
+            env_.record({advanced_, id(), record, id_.host});
           },
-          note);
+          entry);
     }
     node.clear_log_entries();
   }
 
-  // Does `task` after `delay`, unless this life of the process has ended by then.
+  // Runs `task` after `delay`, unless this incarnation has ended by then.
   void later(Duration delay, auto task) {
-    stage_.agenda.after(delay, [this, life = incarnation_, task] {
-      if (life == incarnation_) task();
+    env_.queue.after(delay, [this, started_as = incarnation_, task] {
+      if (started_as == incarnation_) task();
     });
   }
 
-  [[nodiscard]] Stage& stage() const { return stage_; }
+  [[nodiscard]] Environment& env() const { return env_; }
   [[nodiscard]] const Schedule& schedule() const { return *schedule_; }
   [[nodiscard]] Formats installed() const { return installed_; }
   [[nodiscard]] NodeId id() const { return id_.node; }
-  void record(const Record& record) { stage_.record({stage_.now(), id(), record, id_.host}); }
+  void record(const Record& record) { env_.record({env_.now(), id(), record, id_.host}); }
 
  private:
   struct Queued {
@@ -99,42 +100,42 @@ class Process : private Handler {
     TrueTime arrived;
   };
 
-  struct Receiver final : Handler {
-    explicit Receiver(Process& owner) : process(owner) {}
+  struct Receiver final : EventHandler {
+    explicit Receiver(SimulatedProcess& owner) : process(owner) {}
     void handle(std::uint64_t token) override { process.arrive(Packet::of(token)); }
-    Process& process;
+    SimulatedProcess& process;
   };
 
-  void begin_life();
-  void end_life();
+  void start_incarnation();
+  void end_incarnation();
   void arrive(Packet& packet);
   void handle(std::uint64_t token) final;
   void prefetch(std::uint64_t token) const final;
-  void plan(Step step, TrueTime time);
+  void schedule_step(LoopStep step, TrueTime time);
   void drain_socket();
   void clear_socket();
   void advance_node();
   void seal_next();
   void sleep();
   Duration draw_lateness();
-  Duration draw_hold_up(double chance);
+  Duration draw_overload_delay(double chance);
 
-  // Those that an arrival needs come first, to share cache lines.
+  // The members that an arriving packet needs come first, so that they share cache lines.
   Receiver receiver_{*this};
-  Stage& stage_;
-  Incarnation incarnation_{};  // zero while dead
-  std::uint64_t plans_ = 0;    // only the latest plan is carried out
+  Environment& env_;
+  Incarnation incarnation_{};     // zero while dead
+  std::uint64_t step_token_ = 0;  // the token of the next step; older tokens are ignored
   Instance id_;
-  Step step_ = Step::wake;
+  LoopStep step_ = LoopStep::wake;
   bool wake_on_datagram_ = false;
   bool interrupted_ = false;
-  bool roused_ = false;  // input has already cut this sleep short
+  bool woken_early_ = false;  // input has already cut this sleep short
   boost::container::small_vector<Queued, 4> socket_;
 
   bool has_new_plan_ = false;
   bool wanted_ = false;
   bool killed_ = false;
-  DiskFate fate_ = DiskFate::keep;  // what its next life will find
+  DiskFate fate_ = DiskFate::keep;  // what the next incarnation will find
   bool paused_ = false;
   bool pause_at_command_ = false;
   bool hogged_ = false;
@@ -146,7 +147,7 @@ class Process : private Handler {
   Instance sealed_for_;
   Packet* sealed_ = nullptr;  // until it is sent
   const Schedule* schedule_ = nullptr;
-  os::Crystal crystal_;
+  os::Crystal clock_error_;
   os::Oscillator oscillator_;
 };
 

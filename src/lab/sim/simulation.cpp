@@ -14,9 +14,9 @@
 #include "core/schedule/plan.hpp"
 #include "lab/check/check.hpp"
 #include "lab/check/unit_run.hpp"
-#include "lab/scenario/director.hpp"
-#include "lab/scenario/expectations.hpp"
-#include "lab/sim/world.hpp"
+#include "lab/scenario/runner.hpp"
+#include "lab/scenario/scenario.hpp"
+#include "lab/sim/simulated_array.hpp"
 #include "record/record_writer.hpp"
 #include "record/run_folder.hpp"
 
@@ -26,9 +26,9 @@ namespace {
 constexpr std::int64_t longest_start_cycles = 2000;
 constexpr std::int64_t trailing_cycles = 5;  // for the records of the last judged cycles
 
-// Each step goes to another process's memory, so with small pages nearly each misses the TLB. This
-// grows the heap by a little more than the array will take, asks for huge pages there, and has
-// malloc keep that memory for good. Without huge pages the run is only slower.
+// Each step touches another process's memory, so with small pages nearly every step misses the TLB.
+// This grows the heap by a little more than the array needs, asks for huge pages there, and has
+// malloc keep that memory. Without huge pages the run is only slower.
 void prepare_huge_pages(std::size_t turbines) {
   constexpr std::size_t fewest_turbines = 32;
   constexpr std::size_t page_bytes = 4096;
@@ -43,87 +43,87 @@ void prepare_huge_pages(std::size_t turbines) {
 
 class Simulation {
  public:
-  Simulation(const Scenario& scenario, const Trace& trace, const Recorder& witness,
+  Simulation(const Scenario& scenario, const Trace& trace, const Recorder& observer,
              const Overload& overload = {})
-      : witness_(witness),
+      : observer_(observer),
         schedule_(plan(array_config(scenario))),
-        stage_{scenario,
-               schedule_,
-               [this](const Entry& entry) { record(entry); },
-               trace,
-               Random{scenario.seed}.stream(0x51),
-               overload},
-        world_(stage_) {}
+        env_{scenario,
+             schedule_,
+             [this](const Entry& entry) { record(entry); },
+             trace,
+             Random{scenario.seed}.stream(0x51),
+             overload},
+        array_(env_) {}
 
   Run run() && {
-    RunInfo info = describe_run(stage_.scenario.name, RunKind::simulation, schedule_,
-                                world_.rollout().plans().back());
-    info.seed = stage_.scenario.seed;
-    info.sync_off = stage_.scenario.clocks.sync == Sync::off;
+    RunInfo info = describe_run(env_.scenario.name, RunKind::simulation, schedule_,
+                                array_.stages().plans().back());
+    info.seed = env_.scenario.seed;
+    info.sync_off = env_.scenario.clocks.sync == Sync::off;
     record_overload();
     try {
       start_up();
-      info.judged_from = stage_.now();
+      info.judged_from = env_.now();
       play();
-      info.judged_until = stage_.now();
-      if (!world_.rollout().is_finished()) run_.failures.emplace_back("a stage was not finished");
-      stage_.agenda.run_until(stage_.now() + trailing_cycles * cycle());
-    } catch (const Spinning& spinning) {
-      run_.failures.emplace_back(spinning.what());
+      info.judged_until = env_.now();
+      if (!array_.stages().is_finished()) run_.failures.emplace_back("a stage was not finished");
+      env_.queue.run_until(env_.now() + trailing_cycles * cycle());
+    } catch (const BusyLoopError& error) {
+      run_.failures.emplace_back(error.what());
     }
-    if (director_) director_->finish();
-    world_.finish();
-    info.retired_turbines = world_.rollout().retired();
-    run_.branches = stage_.branches;
-    run_.simulated = stage_.now().time_since_epoch();
+    if (runner_) runner_->finish();
+    array_.finish();
+    info.retired_turbines = array_.stages().retired();
+    run_.branches = env_.branches;
+    run_.simulated = env_.now().time_since_epoch();
     run_.report = check(info, run_.evidence);
     return std::move(run_);
   }
 
  private:
-  // The checker takes it for a hog that never leaves, and so demands safety but no service.
+  // Overload is recorded as a permanent CPU hog, so the checker demands safety but not service.
   void record_overload() {
-    for (TurbineId unit = 0; unit < world_.rollout().plans().back().config.turbines; ++unit) {
+    for (TurbineId unit = 0; unit < array_.stages().plans().back().config.turbines; ++unit) {
       for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
         const NodeId node{unit, index};
-        if (stage_.overload.strikes(node)) {
+        if (env_.overload.affects(node)) {
           record({TrueTime{}, node, Fault{.kind = FaultKind::cpu_hog}});
         }
       }
     }
   }
 
-  // Ends as a cycle begins at the last turbine to be commanded. A scenario's times then tell where
-  // in that turbine's cycle they fall.
+  // Runs until every turbine is commanded, and on to the start of the last one's next cycle. A
+  // scenario's times then determine where in that turbine's cycle its events fall.
   void start_up() {
     const TrueTime limit{longest_start_cycles * cycle()};
     while (commanded_.size() < schedule_.units.size()) {
-      if (stage_.agenda.run_next(limit)) continue;
+      if (env_.queue.run_next(limit)) continue;
       run_.failures.emplace_back("some turbines were never commanded after the cold start");
       return;
     }
-    stage_.agenda.run_until(next_cycle_starts_);
+    env_.queue.run_until(next_cycle_starts_);
   }
 
   void play() {
-    stage_.agenda.run_until(stage_.now() + lead_in(stage_.scenario));
-    Director& director = director_.emplace(stage_.scenario, schedule_, world_);
-    while (stage_.now() < director.end()) {
-      while (stage_.agenda.run_next(director.next_due())) {
+    env_.queue.run_until(env_.now() + lead_in(env_.scenario));
+    ScenarioRunner& runner = runner_.emplace(env_.scenario, schedule_, array_);
+    while (env_.now() < runner.end()) {
+      while (env_.queue.run_next(runner.next_due())) {
       }
-      director.run_due();
+      runner.run_due();
     }
   }
 
   void record(const Entry& entry) {
     run_.evidence.add(entry);
-    stage_.trace.record(stage_.now(), entry);
-    if (witness_) witness_(entry);
+    env_.trace.record(env_.now(), entry);
+    if (observer_) observer_(entry);
 
-    if (director_) {
+    if (runner_) {
       const auto* request = std::get_if<Requested>(&entry.record);
       const bool saved = request != nullptr && request->outcome == RequestOutcome::saved;
-      if (saved) director_->acknowledged(entry.node.unit);
+      if (saved) runner_->acknowledged(entry.node.unit);
     } else if (const auto* judged = std::get_if<Judged>(&entry.record)) {
       if (is_accepted_control(*judged)) commanded_.insert(entry.node.unit);
     } else if (const auto* sampled = std::get_if<Sampled>(&entry.record)) {
@@ -131,13 +131,13 @@ class Simulation {
     }
   }
 
-  [[nodiscard]] Duration cycle() const { return stage_.scenario.timing.cycle; }
+  [[nodiscard]] Duration cycle() const { return env_.scenario.timing.cycle; }
 
-  const Recorder& witness_;
+  const Recorder& observer_;
   Schedule schedule_;
-  Stage stage_;
-  World world_;
-  std::optional<Director> director_;
+  Environment env_;
+  SimulatedArray array_;
+  std::optional<ScenarioRunner> runner_;
   std::set<TurbineId> commanded_;
   TrueTime next_cycle_starts_;
   Run run_;
@@ -145,13 +145,13 @@ class Simulation {
 
 }  // namespace
 
-Run simulate(const Scenario& scenario, const Trace& trace, const Recorder& witness) {
+Run simulate(const Scenario& scenario, const Trace& trace, const Recorder& observer) {
   const TurbineId turbines = full_size(scenario).turbines;
   if (trace.unit >= turbines) {
     throw InputError{fmt::format("--trace: there is no turbine {}; the last of this run is {}",
                                  trace.unit, turbines - 1)};
   }
-  return Simulation{scenario, trace, witness}.run();
+  return Simulation{scenario, trace, observer}.run();
 }
 
 Run simulate_overloaded(const Scenario& scenario, const Overload& overload) {

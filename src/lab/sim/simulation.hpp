@@ -7,29 +7,29 @@
 
 #include "lab/check/evidence.hpp"
 #include "lab/check/report.hpp"
-#include "lab/sim/stage.hpp"
+#include "lab/sim/environment.hpp"
 
 namespace tidal::lab::sim {
 
 struct Run {
   Evidence evidence;
-  Report report;
+  RunReport report;
   BranchCounts branches{};
-  Duration simulated{};               // with the cold start
-  std::vector<std::string> failures;  // that break no promise, such as an array that never starts
+  Duration simulated{};               // including the cold start
+  std::vector<std::string> failures;  // those that break no promise, such as no cold start
 
   [[nodiscard]] bool passed() const { return report.passed() && failures.empty(); }
 };
 
-// Also shows `witness` every record, if there is one. Throws InputError.
-Run simulate(const Scenario& scenario, const Trace& trace = {}, const Recorder& witness = {});
+// Passes every record to `observer`, if there is one. Throws InputError.
+Run simulate(const Scenario& scenario, const Trace& trace = {}, const Recorder& observer = {});
 
 // The same, leaving the records, run.json and report.json in `folder`. A figure over the limit
 // that the scenario states for it is a failure.
 Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
                   const Trace& trace = {}, const Progress& progress = {});
 
-// Such an array may never start, so only the report's violations count against it.
+// An overloaded array may never start, so judge this run only by its report's violations.
 Run simulate_overloaded(const Scenario& scenario, const Overload& overload);
 
 // A few lines for a person, each ending in a newline.

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "lab/sim/describe.hpp"
+#include <boost/core/demangle.hpp>
+
+#include "record/names.hpp"
 
 namespace tidal::lab::sim {
 namespace {
@@ -15,15 +17,66 @@ bool concerns(const Trace& trace, NodeId node) {
   return node.unit == trace.unit && !node.is_gateway() && !node.is_monitor();
 }
 
-void print(const Trace& trace, TrueTime time, Instance instance, std::string_view text) {
+void print(const Trace& trace, TrueTime time, Instance instance, std::string_view line) {
   *trace.out << fmt::format("{:10.6f} {:<7} {}\n", in_s(time.time_since_epoch()),
-                            describe(instance), text);
+                            describe(instance), line);
+}
+
+// The text is derived from the declarations, like the codec's bytes, so it cannot go out of date. A
+// struct is printed as its name and its fields, except for the few that have a short form here.
+std::string tail_of(auto id) { return fmt::format("{:04x}", static_cast<std::uint16_t>(id)); }
+
+std::string text(Cycle cycle) { return fmt::format("c{}", cycle.value); }
+std::string text(Epoch epoch) { return fmt::format("e{}", epoch.value); }
+std::string text(Revision revision) { return fmt::format("v{}", revision.value); }
+std::string text(Hash hash) { return "#" + tail_of(hash); }
+std::string text(Incarnation incarnation) { return "incarnation-" + tail_of(incarnation); }
+std::string text(RequestId request) { return "request-" + tail_of(request); }
+std::string text(Duration span) { return fmt::format("{:.0f}us", in_us(span)); }
+std::string text(bool flag) { return flag ? "yes" : "no"; }
+std::string text(const Sensors& sensors) { return fmt::format("{}W", sensors.power_w); }
+std::string text(const LawState& /*law*/) { return "law"; }
+std::string text(const Actuation& actuation) { return fmt::format("{}mdeg", actuation.pitch_mdeg); }
+std::string text(const SetpointState& setpoint_state) {
+  return text(setpoint_state.version.generation) + "/" + text(setpoint_state.version.revision);
+}
+
+template <typename T>
+std::string name_of_type() {
+  const std::string name = boost::core::demangle(typeid(T).name());
+  return name.substr(name.rfind(':') + 1);
+}
+
+template <typename T>
+std::string text(const T& value) {
+  using namespace codec_detail;
+  std::vector<std::string> parts;
+  const auto add = [&parts](const auto& part) { parts.push_back(text(part)); };
+  if constexpr (requires { name_of(value); }) {
+    return std::string{name_of(value)};
+  } else if constexpr (std::is_enum_v<T>) {
+    return fmt::format("{}={}", name_of_type<T>(), static_cast<int>(value));
+  } else if constexpr (std::is_arithmetic_v<T>) {
+    return fmt::to_string(+value);
+  } else if constexpr (is_a<T, std::chrono::time_point>) {
+    return fmt::format("{:.6f}s", in_s(value.time_since_epoch()));
+  } else if constexpr (is_a<T, std::optional>) {
+    return value ? text(*value) : "-";
+  } else if constexpr (is_a<T, std::variant>) {
+    return std::visit([](const auto& chosen) { return text(chosen); }, value);
+  } else if constexpr (Counted<T> || Array<T>) {
+    std::for_each(value.begin(), value.end(), add);
+    return fmt::format("[{}]", fmt::join(parts, " "));
+  } else {
+    boost::pfr::for_each_field(value, add);
+    return fmt::format("{}({})", name_of_type<T>(), fmt::join(parts, " "));
+  }
 }
 
 }  // namespace
 
-std::optional<Frame> peek(Bytes datagram) {
-  Frame frame;
+std::optional<DecodedFrame> peek(Bytes datagram) {
+  DecodedFrame frame;
   Decoder decoder{datagram};
   decoder.get(frame.header);
   decoder.set_format(frame.header.format);
@@ -36,18 +89,19 @@ void Trace::frame(TrueTime sent, Instance to, Bytes datagram, const Arrivals& ar
   }
   const auto seen = covers(*this, sent) ? peek(datagram) : std::nullopt;
   if (!seen || !(concerns(*this, seen->header.from) || concerns(*this, seen->header.to))) return;
-  std::string text = fmt::format("> {:<4} {}  [{}]", describe(to), describe(seen->message),
-                                 describe(seen->header.stamp));
-  if (arrivals.empty()) text += " LOST";
+  const Stamp& stamp = seen->header.stamp;
+  std::string line = fmt::format("> {:<4} {}  [{}]", describe(to), text(seen->message),
+                                 text(stamp.time) + " " + text(stamp.state));
+  if (arrivals.empty()) line += " LOST";
   for (const Duration delay : arrivals) {
-    if (delay > 0ns) text += fmt::format(" +{:.0f}us", in_us(delay));
+    if (delay > 0ns) line += fmt::format(" +{:.0f}us", in_us(delay));
   }
-  print(*this, sent, {seen->header.from, seen->header.host}, text);
+  print(*this, sent, {seen->header.from, seen->header.host}, line);
 }
 
 void Trace::record(TrueTime now, const Entry& entry) const {
   if (covers(*this, now) && concerns(*this, entry.node)) {
-    print(*this, now, {entry.node, entry.host}, "note   " + describe(entry.record));
+    print(*this, now, {entry.node, entry.host}, "record " + text(entry.record));
   }
 }
 
@@ -56,6 +110,15 @@ void Trace::fault(TrueTime now, Instance instance, std::string_view what) const 
   if (covers(*this, now) && (concerns(*this, node) || node.is_gateway() || node.is_monitor())) {
     print(*this, now, instance, fmt::format("***    {}", what));
   }
+}
+
+std::string describe(Instance instance) {
+  const auto [node, host] = instance;
+  if (node.is_replica()) {
+    return fmt::format("r{}.{}{}", node.unit, node.index,
+                       host == no_host ? "" : fmt::format("@{}", host));
+  }
+  return fmt::format("{}{}", node.is_turbine() ? 't' : node.is_gateway() ? 'g' : 'm', node.unit);
 }
 
 }  // namespace tidal::lab::sim

@@ -1,4 +1,4 @@
-// What once crashed the checker.
+// Inputs that once crashed the checker.
 #include <gtest/gtest.h>
 
 #include <fstream>

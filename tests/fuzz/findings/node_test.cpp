@@ -1,4 +1,5 @@
-// What once crashed a node or stopped a unit. An overflow fails these only in the sanitized build.
+// Inputs that once crashed a node or stopped a unit. An overflow fails these tests only in the
+// sanitized build.
 #include <gtest/gtest.h>
 
 #include "core/base/hash.hpp"
@@ -15,7 +16,7 @@ NodeConfig node_config(ReplicaIndex index) {
 
 TEST(Findings, ClocksDecadesApartOverflowNothing) {
   for (const ReplicaIndex victim : {ReplicaIndex{1}, turbine_node_index})
-    play(clock_plot(victim, Duration::max() / 5));
+    play(clock_attack(victim, Duration::max() / 5));
 }
 
 // For six cycles, one replica names `epoch` to the others in every frame that can carry one, and
@@ -26,12 +27,12 @@ std::int64_t worst_gap_when_told_of(Epoch epoch, ReplicaIndex liar) {
   Cycle cycle;
   std::optional<Proposal> proposal;
   std::int64_t worst = 0;
-  const auto witness = [&](const Rig::Frame&, const Message& message) {
+  const auto observer = [&](const Rig::Frame&, const Message& message) {
     if (const auto* proposed = std::get_if<Proposal>(&message)) proposal = *proposed;
     if (const auto* sampled = std::get_if<Sample>(&message)) cycle = sampled->cycle;
   };
   for (int round = 0; round < 20; ++round) {
-    insider.run(Timing{}.cycle, witness);
+    insider.run(Timing{}.cycle, observer);
     const Judged& obeyed = insider.rig().last_obeyed();
     if (obeyed.kind == CommandKind::control && obeyed.revision == Revision{1})
       served = obeyed.cycle;
@@ -44,7 +45,7 @@ std::int64_t worst_gap_when_told_of(Epoch epoch, ReplicaIndex liar) {
       for (const Message& message :
            {Message{Heartbeat{.promised = epoch}}, Message{Vote{.epoch = epoch, .cycle = cycle}},
             Message{Prepare{epoch, cycle}}, Message{Promise{.epoch = epoch}}, Message{forged}}) {
-        insider.make(Forge{.from = from, .to = to, .message = message});
+        insider.perform(Forge{.from = from, .to = to, .message = message});
       }
     }
     if (round > 0) continue;
@@ -52,7 +53,7 @@ std::int64_t worst_gap_when_told_of(Epoch epoch, ReplicaIndex liar) {
     const ReplicaIndex other = owner_of(owner_of(epoch) == liar ? epoch + 1 : epoch);
     for (const Message& message :
          {Message{MajorityCommand{command, other}}, Message{SoloCommand{command, cycle - 1}}}) {
-      insider.make(Forge{.from = from, .to = turbine_node_index, .message = message});
+      insider.perform(Forge{.from = from, .to = turbine_node_index, .message = message});
     }
   }
   EXPECT_EQ(insider.forged(), 6U * 10 + 2);
@@ -64,25 +65,29 @@ TEST(Findings, NoFlippedBitOfOneReplicasEpochCostsMoreThanTwoCycles) {
   for (ReplicaIndex liar = 0; liar < replicas_per_unit; ++liar) {
     for (unsigned bit = 0; bit < 64; ++bit) {
       const Epoch flipped{epoch.value ^ (std::uint64_t{1} << bit)};
-      EXPECT_LE(worst_gap_when_told_of(flipped, liar), 2) << "seat " << +liar << ", bit " << bit;
+      EXPECT_LE(worst_gap_when_told_of(flipped, liar), 2) << "replica " << +liar << ", bit " << bit;
     }
   }
 }
 
-// These are too near to be refused for long, so the unit must outbid them.
+// These epochs are too close to the present to be refused for long, so the unit must move past
+// them.
 TEST(Findings, NoEpochOfTheNextFewCyclesCostsMoreThanTwo) {
   const Epoch now = epoch_floor(Insider::running().rig().last_obeyed().cycle);
   for (ReplicaIndex liar = 0; liar < replicas_per_unit; ++liar) {
     for (int ahead = 0; ahead < 120; ++ahead) {
-      EXPECT_LE(worst_gap_when_told_of(now + ahead, liar), 2) << "seat " << +liar << ", " << ahead;
+      EXPECT_LE(worst_gap_when_told_of(now + ahead, liar), 2)
+          << "replica " << +liar << ", " << ahead;
     }
   }
 }
 
-// Its successor proposes the same value again, and the third replica's vote overtakes that.
+// The successor proposes the same value again, and the third replica's vote arrives before that
+// proposal.
 TEST(Findings, ADeposedLeaderPassesOnNoVoteThatWasForItsSuccessor) {
   Insider insider = Insider::running();
-  for (const Move& move : {Move{Mute{1}}, Move{Mute{2}}, Move{Wait{9'000}}}) insider.make(move);
+  for (const Action& action : {Action{Mute{1}}, Action{Mute{2}}, Action{Wait{9'000}}})
+    insider.perform(action);
   Proposal first;
   insider.run(3ms, [&](const Rig::Frame&, const Message& message) {
     if (const auto* proposed = std::get_if<Proposal>(&message)) first = *proposed;
@@ -90,9 +95,9 @@ TEST(Findings, ADeposedLeaderPassesOnNoVoteThatWasForItsSuccessor) {
   const StateMachine machine{Rig::shipped_laws(), Timing{}.cycle};
   const Proposal again{first.epoch + 1, true, false,
                        machine.step(first.base, hash_of(first.base), first.inputs.value())};
-  insider.make(
+  insider.perform(
       Forge{.from = {Rig::unit, 2}, .message = Vote{again.epoch, again.base.cycle, first.hash}});
-  insider.make(Forge{.from = {Rig::unit, 1}, .message = again});
+  insider.perform(Forge{.from = {Rig::unit, 1}, .message = again});
 
   std::vector<ReplicaIndex> cosigners;
   insider.run(5ms, [&](const Rig::Frame&, const Message& message) {

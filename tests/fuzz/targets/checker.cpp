@@ -4,7 +4,7 @@
 #include "config/toml_table.hpp"
 #include "fuzz/target.hpp"
 #include "lab/check/check.hpp"
-#include "lab/scenario/scenario_file.hpp"
+#include "lab/scenario/scenario.hpp"
 #include "lab/sim/simulation.hpp"
 #include "os/scratch_folder.hpp"
 
@@ -49,7 +49,7 @@ std::size_t try_input(Bytes input) {
     const RunInfo info = read_run_info(run.path());
     lab::Evidence evidence;
     for (const Bytes piece : std::span{pieces}.subspan(1)) evidence.add(value_in<Entry>(piece));
-    const lab::Report report = lab::check(info, evidence);
+    const lab::RunReport report = lab::check(info, evidence);
     lab::summarize(report);
     lab::report_json(report).dump();
   });

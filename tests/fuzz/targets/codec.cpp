@@ -17,9 +17,9 @@ void round_trip(Bytes bytes) {
 
 std::vector<Input> seeds() {
   std::array<Input, std::variant_size_v<Message>> kinds;
-  for (const auto& story : stories()) {
+  for (const auto& script : scripts()) {
     Insider insider = Insider::running_with_deputies();
-    for (const Move& move : story) {
+    for (const Move& move : script) {
       insider.make(move, [&](const Rig::Frame& /*frame*/, const Message& message) {
         kinds.at(message.index()) = input_of(Encoded<Message>{message}.bytes());
       });

@@ -76,7 +76,8 @@ std::size_t try_input(Bytes input) {
   const auto text = [&](std::size_t piece) { return std::string{text_of(pieces[piece])}; };
   const HttpRequest request{text(0), text(1), {{"Authorization", text(2)}}, text(3)};
 
-  // Its databases and threads take long to make, so it serves until a call may have changed it.
+  // The gateway's databases and threads are slow to set up, so it is reused until a call may have
+  // changed it.
   static std::optional<Subject> kept;
   Subject& subject = kept ? *kept : kept.emplace();
   int answers = 0;

@@ -16,12 +16,13 @@ struct Scene {
   std::vector<Packet> recorded;  // the first of each kind on each link, and then the very last
 };
 
-// Ends late in a cycle, when no frame is on its way: that one would be the outsider's to deliver.
+// Ends late in a cycle, when no frame is in flight: the outsider could legitimately deliver such a
+// frame.
 const Scene& scene() {
   static const Scene played = [] {
     Scene made;
     std::set<std::tuple<NodeId, NodeId, std::size_t>> kinds;
-    const Insider::Witness record = [&](const Rig::Frame& frame, const Message& message) {
+    const Insider::FrameObserver record = [&](const Rig::Frame& frame, const Message& message) {
       if (kinds.emplace(frame.from, frame.to, message.index()).second) {
         made.recorded.push_back(frame.bytes);
       }
@@ -45,7 +46,7 @@ Hash future_of(Insider& insider) {
 
 }  // namespace
 
-// Each piece is the receiver's seat and a datagram.
+// Each piece is the receiver's index and a datagram.
 std::vector<Input> seeds() {
   std::vector<Input> inputs;
   std::size_t count = 0;

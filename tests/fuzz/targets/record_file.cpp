@@ -16,7 +16,7 @@ const ScratchFolder run;
 const std::filesystem::path file = segment_path(records_folder(run.path()), "fuzz", 0);
 
 // Makes the first chunk's checksums right, which no fuzzer could. Later chunks stay as they are.
-void mend_checksums(Input& bytes) {
+void fix_checksums(Input& bytes) {
   if (bytes.size() < chunk_header_bytes) return;
   ChunkFacts facts = value_in<ChunkFacts>(bytes);
   for (std::uint32_t* size : {&facts.stored_bytes, &facts.plain_bytes}) {
@@ -27,7 +27,7 @@ void mend_checksums(Input& bytes) {
   Encoder{bytes}.put(ChunkHeader{facts, hash_of(facts)});
 }
 
-// Behind zstd, a fuzzer would hardly reach these two.
+// A fuzzer would hardly reach these two decoders through zstd, so they are called directly.
 void try_columns(Bytes input) {
   Input columns;
   Input entries;
@@ -53,7 +53,7 @@ std::vector<Input> seeds() {
 std::size_t try_input(Bytes input) {
   try_columns(input);
   Input bytes = input_of(input);
-  mend_checksums(bytes);
+  fix_checksums(bytes);
   std::filesystem::create_directories(file.parent_path());
   write_text(file, text_of(bytes));
   unless_refused([] { read_records(run.path(), [](const Entry& /*entry*/) {}); });

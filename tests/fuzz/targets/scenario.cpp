@@ -1,7 +1,7 @@
 // A scenario is refused with a reason, or it can be written back, as replays depend on.
+#include "lab/scenario/scenario.hpp"
 #include "config/toml_table.hpp"
 #include "fuzz/target.hpp"
-#include "lab/scenario/scenario_file.hpp"
 
 namespace tidal::fuzz {
 

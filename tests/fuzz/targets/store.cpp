@@ -45,7 +45,7 @@ Hash checksum_of(Bytes slot) {
 
 // A checksum of zero stands for the right one, which no fuzzer could guess. No store lives
 // to make 2^63 writes, so a slot that claims to have is left unsound.
-void mend_checksum(std::span<std::byte> slot) {
+void fix_checksum(std::span<std::byte> slot) {
   const auto heading = value_in<Heading>(slot);
   if (heading.checksum != Hash{} || heading.sequence > INT64_MAX) return;
   Encoder{slot}.put(checksum_of(slot));
@@ -107,7 +107,7 @@ std::size_t try_input(Bytes input) {
   for (std::size_t index = 0; index < std::min<std::size_t>(pieces.size(), 2); ++index) {
     const Bytes piece = pieces[index].first(std::min(pieces[index].size(), slot_bytes));
     std::copy(piece.begin(), piece.end(), file.slot(index).begin());
-    mend_checksum(file.slot(index));
+    fix_checksum(file.slot(index));
   }
 
   const auto node_config = [](ReplicaIndex index) {

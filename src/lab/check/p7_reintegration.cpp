@@ -1,0 +1,386 @@
+// P7: the reintegration of a replica that restarts or moves.
+//
+// For safety, it takes no part until the other two have admitted it, agrees with them from then on,
+// and is not reintegrated until it has saved. Only the process on the replica's present host
+// counts, and a spare gets a replica only once its old host has been silent for long enough. For
+// service, the replica is soon reintegrated, and neither that nor a drain, an undrain or a move
+// costs any unit a cycle.
+#include <map>
+#include <utility>
+
+#include "lab/check/promises.hpp"
+
+namespace tidal::lab {
+namespace {
+
+constexpr PromiseId p7 = PromiseId::p7;
+
+// ---- Admission ----
+
+bool starts_incarnation(const Event& event) {
+  return event.kind == EventKind::started || event.kind == EventKind::corrupt;
+}
+
+// The replica that leads a cold start is a member by the promises that it collected, before
+// anything is decided.
+bool led_cold_start(const UnitEvidence& evidence, const Recorded<Stepped>& step) {
+  return std::ranges::any_of(evidence.cold_starts, [&](const Recorded<ColdStarted>& cold_start) {
+    const auto restarted = [&](const Recorded<Event>& event) {
+      return starts_incarnation(event) && is_same_writer(event, step) &&
+             event.order > cold_start.order && event.order < step.order;
+    };
+    return is_same_writer(cold_start, step) && cold_start.order < step.order &&
+           std::ranges::none_of(evidence.events, restarted);
+  });
+}
+
+void check_taking_part(const UnitRun& run, const DecisionHistory& history, Findings& findings) {
+  const ReplicaFlag admitted{run, EventKind::admitted, {EventKind::started, EventKind::corrupt}};
+  for (const auto& step : run.evidence.steps) {
+    findings.expect(admitted.held_at(step) || led_cold_start(run.evidence, step), p7, step.cycle,
+                    "replica {} proposed before it was admitted", step.index);
+  }
+
+  std::array<int, replicas_per_unit> incarnations{};
+  auto event = run.evidence.events.begin();
+  for (const auto& decision : run.evidence.decisions) {
+    for (; event != run.evidence.events.end() && event->order < decision.order; ++event) {
+      if (starts_incarnation(*event)) ++incarnations.at(event->index);
+    }
+    findings.expect(admitted.held_at(decision), p7, decision.cycle,
+                    "replica {} voted before it was admitted", decision.index);
+    if (incarnations.at(decision.index) > 1 && run.is_on_record(decision.cycle)) {
+      findings.expect(history.has(decision), p7, decision.cycle,
+                      "replica {} came back with another state", decision.index);
+    }
+  }
+}
+
+// The leader of a cold start that has received only late votes may act as a deputy before it
+// records any decision.
+void check_deputies_admitted(const UnitRun& run, Findings& findings) {
+  const ReplicaFlag admitted{run, EventKind::admitted, {EventKind::started, EventKind::corrupt}};
+  for (const auto& command : run.evidence.commands) {
+    if (!is_obeyed_deputy(command) || command.replica >= replicas_per_unit) continue;
+    const auto is_initiators_step = [&](const Recorded<Stepped>& step) {
+      return step.index == command.replica && step.cycle >= command.decided &&
+             step.cycle <= command.cycle && led_cold_start(run.evidence, step);
+    };
+    findings.expect(admitted.held_sometime(command, run.timeline.start_of(command.cycle),
+                                           latest_sending(run, command)) ||
+                        std::ranges::any_of(run.evidence.steps, is_initiators_step),
+                    p7, command.cycle, "replica {} was a deputy before it was admitted",
+                    command.replica);
+  }
+}
+
+template <typename T>
+bool took_part(const RecordList<T>& records, ReplicaIndex index, TrueTime since, Cycle before) {
+  return std::ranges::any_of(records, [&](const Recorded<T>& record) {
+    return record.index == index && record.at >= since && record.cycle < before;
+  });
+}
+
+// A new leader that proposes its predecessor's value again records no step, and may never receive
+// the vote. Its part shows in the voter's decision, under its epoch.
+bool proposed_again(const UnitEvidence& evidence, ReplicaIndex index, TrueTime since,
+                    Cycle before) {
+  return std::ranges::any_of(evidence.events, [&](const Recorded<Event>& event) {
+    const auto is_its_value = [&](const Recorded<Decided>& decision) {
+      return decision.cycle == event.cycle && decision.at >= event.at &&
+             owner_of(decision.epoch) == index;
+    };
+    return event.kind == EventKind::leading && event.index == index && event.at >= since &&
+           event.cycle < before && std::ranges::any_of(evidence.decisions, is_its_value);
+  });
+}
+
+// A replica's own record of its admission is not enough. Since its incarnation began, either both
+// other replicas have taken part in an earlier cycle, or the unit has cold-started.
+void check_admitters(const UnitRun& run, Findings& findings) {
+  const UnitEvidence& evidence = run.evidence;
+  std::map<std::pair<ReplicaIndex, HostId>, TrueTime> starts;
+  for (const auto& event : evidence.events) {
+    const std::pair writer{event.index, event.host};
+    if (starts_incarnation(event) || event.kind == EventKind::assigned_here)
+      starts[writer] = event.at;
+    if (event.kind != EventKind::admitted || !starts.contains(writer)) continue;
+    const TrueTime start = starts.at(writer);
+    const auto admitted_by = [&](int offset) {
+      const auto other = static_cast<ReplicaIndex>((event.index + offset) % replicas_per_unit);
+      return took_part(evidence.steps, other, start, event.cycle) ||
+             took_part(evidence.decisions, other, start, event.cycle) ||
+             proposed_again(evidence, other, start, event.cycle);
+    };
+    const bool cold_started =
+        std::ranges::any_of(evidence.cold_starts, [&](const auto& cold_start) {
+          return cold_start.at >= start && cold_start.at <= event.at;
+        });
+    findings.expect(cold_started || (admitted_by(1) && admitted_by(2)) ||
+                        !run.is_on_record(run.timeline.cycle_at(start)),
+                    p7, event.cycle, "replica {} joined before the other two had admitted it",
+                    event.index);
+  }
+}
+
+// A replica's own record that it is reintegrated is not enough either. That takes a save, so it
+// cannot be true while every save has failed.
+void check_saved_first(const UnitRun& run, const Reintegration& reintegration, Findings& findings) {
+  for (const auto& fault : run.faults) {
+    if (fault.kind != FaultKind::full_disk && fault.kind != FaultKind::failing_disk) continue;
+    for (const auto& event : run.evidence.events) {
+      if (event.kind != EventKind::started || !is_same_writer(event, fault) ||
+          event.at < fault.at) {
+        continue;
+      }
+      const auto reintegrated = reintegration.first_from(event.index, event.at);
+      findings.expect(
+          !reintegrated || *reintegrated >= fault.until.value_or(*run.info.judged_until), p7,
+          run.timeline.cycle_at(reintegrated.value_or(event.at)),
+          "replica {} was reintegrated before it could save anything", event.index);
+    }
+  }
+}
+
+// ---- Moves ----
+
+// A replica is still marked present for a few cycles after its last frame.
+constexpr std::int64_t cycles_present_while_silent = 10;
+
+// Only the process on a replica's present host decides. A command needs decisions behind it (P6),
+// so this also keeps every other process from contributing to a command.
+void check_deciders(const UnitRun& run, Findings& findings) {
+  for (const auto& decision : run.evidence.decisions) {
+    const HostId host = run.host_history.in(decision.index, decision.cycle);
+    if (HostHistory::may_be_same(decision.host, host) || !run.is_on_record(decision.cycle))
+      continue;
+    findings.expect(false, p7, decision.cycle, "replica {} decided on host {}, but its host was {}",
+                    decision.index, decision.host, host);
+  }
+  findings.credit(p7, run.host_history.moves().size());
+}
+
+// A replica acknowledges only what it has decided. So before a client gets its answer, two
+// replicas, on their present hosts, have decided the step that accepted the request, or a later
+// one.
+void check_acknowledgers(const UnitRun& run, Findings& findings) {
+  std::map<Hash, Cycle> cycles;
+  for (const Stepped& step : run.evidence.steps) cycles.emplace(step.hash, step.cycle);
+  std::map<RequestId, Cycle> taken;
+  for (const RevisionAssigned& record : run.evidence.revisions) {
+    Cycle& first = taken.try_emplace(record.request, cycles[record.step]).first->second;
+    first = std::min(first, cycles[record.step]);
+  }
+  std::array<std::map<Cycle, TrueTime>, replicas_per_unit> decided;
+  for (const auto& record : run.evidence.decisions) {
+    if (!HostHistory::may_be_same(record.host, run.host_history.in(record.index, record.cycle)))
+      continue;
+    decided.at(record.index).emplace(record.cycle, record.at);
+  }
+  for (const auto& request : run.evidence.requests) {
+    if (request.outcome != RequestOutcome::saved || !taken.contains(request.request)) continue;
+    const auto had_decided = [&](const std::map<Cycle, TrueTime>& index) {
+      const auto first = index.lower_bound(taken.at(request.request));
+      return first != index.end() && first->second <= request.at;
+    };
+    findings.expect(
+        std::ranges::count_if(decided, had_decided) >= 2, p7, request.start,
+        "revision {} was acknowledged before two replicas had decided it on their hosts",
+        request.revision.value);
+  }
+}
+
+// The step that moves a replica also ends its drain, and no other order shares that step.
+bool was_drained(const UnitRun& run, const ReplicaMove& move) {
+  return std::ranges::any_of(run.evidence.events, [&](const Recorded<Event>& event) {
+    return event.kind == EventKind::undrained && event.subject == move.index &&
+           event.index == move.proposer && event.at == move.at;
+  });
+}
+
+void check_spare(const UnitRun& run, const Reintegration& reintegration, const ReplicaMove& move,
+                 Findings& findings) {
+  findings.expect(!was_drained(run, move), p7, move.cycle,
+                  "spare {} was given replica {}, whose host was drained", move.to, move.index);
+  const std::optional<Cycle> last_seen = reintegration.last_before(move.index, move.cycle);
+  if (!last_seen) return;
+  // If the turbine's clock goes back, the cycle count understates the time that has passed.
+  const std::int64_t waited = std::max(
+      move.cycle - *last_seen,
+      run.info.has_one_clock() ? run.cycles_in(move.at - run.timeline.start_of(*last_seen)) : 0);
+  findings.expect(waited + cycles_present_while_silent >= run.cycles_in(run.info.spare_after), p7,
+                  move.cycle,
+                  "spare {} was given replica {}, which was reintegrated {} cycles before", move.to,
+                  move.index, waited);
+}
+
+// A move excuses a gap as a lost replica does, so it must not be made while another is lost.
+void check_remaining_replicas(const Reintegration& reintegration, const ReplicaMove& move,
+                              Findings& findings) {
+  const CycleSet decided =
+      reintegration.cycles(0) + reintegration.cycles(1) + reintegration.cycles(2);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (index == move.index || index == move.proposer) continue;
+    const Cycle reintegrated = reintegration.last_before(index, move.cycle).value_or(Cycle{});
+    const auto without = count((decided - through({}, reintegrated)) & through({}, move.cycle - 1));
+    findings.expect(
+        std::cmp_less_equal(without, cycles_present_while_silent), p7, move.cycle,
+        "replica {} was to move, though replica {} had not been reintegrated for {} cycles",
+        move.index, index, without);
+  }
+}
+
+// ---- How long reintegration takes, and what it costs ----
+
+// How long after a fault a missed cycle is still attributed to it. Also the longest that a unit
+// with a majority goes without deciding.
+constexpr std::int64_t aftermath_cycles = 5;
+
+// Whether the replica moves during another replica's disk fault. A move waits for the disks of both
+// other replicas.
+bool moves_during(const UnitRun& run, const Reintegration& reintegration, ReplicaIndex index,
+                  const Recorded<Fault>& fault) {
+  return std::ranges::any_of(run.host_history.moves(), [&](const ReplicaMove& move) {
+    if (move.index != index || fault.until.value_or(TrueTime::max()) <= move.at) return false;
+    return fault.at < move.at + recovery_allowance || reintegration.is_incomplete(move, fault.at);
+  });
+}
+
+// The cycles in which the unit was deciding, and nothing stood in this replica's way.
+CycleSet left_alone(const UnitRun& run, const Reintegration& reintegration,
+                    const CycleSet& deciding, ReplicaIndex index) {
+  CycleSet cycles = deciding;
+  for (const auto& fault : run.faults) {
+    switch (fault.kind) {
+      case FaultKind::garbage:
+      case FaultKind::sensor: continue;
+      case FaultKind::machine_stall:
+        if (fault.until < fault.at + aftermath_cycles * run.info.timing.cycle) continue;
+        break;
+      case FaultKind::slow_disk:
+      case FaultKind::full_disk:
+      case FaultKind::failing_disk:
+        if (fault.index != index && !moves_during(run, reintegration, index, fault)) continue;
+        break;
+      default: break;  // it takes both of the others to admit a replica
+    }
+    cycles -= cycles_of(fault, run.timeline);
+  }
+  return cycles;
+}
+
+// Whether one save was delayed through all of these cycles, except for the few that the next save
+// takes.
+bool waited_for_disk(const UnitRun& run, ReplicaIndex index, const CycleRange& cycles) {
+  return std::ranges::any_of(run.evidence.held_saves, [&](const Recorded<HeldSave>& save) {
+    return save.index == index && run.timeline.cycle_at(save.since) <= first_of(cycles) &&
+           last_of(cycles) <= run.timeline.cycle_at(save.at) + aftermath_cycles;
+  });
+}
+
+// From each drain or undrain until its handover is due, which may wait for a replica to be steady.
+CycleSet handing_over(const UnitRun& run) {
+  constexpr std::int64_t handover_cycles = 100 + aftermath_cycles;
+  CycleSet cycles;
+  for (const auto& event : run.evidence.events) {
+    if (event.kind != EventKind::drained && event.kind != EventKind::undrained) continue;
+    cycles += through(event.cycle - 1, event.cycle + handover_cycles);
+  }
+  return cycles;
+}
+
+}  // namespace
+
+void check_admission(const UnitRun& run, const DecisionHistory& history,
+                     const Reintegration& reintegration, Findings& findings) {
+  check_taking_part(run, history, findings);
+  if (run.info.has_one_clock()) {
+    check_admitters(run, findings);
+    check_deputies_admitted(run, findings);
+  }
+  check_saved_first(run, reintegration, findings);
+}
+
+void check_moves(const UnitRun& run, const Reintegration& reintegration, Findings& findings) {
+  check_deciders(run, findings);
+  if (run.info.has_one_clock() && !run.host_history.moves().empty())
+    check_acknowledgers(run, findings);
+  for (const ReplicaMove& move : run.host_history.moves()) {
+    if (run.is_to_spare(move)) check_spare(run, reintegration, move, findings);
+  }
+  if (!run.info.is_experiment()) return;  // a site's host may lose its last records
+  for (const auto moves : {run.host_history.moves(), run.host_history.attempts()}) {
+    for (const ReplicaMove& move : moves) {
+      if (!move.is_by_cold_start) check_remaining_replicas(reintegration, move, findings);
+    }
+  }
+}
+
+std::vector<Rejoin> find_rejoins(const UnitRun& run, const Reintegration& reintegration) {
+  std::vector<Rejoin> rejoins;
+  for (const auto& event : run.evidence.events) {
+    if (event.kind == EventKind::started && run.in_window(event.at) &&
+        run.host_history.is_from_host(event)) {
+      rejoins.push_back({event.at, reintegration.first_from(event.index, event.at)});
+    }
+  }
+  for (const ReplicaMove& move : run.host_history.moves()) {
+    if (run.in_window(move.at))
+      rejoins.push_back({move.at, reintegration.first_from(move.index, move.at)});
+  }
+  return rejoins;
+}
+
+void check_recovery(const UnitRun& run, const DecisionHistory& history,
+                    const Reintegration& reintegration, Findings& findings) {
+  CycleSetBuilder decided;
+  for (const HistoryStep& step : history.steps()) decided.add(step.record->cycle);
+  CycleSet deciding;
+  for (const CycleRange& cycles : decided.finish()) {
+    deciding += CycleRange{cycles.lower(), cycles.upper() + aftermath_cycles} & run.window;
+  }
+  const auto allowed = static_cast<std::uint64_t>(run.cycles_in(recovery_allowance));
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    for (const CycleRange& out :
+         left_alone(run, reintegration, deciding, index) - reintegration.cycles(index)) {
+      findings.expect(count(out) <= allowed || waited_for_disk(run, index, out), p7, first_of(out),
+                      "replica {} was unhindered for {} cycles, and was not reintegrated in any",
+                      index, count(out));
+    }
+  }
+}
+
+void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,
+                       const Service& service, std::span<const Rejoin> rejoins,
+                       Findings& findings) {
+  findings.credit(p7, rejoins.empty() ? 0 : 1);
+  if (service.missed.empty()) return;
+  CycleSet explained =
+      service.plant_late + beyond_promise(outages, [](const Outage&) { return true; });
+  for (const Outage& outage : outages) {
+    if (outage.is_move) continue;
+    if (outage.is(FaultKind::machine_stall)) {
+      explained += outage.lost;
+      continue;
+    }
+    // A death costs its cycles at once. What follows is the rejoin.
+    const bool dead_replica = outage.is(FaultKind::kill) && outage.index() != turbine_node_index;
+    explained +=
+        through(first_of(outage.lost) - 1,
+                (dead_replica ? first_of(outage.lost) : last_of(outage.lost)) + aftermath_cycles);
+  }
+  CycleSet rejoining;
+  for (const auto& [started, reintegrated] : rejoins) {
+    rejoining += run.timeline.during(
+        started, std::min(reintegrated.value_or(TrueTime::max()), started + recovery_allowance));
+  }
+  const CycleSet draining = handing_over(run);
+  for (const CycleRange& gap : service.missed) {
+    if (!intersects(rejoining, gap) && !intersects(draining, gap)) continue;
+    findings.expect(intersects(explained, gap), p7, first_of(gap),
+                    "missed while a replica was {}, with nothing else at fault",
+                    intersects(rejoining, gap) ? "rejoining" : "drained or undrained");
+  }
+}
+
+}  // namespace tidal::lab

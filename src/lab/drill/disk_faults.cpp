@@ -1,0 +1,88 @@
+#include "lab/drill/disk_faults.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "lab/scenario/executor.hpp"
+#include "os/store.hpp"
+#include "os/true_clock.hpp"
+
+namespace tidal::lab {
+namespace {
+
+constexpr std::size_t copies_kept = 4;
+constexpr std::size_t corruption_stride_bytes = 61;  // less than any saved value's length
+
+bool wants_stale_disk(const ScenarioEvent& event) {
+  const auto* kill = std::get_if<verb::Kill>(&event.verb);
+  return kill != nullptr && kill->disk == DiskFate::stale;
+}
+
+std::string read_image(const std::filesystem::path& file) {
+  std::ostringstream image;
+  image << std::ifstream{file, std::ios::binary}.rdbuf();
+  return image.str();
+}
+
+void overwrite(const std::filesystem::path& file, std::int64_t offset, const std::string& bytes) {
+  std::fstream{file, std::ios::in | std::ios::out | std::ios::binary}.seekp(offset) << bytes;
+}
+
+std::string corrupted(std::string image) {
+  for (std::size_t at = 0; at < image.size(); at += corruption_stride_bytes) image[at] ^= 1;
+  return image;
+}
+
+}  // namespace
+
+DiskFaults::DiskFaults(const Scenario& scenario, const os::LabBlock& lab) : lab_(lab) {
+  if (std::none_of(scenario.events.begin(), scenario.events.end(), wants_stale_disk)) {
+    next_copy_ = TrueTime::max();
+  }
+}
+
+void DiskFaults::keep_copies(const os::Supervisor& supervisor) {
+  if (os::true_now() < next_copy_) return;
+  next_copy_ = os::true_now() + stale_disk_age;
+  for (const Instance node : supervisor.processes()) {
+    if (!node.node.is_replica()) continue;
+    Image image = read_image(supervisor.store_file(node));
+    const std::scoped_lock lock{mutex_};
+    auto& copies = copies_[node];
+    if (!copies.empty() && copies.rbegin()->second == image) continue;
+    copies.emplace(os::true_now(), std::move(image));
+    if (copies.size() > copies_kept) copies.erase(std::next(copies.begin()));
+  }
+}
+
+DiskFaults::Image DiskFaults::image_before(Instance replica, TrueTime time) {
+  const std::scoped_lock lock{mutex_};
+  auto& copies = copies_[replica];
+  // A replica with no copies is new, and had a blank disk at that time.
+  if (copies.empty()) copies[{}].resize(os::StoreOf<DiskState>::file_bytes());
+  const auto too_new = copies.upper_bound(time);
+  return (too_new == copies.begin() ? too_new : std::prev(too_new))->second;
+}
+
+void DiskFaults::apply(Instance replica, const std::filesystem::path& file, DiskFate fate,
+                       TrueTime killed_at) {
+  if (fate == DiskFate::keep) return;  // an unsynced slot stays marked, for a later kill
+  // One more than the slot's offset, or zero if all is synced.
+  const std::int64_t unsynced = lab_.panel(replica).unsynced_offset.exchange(0);
+  std::error_code already_gone;
+  switch (fate) {
+    case DiskFate::keep: break;
+    case DiskFate::unsynced_lost:
+      if (unsynced == 0) break;
+      overwrite(file, unsynced - 1, Image(os::StoreOf<DiskState>::file_bytes() / 2, '\0'));
+      break;
+    case DiskFate::empty: std::filesystem::remove(file, already_gone); break;
+    case DiskFate::stale:
+      overwrite(file, 0, image_before(replica, killed_at - stale_disk_age));
+      break;
+    case DiskFate::corrupt: overwrite(file, 0, corrupted(read_image(file))); break;
+  }
+}
+
+}  // namespace tidal::lab

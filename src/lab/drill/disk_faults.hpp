@@ -1,0 +1,40 @@
+// Applies a disk fate to the real file of a killed replica, before it starts again.
+//
+// One machine cannot cut its own power, and the kernel keeps whatever a killed process wrote. So
+// the loss of unsynced writes is emulated: a replica publishes which slot of its store it has
+// written but not synced, and that slot is wiped. A disk that lies about syncing is not emulated.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+#include <string>
+
+#include "lab/scenario/scenario.hpp"
+#include "os/supervisor/supervisor.hpp"
+
+namespace tidal::lab {
+
+class DiskFaults {
+ public:
+  DiskFaults(const Scenario& scenario, const os::LabBlock& lab);
+
+  // Call often, from an ordinary thread. Keeps old copies if the scenario will want stale disks.
+  void keep_copies(const os::Supervisor& supervisor);
+
+  // Call once the replica's process has gone.
+  void apply(Instance replica, const std::filesystem::path& file, DiskFate fate,
+             TrueTime killed_at);
+
+ private:
+  using Image = std::string;
+
+  Image image_before(Instance replica, TrueTime time);
+
+  const os::LabBlock& lab_;
+  TrueTime next_copy_;
+  std::mutex mutex_;                                      // guards copies_
+  std::map<Instance, std::map<TrueTime, Image>> copies_;  // each replica's first, and its last few
+};
+
+}  // namespace tidal::lab

@@ -1,0 +1,129 @@
+#include "lab/drill/link_faults.hpp"
+
+#include <netinet/in.h>
+
+#include "core/wire/endpoint.hpp"
+#include "lab/drill/threads.hpp"
+#include "os/true_clock.hpp"
+
+namespace tidal::lab {
+namespace {
+
+constexpr Duration burst_period = 1ms;
+
+// Limits the backlog at a rate that one thread cannot reach.
+constexpr Duration longest_backlog = 10ms;
+
+// With many victims, only some frames are captured, to leave time for sending.
+constexpr int batches_per_burst = 8;
+
+}  // namespace
+
+GarbageSender::GarbageSender(std::span<const Schedule> plans,
+                             const std::vector<os::Core>& spare_cores, Random random)
+    : socket_({.ip = INADDR_LOOPBACK}) {
+  for (const Schedule& schedule : plans) {
+    for (const Instance node : all_instances(schedule)) {
+      victims_.try_emplace(node, schedule, node, Random{random.next()});
+    }
+  }
+  thread_ = std::jthread{[this, spare_cores](const std::stop_token& stop) {
+    pin_and_prioritize(spare_cores, garbage_priority);
+    run(stop);
+  }};
+}
+
+void GarbageSender::set_rate(Instance victim, double per_s) {
+  const double before = victims_.at(victim).per_s.exchange(per_s);
+  aimed_at_ += static_cast<int>(per_s > 0) - static_cast<int>(before > 0);
+}
+
+void GarbageSender::capture_frames() {
+  for (int batch = 0; batch < batches_per_burst; ++batch) {
+    const auto arrivals = socket_.receive(inbox_);
+    for (const os::Arrival& arrival : arrivals) {
+      Header header;
+      if (!Decoder{arrival.bytes}.get(header)) continue;
+      // A frame does not name the host that it is for.
+      auto victim = victims_.lower_bound({header.to, 0});
+      for (; victim != victims_.end() && victim->first.node == header.to; ++victim) {
+        victim->second.generator.capture(arrival.bytes);
+      }
+    }
+    if (arrivals.size() < os::Inbox::capacity) return;
+  }
+}
+
+void GarbageSender::run(const std::stop_token& stop) {
+  for (TrueTime last = os::true_now(); !stop.stop_requested();) {
+    os::sleep_until(os::true_now() + burst_period);
+    const TrueTime now = os::true_now();
+    const Duration elapsed = std::min(now - std::exchange(last, now), longest_backlog);
+    if (aimed_at_ == 0) continue;
+    capture_frames();
+    for (auto& [node, victim] : victims_) send_burst(victim, elapsed);
+  }
+}
+
+void GarbageSender::send_burst(Victim& victim, Duration elapsed) {
+  victim.owed += victim.per_s * in_s(elapsed);
+  const int burst = static_cast<int>(victim.owed);
+  victim.owed -= burst;
+  for (int sent = 0; sent < burst; ++sent) socket_.send(victim.address, victim.generator.next());
+}
+
+LinkFaults::LinkFaults(std::span<const Schedule> plans, const os::LabBlock& lab,
+                       const std::vector<os::Core>& spare_cores, Random random)
+    : lab_(lab), garbage_(plans, spare_cores, Random{random.next()}) {
+  for (const Schedule& schedule : plans) {
+    for (const Instance node : all_instances(schedule)) {
+      for (const Instance peer : partners_of(node, schedule)) routes_[node][peer] = {};
+    }
+  }
+  for (const auto& [node, routes] : routes_) {
+    nodes_.push_back(node);
+    lab_.panel(node).forger = garbage_.address();
+    lab_.panel(node).link_random = Random{random.next()};
+  }
+}
+
+void LinkFaults::set_links(const LinkTable& links, WorkerPool& pool) {
+  links_ = links;
+  pool.for_each(nodes_, [this](Instance node) {
+    for (auto& link : routes_.at(node)) reroute(node, link);
+  });
+}
+
+void LinkFaults::set_garbage(Instance victim, double per_s) {
+  garbage_.set_rate(victim, per_s);
+  for (const auto& [peer, route] : routes_.at(victim))
+    reroute(peer, *routes_.at(peer).find(victim));
+}
+
+// Most routes stay as they are, and a write would evict them from their sender's cache.
+void LinkFaults::reroute(Instance from, Routes::value_type& link) {
+  auto& [to, known] = link;
+  const os::Route route{number_of(links_.between(from, to)), garbage_.is_aimed_at(to)};
+  if (std::exchange(known, route) != route) lab_.set_route(from, to, route);
+}
+
+// Adds the impairment to the block if it is new. All threads of the pool call this at once, nearly
+// always with a known one.
+std::uint16_t LinkFaults::number_of(const Impairment& impairment) {
+  std::uint16_t number = 0;
+  const auto find = [&] {
+    for (; number < impairments_; ++number) {
+      if (lab_.impairment(number) == impairment) return true;
+    }
+    return false;
+  };
+  if (find()) return number;
+  const std::scoped_lock lock{adding_impairment_};
+  if (find()) return number;
+  ensure(number < os::LabBlock::most_impairments, "a drill has too many kinds of bad link");
+  lab_.impairment(number) = impairment;
+  ++impairments_;
+  return number;
+}
+
+}  // namespace tidal::lab

@@ -1,0 +1,78 @@
+// A drill's network faults, on real sockets and without privileges.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "lab/drill/threads.hpp"
+#include "lab/scenario/instances.hpp"
+#include "lab/scenario/network_faults.hpp"
+#include "os/lab_block.hpp"
+#include "os/realtime.hpp"
+#include "os/udp_socket.hpp"
+
+namespace tidal::lab {
+
+// Sends garbage to its victims' real sockets, in a burst every millisecond. Thread-safe.
+class GarbageSender {
+ public:
+  GarbageSender(std::span<const Schedule> plans, const std::vector<os::Core>& spare_cores,
+                Random random);
+
+  void set_rate(Instance victim, double per_s);
+  [[nodiscard]] bool is_aimed_at(Instance node) const { return victims_.at(node).per_s > 0; }
+
+  // Where nodes send copies of the genuine frames that they send to a victim, for replay.
+  [[nodiscard]] Address address() const { return socket_.address(); }
+
+ private:
+  struct Victim {
+    Victim(const Schedule& schedule, Instance node, Random random)
+        : address(schedule.address_of(node)), generator(schedule, node.node, random) {}
+
+    Address address;
+    std::atomic<double> per_s = 0;
+    double owed = 0;  // the fraction of a datagram that the last burst left over
+    GarbageGenerator generator;
+  };
+
+  void run(const std::stop_token& stop);
+  void capture_frames();
+  void send_burst(Victim& victim, Duration elapsed);
+
+  std::map<Instance, Victim> victims_;  // every node, so that the map never changes
+  std::atomic<int> aimed_at_ = 0;
+  os::UdpSocket socket_;
+  os::Inbox inbox_;
+  std::jthread thread_;
+};
+
+// Tells each sender, through shared memory, what is to happen to the datagrams on each of its
+// links. The sender applies that itself: see os/impairment.hpp.
+class LinkFaults {
+ public:
+  LinkFaults(std::span<const Schedule> plans, const os::LabBlock& lab,
+             const std::vector<os::Core>& spare_cores, Random random);
+
+  void set_links(const LinkTable& links, WorkerPool& pool);
+  void set_garbage(Instance victim, double per_s);
+
+ private:
+  using Routes = std::map<Instance, os::Route>;  // of one sender, as last written to the block
+
+  void reroute(Instance from, Routes::value_type& link);
+  std::uint16_t number_of(const Impairment& impairment);
+
+  const os::LabBlock& lab_;
+  Instances nodes_;
+  std::map<Instance, Routes> routes_;
+  LinkTable links_;
+  GarbageSender garbage_;
+  std::atomic<std::uint16_t> impairments_ = 1;  // how many the block has; 0 is the healthy link
+  std::mutex adding_impairment_;
+};
+
+}  // namespace tidal::lab

@@ -1,0 +1,70 @@
+// Detects stalls of the machine itself, when the hypervisor or the kernel takes a core away, so
+// that they are not blamed on the protocol. On each core, a thread with a higher priority than any
+// node sleeps a slot at a time, and records when it wakes late.
+//
+// A stall is a wake that is at least two slots late. That can cost a node its turn, and is far
+// above ordinary jitter. It is recorded from when the thread should have woken, so every stall of
+// three slots is detected, and none is recorded as longer than it was.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <thread>
+#include <vector>
+
+#include "lab/drill/record_buffer.hpp"
+#include "lab/scenario/instances.hpp"
+#include "os/supervisor/core_plan.hpp"
+#include "record/run_info.hpp"
+
+namespace tidal::lab {
+
+inline constexpr int stall_slots = 2;
+
+struct StallSummary {
+  std::size_t count = 0;
+  Duration longest{};
+};
+
+struct TimeSpan {
+  TrueTime from;
+  TrueTime until;
+
+  bool operator==(const TimeSpan&) const = default;
+};
+
+// The parts of a core's stalls, which are sorted, that affected a node during its `stay` on that
+// core. A part shorter than `shortest` counts only if the stall began while the node was on its
+// home core, as it would for a node that cannot migrate.
+std::vector<TimeSpan> stalls_during(const std::vector<TimeSpan>& stalls, TimeSpan stay,
+                                    bool at_home, Duration shortest);
+
+class StallDetector {
+ public:
+  // Watches each of these cores, for the nodes that start there.
+  StallDetector(const std::map<os::Core, Instances>& present, Duration slot) : slot_(slot) {
+    add(present);
+  }
+  void add(const std::map<os::Core, Instances>& present);  // some may be known already
+
+  // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
+  // long as they were there. Returns a summary of the stalls in the run's judged window.
+  StallSummary finish(RecordBuffer& records, const RunInfo& run,
+                      const std::deque<os::Move>& moves = {});
+
+ private:
+  struct WatchedCore {
+    std::set<Instance> at_home;            // whose home core this is
+    std::map<Instance, TrueTime> present;  // the nodes here now, and since when
+    std::vector<TimeSpan> stalls;
+    std::jthread thread;
+  };
+
+  static void watch(const std::stop_token& stop, Duration slot, WatchedCore& watched);
+
+  Duration slot_;
+  std::map<os::Core, WatchedCore> cores_;
+};
+
+}  // namespace tidal::lab

@@ -1,0 +1,89 @@
+#include "lab/scenario/instances.hpp"
+
+#include <algorithm>
+#include <map>
+
+namespace tidal::lab {
+namespace {
+
+template <typename T>
+std::vector<T> sorted_uniquely(std::vector<T> items) {
+  std::sort(items.begin(), items.end());
+  items.erase(std::unique(items.begin(), items.end()), items.end());
+  return items;
+}
+
+bool is_in_a_unit(NodeId node) { return node.is_replica() || node.is_turbine(); }
+
+}  // namespace
+
+Instances as_set(std::vector<Instance> instances) { return sorted_uniquely(std::move(instances)); }
+
+bool contains(const Instances& instances, Instance instance) {
+  return std::binary_search(instances.begin(), instances.end(), instance);
+}
+
+Nodes nodes_of(const Instances& instances) {
+  Nodes nodes;
+  for (const Instance instance : instances) nodes.push_back(instance.node);
+  return sorted_uniquely(std::move(nodes));
+}
+
+std::vector<HostId> hosts_of(const Instances& instances) {
+  std::vector<HostId> hosts;
+  for (const Instance instance : instances) {
+    if (instance.host != no_host) hosts.push_back(instance.host);
+  }
+  return sorted_uniquely(std::move(hosts));
+}
+
+std::vector<TurbineId> turbines_of(const Instances& instances) {
+  std::vector<TurbineId> turbines;
+  for (const Instance instance : instances) {
+    if (is_in_a_unit(instance.node)) turbines.push_back(instance.node.unit);
+  }
+  return sorted_uniquely(std::move(turbines));
+}
+
+Instances in_unit(const Instances& instances, TurbineId turbine) {
+  return {std::ranges::lower_bound(instances, NodeId::replica(turbine, 0), {}, &Instance::node),
+          std::ranges::upper_bound(instances, NodeId::turbine(turbine), {}, &Instance::node)};
+}
+
+std::vector<Instances> by_machine(const Instances& instances) {
+  std::map<std::size_t, Instances> machines;
+  for (const Instance instance : instances) {
+    // The plant comes after the hosts, and then the gateways.
+    const std::size_t gateway = instance.node.is_gateway() ? 1U + instance.node.unit : 0;
+    machines[instance.host + gateway].push_back(instance);
+  }
+  std::vector<Instances> groups;
+  groups.reserve(machines.size());
+  for (auto& [machine, group] : machines) groups.push_back(std::move(group));
+  return groups;
+}
+
+Instances all_instances(const Schedule& schedule) {
+  Instances instances;
+  for (const NodeId node : all_nodes(schedule)) {
+    std::ranges::copy(schedule.instances_of(node), std::back_inserter(instances));
+  }
+  for (const Location& spare : schedule.spares) {
+    instances.push_back(schedule.planned(NodeId::monitor(spare.host)));
+  }
+  return as_set(std::move(instances));
+}
+
+Nodes all_nodes(const Schedule& schedule) {
+  Nodes nodes;
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+      nodes.push_back({turbine, index});
+  }
+  for (std::size_t index = 0; index < schedule.gateways.size(); ++index) {
+    nodes.push_back(NodeId::gateway(static_cast<std::uint16_t>(index)));
+  }
+  return sorted_uniquely(std::move(nodes));
+}
+
+}  // namespace tidal::lab

@@ -1,0 +1,38 @@
+// Sets of nodes and of instances. Faults are aimed at instances, because one replica index may have
+// a process on each of several hosts.
+#pragma once
+
+#include <vector>
+
+#include "core/schedule/schedule.hpp"
+
+namespace tidal::lab {
+
+// Both are sorted, without repeats.
+using Nodes = std::vector<NodeId>;
+using Instances = std::vector<Instance>;
+
+// Sorts the instances and removes repeats.
+Instances as_set(std::vector<Instance> instances);
+
+bool contains(const Instances& instances, Instance instance);
+
+Nodes nodes_of(const Instances& instances);
+std::vector<HostId> hosts_of(const Instances& instances);
+
+// The turbines whose units these belong to.
+std::vector<TurbineId> turbines_of(const Instances& instances);
+
+// The instances that are this turbine or its replicas.
+Instances in_unit(const Instances& instances, TurbineId turbine);
+
+// Groups the instances that stall together: those of each host, the plant, and each gateway.
+std::vector<Instances> by_machine(const Instances& instances);
+
+// Every turbine, gateway and monitor, and every replica on each host that may come to run it.
+Instances all_instances(const Schedule& schedule);
+
+// Every replica, turbine and gateway.
+Nodes all_nodes(const Schedule& schedule);
+
+}  // namespace tidal::lab

@@ -1,0 +1,458 @@
+// Reads and writes scenarios as TOML.
+//
+// The `describe` functions list each key once, with its unit and range. Their Form is either the
+// reader or the writer, so the two cannot drift apart. An absent key leaves its field at the
+// default in scenario.hpp.
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <limits>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "config/ratings_keys.hpp"
+#include "config/toml_table.hpp"
+#include "core/base/overloaded.hpp"
+#include "core/control/law.hpp"
+#include "core/schedule/plan.hpp"
+#include "lab/scenario/scenario.hpp"
+
+namespace tidal::lab {
+namespace {
+
+using Key = std::string_view;
+
+constexpr Duration longest = 24h;
+constexpr double most_drift_ppm = 500'000;
+
+// The table within [expect] whose limits hold only at this horizon.
+std::string horizon_table(int cycles) { return "horizon_" + std::to_string(cycles); }
+
+template <typename Form>
+void describe(Form& form, ArraySize& array) {
+  form.require("turbines");
+  form.require("hosts");
+  form.integer("turbines", array.turbines, 1, limits::turbines);
+  form.integer("hosts", array.hosts, replicas_per_unit, limits::hosts);
+  form.integer("spares", array.spares, 0, limits::spares);
+  form.duration("spare_after_s", array.spare_after, 1s, 500ms, longest);
+  form.integer("zones", array.zones, 0, array.hosts);
+  form.integer("gateways", array.gateways, 1, limits::gateways);
+  form.integer("first_cycle", array.first_cycle.value, 0, std::int64_t{1} << 36);
+  form.flag("older_build", array.older_build);
+}
+
+template <typename Form>
+void describe(Form& form, Timing& timing) {
+  form.duration("cycle_us", timing.cycle, 1us, 1us, 1s);
+  form.duration("slot_us", timing.slot, 1us, 1us, 1s);
+  form.duration("clock_bound_us", timing.clock_bound, 1us, 1us, 1s);
+  form.duration("network_delay_us", timing.network_delay, 1us, 1us, 1s);
+  form.number("drift_ppm", timing.drift_ppm, 0, 10'000);
+  form.integer("horizon_cycles", timing.horizon_cycles, 0, limits::start_lead_cycles);
+  form.duration("ride_through_ms", timing.ride_through, 1ms, 0ms, limits::longest_ride_through);
+}
+
+template <typename Form>
+void describe(Form& form, Ratings& ratings) {
+  for_each_rating(ratings, [&]<typename T>(std::string_view key, T& value, T least, T most) {
+    if constexpr (std::is_integral_v<T>) {
+      form.integer(key, value, least, most);
+    } else {
+      form.number(key, value, least, most);
+    }
+  });
+}
+
+template <typename Form>
+void describe(Form& form, Clocks& clocks) {
+  form.number("drift_ppm", clocks.drift_ppm, 0, most_drift_ppm);
+  form.choice("pattern", clocks.pattern, {"extremes", "uniform", "wander"});
+  form.duration("offset_ms", clocks.offset, 1ms, 0s, 1h);
+  bool sync = clocks.sync == Sync::on;
+  form.flag("sync", sync);
+  clocks.sync = sync ? Sync::on : Sync::off;
+}
+
+template <typename Form>
+void describe(Form& form, NetworkDelays& network) {
+  form.duration("delay_us", network.delay, 1us, 0s, 1s);
+  form.duration("jitter_us", network.jitter, 1us, 0s, 1s);
+}
+
+template <typename Form>
+void describe(Form& form, SeaState& sea) {
+  form.choice("profile", sea.profile, {"flood", "slack", "storm"});
+  form.number("turbulence", sea.turbulence, 0, 1);
+}
+
+template <typename Form>
+void describe(Form& form, Operators& operators) {
+  form.integer("count", operators.count, 0, 10'000);
+  form.number("setpoints_per_s", operators.setpoints_per_s, 0, 100'000);
+  if (form.present("setpoints_until_s", operators.setpoints_until)) {
+    form.duration("setpoints_until_s", *operators.setpoints_until, 1s, 0s, longest);
+  }
+  form.number("zipf", operators.zipf, 0, 10);
+  form.number("watch_hz", operators.watch_hz, 0, 1000);
+  form.number("dispatch_hz", operators.dispatch_hz, 0, 100);
+  form.number("variety", operators.variety, 0, 1);
+  form.number("races_per_s", operators.races_per_s, 0, 1000);
+  form.flag("plain_stops", operators.plain_stops);
+  form.integer("auto_restarts", operators.auto_restarts, 0, 1'000'000);
+  form.duration("auto_restart_after_ms", operators.auto_restart_after, 1ms, 0s, longest);
+}
+
+template <typename Form>
+void describe(Form& form, Impairment& impairment) {
+  form.number("loss_percent", impairment.loss_percent, 0, 100);
+  form.duration("delay_ms", impairment.delay, 1ms, 0s, 1min);
+  form.duration("jitter_ms", impairment.jitter, 1ms, 0s, 1min);
+  form.number("duplicate_percent", impairment.duplicate_percent, 0, 100);
+  form.number("reorder_percent", impairment.reorder_percent, 0, 100);
+}
+
+template <typename Form>
+void describe(Form& form, Verb& any_verb) {
+  const auto own_keys = Overloaded{
+      [&](verb::Kill& kill) {
+        form.choice("disk", kill.disk, {"keep", "unsynced_lost", "empty", "stale", "corrupt"});
+      },
+      [&](verb::Pause& pause) { form.flag("before_send", pause.before_send); },
+      [&](verb::Stall& stall) {
+        form.require("share_percent");
+        form.require("median_ms");
+        form.number("share_percent", stall.share_percent, 0, 100);
+        form.duration("median_ms", stall.median, 1ms, 10us, 1h);
+        form.duration("max_ms", stall.max, 1ms, 10us, 1h);
+      },
+      [&](verb::Cut& cut) {
+        form.selectors("from", cut.from);
+        form.flag("one_way", cut.one_way);
+      },
+      [&](verb::Degrade& degrade) {
+        form.selectors("from", degrade.from);
+        form.flag("one_way", degrade.one_way);
+        describe(form, degrade.impairment);
+      },
+      [&](verb::Clock& clock) {
+        form.duration("step_us", clock.step, 1us, -longest, longest);
+        if (form.present("drift_ppm", clock.drift_ppm)) {
+          form.number("drift_ppm", *clock.drift_ppm, -most_drift_ppm, most_drift_ppm);
+        }
+      },
+      [&](verb::CorruptState& corrupt) { form.flag("anywhere", corrupt.anywhere); },
+      [&](verb::Garbage& garbage) { form.number("per_s", garbage.per_s, 0, 1'000'000); },
+      [&](verb::SlowDisk& slow) { form.duration("delay_ms", slow.delay, 1ms, 0s, 1h); },
+      [&](verb::Sensor& sensor) {
+        form.choice("fault", sensor.fault, {"none", "stuck", "out_of_range", "spikes"});
+      },
+      [&](verb::CpuHog& hog) { form.number("steal_percent", hog.steal_percent, 0, 100); },
+      [&](verb::Curtail& curtail) {
+        form.require("percent");
+        form.number("percent", curtail.percent, 0, 100);
+      },
+      [&](verb::Grow& grow) {
+        form.integer("new_turbines", grow.new_turbines, 0, limits::turbines);
+        form.integer("new_hosts", grow.new_hosts, 0, limits::hosts);
+      },
+      [&](verb::SetLaw& set) {
+        form.require("law");
+        form.text("law", set.law);
+      },
+      [&](verb::Install& install) { form.flag("older_build", install.older_build); },
+      [](auto&) {}};
+  std::visit(own_keys, any_verb);
+}
+
+template <typename Form>
+void describe(Form& form, ScenarioEvent& event) {
+  form.choice("on", event.on_acknowledgement, {"time", "acknowledgement"});
+  if (!event.on_acknowledgement) form.require("at_s");
+  form.duration("at_s", event.at, 1s, 0s, longest);
+  form.verb("do", event.verb);
+  if (traits_of(event.verb).scope != TargetScope::nothing) {
+    form.require("target");
+    form.selectors("target", event.target);
+  }
+  describe(form, event.verb);
+  if (form.present("for_ms", event.lasts)) form.duration("for_ms", *event.lasts, 1ms, 0s, longest);
+  form.duration("every_s", event.every, 1s, 0s, longest);
+  form.integer("times", event.times, 1, 1'000'000);
+}
+
+// Everything except the events and the expectations, which are lists.
+template <typename Form>
+void describe(Form& form, Scenario& scenario) {
+  using Signed = std::numeric_limits<std::int64_t>;  // TOML's integers are signed
+  form.text("name", scenario.name);
+  form.integer("seed", scenario.seed, Signed::min(), Signed::max());
+  form.duration("duration_s", scenario.duration, 1s, 1ms, longest);
+  form.section("array", scenario.array);
+  form.section("timing", scenario.timing);
+  form.section("ratings", scenario.ratings);
+  form.section("clocks", scenario.clocks);
+  form.section("network", scenario.network);
+  form.section("sea", scenario.sea);
+  form.section("operators", scenario.operators);
+}
+
+template <std::size_t... I>
+Verb blank_verb(std::size_t index, std::index_sequence<I...> /*alternatives*/) {
+  return std::array{Verb{std::in_place_index<I>}...}.at(index);
+}
+
+class ScenarioReader {
+ public:
+  ScenarioReader(TomlTable table, const ArraySize& array)
+      : table_(std::move(table)), array_(array) {}
+
+  void require(Key key) {
+    if (!table_.has(key)) table_.refuse(key, "is missing: add it, as docs/scenarios.md shows");
+  }
+
+  template <typename T>
+  bool present(Key key, std::optional<T>& value) {
+    if (table_.has(key)) value.emplace();
+    return value.has_value();
+  }
+
+  void text(Key key, std::string& value) { value = table_.text(key, value); }
+  void flag(Key key, bool& value) { value = table_.boolean(key, value); }
+  void number(Key key, double& value, double least, double most) {
+    value = table_.number(key, least, most, value);
+  }
+
+  template <typename T>
+  void integer(Key key, T& value, std::int64_t least, std::int64_t most) {
+    value = static_cast<T>(table_.integer(key, least, most, static_cast<std::int64_t>(value)));
+  }
+
+  void duration(Key key, Duration& value, Duration unit, Duration least, Duration most) {
+    if (!table_.has(key)) return;
+    const std::chrono::duration<double, std::nano> step = unit;
+    value = Duration{std::llround(table_.number(key, least / step, most / step) * step.count())};
+  }
+
+  template <typename T>
+  void choice(Key key, T& value, const std::vector<std::string_view>& names) {
+    value = static_cast<T>(table_.choice(key, names, static_cast<std::size_t>(value)));
+  }
+
+  void verb(Key key, Verb& value) {
+    std::vector<std::string_view> names;
+    names.reserve(verb_traits.size());
+    for (const VerbTraits& traits : verb_traits) names.push_back(traits.name);
+    value = blank_verb(table_.choice(key, names), std::make_index_sequence<verb_traits.size()>{});
+  }
+
+  void selectors(Key key, std::vector<Selector>& value) {
+    for (const std::string& text : table_.texts(key)) {
+      try {
+        value.push_back(parse_selector(text, array_));
+      } catch (const InputError& error) {
+        table_.refuse(key, error.what());
+      }
+    }
+  }
+
+  template <typename T>
+  void section(Key key, T& value) {
+    TomlTable inner = table_.table(key);
+    ScenarioReader reader{inner, array_};
+    describe(reader, value);
+    inner.refuse_other_keys();
+  }
+
+ private:
+  TomlTable table_;
+  const ArraySize& array_;
+};
+
+// Writes every key, so that a later change of a default does not change the file's meaning.
+class ScenarioWriter {
+ public:
+  static void require(Key /*key*/) {}
+  static bool present(Key /*key*/, const auto& value) { return value.has_value(); }
+
+  void text(Key key, std::string_view value) { line(key, value); }
+  void flag(Key key, bool value) { line(key, value); }
+  void number(Key key, double value, auto... /*range*/) { line(key, value); }
+  void integer(Key key, auto value, auto... /*range*/) {
+    line(key, static_cast<std::int64_t>(value));
+  }
+  void verb(Key key, const Verb& value) { line(key, traits_of(value).name); }
+
+  void duration(Key key, Duration value, Duration unit, auto... /*range*/) {
+    line(key, value / std::chrono::duration<double, std::nano>{unit});
+  }
+
+  void choice(Key key, auto value, const std::vector<std::string_view>& names) {
+    line(key, names.at(static_cast<std::size_t>(value)));
+  }
+
+  void selectors(Key key, const std::vector<Selector>& value) {
+    nlohmann::json texts;
+    for (const Selector& selector : value) texts.push_back(to_string(selector));
+    if (!texts.empty()) line(key, texts);
+  }
+
+  void heading(Key key) { toml_ += fmt::format("\n[{}]\n", key); }
+
+  void section(Key key, auto& value) {
+    heading(key);
+    describe(*this, value);
+  }
+
+  [[nodiscard]] const std::string& toml() const { return toml_; }
+
+ private:
+  // JSON's strings, numbers and lists are TOML's too, and its numbers read back exactly.
+  void line(Key key, const nlohmann::json& value) {
+    toml_ += fmt::format("{} = {}\n", key, value.dump());
+  }
+
+  std::string toml_;
+};
+
+// Advice for the user, if the verb cannot be applied to what the selector names.
+std::optional<std::string_view> advice_for(const Verb& verb, const Selector& selector) {
+  using Kind = Selector::Kind;
+  const auto* pause = std::get_if<verb::Pause>(&verb);
+  const TargetScope scope =
+      pause != nullptr && pause->before_send ? TargetScope::replicas : traits_of(verb).scope;
+  const bool is_gateway = selector.kind == Kind::gateway;
+  const bool is_turbine = selector.kind == Kind::turbine;
+  if (scope == TargetScope::replicas &&
+      (is_gateway || is_turbine || selector.kind == Kind::plant)) {
+    return "name replicas, such as leader:0, unit:0 or host:0";
+  }
+  if (scope == TargetScope::processes && is_turbine && selector.pick != Selector::Pick::all) {
+    return "one turbine is no process, so name the plant, or unit:N for its controllers";
+  }
+  if (scope == TargetScope::hosts && selector.kind != Kind::host && selector.kind != Kind::spare &&
+      selector.kind != Kind::hosts_of) {
+    return "name hosts, such as host:0 or hosts-of:0:2";
+  }
+  const bool is_numbered = selector.pick == Selector::Pick::numbered;
+  if (scope == TargetScope::plan && !(is_numbered && (is_turbine || selector.kind == Kind::host))) {
+    return "name turbines and hosts by number, such as turbine:0 or host:0";
+  }
+  if (scope == TargetScope::turbines && is_gateway) {
+    return "name turbines, such as turbine:0 or turbine:all";
+  }
+  return std::nullopt;
+}
+
+void check_target(const TomlTable& table, const ScenarioEvent& event) {
+  for (const Selector& selector : event.target) {
+    if (const auto advice = advice_for(event.verb, selector)) {
+      table.refuse("target", fmt::format("\"{}\" does not go with this {}: {}", to_string(selector),
+                                         traits_of(event.verb).name, *advice));
+    }
+    if (selector.pick == Selector::Pick::acknowledged && !event.on_acknowledgement) {
+      table.refuse("target", "names the acknowledged turbine: add on = \"acknowledgement\"");
+    }
+  }
+}
+
+// Each stage is planned from the one before it, and all of them before the run.
+void check_stage(const TomlTable& table, const ScenarioEvent& event, Scenario scenario) {
+  if (event.times > 1 || event.lasts || event.on_acknowledgement) {
+    table.refuse("do",
+                 "happens once, at at_s, and is never undone: leave out times, on and for_ms");
+  }
+  const auto is_later = [&](const ScenarioEvent& other) {
+    return is_stage(other) && other.at > event.at;
+  };
+  if (std::ranges::any_of(scenario.events, is_later)) {
+    table.refuse("at_s", "is before that of a grow or retire above it: list them in order");
+  }
+  scenario.events.push_back(event);
+  try {
+    plan(stage_configs(scenario).back());
+  } catch (const InputError& error) {
+    table.refuse("do", fmt::format("leaves no possible array: {}", error.what()));
+  }
+}
+
+ScenarioEvent read_event(TomlTable& table, const Scenario& scenario) {
+  ScenarioEvent event;
+  const ArraySize so_far = full_size(scenario);
+  ScenarioReader reader{table, so_far};
+  describe(reader, event);
+  table.refuse_other_keys();
+  check_target(table, event);
+  if (event.at > scenario.duration) {
+    table.refuse("at_s", "is after the end: lower it, or raise duration_s");
+  }
+  if (event.every > 0s && !table.has("times")) {
+    table.refuse("times", "is missing: say how often an event with every_s fires");
+  }
+  if (event.times > 1 && event.every == 0s && !event.on_acknowledgement) {
+    table.refuse("every_s", "must be above 0 for an event that fires more than once");
+  }
+  if (std::holds_alternative<verb::Clock>(event.verb) && !table.has("step_us") &&
+      !table.has("drift_ppm")) {
+    table.refuse("do", "would leave the clock as it is: add step_us or drift_ppm");
+  }
+  if (is_stage(event)) check_stage(table, event, scenario);
+  const auto* set = std::get_if<verb::SetLaw>(&event.verb);
+  if (set != nullptr && std::ranges::count(linked_laws(), set->law, &ControlLaw::name) == 0) {
+    table.refuse("law", "is not in this build: see `tidal law list --build`");
+  }
+  return event;
+}
+
+std::vector<Expectation> read_expectations(TomlTable expect) {
+  constexpr double most = 1e15;
+  std::vector<std::string> figures = expect.keys();
+  std::vector<Expectation> found;
+  for (int horizon = 0; horizon <= limits::start_lead_cycles; ++horizon) {
+    const std::string name = horizon_table(horizon);
+    if (std::erase(figures, name) == 0) continue;
+    TomlTable table = expect.table(name);
+    for (const std::string& figure : table.keys()) {
+      found.push_back({figure, table.number(figure, 0, most), horizon});
+    }
+  }
+  for (const std::string& figure : figures)
+    found.push_back({figure, expect.number(figure, 0, most)});
+  return found;
+}
+
+}  // namespace
+
+Scenario parse_scenario(std::string_view text, const std::string& file_name) {
+  TomlTable root = TomlTable::parse(text, file_name);
+  Scenario scenario{.name = std::filesystem::path{file_name}.stem()};
+  ScenarioReader reader{root, scenario.array};
+  describe(reader, scenario);
+  for (TomlTable& event : root.tables("event")) {
+    scenario.events.push_back(read_event(event, scenario));
+  }
+  scenario.expectations = read_expectations(root.table("expect"));
+  root.refuse_other_keys();
+  return scenario;
+}
+
+Scenario load_scenario(const std::filesystem::path& file) {
+  return parse_scenario(read_text_file(file), file.string());
+}
+
+std::string to_toml(const Scenario& scenario) {
+  Scenario copy = scenario;  // `describe` takes a mutable reference
+  ScenarioWriter writer;
+  describe(writer, copy);
+  for (ScenarioEvent& event : copy.events) writer.section("[event]", event);
+  if (!copy.expectations.empty()) writer.heading("expect");
+  for (const Expectation& expected : copy.expectations) {
+    const std::string table =
+        expected.horizon_cycles ? horizon_table(*expected.horizon_cycles) + '.' : "";
+    writer.number(table + expected.figure, expected.at_most);
+  }
+  return writer.toml();
+}
+
+}  // namespace tidal::lab

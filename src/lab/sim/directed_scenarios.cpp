@@ -1,0 +1,181 @@
+// Scenarios for what independent random faults almost never reach: particular sequences of faults,
+// and replicas that move to other hosts.
+#include <fmt/format.h>
+
+#include "lab/sim/generator.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+using Events = std::vector<ScenarioEvent>;
+
+constexpr Duration sequence_length = 2500ms;
+
+Targets host(int number) { return {{.number = static_cast<HostId>(number)}}; }
+
+ScenarioEvent repeated(const Verb& verb, Duration from) {
+  return {
+      .at = from, .verb = verb, .target = selectors({"turbine:all"}), .every = 100ms, .times = 8};
+}
+
+// One replica is unreachable, with its memory intact, while another restarts. An engineer forces a
+// cold start without the first. That replica returns believing that it is a member, often just as
+// the new leader stalls. It must be evicted, and neither its Promise nor its Prepare may count.
+Events leave_a_member_behind(ScenarioRng& rng, Duration at) {
+  const int absent = rng.one_of({0, 1, 2});
+  const int restarted = absent + rng.one_of({1, 2});
+  const Duration away = rng.between(600ms, 2000ms);
+  return {
+      {at, rng.one_of<Verb>({verb::Pause{}, verb::Cut{}}), host(absent), away},
+      {at + rng.log_uniform(1ms, 200ms), verb::Kill{DiskFate::unsynced_lost},
+       host(restarted % replicas_per_unit), 10ms},
+      repeated(verb::ForceColdStart{}, at + 400ms),
+      repeated(verb::RestartTurbine{}, at + 700ms),
+      {at + away - rng.log_uniform(1ms, 100ms), verb::Pause{},
+       host((absent + rng.one_of({1, 2})) % replicas_per_unit), rng.log_uniform(20ms, 400ms)},
+  };
+}
+
+// A sensor fails, and the commands are lost for two cycles just as the law trips. A replica that is
+// cut off from the others asks for a safe stop, and its request arrives behind the trip.
+Events race_two_stops(ScenarioRng& rng, Duration at) {
+  const int alone = rng.one_of({0, 1, 2});
+  const Duration trip = at + rng.between(70ms, 100ms);
+  const Impairment slow{.delay = rng.between(2ms, 6ms)};
+  return {
+      {at, verb::Sensor{SensorFault::out_of_range}, selectors({"turbine:all"}), 200ms},
+      {at, verb::Cut{selectors({"host:all"})}, host(alone), 200ms},
+      {trip, verb::Cut{selectors({"plant"}), true}, selectors({"host:all"}),
+       rng.between(15ms, 25ms)},
+      {trip, verb::Degrade{selectors({"plant"}), true, slow}, host(alone), 50ms},
+      repeated(verb::RestartTurbine{}, at + 700ms),
+  };
+}
+
+constexpr Duration takeover_allowance = 2s;
+
+Verb draw_outage(ScenarioRng& rng) {
+  using enum DiskFate;
+  return rng.one_of<Verb>({verb::Kill{rng.one_of({keep, unsynced_lost, unsynced_lost, empty})},
+                           verb::Kill{unsynced_lost}, verb::Pause{}, verb::Cut{},
+                           verb::Cut{{}, true}, verb::Cut{selectors({"host:all"})}});
+}
+
+void draw_hand_backs(Scenario& scenario, ScenarioRng& rng, Duration span) {
+  for (Duration at = rng.between(1s, 4s); at < span; at += rng.log_uniform(50ms, 4s)) {
+    scenario.events.push_back(
+        {at, verb::HandBack{}, selectors({rng.one_of({"host:all", "host:all", "host:any"})})});
+  }
+}
+
+// `any` skips an idle spare, so this redirects some of the faults on hosts to spares.
+void aim_at_spares(Scenario& scenario, ScenarioRng& rng) {
+  for (ScenarioEvent& event : scenario.events) {
+    if (event.target != selectors({"host:any"}) || !rng.chance(0.3)) continue;
+    event.target.front().kind = Selector::Kind::spare;
+  }
+}
+
+ScenarioEvent draw_stage(const Scenario& scenario, ScenarioRng& rng, Duration at) {
+  const ArrayConfig config = last_config(scenario);
+  const std::vector<HostId> hosts = config.hosts_that_are(HostRole::active);
+  std::vector<TurbineId> turbines = config.turbines_in_service();
+  std::erase_if(turbines, [&](TurbineId id) { return id == 0 || id >= scenario.array.turbines; });
+  if (hosts.size() > replicas_per_unit && rng.chance(0.5)) {
+    return {at, verb::Retire{}, host(rng.one_of(hosts))};
+  }
+  if (!turbines.empty() && rng.chance(0.3)) {
+    return {at, verb::Retire{}, {{Selector::Kind::turbine, {}, rng.one_of(turbines)}}};
+  }
+  return {at, verb::Grow{rng.one_of<TurbineId>({0, 1, 2}), rng.one_of<HostId>({1, 1, 2, 3})}};
+}
+
+}  // namespace
+
+Scenario with_directed_faults(Scenario scenario, ScenarioRng& rng, Duration span) {
+  scenario.name += ", ambushed";
+  scenario.array.hosts = replicas_per_unit;  // so that a host holds one replica of every unit
+  if (rng.chance(0.5)) scenario.events.clear();
+  // A forced cold start with one replica away and another's disk destroyed may legitimately lose a
+  // setpoint.
+  for (ScenarioEvent& event : scenario.events) {
+    auto* kill = std::get_if<verb::Kill>(&event.verb);
+    if (kill != nullptr && destroys(kill->disk)) kill->disk = DiskFate::unsynced_lost;
+  }
+  for (Duration at = rng.between(0ms, 400ms); at + sequence_length <= span; at += sequence_length) {
+    const auto sequence = rng.one_of({leave_a_member_behind, race_two_stops});
+    std::ranges::copy(sequence(rng, at), std::back_inserter(scenario.events));
+  }
+  return scenario;
+}
+
+Scenario with_spares(Scenario scenario, ScenarioRng& rng, Duration span) {
+  scenario.name += ", with spares";
+  scenario.array.spares = rng.one_of<HostId>({1, 1, 2});
+  scenario.array.spare_after = rng.between(500ms, 900ms);
+  aim_at_spares(scenario, rng);
+  for (Duration at = rng.between(0ms, 2s); at + 1s < span; at += rng.between(500ms, 5s)) {
+    const Duration lasts = scenario.array.spare_after + rng.log_uniform(50ms, 3s);
+    scenario.events.push_back(
+        {at, draw_outage(rng), selectors({"host:any"}), std::min(lasts, span - at)});
+  }
+  if (rng.chance(0.8)) draw_hand_backs(scenario, rng, span);
+  return scenario;
+}
+
+Scenario with_a_host_lost(Scenario scenario, ScenarioRng& rng, Duration span) {
+  scenario.name += ", a host lost";
+  scenario.array.spares = rng.one_of<HostId>({1, 1, 2});
+  scenario.array.spare_after = rng.between(500ms, 900ms);
+  const Duration settled = scenario.array.spare_after + takeover_allowance;
+  std::erase_if(scenario.events, [&](const ScenarioEvent& event) { return event.at < settled; });
+  scenario.events.push_back({rng.between(0ms, 50ms), draw_outage(rng), selectors({"host:any"})});
+  if (rng.chance(0.3)) draw_hand_backs(scenario, rng, span);
+  return scenario;
+}
+
+Scenario with_stages(Scenario scenario, ScenarioRng& rng, Duration span) {
+  scenario.name += ", with stages";
+  const Duration first = rng.between(0ms, span / 2);
+  scenario.events.push_back(draw_stage(scenario, rng, first));
+  if (rng.chance(0.4)) {
+    scenario.events.push_back(draw_stage(scenario, rng, rng.between(first, span * 3 / 4)));
+  }
+  return scenario;
+}
+
+// Of the two hosts that stay, one saves late, and one (usually the other) loses its disk. Either
+// host of the moving replica may get its power back last, and so be left out of the cold start.
+Scenario with_a_move_cut_short(Scenario scenario, ScenarioRng& rng) {
+  constexpr int spare = replicas_per_unit;
+  scenario.name += ", a move cut short";
+  scenario.array.hosts = replicas_per_unit;  // so that a host holds one replica of every unit
+  scenario.array.spares = 1;
+  scenario.array.spare_after = 500ms;
+  scenario.operators.setpoints_per_s = 50.0 * scenario.array.turbines;
+
+  const int moving = rng.one_of({0, 1, 2});
+  const int slow = (moving + rng.one_of({1, 2})) % replicas_per_unit;
+  const int lost = rng.chance(0.8) ? 3 - moving - slow : rng.one_of({slow, moving, spare});
+  scenario.events = {{100ms, verb::Cut{}, host(moving), 1s}};
+  Duration move = 750ms;
+  if (rng.chance(0.8)) {
+    move = 2s;
+    scenario.events.push_back({move, verb::HandBack{}, host(moving)});
+  }
+
+  const Duration delay = rng.log_uniform(10ms, 400ms);
+  const Duration cut = move + rng.between(0ms, 100ms + 4 * delay);
+  const Duration dark = rng.log_uniform(20ms, 500ms);
+  const verb::Kill unplug{DiskFate::unsynced_lost};
+  const Duration slowed = move - rng.between(0ms, 300ms);
+  scenario.events.insert(
+      scenario.events.end(),
+      {{slowed, verb::SlowDisk{delay}, host(slow), cut - slowed},
+       {cut, unplug, selectors({"host:all", "plant", "gateway:all"}), dark},
+       {cut, verb::Kill{DiskFate::empty}, host(lost), dark},
+       {cut, unplug, host(rng.one_of({moving, spare})), dark + rng.one_of({0s, 3s, 3s})}});
+  return scenario;
+}
+
+}  // namespace tidal::lab::sim

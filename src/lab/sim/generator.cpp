@@ -1,0 +1,257 @@
+#include "lab/sim/generator.hpp"
+
+#include <fmt/format.h>
+
+#include "core/control/law.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+constexpr Duration fault_span = 8s;
+constexpr Duration rejoin_allowance = 700ms;
+constexpr Duration recovery_span = 5s;
+constexpr Duration repeat_period = 500ms;
+
+void draw_array(Scenario& scenario, ScenarioRng& rng) {
+  ArraySize& array = scenario.array;
+  array.turbines =
+      rng.chance(0.03) ? rng.one_of<TurbineId>({8, 12}) : rng.one_of<TurbineId>({1, 1, 2, 3, 4});
+  array.hosts = std::min(rng.one_of<HostId>({3, 3, 4, 5, 6}), HostId(3 * array.turbines));
+  array.gateways = rng.one_of<std::uint16_t>({1, 2, 2});
+  if (rng.chance(0.1)) array.first_cycle = Cycle{rng.one_of({1ULL << 31U, 1ULL << 32U})} - 600;
+
+  scenario.clocks.pattern =
+      rng.one_of({DriftPattern::extremes, DriftPattern::uniform, DriftPattern::wander});
+  scenario.network.delay = rng.between(10us, 100us);
+  scenario.network.jitter = rng.between(5us, 80us);
+  scenario.sea.profile = rng.one_of({SeaProfile::flood, SeaProfile::slack, SeaProfile::storm});
+  scenario.operators.count = 3;
+  scenario.operators.setpoints_per_s = rng.one_of({0.5, 2.0, 10.0, 30.0}) * array.turbines;
+  scenario.operators.dispatch_hz = rng.one_of({0.0, 0.0, 0.0, 2.0});
+}
+
+// Fails one replica of a unit at a time, with time to rejoin in between, so P4 applies throughout.
+void draw_tolerated_faults(Scenario& scenario, ScenarioRng& rng) {
+  const FaultMix mix = FaultMix::tolerated(rng);
+  for (Duration at = rng.between(100ms, 400ms);;) {
+    const ScenarioEvent fault = mix.draw(rng, at);
+    at += fault.lasts.value_or(0s);
+    if (at > fault_span) return;
+    scenario.events.push_back(fault);
+    at += rejoin_allowance + rng.between(0ms, 200ms);
+  }
+}
+
+// Faults come in bursts, because the hard cases are those in which one strikes during the recovery
+// from another.
+void draw_overlapping_faults(Scenario& scenario, ScenarioRng& rng) {
+  const FaultMix mix = FaultMix::anything(rng);
+  const Duration longest_pause = rng.one_of({300ms, 1000ms, 3000ms});
+  if (rng.chance(0.7)) scenario.operators.auto_restarts = 100;
+  scenario.operators.auto_restart_after = 100ms;
+  for (Duration at = rng.between(0ms, 400ms); at < fault_span;) {
+    ScenarioEvent& fault = scenario.events.emplace_back(mix.draw(rng, at));
+    if (fault.lasts) fault.lasts = std::min(*fault.lasts, fault_span - at);
+    const Duration lasts = fault.lasts.value_or(0s);
+    switch (rng.one_of({0, 1, 2, 3})) {
+      case 0: at += rng.log_uniform(10us, 30ms); break;
+      case 1: at += lasts + rng.log_uniform(1ms, 300ms); break;
+      default: at += rng.between(0ms, longest_pause);
+    }
+  }
+}
+
+// Engineers drain hosts among the faults, often two at once, and often undrain before the drain is
+// complete.
+void draw_drains(Scenario& scenario, ScenarioRng& rng) {
+  for (Duration at = rng.between(0ms, 1000ms); at < fault_span; at += rng.log_uniform(1ms, 5s)) {
+    const Targets target = selectors({rng.one_of({"host:any", "hosts-of:any:2"})});
+    scenario.events.push_back({.at = at,
+                               .verb = verb::DrainHost{},
+                               .target = target,
+                               .lasts = rng.log_uniform(20ms, 4s)});
+  }
+}
+
+// Engineers switch laws among the faults, and often switch back before that is complete. This uses
+// a random stream of its own, so that it does not change a seed's faults.
+void draw_law_switches(Scenario& scenario) {
+  ScenarioRng rng{random_for(scenario, RandomStream::laws).next()};
+  if (!rng.chance(0.4)) return;
+  for (Duration at = rng.between(0ms, 1000ms); at < fault_span; at += rng.log_uniform(10ms, 3s)) {
+    scenario.events.push_back({.at = at,
+                               .verb = verb::SetLaw{std::string{linked_laws().back().name}},
+                               .target = selectors({rng.one_of({"turbine:any", "turbine:all"})}),
+                               .lasts = rng.log_uniform(20ms, 4s)});
+  }
+}
+
+// Orders to run race with stops, and sometimes wait in a paused gateway until the stop has passed
+// them.
+void draw_races(Scenario& scenario, ScenarioRng& rng) {
+  scenario.operators.races_per_s = rng.one_of({1.0, 5.0});
+  if (rng.chance(0.3)) return;
+  for (Duration at = rng.between(0ms, 1000ms); at + 1s < fault_span;) {
+    const Duration lasts = rng.log_uniform(10ms, 1s);
+    scenario.events.push_back(
+        {.at = at, .verb = verb::Pause{}, .target = selectors({"gateway:any"}), .lasts = lasts});
+    at += lasts + rng.between(50ms, 1500ms);
+  }
+}
+
+// One turbine gets so many requests that their receipts are evicted within a few cycles, and at the
+// higher rates more than it can accept. The load ends with the faults, so that the unit can
+// recover.
+Scenario with_a_busy_turbine(Scenario scenario, ScenarioRng& rng) {
+  scenario.name += ", one busy turbine";
+  scenario.operators.setpoints_per_s = rng.one_of({600.0, 800.0, 1000.0, 1200.0, 1500.0});
+  scenario.operators.zipf = 8;
+  scenario.operators.setpoints_until = fault_span;
+  return scenario;
+}
+
+// One unit stalls so often that its turbine uses up its ride-through budget, with or without the
+// other faults.
+Scenario with_budget_spent(Scenario scenario, ScenarioRng& rng) {
+  scenario.name = fmt::format("seed {}, frequent stalls", scenario.seed);
+  scenario.timing.ride_through = 500ms;
+  if (rng.chance(0.7)) scenario.events.clear();
+  const Duration lasts = rng.between(55ms, 90ms);
+  const Duration every = lasts + rng.between(50ms, 70ms);
+  scenario.events.push_back({.at = rng.between(0ms, every),
+                             .verb = verb::Pause{},
+                             .target = selectors({rng.one_of({"unit:0", "hosts-of:0:2"})}),
+                             .lasts = lasts,
+                             .every = every,
+                             .times = static_cast<std::uint32_t>(fault_span / every - 1)});
+  return scenario;
+}
+
+Scenario with_moves(Scenario scenario, ScenarioRng& rng, bool tolerated) {
+  if (rng.chance(0.2)) draw_races(scenario, rng);
+  if (rng.chance(0.25)) return with_a_move_cut_short(scenario, rng);
+  if (tolerated && rng.chance(0.3)) return with_a_host_lost(scenario, rng, fault_span);
+  if (rng.chance(0.7)) {
+    scenario = with_spares(scenario, rng, fault_span);
+    if (rng.chance(0.7)) return scenario;
+  }
+  // A drain can take effect after its undrain, and would then legitimately block a stage.
+  scenario.events.push_back({.at = fault_span,
+                             .verb = verb::UndrainHost{},
+                             .target = selectors({"host:all"}),
+                             .every = repeat_period,
+                             .times = recovery_span / repeat_period});
+  return with_stages(scenario, rng, fault_span);
+}
+
+// Among the faults, the array is upgraded from the older build to this one, with no drains and in
+// any order. Some machines are rolled back once. The engineer orders the new format as soon as the
+// last machine has the new build installed, perhaps before it runs it, and repeats the order until
+// the end.
+Scenario with_an_upgrade(Scenario scenario, ScenarioRng& rng) {
+  scenario.name += ", upgraded";
+  scenario.array.older_build = true;
+  Targets machines;
+  const auto add = [&](Selector::Kind kind) {
+    const auto count = static_cast<std::uint16_t>(population(kind, scenario.array));
+    for (std::uint16_t number = 0; number < count; ++number) {
+      machines.push_back({.kind = kind, .number = number});
+    }
+  };
+  add(Selector::Kind::host);
+  add(Selector::Kind::gateway);
+  if (rng.chance(0.2)) machines.push_back(selectors({"plant"}).front());
+
+  Duration all_installed{};
+  for (const Selector& machine : machines) {
+    const Targets target{machine};
+    Duration at = rng.between(0ms, 3000ms);
+    for (int left = rng.one_of({1, 1, 3}); left > 0; --left) {
+      scenario.events.push_back({.at = at, .verb = verb::Install{left == 2}, .target = target});
+      all_installed = std::max(all_installed, at);
+      at += rng.log_uniform(1ms, 700ms);
+      const Duration down = rng.log_uniform(10ms, 300ms);
+      scenario.events.push_back({.at = at, .verb = verb::Kill{}, .target = target, .lasts = down});
+      at += down + rng.log_uniform(1ms, 700ms);
+    }
+  }
+  const Duration every = rng.between(100ms, 1000ms);
+  scenario.events.push_back(
+      {.at = all_installed,
+       .verb = verb::RaiseFormat{},
+       .every = every,
+       .times = static_cast<std::uint32_t>((scenario.duration - all_installed) / every)});
+  return scenario;
+}
+
+// An engineer is called only if more than one disk of some unit may have been destroyed.
+bool needs_engineer(const Scenario& scenario) {
+  std::size_t destroyed = 0;
+  for (const ScenarioEvent& event : scenario.events) {
+    const auto* kill = std::get_if<verb::Kill>(&event.verb);
+    if (kill != nullptr && destroys(kill->disk)) {
+      destroyed += hits_one_per_unit(event.target) ? 1 : 2;
+    }
+  }
+  return destroyed > 1;
+}
+
+void repeat_until_end(Scenario& scenario, const Verb& verb, Duration from) {
+  scenario.events.push_back({.at = from,
+                             .verb = verb,
+                             .target = selectors({"turbine:all"}),
+                             .every = repeat_period,
+                             .times = recovery_span / repeat_period - 1});
+}
+
+void add_engineer(Scenario& scenario) {
+  repeat_until_end(scenario, verb::ForceColdStart{}, fault_span + repeat_period / 2);
+}
+
+void add_recovery(Scenario& scenario, bool with_engineer) {
+  if (with_engineer) add_engineer(scenario);
+  repeat_until_end(scenario, verb::RestartTurbine{}, fault_span + repeat_period);
+  scenario.events.push_back({.at = fault_span + recovery_span,
+                             .verb = verb::Curtail{closing_percent},
+                             .target = selectors({"turbine:all"})});
+  scenario.duration = fault_span + recovery_span + 500ms;
+}
+
+}  // namespace
+
+std::vector<Scenario> draw_scenarios(std::uint64_t seed) {
+  ScenarioRng rng{seed};
+  Scenario scenario{.seed = seed};
+  draw_array(scenario, rng);
+  const bool tolerated = rng.chance(0.3);
+  scenario.name = fmt::format("seed {}, {}", seed, tolerated ? "one fault at a time" : "overlaps");
+  (tolerated ? draw_tolerated_faults : draw_overlapping_faults)(scenario, rng);
+  if (rng.chance(0.4)) draw_drains(scenario, rng);
+  draw_law_switches(scenario);
+  scenario.operators.variety = rng.one_of({0.0, 0.3, 1.0});
+  scenario.timing.horizon_cycles = rng.one_of({0, 0, 0, 1, 2, 3, 3, 3});
+  scenario.timing.ride_through = rng.one_of({0ms, 100ms, 500ms, 500ms, 500ms});
+
+  std::vector<Scenario> scenarios{scenario};
+  if (!tolerated && rng.chance(0.1))
+    scenarios.push_back(with_directed_faults(scenario, rng, fault_span));
+  for (Scenario& each : scenarios) {
+    if (rng.chance(0.4)) draw_races(each, rng);
+  }
+  if (!tolerated && rng.chance(0.03)) scenarios.push_back(with_budget_spent(scenario, rng));
+  for (Scenario& each : scenarios) add_recovery(each, !tolerated && needs_engineer(each));
+  if (rng.chance(0.04)) scenarios.push_back(with_a_busy_turbine(scenarios.front(), rng));
+  for (Scenario& each : scenarios) each.operators.plain_stops = rng.chance(0.5);
+  if (rng.chance(0.5)) {
+    Scenario& moves = scenarios.emplace_back(with_moves(scenario, rng, tolerated));
+    add_recovery(moves, needs_engineer(moves));
+  }
+  if (rng.chance(0.15)) {
+    Scenario& upgrade = scenarios.emplace_back(with_an_upgrade(scenarios.front(), rng));
+    // The upgrade's restarts may keep one damaged disk from catching up before the next is damaged.
+    if (tolerated && needs_engineer(upgrade)) add_engineer(upgrade);
+  }
+  return scenarios;
+}
+
+}  // namespace tidal::lab::sim

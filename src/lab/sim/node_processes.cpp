@@ -1,0 +1,256 @@
+#include "lab/sim/node_processes.hpp"
+
+#include "gateway/core/format_raise.hpp"
+#include "os/law_guard.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+// Spreads the replicas' saves as they are spread on the most crowded real disk.
+std::uint8_t disk_turn_of(NodeId replica) {
+  return static_cast<std::uint8_t>((5 * replica.unit + 8 * replica.index) % limits::disk_turns);
+}
+
+}  // namespace
+
+ReplicaProcess::ReplicaProcess(Environment& env, Instance id)
+    : SimulatedProcess(env, id), disk_(env, Store::file_bytes()) {}
+
+void ReplicaProcess::remove() {
+  set_wanted(false);
+  disk_.erase();
+}
+
+void ReplicaProcess::flip_state_bit(std::size_t bit, bool anywhere) {
+  if (!replica_) return;
+  env().trace.fault(env().now(), instance(), "has a bit flipped");
+  if (anywhere) return flips_.push_back(bit);
+  replica_->flip_state_bit(bit, false);  // as if during a wake, unseen by the checksum
+}
+
+// Bits flip just before a wake, so that the simulator's own probes never read a corrupt replica.
+// Nothing else changes a sleeping replica, so the checksum is computed only when there is a flip.
+bool ReplicaProcess::finds_memory_corrupt() {
+  if (flips_.empty()) return false;
+  const Hash at_sleep = replica_->checksum();
+  for (const std::size_t bit : std::exchange(flips_, {})) {
+    replica_->flip_state_bit(bit, true);
+    if (replica_->checksum() == at_sleep) continue;
+    record(Event{{}, EventKind::corrupt, id().index});
+    return true;
+  }
+  return false;
+}
+
+std::optional<Epoch> ReplicaProcess::leader_epoch() const {
+  if (!replica_ || !replica_->is_leading()) return std::nullopt;
+  return decided_epoch_;
+}
+
+void ReplicaProcess::boot(DiskFate disk) {
+  disk_.apply(disk);
+  store_.emplace(disk_, installed());
+  replica_ = std::make_unique<Replica>(node_config_of(instance(), schedule(), site_key),
+                                       ReplicaStart{.incarnation = incarnation(),
+                                                    .disk = store_->found(),
+                                                    .now = local_now(),
+                                                    .laws = os::installed_laws(),
+                                                    .sync = env().scenario.clocks.sync,
+                                                    .disk_turn = disk_turn_of(id()),
+                                                    .build = {.formats = installed()}});
+}
+
+void ReplicaProcess::halt() {
+  BranchCounts& total = env().branches;
+  std::transform(total.begin(), total.end(), replica_->branches().begin(), total.begin(),
+                 std::plus{});
+  replica_.reset();
+  synced_.reset();
+  flips_.clear();
+  disk_.close();
+}
+
+Wake ReplicaProcess::advance(LocalTime now) {
+  if (const auto synced = std::exchange(synced_, std::nullopt)) replica_->save_finished(*synced);
+  const Wake wake = replica_->advance(now);
+  if (const DiskState* state = replica_->next_save()) save(*state);
+  return wake;
+}
+
+void ReplicaProcess::record_log_entries() {
+  for (const ReplicaLogEntry& entry : replica_->log_entries()) {
+    if (const auto* decided = std::get_if<Decided>(&entry)) decided_epoch_ = decided->epoch;
+  }
+  record_log_entries_of(*replica_);
+}
+
+// A replica is far too large to prefetch entirely. What most steps use lies at and just after its
+// clock, its endpoint's counters, and its branch counts, which the outbox follows.
+void ReplicaProcess::prefetch_node(LoopStep next) const {
+  prefetch_bytes(&replica_->clock(), next == LoopStep::advance ? 1280 : 512);
+  if (next != LoopStep::advance)
+    prefetch_bytes(&replica_->traffic(), next == LoopStep::wake ? 320 : 64);
+  if (next != LoopStep::wake) prefetch_bytes(&replica_->branches() + 1, 256);
+}
+
+// As with the real saving thread, a kill can come before the write, or between it and the sync.
+void ReplicaProcess::save(const DiskState& state) {
+  env().assignments.update(id().unit, state.assignment);
+  later(draw_between(env().random, 20us, 300us), [this, state] {
+    const bool written = store_->write(state, state.setpoint_state.configuration.format);
+    const Duration latency = disk_.draw_latency();
+    later(latency, [this, written, latency] {
+      synced_ = written && store_->sync();
+      if (latency > 1s) record(HeldSave{env().now() - latency});
+    });
+  });
+}
+
+TurbineProcess::TurbineProcess(Environment& env, Instance id) : SimulatedProcess(env, id) {
+  env.queue.every(1s, [this] { save_soon(); });
+}
+
+void TurbineProcess::set_sensor(SensorFault fault) {
+  sensor_fault_ = fault;
+  if (turbine_) turbine_->set_sensor_fault(fault);
+}
+
+void TurbineProcess::boot(DiskFate /*disk*/) {
+  const Scenario& scenario = env().scenario;
+  turbine_ = std::make_unique<Turbine>(node_config_of(id(), schedule(), site_key),
+                                       TurbineStart{.incarnation = incarnation(),
+                                                    .now = local_now(),
+                                                    .sync = scenario.clocks.sync,
+                                                    .sea = sea_of(scenario),
+                                                    .memory = disk_,
+                                                    .first_cycle = scenario.array.first_cycle,
+                                                    .formats = installed()});
+  turbine_->set_sensor_fault(sensor_fault_);
+  disk_ = turbine_->memory();
+}
+
+void TurbineProcess::record_log_entries() {
+  for (const TurbineLogEntry& entry : turbine_->log_entries()) {
+    if (std::holds_alternative<LatchChanged>(entry)) save_soon();
+  }
+  if (turbine_->awaits_save()) save_soon();
+  record_log_entries_of(*turbine_);
+}
+
+void TurbineProcess::prefetch_node(LoopStep next) const {
+  prefetch_bytes(turbine_.get(), 256);
+  prefetch_bytes(&turbine_->clock(), next == LoopStep::advance ? 1536 : 512);
+}
+
+void TurbineProcess::save_soon() {
+  if (!is_running()) return;
+  later(draw_between(env().random, 1ms, 20ms), [this] {
+    disk_ = turbine_->memory();
+    turbine_->memory_saved(disk_->used);
+  });
+}
+
+void GatewayProcess::when_awake(std::function<void()> call) {
+  if (is_running()) return call();
+  held_calls_.push_back(std::move(call));
+  interrupt();
+}
+
+void GatewayProcess::submit(const gateway::Submission& submission, Done done) {
+  callers_[gateway_->submit(submission, local_now())] = std::move(done);
+  interrupt();
+}
+
+void GatewayProcess::force_cold_start(TurbineId turbine, Version seen) {
+  if (gateway_->reform(turbine, seen, local_now())) interrupt();
+}
+
+void GatewayProcess::set_drained(const std::vector<NodeId>& replicas, bool drained) {
+  gateway_->drainer().begin(replicas, drained, local_now());
+  interrupt();
+}
+
+void GatewayProcess::reconfigure(const std::vector<gateway::Goal>& goals, Reconfigured done) {
+  engineers_[gateway_->reconfigurer().begin(goals, local_now())] = std::move(done);
+  interrupt();
+}
+
+void GatewayProcess::raise_format() {
+  if (!gateway_->formats().speaks(newest_format)) return;
+  if (gateway::obstacle_to(newest_format, view(), local_now())) return;
+  reconfigure(gateway::goals_for(newest_format, view()));
+}
+
+void GatewayProcess::store(const gateway::KeyClaim& claim) {
+  keys_->hear(claims_on_disk_.emplace_back(claim), local_now());
+}
+
+bool GatewayProcess::has_stored(Hash key) const {
+  return std::ranges::count(claims_on_disk_, key, &gateway::KeyClaim::key) > 0;
+}
+
+gateway::GatewayNodeConfig GatewayProcess::node_config() const {
+  return gateway::gateway_node_config_of(id().unit, schedule(), site_key);
+}
+
+void GatewayProcess::boot(DiskFate /*disk*/) {
+  gateway_.emplace(node_config(), incarnation(), installed());
+  keys_.emplace(static_cast<std::uint8_t>(id().unit), env().schedule.gateways.size(), view());
+  for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->hear(claim, local_now());
+}
+
+void GatewayProcess::halt() {
+  keys_.reset();
+  gateway_.reset();
+  callers_.clear();
+  engineers_.clear();
+  held_calls_.clear();
+}
+
+Wake GatewayProcess::advance(LocalTime now) {
+  for (const auto& call : std::exchange(held_calls_, {})) call();
+  return {gateway_->advance(now), true};
+}
+
+// The answer takes a moment to reach its caller, and is lost if the gateway dies in that moment.
+void GatewayProcess::record_log_entries() {
+  gateway_->drainer().take_finished();  // the units' own records show the results
+  for (const auto& result : gateway_->reconfigurer().take_finished()) {
+    if (const Reconfigured done = engineers_.extract(result.ticket).mapped()) done(result);
+  }
+  for (const gateway::Finished& finished : gateway_->take_finished()) {
+    later(env().scenario.network.delay,
+          [this, finished] { callers_.extract(finished.ticket).mapped()(finished.result); });
+  }
+}
+
+void MonitorProcess::boot(DiskFate disk) {
+  if (disk == DiskFate::empty) run_only({});
+  monitor_.emplace(node_config(), incarnation(), std::vector(replicas_.begin(), replicas_.end()),
+                   local_now());
+}
+
+MonitorNodeConfig MonitorProcess::node_config() const {
+  const Instance self = instance();
+  return monitor_node_config_of(self.host, schedule(),
+                                keyring_of({&self, 1}, schedule(), site_key));
+}
+
+Wake MonitorProcess::advance(LocalTime now) {
+  const LocalTime due = monitor_->advance(now);
+  run_only(monitor_->places());
+  return {due};
+}
+
+void MonitorProcess::run_only(const std::set<NodeId>& replicas) {
+  const HostId host = instance().host;
+  for (const NodeId replica : std::exchange(replicas_, replicas)) {
+    if (!replicas.contains(replica)) replica_of_({replica, host}).remove();
+  }
+  for (const NodeId replica : replicas) {
+    // The plan may have changed since this wake began.
+    if (schedule().config.in_service(replica.unit)) replica_of_({replica, host}).set_wanted(true);
+  }
+}
+
+}  // namespace tidal::lab::sim

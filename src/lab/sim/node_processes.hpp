@@ -1,0 +1,157 @@
+// The four kinds of simulated process. Each runs a production node inside a SimulatedProcess, and
+// models what the real program around that node does: its disk, its threads and its callers.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "core/unit/replica.hpp"
+#include "core/unit/spare_monitor.hpp"
+#include "gateway/core/gateway.hpp"
+#include "gateway/core/key_book.hpp"
+#include "lab/sim/disk.hpp"
+#include "lab/sim/process.hpp"
+#include "turbine/turbine.hpp"
+
+namespace tidal::lab::sim {
+
+// Stands in for tidal-controller: the production replica and store, on a simulated disk.
+class ReplicaProcess final : public SimulatedProcess {
+ public:
+  ReplicaProcess(Environment& env, Instance id);
+
+  // Ends the process and deletes its file, as its host would.
+  void remove();
+
+  void set_disk(const DiskTrouble& trouble) { disk_.set_trouble(trouble); }
+  void flip_state_bit(std::size_t bit, bool anywhere);
+
+  // If the replica believes it is the leader, the last epoch in which it knows of a decision.
+  [[nodiscard]] std::optional<Epoch> leader_epoch() const;
+
+ private:
+  using Store = os::StoreOf<DiskState>;
+
+  void boot(DiskFate disk) override;
+  void halt() override;
+  void relink() override { replica_->relink(node_config_of(instance(), schedule(), site_key)); }
+  bool finds_memory_corrupt() override;
+  void receive(Bytes bytes, LocalTime arrived) override { replica_->receive(bytes, arrived); }
+  Wake advance(LocalTime now) override;
+  std::optional<Datagram> transmit(LocalTime now) override { return replica_->transmit(now); }
+  void record_log_entries() override;
+  void prefetch_node(LoopStep next) const override;
+  [[nodiscard]] const ArrayClock* clock() const override { return &replica_->clock(); }
+  [[nodiscard]] const Traffic* traffic() const override { return &replica_->traffic(); }
+
+  void save(const DiskState& state);
+
+  std::unique_ptr<Replica> replica_;
+  std::optional<bool> synced_;  // how the last save ended, until the replica has been told
+  Epoch decided_epoch_;
+  std::vector<std::size_t> flips_;  // bits to flip anywhere, at the next wake
+  SimulatedDisk disk_;
+  std::optional<Store> store_;
+};
+
+// Stands in for one turbine of tidal-plant. Like the real one it saves lazily, so the state that it
+// finds after a kill may be a second old.
+class TurbineProcess final : public SimulatedProcess {
+ public:
+  TurbineProcess(Environment& env, Instance id);
+
+  void set_sensor(SensorFault fault);
+
+ private:
+  void boot(DiskFate disk) override;
+  void halt() override { turbine_.reset(); }
+  void relink() override { turbine_->relink(node_config_of(id(), schedule(), site_key)); }
+  void receive(Bytes bytes, LocalTime arrived) override { turbine_->receive(bytes, arrived); }
+  Wake advance(LocalTime now) override { return turbine_->advance(now); }
+  std::optional<Datagram> transmit(LocalTime now) override { return turbine_->transmit(now); }
+  void record_log_entries() override;
+  void prefetch_node(LoopStep next) const override;
+  [[nodiscard]] const ArrayClock* clock() const override { return &turbine_->clock(); }
+  [[nodiscard]] const Traffic* traffic() const override { return &turbine_->traffic(); }
+
+  void save_soon();
+
+  std::unique_ptr<Turbine> turbine_;
+  std::optional<TurbineMemory> disk_;
+  SensorFault sensor_fault_ = SensorFault::none;
+};
+
+// Stands in for tidal-gateway: the production core, called directly instead of over HTTP.
+class GatewayProcess final : public SimulatedProcess {
+ public:
+  using Done = std::function<void(const gateway::Result&)>;
+  using Reconfigured = std::function<void(const gateway::ReconfigurationResult&)>;
+
+  using SimulatedProcess::SimulatedProcess;
+
+  // Runs `call` now or, if the process is paused, once it has resumed and read its datagrams.
+  void when_awake(std::function<void()> call);
+
+  [[nodiscard]] bool has_read_its_calls() const { return is_running() && held_calls_.empty(); }
+
+  // Call these only while the process is running. If it dies first, `done` is never called.
+  void submit(const gateway::Submission& submission, Done done);
+  void force_cold_start(TurbineId turbine, Version seen);
+  void set_drained(const std::vector<NodeId>& replicas, bool drained);
+  void reconfigure(const std::vector<gateway::Goal>& goals, Reconfigured done = {});
+  void raise_format();
+  [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
+  gateway::KeyBook& keys() { return *keys_; }
+  void store(const gateway::KeyClaim& claim);
+  [[nodiscard]] bool has_stored(Hash key) const;
+
+ private:
+  void boot(DiskFate /*disk*/) override;
+  void halt() override;
+  void relink() override { gateway_->relink(node_config()); }
+  void receive(Bytes bytes, LocalTime arrived) override { gateway_->receive(bytes, arrived); }
+  Wake advance(LocalTime now) override;
+  std::optional<Datagram> transmit(LocalTime now) override { return gateway_->transmit(now); }
+  void record_log_entries() override;
+  [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
+  [[nodiscard]] const Traffic* traffic() const override { return &gateway_->traffic(); }
+
+  [[nodiscard]] gateway::GatewayNodeConfig node_config() const;
+
+  std::optional<gateway::Gateway> gateway_;
+  std::optional<gateway::KeyBook> keys_;
+  std::vector<gateway::KeyClaim> claims_on_disk_;
+  std::vector<std::function<void()>> held_calls_;
+  std::map<gateway::Ticket, Done> callers_;
+  std::map<gateway::ReconfigurationTicket, Reconfigured> engineers_;
+};
+
+// Stands in for the supervisor of a spare host: the production SpareMonitor, and the replicas that
+// it asks for.
+class MonitorProcess final : public SimulatedProcess {
+ public:
+  using ReplicaOf = std::function<ReplicaProcess&(Instance)>;
+
+  MonitorProcess(Environment& env, Instance id, ReplicaOf replica_of)
+      : SimulatedProcess(env, id), replica_of_(std::move(replica_of)) {}
+
+ private:
+  void boot(DiskFate disk) override;
+  void halt() override { monitor_.reset(); }
+  void relink() override { monitor_->relink(node_config()); }
+  void receive(Bytes bytes, LocalTime arrived) override { monitor_->receive(bytes, arrived); }
+  Wake advance(LocalTime now) override;
+  std::optional<Datagram> transmit(LocalTime now) override { return monitor_->transmit(now); }
+  void record_log_entries() override {}
+  [[nodiscard]] const ArrayClock* clock() const override { return nullptr; }
+  [[nodiscard]] const Traffic* traffic() const override { return nullptr; }
+
+  [[nodiscard]] MonitorNodeConfig node_config() const;
+  void run_only(const std::set<NodeId>& replicas);
+
+  ReplicaOf replica_of_;
+  std::optional<SpareMonitor> monitor_;
+  std::set<NodeId> replicas_;  // the replicas that have a file on this host
+};
+
+}  // namespace tidal::lab::sim

@@ -1,0 +1,317 @@
+#include "lab/sim/operators.hpp"
+
+#include <algorithm>
+
+#include "os/law_guard.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+constexpr Duration poll_period = 100ms;
+constexpr std::int64_t timeout_cycles = 300;
+constexpr Duration longest_until_repeat = 2500ms;  // far longer than a receipt is kept
+
+// Each replica reports every ten cycles, so a healthy gateway is never this long without a report.
+constexpr std::int64_t longest_silence_cycles = 15;
+
+bool has_recent_report(const GatewayProcess& gateway, TurbineId turbine) {
+  const LocalTime since =
+      gateway.local_now() - gateway.view().cycle_length() * longest_silence_cycles;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const auto& latest = gateway.view().replica(turbine, index);
+    if (latest && latest->arrived >= since) return true;
+  }
+  return false;
+}
+
+Hash key_of(RequestId call) { return Hash{static_cast<std::uint64_t>(call)}; }
+
+constexpr Duration exchange_period = 100ms;
+constexpr double chance_of_break = 0.03;  // both chances are per period
+constexpr double chance_of_repair = 0.1;
+constexpr Duration write_time = 3ms;
+
+void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
+          const GatewayProcess::Done& done) {
+  const auto labelled = asked.keys().labelled(submission, key, asked.local_now());
+  if (!labelled) return done(gateway::unchecked(submission));
+  asked.submit(*labelled, [&asked, key, done](gateway::Result result) {
+    asked.keys().allow_for_rivals(result, key);
+    done(result);
+  });
+}
+
+}  // namespace
+
+KeyReplication::KeyReplication(Environment& env, std::deque<GatewayProcess>& gateways)
+    : env_(env), gateways_(gateways), random_(random_for(env.scenario, RandomStream::ledger)) {
+  env.queue.every(exchange_period, [this] {
+    if (random_.chance(linked_ ? chance_of_break : chance_of_repair)) linked_ = !linked_;
+    exchange();
+  });
+}
+
+void KeyReplication::submit(GatewayProcess& asked, Hash key, const gateway::Submission& submission,
+                            const GatewayProcess::Done& done) {
+  if (const auto arrival = asked.keys().note_arrival(key, submission, asked.local_now())) {
+    asked.store(unshared_.emplace_back(*arrival));
+  }
+  const gateway::KeyClaim* made = asked.keys().claim(key, {}, submission, asked.local_now());
+  if (made == nullptr) return done(gateway::unchecked(submission));
+
+  const auto settle = [=, this, &asked, claim = *made] {
+    asked.store(claim);
+    unshared_.push_back(claim);
+    if (exchange()) asked.keys().mark_shared(key);
+    send(asked, key, submission, done);
+  };
+  env_.queue.after(write_time, [&asked, settle, started_as = asked.incarnation()] {
+    if (asked.incarnation() == started_as) asked.when_awake(settle);
+  });
+}
+
+bool KeyReplication::exchange() {
+  if (!linked_ && gateways_.size() > 1) return false;
+  if (!std::ranges::all_of(gateways_, &GatewayProcess::has_read_its_calls)) return false;
+  for (std::size_t index = 0; index < gateways_.size(); ++index) {
+    GatewayProcess& each = gateways_[index];
+    for (const gateway::KeyClaim& claim : unshared_) {
+      if (claim.gateway != index) each.store(claim);
+    }
+    each.keys().advance(each.local_now(), each.local_now());
+  }
+  unshared_.clear();
+  return true;
+}
+
+SimulatedOperators::SimulatedOperators(Environment& env, std::deque<GatewayProcess>& gateways)
+    : env_(env),
+      gateways_(gateways),
+      keys_(env, gateways),
+      tracker_(full_size(env.scenario).turbines),
+      turbines_(env.schedule.config.turbines_in_service()),
+      restart_policy_(env.scenario.operators) {
+  env.queue.every(poll_period, [this] { poll(); });
+}
+
+void SimulatedOperators::request(OperatorRequest request) {
+  std::erase_if(request.turbines, [this](TurbineId turbine) { return !is_run(turbine); });
+  if (request.turbines.empty()) return;
+  PendingRequest call{request, tracker_.submission_for(request), RequestId{env_.random.next()},
+                      env_.now()};
+  const GatewayProcess* asked = running_gateway(request.sender);
+  if (asked == nullptr) return give_up(call, RequestOutcome::refused);
+  const std::vector<Cycle> cycles = asked->view().cycles(asked->local_now());
+  if (request.lead_cycles != 0) {
+    call.submission.start = gateway::common_cycle(call.submission, cycles) + request.lead_cycles;
+  }
+  if (!request.keyed && !request.plain) {
+    call.submission.label = {call.id, gateway::expiries_for(request.turbines, cycles)};
+    call.submission.label->known_stops =
+        asked->view().known_stops(request.turbines, asked->local_now());
+    call.submission.start = gateway::start_for(call.submission, cycles);
+  }
+  attempt(calls_[call.id] = call);
+}
+
+void SimulatedOperators::restart_turbine(TurbineId turbine) {
+  if (!is_run(turbine)) return;
+  const Latch latch = latch_of(turbine);
+  if (!latch.is_set()) return;
+  request({.due = env_.now(), .turbines = {turbine}, .change = {.release_stop = latch.since}});
+}
+
+// The engineer confirms the newest setpoints that any replica reports.
+void SimulatedOperators::force_cold_start(TurbineId turbine) {
+  GatewayProcess* asked = running_gateway(0);
+  if (asked == nullptr || !is_run(turbine)) return;
+  Version newest;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const auto& latest = asked->view().replica(turbine, index);
+    if (!asked->view().is_fresh(latest, asked->local_now())) continue;
+    newest = std::max(newest, latest->report.newest.version);
+  }
+  asked->force_cold_start(turbine, newest);
+}
+
+void SimulatedOperators::set_drained(HostId host, bool drained) {
+  std::vector<NodeId> replicas;
+  for (const TurbineId turbine : turbines_) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (env_.assignments.hosts_of_unit(turbine)[index] == host)
+        replicas.push_back({turbine, index});
+    }
+  }
+  if (GatewayProcess* asked = running_gateway(host)) asked->set_drained(replicas, drained);
+}
+
+void SimulatedOperators::hand_back(const std::vector<HostId>& hosts) {
+  std::vector<gateway::Goal> goals;
+  for (const TurbineId turbine : turbines_) {
+    gateway::Goal goal{.turbine = turbine};
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const HostId planned = env_.schedule.planned({turbine, index}).host;
+      if (std::ranges::count(hosts, planned) > 0) goal.hosts[index] = planned;
+    }
+    if (goal.hosts != gateway::Goal{}.hosts) goals.push_back(goal);
+  }
+  if (GatewayProcess* asked = running_gateway(0)) asked->reconfigure(goals);
+}
+
+// Different laws use different gateways, so that two switches at once race.
+void SimulatedOperators::set_law(const std::vector<TurbineId>& turbines, std::string_view law) {
+  const InstalledLaw& wanted = os::installed_law(law);
+  GatewayProcess* asked = running_gateway(&wanted - os::installed_laws().data());
+  std::vector<gateway::Goal> goals = gateway::goals_for_law(turbines, wanted.fingerprint);
+  std::erase_if(goals, [this](const gateway::Goal& goal) { return !is_run(goal.turbine); });
+  if (asked != nullptr) asked->reconfigure(goals);
+}
+
+void SimulatedOperators::raise_format() {
+  if (GatewayProcess* asked = running_gateway(0)) asked->raise_format();
+}
+
+void SimulatedOperators::finish() {
+  for (const auto& [id, call] : std::exchange(calls_, {})) give_up(call, RequestOutcome::unknown);
+  while (!unread_.empty()) settle_unread(unread_.begin()->first);
+}
+
+void SimulatedOperators::attempt(PendingRequest& call) {
+  GatewayProcess* asked = &gateways_[call.request.sender % gateways_.size()];
+  if (call.attempts > 0 || !call.request.may_be_held || !asked->is_alive()) {
+    asked = running_gateway(call.request.sender + call.attempts);
+  }
+  if (asked == nullptr) return;
+  call.gateway = asked;
+  call.gateway_incarnation = asked->incarnation();
+  call.attempted = env_.now();
+  if (call.request.keyed && !asked->is_running())
+    unread_[call.id] = {asked, call.gateway_incarnation};
+  const auto on_result = [this, id = call.id,
+                          number = ++call.attempts](const gateway::Result& result) {
+    const auto open = calls_.find(id);
+    if (open == calls_.end() || open->second.attempts != number) return;
+    conclude(calls_.extract(open).mapped(), result);
+  };
+  if (call.submission.label) call.submission.label->first_attempt = call.attempts == 1;
+  call.submission.arrived = asked->local_now();
+  asked->when_awake([this, asked, call, on_result] {
+    if (call.attempts == 1) settle_unread(call.id);
+    if (call.request.keyed)
+      return keys_.submit(*asked, key_of(call.id), call.submission, on_result);
+    asked->submit(call.submission, on_result);
+  });
+}
+
+void SimulatedOperators::poll() {
+  const TrueTime too_old = env_.now() - timeout_cycles * env_.scenario.timing.cycle;
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    const auto open = next++;
+    PendingRequest& call = open->second;
+    if (call.sent < too_old) {
+      give_up(calls_.extract(open).mapped(), RequestOutcome::unknown);
+    } else if (!call.gateway->is_running() ||
+               call.gateway->incarnation() != call.gateway_incarnation) {
+      if (is_lost_without_trace(call)) call.sent = env_.now();
+      if (!call.request.plain) attempt(call);
+    } else if (!call.request.plain && is_cut_off(call)) {
+      attempt(call);
+    }
+  }
+
+  if (env_.scenario.operators.auto_restarts == 0) return;
+  for (const TurbineId turbine : turbines_) {
+    if (restart_policy_.is_due(turbine, latch_of(turbine), env_.now())) restart_turbine(turbine);
+  }
+}
+
+// The real client asks a second gateway whenever the first is slow. These operators use one gateway
+// at a time, so they switch only to one that has reports from a turbine when theirs has none.
+bool SimulatedOperators::is_cut_off(const PendingRequest& call) {
+  const GatewayProcess& next = *running_gateway(call.request.sender + call.attempts);
+  const auto has_reports = [&](const GatewayProcess& gateway) {
+    return std::ranges::any_of(call.request.turbines, [&](TurbineId turbine) {
+      return has_recent_report(gateway, turbine);
+    });
+  };
+  return !has_reports(*call.gateway) && has_reports(next);
+}
+
+// Whether the call's gateway died before any gateway had stored its key. A key carries no time, so
+// to the gateways the next attempt is then the first.
+bool SimulatedOperators::is_lost_without_trace(const PendingRequest& call) const {
+  const auto knows = [&](const GatewayProcess& each) { return each.has_stored(key_of(call.id)); };
+  return call.request.keyed && call.gateway->incarnation() != call.gateway_incarnation &&
+         std::ranges::none_of(gateways_, knows);
+}
+
+// A client with a key may repeat its request at any time, as if the answer had been lost.
+void SimulatedOperators::conclude(const PendingRequest& call, const gateway::Result& result) {
+  if (!defer_record(call, result)) record(call, result);
+  if (!call.request.keyed || call.attempts > 2) return;
+  env_.queue.after(draw_between(env_.random, 1ms, longest_until_repeat), [this, call] {
+    PendingRequest& repeat = calls_[call.id] = call;
+    repeat.request.due = repeat.sent = env_.now();
+    attempt(repeat);
+  });
+}
+
+// A second attempt may be answered, without anything being sent to the unit, while the first still
+// waits unread in a paused gateway. Which attempt's time counts as the order's is known only once
+// the first has been read or lost, so the record is deferred until then.
+bool SimulatedOperators::defer_record(const PendingRequest& call, const gateway::Result& result) {
+  const auto first = unread_.find(call.id);
+  const bool sent_nothing = std::ranges::all_of(result.turbines, [](const auto& one) {
+    return one.reason == gateway::Reason::key_unchecked;
+  });
+  if (first == unread_.end() || call.attempts != 2 || !sent_nothing) return false;
+  first->second.answered = {call, result};
+  return true;
+}
+
+// The order keeps the time of its first attempt, unless that attempt has died with its gateway.
+void SimulatedOperators::settle_unread(RequestId id) {
+  const auto first = unread_.extract(id);
+  if (!first || !first.mapped().answered) return;
+  auto& [call, result] = *first.mapped().answered;
+  if (first.mapped().gateway->incarnation() != first.mapped().gateway_incarnation) {
+    call.sent = call.attempted;
+  }
+  record(call, result);
+}
+
+void SimulatedOperators::record(const PendingRequest& call, const gateway::Result& result) {
+  settle_unread(call.id);
+  std::size_t place = 0;
+  for (Requested& record : tracker_.conclude(call.request, call.submission, call.sent, result)) {
+    if (call.request.keyed) record.request = gateway::id_for(key_of(call.id), {});
+    record.retried = call.attempts > 1;
+    // A gateway that does not know the key chooses its own start cycle.
+    if (call.request.keyed && record.retried) record.named_start = {};
+    env_.record({env_.now(), NodeId::turbine(result.turbines[place++].turbine), record});
+  }
+}
+
+void SimulatedOperators::give_up(const PendingRequest& call, RequestOutcome outcome) {
+  gateway::Result result{call.id};
+  for (const TurbineId turbine : call.request.turbines) {
+    result.turbines.push_back({turbine, outcome});
+  }
+  record(call, result);
+}
+
+GatewayProcess* SimulatedOperators::running_gateway(std::size_t preferred) {
+  for (std::size_t tried = 0; tried < gateways_.size(); ++tried) {
+    GatewayProcess& candidate = gateways_[(preferred + tried) % gateways_.size()];
+    if (candidate.is_running()) return &candidate;
+  }
+  return nullptr;
+}
+
+Latch SimulatedOperators::latch_of(TurbineId turbine) {
+  const GatewayProcess* asked = running_gateway(0);
+  if (asked == nullptr) return {};
+  return asked->view().turbine(turbine, asked->local_now()).sample.feedback.latch;
+}
+
+}  // namespace tidal::lab::sim

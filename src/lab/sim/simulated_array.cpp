@@ -1,0 +1,78 @@
+#include "lab/sim/simulated_array.hpp"
+
+namespace tidal::lab::sim {
+namespace {
+
+constexpr Duration start_spread = 100ms;
+constexpr Duration traffic_period = 1s;
+
+}  // namespace
+
+SimulatedArray::SimulatedArray(Environment& env)
+    : env_(env),
+      operators_(env, gateways_),
+      stages_(env, operators_, gateways_, std::bind_front(&SimulatedArray::install, this)) {
+  for (const Schedule& each : stages_.plans()) env.assignments.add_units_of(each);
+  const Schedule& first = stages_.plans().front();
+  const Instances at_first = all_instances(first);
+  for (const Instance instance : all_instances(env.scenario, first)) {
+    SimulatedProcess* added = processes_[instance] = &add_process(instance);
+    added->set_plan(first);
+    if (env.scenario.array.older_build) added->install(older_build);
+    if (!contains(at_first, instance) || instance != first.planned(instance.node)) continue;
+    env.queue.after(draw_between(env.random, 0ms, start_spread),
+                    [added] { added->set_wanted(true); });
+  }
+  every(clock_probe_period, &SimulatedProcess::record_clock);
+  every(traffic_period, &SimulatedProcess::record_traffic);
+}
+
+void SimulatedArray::finish() {
+  operators_.finish();
+  for (const auto& [instance, process] : processes_) process->kill();
+}
+
+std::optional<ReplicaIndex> SimulatedArray::leader_of(TurbineId turbine) {
+  std::optional<ReplicaIndex> leader;
+  std::optional<Epoch> latest;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const auto leader_epoch =
+        replica({{turbine, index}, hosts_of_unit(turbine)[index]}).leader_epoch();
+    if (leader_epoch <= latest) continue;
+    latest = leader_epoch;
+    leader = index;
+  }
+  return leader;
+}
+
+SimulatedProcess& SimulatedArray::add_process(Instance instance) {
+  if (instance.node.is_turbine()) return turbines_.emplace_back(env_, instance);
+  if (instance.node.is_gateway()) return gateways_.emplace_back(env_, instance);
+  if (instance.node.is_replica()) {
+    return replicas_.try_emplace(instance, env_, instance).first->second;
+  }
+  return monitors_.emplace_back(
+      env_, instance, [this](Instance place) -> auto& { return replica(place); });
+}
+
+// A spare's monitor decides which of its replicas run. Any other machine runs all that are planned.
+void SimulatedArray::install(const Instances& machine, const Schedule& schedule) {
+  const Instances planned = all_instances(schedule);
+  for (const Instance instance : machine) {
+    const bool is_replica = instance.node.is_replica();
+    process(instance).set_plan(schedule);
+    if (!contains(planned, instance)) {
+      is_replica ? replica(instance).remove() : process(instance).set_wanted(false);
+    } else if (!is_replica || !schedule.is_spare(instance.host)) {
+      process(instance).set_wanted(true);
+    }
+  }
+}
+
+void SimulatedArray::every(Duration period, void (SimulatedProcess::*action)()) {
+  env_.queue.every(period, [this, action] {
+    for (const auto& [instance, process] : processes_) (process->*action)();
+  });
+}
+
+}  // namespace tidal::lab::sim

@@ -1,0 +1,87 @@
+// The simulator's Executor: every process of an array, in virtual time.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "lab/scenario/executor.hpp"
+#include "lab/sim/node_processes.hpp"
+#include "lab/sim/operators.hpp"
+#include "lab/sim/stage_runner.hpp"
+
+namespace tidal::lab::sim {
+
+class SimulatedArray final : public Executor {
+ public:
+  // Every process starts within the next few cycles.
+  explicit SimulatedArray(Environment& env);
+
+  // Ends every process, so that each writes its last records.
+  void finish();
+
+  [[nodiscard]] const SimulatedStageRunner& stages() const { return stages_; }
+
+  [[nodiscard]] TrueTime now() override { return env_.now(); }
+  [[nodiscard]] std::optional<ReplicaIndex> leader_of(TurbineId turbine) override;
+  [[nodiscard]] UnitHosts hosts_of_unit(TurbineId turbine) override {
+    return env_.assignments.hosts_of_unit(turbine);
+  }
+  void record(const Entry& fault) override { env_.record(fault); }
+
+  void kill(const Instances& instances) override { each(instances, &SimulatedProcess::kill); }
+  void start(const Instances& instances, DiskFate disk) override {
+    each(instances, &SimulatedProcess::start, disk);
+  }
+  void pause(const Instances& instances) override { each(instances, &SimulatedProcess::pause); }
+  void pause_before_send(const Instances& instances) override {
+    each(instances, &SimulatedProcess::pause_before_send);
+  }
+  void resume(const Instances& instances) override { each(instances, &SimulatedProcess::resume); }
+  void set_build(Instance instance, Formats build) override { process(instance).install(build); }
+  void flip_state_bit(Instance instance, std::size_t bit, bool anywhere) override {
+    replica(instance).flip_state_bit(bit, anywhere);
+  }
+
+  void set_links(const LinkTable& links) override { env_.network.set_links(links); }
+  void step_clock(Instance instance, Duration step) override { process(instance).step_clock(step); }
+  void set_drift(Instance instance, double drift_ppm) override {
+    process(instance).set_drift(drift_ppm);
+  }
+  void set_disk(Instance instance, const DiskTrouble& disk) override {
+    replica(instance).set_disk(disk);
+  }
+  void set_sensor(TurbineId turbine, SensorFault fault) override {
+    turbines_[turbine].set_sensor(fault);
+  }
+  void set_hog(Instance instance, std::optional<verb::CpuHog> hog) override {
+    process(instance).set_hog(hog.has_value());
+  }
+  void set_garbage(Instance instance, double per_s) override {
+    env_.network.set_garbage(instance, per_s);
+  }
+
+  OperatorActions& operators() override { return operators_; }
+  void begin_stage() override { stages_.ask_for_stage(); }
+
+ private:
+  ReplicaProcess& replica(Instance instance) { return replicas_.at(instance); }
+  SimulatedProcess& process(Instance instance) { return *processes_.at(instance); }
+  SimulatedProcess& add_process(Instance instance);
+  void install(const Instances& machine, const Schedule& schedule);
+
+  void each(const Instances& instances, auto action, auto... arguments) {
+    for (const Instance instance : instances) (process(instance).*action)(arguments...);
+  }
+  void every(Duration period, void (SimulatedProcess::*action)());
+
+  Environment& env_;
+  std::map<Instance, SimulatedProcess*> processes_;
+  std::map<Instance, ReplicaProcess> replicas_;
+  std::deque<MonitorProcess> monitors_;
+  std::deque<TurbineProcess> turbines_;
+  std::deque<GatewayProcess> gateways_;
+  SimulatedOperators operators_;
+  SimulatedStageRunner stages_;
+};
+
+}  // namespace tidal::lab::sim
