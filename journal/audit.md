@@ -1,7 +1,7 @@
 # Auditing from outside
 
 **Problem.** The checker and the system were built together, so they could share a wrong belief. The
-[audit](../tests/audit) was written from the documents alone, in another language.
+[audit](../tests/system) was written from the documents alone, in another language.
 
 **Lost answers.** "Values in force equal the acknowledged requests" cannot be checked as it stands,
 because an eighth or so of the answers under faults are `unknown`. Ignoring the revisions that nobody

@@ -1,6 +1,6 @@
 # Auditing upkeep
 
-The [audit](../tests/audit/README.md) ran only `tidal up`, so it could not upgrade a site, rotate its
+The [audit](../tests/system/README.md) ran only `tidal up`, so it could not upgrade a site, rotate its
 keys or restore it, and it never met TLS, a browser or an expired session. `upkeep.py` does these on
 a site of `tidal host` processes. It was written from the documents alone.
 

@@ -46,7 +46,7 @@ One 32-core VM, 400 turbines, 200 setpoints a second. Every run is given.
 | `busy-turbine`, simulated: refused; answered and in effect, p99 | 0; 16.8 and 41.2 ms | 0; 17.2 and 42.5 ms |
 | `law-rollout`, simulated: cycles missed | | 0 of 959,200 |
 | `law-rollout`, drilled, and again on later code | | no stop, and all 4,739 setpoints saved, both times; 19 and 0 cycles missed |
-| `tests/service/faulty_laws/four-faults.toml`, drilled | | 4 latched stops, and no cycle missed by the other 396 |
+| `tests/system/service/faulty_laws/four-faults.toml`, drilled | | 4 latched stops, and no cycle missed by the other 396 |
 
 The 19 cycles were lost in two cycles, nine seconds before the first switch, in a run in which cores stalled for
 up to 9 ms. So that drill failed its own limit of no gap. The endless and the erratic law each cost their own turbine

@@ -15,6 +15,7 @@ tidal_tests(site tidal_site)
 
 tidal_tests(gateway tidal_gateway_server tidal_status_pages tidal_client tidal_gateway_tls)
 tidal_tests(watch tidal_gateway_alarms tidal_gateway_history tidal_rig)
+tidal_tests(maintenance tidal_client tidal_gateway_server tidal_shell tidal_rig)
 
 tidal_tests(scenario tidal_scenario)
 tidal_tests(check tidal_report tidal_sim)

@@ -2,7 +2,7 @@
 """Whether what gateways confirm survives a power cut of the whole site.
 
     power_cut.py write RUN LOG    makes and revokes tokens and sets limits, until the array dies
-    power_cut.py check RUN LOG    after its restart: is all that LOG holds still so, at every gateway?
+    power_cut.py check RUN LOG    after its restart: does every gateway still have all that is in LOG?
 
 RUN is the folder of a `tidal up`. Keep LOG on a disk that does not lose its power.
 """
@@ -12,59 +12,44 @@ import itertools
 import json
 import sys
 import time
+from functools import partial
 from pathlib import Path
-from urllib.error import HTTPError
-from urllib.request import Request, urlopen
+from types import SimpleNamespace
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/system"))
+from harness.client import Client, body_of, results_of
+from harness.launcher import LONG_WAIT_S, wait_until
+from judge import gateways, verdict
 
 KEPT_ONE_IN = 8  # tokens; the others are revoked
 
 
-class Gateway:
-    def __init__(self, url, site_token):
-        self.url, self.site_token = url, site_token
-
-    def call(self, method, path, body=None, token=None):
-        """The HTTP status and the answer."""
-        headers = {"Authorization": f"Bearer {token or self.site_token}"}
-        headers["Content-Type"] = "application/json"
-        data = body and json.dumps(body).encode()
-        try:
-            with urlopen(
-                Request(f"{self.url}/api/v1/{path}", data, headers, method=method)
-            ) as reply:
-                return reply.status, json.load(reply)
-        except HTTPError as refusal:
-            return refusal.code, {}
-
-
-def confirmations(gateways):
+def confirmations(client):
     """Yields what must outlive the cut, until a gateway no longer answers."""
-    for count, gateway in enumerate(itertools.cycle(gateways)):
-        made = gateway.call("POST", "tokens", {"name": f"t{time.time_ns()}", "role": "viewer"})[1]
-        if made.get("outcome") != "saved":
+    for count, gateway in enumerate(itertools.cycle((0, 1))):
+        ask = partial(client.ask, gateway, wait_s=LONG_WAIT_S)
+        answer = ask("/tokens", {"name": f"t{time.time_ns()}", "role": "viewer"})
+        if answer["status"] <= 0:
+            return
+        if (made := body_of(answer)).get("outcome") != "saved":
             continue
         if count % KEPT_ONE_IN == 0:
             yield {"token": made["token"], "status": 200}
-        elif gateway.call("DELETE", f"tokens/{made['id']}")[1].get("outcome") == "saved":
+        elif body_of(ask(f"/tokens/{made['id']}", method="DELETE")).get("outcome") == "saved":
             yield {"token": made["token"], "status": 401}
-        status, answer = gateway.call(
-            "POST", "setpoints", {"turbines": [0], "power_limit_w": count}
-        )
-        if status == 200:
-            yield {"revision": answer["results"][0]["revision"]}
+        if (answer := ask("/setpoints", {"turbines": [0], "power_limit_w": count}))[
+            "status"
+        ] == 200:
+            yield {"revision": results_of(answer)[0]["revision"]}
 
 
-def has_kept(gateway, notes):
-    while gateway.call("GET", "gateways")[1].get("ledger") != "current":
-        time.sleep(0.1)
-    tokens = [note for note in notes if "token" in note]
-    statuses = [gateway.call("GET", "summary", token=note["token"])[0] for note in tokens]
-    wrong = sum(status != note["status"] for status, note in zip(statuses, tokens))
-    saved = max(note.get("revision", 0) for note in notes)
-    shown = gateway.call("GET", "turbines/0")[1]["revision"]
-    print(f"{gateway.url}: {wrong} of {len(tokens)} tokens wrong;", end=" ")
-    print(f"revision {shown}, and {saved} was saved")
-    return wrong == 0 and shown >= saved
+def state_at(client, gateway, confirmed):
+    wait_until(lambda: (client.read("/gateways", gateway) or {}).get("ledger") == "current", 3600)
+    tokens = (one["token"] for one in confirmed if "token" in one)
+    statuses = {token: client.ask(gateway, "/summary", token=token)["status"] for token in tokens}
+    revision = client.get("/turbines/0", gateway)["revision"]
+    print(f"gateway {gateway}: {len(statuses)} tokens tried, revision {revision}")
+    return {"gateway": gateway, "confirmed": confirmed, "statuses": statuses, "revision": revision}
 
 
 def main():
@@ -74,15 +59,18 @@ def main():
     parser.add_argument("log", type=Path)
     flags = parser.parse_args()
     access = json.loads((flags.run / "access.json").read_text())
-    gateways = [Gateway(url, access["token"]) for url in access["gateways"]]
+    client = Client(SimpleNamespace(access=access, turbines=1), 0)
     if flags.mode == "write":
         with flags.log.open("a", buffering=1) as log:
-            for note in confirmations(gateways):
+            for note in confirmations(client):
                 print(json.dumps(note), file=log)
     else:
-        notes = [json.loads(line) for line in flags.log.read_text().splitlines()]
-        kept = [has_kept(gateway, notes) for gateway in gateways]
-        sys.exit(0 if all(kept) else 1)
+        confirmed = [json.loads(line) for line in flags.log.read_text().splitlines()]
+        states = (state_at(client, gateway, confirmed) for gateway in (0, 1))
+        checks = [gateways.confirmed_changes_survive]
+        findings = [finding for state in states for finding in verdict.breaches(state, checks)]
+        verdict.print_findings(findings)
+        sys.exit(1 if findings or not confirmed else 0)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 # What the engineer types on a rehearsal's machines: docs/operations.md, with checks in between.
 set -euo pipefail
-export LC_ALL=C.UTF-8 ANSIBLE_INVENTORY=site/inventory.yml playbooks=/usr/share/tidal/ansible
+export LC_ALL=C.UTF-8 ANSIBLE_INVENTORY=site/inventory.yml playbooks=/usr/share/tidal/ansible PYTHONPATH=/srv
 trap 'jobs -p | xargs -r kill' EXIT
 
 step() { printf '\n== %s  %s\n' "$1" "$(tidal status --dir site 2>/dev/null | grep -o '^cycle [0-9]*')"; }
@@ -42,7 +42,7 @@ done | sort | uniq -c'
 python3 -c 'import secrets; print(secrets.token_hex())' >password
 tidal account add ada --role engineer --dir site <password
 
-python3 /srv/operators.py site &
+python3 -m harness.load site run --setpoints-per-s 40 --duration 3600 &
 operators=$!
 
 step "Rotate the keys"
@@ -77,21 +77,17 @@ tidal wait 1 --dir site
 tidal undrain 1 --dir site
 tidal hosts --dir site
 
-step "What the operators saw"
+step "End the load, and make a backup"
 kill $operators
 wait $operators
 tidal backup site.backup --dir site
 backed_up=$(limits)
 
-step "Cycles without a command, by the plant's records"
+step "Judge what the operators were told, and the plant's records"
 ssh 192.0.2.5 'sudo systemctl stop tidal-plant@0 && sudo runuser -u tidal -- tidal export /var/lib/tidal'
-ssh 192.0.2.5 sudo cat /var/lib/tidal/gaps.csv
-ssh 192.0.2.5 sudo cat /var/lib/tidal/commands.csv | awk -F, '
-    $7 != 1 { next }
-    $6 != "control" { ++stops; next }
-    $1 in last { missed += $2 - last[$1] - 1 }
-    { ++commands; last[$1] = $2 }
-    END { printf "%d commands, %d cycles missed, %d stops\n", commands, missed, stops; exit stops > 0 }'
+ssh 192.0.2.5 'sudo sh -c "cd /var/lib/tidal && tar -c *.csv"' | tar -C run -x
+cat run/gaps.csv
+python3 -m judge.verdict run --forbid-stops
 
 step "Lose every disk, and restore the backup"
 ansible tidal --become -m shell -a 'systemctl stop "tidal-*.service" && rm -r /var/lib/tidal/*' >/dev/null

@@ -1,0 +1,61 @@
+tidal_tests(system REALTIME tidal_client tidal_site tidal_drill tidal_sim tidal_check tidal_config)
+file(GLOB sources CONFIGURE_DEPENDS */*.cpp)
+target_sources(system_tests PRIVATE ${sources})
+
+tidal_programs_with_law(faulty_laws service/faulty_laws/linked_laws_with_faults.cpp)
+target_include_directories(faulty_laws_objects PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+add_dependencies(system_tests tidal tidal-controller tidal-plant tidal-gateway own_law faulty_laws)
+
+# Sanitizers make the simulator some twenty times as slow.
+if(CMAKE_CXX_FLAGS MATCHES "-fsanitize")
+  target_compile_definitions(system_tests PRIVATE TIDAL_SIMULATED_TURBINES=60)
+else()
+  target_compile_definitions(system_tests PRIVATE TIDAL_SIMULATED_TURBINES=400)
+endif()
+
+# script_test(NAME [REALTIME] command...), which runs in this folder.
+function(script_test name)
+  cmake_parse_arguments(arg REALTIME "" "" ${ARGN})
+  add_test(NAME ${name} COMMAND ${arg_UNPARSED_ARGUMENTS}
+           WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600
+                                          ENVIRONMENT TIDAL_BINARY_DIR=${CMAKE_BINARY_DIR})
+  if(arg_REALTIME)
+    set_tests_properties(${name} PROPERTIES LABELS realtime RUN_SERIAL TRUE)
+  endif()
+endfunction()
+
+set(tidal --tidal ${CMAKE_BINARY_DIR}/tidal)
+script_test(system.TheJudgeCanFail python3 judge_test.py)
+script_test(system.OutsideScriptsGetWhatTheDocumentsSay python3 interface_test.py sim ${tidal})
+script_test(system.PromisesHoldUnderLoadAndFaults REALTIME python3 faults_test.py ${tidal})
+script_test(system.PromisesHoldThroughMaintenance REALTIME python3 maintenance_test.py ${tidal})
+script_test(system.PromisesHoldThroughReconfiguration REALTIME
+            python3 reconfiguration_test.py ${tidal})
+
+# A test machine may stall, so missed cycles are left to tests/sim.
+script_test(system.AnArrayIsUpgradedRolledBackAndHasAHostReplacedUnderLoad REALTIME
+            python3 ${PROJECT_SOURCE_DIR}/bench/maintenance/rehearse.py ${CMAKE_BINARY_DIR}
+            --turbines 6 --hosts 4 --other-law ${CMAKE_BINARY_DIR}/own_law --busy-machine)
+
+foreach(horizon 0 3)
+  script_test(system.TheExampleTurbineIsControlledByARealUnit/horizon_${horizon} REALTIME
+              python3 example_turbine_test.py faults --horizon ${horizon} ${tidal})
+endforeach()
+script_test(system.TheExampleTurbineFollowsAReplicaToASpareAndBack REALTIME
+            python3 example_turbine_test.py spare ${tidal})
+
+# These scripts are otherwise run only in real time, or by hand.
+foreach(script faults_test.py ../../bench/maintenance/grow.py ../../bench/machines/explain.py
+               ../../bench/machines/power_cut.py)
+  cmake_path(GET script STEM name)
+  script_test(system.AScriptLoads/${name} python3 ${script} --help)
+endforeach()
+
+# The tests in console/test, which drive Chromium against arrays under `tidal up`.
+file(GLOB suites CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/console/test/*.test.ts)
+foreach(suite ${suites})
+  cmake_path(GET suite STEM name)
+  script_test(console.${name} REALTIME
+              npm --prefix ${PROJECT_SOURCE_DIR}/console --silent test build/${name}.test.js)
+endforeach()

@@ -1,0 +1,124 @@
+// Short drills on real processes, as large as the machine can carry. Promises are judged here, and
+// speed is not.
+//
+// A real machine stalls, and the checker must excuse what a stall caused. So most drills also run
+// in the simulator, at full size, where nothing is excused.
+#pragma once
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+
+#include "lab/check/check.hpp"
+#include "lab/drill/drill.hpp"
+#include "lab/scenario/scenario.hpp"
+#include "lab/sim/simulation.hpp"
+#include "os/realtime.hpp"
+#include "record/record_reader.hpp"
+
+namespace tidal::lab {
+
+class Drills : public testing::Test {
+ protected:
+  ~Drills() override {
+    if (!HasFailure()) remove_all(out_);
+  }
+
+  [[nodiscard]] virtual bool is_simulated() const { return false; }
+
+  [[nodiscard]] virtual ArraySize array_size() const {
+    if (is_simulated())
+      return {.turbines = TIDAL_SIMULATED_TURBINES, .hosts = TIDAL_SIMULATED_TURBINES / 10};
+    const std::size_t cores = os::allowed_cores().size();
+    if (cores >= 32) return {.turbines = 400, .hosts = 40};
+    if (cores >= 8) return {.turbines = 60, .hosts = 12};
+    return {.turbines = 8, .hosts = 6};
+  }
+
+  // `events` is a list of TOML inline tables, and `timing` holds the keys of that table.
+  void drill(int duration_s, std::string_view events, std::string_view timing = "") {
+    const ArraySize size = array_size();
+    fmt::print("This machine has {} cores. The drill has {} turbines on {} hosts.\n",
+               os::allowed_cores().size(), size.turbines, size.hosts);
+    scenario_ =
+        parse_scenario(fmt::format(R"(
+      name = "test"
+      duration_s = {}
+      event = [{}]
+      timing = {{{}}}
+      array = {{turbines = {}, hosts = {}, spares = {}, spare_after_s = {}, zones = {}, older_build = {}}}
+      clocks = {{drift_ppm = 200, pattern = "extremes"}}
+      operators = {{count = {}, setpoints_per_s = {}, zipf = 1.1, watch_hz = 10}})",
+                                   duration_s, events, timing, size.turbines, size.hosts,
+                                   size.spares, in_s(size.spare_after), size.zones,
+                                   size.older_build, size.hosts, std::max(size.turbines / 2, 20)),
+                       "the test's scenario");
+    if (is_simulated()) {
+      EXPECT_THAT(sim::simulate_into(out_, scenario_).failures, testing::IsEmpty());
+    } else {
+      run_drill(scenario_, {.out = out_, .programs = TIDAL_BINARY_DIR});
+    }
+    report_ = check_folder(out_);
+    fmt::print("{}", summarize(report_));
+    EXPECT_TRUE(report_.passed()) << "the records are in " << out_;
+  }
+
+  // A stall may take the last few cycles of a real drill, but may leave no turbine stopped.
+  [[nodiscard]] bool recovered() const {
+    if (is_simulated()) return report_.recovered();
+    return report_.stopped_turbines.empty() && report_.recovered_but_for_stalls();
+  }
+
+  // How many of the run's records are an R that is `wanted`.
+  template <typename R>
+  std::size_t count(const std::function<bool(const R&)>& wanted) const {
+    std::size_t found = 0;
+    read_records(out_, [&](const Entry& entry) {
+      if (const R* record = std::get_if<R>(&entry.record); record && wanted(*record)) ++found;
+    });
+    return found;
+  }
+
+  [[nodiscard]] std::size_t events_of(EventKind kind) const {
+    return count<Event>([&](const Event& event) { return event.kind == kind; });
+  }
+
+  // Unlike the report's figure, this includes the released stops before and after the judged
+  // window.
+  [[nodiscard]] std::size_t ride_throughs() const {
+    std::size_t found = 0;
+    for (const UnitEvidence& unit : load_evidence(out_).units) {
+      for (Latch last; const LatchChanged& change : unit.latches) {
+        if (std::exchange(last, change.latch).recoverable && !change.latch.is_set()) ++found;
+      }
+    }
+    return found;
+  }
+
+  // For a drill whose one event hits one replica of every unit.
+  void expect_of_each_unit(
+      const std::function<bool(const UnitEvidence&, const Recorded<Fault>&)>& holds) const {
+    const Evidence evidence = load_evidence(out_);
+    for (TurbineId turbine = 0; turbine < scenario_.array.turbines; ++turbine) {
+      const UnitEvidence& unit = evidence.units.at(turbine);
+      const auto hit = std::ranges::find_if(
+          unit.faults, [](const Fault& fault) { return fault.kind != FaultKind::machine_stall; });
+      EXPECT_TRUE(hit != unit.faults.end() && holds(unit, *hit)) << "turbine " << turbine;
+    }
+  }
+
+  std::filesystem::path out_ =
+      std::filesystem::temp_directory_path() /
+      fmt::format(
+          "tidal-{}-{}",
+          boost::replace_all_copy(
+              std::string{testing::UnitTest::GetInstance()->current_test_info()->name()}, "/", "-"),
+          ::getpid());
+  Scenario scenario_;
+  RunReport report_;
+};
+
+}  // namespace tidal::lab

@@ -1,0 +1,216 @@
+// Each kind of fault, as a drill and in the simulator.
+#include <algorithm>
+
+#include "system/drills/drill_fixture.hpp"
+
+namespace tidal::lab {
+namespace {
+
+class Faults : public Drills, public testing::WithParamInterface<bool> {
+ protected:
+  [[nodiscard]] bool is_simulated() const override { return GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(, Faults, testing::Bool(), [](const auto& simulated) {
+  return simulated.param ? "simulated" : "real";
+});
+
+// A late leader is replaced at any moment, so a fault can find a unit between two leaders.
+// Killing a replica that does not lead causes no change of leader.
+bool changed_leader_around(const UnitEvidence& unit, TrueTime time) {
+  return std::ranges::any_of(unit.events, [&](const Recorded<Event>& event) {
+    return event.kind == EventKind::leading && std::chrono::abs(event.at - time) <= 200ms;
+  });
+}
+
+// The replica went on as a follower, or a stall held the unit up.
+bool had_no_command_to_hold(const UnitEvidence& unit, const Recorded<Fault>& pause) {
+  const auto follows = [&](const Recorded<Decided>& decision) {
+    return decision.index == pause.index && owner_of(decision.epoch) != pause.index &&
+           decision.at > pause.at && decision.at < pause.at + 50ms;
+  };
+  const auto stalls = [&](const Recorded<Fault>& fault) {
+    return fault.kind == FaultKind::machine_stall && fault.at <= pause.at + 30ms &&
+           fault.until >= pause.at - 10ms;
+  };
+  return std::ranges::any_of(unit.decisions, follows) || std::ranges::any_of(unit.faults, stalls);
+}
+
+TEST_P(Faults, KilledLeadersAreReplacedAndComeBack) {
+  drill(4, R"({at_s = 0.5013, do = "kill", target = "leader:all", for_ms = 300})");
+  EXPECT_GT(report_.figures.leader_faults, 0U);
+  if (is_simulated()) {
+    EXPECT_EQ(report_.figures.leader_faults, scenario_.array.turbines);
+  }
+  expect_of_each_unit([](const UnitEvidence& unit, const Recorded<Fault>& kill) {
+    return kill.was_leader || changed_leader_around(unit, kill.at);
+  });
+  EXPECT_EQ(events_of(EventKind::started), 4U * scenario_.array.turbines);
+  EXPECT_GT(report_.figures.setpoints_saved, 0U);
+  EXPECT_TRUE(recovered());
+}
+
+class TwoBuilds : public Faults {
+  [[nodiscard]] ArraySize array_size() const override {
+    ArraySize size = Faults::array_size();
+    size.zones = 3;
+    size.older_build = true;
+    return size;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, TwoBuilds, testing::Bool(), [](const auto& simulated) {
+  return simulated.param ? "simulated" : "real";
+});
+
+TEST_P(TwoBuilds, ServeSideBySideUntilTheFormatIsRaised) {
+  drill(10, R"({at_s = 0.5, do = "install", target = ["host:all", "gateway:all"]},
+               {at_s = 0.5, do = "kill", target = "zone:0", for_ms = 100},
+               {at_s = 1, do = "kill", target = "gateway:0", for_ms = 100},
+               {at_s = 2.5, do = "kill", target = "zone:1", for_ms = 100},
+               {at_s = 3, do = "kill", target = "gateway:1", for_ms = 100},
+               {at_s = 4.5, do = "kill", target = "zone:2", for_ms = 100},
+               {at_s = 2, do = "raise_format", every_s = 1, times = 7})");
+  for (const UnitEvidence& unit : load_evidence(out_).units) {
+    EXPECT_EQ(unit.configurations.front().configuration.format, oldest_format);
+    EXPECT_EQ(unit.configurations.back().configuration.format, newest_format);
+  }
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, AHostThatKeepsPausingStopsNoTurbine) {
+  drill(
+      4,
+      R"({at_s = 0.5, do = "pause", target = "host:1", for_ms = 50, every_s = 0.4007, times = 6})");
+  EXPECT_GT(events_of(EventKind::absent), 0U);
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, TheCommandOfALeaderPausedBeforeItsSendArrivesAndIsRejected) {
+  drill(2,
+        R"({at_s = 0.5, do = "pause", before_send = true, target = "leader:all", for_ms = 100})");
+  const auto is_rejected_as_old = [](const Judged& command) {
+    return command.verdict == Verdict::wrong_cycle && command.arrival_cycle - command.cycle > 3;
+  };
+  EXPECT_GE(count<Judged>(is_rejected_as_old), is_simulated() ? scenario_.array.turbines : 1U);
+  expect_of_each_unit([&](const UnitEvidence& unit, const Recorded<Fault>& pause) {
+    return std::ranges::any_of(unit.commands, is_rejected_as_old) ||
+           (!is_simulated() && had_no_command_to_hold(unit, pause));
+  });
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, TwoLostHostsStopTheUnitsTheyShareUntilAnOperatorRestartsThem) {
+  drill(6, R"({at_s = 0.5, do = "kill", target = "hosts-of:0:2", for_ms = 2000},
+              {at_s = 4.5, do = "restart_turbine", target = "turbine:all"})");
+  const std::size_t restarts = count<Requested>([](const Requested& request) {
+    return request.change.release_stop && request.outcome == RequestOutcome::saved;
+  });
+  EXPECT_GT(report_.figures.safe_stops, report_.figures.needless_stops);
+  const std::size_t releases =
+      count<LatchChanged>([](const LatchChanged& change) { return !change.latch.is_set(); });
+  EXPECT_GT(restarts, 0U);
+  EXPECT_EQ(restarts, report_.figures.latched_stops);
+  EXPECT_EQ(restarts + ride_throughs(), releases);
+  if (is_simulated()) {
+    EXPECT_EQ(restarts, report_.figures.safe_stops);
+  }
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, EveryTurbineRidesThroughAPauseOfAllHosts) {
+  drill(2, R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 100})");
+  EXPECT_GE(report_.figures.released_stops, scenario_.array.turbines);
+  EXPECT_EQ(report_.figures.latched_stops, 0U);
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, WithRideThroughOffTheSamePauseLatchesEveryTurbine) {
+  drill(2, R"({at_s = 0.5, do = "pause", target = "host:all", for_ms = 100})",
+        "ride_through_ms = 0");
+  EXPECT_EQ(report_.figures.released_stops, 0U);
+  EXPECT_EQ(report_.stopped_turbines.size(), scenario_.array.turbines);
+}
+
+TEST_P(Faults, DeputiesServeWhileOneOfTheLastTwoReplicasIsPaused) {
+  drill(3, R"({at_s = 0.3, do = "kill", target = "follower:all", for_ms = 1200},
+              {at_s = 0.5, do = "pause", target = "host:any", for_ms = 20, every_s = 0.0907, times = 10})",
+        "horizon_cycles = 3");
+  EXPECT_GT(report_.figures.deputy_commands, 0U);
+  if (is_simulated()) {
+    EXPECT_EQ(report_.figures.unserved, 0U);
+  }
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, SavedSetpointsOutliveEveryFaultOfOneDisk) {
+  drill(12, R"({at_s = 0.2, do = "curtail", target = "turbine:all", percent = 60},
+               {at_s = 1, do = "kill", target = "host:0", for_ms = 50, disk = "empty"},
+               {at_s = 3, do = "kill", target = "host:1", for_ms = 50, disk = "corrupt"},
+               {at_s = 5, do = "kill", target = "host:2", for_ms = 50, disk = "stale"},
+               {at_s = 7, do = "kill", target = "leader:acknowledged", on = "acknowledgement", for_ms = 50, disk = "unsynced_lost"},
+               {at_s = 9, do = "slow_disk", target = "host:3", for_ms = 400},
+               {at_s = 9.6, do = "full_disk", target = "host:4", for_ms = 400},
+               {at_s = 9.6, do = "failing_disk", target = "host:5", for_ms = 400},
+               {at_s = 9.7, do = "curtail", target = "turbine:all", percent = 80})");
+  EXPECT_GT(report_.tally(PromiseId::p3).checked, scenario_.array.turbines);
+  EXPECT_GT(events_of(EventKind::disk_failed), 0U);
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, ControlGoesOnThroughABadNetworkAndALostGateway) {
+  drill(8, R"({at_s = 0.5, do = "cut", target = "host:0", for_ms = 300},
+              {at_s = 2, do = "cut", target = "leader:1", from = "turbine:1", one_way = true, for_ms = 300},
+              {at_s = 3, do = "degrade", target = "host:1", loss_percent = 10, delay_ms = 1, jitter_ms = 2, duplicate_percent = 10, reorder_percent = 10, for_ms = 500},
+              {at_s = 5, do = "garbage", target = "leader:2", per_s = 10000, for_ms = 1000},
+              {at_s = 6, do = "kill", target = "gateway:0", for_ms = 500})");
+  EXPECT_GT(events_of(EventKind::absent), 0U);
+  EXPECT_GT(count<TrafficTotals>([](const TrafficTotals& totals) {
+              return totals.traffic.forged > 0 && totals.traffic.malformed > 0;
+            }),
+            0U);
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, AReplicaWithABadClockOrStateStopsTakingPart) {
+  drill(5, R"({at_s = 0.5, do = "clock", target = "leader:0", step_us = 3000},
+              {at_s = 0.5, do = "clock", target = "leader:1", drift_ppm = 5000, for_ms = 1000},
+              {at_s = 0.5, do = "corrupt_state", target = ["leader:2", "follower:3"]},
+              {at_s = 0.5, do = "cpu_hog", target = "leader:4", for_ms = 1000})");
+  EXPECT_GT(events_of(EventKind::unsynchronized), 0U);
+  EXPECT_GT(events_of(EventKind::corrupt), 0U);
+  EXPECT_TRUE(recovered());
+}
+
+TEST_F(Drills, AControllerWhoseMemoryChangesStartsAgainFromItsDisk) {
+  drill(3, R"({at_s = 0.5013, do = "corrupt_state", anywhere = true, target = "leader:all"})");
+  EXPECT_EQ(events_of(EventKind::corrupt), scenario_.array.turbines);
+  EXPECT_EQ(events_of(EventKind::started), 4U * scenario_.array.turbines);
+  EXPECT_TRUE(report_.recovered_but_for_stalls());
+}
+
+// The stall detector cannot see this hog, so only the replica that it targets is excused.
+TEST_F(Drills, TheLastTwoReplicasMigrateFromAStolenCore) {
+  if (!os::may_run_in_real_time() || os::allowed_cores().size() < 8) {
+    GTEST_SKIP() << "it takes real-time priority, and cores to move to";
+  }
+  drill(2, R"({at_s = 0.3, do = "kill", target = "follower:all", for_ms = 1000},
+              {at_s = 0.6, do = "cpu_hog", target = "leader:0", steal_percent = 100, for_ms = 300})");
+  EXPECT_TRUE(recovered());
+}
+
+TEST_P(Faults, ABrokenSensorStopsItsTurbine) {
+  drill(2, R"({at_s = 0.5, do = "sensor", target = "turbine:3", fault = "out_of_range"})");
+  EXPECT_EQ(report_.stopped_turbines, std::vector<TurbineId>{3});
+}
+
+TEST_P(Faults, TheArrayOutlivesItsPlant) {
+  drill(9, R"({at_s = 0.5, do = "pause", target = "plant", for_ms = 200},
+              {at_s = 2, do = "kill", target = "plant", for_ms = 200},
+              {at_s = 7.5, do = "restart_turbine", target = "turbine:all"})");
+  EXPECT_GT(report_.figures.plant_late_cycles, 0U);
+  EXPECT_TRUE(recovered());
+}
+
+}  // namespace
+}  // namespace tidal::lab

@@ -1,0 +1,154 @@
+// Accounts, backups and TLS, from the command line and on real processes.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+#include <regex>
+#include <thread>
+
+#include "config/config.hpp"
+#include "core/schedule/loopback.hpp"
+#include "os/supervisor/loopback_lease.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "system/harness/launcher.hpp"
+
+namespace tidal {
+namespace {
+
+using Json = nlohmann::json;
+using testing::HasSubstr;
+
+class Accounts : public LocalArray {
+ protected:
+  Accounts() {
+    ::setenv("XDG_STATE_HOME", folder_.path().c_str(), 1);
+    os::write_private_file(password_file, "correct horse battery\n");
+  }
+
+  [[nodiscard]] gateway::Reply ask(int gateway, const std::string& token, const char* path) const {
+    return gateway::Client{{{access_.gateways.at(gateway)}, token}}.get(path);
+  }
+
+  const std::string password_file = folder_ / "password";
+};
+
+TEST_F(Accounts, TheLoginThatUpPrintsWorksAlsoAfterARestart) {
+  start(folder_ / "run");
+  const Json login = Json::parse(std::ifstream{run_ / "access.json"})["login"];
+  EXPECT_TRUE(
+      eventually([&] { return array_->output().find(login["password"]) != std::string::npos; }));
+  const std::string session = Json::parse(
+      gateway::Client{access_}.send("POST", "/api/v1/session", login.dump()).body)["token"];
+
+  array_.reset();
+  start(folder_ / "run");
+  EXPECT_EQ(Json::parse(std::ifstream{run_ / "access.json"})["login"], login);
+  EXPECT_TRUE(eventually([&] { return ask(1, session, "/api/v1/session").status == 200; }));
+}
+
+TEST_F(Accounts, AUserActsUnderTheirOwnNameAndWithinTheirRole) {
+  start(folder_ / "run");
+  tidal({"account", "add", "ada", "--role", "operator", "--password-file", password_file});
+  EXPECT_THAT(tidal({"login", "ada", "--password-file", password_file}), HasSubstr("(operator)"));
+  tidal({"set", "--turbine", "1", "--power-kw", "7"});
+  tidal({"account", "list"}, 2);
+  EXPECT_TRUE(has_audited({{"who", "ada"}, {"action", "setpoints"}, {"outcome", "saved"}}));
+  EXPECT_TRUE(eventually([&] {
+    return std::regex_search(tidal({"audit", "--who", "ada", "--turbine", "1"}),
+                             std::regex{"before .*500000.*\n.*after .*7000"});
+  }));
+  EXPECT_EQ(RunningTidal{{"logout"}}.end_with(0), 0);
+  EXPECT_THAT(tidal({"account", "list"}), HasSubstr("ada"));
+}
+
+TEST_F(Accounts, ARevocationHoldsThoughEachGatewayLosesItsDisk) {
+  start(folder_ / "run");
+  const Json kept = Json::parse(tidal({"token", "add", "kept", "--json"}));
+  const Json revoked = Json::parse(tidal({"token", "add", "revoked", "--json"}));
+  tidal({"token", "revoke", revoked["id"]});
+  for (const int gateway : {0, 1}) {
+    const pid_t process = array_->children().at(fmt::format("gateway {}", gateway));
+    ::kill(process, SIGSTOP);
+    for (const auto& file :
+         std::filesystem::directory_iterator{run_ / fmt::format("data/gateway-{}", gateway)}) {
+      remove(file.path());
+    }
+    ::kill(process, SIGKILL);
+    EXPECT_TRUE(eventually([&] {
+      EXPECT_NE(ask(gateway, revoked["token"], "/api/v1/summary").status, 200);
+      return ask(gateway, kept["token"], "/api/v1/audit").body.find("token.revoke") !=
+             std::string::npos;
+    }));
+  }
+}
+
+TEST_F(Accounts, ABackupWaitsUntilItsGatewayHasCaughtUp) {
+  start(folder_ / "run");
+  const auto gateways = array_->children();
+  ::kill(gateways.at("gateway 1"), SIGSTOP);
+  ::kill(gateways.at("gateway 0"), SIGKILL);
+  EXPECT_TRUE(eventually([&] {
+    return ask(0, access_.token, "/api/v1/audit").status == 503 &&
+           ask(0, access_.token, "/api/v1/summary").body.find(R"("stale":0)") != std::string::npos;
+  }));
+  RunningTidal backup{{"backup", folder_ / "backup", "--gateway", access_.gateways[0],
+                       "--token-file", run_ / "gateway.token"}};
+  std::this_thread::sleep_for(500ms);
+  ::kill(gateways.at("gateway 1"), SIGCONT);
+  EXPECT_EQ(backup.end_with(0), 0) << backup.output();
+}
+
+TEST_F(Accounts, ABackupIsRestoredIntoAnEmptySite) {
+  const std::string backup = folder_ / "backup";
+  start(folder_ / "old");
+  tidal({"account", "add", "ada", "--role", "viewer", "--password-file", password_file});
+  tidal({"set", "--turbine", "1", "--power-kw", "7", "--stop"});
+  const Json parameter = get("/api/v1/parameters")["parameters"][0];
+  const std::string name = parameter["name"];
+  tidal({"parameters", "set", "--turbine", "0", name + '=' + parameter["minimum"].dump()});
+  ASSERT_TRUE(eventually([&] {
+    return ask(1, access_.token, "/api/v1/status").body.find("7000,") != std::string::npos;
+  }));
+  tidal({"backup", backup});
+  array_.reset();
+
+  start(folder_ / "new");
+  std::filesystem::copy(backup, folder_ / "short");
+  resize_file(folder_ / "short", std::filesystem::file_size(backup) - 10);
+  tidal({"restore", folder_ / "short", "--setpoints"}, 2);
+  EXPECT_EQ(get("/api/v1/turbines/1")["power_limit_w"], 500'000);
+
+  tidal({"restore", backup, "--setpoints", "--ledgers"});
+  EXPECT_TRUE(eventually([&] {
+    const Json turbine = get("/api/v1/turbines/1");
+    return turbine["power_limit_w"] == 7'000 && turbine["run"] == false &&
+           get("/api/v1/parameters")["turbines"][0]["parameters"][name] == parameter["minimum"];
+  }));
+  EXPECT_TRUE(has_audited({{"action", "account.add"}, {"subject", "ada"}}));
+  tidal({"login", "ada", "--password-file", password_file});
+}
+
+TEST_F(Accounts, OnlyTlsIsServedOffLoopback) {
+  const os::LoopbackLease lease{loopback_config(1, 3)};
+  SiteConfig site{lease.config()};
+  for (GatewayConfig& gateway : site.array.gateways) gateway.http_address = "0.0.0.0";
+  os::write_private_file(folder_ / "array.toml", to_toml(site));
+  start(folder_ / "run", {"--config", folder_ / "array.toml"});
+  ASSERT_THAT(access_.gateways[0], testing::StartsWith("https://"));
+  tidal({"status"});
+  EXPECT_EQ(gateway::Client({{"http" + access_.gateways[0].substr(5)}, "x"}).get("/healthz").status,
+            0);
+  array_.reset();
+
+  const std::string config = run_ / "array.toml";
+  std::filesystem::copy(folder_ / "array.toml", config);
+  ASSERT_EQ(RunningTidal({"init", run_}).end_with(0), 0);
+  const auto machine = run_ / "machines" / site.array.gateways[0].ports.address;
+  remove(machine / "gateway.pem");
+  RunningTidal bare{host_command(machine / "array.toml", "--gateway", 0)};
+  EXPECT_EQ(bare.end_with(0), 2);
+  EXPECT_THAT(bare.output(), HasSubstr("needs TLS"));
+}
+
+}  // namespace
+}  // namespace tidal

@@ -1,0 +1,162 @@
+// `tidal grow` and `tidal retire`, on arrays of real processes.
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "apps/site/init.hpp"
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/loopback.hpp"
+#include "os/supervisor/keyrings.hpp"
+#include "os/supervisor/loopback_lease.hpp"
+#include "os/supervisor/secrets.hpp"
+#include "system/harness/launcher.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;
+using testing::Contains;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::Key;
+using testing::Not;
+
+class Growth : public LocalArray {
+ protected:
+  // A unit that lost its setpoints, or took another unit's, then shows the wrong limit.
+  void give_each_turbine_a_limit_of_its_own(TurbineId first, TurbineId end) {
+    for (TurbineId turbine = first; turbine < end; ++turbine) {
+      ASSERT_TRUE(gateway::Client{access_}
+                      .submit({{turbine}, {.power_limit_w = limit_of(turbine)}})
+                      .succeeded());
+    }
+  }
+
+  void expect_in_service(const std::vector<TurbineId>& turbines) {
+    ASSERT_TRUE(becomes_healthy(access_));
+    const Json status = get("/api/v1/status");
+    EXPECT_EQ(status["summary"]["turbines"], turbines.size());
+    for (const TurbineId id : turbines) {
+      const Json& turbine = status["turbines"][id];
+      EXPECT_EQ(turbine["power_limit_w"], limit_of(id)) << turbine;
+      EXPECT_NEAR(turbine["cycle"].get<double>(), status["summary"]["cycle"].get<double>(), 10);
+    }
+    EXPECT_THAT(get("/api/v1/stops")["stops"], testing::IsEmpty());
+  }
+
+  static std::int32_t limit_of(TurbineId turbine) { return 100'000 + 1'000 * turbine; }
+};
+
+TEST_F(Growth, AnArrayGrowsAndShrinksAsItRunsAndStartsAgainAsItWasLeft) {
+  const Arguments first_size{"--turbines", "4", "--hosts", "3"};
+  start(folder_ / "run", first_size);
+  give_each_turbine_a_limit_of_its_own(0, 4);
+  const auto before = array_->children();
+
+  EXPECT_THAT(tidal({"grow", "--turbines", "5", "--hosts", "5"}),
+              HasSubstr("moved       4 replicas"));
+  give_each_turbine_a_limit_of_its_own(4, 5);
+  expect_in_service({0, 1, 2, 3, 4});
+  const auto restarted =
+      std::ranges::count_if(before, [now = array_->children()](const auto& child) {
+        return !now.contains(child.first) || now.at(child.first) != child.second;
+      });
+  EXPECT_EQ(restarted, 4);
+
+  tidal({"retire", "--host", "0"});
+  tidal({"retire", "--turbine", "1"});
+  expect_in_service({0, 2, 3, 4});
+  EXPECT_TRUE(
+      has_audited({{"action", "setpoints"}, {"turbines", {1}}, {"after", {{"run", false}}}}));
+  EXPECT_TRUE(eventually([&] { return array_->children().size() == 4 * 3 + 2 + 2; }));
+  EXPECT_THAT(array_->children(), Not(Contains(Key(EndsWith("host 0")))));
+  EXPECT_EQ(array_->children().at("plant 0"), before.at("plant 0"));
+  EXPECT_THAT(tidal({"curtail", "--all", "--percent", "100", "--json"}), Not(HasSubstr("retired")));
+  give_each_turbine_a_limit_of_its_own(0, 1);
+  give_each_turbine_a_limit_of_its_own(2, 5);
+
+  ASSERT_EQ(array_->end_with(SIGTERM), 0);
+  start(folder_ / "run", first_size);
+  expect_in_service({0, 2, 3, 4});
+}
+
+TEST_F(Growth, APlanThatDoesNotVerifyChangesNothing) {
+  start(folder_ / "run");
+  const std::string config = read_text_file(run_ / up_config_name);
+  EXPECT_THAT(tidal({"retire", "--host", "1"}, 2), HasSubstr("cannot have 2 active hosts"));
+  EXPECT_EQ(read_text_file(run_ / up_config_name), config);
+}
+
+// Each machine is a `tidal host`, which reads its folder where `tidal init` has written it.
+class SiteGrowth : public Growth {
+ protected:
+  void SetUp() override {
+    run_ = folder_ / "site";
+    fs::create_directories(run_);
+    os::write_private_file(run_ / site_config_name, to_toml({lease_.config()}));
+    init_site(run_, std::nullopt);
+    access_ = gateway::read_access(run_ / "access.json");
+    for (HostId host = 0; host < 4; ++host) start_machine(address_of(host), "--host", host);
+    start_machine(lease_.config().plants[0].ports.address, "--plant", 0);
+    start_machine(lease_.config().gateways[0].ports.address, "--gateway", 0);
+    ASSERT_TRUE(becomes_healthy(access_));
+  }
+
+  void start_machine(const std::string& address, const char* part, int number) {
+    const fs::path folder = os::machine_folder(run_, address);
+    fs::create_directories(folder / "run");
+    ::setenv("RUNTIME_DIRECTORY", (folder / "run").c_str(), 1);  // NOLINT(*-mt-unsafe)
+    const RunningTidal& machine =
+        machines_.try_emplace(address, host_command(folder / site_config_name, part, number))
+            .first->second;
+    ::unsetenv("RUNTIME_DIRECTORY");  // NOLINT(*-mt-unsafe)
+    ASSERT_TRUE(eventually([&] { return machine.output().find("Running") != std::string::npos; }))
+        << machine.output();
+    os::write_private_file(folder / "run/pid", std::to_string(machine.pid()));
+  }
+
+  [[nodiscard]] std::string address_of(HostId host) const {
+    return host < 4 ? lease_.config().hosts[host].ports.address
+                    : more_loopback_hosts(lease_.config(), 1).front().ports.address;
+  }
+
+  // As systemd would do it.
+  const std::string reload_ =
+      "export CONFIGURATION_DIRECTORY=$TIDAL_FOLDER RUNTIME_DIRECTORY=$TIDAL_FOLDER/run; "
+      "export MAINPID=$(cat $RUNTIME_DIRECTORY/pid) && " TIDAL_SOURCE_DIR "/deploy/reload";
+  const os::LoopbackLease lease_{loopback_config(4, 4, 0, 1)};
+  std::map<std::string, RunningTidal> machines_;
+};
+
+TEST_F(SiteGrowth, StopsAtAMachineThatIsDownAndGoesOnOnceItIsUp) {
+  give_each_turbine_a_limit_of_its_own(0, 4);
+  const Arguments grow{"grow",         "--turbines", "5",        "--hosts", address_of(4),
+                       "--worst-pair", "2",          "--reload", reload_};
+  EXPECT_THAT(tidal(grow, 1), HasSubstr(address_of(4) + " did not take the new config"));
+  expect_in_service({0, 1, 2, 3});
+
+  // Half of the site has the new plan now. A host that restarts must fit in with both halves.
+  machines_.erase(address_of(2));
+  start_machine(address_of(2), "--host", 2);
+  ASSERT_TRUE(becomes_healthy(access_));
+
+  start_machine(address_of(4), "--host", 4);
+  EXPECT_THAT(tidal(grow), HasSubstr("5 turbines on 5 hosts"));
+  give_each_turbine_a_limit_of_its_own(4, 5);
+  expect_in_service({0, 1, 2, 3, 4});
+  EXPECT_TRUE(eventually([&] { return machines_.at(address_of(4)).children().size() == 3; }));
+}
+
+TEST_F(SiteGrowth, ADeadHostIsRetiredAndItsUnitsHaveThreeReplicasAgain) {
+  give_each_turbine_a_limit_of_its_own(0, 4);
+  machines_.erase(address_of(1));
+  EXPECT_THAT(tidal({"retire", "--host", "1", "--reload", reload_}),
+              HasSubstr("4 turbines on 3 hosts"));
+  expect_in_service({0, 1, 2, 3});
+}
+
+}  // namespace
+}  // namespace tidal

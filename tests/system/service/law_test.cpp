@@ -1,0 +1,106 @@
+// Control laws on real processes: rollouts, laws that fail in service, and the programs that
+// examples/own_law builds.
+#include <gmock/gmock.h>
+
+#include <csignal>
+
+#include "system/harness/launcher.hpp"
+
+namespace tidal {
+namespace {
+
+using testing::HasSubstr;
+
+class LawRollout : public LocalArray {
+ protected:
+  bool turbine_shows(int turbine, const std::string& pointer, const nlohmann::json& value) {
+    return eventually([&] {
+      return get(gateway::turbine_path(static_cast<TurbineId>(turbine))).flatten()[pointer] ==
+             value;
+    });
+  }
+};
+
+TEST_F(LawRollout, GoesToOneTurbineThenToAllAndBackWithTheirParameters) {
+  start(folder_.path());
+  tidal({"parameters", "set", "cut_in_mm_s=600", "--all"});
+  tidal({"law", "rollout", "storm_control", "--turbine", "1"});
+  EXPECT_THAT(tidal({"status", "--turbine", "1"}), HasSubstr("law storm_control"));
+  EXPECT_EQ(get("/api/v1/turbines/0")["law"], "pitch_and_brake");
+  EXPECT_TRUE(has_audited({{"action", "law"},
+                           {"outcome", "saved"},
+                           {"before", {{"law", "pitch_and_brake"}}},
+                           {"after", {{"law", "storm_control"}}}}));
+  EXPECT_THAT(tidal({"parameters", "set", "derating_from_mm_s=2500", "--turbine", "0"}, 1),
+              HasSubstr("does not take these parameters"));
+  tidal({"parameters", "set", "derating_from_mm_s=2500", "--turbine", "1"});
+
+  EXPECT_THAT(tidal({"law", "rollout", "storm_control", "--all"}), HasSubstr("6 of 6  0-1\n"));
+  EXPECT_THAT(tidal({"parameters"}), HasSubstr("cut_in_mm_s = 600\n"));
+  tidal({"law", "rollout", "pitch_and_brake", "--all"});
+  EXPECT_EQ(get("/api/v1/laws")["laws"][0]["running"], (nlohmann::json{0, 1}));
+  EXPECT_THAT(tidal({"parameters"}), HasSubstr("cut_in_mm_s = 600\n"));
+  EXPECT_THAT(tidal({"law", "rollout", "none", "--all"}, 2), HasSubstr("choose from pitch_and"));
+}
+
+struct FaultyLawCase {
+  std::string law;
+  std::string shown;
+};
+
+class AFaultyLaw : public LawRollout, public testing::WithParamInterface<FaultyLawCase> {
+ protected:
+  AFaultyLaw() { program_ = "faulty_laws/tidal"; }
+};
+
+INSTANTIATE_TEST_SUITE_P(InService, AFaultyLaw,
+                         testing::Values(FaultyLawCase{"out_of_range", "out_of_range"},
+                                         FaultyLawCase{"crashing", "crashed"},
+                                         FaultyLawCase{"endless", "overran"},
+                                         FaultyLawCase{"erratic", "diverged"}),
+                         [](const auto& each) { return each.param.law; });
+
+TEST_P(AFaultyLaw, StopsItsTurbineAndNothingMore) {
+  start(folder_.path());
+  const std::string& law = GetParam().law;
+  const auto processes = array_->children();
+  EXPECT_THAT(tidal({"law", "rollout", law, "--all"}, 1), HasSubstr(law + " is refused"));
+
+  tidal({"set", "--all", "--power-kw", "200"});
+  EXPECT_THAT(tidal({"law", "rollout", law, "--all", "--untested"}, 1),
+              HasSubstr("has stopped turbine 0"));
+  EXPECT_TRUE(turbine_shows(0, "/stop/cause", "faulty_law"));
+  EXPECT_TRUE(turbine_shows(0, "/law_fault", GetParam().shown));
+  EXPECT_TRUE(turbine_shows(0, "/whole_replicas", 3));
+  EXPECT_TRUE(turbine_shows(1, "/condition", "commanded"));
+  EXPECT_THAT(tidal({"set", "--all", "--speed-rad-s", "1"}), HasSubstr("saved"));
+
+  tidal({"law", "rollout", "pitch_and_brake", "--all"});
+  tidal({"restart", "--turbine", "0"});
+  EXPECT_TRUE(turbine_shows(0, "/condition", "commanded"));
+  EXPECT_EQ(array_->children(), processes);
+}
+
+class OwnLaw : public LocalArray {
+ protected:
+  OwnLaw() { program_ = "own_law/tidal"; }
+};
+
+TEST_F(OwnLaw, RunsAUnitAndTakesItsOwnParameters) {
+  start(folder_.path());
+  EXPECT_THAT(tidal({"parameters", "set", "pitch_gain=80", "--all"}), HasSubstr("saved"));
+  EXPECT_TRUE(eventually(
+      [&] { return tidal({"parameters"}).find("pitch_gain = 80\n") != std::string::npos; }));
+  EXPECT_TRUE(
+      eventually([&] { return get("/api/v1/turbines/0").value("pitch_mdeg", 90'000) < 80'000; }));
+}
+
+TEST_F(OwnLaw, IsReplayedByItsOwnCheckerAndByNoOther) {
+  const std::string run = folder_.path();
+  run_tidal({"sim", TIDAL_SOURCE_DIR "/examples/own_law/trial.toml", "--out", run}, 0, program_);
+  run_tidal({"check", run}, 0, program_);
+  EXPECT_THAT(run_tidal({"check", run}, 2), HasSubstr("pitch_only"));
+}
+
+}  // namespace
+}  // namespace tidal

@@ -1,0 +1,107 @@
+// The supervisor with real controllers: restarts, lost disks, and the records of a killed leader.
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "core/schedule/loopback.hpp"
+#include "core/schedule/plan.hpp"
+#include "os/supervisor/keyrings.hpp"
+#include "os/supervisor/loopback_lease.hpp"
+#include "os/supervisor/supervisor.hpp"
+#include "record/record_reader.hpp"
+#include "system/harness/launcher.hpp"
+
+namespace tidal::os {
+namespace {
+
+class Supervised : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(eventually([&] { return supervisor_.all_commanded_at().has_value(); }));
+  }
+
+  [[nodiscard]] Instance instance_of(ReplicaIndex index) const {
+    return schedule_.planned({0, index});
+  }
+
+  const ScratchFolder folder_;
+  const LoopbackLease lease_{loopback_config(1, 3, 0, 0)};
+  const Schedule schedule_ = plan(lease_.config());
+  const Share share_ = Share::whole(lease_.config());
+  const LabBlock lab_{share_.instances(schedule_)};
+  const Instance replica_ = instance_of(1);
+  Supervisor supervisor_{{.schedule = schedule_,
+                          .share = share_,
+                          .keyring = SiteKeys::drawn().keyring_for(share_, schedule_),
+                          .programs = TIDAL_BINARY_DIR,
+                          .data = folder_ / "data",
+                          .run = folder_.path(),
+                          .lab = &lab_}};
+};
+
+TEST_F(Supervised, ARestartIsPreparedBetweenOneIncarnationAndTheNext) {
+  const pid_t first = supervisor_.pid_of(replica_).value();
+  const Duration cpu_time = supervisor_.cpu_times().at(replica_);
+  std::atomic<bool> prepared_while_dead = false;
+  supervisor_.signal(replica_, SIGKILL);
+  supervisor_.restart(
+      replica_, [&] { prepared_while_dead = !is_alive(first) && !supervisor_.pid_of(replica_); });
+  ASSERT_TRUE(eventually([&] { return supervisor_.pid_of(replica_).value_or(first) != first; }));
+  EXPECT_TRUE(prepared_while_dead);
+  EXPECT_GE(supervisor_.cpu_times().at(replica_), cpu_time);
+}
+
+TEST_F(Supervised, AControllerWhoseDiskIsGoneStillTakesPart) {
+  const std::filesystem::path data = supervisor_.store_file(replica_).parent_path();
+  supervisor_.signal(replica_, SIGKILL);
+  supervisor_.restart(replica_, [&] {
+    std::filesystem::remove_all(data);
+    std::ofstream{data} << "no longer a folder";
+  });
+  EXPECT_TRUE(eventually([&] {
+    bool joined_and_tried_to_save = false;
+    read_records(folder_.path(), [&](const Entry& entry) {
+      const auto* event = std::get_if<Event>(&entry.record);
+      if (event != nullptr && event->kind == EventKind::disk_failed) {
+        joined_and_tried_to_save = true;
+      }
+    });
+    return joined_and_tried_to_save;
+  }));
+}
+
+TEST_F(Supervised, ALeaderKilledJustBeforeItsCommandHasAlreadyRecordedTheCycle) {
+  std::optional<NodeId> leader;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    lab_.panel(instance_of(index)).stop_before_command = true;
+  }
+  ASSERT_TRUE(eventually([&] {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (lab_.panel(instance_of(index)).stopped_itself_at.load() != TrueTime{})
+        leader = {0, index};
+    }
+    return leader.has_value();
+  }));
+  std::this_thread::sleep_for(50ms);  // its proposal has left, and its followers relay the command
+  supervisor_.signal(schedule_.planned(*leader), SIGKILL);
+  supervisor_.stop();
+
+  Cycle stepped;
+  Cycle decided;
+  Cycle commanded;
+  read_records(folder_.path(), [&](const Entry& entry) {
+    const auto* step = std::get_if<Stepped>(&entry.record);
+    const auto* decision = std::get_if<Decided>(&entry.record);
+    const auto* verdict = std::get_if<Judged>(&entry.record);
+    if (step != nullptr && entry.node == leader) stepped = step->cycle;
+    if (decision != nullptr && entry.node == leader) decided = decision->cycle;
+    if (verdict != nullptr && verdict->replica == leader->index) commanded = verdict->cycle;
+  });
+  EXPECT_GT(stepped, decided);
+  EXPECT_GE(stepped, commanded);
+}
+
+}  // namespace
+}  // namespace tidal::os
