@@ -26,9 +26,8 @@ include(cmake/targets.cmake)
 
 add_subdirectory(src)
 add_subdirectory(examples/own_law)
-add_subdirectory(bench/skeleton)
+add_subdirectory(bench)
 add_subdirectory(deploy)
-add_subdirectory(bench/watchers)
 
 enable_testing()
 add_subdirectory(tests)

@@ -1,4 +1,4 @@
-"""Measures Tidal beside the machine's floor, an earlier commit and etcd. See bench/README.md."""
+"""Measures Tidal beside the skeleton, an earlier commit and etcd. See bench/README.md."""
 
 import argparse
 import os
@@ -8,7 +8,7 @@ import time
 from dataclasses import asdict, replace
 from pathlib import Path
 
-from bench import plots, table
+from bench import plots
 from bench.parts import (
     FULL_TURBINES,
     PARTS,
@@ -19,7 +19,7 @@ from bench.parts import (
     Setting,
     output_of,
 )
-from bench.results import Results
+from bench.results import Results, details, summary
 
 CORES = len(os.sched_getaffinity(0))
 CORES_FOR_A_FULL_ARRAY = 32
@@ -113,7 +113,7 @@ def main():
     if not results.runs:
         return
     plots.draw(results)
-    report = f"{table.details(results)}\n\n{table.summary(results)}"
+    report = f"{details(results)}\n\n{summary(results)}"
     (flags.out / "tables.md").write_text(report + "\n")
     print(f"Every run, the plots and these tables are in {flags.out}\n\n{report}")
 

@@ -54,11 +54,11 @@ def judged(setting, verb, scenario, *flags, watch=lambda process: {}):
             list(map(str, command)), stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         ) as process:
             seen = watch(process)
-            said = process.communicate()[0]
-        ended = {"output": said, "exit_status": process.returncode}
+            output = process.communicate()[0]
+        ended = {"output": output, "exit_status": process.returncode}
         report = Path(out, "report.json")
         if not report.exists():
-            raise RunFailed(said)
+            raise RunFailed(output)
         return json.loads(report.read_text()) | seen | ended
 
 
@@ -124,9 +124,9 @@ def watched(setting, watchers):
 
 
 def sweep(setting):
-    said = output_of(setting.programs / "tidal", "sweep")
-    missed = re.findall(r"([\d.]+) cycles missed per leader fault", said)
-    return {"missed_per_leader_fault": statistics.mean(map(float, missed)), "output": said}
+    output = output_of(setting.programs / "tidal", "sweep")
+    missed = re.findall(r"([\d.]+) cycles missed per leader fault", output)
+    return {"missed_per_leader_fault": statistics.mean(map(float, missed)), "output": output}
 
 
 def growth(setting):
@@ -190,7 +190,7 @@ OUTAGES = [
     "bench/scenarios/host-failures.toml",
 ]
 
-# A round runs these in order, so the floor is measured just before what is compared with it.
+# A round runs these in order, so the skeleton is measured just before what is compared with it.
 PARTS = [
     Part("calm", "calm", "skeleton", skeleton),
     Part("calm", "calm", "tidal", calm),

@@ -5,7 +5,7 @@ import statistics
 from matplotlib.figure import Figure
 
 from bench.parts import ETCD_PARTS
-from bench.table import DRILLED_SIZES, ROWS, number
+from bench.results import DRILLED_SIZES, ROWS, number
 
 COLOURS = {"tidal": "#1f6fb2", "baseline": "#9cc3e4", "skeleton": "#8a8a8a", "etcd": "#d98b2b"}
 MISSED_COLOUR = "#c0392b"

@@ -1,4 +1,4 @@
-"""One etcd group as a stand-in for units: calm first, then its leader paused and killed.
+"""One etcd group as a stand-in for units: no faults at first, then its leader paused and killed.
 
 Prints its figures as JSON, under the names that a drill's report uses.
 """
@@ -68,8 +68,8 @@ def measure_calm(group, client, duration_s):
     }
 
 
-def strike(group, client, fault, phase_s):
-    """Hits the leader of a whole, rested group, and says how many cycles that cost."""
+def inject(group, client, fault, phase_s):
+    """Hits the leader of a healthy group, and returns how many cycles that cost."""
     group.settled_leader()
     time.sleep(REST_S)
     leader = client.preferred = group.settled_leader()
@@ -85,11 +85,11 @@ def measure(group, flags):
     client.preferred = group.settled_leader()
     client.start()
     time.sleep(WARM_UP_S)
-    client.learn_patience()
+    client.learn_timeout()
     figures = measure_calm(group, client, flags.duration)
     phases_s = [CYCLE_S * (n + 0.5) / flags.faults for n in range(flags.faults)]
     for name, fault in (("pause", Member.pause_for), ("kill", Member.kill_for)):
-        missed = [strike(group, client, fault, phase_s) for phase_s in phases_s]
+        missed = [inject(group, client, fault, phase_s) for phase_s in phases_s]
         figures[f"missed_by_{name}"] = missed
         figures[f"missed_per_{name}"] = statistics.mean(missed) if missed else None
     client.stopping.set()

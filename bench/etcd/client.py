@@ -18,7 +18,7 @@ from etcd3 import etcdrpc
 
 CYCLE_S = 0.010
 VALUE = bytes(64)  # a third of the skeleton's datagram
-LEAST_PATIENCE_S = 0.001
+SHORTEST_TIMEOUT_S = 0.001
 
 
 def start_of(cycle):
@@ -54,7 +54,7 @@ class Client(threading.Thread):
         self.preferred = members[0]
         self.waits_s = {}  # of the served cycles, from their start to the acknowledgement
         self.delays_s = {}  # this client's own part of that: until the first write began
-        self.patience_s = CYCLE_S / 2
+        self.timeout_s = CYCLE_S / 2
         self.callers = ThreadPoolExecutor(max_workers=32)
         self.stopping = threading.Event()
 
@@ -70,7 +70,7 @@ class Client(threading.Thread):
         self.callers.submit(self.call, self.preferred, cycle, answers)
         while (left_s := start_of(cycle + 1) - time.monotonic()) > 0:
             try:
-                self.preferred = answers.get(timeout=min(self.patience_s, left_s))
+                self.preferred = answers.get(timeout=min(self.timeout_s, left_s))
                 return
             except queue.Empty:
                 for member in set(self.members) - {self.preferred}:
@@ -85,11 +85,11 @@ class Client(threading.Thread):
                 self.waits_s.setdefault(cycle, wait_s)
             answers.put(member)
 
-    def learn_patience(self):
-        """Resending at the usual wait would only add load."""
+    def learn_timeout(self):
+        """The timeout lies above the usual wait, since resending sooner would only add load."""
         waits_s = list(self.waits_s.values())
         if waits_s:
-            self.patience_s = max(1.5 * statistics.median(waits_s), LEAST_PATIENCE_S)
+            self.timeout_s = max(1.5 * statistics.median(waits_s), SHORTEST_TIMEOUT_S)
 
     def missed(self, cycles):
         return [cycle not in self.waits_s for cycle in cycles]

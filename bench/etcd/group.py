@@ -62,7 +62,7 @@ class Group:
         settings = {
             "heartbeat-interval": heartbeat_ms,
             "election-timeout": election_ms,
-            "pre-vote": "true",  # a member that returns does not unseat a good leader
+            "pre-vote": "true",  # a member that returns does not depose a good leader
             "snapshot-count": 200,  # a restarted member has little to replay
             "quota-backend-bytes": 8 << 30,  # compaction costs cycles, so a run goes without
             "max-txn-ops": 100_000,

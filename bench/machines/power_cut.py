@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Whether what gateways confirm survives a power cut of the whole site.
+"""Checks that what the gateways confirm survives a real power cut of the entire site.
 
     power_cut.py write RUN LOG    makes and revokes tokens and sets limits, until the array dies
     power_cut.py check RUN LOG    after its restart: does every gateway still have all that is in LOG?

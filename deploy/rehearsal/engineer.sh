@@ -42,6 +42,7 @@ done | sort | uniq -c'
 python3 -c 'import secrets; print(secrets.token_hex())' >password
 tidal account add ada --role engineer --dir site <password
 
+tidal set --all --power-kw 250 --dir site
 python3 -m harness.load site run --setpoints-per-s 40 --duration 3600 &
 operators=$!
 

@@ -123,16 +123,16 @@ def credentials_expire(array, client):
     login = {"name": "expiring", "password": PASSWORD}
     client.ask(0, "/accounts", login | {"role": "operator"})
     session, made = grant("/session", login), time.monotonic()
-    brief = grant("/tokens", {"name": "brief", "days": 1}, session)
+    one_day = grant("/tokens", {"name": "brief", "days": 1}, session)
     usual = grant("/tokens", {"name": "usual"}, session)
-    lifetimes_s = {session: 12 * HOUR_S, brief: DAY_S, usual: 365 * DAY_S}
+    lifetimes_s = {session: 12 * HOUR_S, one_day: DAY_S, usual: 365 * DAY_S}
     # Back at the true time, nothing may have been deleted meanwhile.
     for ahead_s in (12 * HOUR_S - 300, DAY_S - 300, 365 * DAY_S - 300, 365 * DAY_S + 1, 0):
         restart_gateways(array, **set_wall_clock(array, ahead_s))
         for token, lifetime_s in lifetimes_s.items():
             if (seen := statuses(client, token)) != {200 if ahead_s < lifetime_s else 401}:
                 yield f"a credential of {lifetime_s} s gets {seen} after {ahead_s} s"
-    set_wall_clock(array, lifetimes_s[brief])
+    set_wall_clock(array, lifetimes_s[one_day])
     if (seen := statuses(client, session)) != {401}:
         yield f"gateways that started a day behind give an old session {seen} once they know it"
     left_s = lifetimes_s[session] - (time.monotonic() - made)

@@ -403,7 +403,7 @@ class AccountClients(ClientProcess):
     LONGEST_LIFETIME_S = 3
 
     def work(self, seed):
-        self._random = random.Random(f"clerks {seed}")  # another text would change every draw
+        self._random = random.Random(f"clerks {seed}")
         self._numbers = itertools.count()
         self.record |= {"credentials": [], "actions": [], "acknowledgements": []}
         self.repeat(0.12, self._token)

@@ -128,7 +128,7 @@ def cores_of(threads, pinned, before):
 
 def track_placements(grandparent, has_ended):
     """Looks about once a cycle, because a replica that is late moves to another core."""
-    pinned, first_seen, followed, places = may_use_real_time(), {}, {}, {}
+    pinned, first_seen, followed, by_node = may_use_real_time(), {}, {}, {}
     while not has_ended():
         time.sleep(PLACEMENT_PERIOD_S)
         pids, now = all_pids(), time.monotonic()
@@ -143,12 +143,12 @@ def track_placements(grandparent, has_ended):
                     if not followed[node] and node[0] != "gateway":
                         first_seen[pid] = now
         for node, threads in followed.items():
-            placement = places.setdefault(node, [[now, now, []]])[-1]
+            placement = by_node.setdefault(node, [[now, now, []]])[-1]
             if (cores := cores_of(threads, pinned, placement[2])) == placement[2]:
                 placement[1] = now
             else:
-                places[node].append([time.monotonic(), now, cores])
-    return [[list(node), placements] for node, placements in places.items()]
+                by_node[node].append([time.monotonic(), now, cores])
+    return [[list(node), placements] for node, placements in by_node.items()]
 
 
 def note(**row):

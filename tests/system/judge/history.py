@@ -115,7 +115,7 @@ class CycleClock:
         return self.cycle(turbine, earlier) + (time - earlier) / CYCLE_S
 
     def cycle(self, turbine, time):
-        """With its fraction; right to about a cycle."""
+        """The cycle with its fraction, accurate to about one cycle."""
         if time is None:
             return None
         place = bisect.bisect(self._times, time)

@@ -1,7 +1,10 @@
-add_executable(tidal-skeleton-replica replica_main.cpp bare_replica.cpp)
+add_executable(tidal-skeleton-replica skeleton/replica.cpp)
 tidal_whole_program(tidal-skeleton-replica os wire control schedule base)
 
-add_executable(tidal-skeleton main.cpp skeleton.cpp bare_plant.cpp)
+add_executable(tidal-skeleton skeleton/skeleton.cpp)
 target_link_libraries(tidal-skeleton PRIVATE tidal_config tidal_supervisor CLI11::CLI11
                                              nlohmann_json::nlohmann_json)
 add_dependencies(tidal-skeleton tidal-skeleton-replica)
+
+add_executable(tidal-watchers watchers.cpp)
+target_link_libraries(tidal-watchers PRIVATE tidal_drill CLI11::CLI11 nlohmann_json::nlohmann_json)
