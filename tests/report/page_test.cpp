@@ -118,7 +118,7 @@ TEST_F(ThePage, CallsNoCommandRejectedJustBecauseItsTurbineIsStopped) {
   EXPECT_THAT(failover.value("others", json{}).dump(), Not(HasSubstr("latched")));
 }
 
-TEST_F(ThePage, HasAPictureOfEveryLeaderFaultInAFewHundredBytesEach) {
+TEST_F(ThePage, HasACloseUpOfEveryLeaderFaultInAFewHundredBytesEach) {
   draw(
       R"({ at_s = 0.2, do = "kill", target = "leader:all", for_ms = 50, every_s = 0.4007, times = 5 })",
       {.turbines = 10, .duration_s = 2.2});

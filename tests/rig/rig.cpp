@@ -59,7 +59,7 @@ void Rig::deliver(ReplicaIndex to, Bytes bytes) {
 void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws,
                   Formats formats) {
   Shell& shell = shells_.at(index);
-  shell = {.born = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
+  shell = {.booted = now_, .due = now_, .disk = keeps_disk ? shell.disk : std::nullopt};
   NodeConfig node_config = node_config_of(NodeId{unit, index}, schedule(), site_key);
   node_config.timetable.timing.horizon_cycles = horizon_cycles_;
   const Incarnation incarnation{++incarnations_};
@@ -120,7 +120,7 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
 }
 
 LocalTime Rig::clock_of(ReplicaIndex index) const {
-  const Duration age = now_ - shells_[index].born;
+  const Duration age = now_ - shells_[index].booted;
   return LocalTime{age + gain_over(age, drift_ppm[index])};
 }
 

@@ -47,7 +47,7 @@ class Rig {
   void restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other_laws = {},
                Formats formats = {});
   void stall(ReplicaIndex index, Duration span) { shells_.at(index).stalled_until = now_ + span; }
-  void step_clock(ReplicaIndex index, Duration by) { shells_.at(index).born -= by; }
+  void step_clock(ReplicaIndex index, Duration by) { shells_.at(index).booted -= by; }
 
   [[nodiscard]] TrueTime now() const { return now_; }
   [[nodiscard]] const Traffic& traffic(ReplicaIndex index) const;
@@ -62,7 +62,7 @@ class Rig {
 
  private:
   struct Shell {
-    TrueTime born;
+    TrueTime booted;
     TrueTime due;
     bool wakes_on_datagram = false;
     TrueTime stalled_until;

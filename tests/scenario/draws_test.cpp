@@ -82,7 +82,7 @@ TEST(ClockErrors, AtTheExtremesDriftBothWaysAndStartApart) {
 void capture_exchange(Endpoint& peer, Endpoint& victim, NodeId victim_id,
                       GarbageGenerator& generator) {
   for (int exchange = 0; exchange < 5; ++exchange) {
-    if (const auto greeting = victim.next_challenge({})) peer.open(greeting->bytes, {});
+    if (const auto challenge = victim.next_challenge({})) peer.open(challenge->bytes, {});
     const Bytes frame = peer.seal(victim_id, TimeOnly{}, {}).bytes;
     generator.capture(frame);
     victim.open(frame, {});

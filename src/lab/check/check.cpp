@@ -14,7 +14,7 @@ namespace {
 struct UnitVerdict {
   Findings findings;
   Measures measures;
-  FinalState ending;
+  FinalState final_state;
   std::uint64_t unreplayed = 0;
 };
 
@@ -39,49 +39,25 @@ void look_for_missing_evidence(const UnitRun& run, Findings& findings) {
   }
 }
 
-UnitVerdict check_unit(TurbineId turbine, const UnitRun& run, std::span<const Rejoin> rejoins,
+UnitVerdict check_unit(TurbineId turbine, const UnitRun& unit, std::span<const Rejoin> rejoins,
                        Laws laws) {
-  UnitVerdict verdict{Findings{turbine}};
-  Findings& findings = verdict.findings;
-  look_for_missing_evidence(run, findings);
+  Findings findings{turbine};
+  look_for_missing_evidence(unit, findings);
+  const AnalyzedRun run{unit, laws, findings};
 
-  const Reintegration reintegration{run.evidence};
-  const DecisionHistory history{run.evidence};
-  const std::vector<GenerationLog> generations = rebuild_generations(run.evidence, history);
-  const Replay replayed = replay(run, generations, laws, findings);
-  const CycleSet& served = replayed.served;
-  verdict.unreplayed = replayed.unreplayed;
-  const std::vector<Outage> outages = find_outages(run, reintegration, served);
-  const Votes votes{run};
-  const std::vector<StopEpisode> stops = follow_stops(run, generations, replayed, votes, outages);
-  const Service service = measure_service(run, replayed, stops, outages);
-
-  check_fence(run, generations, stops, findings);
-  check_agreement(run, history, findings);
-  check_setpoints(run, generations, findings);
-  check_durable_version(run, generations, reintegration, outages, findings);
-  check_silence(run, outages, findings);
-  check_safe_stops(run, outages, votes, stops, findings);
-  check_admission(run, history, reintegration, findings);
-  check_moves(run, reintegration, findings);
+  check_fence(run, findings);
+  check_agreement(run, findings);
+  check_setpoints(run, findings);
+  check_silence(run, findings);
+  check_safe_stops(run, findings);
+  check_membership(run, findings);
   if (can_judge_gaps(run.info)) {
-    check_continuity(service, findings);
-    check_recovery(run, history, reintegration, findings);
-    check_rejoin_cost(run, outages, service, rejoins, findings);
+    check_continuity(run.service, findings);
+    check_rejoining(run, rejoins, findings);
   }
-
-  verdict.measures.add_service(run, service);
-  verdict.measures.add_stops(run, stops);
-  verdict.measures.add_returns(run, outages);
-  verdict.measures.add_moves(run, reintegration);
-  verdict.measures.add_requests(run, stops);
-  if (run.info.has_one_clock()) {
-    verdict.measures.add_skew(run);
-    verdict.measures.add_traffic(run.info, run.evidence);
-  }
-
-  verdict.ending = judge_final_state(run, served, service, reintegration);
-  return verdict;
+  return {std::move(findings), Measures{run},
+          judge_final_state(run, run.replayed.served, run.service, run.reintegration),
+          run.replayed.unreplayed};
 }
 
 // All that the rules for one unit need to know of the others.
@@ -110,11 +86,11 @@ ArrayFacts gather_array_facts(const RunInfo& full_run, const EvidenceReader& rea
   return {cycle_windows(full_run, std::move(own_windows)), std::move(rejoins)};
 }
 
-void add_final_state(RunReport& report, TurbineId turbine, const FinalState& ending) {
-  if (ending.stopped) report.stopped_turbines.push_back(turbine);
-  if (!ending.commanded) report.uncommanded_turbines.push_back(turbine);
-  if (!ending.fully_redundant) report.degraded_turbines.push_back(turbine);
-  if (ending.stalled) report.stalled_turbines.push_back(turbine);
+void add_final_state(RunReport& report, TurbineId turbine, const FinalState& final_state) {
+  if (final_state.stopped) report.stopped_turbines.push_back(turbine);
+  if (!final_state.commanded) report.uncommanded_turbines.push_back(turbine);
+  if (!final_state.fully_redundant) report.degraded_turbines.push_back(turbine);
+  if (final_state.stalled) report.stalled_turbines.push_back(turbine);
 }
 
 RunReport open_report(const RunInfo& run, const Evidence& evidence) {
@@ -183,7 +159,7 @@ RunReport check(const RunInfo& run, const EvidenceReader& reader, Laws laws) {
   reader.read(turbines, judge, [&](TurbineId id, const UnitVerdict& verdict) {
     verdict.findings.add_to(report);
     measures.merge(verdict.measures);
-    if (!info.retired_turbines.contains(id)) add_final_state(report, id, verdict.ending);
+    if (!info.retired_turbines.contains(id)) add_final_state(report, id, verdict.final_state);
     unreplayed += verdict.unreplayed;
   });
   if (unreplayed > 0) {

@@ -56,11 +56,10 @@ GenerationLog open_generation(std::span<const HistoryStep> steps, const UnitEvid
 }
 
 // A client that did not record which stop it named is taken to have named the right one.
-bool may_release(const AppliedChange& applied_change, Cycle stop, Cycle cycle) {
-  if (applied_change.assigned.start <= stop || applied_change.assigned.start > cycle) return false;
-  if (!applied_change.change) return true;
-  return applied_change.change->release_stop == stop ||
-         applied_change.change->release_stop == Cycle{};
+bool may_release(const AppliedChange& applied, Cycle stop, Cycle cycle) {
+  if (applied.assigned.start <= stop || applied.assigned.start > cycle) return false;
+  if (!applied.change) return true;
+  return applied.change->release_stop == stop || applied.change->release_stop == Cycle{};
 }
 
 }  // namespace
@@ -132,9 +131,8 @@ std::vector<GenerationLog> rebuild_generations(const UnitEvidence& evidence,
       const auto revisions = assigned_by_step.find(step.record->hash);
       if (revisions == assigned_by_step.end()) continue;
       for (const auto& [revision, assigned] : revisions->second) {
-        AppliedChange& applied_change = generation.changes.emplace_back(AppliedChange{assigned});
-        if (requested.contains(assigned.request))
-          applied_change.change = requested[assigned.request];
+        AppliedChange& applied = generation.changes.emplace_back(AppliedChange{assigned});
+        if (requested.contains(assigned.request)) applied.change = requested[assigned.request];
       }
     }
     generations.push_back(std::move(generation));

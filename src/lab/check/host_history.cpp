@@ -85,7 +85,7 @@ HostId HostHistory::at(ReplicaIndex index, TrueTime time) const {
   return host;
 }
 
-bool HostHistory::has_held(ReplicaIndex index, HostId host, TrueTime by) const {
+bool HostHistory::has_hosted(ReplicaIndex index, HostId host, TrueTime by) const {
   return index == turbine_node_index || may_be_same(first_.at(index), host) ||
          std::ranges::any_of(moves_, [&](const ReplicaMove& move) {
            return move.index == index && move.to == host && move.at <= by;

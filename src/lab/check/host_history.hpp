@@ -47,7 +47,7 @@ class HostHistory {
     return record.index == turbine_node_index ||
            may_be_same(record.host, at(record.index, record.at));
   }
-  [[nodiscard]] bool has_held(ReplicaIndex index, HostId host, TrueTime by) const;
+  [[nodiscard]] bool has_hosted(ReplicaIndex index, HostId host, TrueTime by) const;
 
   // The parts of these faults during which the victim was on its replica's host.
   [[nodiscard]] RecordList<Fault> effective_faults(const RecordList<Fault>& faults) const;

@@ -28,11 +28,11 @@ void append(std::vector<Duration>& to, const std::vector<Duration>& more) {
 
 // When the first command under a saved request arrived. None if it had to wait for an operator's
 // restart; a wait for a ride-through does count.
-std::optional<TrueTime> took_effect(const UnitRun& run, std::span<const Judged* const> commands,
-                                    std::span<const StopEpisode> stops, const Requested& request) {
+std::optional<TrueTime> took_effect(const AnalyzedRun& run, std::span<const Judged* const> commands,
+                                    const Requested& request) {
   const auto first = std::ranges::lower_bound(commands, request.start, {}, &Judged::cycle);
   if (first == commands.end()) return std::nullopt;
-  const bool was_latched = std::ranges::any_of(stops, [&](const StopEpisode& stop) {
+  const bool was_latched = std::ranges::any_of(run.stops, [&](const StopEpisode& stop) {
     return stop.latched && stop.released == (*first)->cycle;
   });
   if (was_latched && !request.change.release_stop) return std::nullopt;
@@ -52,15 +52,26 @@ std::uint64_t cycles_to_resume(const UnitRun& run, CycleRange gap) {
 
 }  // namespace
 
-void Measures::add_service(const UnitRun& run, const Service& service) {
-  counts_.turbine_cycles += count(service.cycles);
-  counts_.unserved += count(service.unserved);
-  counts_.missed += count(service.missed);
-  counts_.plant_late_cycles += count(service.plant_late);
-  for (const CycleRange& gap : service.missed) {
+Measures::Measures(const AnalyzedRun& run) {
+  add_service(run);
+  add_stops(run);
+  add_returns(run);
+  add_moves(run);
+  add_requests(run);
+  if (!run.info.has_one_clock()) return;
+  add_skew(run);
+  add_traffic(run.info, run.evidence);
+}
+
+void Measures::add_service(const AnalyzedRun& run) {
+  counts_.turbine_cycles += count(run.service.cycles);
+  counts_.unserved += count(run.service.unserved);
+  counts_.missed += count(run.service.missed);
+  counts_.plant_late_cycles += count(run.service.plant_late);
+  for (const CycleRange& gap : run.service.missed) {
     counts_.worst_gap = std::max(counts_.worst_gap, count(gap));
   }
-  for (const CycleRange& gap : service.unserved) {
+  for (const CycleRange& gap : run.service.unserved) {
     counts_.longest_unserved = std::max(counts_.longest_unserved, count(gap));
     counts_.resume_cycles_max = std::max(counts_.resume_cycles_max, cycles_to_resume(run, gap));
   }
@@ -68,10 +79,10 @@ void Measures::add_service(const UnitRun& run, const Service& service) {
     if (is_obeyed_deputy(command) && run.in_window(command.cycle)) ++counts_.deputy_commands;
   }
   CycleSet stalled;
-  for (const Gap& gap : service.long_gaps) {
+  for (const Gap& gap : run.service.long_gaps) {
     if (gap.excuse == Excuse::machine_stalls) stalled += gap.cycles;
   }
-  for (const auto& [stop, excuse, delay_cycles] : service.stops) {
+  for (const auto& [stop, excuse, delay_cycles] : run.service.stops) {
     ++counts_.safe_stops;
     if (excuse == Excuse::none) ++counts_.needless_stops;
     if (excuse == Excuse::machine_stalls) stalled += only(stop.latch.since);
@@ -85,15 +96,15 @@ void Measures::add_service(const UnitRun& run, const Service& service) {
     const Cycle hit = run.timeline.cycle_at(fault.at);
     ++counts_.leader_faults;
     missed_at_leader_faults_ +=
-        count(service.missed & through(hit, hit + (cycles_charged_to_leader_fault - 1)));
+        count(run.service.missed & through(hit, hit + (cycles_charged_to_leader_fault - 1)));
   }
 }
 
 // Stops from before the window count if they reach into it. A trip that replaces a latched stop is
 // not counted again, since one restart releases both.
-void Measures::add_stops(const UnitRun& run, std::span<const StopEpisode> stops) {
+void Measures::add_stops(const AnalyzedRun& run) {
   bool is_counted = false;
-  for (const StopEpisode& stop : stops) {
+  for (const StopEpisode& stop : run.stops) {
     is_counted &= stop.takes_over;
     if (boost::icl::is_empty(stop.cycles & run.window)) continue;
     if (stop.latched && !std::exchange(is_counted, true)) ++counts_.latched_stops;
@@ -104,9 +115,9 @@ void Measures::add_stops(const UnitRun& run, std::span<const StopEpisode> stops)
 
 // A replica that never came back counts as waiting until the end. A wait that another fault
 // interrupted is left out.
-void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outages) {
+void Measures::add_returns(const AnalyzedRun& run) {
   std::vector<const Outage*> injected;
-  for (const Outage& outage : outages) {
+  for (const Outage& outage : run.outages) {
     if (outage.index() != turbine_node_index && !outage.is(FaultKind::machine_stall) &&
         !outage.is_move) {
       injected.push_back(&outage);
@@ -126,12 +137,12 @@ void Measures::add_returns(const UnitRun& run, const std::vector<Outage>& outage
 
 // A spare is due `spare_after` from the last cycle in which the replica was reintegrated on its old
 // host.
-void Measures::add_moves(const UnitRun& run, const Reintegration& reintegration) {
+void Measures::add_moves(const AnalyzedRun& run) {
   for (const ReplicaMove& move : run.host_history.moves()) {
     ++counts_.moves;
-    const std::optional<Cycle> last_seen = reintegration.last_before(move.index, move.cycle);
+    const std::optional<Cycle> last_seen = run.reintegration.last_before(move.index, move.cycle);
     if (!run.is_to_spare(move) || !last_seen) continue;
-    const CycleSet reintegrated = reintegration.cycles(move.index) - through({}, move.cycle);
+    const CycleSet reintegrated = run.reintegration.cycles(move.index) - through({}, move.cycle);
     const Cycle filled =
         reintegrated.empty() ? last_of(run.window) : first_of(*reintegrated.begin());
     const Cycle due = *last_seen + run.cycles_in(run.info.spare_after);
@@ -151,7 +162,7 @@ void Measures::add_skew(const UnitRun& run) {
   }
 }
 
-void Measures::add_requests(const UnitRun& run, std::span<const StopEpisode> stops) {
+void Measures::add_requests(const AnalyzedRun& run) {
   if (run.evidence.requests.empty()) return;
   std::vector<const Judged*> commands;
   for (const Judged& command : run.evidence.commands) {
@@ -163,7 +174,7 @@ void Measures::add_requests(const UnitRun& run, std::span<const StopEpisode> sto
     if (request.outcome == RequestOutcome::unknown) ++counts_.setpoints_unknown;
     if (request.outcome != RequestOutcome::saved) continue;
     ++counts_.setpoints_saved;
-    if (const auto effect = took_effect(run, commands, stops, request)) {
+    if (const auto effect = took_effect(run, commands, request)) {
       (request.curtailment ? curtailment_waits_ : effect_waits_).push_back(*effect - request.due);
     }
   }

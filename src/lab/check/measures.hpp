@@ -5,8 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "lab/check/report.hpp"
-#include "lab/check/service.hpp"
+#include "lab/check/promises.hpp"
 
 namespace tidal::lab {
 
@@ -22,21 +21,24 @@ struct ClockRange {
 
 class Measures {
  public:
-  void add_service(const UnitRun& run, const Service& service);
-  void add_stops(const UnitRun& run, std::span<const StopEpisode> stops);
-  void add_returns(const UnitRun& run, const std::vector<Outage>& outages);
-  void add_rejoin(Duration wait) { rejoin_waits_.push_back(wait); }
-  void add_moves(const UnitRun& run, const Reintegration& reintegration);
-  void add_skew(const UnitRun& run);
-  void add_requests(const UnitRun& run, std::span<const StopEpisode> stops);
-  void add_traffic(const RunInfo& run, const UnitEvidence& evidence);
+  Measures() = default;
+  explicit Measures(const AnalyzedRun& run);
 
+  void add_rejoin(Duration wait) { rejoin_waits_.push_back(wait); }
+  void add_traffic(const RunInfo& run, const UnitEvidence& evidence);
   void merge(const Measures& other);
 
   // Fills in every figure except `first_cycle` and `last_cycle`.
   [[nodiscard]] RunFigures figures(const RunInfo& run) const;
 
  private:
+  void add_service(const AnalyzedRun& run);
+  void add_stops(const AnalyzedRun& run);
+  void add_returns(const AnalyzedRun& run);
+  void add_moves(const AnalyzedRun& run);
+  void add_requests(const AnalyzedRun& run);
+  void add_skew(const UnitRun& run);
+
   RunFigures counts_;
   std::uint64_t missed_at_leader_faults_ = 0;
   double datagrams_ = 0;

@@ -39,8 +39,7 @@ void check_epoch(const Judged& command, Epoch fence, Findings& findings) {
 
 }  // namespace
 
-void check_fence(const UnitRun& run, std::span<const GenerationLog> generations,
-                 std::span<const StopEpisode> stops, Findings& findings) {
+void check_fence(const AnalyzedRun& run, Findings& findings) {
   Cycle sampled;
   for (const Sampled& sample : run.evidence.samples) {
     findings.expect(sample.cycle > sampled, p1, sample.cycle, "sampled after cycle {}",
@@ -64,7 +63,7 @@ void check_fence(const UnitRun& run, std::span<const GenerationLog> generations,
     fence = std::max(fence, command.epoch);
     const Sampled* sample = run.timeline.sample_of(command.cycle);
     if (sample != nullptr && sample->latched_stop != Cycle{} && run.is_on_record(command.cycle)) {
-      check_release(generations, stops, command, sample->latched_stop, findings);
+      check_release(run.generations, run.stops, command, sample->latched_stop, findings);
     }
   }
 }

@@ -9,7 +9,7 @@ namespace {
 
 // All deputies must compute the same command. A new generation resets the law's memory, so it must
 // not begin while the old generation can still have deputies.
-void check_deputies_agree(const UnitRun& run, const DecisionHistory& history, Findings& findings) {
+void check_deputies_agree(const AnalyzedRun& run, Findings& findings) {
   for (const Judged& command : run.evidence.commands) {
     if (command.verdict != Verdict::contradicted) continue;
     findings.expect(false, PromiseId::p2, command.cycle,
@@ -17,7 +17,7 @@ void check_deputies_agree(const UnitRun& run, const DecisionHistory& history, Fi
                     command.replica);
   }
   std::optional<Cycle> last;
-  for (const HistoryStep& step : history.steps()) {
+  for (const HistoryStep& step : run.history.steps()) {
     const Cycle cycle = step.record->cycle;
     if (step.cold_start != nullptr && last) {
       findings.expect(cycle - *last > run.info.timing.horizon_cycles, PromiseId::p2, cycle,
@@ -29,14 +29,14 @@ void check_deputies_agree(const UnitRun& run, const DecisionHistory& history, Fi
 
 }  // namespace
 
-void check_agreement(const UnitRun& run, const DecisionHistory& history, Findings& findings) {
-  for (const HistoryStep& step : history.steps()) {
+void check_agreement(const AnalyzedRun& run, Findings& findings) {
+  for (const HistoryStep& step : run.history.steps()) {
     if (!run.is_on_record(step.record->cycle - 1)) continue;
     findings.expect(!step.orphan, PromiseId::p2, step.record->cycle,
                     "built on {:016x}, which is not in the history",
                     static_cast<std::uint64_t>(step.record->parent));
   }
-  check_deputies_agree(run, history, findings);
+  check_deputies_agree(run, findings);
   std::map<Cycle, Hash> off_record;  // where steps may be missing, replicas can still be compared
   for (const auto& decision : run.evidence.decisions) {
     if (!run.is_on_record(decision.cycle)) {
@@ -45,7 +45,7 @@ void check_agreement(const UnitRun& run, const DecisionHistory& history, Finding
                       "replica {} holds another state than its peer", decision.index);
       continue;
     }
-    findings.expect(history.has(decision), PromiseId::p2, decision.cycle,
+    findings.expect(run.history.has(decision), PromiseId::p2, decision.cycle,
                     "replica {} holds {:016x} at revision {}, which is not the history's",
                     decision.index, static_cast<std::uint64_t>(decision.hash),
                     decision.revision.value);

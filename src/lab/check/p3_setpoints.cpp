@@ -19,7 +19,7 @@ constexpr PromiseId p3 = PromiseId::p3;
 
 struct ChangeLocation {
   std::size_t generation = 0;
-  std::size_t applied_change = 0;
+  std::size_t change = 0;
 };
 using ChangeLocations = std::multimap<RequestId, ChangeLocation>;
 
@@ -34,7 +34,7 @@ ChangeLocations locate_requests(std::span<const GenerationLog> generations, Find
       // A cold start may drop a request that was never saved, and its retry then applies it again.
       const auto [first, last] = locations.equal_range(assigned.request);
       const bool repeats = std::any_of(first, last, [&](const auto& earlier) {
-        const std::size_t then = earlier.second.applied_change;
+        const std::size_t then = earlier.second.change;
         return then < at && generation.changes[then].assigned.request == assigned.request;
       });
       findings.expect(!repeats, p3, assigned.start, "request {} was applied twice",
@@ -72,7 +72,7 @@ std::optional<ChangeLocation> find_location(const ChangeLocations& locations,
                                             const Requested& request) {
   const auto [first, last] = locations.equal_range(request.request);
   const auto promised = std::find_if(first, last, [&](const auto& each) {
-    return generations[each.second.generation].changes[each.second.applied_change].assigned.start ==
+    return generations[each.second.generation].changes[each.second.change].assigned.start ==
            request.start;
   });
   if (first == last) return std::nullopt;
@@ -104,7 +104,7 @@ bool two_disks_were_lost(const UnitRun& run, TrueTime since, const ColdStarted& 
   std::array<bool, turbine_node_index + 1> lost{};
   for (const auto& fault : evidence.faults) {
     if (!destroys(fault.disk) || fault.at < since || fault.at > started) continue;
-    if (!run.host_history.has_held(fault.index, fault.host, started) || was_replaced(run, fault))
+    if (!run.host_history.has_hosted(fault.index, fault.host, started) || was_replaced(run, fault))
       continue;
     const auto reintegrates = [&](const Recorded<Decided>& record) {
       return record.reintegrated && record.index == fault.index && record.at > fault.at &&
@@ -115,18 +115,18 @@ bool two_disks_were_lost(const UnitRun& run, TrueTime since, const ColdStarted& 
   return std::count(lost.begin(), lost.begin() + replicas_per_unit, true) >= 2;
 }
 
-void check_saved(const UnitRun& run, const Requested& request, ChangeLocation location,
-                 std::span<const GenerationLog> generations, Findings& findings) {
+void check_saved(const AnalyzedRun& run, const Requested& request, ChangeLocation location,
+                 Findings& findings) {
   const RevisionAssigned& assigned =
-      generations[location.generation].changes[location.applied_change].assigned;
+      run.generations[location.generation].changes[location.change].assigned;
   findings.expect(assigned.revision == request.revision && assigned.start == request.start, p3,
                   request.start, "request {} was promised revision {}, but is {} from cycle {}",
                   number_of(request.request), request.revision.value, assigned.revision.value,
                   assigned.start.value);
-  for (const GenerationLog& later : generations.subspan(location.generation + 1)) {
+  for (const GenerationLog& later : std::span{run.generations}.subspan(location.generation + 1)) {
     if (later.cold_start() == nullptr) return;
-    const bool kept = location.applied_change < later.inherited &&
-                      later.changes[location.applied_change].assigned.request == request.request;
+    const bool kept = location.change < later.inherited &&
+                      later.changes[location.change].assigned.request == request.request;
     if (!kept && two_disks_were_lost(run, request.sent, *later.cold_start())) return;
     if (!findings.expect(kept, p3, later.first_cycle(), "cold-started without saved revision {}",
                          request.revision.value)) {
@@ -156,7 +156,7 @@ std::span<const AppliedChange> unseen(std::span<const AppliedChange> changes,
   return {first, changes.end()};
 }
 
-// The value that the last of `earlier` to set it gave it, unless that is not on record.
+// The most recent setting of one value among `earlier`, unless that is not on record.
 template <typename Value>
 std::optional<Value> last_set(std::span<const AppliedChange> earlier, auto value_of) {
   for (auto each = earlier.rbegin(); each != earlier.rend() && each->change; ++each) {
@@ -248,14 +248,13 @@ void check_conflict(const Requested& request, std::span<const GenerationLog> gen
         return !generation.origin_known ||
                std::ranges::any_of(unseen(generation.changes, request), may_explain);
       });
-  findings.expect(is_real, p3, answered, "a request was refused for a conflict that it had not");
+  findings.expect(is_real, p3, answered, "a request was refused for a conflict that did not exist");
 }
 
 // No start or restart undoes a stop that came after it was sent.
-void check_starts(const UnitRun& run, std::span<const GenerationLog> generations,
-                  Findings& findings) {
+void check_starts(const AnalyzedRun& run, Findings& findings) {
   const auto attempts = first_attempts(run.evidence);
-  for (const GenerationLog& generation : generations) {
+  for (const GenerationLog& generation : run.generations) {
     Revision stop;
     TrueTime unsaved_at = TrueTime::min();
     for (const auto& [assigned, change] : generation.changes) {
@@ -296,12 +295,11 @@ void check_never_falls(const UnitRun& run, const PlantRestarts& restarts, Findin
 
 // The cycles that follow `cycles_to_inform` in a row in which all three replicas were deciding and
 // no node was lost.
-CycleSet informed_cycles(const UnitRun& run, const Reintegration& reintegration,
-                         const std::vector<Outage>& outages) {
+CycleSet informed_cycles(const AnalyzedRun& run) {
   CycleSet steady = cycles_where(run.evidence.samples, &Sampled::on_time);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
-    steady &= reintegration.cycles(index);
-  for (const Outage& outage : outages) steady -= outage.lost + CycleSet{outage.active};
+    steady &= run.reintegration.cycles(index);
+  for (const Outage& outage : run.outages) steady -= outage.lost + CycleSet{outage.active};
   CycleSet informed;
   for (const CycleRange& cycles : steady) {
     informed += CycleRange{cycles.lower() + cycles_to_inform, cycles.upper()};
@@ -309,10 +307,9 @@ CycleSet informed_cycles(const UnitRun& run, const Reintegration& reintegration,
   return informed;
 }
 
-void check_keeps_up(const UnitRun& run, std::span<const GenerationLog> generations,
-                    const CycleSet& informed, Findings& findings) {
+void check_keeps_up(const AnalyzedRun& run, const CycleSet& informed, Findings& findings) {
   std::map<std::pair<RequestId, Revision>, Cycle> first_generation;
-  for (const GenerationLog& generation : generations) {
+  for (const GenerationLog& generation : run.generations) {
     if (generation.cold_start() == nullptr) continue;
     for (const auto& [assigned, change] : generation.changes) {
       first_generation.try_emplace({assigned.request, assigned.revision},
@@ -345,22 +342,21 @@ void check_cold_starts(const UnitRun& run, Findings& findings) {
 
 }  // namespace
 
-void check_setpoints(const UnitRun& run, std::span<const GenerationLog> generations,
-                     Findings& findings) {
-  for (const GenerationLog& generation : generations) {
+void check_setpoints(const AnalyzedRun& run, Findings& findings) {
+  for (const GenerationLog& generation : run.generations) {
     if (generation.cold_start() != nullptr) check_in_force(run, generation, findings);
   }
-  check_starts(run, generations, findings);
-  const ChangeLocations locations = locate_requests(generations, findings);
+  check_starts(run, findings);
+  const ChangeLocations locations = locate_requests(run.generations, findings);
   for (const auto& request : run.evidence.requests) {
-    const auto location = find_location(locations, generations, request);
+    const auto location = find_location(locations, run.generations, request);
     const bool applied = location.has_value();
     if (applied) {
-      const std::span changes{generations[location->generation].changes};
-      check_terms(request, changes.first(location->applied_change + 1), findings);
+      const std::span changes{run.generations[location->generation].changes};
+      check_terms(request, changes.first(location->change + 1), findings);
     }
     if (request.conflict) {
-      check_conflict(request, generations, run.timeline.cycle_at(request.at), findings);
+      check_conflict(request, run.generations, run.timeline.cycle_at(request.at), findings);
     }
     if (request.outcome == RequestOutcome::refused) {
       findings.expect(!applied, p3, run.timeline.cycle_at(request.at),
@@ -368,16 +364,12 @@ void check_setpoints(const UnitRun& run, std::span<const GenerationLog> generati
     } else if (request.outcome == RequestOutcome::saved &&
                findings.expect(applied, p3, request.start, "saved request {} is not in the history",
                                number_of(request.request))) {
-      check_saved(run, request, *location, generations, findings);
+      check_saved(run, request, *location, findings);
     }
   }
-}
 
-void check_durable_version(const UnitRun& run, std::span<const GenerationLog> generations,
-                           const Reintegration& reintegration, const std::vector<Outage>& outages,
-                           Findings& findings) {
-  check_never_falls(run, PlantRestarts{run, outages}, findings);
-  check_keeps_up(run, generations, informed_cycles(run, reintegration, outages), findings);
+  check_never_falls(run, PlantRestarts{run, run.outages}, findings);
+  check_keeps_up(run, informed_cycles(run), findings);
   check_cold_starts(run, findings);
 }
 

@@ -69,13 +69,14 @@ CycleSet blind_cycles(const std::vector<Outage>& outages) {
 }
 
 // Two clocks that are each within the bound of the unit's time are within twice it of each other.
-void check_clocks(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
-  const CycleSet blind = blind_cycles(outages);
+void check_clocks(const AnalyzedRun& run, Findings& findings) {
+  const CycleSet blind = blind_cycles(run.outages);
   const Duration furthest = 2 * run.info.timing.clock_bound;
   for (const auto& [instant, clocks] : synchronized_clocks(run)) {
     const Cycle cycle = run.timeline.cycle_at(instant);
     const auto excuses = [&, at = instant](const Outage& one) { return is_too_soon(run, one, at); };
-    if (clocks.size() < 2 || holds(blind, cycle) || std::ranges::any_of(outages, excuses)) continue;
+    if (clocks.size() < 2 || holds(blind, cycle) || std::ranges::any_of(run.outages, excuses))
+      continue;
     for (const ProbedClock& own : clocks) {
       if (own.index == turbine_node_index) continue;
       const auto distant = std::ranges::count_if(
@@ -106,9 +107,9 @@ TrueTime latest_sending(const UnitRun& run, const Recorded<Judged>& command) {
          run.info.timing.clock_bound;
 }
 
-void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings) {
+void check_silence(const AnalyzedRun& run, Findings& findings) {
   check_messages(run, findings);
-  if (run.info.has_one_clock()) check_clocks(run, outages, findings);
+  if (run.info.has_one_clock()) check_clocks(run, findings);
 }
 
 }  // namespace tidal::lab

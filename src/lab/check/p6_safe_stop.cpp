@@ -29,9 +29,9 @@ CycleSet complete_cycles_of(const UnitRun& run, const Outage& outage) {
 
 // The complete cycles in which two replicas were dead, paused or silenced. That is stronger than
 // lost: a replica that is lost to a wrong clock or a bad link may still vote.
-CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
+CycleSet two_down(const AnalyzedRun& run) {
   std::array<CycleSet, replicas_per_unit> down;
-  for (const Outage& outage : outages) {
+  for (const Outage& outage : run.outages) {
     if (outage.index() == turbine_node_index || outage.fault->deferred) continue;
     if (outage.is(FaultKind::kill) || outage.is(FaultKind::pause) || outage.fault->silenced) {
       down.at(outage.index()) += complete_cycles_of(run, outage);
@@ -49,8 +49,7 @@ CycleSet two_down(const UnitRun& run, const std::vector<Outage>& outages) {
   return certain;
 }
 
-void check_no_guess(const UnitRun& run, const Votes& votes, const CycleSet& down,
-                    Findings& findings) {
+void check_no_guess(const AnalyzedRun& run, const CycleSet& down, Findings& findings) {
   const int horizon = run.info.timing.horizon_cycles;
   for (const Judged& command : run.evidence.commands) {
     if (!is_accepted_control(command)) continue;
@@ -61,11 +60,11 @@ void check_no_guess(const UnitRun& run, const Votes& votes, const CycleSet& down
                       "replica {} commanded alone, {} cycles after its last decision; the horizon "
                       "is {}",
                       command.replica, cycle - decided, horizon);
-      findings.expect(votes.is_decided(decided), p6, cycle,
+      findings.expect(run.votes.is_decided(decided), p6, cycle,
                       "replica {} commanded alone on cycle {}, for which nobody had voted",
                       command.replica, decided.value);
     } else if (run.is_on_record(cycle)) {
-      findings.expect(votes.confirm(command) && !holds(down, cycle), p6, cycle,
+      findings.expect(run.votes.confirm(command) && !holds(down, cycle), p6, cycle,
                       "replica {} commanded without a majority", command.replica);
     }
   }
@@ -88,14 +87,13 @@ bool is_joining(const UnitRun& run, ReplicaIndex index, TrueTime time) {
 
 // The watchdog is for when no replica is left. A healthy survivor must request the stop before the
 // watchdog does.
-void check_survivor_asks(const UnitRun& run, const std::vector<Outage>& outages,
-                         const CycleSet& down, Findings& findings) {
+void check_survivor_asks(const AnalyzedRun& run, const CycleSet& down, Findings& findings) {
   for (const Recorded<Judged>& stop : run.evidence.commands) {
     if (!is_accepted(stop) || stop.kind == CommandKind::control) continue;
     if (stop.cycle > last_of(run.window)) continue;  // a retired turbine's replicas are ended
     const CycleRange lately = through(stop.cycle - most_cycles_to_stop, stop.cycle);
     std::array<bool, turbine_node_index + 1> troubled{};
-    for (const Outage& outage : outages) {
+    for (const Outage& outage : run.outages) {
       troubled.at(outage.index()) |= intersects(outage.lost, lately);
     }
     const bool one_survivor =
@@ -142,13 +140,12 @@ bool is_still_stopped(const Sampled& last, const Sampled& next) {
 // Whatever the cause, a turbine does not keep running without commands, or on deputies' commands
 // alone, or after a trip. Nor does it leave a stop by itself. A restarted plant waits for its first
 // command.
-void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages,
-                          const Votes& votes, Findings& findings) {
-  const PlantRestarts restarts{run, outages};
+void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
+  const PlantRestarts restarts{run, run.outages};
   const RecordList<Judged>& commands = run.evidence.commands;
   const CycleSet commanded = cycles_where(commands, is_accepted_control);
   const CycleSet relayed =
-      cycles_where(commands, [&](const Judged& command) { return votes.confirm(command); });
+      cycles_where(commands, [&](const Judged& command) { return run.votes.confirm(command); });
   const CycleSet tripped = cycles_where(commands, [](const Judged& command) {
     return is_accepted_control(command) && command.actuation.trip != Trip::none;
   });
@@ -183,10 +180,9 @@ void check_actuator_stops(const UnitRun& run, const std::vector<Outage>& outages
 
 // The plant saves a stop asynchronously, so only a stop that it had time to save must survive its
 // restart.
-void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& outages,
-                               Findings& findings) {
+void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
   const RecordList<Sampled>& samples = run.evidence.samples;
-  for (const Outage& outage : outages) {
+  for (const Outage& outage : run.outages) {
     if (outage.index() != turbine_node_index || !outage.is(FaultKind::kill)) continue;
     if (destroys(outage.fault->disk) || !outage.fault->until) continue;
     const auto next =
@@ -208,17 +204,16 @@ void check_stops_outlive_plant(const UnitRun& run, const std::vector<Outage>& ou
 
 }  // namespace
 
-void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, const Votes& votes,
-                      std::span<const StopEpisode> stops, Findings& findings) {
-  const CycleSet down = two_down(run, outages);
-  check_no_guess(run, votes, down, findings);
-  check_survivor_asks(run, outages, down, findings);
-  check_actuator_stops(run, outages, votes, findings);
-  for (const StopEpisode& stop : stops) {
+void check_safe_stops(const AnalyzedRun& run, Findings& findings) {
+  const CycleSet down = two_down(run);
+  check_no_guess(run, down, findings);
+  check_survivor_asks(run, down, findings);
+  check_actuator_stops(run, findings);
+  for (const StopEpisode& stop : run.stops) {
     findings.expect(!stop.latched_late, p6, stop.latch.since,
                     "the stop was left recoverable when it should have latched");
   }
-  check_stops_outlive_plant(run, outages, findings);
+  check_stops_outlive_plant(run, findings);
 }
 
 }  // namespace tidal::lab

@@ -34,7 +34,7 @@ bool led_cold_start(const UnitEvidence& evidence, const Recorded<Stepped>& step)
   });
 }
 
-void check_taking_part(const UnitRun& run, const DecisionHistory& history, Findings& findings) {
+void check_taking_part(const AnalyzedRun& run, Findings& findings) {
   const ReplicaFlag admitted{run, EventKind::admitted, {EventKind::started, EventKind::corrupt}};
   for (const auto& step : run.evidence.steps) {
     findings.expect(admitted.held_at(step) || led_cold_start(run.evidence, step), p7, step.cycle,
@@ -50,7 +50,7 @@ void check_taking_part(const UnitRun& run, const DecisionHistory& history, Findi
     findings.expect(admitted.held_at(decision), p7, decision.cycle,
                     "replica {} voted before it was admitted", decision.index);
     if (incarnations.at(decision.index) > 1 && run.is_on_record(decision.cycle)) {
-      findings.expect(history.has(decision), p7, decision.cycle,
+      findings.expect(run.history.has(decision), p7, decision.cycle,
                       "replica {} came back with another state", decision.index);
     }
   }
@@ -125,7 +125,7 @@ void check_admitters(const UnitRun& run, Findings& findings) {
 
 // A replica's own record that it is reintegrated is not enough either. That takes a save, so it
 // cannot be true while every save has failed.
-void check_saved_first(const UnitRun& run, const Reintegration& reintegration, Findings& findings) {
+void check_saved_first(const AnalyzedRun& run, Findings& findings) {
   for (const auto& fault : run.faults) {
     if (fault.kind != FaultKind::full_disk && fault.kind != FaultKind::failing_disk) continue;
     for (const auto& event : run.evidence.events) {
@@ -133,7 +133,7 @@ void check_saved_first(const UnitRun& run, const Reintegration& reintegration, F
           event.at < fault.at) {
         continue;
       }
-      const auto reintegrated = reintegration.first_from(event.index, event.at);
+      const auto reintegrated = run.reintegration.first_from(event.index, event.at);
       findings.expect(
           !reintegrated || *reintegrated >= fault.until.value_or(*run.info.judged_until), p7,
           run.timeline.cycle_at(reintegrated.value_or(event.at)),
@@ -198,11 +198,10 @@ bool was_drained(const UnitRun& run, const ReplicaMove& move) {
   });
 }
 
-void check_spare(const UnitRun& run, const Reintegration& reintegration, const ReplicaMove& move,
-                 Findings& findings) {
+void check_spare(const AnalyzedRun& run, const ReplicaMove& move, Findings& findings) {
   findings.expect(!was_drained(run, move), p7, move.cycle,
                   "spare {} was given replica {}, whose host was drained", move.to, move.index);
-  const std::optional<Cycle> last_seen = reintegration.last_before(move.index, move.cycle);
+  const std::optional<Cycle> last_seen = run.reintegration.last_before(move.index, move.cycle);
   if (!last_seen) return;
   // If the turbine's clock goes back, the cycle count understates the time that has passed.
   const std::int64_t waited = std::max(
@@ -238,17 +237,16 @@ constexpr std::int64_t aftermath_cycles = 5;
 
 // Whether the replica moves during another replica's disk fault. A move waits for the disks of both
 // other replicas.
-bool moves_during(const UnitRun& run, const Reintegration& reintegration, ReplicaIndex index,
-                  const Recorded<Fault>& fault) {
+bool moves_during(const AnalyzedRun& run, ReplicaIndex index, const Recorded<Fault>& fault) {
   return std::ranges::any_of(run.host_history.moves(), [&](const ReplicaMove& move) {
     if (move.index != index || fault.until.value_or(TrueTime::max()) <= move.at) return false;
-    return fault.at < move.at + recovery_allowance || reintegration.is_incomplete(move, fault.at);
+    return fault.at < move.at + recovery_allowance ||
+           run.reintegration.is_incomplete(move, fault.at);
   });
 }
 
 // The cycles in which the unit was deciding, and nothing stood in this replica's way.
-CycleSet left_alone(const UnitRun& run, const Reintegration& reintegration,
-                    const CycleSet& deciding, ReplicaIndex index) {
+CycleSet left_alone(const AnalyzedRun& run, const CycleSet& deciding, ReplicaIndex index) {
   CycleSet cycles = deciding;
   for (const auto& fault : run.faults) {
     switch (fault.kind) {
@@ -260,7 +258,7 @@ CycleSet left_alone(const UnitRun& run, const Reintegration& reintegration,
       case FaultKind::slow_disk:
       case FaultKind::full_disk:
       case FaultKind::failing_disk:
-        if (fault.index != index && !moves_during(run, reintegration, index, fault)) continue;
+        if (fault.index != index && !moves_during(run, index, fault)) continue;
         break;
       default: break;  // it takes both of the others to admit a replica
     }
@@ -289,29 +287,76 @@ CycleSet handing_over(const UnitRun& run) {
   return cycles;
 }
 
+void check_recovery(const AnalyzedRun& run, Findings& findings) {
+  CycleSetBuilder decided;
+  for (const HistoryStep& step : run.history.steps()) decided.add(step.record->cycle);
+  CycleSet deciding;
+  for (const CycleRange& cycles : decided.finish()) {
+    deciding += CycleRange{cycles.lower(), cycles.upper() + aftermath_cycles} & run.window;
+  }
+  const auto allowed = static_cast<std::uint64_t>(run.cycles_in(recovery_allowance));
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    for (const CycleRange& out :
+         left_alone(run, deciding, index) - run.reintegration.cycles(index)) {
+      findings.expect(count(out) <= allowed || waited_for_disk(run, index, out), p7, first_of(out),
+                      "replica {} was unhindered for {} cycles, and was not reintegrated in any",
+                      index, count(out));
+    }
+  }
+}
+
+void check_rejoin_cost(const AnalyzedRun& run, std::span<const Rejoin> rejoins,
+                       Findings& findings) {
+  findings.credit(p7, rejoins.empty() ? 0 : 1);
+  if (run.service.missed.empty()) return;
+  CycleSet explained =
+      run.service.plant_late + beyond_promise(run.outages, [](const Outage&) { return true; });
+  for (const Outage& outage : run.outages) {
+    if (outage.is_move) continue;
+    if (outage.is(FaultKind::machine_stall)) {
+      explained += outage.lost;
+      continue;
+    }
+    // A death costs its cycles at once. What follows is the rejoin.
+    const bool dead_replica = outage.is(FaultKind::kill) && outage.index() != turbine_node_index;
+    explained +=
+        through(first_of(outage.lost) - 1,
+                (dead_replica ? first_of(outage.lost) : last_of(outage.lost)) + aftermath_cycles);
+  }
+  CycleSet rejoining;
+  for (const auto& [started, reintegrated] : rejoins) {
+    rejoining += run.timeline.during(
+        started, std::min(reintegrated.value_or(TrueTime::max()), started + recovery_allowance));
+  }
+  const CycleSet draining = handing_over(run);
+  for (const CycleRange& gap : run.service.missed) {
+    if (!intersects(rejoining, gap) && !intersects(draining, gap)) continue;
+    findings.expect(intersects(explained, gap), p7, first_of(gap),
+                    "missed while a replica was {}, with nothing else at fault",
+                    intersects(rejoining, gap) ? "rejoining" : "drained or undrained");
+  }
+}
+
 }  // namespace
 
-void check_admission(const UnitRun& run, const DecisionHistory& history,
-                     const Reintegration& reintegration, Findings& findings) {
-  check_taking_part(run, history, findings);
+void check_membership(const AnalyzedRun& run, Findings& findings) {
+  check_taking_part(run, findings);
   if (run.info.has_one_clock()) {
     check_admitters(run, findings);
     check_deputies_admitted(run, findings);
   }
-  check_saved_first(run, reintegration, findings);
-}
+  check_saved_first(run, findings);
 
-void check_moves(const UnitRun& run, const Reintegration& reintegration, Findings& findings) {
   check_deciders(run, findings);
   if (run.info.has_one_clock() && !run.host_history.moves().empty())
     check_acknowledgers(run, findings);
   for (const ReplicaMove& move : run.host_history.moves()) {
-    if (run.is_to_spare(move)) check_spare(run, reintegration, move, findings);
+    if (run.is_to_spare(move)) check_spare(run, move, findings);
   }
   if (!run.info.is_experiment()) return;  // a site's host may lose its last records
   for (const auto moves : {run.host_history.moves(), run.host_history.attempts()}) {
     for (const ReplicaMove& move : moves) {
-      if (!move.is_by_cold_start) check_remaining_replicas(reintegration, move, findings);
+      if (!move.is_by_cold_start) check_remaining_replicas(run.reintegration, move, findings);
     }
   }
 }
@@ -331,56 +376,9 @@ std::vector<Rejoin> find_rejoins(const UnitRun& run, const Reintegration& reinte
   return rejoins;
 }
 
-void check_recovery(const UnitRun& run, const DecisionHistory& history,
-                    const Reintegration& reintegration, Findings& findings) {
-  CycleSetBuilder decided;
-  for (const HistoryStep& step : history.steps()) decided.add(step.record->cycle);
-  CycleSet deciding;
-  for (const CycleRange& cycles : decided.finish()) {
-    deciding += CycleRange{cycles.lower(), cycles.upper() + aftermath_cycles} & run.window;
-  }
-  const auto allowed = static_cast<std::uint64_t>(run.cycles_in(recovery_allowance));
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    for (const CycleRange& out :
-         left_alone(run, reintegration, deciding, index) - reintegration.cycles(index)) {
-      findings.expect(count(out) <= allowed || waited_for_disk(run, index, out), p7, first_of(out),
-                      "replica {} was unhindered for {} cycles, and was not reintegrated in any",
-                      index, count(out));
-    }
-  }
-}
-
-void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,
-                       const Service& service, std::span<const Rejoin> rejoins,
-                       Findings& findings) {
-  findings.credit(p7, rejoins.empty() ? 0 : 1);
-  if (service.missed.empty()) return;
-  CycleSet explained =
-      service.plant_late + beyond_promise(outages, [](const Outage&) { return true; });
-  for (const Outage& outage : outages) {
-    if (outage.is_move) continue;
-    if (outage.is(FaultKind::machine_stall)) {
-      explained += outage.lost;
-      continue;
-    }
-    // A death costs its cycles at once. What follows is the rejoin.
-    const bool dead_replica = outage.is(FaultKind::kill) && outage.index() != turbine_node_index;
-    explained +=
-        through(first_of(outage.lost) - 1,
-                (dead_replica ? first_of(outage.lost) : last_of(outage.lost)) + aftermath_cycles);
-  }
-  CycleSet rejoining;
-  for (const auto& [started, reintegrated] : rejoins) {
-    rejoining += run.timeline.during(
-        started, std::min(reintegrated.value_or(TrueTime::max()), started + recovery_allowance));
-  }
-  const CycleSet draining = handing_over(run);
-  for (const CycleRange& gap : service.missed) {
-    if (!intersects(rejoining, gap) && !intersects(draining, gap)) continue;
-    findings.expect(intersects(explained, gap), p7, first_of(gap),
-                    "missed while a replica was {}, with nothing else at fault",
-                    intersects(rejoining, gap) ? "rejoining" : "drained or undrained");
-  }
+void check_rejoining(const AnalyzedRun& run, std::span<const Rejoin> rejoins, Findings& findings) {
+  check_recovery(run, findings);
+  check_rejoin_cost(run, rejoins, findings);
 }
 
 }  // namespace tidal::lab

@@ -14,6 +14,24 @@
 
 namespace tidal::lab {
 
+// A unit's run, and all that is derived from its records before the rules apply. Each member is
+// computed from those above it.
+struct AnalyzedRun : UnitRun {
+  AnalyzedRun(const UnitRun& run, Laws laws, Findings& findings)
+      : UnitRun(run), replayed(replay(*this, generations, laws, findings)) {}
+  AnalyzedRun(const AnalyzedRun&) = delete;  // its members point into each other
+  AnalyzedRun& operator=(const AnalyzedRun&) = delete;
+
+  Reintegration reintegration{evidence};
+  DecisionHistory history{evidence};
+  std::vector<GenerationLog> generations = rebuild_generations(evidence, history);
+  Replay replayed;
+  std::vector<Outage> outages = find_outages(*this, reintegration, replayed.served);
+  Votes votes{*this};
+  std::vector<StopEpisode> stops = follow_stops(*this, generations, replayed, votes, outages);
+  Service service = measure_service(*this, replayed, stops, outages);
+};
+
 // From a replica's restart or move until it is reintegrated.
 struct Rejoin {
   TrueTime started;
@@ -48,12 +66,12 @@ class ReplicaFlag {
   // Whether the condition held at some time in the interval for the replica that made this command.
   // A deputy may not know of a move since its last decision, so its old host counts too.
   [[nodiscard]] bool held_sometime(const Judged& command, TrueTime from, TrueTime until) const {
-    const auto held_for_holder_in = [&](Cycle cycle) {
+    const auto held_on_host_of = [&](Cycle cycle) {
       const ReplicaIndex index = command.replica;
       return held_sometime(switches_of(index, host_history_.in(index, cycle)), from, until);
     };
-    return held_for_holder_in(command.cycle) ||
-           (command.is_solo() && held_for_holder_in(command.decided));
+    return held_on_host_of(command.cycle) ||
+           (command.is_solo() && held_on_host_of(command.decided));
   }
 
  private:
@@ -82,26 +100,14 @@ class ReplicaFlag {
   std::map<std::pair<ReplicaIndex, HostId>, Switches> switches_;
 };
 
-void check_fence(const UnitRun& run, std::span<const GenerationLog> generations,
-                 std::span<const StopEpisode> stops, Findings& findings);
-void check_agreement(const UnitRun& run, const DecisionHistory& history, Findings& findings);
-void check_setpoints(const UnitRun& run, std::span<const GenerationLog> generations,
-                     Findings& findings);
-void check_durable_version(const UnitRun& run, std::span<const GenerationLog> generations,
-                           const Reintegration& reintegration, const std::vector<Outage>& outages,
-                           Findings& findings);
+void check_fence(const AnalyzedRun& run, Findings& findings);       // P1
+void check_agreement(const AnalyzedRun& run, Findings& findings);   // P2
+void check_setpoints(const AnalyzedRun& run, Findings& findings);   // P3
+void check_silence(const AnalyzedRun& run, Findings& findings);     // P5
+void check_safe_stops(const AnalyzedRun& run, Findings& findings);  // P6
+void check_membership(const AnalyzedRun& run, Findings& findings);  // P7, for safety
 
-void check_silence(const UnitRun& run, const std::vector<Outage>& outages, Findings& findings);
-void check_safe_stops(const UnitRun& run, const std::vector<Outage>& outages, const Votes& votes,
-                      std::span<const StopEpisode> stops, Findings& findings);
-void check_admission(const UnitRun& run, const DecisionHistory& history,
-                     const Reintegration& reintegration, Findings& findings);
-void check_moves(const UnitRun& run, const Reintegration& reintegration, Findings& findings);
-void check_recovery(const UnitRun& run, const DecisionHistory& history,
-                    const Reintegration& reintegration, Findings& findings);
-
-// `rejoins` are those of the entire array.
-void check_rejoin_cost(const UnitRun& run, const std::vector<Outage>& outages,
-                       const Service& service, std::span<const Rejoin> rejoins, Findings& findings);
+// P7, for service. `rejoins` are those of the entire array.
+void check_rejoining(const AnalyzedRun& run, std::span<const Rejoin> rejoins, Findings& findings);
 
 }  // namespace tidal::lab

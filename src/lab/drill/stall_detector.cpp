@@ -19,8 +19,8 @@ std::vector<TimeSpan> stalls_during(const std::vector<TimeSpan>& stalls, TimeSpa
   return parts;
 }
 
-void StallDetector::add(const std::map<os::Core, Instances>& present) {
-  for (const auto& [core, nodes] : present) {
+void StallDetector::add(const std::map<os::Core, Instances>& nodes_by_core) {
+  for (const auto& [core, nodes] : nodes_by_core) {
     WatchedCore& watched = cores_[core];
     watched.at_home.insert(nodes.begin(), nodes.end());
     for (const Instance node : nodes) watched.present[node] = {};

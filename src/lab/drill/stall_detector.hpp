@@ -43,10 +43,10 @@ std::vector<TimeSpan> stalls_during(const std::vector<TimeSpan>& stalls, TimeSpa
 class StallDetector {
  public:
   // Watches each of these cores, for the nodes that start there.
-  StallDetector(const std::map<os::Core, Instances>& present, Duration slot) : slot_(slot) {
-    add(present);
+  StallDetector(const std::map<os::Core, Instances>& nodes_by_core, Duration slot) : slot_(slot) {
+    add(nodes_by_core);
   }
-  void add(const std::map<os::Core, Instances>& present);  // some may be known already
+  void add(const std::map<os::Core, Instances>& nodes_by_core);  // some may be known already
 
   // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
   // long as they were there. Returns a summary of the stalls in the run's judged window.

@@ -74,9 +74,9 @@ class Executor {
   virtual void flip_state_bit(Instance replica, std::size_t bit, bool anywhere) = 0;
 
   virtual void set_links(const LinkTable& links) = 0;
-  virtual void step_clock(Instance instance, Duration step) = 0;  // a replica or a turbine
-  virtual void set_drift(Instance instance,
-                         double drift_ppm) = 0;  // likewise; the clock does not jump
+  // Only replicas and turbines have these clocks. A change of drift does not make one jump.
+  virtual void step_clock(Instance instance, Duration step) = 0;
+  virtual void set_drift(Instance instance, double drift_ppm) = 0;
   virtual void set_disk(Instance replica, const DiskTrouble& trouble) = 0;
   virtual void set_sensor(TurbineId turbine, SensorFault fault) = 0;
   virtual void set_hog(Instance instance, std::optional<verb::CpuHog> hog) = 0;  // on its core

@@ -23,12 +23,6 @@ bool contains(const Instances& instances, Instance instance) {
   return std::binary_search(instances.begin(), instances.end(), instance);
 }
 
-Nodes nodes_of(const Instances& instances) {
-  Nodes nodes;
-  for (const Instance instance : instances) nodes.push_back(instance.node);
-  return sorted_uniquely(std::move(nodes));
-}
-
 std::vector<HostId> hosts_of(const Instances& instances) {
   std::vector<HostId> hosts;
   for (const Instance instance : instances) {

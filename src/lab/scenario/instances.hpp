@@ -17,7 +17,6 @@ Instances as_set(std::vector<Instance> instances);
 
 bool contains(const Instances& instances, Instance instance);
 
-Nodes nodes_of(const Instances& instances);
 std::vector<HostId> hosts_of(const Instances& instances);
 
 // The turbines whose units these belong to.

@@ -245,7 +245,7 @@ void ScenarioRunner::apply(FiringId id, const Firing& firing) {
         for (const TurbineId turbine : turbines_of(target))
           executor_.operators().restart_turbine(turbine);
       },
-      [&](const verb::ForceColdStart&) {
+      [&](const verb::OrderColdStart&) {
         for (const TurbineId turbine : turbines_of(target))
           executor_.operators().force_cold_start(turbine);
       },

@@ -100,7 +100,7 @@ struct Curtail {
   double percent = 100;  // undone by asking for 100
 };
 struct RestartTurbine {};
-struct ForceColdStart {};  // an engineer's order to a unit whose cold start is blocked
+struct OrderColdStart {};  // an engineer's order to a unit whose cold start is blocked
 struct DrainHost {};       // undone by an undrain
 struct HandBack {};        // moves a host's planned replicas back from the spares
 struct Grow {
@@ -125,7 +125,7 @@ using Verb =
     std::variant<verb::Kill, verb::Pause, verb::Stall, verb::Cut, verb::Degrade, verb::Clock,
                  verb::CorruptState, verb::Garbage, verb::SlowDisk, verb::FullDisk,
                  verb::FailingDisk, verb::Sensor, verb::CpuHog, verb::Curtail, verb::RestartTurbine,
-                 verb::ForceColdStart, verb::DrainHost, verb::HandBack, verb::Grow, verb::Retire,
+                 verb::OrderColdStart, verb::DrainHost, verb::HandBack, verb::Grow, verb::Retire,
                  verb::SetLaw, verb::Install, verb::RaiseFormat, verb::UndrainHost>;
 
 // What a verb can be applied to.

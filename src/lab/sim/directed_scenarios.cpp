@@ -29,7 +29,7 @@ Events leave_a_member_behind(ScenarioRng& rng, Duration at) {
       {at, rng.one_of<Verb>({verb::Pause{}, verb::Cut{}}), host(absent), away},
       {at + rng.log_uniform(1ms, 200ms), verb::Kill{DiskFate::unsynced_lost},
        host(restarted % replicas_per_unit), 10ms},
-      repeated(verb::ForceColdStart{}, at + 400ms),
+      repeated(verb::OrderColdStart{}, at + 400ms),
       repeated(verb::RestartTurbine{}, at + 700ms),
       {at + away - rng.log_uniform(1ms, 100ms), verb::Pause{},
        host((absent + rng.one_of({1, 2})) % replicas_per_unit), rng.log_uniform(20ms, 400ms)},

@@ -205,7 +205,7 @@ void repeat_until_end(Scenario& scenario, const Verb& verb, Duration from) {
 }
 
 void add_engineer(Scenario& scenario) {
-  repeat_until_end(scenario, verb::ForceColdStart{}, fault_span + repeat_period / 2);
+  repeat_until_end(scenario, verb::OrderColdStart{}, fault_span + repeat_period / 2);
 }
 
 void add_recovery(Scenario& scenario, bool with_engineer) {
