@@ -20,7 +20,7 @@ Three more things acted on an old look:
 
 These costs are reckoned, not measured. No look can close the window: a takeover after the last report, about 100 ms
 before the restart, is still unseen, and the restart is then a leader fault like any other. So the audit's check can still
-fail on a machine that stalls. `ARollout` and `ARepeatedDrain` hold the cases above; five of their six tests failed before.
+fail on a machine that stalls. `AnUpgrade` and `ARepeatedDrain` hold the cases above; five of their six tests failed before.
 
 ## One derivation for every screen
 

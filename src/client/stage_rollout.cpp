@@ -44,8 +44,8 @@ std::vector<HostConfig> hosts_up_to(std::size_t total, const ArrayConfig& config
   return more_loopback_hosts(config, total - present, role);
 }
 
-std::vector<HostConfig> new_hosts(const std::vector<std::string>& named, const ArrayConfig& config,
-                                  HostRole role) {
+std::vector<HostConfig> hosts_to_add(const std::vector<std::string>& named,
+                                     const ArrayConfig& config, HostRole role) {
   HostId total = 0;
   if (named.size() == 1 && boost::conversion::try_lexical_convert(named.front(), total)) {
     return hosts_up_to(total, config, role);
@@ -308,12 +308,12 @@ std::optional<Stage> stage_for(const StageRequest& request, const ArrayConfig& c
                     config.turbines - 1));
   }
   Stage stage{.new_turbines = static_cast<TurbineId>(turbines - config.turbines),
-              .new_hosts = new_hosts(request.hosts, config, HostRole::active),
+              .new_hosts = hosts_to_add(request.hosts, config, HostRole::active),
               .retired_turbines = request.retired_turbines,
               .retired_hosts = request.retired_hosts};
   ArrayConfig with_hosts = config;
   std::ranges::copy(stage.new_hosts, std::back_inserter(with_hosts.hosts));
-  std::ranges::copy(new_hosts(request.spares, with_hosts, HostRole::spare),
+  std::ranges::copy(hosts_to_add(request.spares, with_hosts, HostRole::spare),
                     std::back_inserter(stage.new_hosts));
   for (const std::string& address : request.plants) {
     const auto address_of = [](const PlantConfig& plant) { return plant.ports.address; };

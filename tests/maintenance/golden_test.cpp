@@ -22,7 +22,7 @@
 namespace tidal {
 namespace {
 
-// All that core/base/codec.hpp goes by: the order, widths and bounds of a type's parts.
+// Everything that decides an encoding: the order, widths and bounds of a type's parts.
 template <typename T>
 std::string shape_of(Format format) {
   using namespace codec_detail;
@@ -65,7 +65,7 @@ std::string pinned(int version, Hash hash) {
   return fmt::format("{}: {:016x}", version, static_cast<std::uint64_t>(hash));
 }
 
-Request drawn_request(const GroundState& state, Random& random) {
+Request random_request(const GroundState& state, Random& random) {
   Request request{.id = RequestId{random.below(200)},
                   .expiry = state.cycle + static_cast<int>(random.below(60))};
   if (random.chance(0.7)) request.change.power_limit_w = static_cast<int>(random.below(550'000));
@@ -80,8 +80,10 @@ Request drawn_request(const GroundState& state, Random& random) {
   return request;
 }
 
-Inputs drawn_inputs(const GroundState& state, Random& random) {
-  const auto any_seat = [&] { return static_cast<ReplicaIndex>(random.below(replicas_per_unit)); };
+Inputs random_inputs(const GroundState& state, Random& random) {
+  const auto any_replica = [&] {
+    return static_cast<ReplicaIndex>(random.below(replicas_per_unit));
+  };
   const auto sample_of = [&](Cycle cycle) {
     return PlantInput{cycle,
                       {.flow_mm_s = static_cast<std::int32_t>(random.below(3'000))},
@@ -89,21 +91,21 @@ Inputs drawn_inputs(const GroundState& state, Random& random) {
   };
   const int cycles = random.chance(0.05) ? 2 + static_cast<int>(random.below(4)) : 1;
   Inputs inputs{.sample = sample_of(state.cycle + cycles),
-                .proposer = random.chance(0.002) ? any_seat() : state.membership.leader};
+                .proposer = random.chance(0.002) ? any_replica() : state.membership.leader};
   for (int back = limits::repeated_samples; back > 0; --back) {
     if (random.chance(0.8)) inputs.earlier.push_back(sample_of(inputs.sample.cycle - back));
   }
   for (bool& present : inputs.present) present = !random.chance(0.002);
-  if (random.chance(0.002)) inputs.admission = {any_seat(), Incarnation{random.next()}};
+  if (random.chance(0.002)) inputs.admission = {any_replica(), Incarnation{random.next()}};
   if (random.chance(0.005)) inputs.drain = DrainOrder{};
-  if (inputs.drain && !state.membership.drain.index) inputs.drain->index = any_seat();
+  if (inputs.drain && !state.membership.drain.index) inputs.drain->index = any_replica();
   while (!inputs.requests.full() && random.chance(0.5)) {
-    inputs.requests.push_back(drawn_request(state, random));
+    inputs.requests.push_back(random_request(state, random));
   }
   return inputs;
 }
 
-// Not the installed law, so that a new law is not taken for new frames as well.
+// A law of the test's own, so that a change to the installed law does not change the pinned steps.
 Actuation law_that_remembers_its_inputs(LawMemory& memory, const LawInput& input) {
   memory[0] = memory[0] * 31 + static_cast<std::uint64_t>(hash_of(input));
   return {.trip = input.sensors.flow_mm_s < 30 ? Trip::overspeed : Trip::none};
@@ -116,7 +118,7 @@ Hash history_of_a_busy_unit(Format format) {
   GroundState state{.cycle = Cycle{1}};
   state.setpoint_state.configuration.format = format;
   for (int step = 0; step < 20'000; ++step) {
-    state = machine.step(state, hash_of(state), drawn_inputs(state, random));
+    state = machine.step(state, hash_of(state), random_inputs(state, random));
   }
   return hash_of(state);
 }
@@ -163,7 +165,7 @@ TEST(Golden, TheLawsResultsChangeOnlyWithTheLawVersion) {
   EXPECT_EQ(pinned(law_version, fingerprint_of(pitch_and_brake)), "2: 71e37289f1eb430b");
 }
 
-TEST(AFingerprint, TellsALawFromOneThatDiffersByAMillidegreeAboveRatedSpeed) {
+TEST(AFingerprint, DistinguishesALawFromOneThatDiffersByAMillidegreeAboveRatedSpeed) {
   ControlLaw other = pitch_and_brake;
   other.step = [](LawMemory& memory, const LawInput& input) {
     Actuation actuation = pitch_and_brake.step(memory, input);

@@ -1,5 +1,5 @@
 // One unit whose replicas run two builds. Its gateway asks for a format without first looking at
-// the builds, so these show what the unit makes sure of by itself.
+// the builds, so these tests show what the unit enforces by itself.
 #include <gmock/gmock.h>
 
 #include <set>
@@ -67,7 +67,7 @@ class AMixedUnit : public testing::Test {
   std::set<Format> to_gateway;
 };
 
-TEST_F(AMixedUnit, FirstFormsInTheNewestFormatThatAllThreeSpeak) {
+TEST_F(AMixedUnit, FirstColdStartsInTheNewestFormatThatAllThreeSpeak) {
   restart_all(false, {newer, newer, newer});
   EXPECT_EQ(format(), newest_format);
   rig = Rig{};
@@ -121,7 +121,7 @@ TEST_F(AMixedUnit, KeepsOutABuildThatIsTooOldAndSaysWhy) {
   EXPECT_EQ(view().whole_replicas, 3);
 }
 
-TEST_F(AMixedUnit, TakesABuildThatIsTooOldForMissingAtAColdStart) {
+TEST_F(AMixedUnit, CountsABuildThatIsTooOldAsMissingAtAColdStart) {
   restart_all(false, {newer, newer, newer});
   rig.restart(0, true);
   rig.restart(1, true);

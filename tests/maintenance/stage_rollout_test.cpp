@@ -1,3 +1,5 @@
+// `tidal grow` and `tidal retire`: the stage that a request becomes, and how it reaches the
+// machines.
 #include <gmock/gmock.h>
 
 #include "apps/site/init.hpp"
@@ -35,7 +37,7 @@ class SiteStage : public testing::Test {
   const StageRequest growth_{.turbines = 12, .hosts = {"10.0.0.1"}, .worst_pair = 6};
 };
 
-TEST_F(SiteStage, AskedForAgainIsNothingNew) {
+TEST_F(SiteStage, ThatIsRequestedAgainChangesNothing) {
   EXPECT_EQ(stage_for(growth_, after(growth_)), std::nullopt);
   const StageRequest retirement{.retired_turbines = {3}, .retired_hosts = {1}};
   EXPECT_EQ(stage_for(retirement, after(retirement)), std::nullopt);
@@ -64,7 +66,7 @@ TEST_F(SiteStage, ReachesOldHostsThenNewOnesThenGatewaysThenPlants) {
             (Groups{{"10.0.1.1"}, {"10.0.2.1"}, {}, {"10.0.3.2", "10.0.3.3", "10.0.3.4"}}));
 }
 
-TEST_F(SiteStage, IsTakenOnByARunningMachineOnlyForwards) {
+TEST_F(SiteStage, IsAcceptedByARunningMachineOnlyIfItIsNewer) {
   const ArrayConfig begun = after(growth_);
   const auto refusal = [](const ArrayConfig& now, const ArrayConfig& next) {
     return refusal_of([&] { require_successor(now, next); });

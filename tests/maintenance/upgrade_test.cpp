@@ -80,15 +80,12 @@ TEST_F(ATargetBuild, IsRefusedForItsSchedule) {
   EXPECT_THAT(reason(), HasSubstr("schedule"));
 }
 
-TEST_F(ATargetBuild, IsNotPassedByAGatewayThatHearsNobody) {
+TEST_F(ATargetBuild, IsRefusedByAGatewayThatHasNoReports) {
   fleet.builds.clear();
   EXPECT_NE(reason(), "");
 }
 
-}  // namespace
 // Runs against a scripted gateway, which shows one host with one replica.
-namespace {
-
 class AnUpgrade : public testing::Test {
  protected:
   AnUpgrade() { target_.schedule.config.gateways.resize(1); }
@@ -171,7 +168,7 @@ TEST_F(AnUpgrade, GoesOnAfterAStopThatIsRiddenThrough) {
   EXPECT_TRUE(upgrade_while({}, 0));
 }
 
-TEST_F(AnUpgrade, RestartsAnIdleSpareAndPassesOverADeadHostThatWasReplaced) {
+TEST_F(AnUpgrade, RestartsAnIdleSpareAndSkipsADeadHostThatWasReplaced) {
   idle_hosts = {{.host = 1, .lost = true, .replaced_by = {0}},
                 {.host = 2, .role = HostRole::spare}};
   EXPECT_TRUE(upgrade_while({}, 0));

@@ -1,6 +1,7 @@
 // The commands that say who may do what, and who did: login, logout, account, token and audit.
 #include <fmt/format.h>
 #include <unistd.h>
+
 #include <fstream>
 #include <iostream>
 
@@ -94,8 +95,9 @@ void log_in(const GatewayFlags& flags, const std::string& name, const std::strin
   access.token.clear();
   const gateway::Reply reply = gateway::Client{access}.send(
       "POST", session_path, Json{{"name", name}, {"password", password}}.dump());
-  if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::unauthorized)
+  if (gateway::HttpStatus{reply.status} == gateway::HttpStatus::unauthorized) {
     throw InputError(gateway::detail_of(reply.body));
+  }
   Json answer = Json::parse(body_of(reply));
 
   Json session{{"gateways", access.gateways}, {"token", answer.at("token")}};

@@ -177,8 +177,8 @@ void add_host_command(CLI::App& app) {
   parts->require_option();
   command->footer(
       "Example: tidal host --config /etc/tidal/array.toml --host 7\n\n"
-      "SIGHUP makes it read its keyring again. Exits with 1 if its peers have other keys or\n"
-      "another schedule, and with 2 for a fault in its own files or rights.");
+      "SIGHUP makes it read its config and keyring again. Exits with 1 if its peers have other\n"
+      "keys or another schedule, and with 2 for a fault in its own files or rights.");
   command->callback([options] {
     os::catch_termination();
     os::catch_reload();

@@ -224,7 +224,9 @@ void add_drill_command(CLI::App& app) {
       ->check(count_of_turbines());
   command->add_option("--hosts", flags->resize.hosts, "Instead of the scenario's own")
       ->check(count_of_hosts());
-  command->add_option("--duration", flags->resize.duration_s, "In seconds, likewise")
+  command
+      ->add_option("--duration", flags->resize.duration_s,
+                   "In seconds, instead of the scenario's own")
       ->check(number_within(0.1, 86'400));
   add_horizon_flag(*command, flags->horizon);
   add_verdict_flags(
@@ -260,7 +262,7 @@ SeedRange seeds_of(const CampaignFlags& flags) {
 }
 
 // A broken invariant aborts every thread, so the seed must be printed from a signal handler.
-void name_seed_on_crash() {
+void print_seed_on_crash() {
   const auto handler = [](int signal) {
     using namespace std::string_view_literals;
     for (const auto part : {"CRASHED: "sv, sim::current_replay_command(), "\n"sv}) {
@@ -345,7 +347,7 @@ void add_campaign_command(CLI::App& app) {
   command->callback([flags] {
     const SeedRange chosen = seeds_of(*flags);
     if (flags->keep) std::filesystem::create_directories(*flags->keep);
-    name_seed_on_crash();
+    print_seed_on_crash();
     const bool passed = chosen.count == 1 && !flags->json ? run_one_seed(*flags, chosen.first)
                                                           : run_seeds(*flags, chosen);
     fail_unless(passed);
