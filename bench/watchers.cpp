@@ -155,7 +155,7 @@ TrueTime when_measured(const Samples& samples, const Json& columns, std::size_t 
 Json ages_in(const ReceivedFrames& received, const std::filesystem::path& run) {
   std::map<TurbineId, Samples> samples;
   read_records(run, [&](const Entry& entry) {
-    if (const auto* sampled = std::get_if<Sampled>(&entry.record)) {
+    if (const auto* sampled = std::get_if<SampleRecord>(&entry.record)) {
       samples[entry.node.unit][entry.at] = sampled->sensors;
     }
   });

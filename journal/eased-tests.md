@@ -60,7 +60,7 @@ These changed what the checker and many tests demand. Someone who wrote none of 
 | `Plan.KeepsEveryUnit…` | **Weaker:** 6 links for 5 at 4,000 turbines, the price of [time with no replica to spare](time.md) |
 | `ALeaderCutFromItsTurbine…` | Slightly weaker: followers carry four commands, not three. Still none is missed |
 | Outages of 500 ms and 1 s became 2 s, in `TwoLostHosts…` and the service tests | Was weaker, as age alone latches those. `TwoKilledHostsLatchTheStop…` now kills for 10, 100 and 500 ms, in the simulator |
-| The verifier's four trips; `tests/turbine`; `supervisor_test`; `TheLeadStaysPut…`; `count(StopCause)`; the pictures; `all-hosts-paused`; tests with `ride_through_ms = 0` | Rightly replaced. The random test of the actuator no longer demands a note for every frame, since copies and unused solo commands leave none |
+| The verifier's four trips; `tests/actuator`; `supervisor_test`; `TheLeadStaysPut…`; `count(StopCause)`; the pictures; `all-hosts-paused`; tests with `ride_through_ms = 0` | Rightly replaced. The random test of the actuator no longer demands a note for every frame, since copies and unused solo commands leave none |
 | `Skew.AReplicaThatReadsNoDistantClock…`; `P1.BreaksOnAnotherReplicasEpoch`; `lone-leader-commands`; `old-sample-used-again` | As strict |
 | `NameAStopThatIsHeardOfLater…`; `ThatAreRetriesNameNoStopSince…` | Stricter on undoing a stop. In return an order to run may be refused where it once lifted one |
 | `stop-lifted-unbidden` | Moved to the turbine, which left no planted bug of replicas that make up a restart. That is back |
@@ -68,7 +68,7 @@ These changed what the checker and many tests demand. Someone who wrote none of 
 | A slow TLS handshake's date | Stricter, though the test skips itself if its client is 5 ms late |
 | The audit's races of orders against stops | Stricter on paper, but `make format` had been given two Python files, and the audit no longer parsed. It now formats only C++, and a test that needs no real time loads the audit |
 
-Campaigns never spent the budget. Of seeds 1 to 4,000, 62 now do, in a run of their own. Only one trips on overspeed, so that trip rests on `tests/turbine`.
+Campaigns never spent the budget. Of seeds 1 to 4,000, 62 now do, in a run of their own. Only one trips on overspeed, so that trip rests on `tests/actuator`.
 
 **The three commands of seed 1996711516967004 were right.** A client sent `run` with no id, and the gateway died before it answered. So the
 client's record is not under the id that the unit enrolled. That revision was in force for one cycle, 306, which a deputy served and nobody

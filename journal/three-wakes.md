@@ -27,7 +27,7 @@ Calm figures are medians of the last three rounds; [the first met a burst of sta
 | … `steal_s` | 129.8, 0.3, 0.8 | 2.7, 0.8, 5.1 | 11.0, 3.2, 0.2 | 0.5, 1.2, 0.8 |
 | 1% loss, simulated: cycles without a command, per million | | 275 | 10 | 5 |
 
-The time of a command is `Judged::arrival` in the plant's records. The three new builds had a first version of the checker for this cycle.
+The time of a command is `CommandRecord::arrival` in the plant's records. The three new builds had a first version of the checker for this cycle.
 
 We chose the third. In calm it takes 6% less CPU than the old cycle and 11% less than a leader that always wakes. Under loss it misses a tenth or
 less of what a leader that never wakes does, but for one run in which cores stalled. We tried no value between 0 and 50, or just above.

@@ -1,31 +1,31 @@
-/* When the actuator stops its turbine, and when it releases that stop by itself.
+/* When the actuator stops its turbine, and when it releases that stop by itself (ride-through).
  *
- * Unlike unit.pml this counts cycles. It takes from that model that the unit has one decided
- * history, and that a deputy commands only within HORIZON cycles of a decision. In any cycle the
- * unit may decide or not, the law may trip, and any command may come in time, late or never.
- * No replica asks for a stop here, so the watchdog alone must bring it.
+ * Unlike unit.pml, this model counts cycles. It assumes what that model shows: the unit has one
+ * decided history, and a deputy commands only within HORIZON cycles of a decision. In any cycle the
+ * unit may decide or not, the law may trip, and any command may come in time, late or never. No
+ * replica asks for a stop here, so the watchdog alone must cause it.
  */
 
 #define WATCHDOG 4
-#define RELEASE 3 /* cycles in a row with two backers */
+#define RELEASE 3 /* consecutive cycles with a majority command */
 #define LONG_AGO 8
 #define count_up(cycles) cycles = (cycles < LONG_AGO -> cycles + 1 : cycles)
 
-mtype = { running, recoverable, held, tripped }; /* only an operator releases the last two */
+mtype = { running, recoverable, unrecoverable, tripped }; /* the last two need an operator */
 
 /* The actuator. */
 mtype latch = running;
-byte empty_cycles;    /* since the last command that it accepted */
-byte unbacked_cycles; /* since the newest cycle with two backers, in time or late */
-byte backed_in_a_row;
-bool knows_formation = true; /* the unit has not been founded anew since it accepted a command */
+byte empty_cycles; /* since the last command that it accepted */
+byte cycles_without_majority; /* since the newest cycle with a majority command, timely or late */
+byte majorities_in_a_row;
+bool knows_generation = true; /* there has been no cold start since it accepted a command */
 
 /* The unit. */
 bool trip;     /* in the ground state */
 bool restart;  /* an operator's order names the stop that is latched now */
 byte decisions = 1; /* a bit for this cycle and each of the last few */
 
-/* Known to neither. */
+/* Ghost variables, which neither can read. */
 bool trip_needs_operator;
 byte since_decision, since_command;
 
@@ -37,10 +37,10 @@ byte since_decision, since_command;
 #define lacks_commands (empty_cycles >= WATCHDOG)
 #endif
 
-#ifdef WITHOUT_UNBACKED_COUNT
+#ifdef WITHOUT_MAJORITY_COUNT
 #define lacks_majority false
 #else
-#define lacks_majority (unbacked_cycles >= WATCHDOG)
+#define lacks_majority (cycles_without_majority >= WATCHDOG)
 #endif
 
 #ifdef WITHOUT_KEPT_TRIP
@@ -49,10 +49,10 @@ byte since_decision, since_command;
 #define keeps_trip (trip && latch != tripped)
 #endif
 
-#ifdef WITHOUT_FORMATION
-#define is_same_formation true
+#ifdef WITHOUT_GENERATION
+#define is_same_generation true
 #else
-#define is_same_formation knows_formation
+#define is_same_generation knows_generation
 #endif
 
 /* ---- The actuator ---- */
@@ -62,27 +62,27 @@ inline set_latch(to) {
   printf("  the turbine is %e\n", to);
   latch = to;
   restart = false;
-  backed_in_a_row = 0
+  majorities_in_a_row = 0
 }
 
 inline accept(has_trip) {
   empty_cycles = 0;
   since_command = 0;
-  trip_needs_operator = trip_needs_operator && knows_formation; /* see README.md */
-  knows_formation = true;
+  trip_needs_operator = trip_needs_operator && knows_generation; /* see README.md */
+  knows_generation = true;
   if
   :: has_trip -> set_latch(tripped)
   :: else
   fi
 }
 
-inline judge_two_backers() {
-  printf("  a command with two backers comes\n");
-  unbacked_cycles = 0;
-  count_up(backed_in_a_row);
+inline receive_majority() {
+  printf("  a majority command comes\n");
+  cycles_without_majority = 0;
+  count_up(majorities_in_a_row);
   if
   :: latch == recoverable && trip -> set_latch(tripped)
-  :: latch == recoverable && !trip && !is_same_formation -> set_latch(held)
+  :: latch == recoverable && !trip && !is_same_generation -> set_latch(unrecoverable)
   :: else
   fi;
   if
@@ -91,7 +91,7 @@ inline judge_two_backers() {
      trip_needs_operator = trip;
      set_latch(running);
      accept(trip)
-  :: latch == recoverable && !restart && backed_in_a_row >= RELEASE ->
+  :: latch == recoverable && !restart && majorities_in_a_row >= RELEASE ->
      printf("  the stop is released with no operator\n");
      assert(!trip_needs_operator);
 #ifdef NEVER_RELEASED
@@ -103,9 +103,9 @@ inline judge_two_backers() {
   fi
 }
 
-#define may_come_late(age) :: decisions >> age & 1 && age < unbacked_cycles -> \
-                              printf("  a command with two backers comes %d late\n", age); \
-                              unbacked_cycles = age
+#define may_come_late(age) :: decisions >> age & 1 && age < cycles_without_majority -> \
+                              printf("  a majority command comes %d late\n", age); \
+                              cycles_without_majority = age
 
 inline close() {
   if
@@ -135,7 +135,7 @@ active proctype cycles() {
   do
   :: atomic {
        printf("a cycle opens\n");
-       count_up(empty_cycles); count_up(unbacked_cycles);
+       count_up(empty_cycles); count_up(cycles_without_majority);
        count_up(since_command); count_up(since_decision);
        decisions = decisions << 1 & 15;
        if
@@ -143,8 +143,8 @@ active proctype cycles() {
        :: true
        fi;
        if
-       :: decisions & 1 -> judge_two_backers()
-       :: backed_in_a_row = 0;
+       :: decisions & 1 -> receive_majority()
+       :: majorities_in_a_row = 0;
           if
           :: HORIZON && since_decision <= HORIZON && latch == running ->
              printf("  a deputy commands\n");
@@ -159,8 +159,8 @@ active proctype cycles() {
        close()
      }
   :: d_step { latch != running -> printf("an operator orders a restart\n"); restart = true }
-  :: d_step { latch == recoverable -> set_latch(held) } /* the window, the budget or the plant */
-  :: d_step { set_latch(tripped) }                      /* its own trip, or a deputy's */
-  :: d_step { printf("the unit is founded anew\n"); trip = false; knows_formation = false }
+  :: d_step { latch == recoverable -> set_latch(unrecoverable) } /* by age, budget or a restart */
+  :: d_step { set_latch(tripped) } /* its own trip, or a deputy's */
+  :: d_step { printf("the unit cold-starts\n"); trip = false; knows_generation = false }
   od
 }

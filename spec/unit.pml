@@ -1,9 +1,9 @@
-/* One unit: three replicas that agree on a history, and the actuator that obeys it.
+/* One unit: three replicas that agree on a history by Paxos, and the actuator that obeys it.
  *
- * The rules are those of src/core/unit/agreement.cpp and src/turbine/actuator.cpp. There is no clock:
- * whatever a rule allows may happen at any moment. A frame, once sent, may be taken at any later
- * time, again and again or never, which is loss, delay, reordering and duplication in one.
- * README.md gives the bounds, and what is left out.
+ * The rules are those of src/core/unit/agreement.cpp and src/core/actuator/actuator.cpp. The model
+ * is asynchronous: it has no clock, and whatever a rule allows may happen at any moment. A frame,
+ * once sent, may be received at any later time, repeatedly or never, which covers loss, delay,
+ * reordering and duplication. README.md gives the bounds, and what is left out.
  */
 
 /* The bounds come from spec/check: EPOCHS (up to 6), CYCLES (up to 4) and RESTARTS. */
@@ -13,16 +13,16 @@
 #ifndef LEAD /* an order is in force this many cycles after the step that takes it */
 #define LEAD HORIZON
 #endif
-#ifndef FORCED /* an engineer lets a unit be founded from two offers */
+#ifndef FORCED /* an engineer may force a cold start from two promises */
 #define FORCED 0
 #endif
-#ifndef FOUNDING
-#define FOUNDING FORCED
+#ifndef COLD_START
+#define COLD_START FORCED
 #endif
 #ifndef ACTUATOR
 #define ACTUATOR 0
 #endif
-#ifndef SPARES /* processes on other hosts, which stand for the seat MOVED while its holder lives */
+#ifndef SPARES /* candidates for replica MOVED, while its old instance lives */
 #define SPARES 0
 #endif
 #ifndef MOVED
@@ -32,20 +32,20 @@
 #define LAWS 0
 #endif
 
-#define SEATS 3
-#define PROCESSES (SEATS + SPARES)
-#define after(seat, n) (((seat) + (n)) % SEATS)
-#define seat_of(process) ((process) < SEATS -> (process) : MOVED)
-#define last_life(seat) ((seat) == MOVED -> 2 - SPARES : 2) /* the spares have the rest */
+#define REPLICAS 3
+#define PROCESSES (REPLICAS + SPARES)
+#define after(index, n) (((index) + (n)) % REPLICAS)
+#define index_of(process) ((process) < REPLICAS -> (process) : MOVED)
+#define last_incarnation(index) ((index) == MOVED -> 2 - SPARES : 2) /* the spares have the rest */
 
-/* A value stands for a ground state, and its history for the hash chain: an octal digit for each
- * cycle, which is 0 if no step ended there, and else one more than the epoch that took the step.
- * Every step takes a new order, so a digit stands for that order too. */
+/* A value stands for a ground state, and its history for the hash chain. The history has an octal
+ * digit for each cycle: 0 if no step ended there, and otherwise one more than the epoch that took
+ * the step. Every step applies a new setpoint order, so the digit also stands for that order. */
 typedef Value {
   byte epoch;
   byte cycle;
-  byte lives; /* two bits a seat: the incarnation that may vote */
-  byte samples; /* the law's memory: a bit for each cycle that it ran in; bit 0 is a founding */
+  byte members; /* two bits for each replica: the incarnation that may vote */
+  byte samples; /* the law's memory: a bit for each cycle that it ran in; bit 0 is a cold start */
 #if LAWS
   byte since; /* the cycle of the last change of configuration, or 0 */
   bit configured_law;
@@ -54,53 +54,54 @@ typedef Value {
 #endif
   short history
 }
-#define VACANT 3 /* as a life */
-#define NOBODY 63 /* as lives */
-#define FORGOTTEN 7 /* the digit of a cycle before the unit was last founded */
+#define VACANT 3 /* as an incarnation */
+#define NOBODY 63 /* as members */
+#define FORGOTTEN 7 /* the digit of a cycle before the last cold start */
 #define digit(value, cycle) ((value.history >> 3 * (cycle)) & 7)
-#define with_life(lives, seat, life) ((lives) & ~(3 << 2 * (seat)) | (life) << 2 * (seat))
+#define with_member(members, index, incarnation) \
+    ((members) & ~(3 << 2 * (index)) | (incarnation) << 2 * (index))
 #define through(cycle) ((1 << (cycle) + 1) - 1)
 #define digits_through(value, cycle) (value.history % (1 << 3 * ((cycle) + 1)))
-#define is_founded(value) (digit(value, value.cycle) == FORGOTTEN)
+#define is_cold_started(value) (digit(value, value.cycle) == FORGOTTEN)
 #define outranks(a, b) (a.epoch > b.epoch || a.epoch == b.epoch && a.cycle > b.cycle)
-#define same(a, b) (a.history == b.history && a.lives == b.lives)
+#define same(a, b) (a.history == b.history && a.members == b.members)
 
 typedef Replica {
-  byte life;
-  bool joining; /* it has restarted, and is no member yet */
+  byte incarnation;
+  bool joining; /* it has restarted, and has not been admitted yet */
   byte promised;
-  byte floor; /* no earlier life promised more: epochs count cycles, and it knows the cycle */
-  byte admitted; /* the lives in the last value that it knew decided, or that it founded */
+  byte floor; /* no earlier incarnation promised more, since epochs count cycles */
+  byte admitted; /* the members of the last value that it knew decided, or cold-started */
   byte horizon; /* HORIZON past the newest cycle that it knows decided, or 0 if it knows none */
   Value accepted
 }
 typedef Proposal {
   bool sent;
-  bool members_are_firm;
-  byte base_lives;
+  bool members_are_committed;
+  byte base_members;
   Value value
 }
-typedef Promise { /* or an Offer, of which only `latest` counts */
+typedef Promise { /* or a ColdStartPromise, of which only `latest` counts */
   bool sent;
   bool joining; /* it has no value */
-  bool may_found;
+  bool may_cold_start;
   byte to; /* a process: only the one on that host has the link's key */
-  byte life;
+  byte incarnation;
   byte latest;
   Value accepted
 }
 
-Replica replicas[PROCESSES]; /* three members at first, with cycle 0 decided and seat 0 leading */
+Replica replicas[PROCESSES]; /* initially members, with cycle 0 decided and replica 0 leading */
 Proposal proposals[EPOCHS * CYCLES];
 Promise promises[EPOCHS * PROCESSES];
 bool votes[EPOCHS * CYCLES];
-bool commands[EPOCHS * CYCLES]; /* with two backers */
+bool commands[EPOCHS * CYCLES]; /* from a majority */
 bool deputy_commands[EPOCHS * CYCLES];
-byte holder = MOVED; /* the process that the newest assignment gives that seat */
+byte assigned = MOVED; /* the process that is now assigned as replica MOVED */
 byte fence, obeyed_cycle;
-Value obeyed; /* the last that had two backers */
+Value obeyed; /* the last majority command obeyed */
 
-/* Known to no replica. */
+/* Ghost variables, which no replica can read. */
 Value decided[5];
 int computed[5]; /* each cycle's command, by a deputy or in a decided history */
 byte latest_cycle; /* whose sample a replica has used */
@@ -118,27 +119,27 @@ hidden byte i, j;
 #endif
 
 #ifdef WITHOUT_INCARNATIONS
-#define names(lives, seat, life) true
+#define names(members, index, incarnation) true
 #else
-#define names(lives, seat, life) (with_life(lives, seat, life) == (lives))
+#define names(members, index, incarnation) (with_member(members, index, incarnation) == (members))
 #endif
 
-#ifdef WITHOUT_FIRM_ADMISSION
+#ifdef WITHOUT_COMMITTED_ADMISSION
 #define admits(proposal) true
 #else
-#define admits(proposal) proposal.members_are_firm
+#define admits(proposal) proposal.members_are_committed
 #endif
 
-#ifdef WITHOUT_VOUCHING
-#define can_vouch true
+#ifdef WITHOUT_ATTESTING
+#define can_attest true
 #else
-#define can_vouch has_firm_members
+#define can_attest has_committed_members
 #endif
 
 #ifdef WITHOUT_EPOCH_FLOOR
 #define is_above_floor true
 #else
-#define is_above_floor (reign > me.floor)
+#define is_above_floor (this_epoch > me.floor)
 #endif
 
 #ifdef WITHOUT_FENCE
@@ -174,13 +175,13 @@ hidden byte i, j;
 #ifdef WITHOUT_FORGETTING
 #define forget_decision() skip
 #else
-#define forget_decision() me.horizon = (is_founded(me.accepted) -> 0 : me.horizon)
+#define forget_decision() me.horizon = (is_cold_started(me.accepted) -> 0 : me.horizon)
 #endif
 
 #ifdef WITHOUT_WITHDRAWAL
 #define withdraws false
 #else
-#define withdraws FORCED /* a founding from three offers is safe without it */
+#define withdraws FORCED /* a cold start from three promises is safe without it */
 #endif
 
 #ifdef WITHOUT_HOST_KEYS
@@ -190,21 +191,21 @@ hidden byte i, j;
 #endif
 
 #ifdef WITHOUT_CANDIDACY
-#define holds_seat(process) true
+#define is_assigned(process) true
 #else
-#define holds_seat(process) (seat_of(process) != MOVED || (process) == holder)
+#define is_assigned(process) (index_of(process) != MOVED || (process) == assigned)
 #endif
 
 #ifdef WITHOUT_HANDOVER
 #define has_handed_over true
 #else
-#define has_handed_over (seat != MOVED)
+#define has_handed_over (index != MOVED)
 #endif
 
 #ifdef WITHOUT_EVICTION
 #define stays(value) true
 #else
-#define stays(value) names(value.lives, seat, me.life)
+#define stays(value) names(value.members, index, me.incarnation)
 #endif
 
 #ifdef WITHOUT_LAW_LEAD
@@ -225,7 +226,7 @@ hidden byte i, j;
 #define may_reconfigure (!me.accepted.since || me.accepted.cycle >= switch_cycle(me.accepted))
 #endif
 
-/* Without a wait, it still offers the newest sample that anyone has had. */
+/* Even without the wait, a promise names the newest sample that any replica has used. */
 #ifdef WITHOUT_WAIT_AFTER_VALUE
 #define after_value max(me.accepted.cycle, latest_cycle)
 #else
@@ -238,10 +239,10 @@ hidden byte i, j;
 #define after_first_sample (me.accepted.cycle + HORIZON)
 #endif
 
-#ifdef WITHOUT_WAIT_AFTER_FOUNDING
-#define after_founding latest_cycle
+#ifdef WITHOUT_WAIT_AFTER_COLD_START
+#define after_cold_start latest_cycle
 #else
-#define after_founding me.accepted.cycle
+#define after_cold_start me.accepted.cycle
 #endif
 
 /* ---- What must hold ---- */
@@ -286,37 +287,41 @@ inline decide(value) {
   decided[value.cycle].epoch = 0
 }
 
-/* Both that decide a value hold their seats in it. With one history, that leaves out a displaced
- * holder from the step that moves its seat, and a candidate until the step that admits it. */
-#define assert_is_holder() \
-    assert(!SPARES || with_life(me.accepted.lives, seat, me.life) == me.accepted.lives)
+/* Both processes that decide a value are members in it. With one history, that excludes an old
+ * instance from the step that moves its replica on, and a candidate until the step that admits it.
+ * */
+#define assert_is_member() \
+    assert(!SPARES || \
+           with_member(me.accepted.members, index, me.incarnation) == me.accepted.members)
 
-/* A model in which little can happen breaks nothing. With NEVER set to one of these, the search
- * must find a run that gets this far. */
-#define newcomer_leads (me.accepted.lives >> 2 * after(reign, 0) & 3)
-#define unit_forms_anew (decided[1].cycle && digit(me.accepted, 1) == FORGOTTEN)
-#define spare_leads (reign % SEATS == MOVED && \
-                     names(me.accepted.lives, MOVED, replicas[SEATS].life))
+/* A model in which little can happen is safe vacuously. With NEVER set to one of these conditions,
+ * the search must find a run that reaches it. */
+#define joiner_leads (me.accepted.members >> 2 * after(this_epoch, 0) & 3)
+#define unit_cold_starts (decided[1].cycle && digit(me.accepted, 1) == FORGOTTEN)
+#define spare_leads (this_epoch % REPLICAS == MOVED && \
+                     names(me.accepted.members, MOVED, replicas[REPLICAS].incarnation))
 
-/* Likewise for NEVER_LEADING: it adopts another's founding, and vouches for a newcomer at once. */
-#define is_named_newcomer(other) (replicas[other].joining && \
-                                  names(me.accepted.lives, other, replicas[other].life))
-#define vouches_on_a_founding (is_founded(me.accepted) && \
-                               has_firm_members && me.accepted.epoch % SEATS != seat && \
-                               (is_named_newcomer(after(seat, 1)) || \
-                                is_named_newcomer(after(seat, 2))))
+/* Likewise for NEVER_LEADING: a leader adopts another's cold start, and attests a joining replica.
+ * */
+#define is_named_joiner(other) (replicas[other].joining && \
+                                  names(me.accepted.members, other, replicas[other].incarnation))
+#define attests_after_a_cold_start (is_cold_started(me.accepted) && \
+                               has_committed_members && me.accepted.epoch % REPLICAS != index && \
+                               (is_named_joiner(after(index, 1)) || \
+                                is_named_joiner(after(index, 2))))
 
 /* Likewise for NEVER_DEPUTY. */
-#define steps_from_an_adopted_value (me.accepted.epoch % SEATS != seat && n > me.accepted.cycle && \
-                                     me.accepted.cycle + HORIZON > me.horizon)
-#define serves_a_unit_formed_without_it (decided[CYCLES].samples & 1 && \
-                                         !names(decided[CYCLES].lives, seat, me.life))
-#define was_displaced (process == MOVED && holder != MOVED)
+#define steps_from_an_adopted_value \
+    (me.accepted.epoch % REPLICAS != index && n > me.accepted.cycle && \
+     me.accepted.cycle + HORIZON > me.horizon)
+#define serves_a_generation_without_it (decided[CYCLES].samples & 1 && \
+                                        !names(decided[CYCLES].members, index, me.incarnation))
+#define was_replaced (process == MOVED && assigned != MOVED)
 
 /* ---- Housekeeping ---- */
 
 inline copy(to, from) {
-  to.epoch = from.epoch; to.cycle = from.cycle; to.lives = from.lives;
+  to.epoch = from.epoch; to.cycle = from.cycle; to.members = from.members;
   to.samples = from.samples; to.history = from.history
 #if LAWS
   to.since = from.since; to.configured_law = from.configured_law;
@@ -329,31 +334,32 @@ inline copy(to, from) {
 #define is_past(replica, value) (has_promised_above(replica, value.epoch) || \
                                  !replica.joining && !outranks(value, replica.accepted))
 #define is_of_use_to(spare, proposal) \
-    ((spare) >= SEATS && !is_past(replicas[spare], proposal.value) && \
-     names(proposal.base_lives, MOVED, replicas[spare].life))
-#define spares_may_accept(epoch, proposal) ((epoch) % SEATS != MOVED && \
+    ((spare) >= REPLICAS && !is_past(replicas[spare], proposal.value) && \
+     names(proposal.base_members, MOVED, replicas[spare].incarnation))
+#define spares_may_accept(epoch, proposal) ((epoch) % REPLICAS != MOVED && \
     (is_of_use_to(PROCESSES - 1, proposal) || is_of_use_to(PROCESSES - 2, proposal)))
 
-/* Frames that their receivers must refuse from now on would only tell equal states apart. */
+/* Drops frames that their receivers must reject from now on. They would only make equivalent states
+ * look different. */
 inline drop_dead_frames() {
   for (i : 0 .. EPOCHS * CYCLES - 1) {
     if
     :: proposals[i].sent && is_past(replicas[after(i / CYCLES, 1)], proposals[i].value) &&
        is_past(replicas[after(i / CYCLES, 2)], proposals[i].value) &&
        !spares_may_accept(i / CYCLES, proposals[i]) ->
-       proposals[i].sent = false; proposals[i].members_are_firm = false;
-       proposals[i].base_lives = 0; copy(proposals[i].value, blank)
+       proposals[i].sent = false; proposals[i].members_are_committed = false;
+       proposals[i].base_members = 0; copy(proposals[i].value, blank)
     :: else
     fi;
-    votes[i] = votes[i] && (SPARES && i / CYCLES % SEATS == MOVED ||
-                            replicas[i / CYCLES % SEATS].accepted.epoch <= i / CYCLES &&
-                            replicas[i / CYCLES % SEATS].horizon <= i % CYCLES + HORIZON)
+    votes[i] = votes[i] && (SPARES && i / CYCLES % REPLICAS == MOVED ||
+                            replicas[i / CYCLES % REPLICAS].accepted.epoch <= i / CYCLES &&
+                            replicas[i / CYCLES % REPLICAS].horizon <= i % CYCLES + HORIZON)
   }
   for (i : 0 .. EPOCHS * PROCESSES - 1) {
     if
     :: promises[i].sent && replicas[promises[i].to].promised >= i / PROCESSES ->
-       promises[i].sent = false; promises[i].joining = false; promises[i].may_found = false;
-       promises[i].to = 0; promises[i].life = 0; promises[i].latest = 0;
+       promises[i].sent = false; promises[i].joining = false; promises[i].may_cold_start = false;
+       promises[i].to = 0; promises[i].incarnation = 0; promises[i].latest = 0;
        copy(promises[i].accepted, blank)
     :: else
     fi
@@ -361,63 +367,64 @@ inline drop_dead_frames() {
   skip
 }
 
-/* ---- A replica. `process`, `seat` and `reign`, an epoch, are those of the caller. ---- */
+/* ---- A replica. `process`, `index` and `this_epoch` are those of the caller. ---- */
 
 #define me replicas[process]
-#define proposal(n) proposals[reign * CYCLES + n - 1]
-#define vote(n) votes[reign * CYCLES + n - 1]
-#define command(n) commands[reign * CYCLES + n - 1]
+#define proposal(n) proposals[this_epoch * CYCLES + n - 1]
+#define vote(n) votes[this_epoch * CYCLES + n - 1]
+#define command(n) commands[this_epoch * CYCLES + n - 1]
 #define deputy_command(epoch, n) deputy_commands[epoch * CYCLES + n - 1]
-#define promise(from) promises[reign * PROCESSES + from]
-#define is_founding (me.accepted.cycle == 0 || is_founded(me.accepted))
+#define promise(from) promises[this_epoch * PROCESSES + from]
+#define is_initial (me.accepted.cycle == 0 || is_cold_started(me.accepted))
 
-#define has_firm_members (me.accepted.lives == me.admitted)
+#define has_committed_members (me.accepted.members == me.admitted)
 
-/* A vote tells it that a decided value had these members. It may never come. */
-#define keeps_members_of(n) (decided[n].cycle && decided[n].lives == me.accepted.lives && \
+/* A vote, which may never come, shows the leader that a decided value had these members. */
+#define keeps_members_of(n) (decided[n].cycle && decided[n].members == me.accepted.members && \
                              decided[n].history == digits_through(me.accepted, n))
 inline count_vote(n) {
   d_step {
-    !me.joining && !has_firm_members && keeps_members_of(n) ->
+    !me.joining && !has_committed_members && keeps_members_of(n) ->
     printf("%d learns that cycle %d is decided\n", process, n);
-    me.admitted = me.accepted.lives
+    me.admitted = me.accepted.members
   }
 }
 
-/* It may have proposed later cycles since, so it cannot check the hash. */
+/* The leader may have proposed later cycles since, so it cannot check the hash. */
 inline extend_horizon(n) {
   d_step {
-    n <= CYCLES && vote(n) && !me.joining && me.accepted.epoch == reign ->
+    n <= CYCLES && vote(n) && !me.joining && me.accepted.epoch == this_epoch ->
     printf("%d counts a vote for cycle %d\n", process, n);
     raise(me.horizon, n + HORIZON);
     drop_dead_frames()
   }
 }
 
-/* A replica that takes part in a decision gives up its claim to found the unit. */
-inline withdraw_founding_claim() {
+/* A replica that takes part in a decision gives up its Prepare for a cold start. */
+inline withdraw_cold_start() {
   for (i : 0 .. EPOCHS * PROCESSES - 1) {
-    promises[i].may_found = promises[i].may_found && !(withdraws && promises[i].to == process)
+    promises[i].may_cold_start =
+        promises[i].may_cold_start && !(withdraws && promises[i].to == process)
   }
 }
 
-/* The leader has accepted it already, so this decides it. */
-inline consider(n) {
+/* Paxos phase 2b. The leader has already accepted the value, so this decides it. */
+inline accept_proposal(n) {
   d_step {
     n <= CYCLES && proposal(n).sent && !is_past(me, proposal(n).value) &&
-    names(proposal(n).base_lives, seat, me.life) && stays(proposal(n).value) &&
+    names(proposal(n).base_members, index, me.incarnation) && stays(proposal(n).value) &&
     (!me.joining || admits(proposal(n))) ->
-    printf("%d accepts cycle %d in epoch %d\n", process, n, reign);
-    me.promised = reign;
+    printf("%d accepts cycle %d in epoch %d\n", process, n, this_epoch);
+    me.promised = this_epoch;
     me.joining = false;
     copy(me.accepted, proposal(n).value);
-    me.admitted = me.accepted.lives;
+    me.admitted = me.accepted.members;
     decide(me.accepted);
-    assert_is_holder();
+    assert_is_member();
     me.horizon = (HORIZON -> n + HORIZON : 0);
     vote(n) = HORIZON > 0;
     command(n) = ACTUATOR && passes_fence(fence, n);
-    withdraw_founding_claim();
+    withdraw_cold_start();
 #ifdef NEVER
     assert(!NEVER);
 #endif
@@ -425,39 +432,41 @@ inline consider(n) {
   }
 }
 
-/* A new formation begins after every cycle that a deputy of the old one may still command. */
-#define latest_to_offer (me.joining -> after_first_sample : \
-                         (is_founded(me.accepted) -> after_founding : after_value))
+/* A new generation begins after every cycle that a deputy of the old one may still command. */
+#define latest_to_promise (me.joining -> after_first_sample : \
+                         (is_cold_started(me.accepted) -> after_cold_start : after_value))
 
-/* A claim binds nobody, so every epoch is taken as claimed, and as vouching for any newcomer. */
-inline grant(claimant) {
+/* Paxos phase 1b. A Prepare binds nobody, so the model assumes one for every epoch, which attests
+ * every joining replica. */
+inline send_promise(candidate) {
   d_step {
-    reign > me.promised && seat_of(claimant) == reign % SEATS ->
-    printf("%d promises epoch %d to %d\n", process, reign, claimant);
-    me.promised = reign;
+    this_epoch > me.promised && index_of(candidate) == this_epoch % REPLICAS ->
+    printf("%d promises epoch %d to %d\n", process, this_epoch, candidate);
+    me.promised = this_epoch;
     promise(process).sent = true;
-    promise(process).to = claimant;
+    promise(process).to = candidate;
     promise(process).joining = me.joining;
-    promise(process).may_found = FOUNDING && (!me.joining || is_above_floor) &&
-                                 (process < SEATS || holds_seat(process));
-    promise(process).life = me.life;
-    promise(process).latest = FOUNDING * latest_to_offer;
+    promise(process).may_cold_start = COLD_START && (!me.joining || is_above_floor) &&
+                                 (process < REPLICAS || is_assigned(process));
+    promise(process).incarnation = me.incarnation;
+    promise(process).latest = COLD_START * latest_to_promise;
     copy(promise(process).accepted, me.accepted);
     drop_dead_frames()
   }
 }
 
 #define is_later(theirs) (!theirs.joining && outranks(theirs.accepted, me.accepted))
-#define later_lives(theirs) (is_later(theirs) -> theirs.accepted.lives : me.accepted.lives)
+#define later_members(theirs) (is_later(theirs) -> theirs.accepted.members : me.accepted.members)
 
+/* The end of Paxos phase 1: its own promise and one more make a majority. */
 inline take_lead(from) {
   d_step {
-    reign > me.promised && is_for_me(promise(from)) && !me.joining &&
-    (!promise(from).joining || can_vouch) &&
-    names(later_lives(promise(from)), seat_of(from), promise(from).life) &&
-    names(later_lives(promise(from)), seat, me.life) ->
-    printf("%d leads epoch %d, on the promise of %d\n", process, reign, from);
-    me.promised = reign;
+    this_epoch > me.promised && is_for_me(promise(from)) && !me.joining &&
+    (!promise(from).joining || can_attest) &&
+    names(later_members(promise(from)), index_of(from), promise(from).incarnation) &&
+    names(later_members(promise(from)), index, me.incarnation) ->
+    printf("%d leads epoch %d, on the promise of %d\n", process, this_epoch, from);
+    me.promised = this_epoch;
     if
     :: is_later(promise(from)) -> copy(me.accepted, promise(from).accepted); forget_decision()
     :: else
@@ -469,27 +478,29 @@ inline take_lead(from) {
   }
 }
 
-/* An offer may come from a holder that knows nothing of its move. The founding carries that on. */
-#define life_to_name(from) (holds_seat(from) -> promise(from).life : VACANT)
+/* A promise may come from an instance that does not know it has been replaced. The cold start then
+ * completes the move. */
+#define member_to_name(from) (is_assigned(from) -> promise(from).incarnation : VACANT)
 
-/* From the offers of a and b. They are the same seat if the third is left out. */
-inline found(a, b) {
+/* From the promises of a and b, which are the same replica if the third is left out. */
+inline cold_start(a, b) {
   d_step {
-    reign > me.promised && is_for_me(promise(a)) && is_for_me(promise(b)) &&
-    promise(a).may_found && promise(b).may_found && is_above_floor && holds_seat(process) &&
-    latest_to_offer <= CYCLES && promise(a).latest <= CYCLES && promise(b).latest <= CYCLES ->
-    me.accepted.cycle = latest_to_offer;
+    this_epoch > me.promised && is_for_me(promise(a)) && is_for_me(promise(b)) &&
+    promise(a).may_cold_start && promise(b).may_cold_start && is_above_floor &&
+    is_assigned(process) &&
+    latest_to_promise <= CYCLES && promise(a).latest <= CYCLES && promise(b).latest <= CYCLES ->
+    me.accepted.cycle = latest_to_promise;
     raise(me.accepted.cycle, promise(a).latest);
     raise(me.accepted.cycle, promise(b).latest);
-    printf("%d founds the unit anew in epoch %d after cycle %d, with %d and %d\n", process, reign,
+    printf("%d cold-starts in epoch %d after cycle %d, with %d and %d\n", process, this_epoch,
            me.accepted.cycle, a, b);
-    me.promised = reign;
+    me.promised = this_epoch;
     me.joining = false;
-    me.accepted.epoch = reign;
-    me.accepted.lives = with_life(NOBODY, seat, me.life);
-    me.accepted.lives = with_life(me.accepted.lives, seat_of(a), life_to_name(a));
-    me.accepted.lives = with_life(me.accepted.lives, seat_of(b), life_to_name(b));
-    me.admitted = me.accepted.lives;
+    me.accepted.epoch = this_epoch;
+    me.accepted.members = with_member(NOBODY, index, me.incarnation);
+    me.accepted.members = with_member(me.accepted.members, index_of(a), member_to_name(a));
+    me.accepted.members = with_member(me.accepted.members, index_of(b), member_to_name(b));
+    me.admitted = me.accepted.members;
     me.accepted.samples = HORIZON > 0;
     me.accepted.history = (1 << 3 * me.accepted.cycle) - 1 << 3;
     forget_decision();
@@ -510,28 +521,29 @@ inline run_law(value, n) {
 #endif
 }
 
-/* Any life that ever asked to join, even one that has died since. */
-#define process_of(seat, life) (life > last_life(seat) -> SEATS + life - last_life(seat) - 1 : seat)
-#define has_asked(seat, n) (replicas[process_of(seat, n)].life >= n && \
-                            holds_seat(process_of(seat, n)))
-#define may_admit(other, n) :: has_firm_members && has_asked(other, n) -> \
-                               me.accepted.lives = with_life(me.accepted.lives, other, n)
+/* Any incarnation that ever asked to join, even one that has died since. */
+#define process_of(index, n) \
+    (n > last_incarnation(index) -> REPLICAS + n - last_incarnation(index) - 1 : index)
+#define has_asked(index, n) (replicas[process_of(index, n)].incarnation >= n && \
+                            is_assigned(process_of(index, n)))
+#define may_admit(other, n) :: has_committed_members && has_asked(other, n) -> \
+                               me.accepted.members = with_member(me.accepted.members, other, n)
 
-/* Steps to cycle n, or proposes again what the last leader made of it. */
+/* Paxos phase 2a. Steps to cycle n, or proposes the previous leader's value for it again. */
 inline lead(n) {
   atomic {
-    n <= CYCLES && !me.joining && me.promised == reign &&
+    n <= CYCLES && !me.joining && me.promised == this_epoch &&
     (n > me.accepted.cycle ||
-     n == me.accepted.cycle && me.accepted.epoch != reign && !is_founding) ->
-    proposal(n).members_are_firm = has_firm_members;
-    proposal(n).base_lives = me.accepted.lives;
+     n == me.accepted.cycle && me.accepted.epoch != this_epoch && !is_initial) ->
+    proposal(n).members_are_committed = has_committed_members;
+    proposal(n).base_members = me.accepted.members;
     if
     :: n > me.accepted.cycle ->
        if
-       may_admit(after(seat, 1), 1) may_admit(after(seat, 1), 2)
-       may_admit(after(seat, 2), 1) may_admit(after(seat, 2), 2)
-       :: SPARES && has_firm_members && has_handed_over ->
-          me.accepted.lives = with_life(me.accepted.lives, MOVED, VACANT)
+       may_admit(after(index, 1), 1) may_admit(after(index, 1), 2)
+       may_admit(after(index, 2), 1) may_admit(after(index, 2), 2)
+       :: SPARES && has_committed_members && has_handed_over ->
+          me.accepted.members = with_member(me.accepted.members, MOVED, VACANT)
        :: true
        fi;
        d_step { run_law(me.accepted, n) };
@@ -543,26 +555,26 @@ inline lead(n) {
        :: true
        fi;
 #endif
-       me.accepted.history = me.accepted.history | reign + 1 << 3 * n
+       me.accepted.history = me.accepted.history | this_epoch + 1 << 3 * n
     :: else
     fi;
     d_step {
-      me.accepted.epoch = reign;
+      me.accepted.epoch = this_epoch;
       me.accepted.cycle = n;
-      printf("%d proposes cycle %d in epoch %d: history %o, lives %d %d %d\n", process, n, reign,
-             me.accepted.history >> 3, me.accepted.lives & 3, me.accepted.lives >> 2 & 3,
-             me.accepted.lives >> 4);
-      assert_is_holder();
+      printf("%d proposes cycle %d in epoch %d: history %o, members %d %d %d\n", process, n,
+             this_epoch, me.accepted.history >> 3, me.accepted.members & 3,
+             me.accepted.members >> 2 & 3, me.accepted.members >> 4);
+      assert_is_member();
       proposal(n).sent = true;
       copy(proposal(n).value, me.accepted);
-      raise(latest_cycle, FOUNDING * n);
-      withdraw_founding_claim();
+      raise(latest_cycle, COLD_START * n);
+      withdraw_cold_start();
       drop_dead_frames()
     }
   }
 }
 
-/* It commands alone, from a copy of the value that it has accepted, decided or not. */
+/* A deputy commands alone, from a copy of the value that it has accepted, decided or not. */
 inline act_as_deputy(n) {
   d_step {
     n <= CYCLES && is_within_horizon(n) && me.accepted.cycle <= n ->
@@ -575,31 +587,32 @@ inline act_as_deputy(n) {
     assert(!NEVER_DEPUTY);
 #endif
     deputy_command(deputy_epoch, n) = ACTUATOR && passes_fence(deputy_epoch, n);
-    raise(latest_cycle, FOUNDING * n)
+    raise(latest_cycle, COLD_START * n)
   }
 }
 
-/* move.pml has the disks that this waits for, and the nodes that hear of it late. */
-#define knows_of_vacancy(stayer) (replicas[stayer].admitted == replicas[stayer].accepted.lives && \
-                                  (replicas[stayer].admitted >> 2 * MOVED & 3) == VACANT)
-inline be_announced() {
+/* move.pml models the disks that this waits for, and the nodes that learn of it late. */
+#define knows_it_is_vacant(stayer) \
+    (replicas[stayer].admitted == replicas[stayer].accepted.members && \
+     (replicas[stayer].admitted >> 2 * MOVED & 3) == VACANT)
+inline be_assigned() {
   d_step {
-    SPARES && !holds_seat(process) && knows_of_vacancy(after(MOVED, 1)) &&
-    knows_of_vacancy(after(MOVED, 2)) ->
-    printf("%d is given its seat\n", process);
-    holder = process
+    SPARES && !is_assigned(process) && knows_it_is_vacant(after(MOVED, 1)) &&
+    knows_it_is_vacant(after(MOVED, 2)) ->
+    printf("%d is assigned\n", process);
+    assigned = process
   }
 }
 
-/* It forgets all, but will hear a sample, which is no older than any that was used so far. */
+/* A restart loses everything. The next sample is no older than any that was used so far. */
 inline restart() {
   d_step {
-    restarts < RESTARTS && me.life < last_life(seat) ->
+    restarts < RESTARTS && me.incarnation < last_incarnation(index) ->
     printf("%d restarts\n", process);
     restarts++;
-    me.life++;
+    me.incarnation++;
     me.joining = true;
-    raise(me.floor, FOUNDING * me.promised);
+    raise(me.floor, COLD_START * me.promised);
     me.promised = 0;
     me.admitted = NOBODY;
     me.horizon = 0;
@@ -611,9 +624,9 @@ inline restart() {
 /* ---- The actuator. P1: one command a cycle, and none from a deposed leader. ---- */
 
 inline obey(n) {
-  assert(n > obeyed_cycle && reign >= fence);
+  assert(n > obeyed_cycle && this_epoch >= fence);
   obeyed_cycle = n;
-  fence = reign;
+  fence = this_epoch;
   for (i : 0 .. EPOCHS * CYCLES - 1) { /* dead frames again */
     commands[i] = commands[i] && passes_fence(fence, i % CYCLES + 1);
     deputy_commands[i] = deputy_commands[i] && passes_fence(i / CYCLES, i % CYCLES + 1)
@@ -621,107 +634,108 @@ inline obey(n) {
   skip
 }
 
-inline judge(n) {
+inline accept_command(n) {
   d_step {
-    n <= CYCLES && command(n) && passes_fence(reign, n) ->
-    printf("the actuator obeys cycle %d of epoch %d\n", n, reign);
+    n <= CYCLES && command(n) && passes_fence(this_epoch, n) ->
+    printf("the actuator obeys cycle %d of epoch %d\n", n, this_epoch);
     assert_descends(decided[n], obeyed);
     copy(obeyed, decided[n]);
     obey(n)
   }
 }
 
-/* A deputy deposes nobody: the fence never bars what is decided for a cycle still to come. */
-inline bar(n) {
+/* A deputy deposes nobody: the fence never rejects a decided command for a cycle still to come. */
+inline reject_at_fence(n) {
   d_step {
-    n <= CYCLES && command(n) && n > obeyed_cycle && reign < fence ->
-    printf("the fence bars cycle %d of epoch %d\n", n, reign);
+    n <= CYCLES && command(n) && n > obeyed_cycle && this_epoch < fence ->
+    printf("the fence rejects cycle %d of epoch %d\n", n, this_epoch);
     assert(false)
   }
 }
 
-/* It may take any deputy's command, which covers whichever the code prefers. */
-inline judge_deputy(n) {
+/* The actuator may accept any deputy's command, which covers whichever the code prefers. */
+inline accept_deputy(n) {
   d_step {
-    n <= CYCLES && deputy_command(reign, n) && passes_fence(reign, n) ->
-    printf("the actuator obeys a deputy in cycle %d, of epoch %d\n", n, reign);
+    n <= CYCLES && deputy_command(this_epoch, n) && passes_fence(this_epoch, n) ->
+    printf("the actuator obeys a deputy in cycle %d, of epoch %d\n", n, this_epoch);
     obey(n)
   }
 }
 
-/* ---- Everything that can happen, with a process for each seat in each epoch ---- */
+/* ---- Everything that can happen, with a process for each replica in each epoch ---- */
 
 #define in_any_cycle(rule) :: rule(1) :: rule(2) :: rule(3) :: rule(4)
 
-/* A spare promises nothing to its own seat, so there these never run. */
-#define with_spare(spare) :: take_lead(spare) :: found(spare, third_seat)
-#define third_seat (0 + 1 + 2 - seat - MOVED)
+/* A spare sends no promise to another instance of its own replica, so there these never run. */
+#define with_spare(spare) :: take_lead(spare) :: cold_start(spare, third_index)
+#define third_index (0 + 1 + 2 - index - MOVED)
 
-proctype as_owner(byte process, seat, reign) {
+proctype as_owner(byte process, index, this_epoch) {
   do
-  :: take_lead(after(seat, 1))
-  :: take_lead(after(seat, 2))
-  :: found(after(seat, 1), after(seat, 2))
+  :: take_lead(after(index, 1))
+  :: take_lead(after(index, 2))
+  :: cold_start(after(index, 1), after(index, 2))
 #if SPARES
-  with_spare(SEATS)
+  with_spare(REPLICAS)
 #endif
 #if SPARES > 1
-  with_spare((SEATS + 1))
+  with_spare((REPLICAS + 1))
 #endif
 #if FORCED
-  :: found(after(seat, 1), after(seat, 1))
-  :: found(after(seat, 2), after(seat, 2))
+  :: cold_start(after(index, 1), after(index, 1))
+  :: cold_start(after(index, 2), after(index, 2))
 #endif
   in_any_cycle(lead)
   in_any_cycle(count_vote)
-  in_any_cycle(judge)
+  in_any_cycle(accept_command)
 #if HORIZON
   in_any_cycle(extend_horizon)
-  in_any_cycle(judge_deputy)
-  in_any_cycle(bar)
+  in_any_cycle(accept_deputy)
+  in_any_cycle(reject_at_fence)
 #endif
   od
 }
 
-proctype as_follower(byte process, seat, reign) {
+proctype as_follower(byte process, index, this_epoch) {
   do
-  :: grant(reign % SEATS)
+  :: send_promise(this_epoch % REPLICAS)
 #if SPARES
-  :: grant(SEATS)
+  :: send_promise(REPLICAS)
 #endif
 #if SPARES > 1
-  :: grant((SEATS + 1))
+  :: send_promise((REPLICAS + 1))
 #endif
-  in_any_cycle(consider)
+  in_any_cycle(accept_proposal)
   od
 }
 
-proctype in_any_epoch(byte process, seat) {
+proctype in_any_epoch(byte process, index) {
   do
   :: restart()
-  :: be_announced()
+  :: be_assigned()
   in_any_cycle(act_as_deputy)
   od
 }
 
 init {
-  byte process, reign;
+  byte process, this_epoch;
   atomic {
-    for (reign : 0 .. EPOCHS - 1) {
+    for (this_epoch : 0 .. EPOCHS - 1) {
       for (process : 0 .. PROCESSES - 1) {
         if
-        :: seat_of(process) == reign % SEATS -> run as_owner(process, seat_of(process), reign)
-        :: else -> run as_follower(process, seat_of(process), reign)
+        :: index_of(process) == this_epoch % REPLICAS ->
+           run as_owner(process, index_of(process), this_epoch)
+        :: else -> run as_follower(process, index_of(process), this_epoch)
         fi
       }
     }
     for (process : 0 .. PROCESSES - 1) {
       if
-      :: process < SEATS -> me.horizon = HORIZON
-      :: else -> me.life = last_life(MOVED) + 1 + process - SEATS; me.joining = true;
-                 me.admitted = NOBODY
+      :: process < REPLICAS -> me.horizon = HORIZON
+      :: else -> me.incarnation = last_incarnation(MOVED) + 1 + process - REPLICAS;
+                 me.joining = true; me.admitted = NOBODY
       fi;
-      run in_any_epoch(process, seat_of(process))
+      run in_any_epoch(process, index_of(process))
     }
   }
 }

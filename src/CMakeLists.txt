@@ -6,15 +6,16 @@ tidal_library(control core/control tidal_base)
 tidal_library(wire core/wire tidal_schedule tidal_control PkgConfig::sodium)
 tidal_library(clock core/clock tidal_wire)
 tidal_library(unit core/unit tidal_clock)
-tidal_library(turbine turbine tidal_clock)
+tidal_library(actuator core/actuator tidal_clock)
+tidal_library(plant plant tidal_actuator)
 
 tidal_library(config config tidal_schedule)
 target_link_libraries(tidal_config PRIVATE tomlplusplus::tomlplusplus nlohmann_json::nlohmann_json)
 
 # ---- Running the core on a machine ----
 
-tidal_library(record record tidal_unit tidal_turbine fmt::fmt nlohmann_json::nlohmann_json PkgConfig::zstd)
-tidal_library(os os tidal_turbine Threads::Threads)
+tidal_library(record record tidal_unit tidal_actuator fmt::fmt nlohmann_json::nlohmann_json PkgConfig::zstd)
+tidal_library(os os tidal_plant Threads::Threads)
 target_compile_definitions(tidal_os PRIVATE TIDAL_RELEASE=${release})
 tidal_library(shell os/shell tidal_os tidal_unit)
 tidal_library(supervisor os/supervisor tidal_os tidal_record PkgConfig::sodium)

@@ -2,10 +2,11 @@ include(GoogleTest)
 
 # One program for each folder: its name, and the libraries that it tests.
 tidal_tests(base tidal_base)
-tidal_tests(control tidal_turbine)
+tidal_tests(control tidal_plant)
 tidal_tests(wire tidal_wire)
 tidal_tests(clock tidal_clock)
-tidal_tests(turbine tidal_turbine)
+tidal_tests(actuator tidal_plant)
+tidal_tests(plant tidal_plant)
 
 tidal_tests(unit tidal_unit tidal_insider)
 

@@ -18,7 +18,7 @@
 
 #include "config/config.hpp"
 #include "core/base/errors.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/schedule.hpp"
 #include "misses.hpp"

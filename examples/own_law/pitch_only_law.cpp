@@ -1,8 +1,8 @@
-// A whole control law, as small as a safe one can be. docs/control-law.md walks through it.
+// A complete control law, as small as a safe one can be. docs/control-law.md walks through it.
 //
 // Torque always follows the curve that holds the best tip-speed ratio, so the rotor is never left
-// without load, and pitch alone keeps both of the operators' limits. The price is that it makes at
-// most two thirds of rated power.
+// without load, and pitch alone keeps both of the operators' limits. The price is that it generates
+// at most two thirds of rated power.
 #include "core/control/arithmetic.hpp"
 #include "core/control/law.hpp"
 #include "core/control/protection.hpp"
@@ -14,7 +14,8 @@ constexpr Parameter gain{"pitch_gain", "Degrees of pitch for each rad/s of exces
 constexpr Parameter reset{"reset_ms", "How soon a lasting excess counts double", 500, 1'000, 4'000};
 constexpr std::array parameters{gain, reset};
 
-// Any bits must make a valid State: memory is blank at first, and comes off the wire.
+// Any bit pattern must be a valid State: the memory is blank at first, and arrives over the
+// network.
 struct State {
   std::int32_t pitch_mdeg;
   std::int32_t speed_urad_s;
@@ -26,7 +27,7 @@ double best_torque_nm(const Ratings& rated, double speed_rad_s) {
          squared(rated.matching_flow_m_s(speed_rad_s));
 }
 
-// Power goes as the cube of speed, so a third of its excess is that of speed.
+// Power grows with the cube of speed, so an excess of power corresponds to a third as much speed.
 double excess_rad_s(const LawInput& input) {
   const Sensors& sensors = input.sensors;
   const Setpoints& setpoints = input.setpoints;
@@ -36,12 +37,12 @@ double excess_rad_s(const LawInput& input) {
   return std::max(of_speed, of_power);
 }
 
-// It yields only a change of pitch, so a new parameter makes no bump.
+// A PI loop in velocity form. It outputs only a change of pitch, so retuning it is bumpless.
 double pitch_change_deg(const State& state, const LawInput& input, double step_s) {
   const Tuning& tuning = input.setpoints.tuning;
   const double gained_rad_s = (1.0 * input.sensors.rotor_speed_urad_s - state.speed_urad_s) / 1e6;
-  const double resets = step_s * 1e3 / reset.or_usual(tuning[1]);
-  return gain.or_usual(tuning[0]) * (gained_rad_s + excess_rad_s(input) * resets);
+  const double resets = step_s * 1e3 / reset.or_default(tuning[1]);
+  return gain.or_default(tuning[0]) * (gained_rad_s + excess_rad_s(input) * resets);
 }
 
 Actuation pitch_only_law(LawMemory& memory, const LawInput& input) {

@@ -6,43 +6,43 @@ WATCHDOG_CYCLES = 4
 LATE_WATCHDOG_CYCLES = 16
 
 
-class Count:
-    """Cycles in a row that lacked something: those sampled on time, and all of them."""
+class MissCounter:
+    """A watchdog timer. Counts consecutive missed cycles: those sampled on time, and all."""
 
     def __init__(self):
         self.on_time = self.all = 0
 
     def add(self, sampled_on_time):
-        if not self.has_run_out():
+        if not self.has_expired():
             self.on_time, self.all = self.on_time + sampled_on_time, self.all + 1
 
     def lower_to(self, cycles):
         self.on_time, self.all = min(self.on_time, cycles), min(self.all, cycles)
 
-    def has_run_out(self):
+    def has_expired(self):
         return self.on_time >= WATCHDOG_CYCLES or self.all >= LATE_WATCHDOG_CYCLES
 
 
 class Fence:
-    """Of what arrives late, it is offered only majority commands. Tells `log` what it decides."""
+    """Logs what it accepts. Of the frames that arrive late, offer it only majority commands."""
 
-    def __init__(self, log, charter, stop, secured=(0, 0)):
+    def __init__(self, log, config, stop, durable=(0, 0)):
         self.log = log
-        self.horizon_cycles = charter["horizon_cycles"]
+        self.horizon_cycles = config["horizon_cycles"]
         self.stop = stop
-        self.secured = secured  # formation, revision
+        self.durable = durable  # generation, revision
         self.epoch = 0
         self.command = None  # the one to obey
         self.accepted_cycle = 0
         self.last_majority = 0
-        self.seconded = (0, 0)  # the cycle and epoch of the last majority that passed the fence
-        self.seconders = set()
-        self.empty, self.without_majority = Count(), Count()
+        self.relayed = (0, 0)  # the cycle and epoch of the last majority that passed the fence
+        self.relayers = set()
+        self.empty, self.without_majority = MissCounter(), MissCounter()
         self.deputy_commands = 0
         self.cycle = None  # the open one, which the next three belong to
         self.has_majority = False
-        self.solos = {}  # by seat
-        self.holds_safe_stop = False
+        self.solos = {}  # by replica index
+        self.stop_requested = False
 
     def is_running(self):
         return self.command is not None and not self.stop.is_latched()
@@ -51,7 +51,7 @@ class Fence:
         return (self.empty.on_time, self.without_majority.on_time) if self.is_running() else (0, 0)
 
     def open(self, cycle):
-        self.cycle, self.has_majority, self.solos, self.holds_safe_stop = cycle, False, {}, False
+        self.cycle, self.has_majority, self.solos, self.stop_requested = cycle, False, {}, False
         self.stop.open(cycle)
 
     def offer_majority(self, command, cosigner, sender, timely):
@@ -61,15 +61,15 @@ class Fence:
             self.last_majority = max(self.last_majority, command.cycle)
         if not timely or not self._passes(command):
             return
-        seconder = cosigner if sender == command.epoch % 3 else sender
+        relayer = cosigner if sender == command.epoch % 3 else sender
         if self.has_majority:
-            if self.seconded == (command.cycle, command.epoch):
-                self.seconders.add(seconder)
+            if self.relayed == (command.cycle, command.epoch):
+                self.relayers.add(relayer)
             return
         self.has_majority = True
-        self.seconded, self.seconders = (command.cycle, command.epoch), {seconder}
-        self.secured = max(self.secured, (command.secured_formation, command.secured_revision))
-        if self.stop.lets_pass(command):
+        self.relayed, self.relayers = (command.cycle, command.epoch), {relayer}
+        self.durable = max(self.durable, (command.durable_generation, command.durable_revision))
+        if self.stop.permits(command):
             self._accept(command, from_deputy=False)
 
     def offer_solo(self, command, decided, sender):
@@ -78,7 +78,7 @@ class Fence:
 
     def offer_safe_stop(self, cycle):
         if cycle == self.cycle and not self.stop.is_latched():
-            self.holds_safe_stop = True
+            self.stop_requested = True
 
     def close(self, sampled_on_time):
         if self.cycle is None:
@@ -93,11 +93,11 @@ class Fence:
         self.cycle = None
 
     def _choose_deputy(self):
-        if self.stop.is_latched() or self.without_majority.has_run_out():
+        if self.stop.is_latched() or self.without_majority.has_expired():
             return
         best_first = sorted(
-            (self.cycle - decided, seat, command)
-            for seat, (command, decided) in self.solos.items()
+            (self.cycle - decided, index, command)
+            for index, (command, decided) in self.solos.items()
             if 1 <= self.cycle - decided <= self.horizon_cycles
         )
         commands = [command for _, _, command in best_first]
@@ -110,18 +110,18 @@ class Fence:
             self._accept(commands[0], from_deputy=True)
 
     def _close_without_command(self, sampled_on_time):
-        if self.holds_safe_stop:
+        if self.stop_requested:
             self.stop.begin(self.cycle, NO_MAJORITY)
         elif self.is_running():
             self.empty.add(sampled_on_time)
-            if self.empty.has_run_out() or self.without_majority.has_run_out():
+            if self.empty.has_expired() or self.without_majority.has_expired():
                 self.stop.begin(self.cycle, WATCHDOG)
 
     def _passes(self, command):
         return command.cycle == self.cycle and self.epoch <= command.epoch < 10 * (self.cycle + 2)
 
     def _accept(self, command, from_deputy):
-        self.command, self.empty = command, Count()
+        self.command, self.empty = command, MissCounter()
         self.accepted_cycle, self.epoch = command.cycle, command.epoch
         self.log("accepted", from_deputy=from_deputy, **command._asdict())
         if command.trip:

@@ -1,4 +1,4 @@
-"""Frames: what a turbine and its replicas say to each other, as bytes under a tag."""
+"""The encoding and authentication of the frames between a turbine and its replicas."""
 
 import ctypes
 import hmac
@@ -7,32 +7,32 @@ import struct
 from collections import namedtuple
 
 FORMAT = b"\x54\x08\x08"  # the mark, this frame's format, and the newest that its sender speaks
-TURBINE_SEAT = 3
+TURBINE_INDEX = 3
 NO_HOST = 0xFFFF
 TAG_BYTES = 16
-GREETING, TIME_ONLY, SAMPLE, MAJORITY_COMMAND, SOLO_COMMAND, SAFE_STOP = range(6)
-COLD, UNSURE, SURE = range(3)
+CHALLENGE, TIME_ONLY, SAMPLE, MAJORITY_COMMAND, SOLO_COMMAND, SAFE_STOP = range(6)
+COLD, UNSYNCHRONIZED, SYNCHRONIZED = range(3)
 
 HEADER = struct.Struct("<3sQHBHBIHQQQQqqBHQ3H")
 Header = namedtuple(
     "Header",
-    "format schedule from_unit from_seat to_unit to_seat ip port "
+    "format schedule from_unit from_index to_unit to_index ip port "
     "incarnation sequence echoed_incarnation echoed_sequence held_ns time_ns state "
-    "host assigned_since holder_0 holder_1 holder_2",
+    "host assigned_since host_0 host_1 host_2",
 )
 
 COMMAND_FIELDS = struct.Struct("<QQii?BBQQQQQ")
 Command = namedtuple(
     "Command",
     "cycle epoch pitch_mdeg torque_nm brake mode trip "
-    "revision formation secured_formation secured_revision released_stop",
+    "revision generation durable_generation durable_revision released_stop",
 )
 
 SAFE_STOP_FIELDS = struct.Struct("<QQ")
 SAMPLE_FIELDS = struct.Struct("<Q5iQQBBQQ3?QB?QQ3??IIIQB")
 EARLIER_SAMPLE = struct.Struct("<Q5iB")
 RECEIVED_BYTES = {
-    GREETING: 0,
+    CHALLENGE: 0,
     TIME_ONLY: 0,
     MAJORITY_COMMAND: COMMAND_FIELDS.size + 1 + TAG_BYTES,
     SOLO_COMMAND: COMMAND_FIELDS.size + 8,
@@ -76,10 +76,10 @@ def unseal(datagram, schedule, unit, links):
     if len(datagram) <= HEADER.size + TAG_BYTES:
         return None
     header = Header(*HEADER.unpack_from(datagram))
-    route = (header.format[:2], header.schedule, header.from_unit, header.to_unit, header.to_seat)
-    if route != (FORMAT[:2], schedule, unit, unit, TURBINE_SEAT):
+    route = (header.format[:2], header.schedule, header.from_unit, header.to_unit, header.to_index)
+    if route != (FORMAT[:2], schedule, unit, unit, TURBINE_INDEX):
         return None
-    link = links.get((header.from_seat, header.host))
+    link = links.get((header.from_index, header.host))
     data = link and untag(datagram, link.keys)
     if data is None:
         return None
@@ -87,11 +87,11 @@ def unseal(datagram, schedule, unit, links):
     return Frame(header, kind, fields) if RECEIVED_BYTES.get(kind) == len(fields) else None
 
 
-def parse_majority_command(fields, keys_by_seat):
+def parse_majority_command(fields, keys_by_replica):
     """Returns the command and its cosigner, or None if the signature is not the cosigner's."""
     size = COMMAND_FIELDS.size
     signed, cosigner, signature = fields[:size], fields[size], fields[size + 1 :]
-    if cosigner >= TURBINE_SEAT or not untag(signed + signature, keys_by_seat[cosigner]):
+    if cosigner >= TURBINE_INDEX or not untag(signed + signature, keys_by_replica[cosigner]):
         return None
     return Command(*COMMAND_FIELDS.unpack(signed)), cosigner
 
@@ -109,10 +109,10 @@ def pack_sample(cycle, measurements, fence, hears, earlier):
         fence.accepted_cycle,
         fence.epoch,
         *fence.watchdog_counts(),
-        *fence.seconded,
-        *(seat in fence.seconders for seat in range(3)),
+        *fence.relayed,
+        *(index in fence.relayers for index in range(3)),
         *fence.stop.latch,
-        *fence.secured,
+        *fence.durable,
         *hears,
         False,  # losing records
         0,  # missed cycles

@@ -1,27 +1,27 @@
-"""The link to one seat on one host: it admits each fresh frame once, and never a replayed one."""
+"""The link to one replica on one host. It admits each fresh frame once, and no replayed one."""
 
 from collections import namedtuple
 
-from frames import GREETING, parse_address
+from frames import CHALLENGE, parse_address
 
 WINDOW = 64
 REMEMBERED_SENDS = 16
 ADDRESS_HOLD_NS = 500_000_000
 
-Heard = namedtuple("Heard", "incarnation sequence address arrived_ns")
+Received = namedtuple("Heard", "incarnation sequence address arrived_ns")
 
 
 class Link:
     def __init__(self, own_incarnation, replica):
         self.own_incarnation = own_incarnation
-        self.seat, self.on_spare = replica["seat"], replica["on_spare"]
+        self.index, self.on_spare = replica["seat"], replica["on_spare"]
         self.keys = [bytes.fromhex(replica[key]) for key in ("key", "spare_key") if key in replica]
         self.sent = 0
         self.left_ns = {}  # by sequence
-        self.newest = Heard(0, 0, parse_address(replica["address"]), 0)
+        self.newest = Received(0, 0, parse_address(replica["address"]), 0)
         self.switched_at = 0
         self.delivered = 0  # bit n stands for the sequence n behind the newest
-        self.to_greet = None
+        self.to_challenge = None
 
     def count_send(self, now_ns):
         self.sent += 1
@@ -35,26 +35,30 @@ class Link:
     def admit(self, frame, arrived_ns):
         """Returns whether the frame is fresh."""
         header = frame.header
-        heard = Heard(header.incarnation, header.sequence, (header.ip, header.port), arrived_ns)
-        if heard.address != self.newest.address and self.heard_within(ADDRESS_HOLD_NS, arrived_ns):
+        received = Received(
+            header.incarnation, header.sequence, (header.ip, header.port), arrived_ns
+        )
+        if received.address != self.newest.address and self.heard_within(
+            ADDRESS_HOLD_NS, arrived_ns
+        ):
             return False
-        for_this_life = header.echoed_incarnation == self.own_incarnation
-        if for_this_life and heard.incarnation == self.newest.incarnation:
-            return self._admit_once(heard)
-        if for_this_life and header.echoed_sequence > self.switched_at:
-            self.newest, self.switched_at, self.delivered = heard, self.sent, 2**WINDOW - 1
-            if frame.kind == GREETING:
-                self.to_greet = heard
+        for_this_incarnation = header.echoed_incarnation == self.own_incarnation
+        if for_this_incarnation and received.incarnation == self.newest.incarnation:
+            return self._admit_once(received)
+        if for_this_incarnation and header.echoed_sequence > self.switched_at:
+            self.newest, self.switched_at, self.delivered = received, self.sent, 2**WINDOW - 1
+            if frame.kind == CHALLENGE:
+                self.to_challenge = received
             return True
-        if frame.kind != GREETING:
-            self.to_greet = heard
+        if frame.kind != CHALLENGE:
+            self.to_challenge = received
         return False
 
-    def _admit_once(self, heard):
-        behind = self.newest.sequence - heard.sequence
+    def _admit_once(self, received):
+        behind = self.newest.sequence - received.sequence
         if behind < 0:
             self.delivered = (self.delivered << min(-behind, WINDOW) | 1) % 2**WINDOW
-            self.newest = heard
+            self.newest = received
             return True
         if behind >= WINDOW or self.delivered >> behind & 1:
             return False

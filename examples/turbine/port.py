@@ -7,20 +7,20 @@ import struct
 import time
 
 import frames
-from seats import Seats
+from assignment import AssignedLinks
 
 SO_TIMESTAMPNS = 35  # Linux's number, which Python does not name
 TIMESPEC = struct.Struct("ll")
 
 
 class Port:
-    def __init__(self, charter, clock, assignment):
+    def __init__(self, config, clock, assignment):
         self.clock = clock
-        self.unit = charter["turbine"]
-        self.schedule = int(charter["schedule"], 16)
-        self.address = frames.parse_address(charter["address"])
+        self.unit = config["turbine"]
+        self.schedule = int(config["schedule"], 16)
+        self.address = frames.parse_address(config["address"])
         self.incarnation = 1 + secrets.randbelow(2**64 - 1)
-        self.seats = Seats(charter["replicas"], self.incarnation, assignment)
+        self.links = AssignedLinks(config["replicas"], self.incarnation, assignment)
         self.socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         self.socket.bind(frames.socket_address(self.address))
@@ -30,21 +30,21 @@ class Port:
         arrived_ns = 0
         while arrived_ns < deadline_ns and self._readable_by(deadline_ns):
             datagram, arrived_ns = self._receive()
-            frame = frames.unseal(datagram, self.schedule, self.unit, self.seats.links)
-            if frame and self.seats.admit(frame, arrived_ns):
-                link = self.seats.holders()[frame.header.from_seat]
+            frame = frames.unseal(datagram, self.schedule, self.unit, self.links.all)
+            if frame and self.links.admit(frame, arrived_ns):
+                link = self.links.assigned()[frame.header.from_index]
                 left_ns = link.left_ns.get(frame.header.echoed_sequence)
                 if left_ns:
                     self.clock.read(frame.header, left_ns, arrived_ns)
                 yield frame, arrived_ns
 
     def send_to_all(self, kind, fields=b""):
-        """Is called once a cycle, which also keeps greetings as rare as they must be."""
-        for link in self.seats.links.values():
-            if link.to_greet:
-                self._send(link, link.to_greet, frames.GREETING, b"")
-                link.to_greet = None
-        for link in self.seats.holders():
+        """Call this once a cycle, which also limits the rate of challenges."""
+        for link in self.links.all.values():
+            if link.to_challenge:
+                self._send(link, link.to_challenge, frames.CHALLENGE, b"")
+                link.to_challenge = None
+        for link in self.links.assigned():
             self._send(link, link.newest, kind, fields)
 
     def _readable_by(self, deadline_ns):
@@ -65,9 +65,9 @@ class Port:
             frames.FORMAT,
             self.schedule,
             self.unit,
-            frames.TURBINE_SEAT,
+            frames.TURBINE_INDEX,
             self.unit,
-            link.seat,
+            link.index,
             *self.address,
             self.incarnation,
             link.count_send(now_ns),
@@ -77,8 +77,8 @@ class Port:
             self.clock.at(now_ns),
             self.clock.state,
             frames.NO_HOST,
-            self.seats.assignment.since,
-            *self.seats.assignment.hosts,
+            self.links.assignment.since,
+            *self.links.assignment.hosts,
         )
         try:
             self.socket.sendto(frames.seal(header, kind, fields, link.keys[0]), destination)

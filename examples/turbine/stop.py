@@ -14,11 +14,11 @@ UNLATCHED = Latch(0, 0, False)
 
 
 class Stop:
-    def __init__(self, log, charter, saved=UNLATCHED):
+    def __init__(self, log, config, saved=UNLATCHED):
         self.log = log
-        self.cycle_ns, self.ride_through_ns = charter["cycle_ns"], charter["ride_through_ns"]
+        self.cycle_ns, self.ride_through_ns = config["cycle_ns"], config["ride_through_ns"]
         self.latch = Latch(*saved[:2], recoverable=False)
-        self.formation = 0  # of the last majority command accepted
+        self.generation = 0  # of the last majority command accepted
         self.majority_cycles = 0  # in a row, during this stop
         self.budget_ns = FULL_BUDGET_NS
         self.last_opened = 0
@@ -36,26 +36,26 @@ class Stop:
 
     def begin(self, cycle, cause):
         if not self.is_latched():
-            self._latch(Latch(cycle, cause, self.ride_through_ns > 0 and self.formation != 0))
+            self._latch(Latch(cycle, cause, self.ride_through_ns > 0 and self.generation != 0))
 
     def trip(self, cycle, cause):
         if self.latch.cause not in CAUSE_OF_TRIP.values():
             self._latch(Latch(cycle, cause, False))
 
-    def lets_pass(self, command):
+    def permits(self, command):
         """Takes the first majority command of a cycle, which may release the stop."""
         if self.is_latched() and command.released_stop != self.latch.since:
             if not self._rides_through(command):
                 return False
             self.budget_ns -= self._age_ns(command.cycle) + FIXED_COST_NS
             self.ride_throughs += 1
-        self.latch, self.formation = UNLATCHED, command.formation
+        self.latch, self.generation = UNLATCHED, command.generation
         return True
 
     def _rides_through(self, command):
         if command.trip:
             self.trip(command.cycle, CAUSE_OF_TRIP[command.trip])
-        if command.formation != self.formation:
+        if command.generation != self.generation:
             self._end_ride_through(command.cycle)
         self.majority_cycles += 1
         return self.latch.recoverable and self.majority_cycles == CYCLES_TO_RELEASE

@@ -9,7 +9,7 @@ from pathlib import Path
 import frames
 from clock import Clock
 from fence import Fence
-from memory import Memory, Saved
+from disk import Disk, Saved
 from port import Port
 from rotor import Rotor
 from stop import OVERSPEED, Stop
@@ -28,18 +28,18 @@ def log(event, **details):
 
 
 class Turbine:
-    def __init__(self, charter, memory):
-        self.cycle_ns, self.phase_ns = charter["cycle_ns"], charter["phase_ns"]
-        self.slot_ns = charter["slot_ns"]
-        self.memory = memory
-        saved = memory.on_disk
+    def __init__(self, config, disk):
+        self.cycle_ns, self.phase_ns = config["cycle_ns"], config["phase_ns"]
+        self.slot_ns = config["slot_ns"]
+        self.disk = disk
+        saved = disk.on_disk
         self.last_opened = saved.cycle
         self.restarting = saved.cycle > 0
         self.sampled_on_time = False
-        self.clock = Clock(charter, self.start_of(saved.ceiling + 1) - time.monotonic_ns())
-        self.port = Port(charter, self.clock, saved.assignment)
-        self.seats = self.port.seats
-        self.fence = Fence(log, charter, Stop(log, charter, saved.latch), tuple(saved.secured))
+        self.clock = Clock(config, self.start_of(saved.ceiling + 1) - time.monotonic_ns())
+        self.port = Port(config, self.clock, saved.assignment)
+        self.links = self.port.links
+        self.fence = Fence(log, config, Stop(log, config, saved.latch), tuple(saved.durable))
         self.rotor = Rotor()
         self.earlier = []  # what the last samples said
 
@@ -70,9 +70,9 @@ class Turbine:
                 self.offer(frame, timely=self.cycle_at(arrived_ns) == self.fence.cycle)
 
     def offer(self, frame, timely):
-        sender = frame.header.from_seat
+        sender = frame.header.from_index
         if frame.kind == frames.MAJORITY_COMMAND:
-            if signed := frames.parse_majority_command(frame.fields, self.seats.keys()):
+            if signed := frames.parse_majority_command(frame.fields, self.links.keys()):
                 self.fence.offer_majority(*signed, sender, timely)
         elif frame.kind == frames.SOLO_COMMAND and timely:
             self.fence.offer_solo(*frames.parse_solo_command(frame.fields), sender)
@@ -88,7 +88,7 @@ class Turbine:
         )
 
     def open(self, cycle):
-        unsaved_ns = (cycle - self.memory.on_disk.cycle) * self.cycle_ns
+        unsaved_ns = (cycle - self.disk.on_disk.cycle) * self.cycle_ns
         if cycle > self.last_opened + 4 and unsaved_ns > LONGEST_UNSAVED_NS:
             self.save(cycle).result()
         if self.restarting:
@@ -100,11 +100,16 @@ class Turbine:
         self.port.send_to_all(frames.SAMPLE, self.sample(cycle))
         late_ns = self.clock.at(time.monotonic_ns()) - self.start_of(cycle)
         self.sampled_on_time = late_ns <= 2 * self.slot_ns
-        log("opened", cycle=cycle, late_us=late_ns // 1000, sure=self.clock.state == frames.SURE)
+        log(
+            "opened",
+            cycle=cycle,
+            late_us=late_ns // 1000,
+            synchronized=self.clock.state == frames.SYNCHRONIZED,
+        )
 
     def sample(self, cycle):
         now_ns = time.monotonic_ns()
-        hears = [link.heard_within(2 * self.cycle_ns, now_ns) for link in self.seats.holders()]
+        hears = [link.heard_within(2 * self.cycle_ns, now_ns) for link in self.links.assigned()]
         measurements = self.rotor.measure()
         earlier = [each for each in self.earlier if cycle - each[0] <= REPEATED_CYCLES]
         self.earlier = [*earlier, (cycle, *measurements, self.fence.stop.latch.cause)]
@@ -116,26 +121,26 @@ class Turbine:
             self.rotor.obey(self.fence.command, self.cycle_ns / SECOND_NS)
         else:
             self.rotor.stop(self.cycle_ns / SECOND_NS)
-        asked = self.memory.asked
+        asked = self.disk.asked
         due = (self.last_opened - asked.cycle) * self.cycle_ns >= SECOND_NS
-        if self.seats.assignment.since != asked.assignment[0]:
-            log("assigned", cycle=self.last_opened, hosts=self.seats.assignment.hosts)
+        if self.links.assignment.since != asked.assignment[0]:
+            log("assigned", cycle=self.last_opened, hosts=self.links.assignment.hosts)
             due = True
         if due or self.fence.stop.latch != tuple(asked.latch):
             self.save(self.last_opened)
 
     def save(self, cycle):
         ceiling = cycle + CEILING_AHEAD_NS // self.cycle_ns
-        latch, secured = self.fence.stop.latch, self.fence.secured
-        return self.memory.save(Saved(cycle, ceiling, latch, secured, self.seats.assignment))
+        latch, durable = self.fence.stop.latch, self.fence.durable
+        return self.disk.save(Saved(cycle, ceiling, latch, durable, self.links.assignment))
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("charter", type=Path, help="the output of `tidal keys turbine`")
-    parser.add_argument("memory", type=Path, help="the file to keep across restarts")
+    parser.add_argument("config", type=Path, help="the output of `tidal keys turbine`")
+    parser.add_argument("disk", type=Path, help="the file to keep across restarts")
     arguments = parser.parse_args()
-    Turbine(json.loads(arguments.charter.read_text()), Memory(arguments.memory)).run()
+    Turbine(json.loads(arguments.config.read_text()), Disk(arguments.disk)).run()
 
 
 if __name__ == "__main__":

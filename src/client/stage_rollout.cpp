@@ -12,9 +12,7 @@
 #include "config/config.hpp"
 #include "config/describe.hpp"
 #include "config/toml_table.hpp"
-#include "core/schedule/address.hpp"
-#include "core/schedule/figures.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "gateway/json/problem.hpp"
 #include "os/disk_file.hpp"
@@ -221,7 +219,7 @@ class StageRollout {
   }
 
   void move_replicas(const Schedule& schedule) {
-    const int moves = figures_of(schedule).moves;
+    const int moves = placement_stats_of(schedule).moves;
     if (moves == 0) return;
     const TrueTime began = os::true_now();
     await([&] { return move_some(schedule); });

@@ -8,10 +8,10 @@
 #include <regex>
 #include <sstream>
 
-#include "config/ratings_keys.hpp"
 #include "config/toml_table.hpp"
 #include "core/base/errors.hpp"
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/ratings.hpp"
 #include "core/schedule/stage.hpp"
 
 namespace tidal {
@@ -19,26 +19,27 @@ namespace {
 
 using std::chrono::microseconds;
 
-constexpr std::string_view in_progress_line = "in_progress = true  # until its seats have moved\n";
+constexpr std::string_view in_progress_line =
+    "in_progress = true  # until its replicas have moved\n";
 
-std::int64_t whole_us(Duration span) { return duration_cast<microseconds>(span).count(); }
+std::int64_t count_us(Duration span) { return duration_cast<microseconds>(span).count(); }
 
 Timing read_timing(TomlTable table) {
   const auto span = [&](std::string_view key, Duration fallback) {
-    return microseconds{table.integer(key, 1, whole_us(10s), whole_us(fallback))};
+    return microseconds{table.integer(key, 1, count_us(10s), count_us(fallback))};
   };
-  const Timing usual;
-  // The verifier knows the true range of these two, and says why.
+  const Timing defaults;
+  // The verifier checks the range of the last two keys, and explains it.
   const auto any = [&](std::string_view key, std::int64_t fallback) {
     return static_cast<int>(table.integer(key, INT32_MIN, INT32_MAX, fallback));
   };
-  const Timing timing{.cycle = span("cycle_us", usual.cycle),
-                      .slot = span("slot_us", usual.slot),
-                      .clock_bound = span("clock_bound_us", usual.clock_bound),
-                      .network_delay = span("network_delay_us", usual.network_delay),
-                      .drift_ppm = table.number("drift_ppm", 0, 10'000, usual.drift_ppm),
-                      .horizon_cycles = any("horizon_cycles", usual.horizon_cycles),
-                      .ride_through = 1ms * any("ride_through_ms", usual.ride_through / 1ms)};
+  const Timing timing{.cycle = span("cycle_us", defaults.cycle),
+                      .slot = span("slot_us", defaults.slot),
+                      .clock_bound = span("clock_bound_us", defaults.clock_bound),
+                      .network_delay = span("network_delay_us", defaults.network_delay),
+                      .drift_ppm = table.number("drift_ppm", 0, 10'000, defaults.drift_ppm),
+                      .horizon_cycles = any("horizon_cycles", defaults.horizon_cycles),
+                      .ride_through = 1ms * any("ride_through_ms", defaults.ride_through / 1ms)};
   table.refuse_other_keys();
   return timing;
 }
@@ -96,10 +97,10 @@ GatewayConfig read_gateway(TomlTable& table) {
           read_modbus(table)};
 }
 
-template <typename Machine>
-std::vector<Machine> read_machines(TomlTable& root, std::string_view key, std::size_t least,
-                                   std::size_t most, Machine (*read)(TomlTable&)) {
-  std::vector<Machine> machines;
+template <typename MachineConfig>
+std::vector<MachineConfig> read_machines(TomlTable& root, std::string_view key, std::size_t least,
+                                         std::size_t most, MachineConfig (*read)(TomlTable&)) {
+  std::vector<MachineConfig> machines;
   for (TomlTable& table : root.tables(key)) {
     machines.push_back(read(table));
     table.refuse_other_keys();
@@ -147,22 +148,23 @@ SiteFiles read_files(TomlTable table, const std::filesystem::path& folder) {
   const auto path = [&](std::string_view key, const std::filesystem::path& fallback) {
     return folder / table.text(key, fallback.native());
   };
-  const SiteFiles usual;
-  SiteFiles files{.keyring = path("keyring", usual.keyring),
-                  .gateway_token = path("gateway_token", usual.gateway_token),
-                  .certificate = path("certificate", usual.certificate),
-                  .data = path("data", usual.data),
-                  .records_cap_mib = table.number("records_cap_mib", smallest_records_cap_mib,
-                                                  largest_records_cap_mib, usual.records_cap_mib)};
+  const SiteFiles defaults;
+  SiteFiles files{
+      .keyring = path("keyring", defaults.keyring),
+      .gateway_token = path("gateway_token", defaults.gateway_token),
+      .certificate = path("certificate", defaults.certificate),
+      .data = path("data", defaults.data),
+      .records_cap_mib = table.number("records_cap_mib", smallest_records_cap_mib,
+                                      largest_records_cap_mib, defaults.records_cap_mib)};
   table.refuse_other_keys();
   return files;
 }
 
 toml::table as_table(const Timing& timing) {
-  return toml::table{{"cycle_us", whole_us(timing.cycle)},
-                     {"slot_us", whole_us(timing.slot)},
-                     {"clock_bound_us", whole_us(timing.clock_bound)},
-                     {"network_delay_us", whole_us(timing.network_delay)},
+  return toml::table{{"cycle_us", count_us(timing.cycle)},
+                     {"slot_us", count_us(timing.slot)},
+                     {"clock_bound_us", count_us(timing.clock_bound)},
+                     {"network_delay_us", count_us(timing.network_delay)},
                      {"drift_ppm", timing.drift_ppm},
                      {"horizon_cycles", timing.horizon_cycles},
                      {"ride_through_ms", timing.ride_through / 1ms}};

@@ -12,7 +12,8 @@ namespace tidal {
 inline constexpr const char* site_config_name = "array.toml";  // in the folder of `tidal init`
 inline constexpr const char* up_config_name = "up.toml";  // in that of `tidal up`, which writes it
 
-// Where a machine keeps things. These are no part of the schedule, so machines may differ in them.
+// Where a machine keeps its files. These are not part of the schedule, so they may differ between
+// machines.
 struct SiteFiles {
   std::filesystem::path keyring = "keyring";
   std::filesystem::path gateway_token = "gateway.token";
@@ -37,9 +38,11 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
 
 std::string to_toml(const SiteConfig& config);
 
-// A file is changed as text, so that its comments stay. This is appended to begin a stage,
+// These two edit a config file as text, so that its comments survive.
+//
+// The text to append to the file to begin the config's last stage.
 std::string last_stage_toml(const ArrayConfig& config);
-// and this is the file once that stage's seats have moved.
+// The file's text once that stage's replicas have moved.
 std::string with_stage_finished(const std::string& text);
 
 }  // namespace tidal

@@ -6,22 +6,21 @@
 #include <numeric>
 #include <set>
 
-#include "core/schedule/address.hpp"
-#include "core/schedule/figures.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
-#include "core/schedule/slot_table.hpp"
 #include "core/schedule/stage.hpp"
+#include "core/schedule/tdma.hpp"
 
 namespace tidal {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using OrderedJson = nlohmann::ordered_json;
 
 std::string fingerprint_text(const Schedule& schedule) {
   return fmt::format("{:016x}", static_cast<std::uint64_t>(schedule.fingerprint));
 }
 
-std::string summary_text(const Schedule& schedule, const Figures& figures) {
+std::string summary_text(const Schedule& schedule, const PlacementStats& stats) {
   const ArrayConfig& config = schedule.config;
   const Timing& timing = config.timing;
   return fmt::format(
@@ -35,70 +34,70 @@ std::string summary_text(const Schedule& schedule, const Figures& figures) {
       config.hosts_that_are(HostRole::active).size(), schedule.spares.size(), config.plants.size(),
       config.gateways.size(), in_ms(timing.cycle), in_ms(timing.slot), in_us(timing.network_delay),
       in_us(timing.clock_bound), timing.drift_ppm, timing.horizon_cycles,
-      in_ms(timing.ride_through), config.hosts[0].zone.empty() ? "host" : "zone",
-      figures.worst_pair, figures.sharing_pairs, figures.host_pairs);
+      in_ms(timing.ride_through), config.hosts[0].zone.empty() ? "host" : "zone", stats.worst_pair,
+      stats.sharing_pairs, stats.host_pairs);
 }
 
 std::string slots_text(const Timing& timing) {
   constexpr std::string_view row = "{:>7} {:>7}  {:<17} {:<16} {:<50} {}\n";
   std::string text = fmt::format(row, "from ms", "to ms", "message", "sender", "task", "receivers");
-  for (const Activity& activity : slot_table) {
-    const Window window = window_of(activity, timing);
-    text += fmt::format(row, in_ms(window.opens), in_ms(window.closes), activity.name,
-                        activity.sender, activity.task, activity.receivers);
+  for (const SlotAssignment& entry : slot_table) {
+    const SlotWindow window = entry.window(timing);
+    text += fmt::format(row, in_ms(window.opens), in_ms(window.closes), entry.name, entry.sender,
+                        entry.task, entry.receivers);
   }
   return text;
 }
 
-std::string hosts_text(const std::vector<HostConfig>& hosts, const Figures& figures) {
+std::string hosts_text(const std::vector<HostConfig>& hosts, const PlacementStats& stats) {
   constexpr std::string_view row = "{:>4}  {:<15} {:<8} {:<7} {:>8} {:>7} {:>17}\n";
   std::string text = fmt::format(row, "host", "address", "zone", "role", "replicas", "leaders",
                                  "most in one phase");
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const HostConfig& host = hosts[index];
-    const HostFigures& load = figures.hosts[index];
+    const HostStats& load = stats.hosts[index];
     text += fmt::format(row, index, host.ports.address, host.zone.empty() ? "-" : host.zone,
                         name_of(host.role), load.replicas, load.leaders, load.most_in_one_phase);
   }
   return text;
 }
 
-Json slots_json(const Timing& timing) {
-  Json slots;
-  for (const Activity& activity : slot_table) {
-    const Window window = window_of(activity, timing);
-    slots.push_back({{"message", activity.name},
-                     {"sender", activity.sender},
-                     {"task", activity.task},
-                     {"receivers", activity.receivers},
+OrderedJson slots_json(const Timing& timing) {
+  OrderedJson slots;
+  for (const SlotAssignment& entry : slot_table) {
+    const SlotWindow window = entry.window(timing);
+    slots.push_back({{"message", entry.name},
+                     {"sender", entry.sender},
+                     {"task", entry.task},
+                     {"receivers", entry.receivers},
                      {"from_us", in_us(window.opens)},
                      {"to_us", in_us(window.closes)}});
   }
   return slots;
 }
 
-Json hosts_json(const std::vector<HostConfig>& hosts, const Figures& figures) {
-  Json list;
+OrderedJson hosts_json(const std::vector<HostConfig>& hosts, const PlacementStats& stats) {
+  OrderedJson list;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     list.push_back({{"host", index},
                     {"address", hosts[index].ports.address},
                     {"zone", hosts[index].zone},
                     {"role", name_of(hosts[index].role)},
-                    {"replicas", figures.hosts[index].replicas},
-                    {"leaders", figures.hosts[index].leaders},
-                    {"most_in_one_phase", figures.hosts[index].most_in_one_phase}});
+                    {"replicas", stats.hosts[index].replicas},
+                    {"leaders", stats.hosts[index].leaders},
+                    {"most_in_one_phase", stats.hosts[index].most_in_one_phase}});
   }
   return list;
 }
 
-Json unit_json(const UnitPlan& unit, std::size_t turbine) {
-  Json json{{"turbine", turbine},
-            {"hosts", Json::array()},
-            {"phase_us", in_us(unit.phase)},
-            {"plant", unit.plant},
-            {"address", to_string(unit.turbine_address)}};
+OrderedJson unit_json(const UnitPlan& unit, std::size_t turbine) {
+  OrderedJson json{{"turbine", turbine},
+                   {"hosts", OrderedJson::array()},
+                   {"phase_us", in_us(unit.phase)},
+                   {"plant", unit.plant},
+                   {"address", to_string(unit.turbine_address)}};
   for (const ReplicaPlan& replica : unit.replicas) {
-    Json peers = Json::array();
+    OrderedJson peers = OrderedJson::array();
     for (const NodeId peer : replica.distant_peers) {
       peers.push_back({{"turbine", peer.unit}, {"replica", peer.index}});
     }
@@ -130,10 +129,11 @@ std::string numbers_text(std::string_view change, std::size_t first, std::size_t
   return numbers_text(change, numbers);
 }
 
-std::string span_text(const Schedule& schedule, const Figures& figures, int HostFigures::*figure) {
+std::string span_text(const Schedule& schedule, const PlacementStats& stats,
+                      int HostStats::*figure) {
   std::set<int> values;
   for (const HostId host : schedule.config.hosts_that_are(HostRole::active)) {
-    values.insert(figures.hosts[host].*figure);
+    values.insert(stats.hosts[host].*figure);
   }
   if (values.size() == 1) return std::to_string(*values.begin());
   return fmt::format("{} to {}", *values.begin(), *values.rbegin());
@@ -145,8 +145,8 @@ std::string describe_stage(const Schedule& schedule) {
   const ArrayConfig& config = schedule.config;
   const Schedule before = plan(before_last_stage(config));
   const Stage stage = last_stage(config);
-  const Figures was = figures_of(before);
-  const Figures now = figures_of(schedule);
+  const PlacementStats was = placement_stats_of(before);
+  const PlacementStats now = placement_stats_of(schedule);
   std::string text = fmt::format("Stage {}, verified\n", config.earlier_stages.size());
   text += numbers_text("new turbines", before.config.turbines, config.turbines);
   text += numbers_text("new hosts", before.config.hosts.size(), config.hosts.size());
@@ -155,8 +155,8 @@ std::string describe_stage(const Schedule& schedule) {
   text += numbers_text("retired hosts", stage.retired_hosts);
   text += fmt::format("  {:<18} {}; no plan could move fewer than {}\n", "replicas to move",
                       now.moves, fewest_moves(schedule));
-  for (const auto& [name, figure] : {std::pair{"replicas a host", &HostFigures::replicas},
-                                     std::pair{"leaders a host", &HostFigures::leaders}}) {
+  for (const auto& [name, figure] : {std::pair{"replicas a host", &HostStats::replicas},
+                                     std::pair{"leaders a host", &HostStats::leaders}}) {
     text += fmt::format("  {:<18} {} (before: {})\n", name, span_text(schedule, now, figure),
                         span_text(before, was, figure));
   }
@@ -165,29 +165,28 @@ std::string describe_stage(const Schedule& schedule) {
 }
 
 std::string describe(const Schedule& schedule) {
-  const Figures figures = figures_of(schedule);
-  return fmt::format("{}{}\n{}\n{}", summary_text(schedule, figures),
+  const PlacementStats stats = placement_stats_of(schedule);
+  return fmt::format("{}{}\n{}\n{}", summary_text(schedule, stats),
                      schedule.config.stage_in_progress ? "\n" + describe_stage(schedule) : "",
-                     slots_text(schedule.config.timing),
-                     hosts_text(schedule.config.hosts, figures));
+                     slots_text(schedule.config.timing), hosts_text(schedule.config.hosts, stats));
 }
 
 std::string describe_in_json(const Schedule& schedule) {
-  const Figures figures = figures_of(schedule);
+  const PlacementStats stats = placement_stats_of(schedule);
   const Timing& timing = schedule.config.timing;
-  Json json{{"fingerprint", fingerprint_text(schedule)},
-            {"cycle_us", in_us(timing.cycle)},
-            {"slot_us", in_us(timing.slot)},
-            {"clock_bound_us", in_us(timing.clock_bound)},
-            {"network_delay_us", in_us(timing.network_delay)},
-            {"drift_ppm", timing.drift_ppm},
-            {"horizon_cycles", timing.horizon_cycles},
-            {"ride_through_ms", in_ms(timing.ride_through)},
-            {"worst_pair", figures.worst_pair},
-            {"sharing_pairs", figures.sharing_pairs},
-            {"slots", slots_json(timing)},
-            {"hosts", hosts_json(schedule.config.hosts, figures)},
-            {"gateways", Json::array()}};
+  OrderedJson json{{"fingerprint", fingerprint_text(schedule)},
+                   {"cycle_us", in_us(timing.cycle)},
+                   {"slot_us", in_us(timing.slot)},
+                   {"clock_bound_us", in_us(timing.clock_bound)},
+                   {"network_delay_us", in_us(timing.network_delay)},
+                   {"drift_ppm", timing.drift_ppm},
+                   {"horizon_cycles", timing.horizon_cycles},
+                   {"ride_through_ms", in_ms(timing.ride_through)},
+                   {"worst_pair", stats.worst_pair},
+                   {"sharing_pairs", stats.sharing_pairs},
+                   {"slots", slots_json(timing)},
+                   {"hosts", hosts_json(schedule.config.hosts, stats)},
+                   {"gateways", OrderedJson::array()}};
   for (const Address gateway : schedule.gateways) json["gateways"].push_back(to_string(gateway));
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     json["units"].push_back(unit_json(schedule.units[turbine], turbine));

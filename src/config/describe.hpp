@@ -1,4 +1,4 @@
-// A schedule as `tidal plan` prints it.
+// A schedule as `tidal plan` prints it, for people or as JSON.
 #pragma once
 
 #include <string>
@@ -7,8 +7,8 @@
 
 namespace tidal {
 
-std::string describe(const Schedule& schedule);          // the figures, the slots and the hosts
-std::string describe_in_json(const Schedule& schedule);  // those, and every unit in full
+std::string describe(const Schedule& schedule);          // a summary, the slots and the hosts
+std::string describe_in_json(const Schedule& schedule);  // the same, and every unit in full
 
 // What the stage in progress changes.
 std::string describe_stage(const Schedule& schedule);

@@ -24,7 +24,7 @@ std::string read_text_file(const std::filesystem::path& file) {
   return text.str();
 }
 
-struct TomlTable::State {
+struct TomlTable::TableState {
   std::shared_ptr<const toml::table> table;  // keeps the whole document alive; null if absent
   std::string source;
   std::string prefix;  // "" at the top, "sea." within [sea]
@@ -38,8 +38,8 @@ struct TomlTable::State {
   [[nodiscard]] const toml::node* find(Key key) const { return table ? table->get(key) : nullptr; }
 
   [[nodiscard]] TomlTable child(Key key, const toml::table* inner) const {
-    return TomlTable{
-        std::make_shared<State>(State{{table, inner}, source, fmt::format("{}{}.", prefix, key)})};
+    return TomlTable{std::make_shared<TableState>(
+        TableState{{table, inner}, source, fmt::format("{}{}.", prefix, key)})};
   }
 
   [[noreturn]] void refuse(Key key, std::string_view complaint) const {
@@ -51,7 +51,7 @@ struct TomlTable::State {
     throw InputError{fmt::format("{}{}: `{}` {}", source, line, name, complaint)};
   }
 
-  // `convert` gives nothing for a node that is not what is `wanted`.
+  // `convert` returns nothing for a node of the wrong kind. `wanted` describes the right kind.
   template <typename T>
   T value(Key key, const std::optional<T>& fallback, std::string_view wanted, auto convert) {
     const toml::node* node = ask(key);
@@ -69,7 +69,7 @@ namespace {
 
 template <typename T>
 std::optional<T> within(std::optional<T> value, T least, T most) {
-  return value && *value >= least && *value <= most ? value : std::nullopt;  // so never NaN
+  return value && *value >= least && *value <= most ? value : std::nullopt;  // also rejects NaN
 }
 
 }  // namespace
@@ -77,7 +77,8 @@ std::optional<T> within(std::optional<T> value, T least, T most) {
 TomlTable TomlTable::parse(std::string_view text, std::string_view source) {
   try {
     auto document = std::make_shared<const toml::table>(toml::parse(text));
-    return TomlTable{std::make_shared<State>(State{std::move(document), std::string{source}})};
+    return TomlTable{
+        std::make_shared<TableState>(TableState{std::move(document), std::string{source}})};
   } catch (const toml::parse_error& error) {
     throw InputError{fmt::format("{}:{}: not valid TOML: {}", source, error.source().begin.line,
                                  error.description())};

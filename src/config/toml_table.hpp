@@ -1,5 +1,5 @@
-// A strict reader of one TOML table. A misspelt key or a value out of range must never pass in
-// silence, so each is an InputError that names the file, the line, the key and what would do.
+// A strict reader of one TOML table, over toml++. A misspelt key or a value out of range must never
+// be ignored, so each is an InputError that names the file, the line, the key and the valid values.
 //
 //   TomlTable sea = root.table("sea");
 //   double depth = sea.number("depth_m", 1, 90);           // required
@@ -17,7 +17,7 @@
 
 namespace tidal {
 
-// The whole of a small text file, or an InputError.
+// Returns the contents of a small text file, or throws InputError.
 std::string read_text_file(const std::filesystem::path& file);
 
 class TomlTable {
@@ -37,7 +37,7 @@ class TomlTable {
   bool boolean(Key key, std::optional<bool> fallback = {});
   std::string text(Key key, std::optional<std::string_view> fallback = {});
 
-  // Which of `names` the value is.
+  // The index of the value in `names`.
   std::size_t choice(Key key, const std::vector<std::string_view>& names,
                      std::optional<std::size_t> fallback = {});
 
@@ -50,14 +50,14 @@ class TomlTable {
   // Call last: any key that has not been asked for is an error.
   void refuse_other_keys() const;
 
-  // Throws "file:line: `key` complaint". An empty key stands for the table itself.
+  // Throws InputError "file:line: `key` complaint". An empty key stands for the table itself.
   [[noreturn]] void refuse(Key key, std::string_view complaint) const;
 
  private:
-  struct State;
-  explicit TomlTable(std::shared_ptr<State> state) : state_(std::move(state)) {}
+  struct TableState;
+  explicit TomlTable(std::shared_ptr<TableState> state) : state_(std::move(state)) {}
 
-  std::shared_ptr<State> state_;
+  std::shared_ptr<TableState> state_;
 };
 
 }  // namespace tidal

@@ -10,7 +10,7 @@
 #include "core/wire/endpoint.hpp"
 #include "os/impairment.hpp"
 #include "os/shared_memory.hpp"
-#include "turbine/machine.hpp"
+#include "plant/simulated_turbine.hpp"
 
 namespace tidal::os {
 

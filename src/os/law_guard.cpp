@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "core/schedule/timing.hpp"
+#include "core/schedule/tdma.hpp"
 #include "os/appointment.hpp"
 
 namespace tidal::os {

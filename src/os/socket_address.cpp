@@ -2,7 +2,7 @@
 
 #include <cerrno>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 
 namespace tidal::os {
 

@@ -3,9 +3,9 @@
 
 #include <variant>
 
+#include "core/actuator/log_entries.hpp"
 #include "core/unit/log_entries.hpp"
 #include "core/wire/endpoint.hpp"
-#include "turbine/notes.hpp"
 
 namespace tidal {
 
@@ -91,8 +91,8 @@ struct HeldSave {
 struct HeldCommand {};
 
 using Record = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured,
-                            LawFailed, Sampled, Judged, LatchChanged, ClockProbe, TrafficTotals,
-                            Requested, Fault, HeldSave, HeldCommand>;
+                            LawFailed, SampleRecord, CommandRecord, LatchChanged, ClockProbe,
+                            TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
 
 struct Entry {
   TrueTime at;  // for a node's note, the `now` of the advance after which it was collected

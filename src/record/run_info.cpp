@@ -6,7 +6,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "config/ratings_keys.hpp"
+#include "core/schedule/ratings.hpp"
 
 // Times are written as whole nanoseconds, and a missing value as null.
 namespace nlohmann {

@@ -63,7 +63,9 @@ struct RunInfo {
 };
 
 // For true times and spans: 18 years, which leaves whoever reads a run room to sum several.
-constexpr bool is_within_a_run(Duration span) { return -horizon / 4 < span && span < horizon / 4; }
+constexpr bool is_within_a_run(Duration span) {
+  return -max_duration / 4 < span && span < max_duration / 4;
+}
 
 // With "-dirty" after it if the tree had changes. Only `tidal` knows: see cmake/commit.cmake.
 const char* this_commit();

@@ -8,7 +8,9 @@ using testing::HasSubstr;
 
 class Steps : public ScriptedUnit {
  protected:
-  Judged& command(std::uint64_t about) { return record<Judged>(about, turbine_node_index); }
+  CommandRecord& command(std::uint64_t about) {
+    return record<CommandRecord>(about, turbine_node_index);
+  }
 };
 
 TEST_F(Steps, OfThreeCyclesRunTheLawOnEverySampleWithItsOwnSetpoints) {
@@ -17,7 +19,7 @@ TEST_F(Steps, OfThreeCyclesRunTheLawOnEverySampleWithItsOwnSetpoints) {
   idle(2);
   serve();
   EXPECT_EQ(broken(), "");
-  record<Sampled>(113, turbine_node_index).sensors.flow_mm_s += 1;
+  record<SampleRecord>(113, turbine_node_index).sensors.flow_mm_s += 1;
   EXPECT_EQ(broken(), "P1 P4");
 }
 
@@ -25,7 +27,7 @@ TEST_F(Steps, OfFourCyclesJump) {
   fault(turbine_node_index, FaultKind::cut, 30ms);
   idle(3);
   serve();
-  record<Sampled>(112, turbine_node_index).sensors.flow_mm_s += 1;
+  record<SampleRecord>(112, turbine_node_index).sensors.flow_mm_s += 1;
   EXPECT_EQ(broken(), "");
 }
 
@@ -74,7 +76,7 @@ TEST_F(Deputies, AreNotBelievedInACycleThatHasNoSample) {
   deputise();
   serve(5);
   std::erase_if(entries, [](const Entry& entry) {
-    const auto* sample = std::get_if<Sampled>(&entry.record);
+    const auto* sample = std::get_if<SampleRecord>(&entry.record);
     return sample != nullptr && sample->cycle == Cycle{110};
   });
   EXPECT_THAT(summarize(report()), HasSubstr("obeyed a deputy without a sample"));
@@ -185,7 +187,7 @@ TEST_F(Deputies, ReleaseNoStopEvenOnAnOperatorsRestart) {
   request({.release_stop = Cycle{110}});
   serve(5);
   EXPECT_EQ(broken(), "");
-  command(114).seconder.reset();
+  command(114).relayer.reset();
   command(114).decided = Cycle{113};
   EXPECT_THAT(summarize(report()), HasSubstr("a deputy released"));
 }

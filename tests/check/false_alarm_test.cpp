@@ -31,7 +31,7 @@ TEST_F(NoFalseAlarm, ForCyclesThatATurbinesClockJumpedOver) {
   const std::size_t sample = entries.size();
   serve(10);
   entries[sample].at += 1ms;
-  std::get<Sampled>(entries[sample].record).late = 1ms;
+  std::get<SampleRecord>(entries[sample].record).late = 1ms;
   EXPECT_EQ(broken(), "");
 }
 
@@ -90,7 +90,7 @@ TEST_F(NoFalseAlarm, ForACommandThatTheTurbineDatesBeforeItsOwnCycle) {
   add(0, 1ms, Event{cycle, EventKind::synchronized});
   fault(turbine_node_index, FaultKind::clock, 1ms);
   serve(10);
-  auto& command = record<Judged>(110, turbine_node_index);
+  auto& command = record<CommandRecord>(110, turbine_node_index);
   command.arrival_cycle = Cycle{109};
   command.verdict = Verdict::wrong_cycle;
   EXPECT_EQ(report().tally(PromiseId::p5).broken, 0);
@@ -104,7 +104,7 @@ TEST_F(NoFalseAlarm, ForACommandInADrawnOutCycleThatIsTheLastBeforeALeap) {
   Entry& synchronized = entries.back();
   const TrueTime read = now() + 25ms;
   idle();
-  Judged command = record<Judged>(109, turbine_node_index);
+  CommandRecord command = record<CommandRecord>(109, turbine_node_index);
   command.cycle = command.arrival_cycle = Cycle{110};
   command.verdict = Verdict::wrong_cycle;
   add(turbine_node_index, read - now(), command);

@@ -192,7 +192,7 @@ class P4InADrill : public P4 {
   void idle_late(int cycles) {
     idle(cycles);
     for (int back = 1; back <= cycles; ++back) {
-      record<Sampled>((cycle - back).value, turbine_node_index).on_time = false;
+      record<SampleRecord>((cycle - back).value, turbine_node_index).on_time = false;
     }
   }
 };

@@ -56,7 +56,7 @@ TEST_F(P6WithTwoDead, BreaksWhenTheStopComesLoose) {
   idle(2);
   stop(CommandKind::safe_stop);
   idle(3);
-  record<Sampled>(115, turbine_node_index).latched_stop = {};
+  record<SampleRecord>(115, turbine_node_index).latched_stop = {};
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -68,7 +68,7 @@ TEST_F(P6WithTwoDead, BreaksWhenANewPlantForgetsTheStop) {
   sleep(5);
   idle();
   EXPECT_EQ(broken(), "");
-  record<Sampled>(178, turbine_node_index).latched_stop = {};
+  record<SampleRecord>(178, turbine_node_index).latched_stop = {};
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -79,7 +79,7 @@ TEST_F(P6, WantsTheDecisionOfTheFollowerThatACommandNamesButNotTheLeaders) {
   serve();
   EXPECT_EQ(broken(), "");
   for (const ReplicaIndex named : {ReplicaIndex{0}, ReplicaIndex{2}, turbine_node_index}) {
-    record<Judged>(110, turbine_node_index).seconder = named;
+    record<CommandRecord>(110, turbine_node_index).relayer = named;
     EXPECT_EQ(broken(), "P6");
   }
 }
@@ -116,9 +116,9 @@ TEST_F(P6, LetsOnlyAFirstTripTakeThePlaceOfAStop) {
   idle(3);
   const auto comes_loose = [&](StopCause before, StopCause after, std::uint64_t since) {
     for (const std::uint64_t held : {110, 111})
-      record<Sampled>(held, turbine_node_index).stop_cause = before;
-    record<Sampled>(112, turbine_node_index).stop_cause = after;
-    record<Sampled>(112, turbine_node_index).latched_stop = Cycle{since};
+      record<SampleRecord>(held, turbine_node_index).stop_cause = before;
+    record<SampleRecord>(112, turbine_node_index).stop_cause = after;
+    record<SampleRecord>(112, turbine_node_index).latched_stop = Cycle{since};
     return report().tally(PromiseId::p6).broken > 0;
   };
   EXPECT_FALSE(comes_loose(watchdog, overspeed, 112));
@@ -131,7 +131,7 @@ TEST_F(P6, BreaksWhenATripDoesNotLatch) {
   flow_mm_s = -1;
   serve(2);
   EXPECT_EQ(broken(), "");
-  record<Sampled>(111, turbine_node_index).stop_cause = StopCause::watchdog;
+  record<SampleRecord>(111, turbine_node_index).stop_cause = StopCause::watchdog;
   EXPECT_EQ(broken(), "P6");
 }
 
@@ -144,9 +144,9 @@ TEST_F(P6, BelievesAMajorityThatWokeBeforeTheTurbineClosedItsCycleAndPutItsClock
   const TrueTime opened = now();
   serve();
   idle();
-  record<Judged>(111, turbine_node_index).seconder = 2;
-  record<Judged>(111, turbine_node_index).arrival = 9ms;
-  record<Sampled>(112, turbine_node_index).late = 3ms;
+  record<CommandRecord>(111, turbine_node_index).relayer = 2;
+  record<CommandRecord>(111, turbine_node_index).arrival = 9ms;
+  record<SampleRecord>(112, turbine_node_index).late = 3ms;
   second.until = opened + 8ms;
   EXPECT_EQ(broken(), "");
   second.until = opened + 10ms;

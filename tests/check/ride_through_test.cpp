@@ -78,7 +78,7 @@ TEST_F(RideThrough, TakesThreeCyclesInARow) {
 TEST_F(RideThrough, CountsNoCommandThatCameLate) {
   stall(5);
   recover();
-  record<Judged>(117, turbine_node_index).arrival_cycle = Cycle{118};
+  record<CommandRecord>(117, turbine_node_index).arrival_cycle = Cycle{118};
   EXPECT_THAT(verdict(), HasSubstr("the majority was not yet back"));
 }
 
@@ -94,8 +94,8 @@ TEST_F(RideThrough, IsBarredByATripThatTheTurbineNeverHeardOf) {
     return change != nullptr && is_trip(change->latch.cause);
   });
   for (const std::uint64_t held : {120, 121}) {
-    record<Sampled>(held, turbine_node_index).latched_stop = Cycle{112};
-    record<Sampled>(held, turbine_node_index).stop_cause = StopCause::no_majority;
+    record<SampleRecord>(held, turbine_node_index).latched_stop = Cycle{112};
+    record<SampleRecord>(held, turbine_node_index).stop_cause = StopCause::no_majority;
   }
   EXPECT_THAT(verdict(), HasSubstr("barred: a trip"));
 }
@@ -281,12 +281,12 @@ TEST_F(OverspeedSwitch, IsRightOnlyIfTheSampleShowsTheSpeed) {
   speed_urad_s = reference_model.speed_urad_s / 100 * 126;
   serve(2);
   EXPECT_EQ(broken(), "");
-  record<Sampled>(110, turbine_node_index).sensors.rotor_speed_urad_s =
+  record<SampleRecord>(110, turbine_node_index).sensors.rotor_speed_urad_s =
       reference_model.speed_urad_s / 100 * 124;
   EXPECT_EQ(broken(), "P4");
   add(turbine_node_index, -30ms, Fault{.kind = FaultKind::sensor});
   EXPECT_EQ(broken(), "P4");
-  record<Sampled>(110, turbine_node_index).sensors.rotor_speed_urad_s =
+  record<SampleRecord>(110, turbine_node_index).sensors.rotor_speed_urad_s =
       0;  // stuck, as in the cycle before
   EXPECT_EQ(broken(), "");
 }

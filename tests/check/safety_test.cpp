@@ -12,47 +12,48 @@ using P3 = ScriptedUnit;
 using P5 = ScriptedUnit;
 
 TEST_F(P1, BreaksOnASecondCommandInACycle) {
-  add(turbine_node_index, 0ms, record<Judged>(109, turbine_node_index));
+  add(turbine_node_index, 0ms, record<CommandRecord>(109, turbine_node_index));
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, HoldsWhenALateCommandIsRejected) {
-  Judged& late = add(turbine_node_index, 0ms, record<Judged>(105, turbine_node_index));
+  CommandRecord& late =
+      add(turbine_node_index, 0ms, record<CommandRecord>(105, turbine_node_index));
   late.arrival_cycle = cycle;
   late.verdict = Verdict::wrong_cycle;
   EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P1, BreaksWhenALateCommandIsAccepted) {
-  record<Judged>(105, turbine_node_index).arrival_cycle = {106};
+  record<CommandRecord>(105, turbine_node_index).arrival_cycle = {106};
   EXPECT_EQ(broken(), "P1");
   EXPECT_EQ(report().figures.missed, 1);
 }
 
 TEST_F(P1, BreaksWhenTheEpochFalls) {
-  record<Judged>(105, turbine_node_index).epoch = record<Decided>(105, 1).epoch = {897};
+  record<CommandRecord>(105, turbine_node_index).epoch = record<Decided>(105, 1).epoch = {897};
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnAnEpochThatIsAheadOfItsCycle) {
-  record<Judged>(109, turbine_node_index).epoch = record<Decided>(109, 1).epoch = {1107};
+  record<CommandRecord>(109, turbine_node_index).epoch = record<Decided>(109, 1).epoch = {1107};
   EXPECT_EQ(broken(), "");
-  record<Judged>(109, turbine_node_index).epoch = record<Decided>(109, 1).epoch = {1110};
+  record<CommandRecord>(109, turbine_node_index).epoch = record<Decided>(109, 1).epoch = {1110};
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnAnotherReplicasEpoch) {
-  record<Judged>(105, turbine_node_index).replica = 2;
+  record<CommandRecord>(105, turbine_node_index).replica = 2;
   EXPECT_EQ(broken(), "P1 P6");  // nor did it propose
 }
 
 TEST_F(P1, BreaksWhenThePlantCountsACycleAgain) {
-  add(turbine_node_index, 0ms, record<Sampled>(103, turbine_node_index));
+  add(turbine_node_index, 0ms, record<SampleRecord>(103, turbine_node_index));
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnACommandThatTheLawWouldNotGive) {
-  ++record<Judged>(105, turbine_node_index).actuation.pitch_mdeg;
+  ++record<CommandRecord>(105, turbine_node_index).actuation.pitch_mdeg;
   const RunReport verdict = report();
   ASSERT_EQ(verdict.violations.size(), 1);
   EXPECT_THAT(summarize(verdict), HasSubstr("P1, turbine 0, cycle 105"));
@@ -60,13 +61,14 @@ TEST_F(P1, BreaksOnACommandThatTheLawWouldNotGive) {
 }
 
 TEST_F(P1, BreaksWhenAStepUsedAnotherSampleThanThePlantTook) {
-  ++record<Sampled>(109, turbine_node_index).sensors.flow_mm_s;
+  ++record<SampleRecord>(109, turbine_node_index).sensors.flow_mm_s;
   EXPECT_EQ(broken(), "P1");
 }
 
 TEST_F(P1, BreaksOnACommandThatNobodyDecided) {
   idle();
-  Judged& repeat = add(turbine_node_index, 0ms, record<Judged>(109, turbine_node_index));
+  CommandRecord& repeat =
+      add(turbine_node_index, 0ms, record<CommandRecord>(109, turbine_node_index));
   repeat.cycle = repeat.arrival_cycle = {110};
   serve(5);
   EXPECT_EQ(broken(), "P1 P6");
@@ -112,7 +114,7 @@ TEST_F(P3, HoldsWhenASetpointTakesEffectAsPromised) {
   request({.power_limit_w = 1000});
   serve(10);
   EXPECT_EQ(broken(), "");
-  EXPECT_EQ(record<Judged>(113, turbine_node_index).actuation.torque_nm, 1000);
+  EXPECT_EQ(record<CommandRecord>(113, turbine_node_index).actuation.torque_nm, 1000);
 }
 
 TEST_F(P3, BreaksWhenTheValueIsNotTheOneAskedFor) {
@@ -130,7 +132,7 @@ TEST_F(P3, BreaksWhenAnotherStartWasAcknowledged) {
 TEST_F(P3, BreaksWhenARevisionComesIntoForceLate) {
   request({});
   serve(10);
-  record<Stepped>(113, 0).revision = record<Judged>(113, turbine_node_index).revision = {};
+  record<Stepped>(113, 0).revision = record<CommandRecord>(113, turbine_node_index).revision = {};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
     record<Decided>(113, index).revision = {};
   EXPECT_EQ(broken(), "P3");
@@ -188,13 +190,13 @@ TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineIsNotToldOfItEvenIfStopped) {
   serve(20);
   EXPECT_EQ(broken(), "P3");
   for (std::uint64_t later = 131; later < 140; ++later) {
-    record<Sampled>(later, turbine_node_index).durable = version;
+    record<SampleRecord>(later, turbine_node_index).durable = version;
   }
   EXPECT_EQ(broken(), "");
 }
 
 TEST_F(P3AfterASavedSetpoint, BreaksWhenTheTurbineForgetsItUnlessThePlantIsNew) {
-  record<Sampled>(119, turbine_node_index).durable = version;
+  record<SampleRecord>(119, turbine_node_index).durable = version;
   serve();
   EXPECT_EQ(broken(), "P3");
   add(turbine_node_index, -15ms, Fault{.kind = FaultKind::kill, .until = now() - 12ms});

@@ -38,9 +38,9 @@ void ScriptedUnit::decide_and_command(bool rides_through) {
       !latch_.is_set() || rides_through || state_.in_force.released_stop == latch_.since;
   if (passes && latch_.is_set()) add(turbine_node_index, 10ms, LatchChanged{cycle, latch_ = {}});
   add(turbine_node_index, 10ms,
-      Judged{cycle, cycle, 3ms, epoch, 0, CommandKind::control,
-             passes ? Verdict::accepted : Verdict::latched, state_.actuation, state_.revision,
-             voting[1] ? ReplicaIndex{1} : ReplicaIndex{2}});
+      CommandRecord{cycle, cycle, 3ms, epoch, 0, CommandKind::control,
+                    passes ? Verdict::accepted : Verdict::latched, state_.actuation,
+                    state_.revision, voting[1] ? ReplicaIndex{1} : ReplicaIndex{2}});
   if (state_.actuation.trip != Trip::none && !is_trip(latch_.cause)) latch(StopCause::bad_sensor);
   sleep(1);
 }
@@ -50,8 +50,8 @@ void ScriptedUnit::deputise(int cycles, ReplicaIndex index) {
     sample();
     const LawState scratch = brought_up_to_date(state_);
     add(turbine_node_index, 10ms,
-        Judged{cycle, cycle, 3ms, epoch, index, CommandKind::control, Verdict::accepted,
-               scratch.actuation, scratch.revision, std::nullopt, state_.cycle.value()});
+        CommandRecord{cycle, cycle, 3ms, epoch, index, CommandKind::control, Verdict::accepted,
+                      scratch.actuation, scratch.revision, std::nullopt, state_.cycle.value()});
   }
 }
 
@@ -63,7 +63,7 @@ void ScriptedUnit::stop(CommandKind kind) {
   const bool asked = kind == CommandKind::safe_stop;
   sample();
   add(turbine_node_index, 10ms,
-      Judged{cycle, cycle, 3ms, epoch, asked ? ReplicaIndex{0} : turbine_node_index, kind});
+      CommandRecord{cycle, cycle, 3ms, epoch, asked ? ReplicaIndex{0} : turbine_node_index, kind});
   latch(asked ? StopCause::no_majority : StopCause::watchdog);
   sleep(1);
 }
@@ -112,15 +112,16 @@ Requested& ScriptedUnit::request(const Change& change) {
 
 void ScriptedUnit::sample() {
   const Sensors sensors{.flow_mm_s = flow_mm_s, .rotor_speed_urad_s = speed_urad_s};
-  samples_[cycle] = add(turbine_node_index, 0ms,
-                        Sampled{cycle, sensors, latch_.since, 0ms, on_time, durable, latch_.cause});
+  samples_[cycle] =
+      add(turbine_node_index, 0ms,
+          SampleRecord{cycle, sensors, latch_.since, 0ms, on_time, durable, latch_.cause});
   for (ReplicaIndex index = 0; index <= turbine_node_index && cycle.value % 5 == 0; ++index) {
     const ArrayTime time{now().time_since_epoch() + clock_errors.at(index)};
     add(index, 0ms, ClockProbe{time, ClockState::synchronized});
   }
 }
 
-void ScriptedUnit::run_law(LawState& state, const Sampled& sample) const {
+void ScriptedUnit::run_law(LawState& state, const SampleRecord& sample) const {
   state.in_force = {};
   state.revision = {};
   Setpoints& setpoints = state.in_force.setpoints;

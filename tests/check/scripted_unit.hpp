@@ -92,12 +92,12 @@ class ScriptedUnit : public testing::Test {
   void sample();
   void step();
   void decide_and_command(bool rides_through);
-  void run_law(LawState& state, const Sampled& sample) const;
+  void run_law(LawState& state, const SampleRecord& sample) const;
   [[nodiscard]] LawState brought_up_to_date(LawState state) const;
 
   Hash hash_{};
   LawState state_;
-  std::map<Cycle, Sampled> samples_;
+  std::map<Cycle, SampleRecord> samples_;
   std::vector<ScriptedChange> orders_;
   Latch latch_;
   std::uint64_t requests_ = 0;

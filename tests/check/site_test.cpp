@@ -38,7 +38,7 @@ TEST_F(Site, IsNotBlamedForItsMachinesDifferentTimes) {
 
 TEST_F(Site, StillHasItsCommandsReplayed) {
   serve(100);
-  ++record<Judged>(150, turbine_node_index).actuation.pitch_mdeg;
+  ++record<CommandRecord>(150, turbine_node_index).actuation.pitch_mdeg;
   EXPECT_EQ(broken_apart(), "P1");
 }
 
@@ -49,7 +49,7 @@ TEST_F(Site, HasItsCommandsReplayedWhileAReplicaIsDown) {
   std::erase_if(entries,
                 [&](const Entry& entry) { return entry.node.index == 2 && entry.at > died; });
   EXPECT_EQ(broken_apart(), "");
-  ++record<Judged>(150, turbine_node_index).actuation.pitch_mdeg;
+  ++record<CommandRecord>(150, turbine_node_index).actuation.pitch_mdeg;
   EXPECT_EQ(broken_apart(), "P1");
 }
 

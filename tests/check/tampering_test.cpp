@@ -62,7 +62,7 @@ TEST_F(Tampering, ARestartedReplicaThatIsNeverSynchronizedBreaksP5) {
 }
 
 TEST_F(Tampering, AStopThatNeverLatchesBreaksP6) {
-  for (Sampled& sample : unit.samples) sample.latched_stop = {};
+  for (SampleRecord& sample : unit.samples) sample.latched_stop = {};
   EXPECT_TRUE(breaks(PromiseId::p6));
 }
 

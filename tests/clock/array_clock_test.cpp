@@ -32,12 +32,12 @@ TEST(Reading, CountsSteeringAwayFromTheOtherClockButNotTowardsIt) {
 // The four clocks of one unit, each reading the other three once a cycle over a jittery wire.
 class UnitClocks : public testing::Test {
  protected:
-  struct Member {
+  struct ClockUnderTest {
     Duration offset;
     double drift_ppm;
     ArrayClock clock;
     bool alive = true;
-    ClockState says_at_most = ClockState::synchronized;
+    ClockState reported_at_most = ClockState::synchronized;
   };
 
   void start(Sync sync) {
@@ -58,7 +58,7 @@ class UnitClocks : public testing::Test {
   }
 
   [[nodiscard]] LocalTime local(ReplicaIndex index, Duration later = 0ns) const {
-    const Member& member = members[index];
+    const ClockUnderTest& member = members[index];
     return LocalTime{now + later + member.offset + gain_over(now + later, member.drift_ppm)};
   }
   [[nodiscard]] ArrayTime time(ReplicaIndex index) const {
@@ -74,32 +74,32 @@ class UnitClocks : public testing::Test {
     Delivery frame{.from = {0, from},
                    .stamp = members[from].clock.stamp(local(from)),
                    .round_trip = there + trip()};
-    frame.stamp.time += lie(from, to);
-    frame.stamp.state = std::min(frame.stamp.state, members[from].says_at_most);
+    frame.stamp.time += false_offset(from, to);
+    frame.stamp.state = std::min(frame.stamp.state, members[from].reported_at_most);
     members[to].clock.observe(frame, local(to, there));
   }
 
-  // Returns the worst skew among clocks that called themselves sure.
+  // Returns the worst skew between clocks that considered themselves synchronized.
   Duration run(Duration span) {
     Duration worst{};
     for (const Duration end = now + span; now < end; now += 10ms) {
       for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
         if (!members[index].alive) continue;
         for (ReplicaIndex from = 0; from <= turbine_node_index; ++from) {
-          if (from != index && members[from].alive && hears(from, index)) exchange(from, index);
+          if (from != index && members[from].alive && reaches(from, index)) exchange(from, index);
         }
         members[index].clock.correct(local(index));
         for (ReplicaIndex other = 0; other < index; ++other) {
-          const bool both_sure =
+          const bool both_synchronized =
               is_synchronized(index) && is_synchronized(other) && members[other].alive;
-          if (both_sure) worst = std::max(worst, abs(time(index) - time(other)));
+          if (both_synchronized) worst = std::max(worst, abs(time(index) - time(other)));
         }
       }
     }
     return worst;
   }
 
-  Duration run_with_seat_0_gaining(double extra_ppm, Duration span) {
+  Duration run_with_replica_0_gaining(double extra_ppm, Duration span) {
     Duration worst{};
     for (const Duration end = now + span; now < end;) {
       members[0].offset += gain_over(10ms, extra_ppm);
@@ -108,7 +108,7 @@ class UnitClocks : public testing::Test {
     return worst;
   }
 
-  [[nodiscard]] int sure_count() const {
+  [[nodiscard]] int synchronized_count() const {
     int synchronized = 0;
     for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
       synchronized += is_synchronized(index) ? 1 : 0;
@@ -118,76 +118,75 @@ class UnitClocks : public testing::Test {
   Duration now{};
   Random random{1};
   std::optional<NodeId> distant_peer;
-  std::vector<Member> members;
-  std::function<Duration(ReplicaIndex, ReplicaIndex)> lie = [](ReplicaIndex, ReplicaIndex) {
-    return 0ns;
-  };
-  std::function<bool(ReplicaIndex, ReplicaIndex)> hears = [](ReplicaIndex, ReplicaIndex) {
+  std::vector<ClockUnderTest> members;
+  std::function<Duration(ReplicaIndex, ReplicaIndex)> false_offset =
+      [](ReplicaIndex, ReplicaIndex) { return 0ns; };
+  std::function<bool(ReplicaIndex, ReplicaIndex)> reaches = [](ReplicaIndex, ReplicaIndex) {
     return true;
   };
 };
 
 TEST_F(UnitClocks, AllStepToTheLatestAtAColdStart) {
   start(Sync::on);
-  EXPECT_EQ(sure_count(), 4);
+  EXPECT_EQ(synchronized_count(), 4);
   EXPECT_NEAR(in_ms(time(0).time_since_epoch() - now), 1000, 1);
 }
 
-TEST_F(UnitClocks, GoOnSearchingAfterTheirLastPeerIsFirstHeard) {
-  hears = [](ReplicaIndex from, ReplicaIndex to) { return from != 2 && to != 2; };
+TEST_F(UnitClocks, StayColdForAWhileAfterTheirLastPeerAppears) {
+  reaches = [](ReplicaIndex from, ReplicaIndex to) { return from != 2 && to != 2; };
   start(Sync::on);
-  hears = [](ReplicaIndex, ReplicaIndex) { return true; };
+  reaches = [](ReplicaIndex, ReplicaIndex) { return true; };
   run(250ms);
   EXPECT_EQ(members[0].clock.state(local(0)), ClockState::cold);
   run(250ms);
-  EXPECT_EQ(sure_count(), 4);
+  EXPECT_EQ(synchronized_count(), 4);
 }
 
 TEST_F(UnitClocks, StayWithinFortyMicrosecondsAtTheExtremesOfDrift) {
   start(Sync::on);
   EXPECT_LT(run(60s), 40us);
-  EXPECT_EQ(sure_count(), 4);
+  EXPECT_EQ(synchronized_count(), 4);
 }
 
 TEST_F(UnitClocks, DriftApartAndFallSilentWithoutSync) {
   start(Sync::off);
   run(2s);
   EXPECT_GT(abs(time(0) - time(1)), 800us);
-  EXPECT_EQ(sure_count(), 0);
+  EXPECT_EQ(synchronized_count(), 0);
 }
 
 TEST_F(UnitClocks, MaskATwoFacedClock) {
   start(Sync::on);
-  lie = [](ReplicaIndex from, ReplicaIndex to) {
+  false_offset = [](ReplicaIndex from, ReplicaIndex to) {
     return from != 2 ? 0us : to == 0 ? 200us : -200us;
   };
   EXPECT_LT(run(10s), 80us);
-  EXPECT_EQ(sure_count(), 4);
+  EXPECT_EQ(synchronized_count(), 4);
 }
 
-TEST_F(UnitClocks, OneThatJumpsIsUnsureAtOnceAndComesBackWithoutMovingTheRest) {
+TEST_F(UnitClocks, AClockThatJumpsIsUnsynchronizedAtOnceAndReturnsWithoutMovingTheRest) {
   start(Sync::on);
   const Duration lead_before = time(1).time_since_epoch() - now;
   members[0].offset += 5ms;
   run(10ms);
   EXPECT_FALSE(is_synchronized(0));
-  EXPECT_EQ(sure_count(), 3);
+  EXPECT_EQ(synchronized_count(), 3);
   EXPECT_LT(run(50ms), 100us);
-  EXPECT_EQ(sure_count(), 4);
+  EXPECT_EQ(synchronized_count(), 4);
   EXPECT_LT(abs(time(1).time_since_epoch() - now - lead_before), 50us);
 }
 
-TEST_F(UnitClocks, ThreeCarryOnButTwoCannotBeSure) {
+TEST_F(UnitClocks, ThreeStaySynchronizedButTwoCannot) {
   start(Sync::on);
   members[1].alive = false;
   EXPECT_LT(run(10s), 60us);
-  EXPECT_EQ(sure_count(), 3);
+  EXPECT_EQ(synchronized_count(), 3);
   members[2].alive = false;
   run(200ms);
-  EXPECT_EQ(sure_count(), 0);
+  EXPECT_EQ(synchronized_count(), 0);
 }
 
-TEST_F(UnitClocks, OneAtTheEdgeOfTheBoundDoesNotSilenceTheOnlyOtherReplica) {
+TEST_F(UnitClocks, AClockAtTheEdgeOfTheBoundDoesNotSilenceTheOnlyOtherReplica) {
   start(Sync::on);
   members[1].alive = false;
   run(1s);
@@ -201,7 +200,7 @@ TEST_F(UnitClocks, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
   start(Sync::on);
   members[1].alive = false;
   run(1s);
-  lie = [](ReplicaIndex from, ReplicaIndex to) {
+  false_offset = [](ReplicaIndex from, ReplicaIndex to) {
     return from == 2 && to == turbine_node_index ? -230us : 0us;
   };
   for (int cycle = 0; cycle < 20; ++cycle) {
@@ -210,7 +209,7 @@ TEST_F(UnitClocks, ATurbineDoesNotStepAwayFromItsOneGoodReplica) {
   }
 }
 
-TEST_F(UnitClocks, AnUnsureTurbineOnlySlewsToReplicasThatAreWithinTheBound) {
+TEST_F(UnitClocks, AnUnsynchronizedTurbineOnlySlewsToReplicasThatAreWithinTheBound) {
   start(Sync::on);
   ArrayClock& turbine = members[turbine_node_index].clock;
   for (Duration later = 1s; later < 1100ms; later += 10ms) {
@@ -235,19 +234,19 @@ TEST_F(UnitClocks, AnOvertakenFrameDoesNotUndoWhatIsKnownOfItsSender) {
   EXPECT_TRUE(is_synchronized(0));
 }
 
-TEST_F(UnitClocks, OneIsNotSureOnTheWordOfUnsureReplicasAlone) {
+TEST_F(UnitClocks, UnsynchronizedReplicasDoNotCountTowardsTheBound) {
   start(Sync::on);
   members[turbine_node_index].alive = false;
-  members[1].says_at_most = members[2].says_at_most = ClockState::unsynchronized;
+  members[1].reported_at_most = members[2].reported_at_most = ClockState::unsynchronized;
   run(500ms);
   EXPECT_FALSE(is_synchronized(0));
 }
 
-TEST_F(UnitClocks, NorOnWhatTheyReadBeforeTheyBecameSure) {
+TEST_F(UnitClocks, ReadingsFromBeforeAClockWasSynchronizedDoNotCount) {
   start(Sync::on);
   members[turbine_node_index].alive = false;
   run(500ms);
-  members[1].says_at_most = members[2].says_at_most = ClockState::unsynchronized;
+  members[1].reported_at_most = members[2].reported_at_most = ClockState::unsynchronized;
   for (const ReplicaIndex peer : {ReplicaIndex{1}, ReplicaIndex{2}}) {
     exchange(peer, 0);
     const Delivery stepped{.from = {0, peer},
@@ -257,17 +256,17 @@ TEST_F(UnitClocks, NorOnWhatTheyReadBeforeTheyBecameSure) {
   EXPECT_FALSE(is_synchronized(0));
 }
 
-// What it stands off comes out of the bound, and a slow network needs the rest.
-TEST_F(UnitClocks, OneThatIsPulledAsHardAsAnyLeanStandsCloseToItsUnit) {
+// A standing offset uses up part of the bound, and a slow network needs the rest.
+TEST_F(UnitClocks, AClockThatRunsFastByTheRateLimitStaysCloseToItsUnit) {
   start(Sync::on);
   members[1].alive = false;
-  EXPECT_LT(run_with_seat_0_gaining(500, 3s), 65us);
-  // The others lean after it, so only a harder pull shows how far it stands off.
-  EXPECT_LT(run_with_seat_0_gaining(1500, 3s), 52us);
+  EXPECT_LT(run_with_replica_0_gaining(500, 3s), 65us);
+  // The others correct their rates towards it, so only a larger error shows its standing offset.
+  EXPECT_LT(run_with_replica_0_gaining(1500, 3s), 52us);
 }
 
-// Two such units, whose other replicas read only each other, must not drift away together.
-TEST_F(UnitClocks, OneThatIsFarBehindTheArrayMakesASlowUnitGainThoughItsOnlyPeerIsContent) {
+// Otherwise two such units, whose other replicas read only each other, would drift away together.
+TEST_F(UnitClocks, OneReplicaThatIsFarBehindTheArraySpeedsUpItsUnit) {
   distant_peer = NodeId::replica(1, 0);
   start(Sync::on);
   members[0].alive = false;
@@ -286,29 +285,32 @@ TEST_F(UnitClocks, OneThatIsFarBehindTheArrayMakesASlowUnitGainThoughItsOnlyPeer
   EXPECT_GT(time(turbine_node_index).time_since_epoch() - now - lead_before, 0us);
 }
 
-TEST_F(UnitClocks, OneWithAWildOscillatorIsNotSureJustBecauseItHasStepped) {
+TEST_F(UnitClocks, AClockWithAWildOscillatorIsNotSynchronizedJustAfterAStep) {
   start(Sync::on);
   for (int cycle = 0; cycle < 100; ++cycle) {
-    run_with_seat_0_gaining(50'000, 10ms);
+    run_with_replica_0_gaining(50'000, 10ms);
     EXPECT_FALSE(is_synchronized(0)) << cycle;
   }
 }
 
-TEST_F(UnitClocks, OneWhoseOscillatorHealsDoesNotOvershoot) {
+TEST_F(UnitClocks, AClockWhoseOscillatorRecoversDoesNotOvershoot) {
   start(Sync::on);
-  run_with_seat_0_gaining(3'000, 1500ms);
+  run_with_replica_0_gaining(3'000, 1500ms);
   run(200ms);
   EXPECT_LT(time(2) - time(0), 7us);
 }
 
-// The worst that a healthy turbine can do unheard is to drift and lean away, both in full.
+// The worst that a healthy turbine can do unobserved is to drift and correct its rate away, in
+// full.
 TEST_F(UnitClocks, TheBoundOfAReplicaThatNoLongerHearsItsTurbineCoversTheWorstCase) {
   start(Sync::on);
   members[1].alive = false;
   run(1s);
   const Duration since = now;
   const ArrayTime turbine_then = time(turbine_node_index);
-  hears = [](ReplicaIndex from, ReplicaIndex to) { return from != turbine_node_index || to != 0; };
+  reaches = [](ReplicaIndex from, ReplicaIndex to) {
+    return from != turbine_node_index || to != 0;
+  };
   for (int cycle = 0; cycle < 100; ++cycle) {
     run(10ms);
     for (const double ppm : {-700.0, 700.0}) {
@@ -318,7 +320,7 @@ TEST_F(UnitClocks, TheBoundOfAReplicaThatNoLongerHearsItsTurbineCoversTheWorstCa
   }
 }
 
-TEST_F(UnitClocks, OneThatHasJumpedIsNotHeldBackByItsLastReadingOfADeadOne) {
+TEST_F(UnitClocks, AClockThatHasJumpedIsNotHeldBackByItsLastReadingOfADeadOne) {
   start(Sync::on);
   members[0].alive = false;
   run(50ms);
@@ -327,11 +329,13 @@ TEST_F(UnitClocks, OneThatHasJumpedIsNotHeldBackByItsLastReadingOfADeadOne) {
   EXPECT_LT(abs(time(1) - time(turbine_node_index)), 15us);
 }
 
-TEST_F(UnitClocks, OneThatOnlyItsPeersVouchForIsUnsureBeforeTheyCanHaveSteppedAway) {
-  hears = [](ReplicaIndex from, ReplicaIndex to) { return from != turbine_node_index || to != 0; };
+TEST_F(UnitClocks, ACutOffReplicaIsUnsynchronizedBeforeItsPeersCanHaveSteppedAway) {
+  reaches = [](ReplicaIndex from, ReplicaIndex to) {
+    return from != turbine_node_index || to != 0;
+  };
   start(Sync::on);
   ASSERT_TRUE(is_synchronized(0));
-  hears = [](ReplicaIndex, ReplicaIndex to) { return to != 0; };
+  reaches = [](ReplicaIndex, ReplicaIndex to) { return to != 0; };
   run(40ms);
   EXPECT_FALSE(is_synchronized(0));
 }
@@ -346,19 +350,19 @@ TEST_F(UnitClocks, NeverWakeBeforeTheTimeAskedFor) {
   }
 }
 
-TEST(AKeptReading, GivesWayToOneThatOnlyJustOverlapsIt) {
+TEST(ClockFilter, ReplacesAReadingWithOneThatOnlyJustOverlapsIt) {
   RemoteClock remote{.reading = Reading{.error = 120us}};
-  remote.offer({.offset = 100us, .error = 140us}, 0);
+  remote.update({.offset = 100us, .error = 140us}, 0);
   EXPECT_EQ(remote.reading.value().offset, 0us);
-  remote.offer({.offset = 250us, .error = 140us}, 0);
+  remote.update({.offset = 250us, .error = 140us}, 0);
   EXPECT_EQ(remote.reading.value().offset, 250us);
 }
 
-TEST(AKeptReading, GivesWayToAWiderOneOnceThisClockHasBeenSteeredAway) {
+TEST(ClockFilter, ReplacesAReadingWithAWiderOneOnceTheLocalClockHasSteeredAway) {
   RemoteClock remote{.reading = Reading{.error = 2us}};
-  remote.offer({.error = 100us, .steered = 50us}, 0);
+  remote.update({.error = 100us, .steered = 50us}, 0);
   EXPECT_EQ(remote.reading.value().error, 2us);
-  remote.offer({.error = 100us, .steered = 130us}, 0);
+  remote.update({.error = 100us, .steered = 130us}, 0);
   EXPECT_EQ(remote.reading.value().error, 100us);
 }
 

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/hash.hpp"
-#include "turbine/closed_loop.hpp"
+#include "plant/closed_loop.hpp"
 
 namespace tidal {
 namespace {
@@ -14,9 +14,10 @@ class Abuse {
   explicit Abuse(std::uint64_t seed) : random_(seed) {}
 
   void disturb(ClosedLoop& loop) {
-    // Spells of frantic dispatch, and quiet ones in which the turbine can reach full load.
-    if (random_.chance(0.0005)) frantic_ = !frantic_;
-    if (frantic_ && random_.chance(0.4)) draw_limits(loop.setpoints);
+    // Alternates between bursts of setpoints and quiet periods, in which the turbine reaches full
+    // load.
+    if (random_.chance(0.0005)) in_burst_ = !in_burst_;
+    if (in_burst_ && random_.chance(0.4)) draw_limits(loop.setpoints);
     if (random_.chance(0.002)) loop.setpoints = Setpoints{};
     if (random_.chance(0.001)) loop.setpoints.power_limit_w = draw(0, reference_model.power_w / 5);
     if (random_.chance(0.0005)) loop.setpoints.run = !loop.setpoints.run;
@@ -48,7 +49,7 @@ class Abuse {
   }
 
   Random random_;
-  bool frantic_ = false;
+  bool in_burst_ = false;
 };
 
 using Conditions = std::tuple<SeaProfile, double, int>;  // turbulence, cycle in ms

@@ -3,7 +3,7 @@
 #include <boost/pfr/core.hpp>
 
 #include "core/control/arithmetic.hpp"
-#include "turbine/closed_loop.hpp"
+#include "plant/closed_loop.hpp"
 
 namespace tidal {
 namespace {
@@ -16,7 +16,7 @@ ClosedLoop at_full_load() {
   return loop;
 }
 
-// A bare rotor under the law, for flows that no sea holds still.
+// The law and a rotor in a flume, for flows that are steadier than any sea.
 struct Flume {
   void run(double flow_m_s, Duration span) {
     for (; span > 0ns; span -= 10ms) {
@@ -170,7 +170,7 @@ TEST(Law, MakesNoBumpWhenItsParametersChange) {
   }
 }
 
-TEST(Law, NeitherRacesNorHuntsAtAnyCornerOfItsParameters) {
+TEST(Law, NeitherOverspeedsNorOscillatesAtAnyCornerOfItsParameters) {
   for (unsigned corner = 0; corner < corners_of_gains_and_ramps; ++corner) {
     SCOPED_TRACE(corner);
     ClosedLoop loop = at_full_load();
@@ -208,7 +208,7 @@ TEST(Law, ResumesFromWhereASafeStopLeftTheBlades) {
 
 TEST(Law, RestartsATurbineThatIsSuddenlyParked) {
   ClosedLoop loop = at_full_load();
-  loop.machine = Machine{calm_flood, 0, reference_model};
+  loop.model = TurbineModel{calm_flood, 0, reference_model};
   loop.run_for(15s);
   EXPECT_FALSE(loop.latch().is_set());
   EXPECT_NEAR(loop.rotor().power_w(), reference_model.power_w, 1'000);
@@ -226,7 +226,7 @@ TEST(Protection, TripsOnOverspeedAtOnce) {
 TEST(Protection, StopsSafelyOnADeadSensorAndRestartsOnlyOnceItIsMended) {
   for (const SensorFault fault : {SensorFault::stuck, SensorFault::out_of_range}) {
     ClosedLoop loop = at_full_load();
-    loop.machine.set_sensor_fault(fault);
+    loop.model.set_sensor_fault(fault);
     loop.run_for(100ms);
     EXPECT_EQ(loop.latch().cause, StopCause::bad_sensor);
     loop.release_stop();
@@ -234,7 +234,7 @@ TEST(Protection, StopsSafelyOnADeadSensorAndRestartsOnlyOnceItIsMended) {
     EXPECT_EQ(loop.rotor().speed_rad_s(), 0);
     EXPECT_LT(loop.top_speed_rad_s, 1.04 * reference_model.speed_rad_s());
 
-    loop.machine.set_sensor_fault(SensorFault::none);
+    loop.model.set_sensor_fault(SensorFault::none);
     loop.run_for(1s);
     loop.release_stop();
     loop.run_for(15s);
@@ -244,7 +244,7 @@ TEST(Protection, StopsSafelyOnADeadSensorAndRestartsOnlyOnceItIsMended) {
 
 TEST(Protection, RidesThroughSpikes) {
   ClosedLoop loop = at_full_load();
-  loop.machine.set_sensor_fault(SensorFault::spikes);
+  loop.model.set_sensor_fault(SensorFault::spikes);
   for (int second = 0; second < 10; ++second) expect_no_bump(loop);
   EXPECT_FALSE(loop.latch().is_set());
 }
@@ -261,7 +261,7 @@ TEST(Law, AnswersWithinRangeWhateverItsMemoryAndInput) {
     if (random.chance(0.1)) value = static_cast<T>(any_bits());
   };
   ClosedLoop loop = at_full_load();
-  const Sensors healthy = loop.machine.read_sensors();
+  const Sensors healthy = loop.model.read_sensors();
   for (int round = 0; round < 500'000; ++round) {
     LawMemory memory = loop.memory;
     for (std::uint64_t& word : memory) maybe_spoil(word);

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "lab/drill/link_faults.hpp"
 #include "lab/drill/threads.hpp"

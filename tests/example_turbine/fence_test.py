@@ -8,7 +8,7 @@ from rotor import PEAK_TORQUE_NM, RATED_RAD_S, Rotor
 from stop import BAD_SENSOR, NO_MAJORITY, OVERSPEED, UNLATCHED, WATCHDOG, Latch, Stop
 
 CYCLE = 100
-EPOCH = 30  # seat 0's
+EPOCH = 30  # replica 0's
 
 
 class FenceCase(unittest.TestCase):
@@ -19,25 +19,25 @@ class FenceCase(unittest.TestCase):
         def log(_event, **_details):
             pass
 
-        charter = {
+        config = {
             "cycle_ns": 10**7,
             "horizon_cycles": horizon,
             "ride_through_ns": ride_through_ms * 10**6,
         }
-        self.stop = Stop(log, charter, saved)
-        self.fence = Fence(log, charter, self.stop)
+        self.stop = Stop(log, config, saved)
+        self.fence = Fence(log, config, self.stop)
         self.fence.open(CYCLE)
 
     def command(self, **fields):
         blank = frames.Command(self.fence.cycle, EPOCH, *[0] * 10)
-        return blank._replace(**{"formation": 50, **fields})
+        return blank._replace(**{"generation": 50, **fields})
 
     def offer(self, timely=True, **fields):
         command = self.command(**fields)
         self.fence.offer_majority(command, command.epoch % 3, (command.epoch + 1) % 3, timely)
 
-    def offer_solo(self, seat=1, lead=1, **fields):
-        self.fence.offer_solo(self.command(**fields), self.fence.cycle - lead, seat)
+    def offer_solo(self, index=1, lead=1, **fields):
+        self.fence.offer_solo(self.command(**fields), self.fence.cycle - lead, index)
 
     def pass_cycles(self, count=1, sampled_on_time=True):
         for _ in range(count):
@@ -72,22 +72,22 @@ class FenceTest(FenceCase):
             self.fence.offer_majority(self.command(), cosigner, sender, True)
         self.assertIsNone(self.fence.command)
 
-    def test_seconders_are_those_that_brought_the_first_majority_of_a_cycle_in_time(self):
-        def seconded():
-            return self.fence.seconded, self.fence.seconders
+    def test_relayers_are_those_that_brought_the_first_majority_of_a_cycle_in_time(self):
+        def relayed():
+            return self.fence.relayed, self.fence.relayers
 
         self.fence.offer_majority(self.command(), 0, 1, True)
         self.fence.offer_majority(self.command(), 0, 2, False)
         self.fence.offer_majority(self.command(epoch=EPOCH + 3), 0, 2, True)
-        self.assertEqual(seconded(), ((CYCLE, EPOCH), {1}))
+        self.assertEqual(relayed(), ((CYCLE, EPOCH), {1}))
         self.fence.offer_majority(self.command(), 2, 0, True)
         self.pass_cycles(2)
-        self.assertEqual(seconded(), ((CYCLE, EPOCH), {1, 2}))
+        self.assertEqual(relayed(), ((CYCLE, EPOCH), {1, 2}))
         self.fence.offer_majority(self.command(), 0, 2, True)
-        self.assertEqual(seconded(), ((CYCLE + 2, EPOCH), {2}))
+        self.assertEqual(relayed(), ((CYCLE + 2, EPOCH), {2}))
 
     def test_a_signature_must_be_the_cosigners_on_that_very_command(self):
-        keys = [[bytes([seat] * 16)] for seat in range(3)]
+        keys = [[bytes([index] * 16)] for index in range(3)]
         signed, other = (frames.COMMAND_FIELDS.pack(*self.command(trip=n)) for n in (0, 1))
         signature = frames.tag(signed, keys[2][0])
 
@@ -130,15 +130,15 @@ class FenceTest(FenceCase):
         self.serve(timely=False)
         self.assertEqual(self.stop.latch.cause, WATCHDOG)
 
-    def test_the_watchdog_sleeps_until_the_first_command(self):
+    def test_the_watchdog_is_off_until_the_first_command(self):
         self.pass_cycles(10)
         self.assertEqual(self.stop.latch, UNLATCHED)
 
-    def test_secured_rises_during_a_stop_and_never_falls(self):
+    def test_durable_rises_during_a_stop_and_never_falls(self):
         self.lose_majority()
-        self.serve(secured_formation=50, secured_revision=7)
+        self.serve(durable_generation=50, durable_revision=7)
         self.serve(released_stop=CYCLE)
-        self.assertEqual((self.fence.secured, self.stop.latch), ((50, 7), UNLATCHED))
+        self.assertEqual((self.fence.durable, self.stop.latch), ((50, 7), UNLATCHED))
 
     def test_only_a_command_that_names_the_stop_lifts_it(self):
         self.lose_majority()
@@ -169,13 +169,13 @@ class DeputyTest(FenceCase):
                 self.assertEqual(self.fence.deputy_commands, 1 <= lead <= horizon)
 
     def test_the_newest_decision_wins_unless_two_deputies_differ(self):
-        self.offer_solo(seat=0, lead=2)
-        self.offer_solo(seat=1, lead=1, epoch=EPOCH + 1)
+        self.offer_solo(index=0, lead=2)
+        self.offer_solo(index=1, lead=1, epoch=EPOCH + 1)
         self.pass_cycles()
         self.assertEqual(self.fence.epoch, EPOCH + 1)
         for difference in {"pitch_mdeg": 1}, {"revision": 1}:
-            self.offer_solo(seat=0, epoch=EPOCH + 1)
-            self.offer_solo(seat=1, epoch=EPOCH + 1, **difference)
+            self.offer_solo(index=0, epoch=EPOCH + 1)
+            self.offer_solo(index=1, epoch=EPOCH + 1, **difference)
             self.pass_cycles()
         self.assertEqual(self.fence.accepted_cycle, CYCLE)
 
@@ -210,8 +210,8 @@ class RideThroughTest(FenceCase):
         self.assertTrue(self.rides_through(50))
         self.assertFalse(self.rides_through(51))
 
-    def test_it_ends_with_a_trip_or_a_new_formation(self):
-        for fields, cause in ({"trip": 2}, BAD_SENSOR), ({"formation": 99}, NO_MAJORITY):
+    def test_it_ends_with_a_trip_or_a_new_generation(self):
+        for fields, cause in ({"trip": 2}, BAD_SENSOR), ({"generation": 99}, NO_MAJORITY):
             self.start()
             self.serve()
             self.assertFalse(self.rides_through(3, **fields))

@@ -53,7 +53,7 @@ Insider Insider::started(int horizon_cycles) {
   insider.run(5s);
   insider.perform(Change{.power_limit_w = 400'000});
   insider.run(10 * cycle);
-  const Judged before = insider.rig_.last_obeyed();
+  const CommandRecord before = insider.rig_.last_obeyed();
   ensure(before.revision == Revision{1}, "the unit did not start");
   while (insider.rig_.last_obeyed().cycle == before.cycle) insider.run(Rig::trip);
   return insider;

@@ -2,7 +2,7 @@
 #include <fstream>
 #include <regex>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "gateway/described.hpp"
 #include "gateway/site.hpp"
 

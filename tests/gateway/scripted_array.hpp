@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 #include "gateway/core/gateway.hpp"

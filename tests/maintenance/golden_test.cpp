@@ -10,7 +10,7 @@
 
 #include "core/base/hash.hpp"
 #include "core/base/random.hpp"
-#include "core/control/fingerprint.hpp"
+#include "core/control/installed_law.hpp"
 #include "core/control/shipped_laws.hpp"
 #include "core/unit/state_machine.hpp"
 #include "core/wire/endpoint.hpp"

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "client/upgrade.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "gateway/json/status.hpp"
 #include "gateway/server/http_server.hpp"

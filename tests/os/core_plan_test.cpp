@@ -3,7 +3,7 @@
 #include <numeric>
 #include <set>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "os/supervisor/core_plan.hpp"
 

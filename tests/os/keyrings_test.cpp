@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "os/brief_board.hpp"
 #include "os/scratch_folder.hpp"
@@ -55,7 +55,7 @@ TEST_F(Keyrings, OnlyNeighbouringStepsOfARotationUnderstandEachOther) {
       EXPECT_EQ(is_within_one_step(steps[a], steps[b]), std::abs(a - b) <= 1) << a << ' ' << b;
     }
   }
-  EXPECT_FALSE(steps.back().links.front().spare_key);
+  EXPECT_FALSE(steps.back().links.front().alternate_key);
 }
 
 TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {

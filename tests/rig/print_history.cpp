@@ -64,7 +64,7 @@ class Trial {
 
 void print_history(SeaProfile profile, int horizon_cycles) {
   Trial trial{profile, horizon_cycles};
-  const Judged& obeyed = trial.rig().last_obeyed();
+  const CommandRecord& obeyed = trial.rig().last_obeyed();
   bool generated = false;
   for (int second = 0; second < seconds_per_sea; ++second) {
     trial.run_a_second();

@@ -2,7 +2,7 @@
 
 #include "core/base/hash.hpp"
 #include "core/control/shipped_laws.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 
 namespace tidal {
@@ -64,9 +64,9 @@ void Rig::restart(ReplicaIndex index, bool keeps_disk, std::optional<Laws> other
   node_config.timetable.timing.horizon_cycles = horizon_cycles_;
   const Incarnation incarnation{++incarnations_};
   if (index == turbine_node_index) {
-    const auto memory = keeps_disk ? std::optional{turbine_->memory()} : std::nullopt;
-    turbine_.emplace(node_config,
-                     TurbineStart{.incarnation = incarnation, .sea = sea_, .memory = memory});
+    const auto memory = keeps_disk ? std::optional{turbine_->disk_state()} : std::nullopt;
+    turbine_.emplace(node_config, TurbineStart{.incarnation = incarnation, .disk_state = memory},
+                     sea_);
   } else {
     replicas_[index].emplace(node_config, ReplicaStart{.incarnation = incarnation,
                                                        .disk = shell.disk,
@@ -81,7 +81,7 @@ const Traffic& Rig::traffic(ReplicaIndex index) const {
 
 void Rig::wake(ReplicaIndex index, const Network& network) {
   if (index == turbine_node_index) {
-    turbine_->memory_saved(turbine_->memory().used);
+    turbine_->on_saved(turbine_->disk_state().used);
     return serve(*turbine_, index, network);
   }
   Replica& replica = *replicas_[index];
@@ -112,7 +112,7 @@ void Rig::serve(Node auto& node, ReplicaIndex index, const Network& network) {
   for (const auto& entry : node.log_entries()) {
     history_ = hash_of(std::array{history_, hash_of(entry)});
     if constexpr (std::is_same_v<decltype(entry), const TurbineLogEntry&>) {
-      const auto* judged = std::get_if<Judged>(&entry);
+      const auto* judged = std::get_if<CommandRecord>(&entry);
       if (judged != nullptr && judged->verdict == Verdict::accepted) last_obeyed_ = *judged;
     }
   }

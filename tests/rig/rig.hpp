@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "core/unit/replica.hpp"
-#include "turbine/turbine.hpp"
+#include "plant/simulated_turbine.hpp"
 
 namespace tidal {
 
@@ -58,7 +58,7 @@ class Rig {
 
   // A hash of every log entry that any node has made: each sample, decision and verdict.
   [[nodiscard]] Hash history() const { return history_; }
-  [[nodiscard]] const Judged& last_obeyed() const { return last_obeyed_; }
+  [[nodiscard]] const CommandRecord& last_obeyed() const { return last_obeyed_; }
 
  private:
   struct Shell {
@@ -82,10 +82,10 @@ class Rig {
   std::uint64_t incarnations_ = 0;
   std::array<Shell, turbine_node_index + 1> shells_;
   std::array<std::optional<Replica>, replicas_per_unit> replicas_;
-  std::optional<Turbine> turbine_;
+  std::optional<SimulatedTurbine> turbine_;
   std::multimap<TrueTime, Frame> in_flight_;  // by arrival
   Hash history_{};
-  Judged last_obeyed_;
+  CommandRecord last_obeyed_;
 };
 
 }  // namespace tidal

@@ -5,8 +5,7 @@
 #include "config/config.hpp"
 #include "config/describe.hpp"
 #include "config/toml_table.hpp"
-#include "core/schedule/address.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "schedule/refusal.hpp"
 

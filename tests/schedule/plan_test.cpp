@@ -3,8 +3,7 @@
 #include <map>
 #include <set>
 
-#include "core/schedule/figures.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "schedule/refusal.hpp"
 
@@ -35,14 +34,14 @@ int links_to_furthest_unit(const Schedule& schedule) {
 }
 
 TEST(Plan, GivesEachOfFortyHostsThirtyReplicasAndTenLeaders) {
-  const Figures figures = figures_of(plan(loopback_config(400, 40)));
-  EXPECT_THAT(figures.hosts, Each(Field(&HostFigures::replicas, 30)));
-  EXPECT_THAT(figures.hosts, Each(Field(&HostFigures::leaders, 10)));
+  const PlacementStats stats = placement_stats_of(plan(loopback_config(400, 40)));
+  EXPECT_THAT(stats.hosts, Each(Field(&HostStats::replicas, 30)));
+  EXPECT_THAT(stats.hosts, Each(Field(&HostStats::leaders, 10)));
 }
 
 TEST(Plan, WakesThreeReplicasAndOneLeaderOfAHostInEachOfTenPhases) {
   const Schedule schedule = plan(loopback_config(400, 40));
-  EXPECT_THAT(figures_of(schedule).hosts, Each(Field(&HostFigures::most_in_one_phase, 3)));
+  EXPECT_THAT(placement_stats_of(schedule).hosts, Each(Field(&HostStats::most_in_one_phase, 3)));
 
   std::map<Duration, std::set<HostId>> leading_in_phase;
   for (const UnitPlan& unit : schedule.units) {
@@ -53,11 +52,11 @@ TEST(Plan, WakesThreeReplicasAndOneLeaderOfAHostInEachOfTenPhases) {
 }
 
 TEST(Plan, LetsNoTwoHostsShareMoreUnitsThanSomePairMust) {
-  EXPECT_EQ(figures_of(plan(loopback_config(400, 40))).worst_pair, 2);
-  EXPECT_EQ(figures_of(plan(loopback_config(400, 40, 3))).worst_pair, 3);
-  EXPECT_EQ(figures_of(plan(loopback_config(4000, 400))).worst_pair, 1);
-  EXPECT_EQ(figures_of(plan(loopback_config(7, 7))).worst_pair, 1);  // the Fano plane
-  EXPECT_EQ(figures_of(plan(loopback_config(5, 3))).worst_pair, 5);
+  EXPECT_EQ(placement_stats_of(plan(loopback_config(400, 40))).worst_pair, 2);
+  EXPECT_EQ(placement_stats_of(plan(loopback_config(400, 40, 3))).worst_pair, 3);
+  EXPECT_EQ(placement_stats_of(plan(loopback_config(4000, 400))).worst_pair, 1);
+  EXPECT_EQ(placement_stats_of(plan(loopback_config(7, 7))).worst_pair, 1);  // the Fano plane
+  EXPECT_EQ(placement_stats_of(plan(loopback_config(5, 3))).worst_pair, 5);
 }
 
 TEST(Plan, SatisfiesTheVerifierAtEverySmallSize) {
@@ -74,7 +73,7 @@ TEST(Plan, SatisfiesTheVerifierAtEverySmallSize) {
 TEST(Plan, GivesAHostThatIsAloneInOneOfThreeZonesEveryUnit) {
   ArrayConfig config = loopback_config(20, 6, 3);
   config.hosts[3].zone = config.hosts[1].zone;
-  EXPECT_EQ(figures_of(plan(config)).hosts[0].replicas, 20);
+  EXPECT_EQ(placement_stats_of(plan(config)).hosts[0].replicas, 20);
 }
 
 TEST(Plan, RefusesTwoZones) {
@@ -121,14 +120,14 @@ TEST(Plan, IsTheSameWithEveryCompiler) {
 }
 
 TEST(Plan, ChangesItsFingerprintWithAllThatNodesMustAgreeOn) {
-  const ArrayConfig usual = loopback_config(12, 6);
+  const ArrayConfig base = loopback_config(12, 6);
   const auto fingerprint_after = [&](auto change) {
-    ArrayConfig config = usual;
+    ArrayConfig config = base;
     change(config);
     return plan(config).fingerprint;
   };
   const std::set fingerprints{
-      plan(usual).fingerprint,
+      plan(base).fingerprint,
       fingerprint_after([](auto& config) { ++config.turbines; }),
       fingerprint_after([](auto& config) { config.timing.clock_bound -= 1us; }),
       fingerprint_after([](auto& config) { config.hosts.pop_back(); }),

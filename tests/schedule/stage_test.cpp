@@ -6,11 +6,9 @@
 #include "config/describe.hpp"
 #include "core/base/hash.hpp"
 #include "core/base/random.hpp"
-#include "core/schedule/figures.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
-#include "core/schedule/verify.hpp"
 #include "schedule/refusal.hpp"
 
 namespace tidal {
@@ -34,7 +32,7 @@ ArrayConfig finished(ArrayConfig config) {
 }
 
 bool leaders_are_even(const Schedule& schedule) {
-  return std::ranges::all_of(figures_of(schedule).hosts, [](const HostFigures& host) {
+  return std::ranges::all_of(placement_stats_of(schedule).hosts, [](const HostStats& host) {
     return std::abs(3 * host.leaders - host.replicas) < 3;
   });
 }
@@ -65,26 +63,26 @@ TEST(Stage, GrowsFrom300On30To400On40WithoutMovingAReplica) {
   const Schedule before = plan(loopback_config(300, 30));
   const Schedule after = plan(grown(before.config, 100, 10));
   expect_continuity(before, after);
-  const Figures figures = figures_of(after);
-  EXPECT_EQ(figures.moves, 0);
-  EXPECT_THAT(figures.hosts, Each(Field(&HostFigures::replicas, 30)));
-  EXPECT_THAT(figures.hosts, Each(Field(&HostFigures::leaders, 10)));
-  EXPECT_LE(figures.worst_pair, 8);  // 300 pairs of replicas on 45 pairs of new hosts make 7
+  const PlacementStats stats = placement_stats_of(after);
+  EXPECT_EQ(stats.moves, 0);
+  EXPECT_THAT(stats.hosts, Each(Field(&HostStats::replicas, 30)));
+  EXPECT_THAT(stats.hosts, Each(Field(&HostStats::leaders, 10)));
+  EXPECT_LE(stats.worst_pair, 8);  // 300 pairs of replicas on 45 pairs of new hosts make 7
 }
 
 TEST(Stage, MovesHardlyMoreThanItMustToKeepTheWorstPair) {
   const Schedule before = plan(loopback_config(300, 30));
-  const Schedule after = plan(grown(before.config, 100, 10, figures_of(before).worst_pair));
+  const Schedule after = plan(grown(before.config, 100, 10, placement_stats_of(before).worst_pair));
   expect_continuity(before, after);
-  EXPECT_EQ(figures_of(after).worst_pair, 3);
+  EXPECT_EQ(placement_stats_of(after).worst_pair, 3);
   EXPECT_EQ(fewest_moves(after), 83);
-  EXPECT_LE(figures_of(after).moves, 85);
+  EXPECT_LE(placement_stats_of(after).moves, 85);
   EXPECT_TRUE(leaders_are_even(after));
 }
 
 TEST(Stage, MovesOnlyWhatNewHostsTakeOn) {
   const Schedule after = plan(grown(loopback_config(300, 30), 0, 6));
-  EXPECT_EQ(figures_of(after).moves, 6 * 25);
+  EXPECT_EQ(placement_stats_of(after).moves, 6 * 25);
   EXPECT_EQ(fewest_moves(after), 6 * 25);
   EXPECT_TRUE(leaders_are_even(after));
 }
@@ -94,7 +92,7 @@ TEST(Stage, MovesOnlyTheReplicasOfARetiredHost) {
   const Schedule after = plan(with_stage(before.config, {.retired_hosts = {7}}));
   expect_continuity(before, after);
   EXPECT_TRUE(after.replicas_on(7).empty());
-  EXPECT_EQ(figures_of(after).moves, 30);
+  EXPECT_EQ(placement_stats_of(after).moves, 30);
   EXPECT_TRUE(leaders_are_even(after));
 }
 
@@ -102,7 +100,7 @@ TEST(Stage, LeavesAGapForARetiredTurbine) {
   const Schedule before = plan(loopback_config(400, 40));
   const Schedule after = plan(with_stage(before.config, {.retired_turbines = {0}}));
   expect_continuity(before, after);
-  EXPECT_EQ(figures_of(after).moves, 0);
+  EXPECT_EQ(placement_stats_of(after).moves, 0);
   EXPECT_EQ(after.replicas_on(before.units[0].replicas[0].host).size(), 29);
   EXPECT_THAT(describe_in_json(after), Not(HasSubstr(R"("turbine":0,)")));
   EXPECT_EQ(plan(grown(finished(after.config), 1, 0)).config.turbines_in_service().back(), 400);
@@ -126,8 +124,8 @@ TEST(Stage, KeepsMostTimeLinks) {
 TEST(Stage, ForgetsPreviousHostsOnceItIsFinishedAndChangesNothingElse) {
   const Schedule moving = plan(grown(loopback_config(12, 4), 0, 2));
   const Schedule done = plan(finished(moving.config));
-  EXPECT_GT(figures_of(moving).moves, 0);
-  EXPECT_EQ(figures_of(done).moves, 0);
+  EXPECT_GT(placement_stats_of(moving).moves, 0);
+  EXPECT_EQ(placement_stats_of(done).moves, 0);
   for (HostId host = 0; host < 6; ++host) {
     EXPECT_EQ(done.replicas_on(host), moving.replicas_on(host));
   }
@@ -157,23 +155,23 @@ TEST(Stage, SatisfiesTheVerifierThroughAnySeriesOfStages) {
     for (int stage = 0; stage < 4; ++stage) {
       const Schedule after = plan(with_stage(before.config, drawn_stage(before.config, random)));
       expect_continuity(before, after);
-      EXPECT_GE(figures_of(after).moves, fewest_moves(after));
+      EXPECT_GE(placement_stats_of(after).moves, fewest_moves(after));
       before = plan(finished(after.config));
     }
   }
 }
 
-// Seats lie where a site's stages put them, so no later build may plan those stages otherwise.
+// Replicas run where a site's stages put them, so every later build must plan those stages alike.
 TEST(Stage, IsPlannedTheSameByEveryBuild) {
   const ArrayConfig config = with_stage(grown(loopback_config(30, 9, 3), 10, 3, 4),
                                         {.retired_turbines = {2}, .retired_hosts = {4}});
-  Hash places{};
+  Hash hash{};
   for (const UnitPlan& unit : plan(config).units) {
-    for (const ReplicaPlan& index : unit.replicas) {
-      places = hash_of(std::array{places, hash_of(index.address), hash_of(index.distant_peers)});
+    for (const ReplicaPlan& replica : unit.replicas) {
+      hash = hash_of(std::array{hash, hash_of(replica.address), hash_of(replica.distant_peers)});
     }
   }
-  EXPECT_EQ(static_cast<std::uint64_t>(places), 11088966143895561421U);
+  EXPECT_EQ(static_cast<std::uint64_t>(hash), 11088966143895561421U);
 }
 
 TEST(Stage, IsRefusedWithAReason) {
@@ -190,7 +188,7 @@ TEST(Stage, IsRefusedWithAReason) {
   EXPECT_THAT(refusal({.worst_pair = 2}), HasSubstr("two hosts share 3 units"));
 }
 
-TEST(Stage, IsUnsoundIfASeatMovesToAHostThatAnotherIsLeaving) {
+TEST(Stage, IsUnsoundIfAReplicaMovesToAHostThatAnotherIsLeaving) {
   Schedule schedule = plan(loopback_config(1, 4));
   auto& [first, second, third] = schedule.units[0].replicas;
   first.previous = {second.host, {second.address.ip, 30'000}};
@@ -216,7 +214,7 @@ TEST(Stage, IsReadBackFromTheConfigThatListsIt) {
               HasSubstr("`stage` is wrong: host 1 is not in service"));
 }
 
-TEST(Spares, ChangeNoPlaceWhereverTheyAreListed) {
+TEST(Spares, DoNotChangeThePlacementWhereverTheyAreListed) {
   const Schedule without = plan(loopback_config(12, 6));
   const Schedule last = plan(with_loopback_spares(without.config, 2));
   ArrayConfig config = loopback_config(12, 7);

@@ -1,9 +1,8 @@
 // Each test breaks a sound schedule in one way, and expects the verifier to say which.
 #include <gmock/gmock.h>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
-#include "core/schedule/verify.hpp"
 #include "schedule/refusal.hpp"
 
 namespace tidal {
@@ -13,7 +12,7 @@ using testing::HasSubstr;
 
 class Verifier : public testing::Test {
  protected:
-  std::string complaint() {
+  std::string refusal() {
     return refusal_of([&] { verify(schedule); });
   }
 
@@ -24,120 +23,120 @@ class Verifier : public testing::Test {
 
 TEST_F(Verifier, RefusesTwoReplicasOnOneHost) {
   replicas[2].host = replicas[0].host;
-  EXPECT_THAT(complaint(), HasSubstr("turbine 4 has two replicas on host"));
+  EXPECT_THAT(refusal(), HasSubstr("turbine 4 has two replicas on host"));
 }
 
 TEST_F(Verifier, RefusesTwoReplicasInOneZone) {
   for (HostConfig& host : schedule.config.hosts) host.zone = host.ports.address;
-  EXPECT_EQ(complaint(), "");
+  EXPECT_EQ(refusal(), "");
   schedule.config.hosts[replicas[0].host].zone = "east";
   schedule.config.hosts[replicas[1].host].zone = "east";
-  EXPECT_THAT(complaint(), HasSubstr("two replicas in zone \"east\""));
+  EXPECT_THAT(refusal(), HasSubstr("two replicas in zone \"east\""));
 }
 
 TEST_F(Verifier, RefusesZonesForOnlySomeHosts) {
   schedule.config.hosts[3].zone = "east";
-  EXPECT_THAT(complaint(), HasSubstr("give every host one, or none"));
+  EXPECT_THAT(refusal(), HasSubstr("give every host one, or none"));
 }
 
 TEST_F(Verifier, RefusesAHostThatDoesNotExist) {
   replicas[1].host = 6;
-  EXPECT_THAT(complaint(), HasSubstr("on no host"));
+  EXPECT_THAT(refusal(), HasSubstr("on no host"));
 }
 
 TEST_F(Verifier, RefusesAMissingUnit) {
   schedule.units.pop_back();
-  EXPECT_THAT(complaint(), HasSubstr("exactly the config's turbines"));
+  EXPECT_THAT(refusal(), HasSubstr("exactly the config's turbines"));
 }
 
 TEST_F(Verifier, RefusesAnIdleHost) {
   schedule.config.hosts.push_back({{"10.0.0.1", 1}});
-  EXPECT_THAT(complaint(), HasSubstr("host 6 runs 0 replicas"));
+  EXPECT_THAT(refusal(), HasSubstr("host 6 runs 0 replicas"));
 }
 
 TEST_F(Verifier, RefusesUnevenLeaders) {
   std::swap(replicas[0], replicas[1]);
-  EXPECT_THAT(complaint(), HasSubstr("not a third"));
+  EXPECT_THAT(refusal(), HasSubstr("not a third"));
 }
 
 TEST_F(Verifier, RefusesTwoNodesOnOnePort) {
   schedule.units[1].turbine_address = schedule.units[0].turbine_address;
-  EXPECT_THAT(complaint(), HasSubstr("two nodes would use 127.1.100.1:20000"));
+  EXPECT_THAT(refusal(), HasSubstr("two nodes would use 127.1.100.1:20000"));
 }
 
 TEST_F(Verifier, RefusesAReplicaAtAnotherHostsAddress) {
   std::swap(replicas[0].address, replicas[1].address);
-  EXPECT_THAT(complaint(), HasSubstr("another machine's address"));
+  EXPECT_THAT(refusal(), HasSubstr("another machine's address"));
 }
 
 TEST_F(Verifier, RefusesTheWildcardAddress) {
   schedule.config.gateways[0].ports.address = "0.0.0.0";
   schedule.gateways[0].ip = 0;
-  EXPECT_THAT(complaint(), HasSubstr("nobody can send to 0.0.0.0"));
+  EXPECT_THAT(refusal(), HasSubstr("nobody can send to 0.0.0.0"));
 }
 
 TEST_F(Verifier, RefusesAPhaseOutsideTheCycle) {
   schedule.units[4].phase = timing.cycle;
-  EXPECT_THAT(complaint(), HasSubstr("phase of turbine 4"));
+  EXPECT_THAT(refusal(), HasSubstr("phase of turbine 4"));
 }
 
 TEST_F(Verifier, RefusesAWindowTooShortForItsTrips) {
   timing.slot = 200us;
-  EXPECT_EQ(complaint(), "");
+  EXPECT_EQ(refusal(), "");
   timing.slot = 199us;
-  EXPECT_THAT(complaint(), HasSubstr("the third takeover needs 600 us"));
+  EXPECT_THAT(refusal(), HasSubstr("the third takeover needs 600 us"));
   timing.slot = 149us;
-  EXPECT_THAT(complaint(), HasSubstr("the sample needs 150 us"));
+  EXPECT_THAT(refusal(), HasSubstr("the sample needs 150 us"));
 }
 
 TEST_F(Verifier, RefusesATakeoverWithNoRoomForTwoClockErrors) {
   timing.clock_bound = 3200us;
-  EXPECT_EQ(complaint(), "");
+  EXPECT_EQ(refusal(), "");
   timing.clock_bound = 3201us;
-  EXPECT_THAT(complaint(), HasSubstr("the first takeover needs 7002 us"));
+  EXPECT_THAT(refusal(), HasSubstr("the first takeover needs 7002 us"));
 }
 
 TEST_F(Verifier, RefusesATakeoverThatMayEndInTheNextCycle) {
   timing.slot = 1001us;
-  EXPECT_THAT(complaint(), HasSubstr("takeover may end after 10010 us"));
+  EXPECT_THAT(refusal(), HasSubstr("takeover may end after 10010 us"));
 }
 
 TEST_F(Verifier, RefusesAClockBoundThatTheNetworkCannotGive) {
   timing.network_delay = 500us;
-  EXPECT_THAT(complaint(), HasSubstr("raise clock_bound_us to 766"));
+  EXPECT_THAT(refusal(), HasSubstr("raise clock_bound_us to 766"));
 }
 
 TEST_F(Verifier, RefusesAClockBoundThatDriftWouldOutrun) {
   timing.drift_ppm = 2000;
-  EXPECT_THAT(complaint(), HasSubstr("raise clock_bound_us to 385"));
+  EXPECT_THAT(refusal(), HasSubstr("raise clock_bound_us to 385"));
 }
 
 TEST_F(Verifier, RefusesAHorizonBeyondTheStartLead) {
   for (const int cycles : {-1, 0, 3, 4}) {
     timing.horizon_cycles = cycles;
-    EXPECT_EQ(complaint().ends_with("choose 0 to 3"), cycles == -1 || cycles == 4) << cycles;
+    EXPECT_EQ(refusal().ends_with("choose 0 to 3"), cycles == -1 || cycles == 4) << cycles;
   }
 }
 
 TEST_F(Verifier, RefusesARideThroughTooShortToReleaseAStopOrTooLongForTheRotor) {
   for (const Duration span : {0ms, 30ms, 1000ms}) {
     timing.ride_through = span;
-    EXPECT_EQ(complaint(), "");
+    EXPECT_EQ(refusal(), "");
   }
   for (const Duration span : {-1ms, 29ms, 1001ms}) {
     timing.ride_through = span;
-    EXPECT_THAT(complaint(), HasSubstr("choose 0, which latches every stop, or 30 to 1000"));
+    EXPECT_THAT(refusal(), HasSubstr("choose 0, which latches every stop, or 30 to 1000"));
   }
 }
 
 TEST_F(Verifier, RefusesAOneSidedTimeLink) {
   replicas[0].distant_peers.clear();
-  EXPECT_THAT(complaint(), HasSubstr("one-sided"));
+  EXPECT_THAT(refusal(), HasSubstr("one-sided"));
 }
 
 TEST_F(Verifier, RefusesADistantPeerInTheSameUnit) {
   schedule.units[0].replicas[0].distant_peers[0] = NodeId::replica(0, 1);
-  EXPECT_THAT(complaint(), HasSubstr("not a replica of another unit"));
+  EXPECT_THAT(refusal(), HasSubstr("not a replica of another unit"));
 }
 
 TEST_F(Verifier, RefusesAUnitThatTimeCannotReach) {
@@ -146,7 +145,7 @@ TEST_F(Verifier, RefusesAUnitThatTimeCannotReach) {
       replica.distant_peers.erase_if([](NodeId peer) { return peer.unit == 4; });
     }
   }
-  EXPECT_THAT(complaint(), HasSubstr("to turbine 4"));
+  EXPECT_THAT(refusal(), HasSubstr("to turbine 4"));
 }
 
 }  // namespace

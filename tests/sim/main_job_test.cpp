@@ -68,7 +68,7 @@ TEST(MainJob, ALeaderThatWasOnlyLateSoonLeadsAgainAndFindsNobodyAbsent) {
 TEST(MainJob, ALeaderPausedJustBeforeItsSendHasItsCommandArriveAndBeRejected) {
   const auto run =
       play(R"({at_s = 1, do = "pause", target = "leader:0", before_send = true, for_ms = 50})");
-  const auto late = [](const Judged& command) {
+  const auto late = [](const CommandRecord& command) {
     return command.arrival_cycle - command.cycle >= 4 && command.verdict != Verdict::accepted;
   };
   EXPECT_EQ(count(run, &UnitEvidence::commands, late), 1);

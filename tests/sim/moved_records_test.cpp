@@ -84,7 +84,7 @@ TEST_F(MovedRecords, TheDeadHostExcusesNoGapOnceTheSpareIsReintegrated) {
   const Fault pause{.kind = FaultKind::pause, .until = move.at + 700ms};
   unit.faults.push_back({pause, move.at + 400ms, 0, other, HostHistory{unit}.in(other, first)});
   std::erase_if(unit.commands,
-                [&](const Judged& it) { return it.cycle >= first && it.cycle < first + 3; });
+                [&](const CommandRecord& it) { return it.cycle >= first && it.cycle < first + 3; });
   EXPECT_THAT(complaints(), HasSubstr("missed 3 cycles in a row, with at most one replica lost"));
 }
 

@@ -67,7 +67,7 @@ inline std::int64_t count(const Run& run, EventKind kind) {
 }
 inline std::int64_t count(const Run& run, Verdict verdict) {
   return count(run, &UnitEvidence::commands,
-               [&](const Judged& it) { return it.verdict == verdict; });
+               [&](const CommandRecord& it) { return it.verdict == verdict; });
 }
 // A stop is recorded a second time if it latches later than it began.
 inline std::int64_t count(const Run& run, StopCause cause) {

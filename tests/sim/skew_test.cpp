@@ -1,7 +1,7 @@
 // How closely clocks keep together, where that once went wrong.
 #include <map>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "sim/play.hpp"
 

@@ -61,7 +61,7 @@ TEST(Verbs, ALeaderCutFromItsTurbineAloneLosesTheLead) {
       play(R"({at_s = 1, do = "cut", target = "leader:0", from = "turbine:0", one_way = true})");
   EXPECT_GE(count(run, EventKind::leading), 1);
   const Recorded<Fault>& cut = run.evidence.units.at(0).faults.at(0);
-  const auto by_way_of_a_follower = [&](const Recorded<Judged>& command) {
+  const auto by_way_of_a_follower = [&](const Recorded<CommandRecord>& command) {
     return command.at > cut.at && command.replica == cut.index &&
            command.verdict == Verdict::accepted;
   };

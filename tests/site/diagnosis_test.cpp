@@ -3,7 +3,7 @@
 
 #include "apps/site/diagnosis.hpp"
 #include "config/config.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 
 namespace tidal {

@@ -62,7 +62,7 @@ int cycles_missed(Rig& rig, int cycles, const Rig::Network& network) {
       }
       return network(frame);
     });
-    const Judged& last = rig.last_obeyed();
+    const CommandRecord& last = rig.last_obeyed();
     if (last.cycle != before && last.kind == CommandKind::control) ++obeyed;
   }
   EXPECT_NEAR(sampled, cycles, cycles < 1000 ? 0 : 1);

@@ -2,7 +2,7 @@
 // must not give one up before it knows who holds the seat.
 #include <gtest/gtest.h>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/unit/spare_monitor.hpp"
 

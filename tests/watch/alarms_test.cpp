@@ -1,7 +1,7 @@
 // Two gateways that watch 400 scripted turbines, and share their marks.
 #include <gmock/gmock.h>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "gateway/alarms/alarm_list.hpp"
 #include "gateway/alarms/lookout.hpp"

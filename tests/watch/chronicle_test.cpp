@@ -72,10 +72,10 @@ TEST_F(TheChronicle, CountsASingleMissedCycleBetweenTwoReports) {
 
 TEST_F(TheChronicle, DatesATakeoverToItsCycle) {
   run(30ms);
-  const Judged before = rig.last_obeyed();
+  const CommandRecord before = rig.last_obeyed();
   rig.stall(before.replica, 1h);
   run(20ms);
-  const Judged after = rig.last_obeyed();
+  const CommandRecord after = rig.last_obeyed();
   run(2s);
   ASSERT_EQ(events("leader").size(), 1U);
   EXPECT_EQ(events("leader")[0]["replica"], after.replica);
@@ -115,7 +115,7 @@ TEST_F(TheChronicle, TakesNoStopThatLatchesForARestart) {
 }
 
 TEST_F(TheChronicle, HasEveryCycleAroundAStopThatNoReplicaLivedToSee) {
-  const Judged last = rig.last_obeyed();
+  const CommandRecord last = rig.last_obeyed();
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) rig.stall(index, 1h);
   run(30s);
   rig.restart(2, false);

@@ -12,9 +12,9 @@ using Packet = std::vector<std::byte>;
 constexpr NodeId alice_id = NodeId::replica(0, 0);
 constexpr NodeId bob_id = NodeId::replica(0, 1);
 
-Endpoint start(NodeId self, std::uint64_t life, Hash schedule = Hash{1}, LinkKey key = {1}) {
+Endpoint start(NodeId self, std::uint64_t incarnation, Hash schedule = Hash{1}, LinkKey key = {1}) {
   const Peer peer{.id = self == alice_id ? bob_id : alice_id, .key = key};
-  return {self, Incarnation{life}, schedule, std::span{&peer, 1}};
+  return {self, Incarnation{incarnation}, schedule, std::span{&peer, 1}};
 }
 
 class Link : public testing::Test {
@@ -27,7 +27,7 @@ class Link : public testing::Test {
   Packet to_bob() { return from(alice, bob_id); }
   bool bob_takes(const Packet& packet) { return bob.open(packet, now) != nullptr; }
 
-  void shake_hands() {
+  void handshake() {
     bob_takes(to_bob());
     for (int round = 0; round < 2; ++round) {
       while (const auto challenge = bob.next_challenge(now)) alice.open(challenge->bytes, now);
@@ -40,9 +40,9 @@ class Link : public testing::Test {
   Endpoint bob = start(bob_id, 22);
 };
 
-TEST_F(Link, DeliversOnlyAfterOneExchangeOfGreetings) {
+TEST_F(Link, DeliversOnlyAfterOneExchangeOfChallenges) {
   EXPECT_FALSE(bob_takes(to_bob()));
-  shake_hands();
+  handshake();
   EXPECT_TRUE(bob_takes(to_bob()));
   EXPECT_NE(alice.open(from(bob, alice_id), now), nullptr);
   EXPECT_FALSE(alice.next_challenge(now));
@@ -50,11 +50,11 @@ TEST_F(Link, DeliversOnlyAfterOneExchangeOfGreetings) {
 }
 
 TEST_F(Link, UsesTheNewestFormatOfBothEndsThroughARollbackAndAnUpgrade) {
-  std::uint64_t life = 22;
+  std::uint64_t incarnation = 22;
   for (const Formats build : {Formats{}, older_build, Formats{}}) {
     const Peer peer{.id = alice_id, .key = {1}};
-    bob = Endpoint{bob_id, Incarnation{++life}, Hash{1}, std::span{&peer, 1}, {}, build};
-    shake_hands();  // whose first frame is in the format of Bob's last life
+    bob = Endpoint{bob_id, Incarnation{++incarnation}, Hash{1}, std::span{&peer, 1}, {}, build};
+    handshake();  // its first frame is in the format of Bob's previous incarnation
     const Packet packet = to_bob();
     Header header;
     ASSERT_TRUE(Decoder{packet}.get(header));
@@ -68,10 +68,10 @@ TEST_F(Link, UsesTheNewestFormatOfBothEndsThroughARollbackAndAnUpgrade) {
 TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
   constexpr LinkKey old_key{1};
   constexpr LinkKey new_key{2};
-  shake_hands();
+  handshake();
   const Packet under_old_key = to_bob();
-  for (Peer step : {Peer{.key = old_key, .spare_key = new_key},
-                    Peer{.key = new_key, .spare_key = old_key}, Peer{.key = new_key}}) {
+  for (Peer step : {Peer{.key = old_key, .alternate_key = new_key},
+                    Peer{.key = new_key, .alternate_key = old_key}, Peer{.key = new_key}}) {
     for (Endpoint* end : {&alice, &bob}) {
       step.id = end == &alice ? bob_id : alice_id;
       end->relink({&step, 1});
@@ -85,7 +85,7 @@ TEST_F(Link, LosesNoFrameWhileItsKeyIsChanged) {
 }
 
 TEST_F(Link, RefusesAFrameWithAnyBitChanged) {
-  shake_hands();
+  handshake();
   const Packet genuine = to_bob();
   for (std::size_t bit = 0; bit < genuine.size() * 8; ++bit) {
     Packet altered = genuine;
@@ -97,7 +97,7 @@ TEST_F(Link, RefusesAFrameWithAnyBitChanged) {
 }
 
 TEST_F(Link, RefusesEveryTruncation) {
-  shake_hands();
+  handshake();
   for (Packet packet = to_bob(); !packet.empty();) {
     packet.pop_back();
     ASSERT_FALSE(bob_takes(packet));
@@ -113,18 +113,18 @@ TEST_F(Link, RefusesTheWrongKeyWithoutAnswering) {
 
 TEST_F(Link, RefusesANodeWithAnotherSchedule) {
   alice = start(alice_id, 11, Hash{2});
-  shake_hands();
+  handshake();
   EXPECT_FALSE(bob_takes(to_bob()));
   EXPECT_EQ(bob.traffic().other_schedule, 2);
 }
 
 TEST_F(Link, RefusesItsOwnFrameReflected) {
-  shake_hands();
+  handshake();
   EXPECT_FALSE(bob_takes(from(bob, alice_id)));
 }
 
 TEST_F(Link, DeliversReorderedFramesOnceEach) {
-  shake_hands();
+  handshake();
   const Packet first = to_bob();
   const Packet second = to_bob();
   EXPECT_TRUE(bob_takes(second));
@@ -136,82 +136,82 @@ TEST_F(Link, DeliversReorderedFramesOnceEach) {
 }
 
 TEST_F(Link, SaysWhichFramesWereOvertaken) {
-  shake_hands();
+  handshake();
   const Packet first = to_bob();
   EXPECT_FALSE(bob.open(to_bob(), now)->overtaken);
   EXPECT_TRUE(bob.open(first, now)->overtaken);
 }
 
-TEST_F(Link, RefusesFramesMeantForItsEarlierLife) {
-  shake_hands();
+TEST_F(Link, RefusesFramesMeantForItsEarlierIncarnation) {
+  handshake();
   const Packet withheld = to_bob();
   bob = start(bob_id, 23);
   EXPECT_FALSE(bob_takes(withheld));
-  shake_hands();
+  handshake();
   EXPECT_FALSE(bob_takes(withheld));
   EXPECT_TRUE(bob_takes(to_bob()));
 }
 
-TEST_F(Link, NeverReturnsToTheSendersEarlierLife) {
-  shake_hands();
+TEST_F(Link, NeverReturnsToTheSendersEarlierIncarnation) {
+  handshake();
   alice.open(from(bob, alice_id), now);
   const Packet withheld = to_bob();
   alice = start(alice_id, 12);
-  shake_hands();
+  handshake();
   EXPECT_FALSE(bob_takes(withheld));
   EXPECT_TRUE(bob_takes(to_bob()));
 }
 
-class Move : public Link {
+class AddressChange : public Link {
  protected:
   static constexpr Address old_address{1, 1};
   static constexpr Address new_address{2, 2};
 
-  void start_alice(std::uint64_t life, Address address) {
+  void start_alice(std::uint64_t incarnation, Address address) {
     const Peer bob_peer{.id = bob_id, .key = {1}};
-    alice = {alice_id, Incarnation{life}, Hash{1}, std::span{&bob_peer, 1}, address};
+    alice = {alice_id, Incarnation{incarnation}, Hash{1}, std::span{&bob_peer, 1}, address};
   }
   Address where_bob_sends() { return bob.seal(alice_id, TimeOnly{}, now).address; }
 };
 
-TEST_F(Move, IsFollowedOnceTheNewMachineHasProvedItselfAndNoReplayUndoesIt) {
+TEST_F(AddressChange, IsFollowedOnceTheNewMachineHasProvedItselfAndNoReplayUndoesIt) {
   start_alice(11, old_address);
-  shake_hands();
+  handshake();
   const Packet old = to_bob();
   now += 1s;
   start_alice(12, new_address);
   EXPECT_FALSE(bob_takes(to_bob()));
   EXPECT_EQ(bob.next_challenge(now)->address, new_address);
   EXPECT_EQ(where_bob_sends(), old_address);
-  shake_hands();
+  handshake();
   EXPECT_EQ(where_bob_sends(), new_address);
   now += 1s;
   EXPECT_FALSE(bob_takes(old));
   EXPECT_EQ(where_bob_sends(), new_address);
 }
 
-TEST_F(Move, IsIgnoredWhileTheOldMachineIsHeard) {
+TEST_F(AddressChange, IsIgnoredWhileTheOldMachineIsHeard) {
   start_alice(11, old_address);
-  shake_hands();
+  handshake();
   start_alice(12, new_address);
-  shake_hands();
+  handshake();
   EXPECT_FALSE(bob_takes(to_bob()));
   EXPECT_EQ(where_bob_sends(), old_address);
 }
 
 TEST_F(Link, DoesNotPassOnAFloodOfOldFrames) {
   const Packet old = to_bob();
-  int greetings = 0;
+  int challenges = 0;
   for (int copy = 0; copy < 1000; ++copy) {
     now += 10us;
     bob_takes(old);
-    while (bob.next_challenge(now)) ++greetings;
+    while (bob.next_challenge(now)) ++challenges;
   }
-  EXPECT_EQ(greetings, 5);
+  EXPECT_EQ(challenges, 5);
 }
 
 TEST_F(Link, LeavesTheTimeHeldOutOfTheRoundTrip) {
-  shake_hands();
+  handshake();
   constexpr Duration bob_ahead = 1h;
   const LocalTime sent = now + 1s;
   bob.open(alice.seal(bob_id, TimeOnly{}, sent).bytes, sent + 30us + bob_ahead);
@@ -219,9 +219,8 @@ TEST_F(Link, LeavesTheTimeHeldOutOfTheRoundTrip) {
   EXPECT_EQ(alice.open(reply, sent + 5ms + 50us)->round_trip, 80us);
 }
 
-// A proposal fits only as its leader makes it, which tests/unit checks.
-// Alice is on host 0, and Bob's seat is on host 1. A spare on host 9 runs a candidate for it.
-TEST(ACandidate, IsNeitherDeliveredNorBelievedUntilItIsGivenTheSeat) {
+// Alice is on host 0 and Bob is on host 1. A spare on host 9 runs a candidate to replace Bob.
+TEST(ACandidate, IsNeitherDeliveredNorTrustedUntilItIsAssigned) {
   const auto link = [](NodeId peer, HostId host, HostId own, bool on_spare = false) {
     return Peer{.id = peer,
                 .key = {static_cast<std::uint8_t>(host + own)},
@@ -231,10 +230,10 @@ TEST(ACandidate, IsNeitherDeliveredNorBelievedUntilItIsGivenTheSeat) {
                 .is_on_spare = on_spare};
   };
   const NodeId third = NodeId::replica(0, 2);
-  const std::array hers{link(bob_id, 1, 0), link(bob_id, 9, 0, true), link(third, 2, 0)};
-  const std::array its{link(alice_id, 0, 9), link(third, 2, 9)};
-  Endpoint alice{alice_id, Incarnation{1}, {}, hers};
-  Endpoint spare{bob_id, Incarnation{2}, {}, its};
+  const std::array alice_links{link(bob_id, 1, 0), link(bob_id, 9, 0, true), link(third, 2, 0)};
+  const std::array spare_links{link(alice_id, 0, 9), link(third, 2, 9)};
+  Endpoint alice{alice_id, Incarnation{1}, {}, alice_links};
+  Endpoint spare{bob_id, Incarnation{2}, {}, spare_links};
   const Assignment moved{Cycle{5}, {0, 9, 2}};
   spare.adopt(0, moved);
 
@@ -256,7 +255,7 @@ TEST(ACandidate, IsNeitherDeliveredNorBelievedUntilItIsGivenTheSeat) {
   EXPECT_EQ(alice.seal(bob_id, TimeOnly{}, now).host, 9);
 }
 
-TEST(ANewGateway, BelievesTwoSparesThatSayTheSame) {
+TEST(ANewGateway, TrustsTwoSparesThatClaimTheSameAssignment) {
   const NodeId self = NodeId::gateway(0);
   const Assignment moved{Cycle{5}, {8, 9, 2}};
   std::vector<Peer> peers;
@@ -270,11 +269,11 @@ TEST(ANewGateway, BelievesTwoSparesThatSayTheSame) {
   Endpoint gateway{self, Incarnation{1}, {}, peers};
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) {
     EXPECT_EQ(gateway.assignment(0).since, Cycle{});
-    std::vector<Peer> its{{.id = self, .own_host = moved.hosts[index]}};
+    std::vector<Peer> spare_links{{.id = self, .own_host = moved.hosts[index]}};
     for (ReplicaIndex other = 0; other < replicas_per_unit; ++other) {
-      if (other != index) its.push_back({.id = {0, other}, .host = moved.hosts[other]});
+      if (other != index) spare_links.push_back({.id = {0, other}, .host = moved.hosts[other]});
     }
-    Endpoint spare{{0, index}, Incarnation{2}, {}, its};
+    Endpoint spare{{0, index}, Incarnation{2}, {}, spare_links};
     spare.adopt(0, moved);
     for (LocalTime now; now < LocalTime{30ms}; now += 10ms) {
       gateway.open(spare.seal(self, TimeOnly{}, now).bytes, now);
@@ -284,6 +283,7 @@ TEST(ANewGateway, BelievesTwoSparesThatSayTheSame) {
   EXPECT_EQ(gateway.assignment(0), moved);
 }
 
+// A proposal's size depends on how its leader fills it, which tests/unit checks.
 TEST(AMessage, OtherThanAProposalAlwaysFitsADatagram) {
   const std::size_t room = limits::datagram_bytes - max_encoded_bytes<Header>() - sizeof(Tag) - 1;
   [&]<typename... Each>(const std::variant<Each...>&) {

@@ -9,7 +9,7 @@
 #include "config/config.hpp"
 #include "config/describe.hpp"
 #include "core/base/errors.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "os/supervisor/keyrings.hpp"
 

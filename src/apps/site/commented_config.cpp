@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "core/base/errors.hpp"
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 
 namespace tidal {
 namespace {

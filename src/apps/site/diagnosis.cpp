@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "core/schedule/address.hpp"
-#include "core/schedule/verify.hpp"
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
 #include "os/realtime.hpp"
 
 namespace tidal {

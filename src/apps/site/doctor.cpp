@@ -5,7 +5,7 @@
 
 #include "client/client.hpp"
 #include "config/config.hpp"
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "gateway/tls/authority.hpp"
 #include "os/supervisor/keyrings.hpp"

@@ -1,19 +1,23 @@
-// The one binary encoding, used for frames, hashes, disks and logs.
+// The one binary encoding, used for frames, hashes, files and logs.
 //
-// A struct is its fields in declaration order with no padding, so the declaration is the format:
-//   integer, double   little-endian, at its own width
-//   bool              one byte, 0 or 1
-//   enum              its underlying integer, no greater than its `last` if it has one
-//   duration, instant signed 64-bit nanoseconds
-//   array             its elements
-//   Bounded           a count byte, then the elements
-//   optional          a bool, then the value if there is one
-//   variant           an index byte, then that alternative
-//   Since<F, T>       the T, or nothing in a format before F; see core/base/format.hpp
-// Equal values have equal bytes, and a decoder takes only what an encoder could have made.
+// A struct is encoded as its fields in declaration order, without padding. Boost.PFR finds the
+// fields, so the declaration is the format and there is no schema to keep in step with it:
 //
-// This makes a small function for every type, scattered over many pages. Callers that run in each
-// cycle are marked [[gnu::flatten]], which makes one straight run of them: journal/cpu.md.
+//   integer, double     little-endian, at its own width
+//   bool                one byte, 0 or 1
+//   enum                its underlying integer, no greater than its `last` if it has one
+//   duration, instant   signed 64-bit nanoseconds
+//   array               its elements
+//   Bounded             a count byte, then the elements
+//   optional            a bool, then the value if there is one
+//   variant             an index byte, then that alternative
+//   Since<F, T>         the T, or nothing in a format before F; see core/base/format.hpp
+//
+// The encoding is canonical: equal values have equal bytes, and the decoder accepts only what the
+// encoder could have produced.
+//
+// The templates expand to one small function for each type, scattered over many pages of code.
+// Callers that run in every cycle are marked [[gnu::flatten]] to inline them all (journal/cpu.md).
 #pragma once
 
 #include <array>
@@ -56,7 +60,7 @@ concept Array = requires {
   std::tuple_size<T>::value;
 };
 
-// Whether a format has this field or alternative. For an unmarked type that is a constant.
+// Whether a format includes this field or alternative. A type without `new_in` is in all formats.
 template <typename T>
 constexpr bool is_in([[maybe_unused]] Format format) {
   if constexpr (requires { T::new_in; }) return format >= T::new_in;
@@ -70,7 +74,7 @@ inline constexpr bool is_since<Since<F, T>> = true;
 
 }  // namespace codec_detail
 
-// The most bytes that a T can take.
+// The size of the longest encoding of a T.
 template <typename T>
 constexpr std::size_t max_encoded_bytes() {
   using namespace codec_detail;
@@ -130,7 +134,7 @@ class Encoder {
 
   [[nodiscard]] Bytes bytes() const { return buffer_.first(used_); }
 
-  // Whether the format had a place for all that was put, so that a decoder gives it back.
+  // Whether the format could represent everything that was put, so that decoding restores it.
   [[nodiscard]] bool is_lossless() const { return is_lossless_; }
 
  private:
@@ -154,7 +158,7 @@ class Decoder {
  public:
   explicit Decoder(Bytes bytes, Format format = newest_format) : rest_(bytes), format_(format) {}
 
-  // After a failure `value` is valid but meaningless, and every later call fails too.
+  // Returns false on bad input. `value` is then valid but meaningless, and later calls fail too.
   template <typename T>
   bool get(T& value) {
     using namespace codec_detail;
@@ -178,10 +182,10 @@ class Decoder {
     } else {
       boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
     }
-    return sound_;
+    return ok_;
   }
 
-  // For what follows a header that names its format.
+  // Switches format after a header that names the format of the rest.
   void set_format(Format format) { format_ = format; }
 
   [[nodiscard]] Bytes rest() const { return rest_; }
@@ -189,40 +193,40 @@ class Decoder {
  private:
   template <typename T>
   void get_scalar(T& value) {
-    sound_ = sound_ && rest_.size() >= sizeof(T);
-    if (!sound_) return;
+    ok_ = ok_ && rest_.size() >= sizeof(T);
+    if (!ok_) return;
     std::memcpy(static_cast<void*>(&value), rest_.data(), sizeof(T));
     rest_ = rest_.subspan(sizeof(T));
     if constexpr (requires { T::last; }) {
       if (value > T::last) {
         value = T::last;
-        sound_ = false;
+        ok_ = false;
       }
     }
   }
 
-  std::size_t get_byte_up_to(std::size_t most) {
+  std::size_t get_byte_up_to(std::size_t max) {
     std::uint8_t byte = 0;
     get_scalar(byte);
-    sound_ = sound_ && byte <= most;
-    return sound_ ? byte : 0;
+    ok_ = ok_ && byte <= max;
+    return ok_ ? byte : 0;
   }
 
   template <std::size_t I = 0, typename Variant>
   void get_alternative(Variant& value, std::size_t index) {
     if constexpr (I < std::variant_size_v<Variant>) {
       if (index != I) return get_alternative<I + 1>(value, index);
-      if (!codec_detail::is_in<std::variant_alternative_t<I, Variant>>(format_)) sound_ = false;
+      if (!codec_detail::is_in<std::variant_alternative_t<I, Variant>>(format_)) ok_ = false;
       get(value.template emplace<I>());
     }
   }
 
   Bytes rest_;
   Format format_;
-  bool sound_ = true;
+  bool ok_ = true;
 };
 
-// A value's bytes, on the stack.
+// A value's encoding, held on the stack.
 template <typename T>
 class Encoded {
  public:
@@ -238,7 +242,7 @@ class Encoded {
   std::size_t size_;
 };
 
-// The T that is exactly these bytes, if there is one.
+// Returns nothing unless the bytes are exactly one T.
 template <typename T>
 std::optional<T> decode(Bytes bytes, Format format = newest_format) {
   std::optional<T> value{std::in_place};
@@ -247,8 +251,8 @@ std::optional<T> decode(Bytes bytes, Format format = newest_format) {
   return value;
 }
 
-// The format in which to put a value in a file. It is the older of this build's two if that loses
-// nothing, so that the build before can still read the file.
+// The format in which to write a value to a file: the older of this build's two if that loses
+// nothing, so that the previous build can still read the file after a rollback.
 template <typename T>
 Format format_to_save(const T& value) {
   std::array<std::byte, max_encoded_bytes<T>()> buffer;

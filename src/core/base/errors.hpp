@@ -1,12 +1,13 @@
-// The two ways to fail: bad input from a person, and a bug. A late or bad frame is neither, and is
-// only counted and dropped.
+// The two kinds of failure: bad input from a person, and a bug. A late or malformed frame is
+// neither. It is counted and dropped.
 #pragma once
 
 #include <stdexcept>
 
 namespace tidal {
 
-// A person gave something unusable. The message names the place and the remedy; exit status 2.
+// A person gave unusable input. The message says where, and what to do. Programs exit with status
+// 2.
 class InputError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
@@ -14,8 +15,8 @@ class InputError : public std::runtime_error {
 
 [[noreturn]] void broken_invariant(const char* what);
 
-// Aborts unless `holds`. Use it only for what a bug alone can make false: if a datagram could, the
-// same datagram would kill all three replicas.
+// Aborts unless `holds`. Use this only for conditions that nothing but a bug can break. If a
+// datagram could break one, the same datagram would kill all three replicas.
 constexpr void ensure(bool holds, const char* what) {
   if (!holds) broken_invariant(what);
 }

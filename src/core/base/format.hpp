@@ -1,9 +1,10 @@
-// One number versions all that a build encodes: frames, the replicated state, stores and records.
+// A rolling upgrade runs old and new builds side by side, so each must read what the other writes.
+// One number, the format, versions every encoding: frames, the replicated state, stores and
+// records.
 //
-// A build speaks its own format and the one before, so it can serve beside the last build. It uses
-// the newer one only where no older build will have to read the result. Files are read back to the
-// first format, since they can lie untouched through any number of upgrades.
-// CONTRIBUTING.md says how to make a new format.
+// A build supports its own format and the one before, and uses the newer one only where no older
+// build will have to read the result. Files are readable back to the first format, since a file may
+// stay untouched through any number of upgrades. CONTRIBUTING.md says how to add a format.
 #pragma once
 
 #include <cstdint>
@@ -12,10 +13,10 @@ namespace tidal {
 
 using Format = std::uint8_t;
 
-inline constexpr Format first_format = 8;   // builds before it could not be rolled from
-inline constexpr Format newest_format = 9;  // counts operators' restarts
+inline constexpr Format first_format = 8;   // earlier builds had no rolling upgrade
+inline constexpr Format newest_format = 9;  // adds the count of operators' restarts
 
-// The formats that one build speaks. To act as the build before it, a build lowers `newest`.
+// The formats that one build supports. Tests lower `newest` to imitate the previous build.
 struct Formats {
   Format newest = newest_format;
 
@@ -35,8 +36,8 @@ struct Formats {
 inline constexpr Format oldest_format = Formats{}.oldest();
 inline constexpr Formats older_build{oldest_format};
 
-// A field that is new in a format. Older formats leave it out, and read it as T{}.
-// A new message or record says so itself instead, with a member like this `new_in`.
+// A field that was added in format F. Older formats omit it, and decode it as T{}. A new message or
+// record needs no wrapper: it declares a `new_in` member of its own.
 template <Format F, typename T>
 struct Since {
   static constexpr Format new_in = F;

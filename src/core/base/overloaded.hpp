@@ -1,8 +1,8 @@
+// Combines several lambdas into one visitor for std::visit.
 #pragma once
 
 namespace tidal {
 
-// Several lambdas as one visitor for std::visit.
 template <typename... Cases>
 struct Overloaded : Cases... {
   using Cases::operator()...;

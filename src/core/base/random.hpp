@@ -1,11 +1,12 @@
-// Seeded randomness that gives the same draws with every compiler and standard library.
+// Seeded random numbers that are the same with every compiler and standard library, which the
+// distributions of <random> are not. The planner and the simulator both depend on that.
 #pragma once
 
 #include <cstdint>
 
 namespace tidal {
 
-// SplitMix64. Not for secrets.
+// SplitMix64 (Steele, Lea and Flood, 2014). It is not suitable for secrets.
 class Random {
  public:
   constexpr explicit Random(std::uint64_t seed) : state_(seed) {}
@@ -22,7 +23,7 @@ class Random {
   constexpr double between(double low, double high) { return low + (high - low) * fraction(); }
   constexpr bool chance(double probability) { return fraction() < probability; }
 
-  // An independent generator for one purpose, so that its draws do not shift anyone else's.
+  // An independent generator for one purpose, whose draws do not shift those of any other.
   [[nodiscard]] constexpr Random stream(std::uint64_t purpose) const {
     return Random{Random{state_ ^ Random{purpose}.next()}.next()};
   }

@@ -1,4 +1,5 @@
-// Four kinds of instant that must never be mixed up, so each is a type of its own.
+// Four kinds of instant that must never be mixed up. Each has its own type, so mixing them does not
+// compile.
 #pragma once
 
 #include <chrono>
@@ -9,25 +10,30 @@ using namespace std::chrono_literals;
 
 using Duration = std::chrono::nanoseconds;
 
-// A node's own oscillator, which drifts and starts anywhere. The only clock the protocol is given.
+// A reading of a node's own oscillator, its hardware clock, which drifts and starts anywhere. This
+// is the only clock that the protocol is given.
 using LocalTime = std::chrono::time_point<struct LocalTimeTag, Duration>;
 
-// The time that nodes agree on by exchanging frames. The schedule is laid on it.
+// The global time base, which nodes agree on by clock synchronization (core/clock). The TDMA
+// schedule is defined in this time.
 using ArrayTime = std::chrono::time_point<struct ArrayTimeTag, Duration>;
 
-// The machine's monotonic clock, or the simulator's. For shells and measuring code only.
+// The reference time of an outside observer: the machine's monotonic clock, or the simulator's.
+// Only shells and measuring code use it.
 using TrueTime = std::chrono::time_point<struct TrueTimeTag, Duration>;
 
-// A gateway's wall clock, which may be stepped at any moment. It only labels things for people.
+// A gateway's wall clock, which may be stepped at any moment. It is used only for display and logs.
 using UtcTime = std::chrono::sys_time<std::chrono::milliseconds>;
 constexpr std::int64_t milliseconds_of(UtcTime utc) { return utc.time_since_epoch().count(); }
 
-// Two times within 73 years of zero can be added or subtracted without overflow. Any time that
-// comes from a frame or a file is checked against this limit as it comes in.
-inline constexpr Duration horizon = Duration::max() / 4;
-constexpr bool is_within_horizon(Duration span) { return -horizon < span && span < horizon; }
+// Two times within this distance of zero (73 years) can be added or subtracted without overflow.
+// Every time that comes from a frame or a file is checked against it.
+inline constexpr Duration max_duration = Duration::max() / 4;
+constexpr bool is_within_max_duration(Duration span) {
+  return -max_duration < span && span < max_duration;
+}
 
-// What a clock that is off by `ppm` parts per million gains over `span`.
+// How much a clock that runs fast by `ppm` parts per million gains in `span`.
 constexpr Duration gain_over(Duration span, double ppm) {
   return Duration{static_cast<Duration::rep>(static_cast<double>(span.count()) * ppm * 1e-6)};
 }

@@ -1,19 +1,33 @@
-// A node's estimate of array time, and how far it may be trusted. There are no masters.
+// Clock synchronization without masters: one node's estimate of array time, and the bound on its
+// error. The terms are those of Kopetz, "Real-Time Systems", chapter 3. journal/time.md has the
+// measurements behind each rule and gain.
 //
-// Tier one holds a unit together: its three replicas and its turbine each follow the fault-tolerant
-// average of the four. A node is sure while two of the other three are provably within the bound,
-// so no single clock can silence a good node or vouch for a bad one. Tier two holds the array
-// together: each replica leans, by a clamped rate, towards a few replicas of distant units, and
-// the rest of its unit goes along. No promise of a unit depends on it.
+// Reading. Every frame yields a reading of its sender's clock, as an interval (remote_clock.hpp).
 //
-// A sure clock only slews. A cold one steps to whatever is already running; if nothing is, to the
-// latest clock that it can hear, which spreads through the array until all agree.
+// Within a unit. The three replicas and the turbine are an ensemble of four clocks, enough to mask
+// one Byzantine clock. Once a cycle, each clock slews towards their fault-tolerant average (offset
+// correction), and adjusts its rate towards the other three (rate correction), as in FlexRay.
+//
+// Across the array. Each replica also adjusts its rate towards a few replicas of other units, its
+// distant peers, and the rest of its unit follows. This keeps the units' phases apart, so that they
+// share their hosts evenly. No promise of a unit depends on it.
+//
+// Precision. Timing::clock_bound is the precision that the TDMA schedule was planned for. A clock
+// is synchronized only while its readings prove that it is within that bound of two other clocks of
+// its unit, so one faulty clock can neither silence a correct node nor cover for another. A replica
+// that is not synchronized sends no proposal, vote or command (promise P5).
+//
+//   cold             Start-up. The clock listens, and then steps to the time of the nodes that are
+//                    already running. If there are none, it steps to the latest clock that it can
+//                    read, and so the latest clock of the array spreads to all.
+//   unsynchronized   The bound cannot be proved. The clock may step, to rejoin its unit.
+//   synchronized     The clock only slews, so its time never jumps or runs backwards.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 
-#include "core/clock/average.hpp"
+#include "core/clock/fault_tolerant_average.hpp"
 #include "core/clock/remote_clock.hpp"
 #include "core/clock/steered_clock.hpp"
 
@@ -21,63 +35,68 @@ namespace tidal {
 
 enum class Sync : std::uint8_t {
   on,
-  off,  // an experiment: the clock is set once and never corrected
+  off,  // for experiments: the clock is set at start-up and never corrected
   last = off,
 };
 
 class ArrayClock {
  public:
-  // `guess` is array time at `now` as far as this node alone can tell. The clock never steps to a
+  // `guess` is this node's own best guess of array time at `now`. The clock never steps back to a
   // time before `floor`.
   ArrayClock(const NodeConfig& node_config, LocalTime now, ArrayTime guess, ArrayTime floor,
              Sync sync);
 
+  // Changes the set of clocks to read. Readings of those that remain are kept.
   void relink(std::span<const Peer> peers);
 
   // Takes a reading from any delivered frame.
   void observe(const Delivery& frame, LocalTime arrived);
 
-  // For word through a third node that this one was sure. One that is so in every cycle has not
-  // stepped, however seldom it is heard.
+  // Records evidence from a third node that `node` was synchronized at `then`. A clock that was
+  // synchronized in every cycle has not stepped, however seldom its own frames arrive.
   void assume_synchronized(NodeId node, LocalTime then);
 
-  // For an oscillator that has jumped back so far that there is no cycle left to wake in.
+  // Recovers from an oscillator that has jumped back to before the first cycle.
   void keep_above_floor(LocalTime now) {
     if (estimate(now) < floor_) step(now, floor_ - estimate(now));
   }
   void raise_floor(ArrayTime floor) { floor_ = std::max(floor_, floor); }
 
-  // Steers by the readings so far. Call once a cycle. A clock that is not sure may step.
+  // One round of resynchronization, from the readings so far. Call it once a cycle.
   void correct(LocalTime now);
 
   [[nodiscard]] ClockState state(LocalTime now) const;
-  [[nodiscard]] Duration error_bound(LocalTime now) const;
-  // Whether a round trip in the unit has just failed to bear this clock out. A jump looks like that
-  // at first, and only new round trips can tell it from a delay.
-  [[nodiscard]] bool wants_readings(LocalTime now) const {
-    return doubted_ && abs(now - *doubted_) <= 2 * timing_.cycle;
-  }
   [[nodiscard]] Stamp stamp(LocalTime now) const { return {estimate(now), state(now)}; }
 
-  // The best estimate, sure or not, and its inverse.
-  [[nodiscard]] ArrayTime estimate(LocalTime now) const { return line_.at(now); }
-  [[nodiscard]] LocalTime when(ArrayTime time) const { return line_.when(time); }
+  // The provable distance of this clock from its unit, or Duration::max() if there is no proof.
+  [[nodiscard]] Duration error_bound(LocalTime now) const;
+
+  // Whether a recent reading within the unit was outside the bound. The cause may be a delayed
+  // frame or a clock that has jumped, and only new readings can tell which.
+  [[nodiscard]] bool wants_readings(LocalTime now) const {
+    return inconclusive_at_ && abs(now - *inconclusive_at_) <= 2 * timing_.cycle;
+  }
+
+  // The best estimate of array time, whether synchronized or not, and its inverse.
+  [[nodiscard]] ArrayTime estimate(LocalTime now) const { return steered_clock_.at(now); }
+  [[nodiscard]] LocalTime when(ArrayTime time) const { return steered_clock_.when(time); }
 
  private:
-  enum class Tier : std::uint8_t { unit, array };
-  enum class Heard : std::uint8_t { ever, recently, in_a_new_reading };
+  // Which readings to use.
+  enum class ClockGroup : std::uint8_t { unit, distant };
+  enum class Recency : std::uint8_t { any, recent_frame, new_reading };
 
-  void warm_up(LocalTime now);
+  void start_up(LocalTime now);
   void follow_latest(LocalTime now);
-  void recover(LocalTime now);
+  void resynchronize(LocalTime now);
   void steer(LocalTime now);
   void step(LocalTime now, Duration by);
 
-  [[nodiscard]] double pull_ppm(const Offsets& guides, double gain) const;
+  [[nodiscard]] double rate_towards_ppm(const Offsets& others, double gain) const;
   [[nodiscard]] bool is_usable(const RemoteClock& remote, LocalTime now) const;
   [[nodiscard]] bool is_recent(LocalTime then, LocalTime now) const;
-  [[nodiscard]] Offsets offsets(Tier tier, ClockState at_least, LocalTime now,
-                                Heard heard = Heard::ever) const;
+  [[nodiscard]] Offsets offsets(ClockGroup group, ClockState at_least, LocalTime now,
+                                Recency recency = Recency::any) const;
   [[nodiscard]] std::optional<Duration> agreeing_pair(const Offsets& offsets) const;
   [[nodiscard]] std::optional<Duration> turbine_offset(ClockState at_least, LocalTime now) const;
 
@@ -85,21 +104,23 @@ class ArrayClock {
   Timing timing_;
   ArrayTime floor_;
   Sync sync_;
-  // How fast another clock may leave this oscillator: both drift, and the other steers its rate.
+  // How fast the error of a reading grows: both oscillators drift, and the remote clock corrects
+  // its rate.
   double ageing_ppm_;
-  SteeredClock line_;
+  SteeredClock steered_clock_;
   Bounded<RemoteClock, replicas_per_unit + limits::distant_peers> remotes_;
 
-  std::optional<LocalTime> doubted_;
+  std::optional<LocalTime> inconclusive_at_;  // see wants_readings
   bool cold_ = true;
-  double unit_pull_ppm_ = 0;
-  int probation_cycles_ = 0;  // still to pass before it may be sure
-  // Counts of corrections in a row.
+  double unit_rate_ppm_ = 0;  // the smoothed rate correction towards the unit
+  int probation_cycles_ = 0;  // left after a step, before the clock may be synchronized
+
+  // Each of these counts consecutive cycles.
   int cold_cycles_ = 0;
-  int settled_cycles_ = 0;
-  int attended_cycles_ = 0;  // settled, and with every peer heard
-  int unsure_cycles_ = 0;
-  int estranged_cycles_ = 0;  // out of bound with a turbine that it can read
+  int settled_cycles_ = 0;           // at start-up, no clock was ahead by more than the bound
+  int settled_with_all_cycles_ = 0;  // the same, with a reading of every peer
+  int unsynchronized_cycles_ = 0;
+  int far_from_turbine_cycles_ = 0;  // the turbine's clock was read, and was outside the bound
 };
 
 }  // namespace tidal

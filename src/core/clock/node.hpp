@@ -1,11 +1,12 @@
-// What a shell needs of a time-triggered node, be it a replica or a turbine. Nodes touch no socket,
-// clock, disk or log, so the processes and the simulator run the very same code. A shell loops:
+// The interface between a time-triggered node (a replica or a turbine) and the shell that runs it.
+// A node does no I/O and reads no clock, so real processes and the simulator run the same code. The
+// shell's loop is:
 //
-//   node.receive(bytes, arrived)        for each datagram waiting, oldest first
+//   node.receive(bytes, arrived)        for each waiting datagram, oldest first
 //   wake = node.advance(now)
-//   send(*node.transmit(now))           until there is none, reading the clock anew each time
-//   write down node.log_entries(), then node.clear_log_entries()
-//   sleep until wake.at, or until a datagram comes if wake.on_datagram
+//   send(*node.transmit(now))           until there is none, reading the clock again each time
+//   record node.log_entries(), then call node.clear_log_entries()
+//   sleep until wake.at or, if wake.on_datagram, until a datagram arrives
 #pragma once
 
 #include <concepts>

@@ -1,8 +1,15 @@
-// What one node knows of another's clock.
+// Remote clock reading, after Cristian ("Probabilistic Clock Synchronization", 1989), with the four
+// time stamps of NTP (RFC 5905). Every frame answers an earlier one, so every frame is a reading:
 //
-// A frame that took a round trip of r was stamped between 0 and r before it arrived, so a reading
-// is an interval of that width, and it widens as it ages. Delay can only make an interval wider,
-// never wrong. So the narrowest one is kept, until a newer one is narrower or contradicts it.
+//   local    t1 sends ------.                  .----> t4 receives
+//   remote                   '--> t2 ...... t3'       the frame carries t3, and t3 - t2
+//
+//   round trip = (t4 - t1) - (t3 - t2)
+//   offset     = t3 + round trip / 2 - t4,   with an error of at most round trip / 2
+//
+// A reading is therefore an interval, which widens with age because the clocks drift. A delay in
+// the network or in a process can make the interval wider, but never wrong. So, as in NTP's clock
+// filter, the narrowest reading is kept, until a newer one is narrower or contradicts it.
 #pragma once
 
 #include <algorithm>
@@ -14,31 +21,44 @@ namespace tidal {
 
 struct Reading {
   LocalTime taken;
-  Duration offset{};   // how far the other clock was ahead
-  Duration error{};    // either way
-  Duration steered{};  // how far this clock had been steered by then
-  Duration made_up{};  // how much of the offset it has set out to make up since
+  Duration offset{};     // how far the remote clock was ahead of the local one
+  Duration error{};      // the true offset was within this of `offset`
+  Duration steered{};    // the local clock's SteeredClock::steered_by when this was taken
+  Duration corrected{};  // the part of `offset` that the local clock has slewed by since
 
   [[nodiscard]] Duration age(LocalTime now) const { return abs(now - taken); }
   [[nodiscard]] Duration error_at(LocalTime now, double ageing_ppm) const {
     return error + gain_over(age(now), ageing_ppm);
   }
 
-  // Age need not allow for this clock's own steering, which is known. Steering away from the other
-  // counts in full. Steering towards it earns nothing: it may only make up for a bad oscillator.
+  // The size of the offset, allowing for the local clock's own steering since the reading. Steering
+  // away from the remote clock adds to the distance. Steering towards it subtracts nothing, because
+  // that may only have compensated for a faulty oscillator.
   [[nodiscard]] Duration distance(Duration steered_now) const {
     return std::max(abs(offset), abs(offset - (steered_now - steered)));
   }
 };
 
+// What one node knows of another node's clock.
 struct RemoteClock {
   NodeId node;
   ClockState state = ClockState::cold;
-  LocalTime heard;      // last; the reading may be older
-  LocalTime unstepped;  // until then it cannot have stepped unheard
+  LocalTime last_frame;      // when the last frame arrived; the reading may be older
+  LocalTime no_step_before;  // up to this time, the clock cannot have stepped unnoticed
   std::optional<Reading> reading;
 
-  void offer(const Reading& newer, double ageing_ppm);
+  // The clock filter: keeps either the current reading or `newer`.
+  void update(const Reading& newer, double ageing_ppm) {
+    if (reading) {
+      const Duration aged_error = reading->error_at(newer.taken, ageing_ppm);
+      // If overlapping intervals counted as agreement, a jump of nearly the sum of both errors
+      // would go unnoticed for many cycles.
+      const bool agrees = abs(newer.offset - reading->offset) <= std::max(newer.error, aged_error);
+      const Duration steered_away = reading->distance(newer.steered) - abs(reading->offset);
+      if (agrees && aged_error + steered_away < newer.error) return;
+    }
+    reading = newer;
+  }
 };
 
 }  // namespace tidal

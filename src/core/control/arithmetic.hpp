@@ -1,5 +1,5 @@
-// The little arithmetic that laws and physics share. None of it calls libm, whose last bits differ
-// from one build to the next.
+// Arithmetic for control laws and the plant model. Replicas must compute identical bits, so none of
+// it calls libm, whose last bits differ from one build to the next.
 #pragma once
 
 #include <algorithm>
@@ -14,12 +14,12 @@ constexpr bool is_between(double value, double low, double high) {
   return value >= low && value <= high;
 }
 
-// As near to `target` as one gets from `from` in a step of at most `reach`.
-constexpr double approach(double from, double target, double reach) {
-  return std::clamp(target, from - reach, from + reach);
+// A rate limiter: moves from `from` towards `target` by at most `max_step`.
+constexpr double approach(double from, double target, double max_step) {
+  return std::clamp(target, from - max_step, from + max_step);
 }
 
-// The nearest integer, which must fit.
+// The nearest integer, which must fit in 32 bits.
 constexpr std::int32_t rounded(double value) {
   return static_cast<std::int32_t>(value < 0 ? value - 0.5 : value + 0.5);
 }

@@ -1,4 +1,6 @@
-// The interface that a control engineer implements. docs/control-law.md shows how.
+// The interface that a control engineer implements. A control law turns sensor readings and
+// setpoints into one command, once a cycle. Every replica runs the law and they compare results, so
+// it must be deterministic (replica determinism). docs/control-law.md is the guide.
 #pragma once
 
 #include <cstring>
@@ -6,6 +8,7 @@
 #include <span>
 #include <string_view>
 
+#include "core/base/hash.hpp"
 #include "core/base/ids.hpp"
 #include "core/base/time.hpp"
 #include "core/control/signals.hpp"
@@ -18,14 +21,14 @@ struct LawInput {
   bool stop_latched = false;  // the actuator is holding a safe stop and ignores commands
   Duration elapsed{};         // since the last step: one cycle, more after a gap, zero at first
   Ratings ratings;
-  std::optional<Actuation> handover;  // in the first step after a switch: the last law's command
+  std::optional<Actuation> handover;  // the previous law's last command, just after a switch
 };
 
 // A law is a pure function: the same memory and input give the same bits on every host. It may use
-// integers and IEEE + - * / but not libm, and must return for any input without trapping.
+// integers and IEEE + - * / but not libm, and it must return for any input without trapping.
 using Law = Actuation (*)(LawMemory& memory, const LawInput& input);
 
-// A law keeps one struct in its memory, `offset` bytes in. Any bits must make a valid one.
+// Reads a struct that a law keeps at `offset` in its memory. Any bit pattern must be a valid State.
 template <typename State, std::size_t offset = 0>
 State load(const LawMemory& memory) {
   static_assert(std::is_trivially_copyable_v<State> && offset + sizeof(State) <= sizeof memory);
@@ -35,7 +38,7 @@ State load(const LawMemory& memory) {
   return state;
 }
 
-// The struct must have no padding, whose bits would differ between replicas.
+// Writes that struct back. It must have no padding, whose bits would differ between replicas.
 template <std::size_t offset = 0, typename State>
 void store(LawMemory& memory, const State& state) {
   static_assert(std::is_trivially_copyable_v<State> && offset + sizeof(State) <= sizeof memory);
@@ -44,17 +47,17 @@ void store(LawMemory& memory, const State& state) {
 
 // A gain or limit that an engineer may change while the turbine runs.
 struct Parameter {
-  std::string_view name;  // with its unit last
+  std::string_view name;  // ends in its unit of measure
   std::string_view meaning;
   std::uint16_t minimum = 1;  // never zero
-  std::uint16_t usual = 1;
+  std::uint16_t default_value = 1;
   std::uint16_t maximum = 1;
 
   [[nodiscard]] constexpr bool allows(std::uint16_t value) const {
     return minimum <= value && value <= maximum;
   }
-  [[nodiscard]] constexpr std::uint16_t or_usual(std::uint16_t value) const {
-    return allows(value) ? value : usual;
+  [[nodiscard]] constexpr std::uint16_t or_default(std::uint16_t value) const {
+    return allows(value) ? value : default_value;
   }
 };
 
@@ -62,17 +65,28 @@ struct ControlLaw {
   std::string_view name;
   Law step = nullptr;
   std::span<const Parameter> parameters;  // in the order of a Tuning
-  // The law whose tuned values it takes over, if any. It must list that law's parameters first.
+  // The name of another law whose tuned values this one inherits, if any. That law's parameters
+  // must come first in `parameters`.
   std::string_view tuned_like;
 
-  // Whether each value is zero, or one that its parameter allows.
-  [[nodiscard]] bool allows(const Tuning& tuning) const;
+  // Whether each value is either zero or within the range of its parameter.
+  [[nodiscard]] bool allows(const Tuning& tuning) const {
+    for (std::size_t index = 0; index < tuning.size(); ++index) {
+      if (tuning[index] == 0) continue;
+      if (index >= parameters.size() || !parameters[index].allows(tuning[index])) return false;
+    }
+    return true;
+  }
 
-  [[nodiscard]] LawFamily family() const;
+  [[nodiscard]] LawFamily family() const {
+    const std::string_view root = tuned_like.empty() ? name : tuned_like;
+    return static_cast<LawFamily>(
+        static_cast<std::uint16_t>(hash_bytes(as_bytes(std::span{root}))));
+  }
 };
 
-// The laws that a build holds. A unit that has never run starts with the first. A build with laws
-// of its own defines this anew: see core/control/shipped_laws.hpp and examples/own_law.
+// The laws in this build. A unit that has never run starts with the first. A site with its own laws
+// defines this function itself: see examples/own_law.
 std::span<const ControlLaw> linked_laws();
 
 }  // namespace tidal

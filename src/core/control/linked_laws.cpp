@@ -1,4 +1,4 @@
-// Alone in its file, so that a build with other laws can leave it out.
+// This function has a file to itself so that a build with other laws can leave it out.
 #include "core/control/shipped_laws.hpp"
 
 namespace tidal {

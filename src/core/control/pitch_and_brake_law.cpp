@@ -1,12 +1,15 @@
+// The default control law: variable speed and variable pitch, as in a wind turbine.
+//
 // Generator torque acts at once, but without it the rotor overspeeds in a quarter of a second.
-// Pitch can shed any load, but takes nine seconds from end to end. So the work is split by speed:
+// Pitch can shed any load, but takes nine seconds from end to end. So the rotor's speed selects the
+// region:
 //
 //   well below the target   fine pitch, and the torque that holds the best tip-speed ratio
-//   just below it           torque rises steeply, to all that the power ceiling allows
+//   just below it           torque rises steeply, to as much as the power ceiling allows
 //   at the target           that torque, while a PI loop on pitch holds the speed
 //   above rated speed       more torque, whatever the ceiling, until pitch has caught up
 //
-// Operators' limits are approached no faster than pitch can follow, so the last line is rare.
+// New limits from operators are ramped no faster than pitch can follow, so the last region is rare.
 #include "core/control/arithmetic.hpp"
 #include "core/control/protection.hpp"
 #include "core/control/shipped_laws.hpp"
@@ -14,7 +17,7 @@
 namespace tidal {
 namespace {
 
-struct Settings {
+struct TunedValues {
   double proportional_gain;
   double integral_gain_per_s;
   double gain_halving_deg;
@@ -24,30 +27,30 @@ struct Settings {
   double cut_out_m_s;
 };
 
-Settings settings_of(const Tuning& tuning) {
-  const auto at = [&](std::size_t place) -> double {
-    return shipped_parameters[place].or_usual(tuning[place]);
+TunedValues tuned_values(const Tuning& tuning) {
+  const auto at = [&](std::size_t index) -> double {
+    return shipped_parameters[index].or_default(tuning[index]);
   };
   return {at(0), at(1), at(2), at(3) * 1e3, at(4) / 1e3, at(5) / 1e3, at(6) / 1e3};
 }
 
-constexpr double torque_rate_nm_s = 40'000;  // of the reference model; others in proportion
+constexpr double torque_rate_nm_s = 40'000;  // for the reference model; scaled by rated torque
 
 // Torque is flat within this share of the target speed, and steep on either side.
 constexpr double speed_band = 0.04;
 constexpr double steep_rad_s = 0.1;  // from no torque to rated
 
-// Anti-windup: the demand is never further than this from where the blades really are.
+// Anti-windup: the pitch demand is never further than this from the measured pitch.
 constexpr double pitch_lead_deg = 1;
 
 constexpr double connecting_speed_rad_s = 0.25;
 constexpr double flow_averaging_s = 10;
 constexpr double flow_hysteresis = 0.1;
 
-// A longer gap counts as only this long, or the command would jump to make up for it.
+// A longer gap between steps counts as this long, or the command would jump to make up for it.
 constexpr Duration longest_step = 100ms;
 
-struct State {
+struct PitchLawState {
   double pitch_deg;  // the last demand, which is also the PI loop's integrator
   double torque_nm;
   double speed_rad_s;  // the last usable reading
@@ -57,14 +60,14 @@ struct State {
   Protection protection;
   Mode mode;
   // These flags are bytes because memory may hold any bits, and most are not valid in a bool.
-  std::uint8_t primed;  // zero in blank memory
+  std::uint8_t initialized;  // zero in blank memory
   std::uint8_t flow_is_workable;
-  std::array<std::uint8_t, 5> spare;  // leaves no padding
+  std::array<std::uint8_t, 5> unused;  // so that there is no padding
 };
-static_assert(sizeof(State) == pitch_and_brake_bytes);
+static_assert(sizeof(PitchLawState) == pitch_and_brake_bytes);
 
 // One step's input, in the law's own units and ranges.
-struct Situation {
+struct StepInput {
   double flow_m_s;
   double speed_rad_s;
   double pitch_deg;
@@ -73,11 +76,11 @@ struct Situation {
   double power_limit_w;
   double speed_limit_rad_s;
   double step_s;
-  Settings tuned;
+  TunedValues tuned;
   Ratings rated;
 };
 
-Situation situation_of(const LawInput& input) {
+StepInput step_input(const LawInput& input) {
   const Sensors& sensors = input.sensors;
   const Setpoints& setpoints = input.setpoints;
   const Ratings& rated = input.ratings;
@@ -92,27 +95,29 @@ Situation situation_of(const LawInput& input) {
       .power_limit_w = std::clamp<double>(setpoints.power_limit_w, 0, rated.power_w),
       .speed_limit_rad_s = speed_limit_urad_s / 1e6,
       .step_s = in_s(std::clamp(input.elapsed, 0ns, longest_step)),
-      .tuned = settings_of(setpoints.tuning),
+      .tuned = tuned_values(setpoints.tuning),
       .rated = rated,
   };
 }
 
-// Memory comes off the wire, and may hold anything. What the law could not have left counts as
-// blank, and blank memory asks for a feathered rotor until the sensors say where things stand.
-State recall(const LawMemory& memory, const Ratings& rated) {
-  const auto state = load<State>(memory);
-  const bool sound = state.primed == 1 && state.mode <= Mode::last &&
+// The memory arrives over the network, and may hold anything. A state that this law could not have
+// stored is treated as blank. Blank memory demands a feathered rotor until there is a usable
+// reading.
+PitchLawState load_state(const LawMemory& memory, const Ratings& rated) {
+  const auto state = load<PitchLawState>(memory);
+  const bool valid = state.initialized == 1 && state.mode <= Mode::last &&
                      is_between(state.pitch_deg, 0, Ratings::feathered_deg) &&
                      is_between(state.torque_nm, 0, rated.peak_torque_nm()) &&
                      is_between(state.speed_rad_s, 0, 10) &&
                      is_between(state.target_speed_rad_s, 0, rated.speed_rad_s()) &&
                      is_between(state.power_ceiling_w, 0, rated.power_w) &&
                      is_between(state.mean_flow_m_s, 0, 10);
-  return sound ? state : State{.pitch_deg = Ratings::feathered_deg, .protection = state.protection};
+  return valid ? state
+               : PitchLawState{.pitch_deg = Ratings::feathered_deg, .protection = state.protection};
 }
 
-// After a safe stop or a loss of memory, carries on from whatever the machine is doing.
-void take_over(State& state, const Situation& now) {
+// Bumpless transfer after a safe stop or a loss of memory: continues from the measured values.
+void track_sensors(PitchLawState& state, const StepInput& now) {
   state.pitch_deg = now.pitch_deg;
   state.torque_nm = now.torque_nm;
   state.speed_rad_s = now.speed_rad_s;
@@ -121,21 +126,22 @@ void take_over(State& state, const Situation& now) {
   state.power_ceiling_w = now.power_w;
 }
 
-// The other law had averaged the flow, and a gust or a lull at the switch must not overrule it.
-void continue_from(const Actuation& last, State& state, const Situation& now) {
+// Bumpless transfer from another law. That law decided from the mean flow whether to run, and a
+// gust or a lull at the moment of the switch must not reverse the decision.
+void continue_from(const Actuation& last, PitchLawState& state, const StepInput& now) {
   state.pitch_deg = last.pitch_mdeg / 1e3;
   state.torque_nm = last.torque_nm;
   state.mode = last.mode;
   const bool running = last.mode == Mode::starting || last.mode == Mode::generating;
   const double safe_m_s = now.tuned.cut_out_m_s * (1 - flow_hysteresis);
-  const bool calm = now.flow_m_s < (now.tuned.cut_in_m_s + safe_m_s) / 2;
-  const double idle_m_s = calm ? 0 : now.tuned.cut_out_m_s;
+  const bool slack = now.flow_m_s < (now.tuned.cut_in_m_s + safe_m_s) / 2;
+  const double idle_m_s = slack ? 0 : now.tuned.cut_out_m_s;
   state.flow_is_workable = running ? 1 : 0;
   state.mean_flow_m_s =
       running ? std::clamp(now.flow_m_s, now.tuned.cut_in_m_s, safe_m_s) : idle_m_s;
 }
 
-void watch_flow(State& state, const Situation& now) {
+void average_flow(PitchLawState& state, const StepInput& now) {
   state.mean_flow_m_s += (now.flow_m_s - state.mean_flow_m_s) * (now.step_s / flow_averaging_s);
   const bool working = state.flow_is_workable != 0;
   const double least_m_s = now.tuned.cut_in_m_s * (working ? 1 - flow_hysteresis : 1);
@@ -143,7 +149,7 @@ void watch_flow(State& state, const Situation& now) {
   state.flow_is_workable = is_between(state.mean_flow_m_s, least_m_s, most_m_s) ? 1 : 0;
 }
 
-Mode next_mode(const State& state, const Situation& now, bool run) {
+Mode next_mode(const PitchLawState& state, const StepInput& now, bool run) {
   const bool at_rest = now.speed_rad_s < Ratings::braking_speed_rad_s;
   if (!run || state.flow_is_workable == 0) {
     const bool feathered = now.pitch_deg >= Ratings::feathered_deg - pitch_lead_deg;
@@ -154,16 +160,16 @@ Mode next_mode(const State& state, const Situation& now, bool run) {
   return connected ? Mode::generating : Mode::starting;
 }
 
-void approach_limits(State& state, const Situation& now) {
+void ramp_limits(PitchLawState& state, const StepInput& now) {
   const double wanted_w = state.mode == Mode::generating ? now.power_limit_w : 0;
-  // A falling ceiling starts from the power that is being made, so that it acts at once.
+  // A falling ceiling starts from the power now being generated, so that it takes effect at once.
   const double from_w = std::min(state.power_ceiling_w, std::max(wanted_w, now.power_w));
   state.power_ceiling_w = approach(from_w, wanted_w, now.tuned.power_ramp_w_s * now.step_s);
   state.target_speed_rad_s = approach(state.target_speed_rad_s, now.speed_limit_rad_s,
                                       now.tuned.speed_ramp_rad_s2 * now.step_s);
 }
 
-double next_torque_nm(const State& state, const Situation& now) {
+double next_torque_nm(const PitchLawState& state, const StepInput& now) {
   const double speed_rad_s = std::max(now.speed_rad_s, Ratings::braking_speed_rad_s);
   const double steep_nm_per_rad_s = now.rated.torque_nm / steep_rad_s;
   const double best_nm = now.rated.best_torque_per_flow_squared() / now.rated.load_factor() *
@@ -182,15 +188,15 @@ double next_torque_nm(const State& state, const Situation& now) {
   return approach(state.torque_nm, wanted_nm, rate_nm_s * now.step_s);
 }
 
-// PI in velocity form: it yields a change of pitch, so at a limit there is nothing to wind up.
-double pitch_change_deg(const State& state, const Situation& now) {
+// A PI loop in velocity form: it outputs a change of pitch, so nothing winds up at a limit.
+double pitch_change_deg(const PitchLawState& state, const StepInput& now) {
   const double error_rad_s = now.speed_rad_s - state.target_speed_rad_s;
   const double change_deg = now.tuned.proportional_gain * (now.speed_rad_s - state.speed_rad_s) +
                             now.tuned.integral_gain_per_s * error_rad_s * now.step_s;
   return change_deg / (1 + now.pitch_deg / now.tuned.gain_halving_deg);
 }
 
-double next_pitch_deg(const State& state, const Situation& now) {
+double next_pitch_deg(const PitchLawState& state, const StepInput& now) {
   const bool running = state.mode == Mode::starting || state.mode == Mode::generating;
   const double from_deg = approach(now.pitch_deg, state.pitch_deg, pitch_lead_deg);
   const double wanted_deg =
@@ -199,18 +205,18 @@ double next_pitch_deg(const State& state, const Situation& now) {
                     Ratings::feathered_deg);
 }
 
-void steer(State& state, const LawInput& input) {
-  const Situation now = situation_of(input);
-  if (state.primed == 0 || input.stop_latched) take_over(state, now);
-  if (state.primed == 0) {
-    state.primed = 1;
+void control(PitchLawState& state, const LawInput& input) {
+  const StepInput now = step_input(input);
+  if (state.initialized == 0 || input.stop_latched) track_sensors(state, now);
+  if (state.initialized == 0) {
+    state.initialized = 1;
     state.mean_flow_m_s = now.flow_m_s;
     state.flow_is_workable = now.flow_m_s >= now.tuned.cut_in_m_s ? 1 : 0;
   }
   if (input.handover && !input.stop_latched) continue_from(*input.handover, state, now);
-  watch_flow(state, now);
+  average_flow(state, now);
   state.mode = next_mode(state, now, input.setpoints.run);
-  approach_limits(state, now);
+  ramp_limits(state, now);
   state.torque_nm = next_torque_nm(state, now);
   state.pitch_deg = next_pitch_deg(state, now);
   state.speed_rad_s = now.speed_rad_s;
@@ -219,16 +225,16 @@ void steer(State& state, const LawInput& input) {
 }  // namespace
 
 Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input) {
-  State state = recall(memory, input.ratings);
-  const Duration since_last_reading = state.primed == 1 ? input.elapsed : 0ns;
+  PitchLawState state = load_state(memory, input.ratings);
+  const Duration since_last_reading = state.initialized == 1 ? input.elapsed : 0ns;
   const Assessment assessment = state.protection.examine(
       input.sensors, input.ratings, since_last_reading, state.mode == Mode::parked);
-  if (assessment.usable) steer(state, input);
+  if (assessment.usable) control(state, input);
   store(memory, state);
   return {
       .pitch_mdeg = rounded(state.pitch_deg * 1e3),
       .torque_nm = rounded(state.torque_nm),
-      .brake = state.mode == Mode::parked && state.primed == 1,
+      .brake = state.mode == Mode::parked && state.initialized == 1,
       .mode = state.mode,
       .trip = assessment.trip,
   };

@@ -5,9 +5,9 @@
 
 namespace tidal {
 
-// A new value causes no jump in the command, because none of these is part of the state and the PI
-// loop yields only changes of pitch. The gains are given for fine pitch (0 degrees). They fall as
-// the pitch rises, since each further degree then sheds more load.
+// Changing a parameter is bumpless, because none is part of the state and the PI loop outputs only
+// changes of pitch. The gains apply at fine pitch (0 degrees). They are scheduled to fall as the
+// pitch rises, since each further degree then sheds more load.
 inline constexpr auto shipped_parameters = std::to_array<Parameter>({
     {"proportional_gain", "Degrees of pitch for each rad/s of error", 120, 150, 250},
     {"integral_gain_per_s", "The same, for each second that the error lasts", 100, 250, 350},
@@ -19,13 +19,13 @@ inline constexpr auto shipped_parameters = std::to_array<Parameter>({
     {"derating_from_mm_s", "The gust above which power and speed are lowered", 2'000, 2'900, 4'000},
 });
 
-// Torque below rated flow, pitch above it. It uses only the start of its memory.
+// Controls torque below rated flow, and pitch above it. It uses the first 64 bytes of its memory.
 Actuation pitch_and_brake_law(LawMemory& memory, const LawInput& input);
 inline constexpr std::size_t pitch_and_brake_bytes = 64;
 inline constexpr ControlLaw pitch_and_brake{"pitch_and_brake", pitch_and_brake_law,
                                             std::span{shipped_parameters}.first(7)};
 
-// The same, but it runs on through a storm, slower and at less power, where the other would park.
+// The same, except that in a storm it derates speed and power instead of parking.
 Actuation storm_control_law(LawMemory& memory, const LawInput& input);
 inline constexpr ControlLaw storm_control{"storm_control", storm_control_law, shipped_parameters,
                                           pitch_and_brake.name};

@@ -1,4 +1,4 @@
-// What goes into and comes out of a control law. Integers, so that every host sees the same value.
+// The inputs and outputs of a control law. They are integers, so every host sees the same values.
 #pragma once
 
 #include <array>
@@ -18,10 +18,10 @@ struct Sensors {
   friend bool operator==(const Sensors&, const Sensors&) = default;
 };
 
-// The values of a law's parameters, by their places in its list. Zero stands for the usual one.
+// The values of a law's parameters, in the order of its list. Zero stands for the default.
 using Tuning = std::array<std::uint16_t, 8>;
 
-// Names the laws that give each place of a Tuning the same meaning.
+// Identifies a set of laws that give each element of a Tuning the same meaning.
 enum class LawFamily : std::uint16_t {};
 
 struct Setpoints {
@@ -31,7 +31,7 @@ struct Setpoints {
   Tuning tuning{};
   LawFamily tuned_for{};
 
-  // Laws of any other family run on their usual values.
+  // A law of any other family runs with its defaults.
   [[nodiscard]] Tuning tuning_for(LawFamily family) const {
     return family == tuned_for ? tuning : Tuning{};
   }
@@ -39,14 +39,14 @@ struct Setpoints {
   friend bool operator==(const Setpoints&, const Setpoints&) = default;
 };
 
-// What a turbine has until an operator sets something.
+// The setpoints of a turbine until an operator changes them.
 constexpr Setpoints unlimited(const Ratings& ratings) {
   return {ratings.power_w, ratings.speed_urad_s};
 }
 
 enum class Mode : std::uint8_t { parked, starting, generating, stopping, last = stopping };
 
-// A law that trips asks the actuator for a safe stop, which latches like any other.
+// A trip is a law's request for a safe stop, which lasts until an operator restarts the turbine.
 enum class Trip : std::uint8_t { none, overspeed, bad_sensor, faulty_law, last = faulty_law };
 
 // Why a unit has stopped running its law.
@@ -64,13 +64,13 @@ struct Actuation {
   std::int32_t pitch_mdeg = 0;
   std::int32_t torque_nm = 0;
   bool brake = false;
-  Mode mode = Mode::parked;  // for people; the actuator ignores it
+  Mode mode = Mode::parked;  // for display; the actuator ignores it
   Trip trip = Trip::none;
 
   friend bool operator==(const Actuation&, const Actuation&) = default;
 };
 
-// All that a law may remember between cycles. All zeros at its first step.
+// Everything that a law may keep between cycles. It is all zeros at the first step.
 using LawMemory = std::array<std::uint64_t, 32>;
 
 }  // namespace tidal

@@ -1,8 +1,8 @@
-// A turbine that parks at cut-out loses the best of a storm, and waits long for the flow to fall.
-// The cut-out is there for the loads of a gust that meets a rotor at full speed and power. So this
-// law remembers the strongest gust of the last half minute, lowers both limits by how strong that
-// was, and in return cuts out later. It leaves the steering to pitch_and_brake_law, and in an
-// ordinary tide commands exactly the same.
+// A turbine that parks at its cut-out flow loses the best of a storm, and waits long for the flow
+// to fall again. The cut-out exists to limit the loads when a gust meets a rotor at full speed and
+// power. So this law tracks the strongest gust of the last half minute, derates speed and power in
+// proportion to it, and in return cuts out later. It delegates the control loop to
+// pitch_and_brake_law, and in an ordinary tide its commands are identical.
 #include <algorithm>
 
 #include "core/control/arithmetic.hpp"
@@ -11,10 +11,10 @@
 namespace tidal {
 namespace {
 
-constexpr std::size_t derating_place = 7;
+constexpr std::size_t derating_parameter = 7;
 constexpr double full_derating_after_mm_s = 400;
-constexpr double power_given_up = 0.3;
-constexpr double speed_given_up = 0.2;
+constexpr double max_power_derating = 0.3;
+constexpr double max_speed_derating = 0.2;
 constexpr double later_cut_out_mm_s = 400;
 
 constexpr std::uint32_t interval_us = 1'000'000;
@@ -43,17 +43,18 @@ Actuation storm_control_law(LawMemory& memory, const LawInput& input) {
   store<pitch_and_brake_bytes>(memory, gusts);
 
   const int from_mm_s =
-      shipped_parameters[derating_place].or_usual(input.setpoints.tuning[derating_place]);
+      shipped_parameters[derating_parameter].or_default(input.setpoints.tuning[derating_parameter]);
   const double share = std::clamp(
       (std::ranges::max(gusts.peaks_mm_s) - from_mm_s) / full_derating_after_mm_s, 0.0, 1.0);
   LawInput derated = input;
   Setpoints& limits = derated.setpoints;
-  limits.power_limit_w =
-      std::min(limits.power_limit_w, rounded(input.ratings.power_w * (1 - share * power_given_up)));
+  limits.power_limit_w = std::min(
+      limits.power_limit_w, rounded(input.ratings.power_w * (1 - share * max_power_derating)));
   limits.speed_limit_urad_s =
       std::min(limits.speed_limit_urad_s,
-               rounded(input.ratings.speed_urad_s * (1 - share * speed_given_up)));
-  // That law uses the flow only to cut in and out.
+               rounded(input.ratings.speed_urad_s * (1 - share * max_speed_derating)));
+  // pitch_and_brake_law uses the flow only to cut in and out, so understating it delays the
+  // cut-out.
   if (input.sensors.flow_mm_s > from_mm_s / 2)
     derated.sensors.flow_mm_s -= rounded(share * later_cut_out_mm_s);
   return pitch_and_brake_law(memory, derated);

@@ -1,7 +1,8 @@
-// The graph is the union of two tours in random order, each of which gives a replica two peers. The
-// first goes through units, and links every seat of one to the same seat of the next. Two units
-// that have each lost a replica still have one of those three links, so the graph stays connected.
-// The second goes through replicas, and makes the graph an expander.
+// The graph is the union of two tours (Hamiltonian cycles) in random order, each of which gives a
+// replica two peers. The first tour visits units, and links each replica of one unit to the replica
+// with the same index in the next. Two units that have each lost a replica still have one of those
+// three links, so the graph stays connected. The second tour visits replicas, and makes the graph
+// an expander.
 #include "core/schedule/distant_peers.hpp"
 
 #include <algorithm>
@@ -12,20 +13,22 @@ namespace {
 static_assert(limits::distant_peers == 4, "each of the two tours gives a replica two peers");
 
 // What a tour visits.
-enum class Stop : std::uint8_t { unit, replica };
+enum class TourStop : std::uint8_t { unit, replica };
 
 class Tour {
  public:
-  Tour(std::vector<UnitPlan>& units, Stop stop, std::vector<NodeId>& stops)
-      : units_(units), seats_per_stop_(stop == Stop::unit ? replicas_per_unit : 1), stops_(stops) {
+  Tour(std::vector<UnitPlan>& units, TourStop stop, std::vector<NodeId>& stops)
+      : units_(units),
+        replicas_per_stop_(stop == TourStop::unit ? replicas_per_unit : 1),
+        stops_(stops) {
     std::erase_if(stops_, [&](NodeId first) { return units[first.unit].retired; });
   }
 
-  // Not std::shuffle, whose draws differ between standard libraries. A tour that is in use keeps
-  // its order, so that each new stop breaks only one of its links.
+  // The first call is a Fisher-Yates shuffle, written out because std::shuffle differs between
+  // standard libraries. Later calls keep the order, so that each new stop breaks only one link.
   void add_units_from(std::size_t first, Random& random) {
     for (std::size_t unit = first; unit < units_.size(); ++unit) {
-      for (ReplicaIndex index = 0; index < replicas_per_unit; index += seats_per_stop_) {
+      for (ReplicaIndex index = 0; index < replicas_per_unit; index += replicas_per_stop_) {
         stops_.push_back(NodeId::replica(static_cast<TurbineId>(unit), index));
         const auto place =
             stops_.begin() + static_cast<std::ptrdiff_t>(random.below(stops_.size()));
@@ -38,13 +41,13 @@ class Tour {
     }
   }
 
-  // Swaps stops around until few have flaws. In a small array some may remain.
-  void untangle(Random& random) {
-    constexpr int sweeps = 8;  // mending one stop may spoil another that was already passed
+  // Swaps stops until few have conflicts. In a small array some conflicts may remain.
+  void reduce_conflicts(Random& random) {
+    constexpr int sweeps = 8;  // a swap may spoil a stop that this sweep has already passed
     for (int sweep = 0; sweep < sweeps; ++sweep) {
       for (std::size_t here = 0; here < stops_.size(); ++here) {
         for (const std::size_t neighbour : {before(here), after(here)}) {
-          if (flaws_at(here) > 0) swap_if_better(neighbour, random.below(stops_.size()));
+          if (conflicts_at(here) > 0) swap_if_better(neighbour, random.below(stops_.size()));
         }
       }
     }
@@ -52,7 +55,7 @@ class Tour {
 
   void link_neighbours() {
     for (std::size_t here = 0; here < stops_.size(); ++here) {
-      for (ReplicaIndex nth = 0; nth < seats_per_stop_; ++nth) {
+      for (ReplicaIndex nth = 0; nth < replicas_per_stop_; ++nth) {
         const NodeId a = node_at(here, nth);
         const NodeId b = node_at(after(here), nth);
         if (!may_link(a, b)) continue;  // their units are connected without it
@@ -77,43 +80,44 @@ class Tour {
     return a.unit != b.unit && std::find(peers.begin(), peers.end(), b) == peers.end();
   }
 
-  // A replica's average masks one bad clock, so no host or unit should supply two of its readings.
-  // A link that cannot be made at all is worse than any number of those.
-  [[nodiscard]] int flaws_at(std::size_t stop, ReplicaIndex nth) const {
+  // A replica can mask one faulty clock, so it is a conflict if one host or unit supplies two of
+  // its readings. A link that cannot be made at all is worse than any number of conflicts.
+  [[nodiscard]] int conflicts_at(std::size_t stop, ReplicaIndex nth) const {
     constexpr int missing_link = 100;
     const NodeId self = node_at(stop, nth);
     auto peers = replica(self).distant_peers;
-    int flaws = 0;
+    int conflicts = 0;
     for (const NodeId next : {node_at(before(stop), nth), node_at(after(stop), nth)}) {
       const auto fails_with_next = [&](NodeId other) {
         return other.unit == next.unit || replica(other).host == replica(next).host;
       };
-      if (!may_link(self, next)) flaws += missing_link;
-      if (fails_with_next(self)) ++flaws;
-      flaws += static_cast<int>(std::count_if(peers.begin(), peers.end(), fails_with_next));
+      if (!may_link(self, next)) conflicts += missing_link;
+      if (fails_with_next(self)) ++conflicts;
+      conflicts += static_cast<int>(std::count_if(peers.begin(), peers.end(), fails_with_next));
       peers.push_back(next);
     }
-    return flaws;
+    return conflicts;
   }
 
-  [[nodiscard]] int flaws_at(std::size_t stop) const {
-    int flaws = 0;
-    for (ReplicaIndex nth = 0; nth < seats_per_stop_; ++nth) flaws += flaws_at(stop, nth);
-    return flaws;
+  [[nodiscard]] int conflicts_at(std::size_t stop) const {
+    int conflicts = 0;
+    for (ReplicaIndex nth = 0; nth < replicas_per_stop_; ++nth)
+      conflicts += conflicts_at(stop, nth);
+    return conflicts;
   }
 
-  [[nodiscard]] int flaws_around(std::size_t stop) const {
-    return flaws_at(before(stop)) + flaws_at(stop) + flaws_at(after(stop));
+  [[nodiscard]] int conflicts_around(std::size_t stop) const {
+    return conflicts_at(before(stop)) + conflicts_at(stop) + conflicts_at(after(stop));
   }
 
   void swap_if_better(std::size_t a, std::size_t b) {
-    const int flaws = flaws_around(a) + flaws_around(b);
+    const int conflicts = conflicts_around(a) + conflicts_around(b);
     std::swap(stops_[a], stops_[b]);
-    if (flaws_around(a) + flaws_around(b) >= flaws) std::swap(stops_[a], stops_[b]);
+    if (conflicts_around(a) + conflicts_around(b) >= conflicts) std::swap(stops_[a], stops_[b]);
   }
 
   std::vector<UnitPlan>& units_;
-  ReplicaIndex seats_per_stop_;
+  ReplicaIndex replicas_per_stop_;
   std::vector<NodeId>& stops_;  // the first replica of each
 };
 
@@ -123,10 +127,10 @@ void DistantPeers::link(std::vector<UnitPlan>& units, Random random) {
   for (UnitPlan& unit : units) {
     for (ReplicaPlan& replica : unit.replicas) replica.distant_peers.clear();
   }
-  for (const Stop stop : {Stop::unit, Stop::replica}) {
-    Tour tour{units, stop, stop == Stop::unit ? tour_of_units_ : tour_of_replicas_};
+  for (const TourStop stop : {TourStop::unit, TourStop::replica}) {
+    Tour tour{units, stop, stop == TourStop::unit ? tour_of_units_ : tour_of_replicas_};
     tour.add_units_from(units_known_, random);
-    tour.untangle(random);
+    tour.reduce_conflicts(random);
     tour.link_neighbours();
   }
   units_known_ = units.size();

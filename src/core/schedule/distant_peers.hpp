@@ -1,7 +1,8 @@
-// Whose clocks each replica reads, beyond its own unit.
+// Chooses each replica's distant peers: the replicas of other units whose clocks it reads.
 //
-// Time spreads slowly between neighbours in a ring, so the far side of a large array drifts away.
-// In a random graph every replica is a few links from every other, at the same cost per node.
+// If units formed a ring, time would spread slowly from neighbour to neighbour, and the far side of
+// a large array would drift away. In a random regular graph, an expander, every replica is only a
+// few links from every other, at the same cost per node.
 #pragma once
 
 #include <vector>
@@ -13,8 +14,8 @@ namespace tidal {
 
 class DistantPeers {
  public:
-  // Fills in every replica's distant peers; their hosts must be known. After a stage it is called
-  // again, and keeps most of the links that it made before.
+  // Fills in every replica's distant peers. The replicas' hosts must be set. Call it again after
+  // each stage, and it keeps most of its earlier links.
   void link(std::vector<UnitPlan>& units, Random random);
 
  private:

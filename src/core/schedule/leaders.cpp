@@ -1,11 +1,12 @@
-// Cut each host's replicas, in order of phase, into groups of three, and let each group lead one
-// unit. Units and groups form a bipartite graph in which no vertex has over three edges, so by
-// Kőnig's theorem some matching covers all that have three: every unit, and every full group.
-#include "core/schedule/leaders.hpp"
-
+// Choosing leaders is a bipartite matching. Sort each host's replicas by phase, split them into
+// groups of three, and let each group lead one unit. No unit or group has more than three edges, so
+// by Kőnig's theorem some matching covers all that have exactly three: every unit and every full
+// group.
 #include <algorithm>
 #include <optional>
 #include <utility>
+
+#include "core/schedule/placement.hpp"
 
 namespace tidal {
 namespace {
@@ -16,7 +17,7 @@ struct Vertex {
   std::optional<std::size_t> match;
 };
 
-// The units come first, then the groups.
+// The graph's vertices are the units, followed by the groups.
 std::vector<Vertex> units_and_groups(const Placement& placement, std::size_t hosts) {
   std::vector<Vertex> graph(placement.size());
   std::vector<std::optional<std::size_t>> open_group(hosts);
@@ -36,14 +37,15 @@ std::vector<Vertex> units_and_groups(const Placement& placement, std::size_t hos
   return graph;
 }
 
-// Matches `vertex` with a neighbour at random, and whoever that displaces does the same. This walk
-// must end, since an augmenting path always exists. Every vertex that was matched stays matched.
+// Finds an augmenting path by a random walk: `vertex` is matched with a random neighbour, and the
+// vertex that this displaces does the same. Such a path always exists, so the walk ends. Every
+// vertex that was matched stays matched.
 void match(std::vector<Vertex>& graph, std::size_t vertex, Random& random) {
-  for (std::optional<std::size_t> single = vertex; single;) {
-    const auto& neighbours = graph[*single].neighbours;
+  for (std::optional<std::size_t> unmatched = vertex; unmatched;) {
+    const auto& neighbours = graph[*unmatched].neighbours;
     const std::size_t chosen = neighbours[random.below(neighbours.size())];
-    graph[*single].match = chosen;
-    single = std::exchange(graph[chosen].match, single);
+    graph[*unmatched].match = chosen;
+    unmatched = std::exchange(graph[chosen].match, unmatched);
   }
 }
 
@@ -58,9 +60,10 @@ void choose_leaders(Placement& placement, std::size_t hosts, Random random) {
     if (!graph[unit].match) match(graph, unit, random);
   }
   for (std::size_t unit = 0; unit < placement.size(); ++unit) {
-    UnitHosts& seats = placement[unit];
+    UnitHosts& unit_hosts = placement[unit];
     const HostId leader = graph[*graph[unit].match].host;
-    std::rotate(seats.begin(), std::find(seats.begin(), seats.end(), leader), seats.end());
+    std::rotate(unit_hosts.begin(), std::find(unit_hosts.begin(), unit_hosts.end(), leader),
+                unit_hosts.end());
   }
 }
 

@@ -1,6 +1,6 @@
-// First deal the replicas out in a way that is plainly legal and even, but makes the same hosts
-// share unit after unit. Then let units trade hosts, which keeps the placement legal and even,
-// until no pair of hosts shares more units than `fewest_shared` shows to be unavoidable.
+// The first placement starts round-robin, which is valid and even, but makes the same hosts share
+// unit after unit. A local search then swaps hosts between units, which keeps the placement valid
+// and even, until no pair of hosts shares more units than the lower bound `fewest_shared`.
 #include "core/schedule/placement.hpp"
 
 #include <algorithm>
@@ -12,8 +12,9 @@
 namespace tidal {
 namespace {
 
-// Replicas per host: as even as can be, given that a zone holds at most one of each unit.
-std::vector<std::size_t> share_load(std::size_t units, const std::vector<HostId>& zones) {
+// The number of replicas on each host: as even as possible, given that a zone holds at most one
+// replica of each unit.
+std::vector<std::size_t> even_load(std::size_t units, const std::vector<HostId>& zones) {
   std::vector<std::size_t> host_load(zones.size());
   std::vector<std::size_t> zone_load(zones.size());
   for (std::size_t left = units * replicas_per_unit; left > 0;) {
@@ -26,32 +27,34 @@ std::vector<std::size_t> share_load(std::size_t units, const std::vector<HostId>
     }
     if (left == left_before) {
       throw InputError{
-          "a unit's three replicas must fail apart: give three or more hosts, and "
+          "a unit's three replicas must be in different fault domains: give three or more hosts, "
+          "and "
           "either no zones or three or more"};
     }
   }
   return host_load;
 }
 
-// Zone by zone, each host takes the next few units, going round the array three times. No zone
-// goes all the way round, so none meets a unit twice; and consecutive units differ in phase.
-Placement deal(std::size_t units, const std::vector<HostId>& zones,
-               const std::vector<std::size_t>& load) {
+// Zone by zone, each host takes the next few units, going round the array three times. No zone goes
+// all the way round, so none gets a unit twice. Consecutive units differ in phase.
+Placement round_robin(std::size_t units, const std::vector<HostId>& zones,
+                      const std::vector<std::size_t>& load) {
   std::vector<HostId> hosts(zones.size());
   std::iota(hosts.begin(), hosts.end(), HostId{0});
   std::stable_sort(hosts.begin(), hosts.end(),
                    [&](HostId a, HostId b) { return zones[a] < zones[b]; });
   Placement placement(units);
-  std::size_t dealt = 0;
+  std::size_t placed = 0;
   for (const HostId host : hosts) {
-    for (const std::size_t end = dealt + load[host]; dealt < end; ++dealt) {
-      placement[dealt % units][dealt / units] = host;
+    for (const std::size_t end = placed + load[host]; placed < end; ++placed) {
+      placement[placed % units][placed / units] = host;
     }
   }
   return placement;
 }
 
-// Each replica has two partners, in other zones, so some pair must share at least this many units.
+// Each replica shares its unit with two hosts in other zones, so by the pigeonhole principle some
+// pair of hosts shares at least this many units.
 int fewest_shared(const std::vector<HostId>& zones, const std::vector<std::size_t>& load) {
   std::size_t fewest = 0;
   for (std::size_t host = 0; host < zones.size(); ++host) {
@@ -62,9 +65,9 @@ int fewest_shared(const std::vector<HostId>& zones, const std::vector<std::size_
 }
 
 // How many units each pair of hosts shares, and how far that is over the goal.
-class Sharing {
+class SharedUnits {
  public:
-  Sharing(std::size_t hosts, int goal) : hosts_(hosts), goal_(goal), shared_(hosts * hosts) {}
+  SharedUnits(std::size_t hosts, int goal) : hosts_(hosts), goal_(goal), shared_(hosts * hosts) {}
 
   void count(const UnitHosts& unit, int change) {
     for (const std::size_t pair : pairs_of(unit)) {
@@ -76,7 +79,7 @@ class Sharing {
 
   [[nodiscard]] std::int64_t excess() const { return excess_; }
 
-  [[nodiscard]] bool is_crowded(const UnitHosts& unit) const {
+  [[nodiscard]] bool exceeds_goal(const UnitHosts& unit) const {
     const auto pairs = pairs_of(unit);
     return std::any_of(pairs.begin(), pairs.end(), [&](auto pair) { return penalty(pair) > 0; });
   }
@@ -87,7 +90,7 @@ class Sharing {
     return {pair(unit[0], unit[1]), pair(unit[0], unit[2]), pair(unit[1], unit[2])};
   }
 
-  // Squared, so that the worst pairs are mended first.
+  // Squared, so that the worst pairs are improved first.
   [[nodiscard]] std::int64_t penalty(std::size_t pair) const {
     const std::int64_t over = std::max(0, shared_[pair] - goal_);
     return over * over;
@@ -99,9 +102,9 @@ class Sharing {
   std::int64_t excess_ = 0;
 };
 
-class Market {
+class SwapSearch {
  public:
-  Market(Placement placement, std::vector<HostId> zones, int goal, Random random)
+  SwapSearch(Placement placement, std::vector<HostId> zones, int goal, Random random)
       : placement_(std::move(placement)),
         zones_(std::move(zones)),
         sharing_(zones_.size(), goal),
@@ -109,16 +112,17 @@ class Market {
     for (const UnitHosts& unit : placement_) sharing_.count(unit, +1);
   }
 
-  // Crowded units trade with units a multiple of `stride` away, until that stops helping.
-  void trade_until_settled(std::size_t stride) {
-    constexpr int patience = 100;  // rounds; the goal cannot always be met
-    for (int idle = 0; idle < patience && sharing_.excess() > 0;) {
+  // Units that exceed the goal swap hosts with units a multiple of `stride` away, until that stops
+  // helping.
+  void swap_until_settled(std::size_t stride) {
+    constexpr int max_idle_rounds = 100;  // the goal cannot always be met
+    for (int idle = 0; idle < max_idle_rounds && sharing_.excess() > 0;) {
       const std::int64_t before = sharing_.excess();
       for (std::size_t unit = 0; unit < placement_.size(); ++unit) {
-        if (!sharing_.is_crowded(placement_[unit])) continue;
+        if (!sharing_.exceeds_goal(placement_[unit])) continue;
         const std::size_t first = unit % stride;
         const std::size_t candidates = (placement_.size() - first + stride - 1) / stride;
-        offer_trade(unit, first + stride * random_.below(candidates));
+        try_swap(unit, first + stride * random_.below(candidates));
       }
       idle = sharing_.excess() < before ? 0 : idle + 1;
     }
@@ -127,25 +131,26 @@ class Market {
   [[nodiscard]] const Placement& placement() const { return placement_; }
 
  private:
-  void offer_trade(std::size_t buyer, std::size_t seller) {
-    const UnitHosts buyer_had = placement_[buyer];
-    const UnitHosts seller_had = placement_[seller];
-    UnitHosts buyer_gets = buyer_had;
-    UnitHosts seller_gets = seller_had;
-    const std::size_t given = random_.below(replicas_per_unit);
-    const std::size_t taken = random_.below(replicas_per_unit);
-    std::swap(buyer_gets[given], seller_gets[taken]);
-    if (buyer == seller || !fails_apart(buyer_gets) || !fails_apart(seller_gets)) return;
+  void try_swap(std::size_t first, std::size_t second) {
+    const UnitHosts first_before = placement_[first];
+    const UnitHosts second_before = placement_[second];
+    UnitHosts first_after = first_before;
+    UnitHosts second_after = second_before;
+    const std::size_t first_index = random_.below(replicas_per_unit);
+    const std::size_t second_index = random_.below(replicas_per_unit);
+    std::swap(first_after[first_index], second_after[second_index]);
+    if (first == second || !is_in_three_zones(first_after) || !is_in_three_zones(second_after))
+      return;
 
     const std::int64_t before = sharing_.excess();
-    move(buyer, buyer_gets);
-    move(seller, seller_gets);
-    // A trade that gains nothing may open the way to one that does, so it is kept too, unless
-    // it would upset the even spread of a host's replicas over the phases.
-    const bool keeps_phases = phase_of(buyer) == phase_of(seller);
+    move(first, first_after);
+    move(second, second_after);
+    // A swap that gains nothing may open the way to one that does. So it is kept too, unless it
+    // would upset the even spread of a host's replicas over the phases.
+    const bool keeps_phases = phase_of(first) == phase_of(second);
     if (sharing_.excess() < before || (sharing_.excess() == before && keeps_phases)) return;
-    move(buyer, buyer_had);
-    move(seller, seller_had);
+    move(first, first_before);
+    move(second, second_before);
   }
 
   void move(std::size_t unit, const UnitHosts& hosts) {
@@ -154,14 +159,14 @@ class Market {
     sharing_.count(hosts, +1);
   }
 
-  [[nodiscard]] bool fails_apart(const UnitHosts& unit) const {
+  [[nodiscard]] bool is_in_three_zones(const UnitHosts& unit) const {
     return zones_[unit[0]] != zones_[unit[1]] && zones_[unit[0]] != zones_[unit[2]] &&
            zones_[unit[1]] != zones_[unit[2]];
   }
 
   Placement placement_;
   std::vector<HostId> zones_;
-  Sharing sharing_;
+  SharedUnits sharing_;
   Random random_;
 };
 
@@ -180,11 +185,12 @@ std::vector<HostId> number_zones(const std::vector<HostConfig>& hosts) {
 
 Placement place_units(const ArrayConfig& config, Random random) {
   const std::vector<HostId> zones = number_zones(config.hosts);
-  const std::vector<std::size_t> load = share_load(config.turbines, zones);
-  Market market{deal(config.turbines, zones, load), zones, fewest_shared(zones, load), random};
-  market.trade_until_settled(phases);
-  market.trade_until_settled(1);  // small arrays have too few units in each phase
-  return market.placement();
+  const std::vector<std::size_t> load = even_load(config.turbines, zones);
+  SwapSearch search{round_robin(config.turbines, zones, load), zones, fewest_shared(zones, load),
+                    random};
+  search.swap_until_settled(phases);
+  search.swap_until_settled(1);  // small arrays have too few units in each phase
+  return search.placement();
 }
 
 }  // namespace tidal

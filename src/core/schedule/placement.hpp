@@ -1,10 +1,10 @@
-// Which three hosts run each unit.
+// Replica placement: which three hosts run each unit, and which of them leads.
 //
-// One host may fail harmlessly, but two stop every unit that they share. So beyond keeping a unit's
-// replicas apart and the load even, the aim is that no two hosts share many units.
+// A unit's replicas must be in different fault domains: on different hosts and, if the site has
+// zones, in different zones. One host can then fail harmlessly, but two stop every unit that they
+// share. So besides an even load, the aim is that no two hosts share many units.
 #pragma once
 
-#include <array>
 #include <vector>
 
 #include "core/base/random.hpp"
@@ -12,16 +12,32 @@
 
 namespace tidal {
 
-// Units take turns within the cycle, so that a host's replicas do not all wake at once.
+// Units start their cycles at this many different offsets; see Timetable.
 inline constexpr std::size_t phases = 10;
 constexpr std::size_t phase_of(std::size_t unit) { return unit % phases; }
 
-using Placement = std::vector<UnitHosts>;
+using Placement = std::vector<UnitHosts>;  // by turbine
 
-// Each host's zone, as a number. Where zones are not used, every host is a zone of its own.
+// Each host's fault domain, as a number. Without zones, every host is a zone of its own.
 std::vector<HostId> number_zones(const std::vector<HostConfig>& hosts);
 
-// Throws InputError if there are fewer than three hosts, or zones.
+// The first placement of an array. Throws InputError if there are fewer than three fault domains.
 Placement place_units(const ArrayConfig& config, Random random);
+
+// Rotates each unit's hosts so that its leader is replica 0. A leader does the most work, and only
+// its failure can cost a cycle. So each host leads a third of its units, spread over the phases.
+void choose_leaders(Placement& placement, std::size_t hosts, Random random);
+
+// The placement after the config's last stage, given the one `before` it. A retired unit keeps its
+// entry. Throws InputError if some replica has nowhere to go.
+//
+// Every move is a risk to a running turbine. So a replica moves only if its host is retired, or for
+// one of these aims, in this order: an even load, a third of each host's replicas leading, and the
+// stage's `worst_pair`. Among placements that are otherwise equal, hosts share few units.
+//
+// A unit's replicas move one at a time, in any order. So that they are in different fault domains
+// at every step, none moves to a zone that another is leaving. With only three hosts or zones that
+// leaves little freedom, and leaders may stay uneven.
+Placement rebalance(const Placement& before, const ArrayConfig& config, Random random);
 
 }  // namespace tidal

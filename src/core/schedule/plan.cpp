@@ -8,21 +8,18 @@
 
 #include "core/base/errors.hpp"
 #include "core/base/hash.hpp"
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/distant_peers.hpp"
-#include "core/schedule/leaders.hpp"
 #include "core/schedule/placement.hpp"
-#include "core/schedule/rebalance.hpp"
 #include "core/schedule/stage.hpp"
-#include "core/schedule/verify.hpp"
 
 namespace tidal {
 namespace {
 
-// Hands out one machine's free ports, lowest first.
-class Ports {
+// Allocates one machine's free ports, lowest first.
+class PortAllocator {
  public:
-  explicit Ports(const PortRange& range) : port_(range.first_port) {
+  explicit PortAllocator(const PortRange& range) : port_(range.first_port) {
     const auto ip = parse_ip(range.address);
     if (!ip) {
       throw InputError{
@@ -33,7 +30,7 @@ class Ports {
 
   void reserve(Address address) { reserved_.insert(address.port); }
 
-  // The first of `count` in a row, on a machine where none is reserved.
+  // Returns the first of `count` consecutive ports. It does not skip reserved ones.
   Address take_range(std::uint32_t count) {
     if (port_ + count - 1 > UINT16_MAX) {
       throw InputError{fmt::format("{} runs out of ports: lower its first_port", format_ip(ip_))};
@@ -52,8 +49,8 @@ class Ports {
   std::set<std::uint32_t> reserved_;
 };
 
-std::vector<Ports> ports_of(const auto& machines) {
-  std::vector<Ports> ports;
+std::vector<PortAllocator> ports_of(const auto& machines) {
+  std::vector<PortAllocator> ports;
   ports.reserve(machines.size());
   for (const auto& machine : machines) ports.emplace_back(machine.ports);
   return ports;
@@ -82,12 +79,12 @@ Placement first_placement(const ArrayConfig& config, const Random& random) {
   return placement;
 }
 
-// The plants that a stage adds, or else all, share its new turbines in equal runs.
+// A stage's new turbines are divided equally among its new plants or, if it has none, among all.
 void add_units(std::vector<UnitPlan>& units, const ArrayConfig& config) {
   const std::size_t old_plants =
       config.earlier_stages.empty() ? 0 : config.earlier_stages.back().plants;
   const std::size_t first_plant = old_plants < config.plants.size() ? old_plants : 0;
-  std::vector<Ports> ports = ports_of(config.plants);
+  std::vector<PortAllocator> ports = ports_of(config.plants);
   for (const UnitPlan& unit : units) ports[unit.plant].reserve(unit.turbine_address);
 
   const std::size_t added = config.turbines - units.size();
@@ -100,9 +97,11 @@ void add_units(std::vector<UnitPlan>& units, const ArrayConfig& config) {
   }
 }
 
-// A seat that stays keeps its port. No other gets a port that was in use as the stage began.
-void lay_out(std::vector<UnitPlan>& units, const ArrayConfig& config, const Placement& placement) {
-  std::vector<Ports> ports = ports_of(config.hosts);
+// A replica that stays on its host keeps its port. No other replica gets a port that was in use
+// when the stage began.
+void assign_hosts_and_ports(std::vector<UnitPlan>& units, const ArrayConfig& config,
+                            const Placement& placement) {
+  std::vector<PortAllocator> ports = ports_of(config.hosts);
   for (const UnitPlan& unit : units) {
     if (unit.retired) continue;
     for (const ReplicaPlan& replica : unit.replicas) ports[replica.host].reserve(replica.address);
@@ -142,18 +141,18 @@ std::vector<UnitPlan> plan_units(const ArrayConfig& config) {
   DistantPeers distant_peers;
   for (const ArrayConfig& stage : stages_of(config)) {
     require_sizes(stage);
-    // The same on every host, as they must all reach the same schedule.
+    // The seed is the same on every host, since all must reach the same schedule.
     const Random random{stage.earlier_stages.size()};
     placement = units.empty() ? first_placement(stage, random)
                               : rebalance(placement, stage, random.stream(1));
-    lay_out(units, stage, placement);
+    assign_hosts_and_ports(units, stage, placement);
     distant_peers.link(units, random.stream(3));
   }
   return units;
 }
 
-// Covers all that nodes must agree on: the timing, and who sits where and talks to whom. Addresses
-// are left out, so that a machine can be replaced by one with another while the rest run.
+// Covers everything that nodes must agree on: the timing, the placement and the links. Addresses
+// are left out, so that a machine can be replaced by one with another address while the rest run.
 Hash fingerprint_of(const Schedule& schedule) {
   Hash hash =
       hash_of(std::array{hash_of(schedule.config.timing), hash_of(schedule.config.ratings)});
@@ -167,24 +166,17 @@ Hash fingerprint_of(const Schedule& schedule) {
   }
   for (const Location& spare : schedule.spares)
     hash = hash_of(std::array{hash, hash_of(spare.host)});
-  return hash_of(
-      std::array{hash, hash_of(schedule.gateways.size()), hash_of(step_of(schedule.config))});
+  return hash_of(std::array{hash, hash_of(schedule.gateways.size()),
+                            hash_of(config_version(schedule.config))});
 }
 
 }  // namespace
 
-void require_count(std::string_view things, std::size_t count, std::size_t least,
-                   std::size_t most) {
-  if (count >= least && count <= most) return;
-  throw InputError{
-      fmt::format("cannot have {} {}: give from {} to {}", count, things, least, most)};
-}
-
 Schedule plan(const ArrayConfig& config) {
   Schedule schedule{.config = config, .units = plan_units(config)};
-  for (Ports& ports : ports_of(config.gateways)) schedule.gateways.push_back(ports.take());
+  for (PortAllocator& ports : ports_of(config.gateways)) schedule.gateways.push_back(ports.take());
   for (const HostId host : config.hosts_that_are(HostRole::spare)) {
-    Ports ports{config.hosts[host].ports};
+    PortAllocator ports{config.hosts[host].ports};
     schedule.spares.push_back({host, ports.take_range(1U + config.turbines)});
   }
   schedule.fingerprint = fingerprint_of(schedule);

@@ -1,5 +1,6 @@
-// The data sheet of the array's turbines, from the site's config. The defaults are those of
-// Reference Model 1. Speeds are the rotor's, torques the generator's, and pitch is in degrees.
+// The data sheet of the array's turbines, from the site's config. The defaults are those of the US
+// Department of Energy's Reference Model 1. Speeds are the rotor's, torques are the generator's,
+// and pitch is in degrees.
 #pragma once
 
 #include <cstdint>
@@ -8,7 +9,7 @@
 namespace tidal {
 
 struct Ratings {
-  // An operator may limit power from zero and speed from the lowest, both up to rated.
+  // An operator may limit power to between zero and rated, and speed to between lowest and rated.
   std::int32_t power_w = 500'000;
   std::int32_t speed_urad_s = 1'204'000;
   std::int32_t lowest_speed_urad_s = 400'000;
@@ -21,7 +22,7 @@ struct Ratings {
   // The same for every turbine.
   static constexpr double feathered_deg = 90;
   static constexpr double cut_out_m_s = 3.0;
-  static constexpr double braking_speed_rad_s = 0.1;  // the brake is not for a faster rotor
+  static constexpr double braking_speed_rad_s = 0.1;  // the brake may be applied only below this
   static constexpr double water_kg_m3 = 1'025;
   static constexpr double best_power_coefficient = 0.447;
   static constexpr double best_tip_speed_ratio = 7;
@@ -31,11 +32,11 @@ struct Ratings {
   [[nodiscard]] constexpr double speed_rad_s() const { return speed_urad_s / 1e6; }
   [[nodiscard]] constexpr double overspeed_rad_s() const { return 1.2 * speed_rad_s(); }
 
-  // The turbine's own overspeed switch. It lies above the law's limit, so a working law trips
-  // first.
+  // Where the turbine's own overspeed switch trips. This is above the law's limit,
+  // `overspeed_rad_s`, so that a working law trips first.
   [[nodiscard]] constexpr double trip_speed_rad_s() const { return 1.25 * speed_rad_s(); }
 
-  // For the seconds that pitch needs.
+  // The generator can hold this for the few seconds that the pitch drive needs to catch up.
   [[nodiscard]] constexpr double peak_torque_nm() const { return 1.3 * torque_nm; }
 
   // Electrical power is this times generator torque times rotor speed.
@@ -43,16 +44,16 @@ struct Ratings {
     return gear_ratio * generator_efficiency;
   }
 
-  // Multiplies the generator's torque into the load that the rotor feels.
+  // The generator's torque times this is the load on the rotor.
   [[nodiscard]] constexpr double load_factor() const { return gear_ratio / gearbox_efficiency; }
 
-  // The water's torque on the rotor at its best, over the square of the flow.
+  // The water's torque on the rotor at the best tip-speed ratio, divided by the square of the flow.
   [[nodiscard]] constexpr double best_torque_per_flow_squared() const {
     return 0.5 * water_kg_m3 * std::numbers::pi * radius_m * radius_m * radius_m *
            best_power_coefficient / best_tip_speed_ratio;
   }
 
-  // The flow for which a rotor speed is the best one.
+  // The flow at which this rotor speed gives the best tip-speed ratio.
   [[nodiscard]] constexpr double matching_flow_m_s(double rotor_rad_s) const {
     return rotor_rad_s * (radius_m / best_tip_speed_ratio);
   }
@@ -61,5 +62,18 @@ struct Ratings {
 };
 
 inline constexpr Ratings reference_model;
+
+// Calls `visit(key, field, min, max)` for each key of a [ratings] table, in a config or a scenario.
+// The highest power is the most that a Modbus register holds.
+void for_each_rating(auto& ratings, auto visit) {
+  visit("power_w", ratings.power_w, 10'000, 3'000'000);
+  visit("speed_urad_s", ratings.speed_urad_s, 500'000, 5'000'000);
+  visit("lowest_speed_urad_s", ratings.lowest_speed_urad_s, 300'000, 5'000'000);
+  visit("torque_nm", ratings.torque_nm, 10.0, 1e7);
+  visit("pitch_rate_deg_s", ratings.pitch_rate_deg_s, 1.0, 90.0);
+  visit("gear_ratio", ratings.gear_ratio, 1.0, 500.0);
+  visit("radius_m", ratings.radius_m, 1.0, 30.0);
+  visit("inertia_kg_m2", ratings.inertia_kg_m2, 100.0, 1e8);
+}
 
 }  // namespace tidal

@@ -1,7 +1,5 @@
-// Seats without a host go to the least loaded one. A local search does the rest: it moves one seat,
-// or exchanges the hosts of two, and keeps every change that does not raise the cost.
-#include "core/schedule/rebalance.hpp"
-
+// Each replica without a host goes to the least loaded one. A local search does the rest: it moves
+// one replica, or exchanges the hosts of two, and keeps every change that does not raise the cost.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +8,7 @@
 #include <utility>
 
 #include "core/base/errors.hpp"
+#include "core/schedule/placement.hpp"
 
 namespace tidal {
 namespace {
@@ -19,30 +18,30 @@ constexpr UnitHosts no_hosts{no_host, no_host, no_host};
 constexpr std::int64_t squared(std::int64_t count) { return count * count; }
 
 // Compared in this order. A sum of squares is least when its terms are even.
-struct Cost {
+struct PlacementCost {
   std::int64_t load = 0;     // squares of each host's replicas
   std::int64_t leaders = 0;  // how far hosts are from leading a third of their units
   std::int64_t excess = 0;   // squares of the units that pairs share beyond `worst_pair`
   std::int64_t moves = 0;
   std::int64_t spread = 0;  // squares of the units that pairs share, and that wake together
 
-  friend auto operator<=>(const Cost&, const Cost&) = default;
+  friend auto operator<=>(const PlacementCost&, const PlacementCost&) = default;
 };
 
-// The cost of the seats that have been counted.
+// Keeps the cost up to date as replicas are added and removed.
 class CostMeter {
  public:
   CostMeter(std::size_t hosts, int worst_pair)
       : worst_pair_(worst_pair), hosts_(hosts), shared_(hosts * hosts) {}
 
-  // `others` is the unit without this seat.
-  void count(NodeId index, HostId host, HostId previous, const UnitHosts& others, int change) {
-    Host& counts = hosts_[host];
-    add_terms(counts, phase_of(index.unit), -1);
+  // Adds the replica (`change` is +1) or removes it (-1). `others` is its unit without it.
+  void count(NodeId replica, HostId host, HostId previous, const UnitHosts& others, int change) {
+    HostCounts& counts = hosts_[host];
+    add_terms(counts, phase_of(replica.unit), -1);
     counts.replicas += change;
-    counts.in_phase[phase_of(index.unit)] += change;
-    if (index.index == 0) counts.leaders += change;
-    add_terms(counts, phase_of(index.unit), +1);
+    counts.in_phase[phase_of(replica.unit)] += change;
+    if (replica.index == 0) counts.leaders += change;
+    add_terms(counts, phase_of(replica.unit), +1);
 
     if (previous != no_host && previous != host) cost_.moves += change;
     for (const HostId other : others) {
@@ -54,17 +53,17 @@ class CostMeter {
     }
   }
 
-  [[nodiscard]] const Cost& cost() const { return cost_; }
+  [[nodiscard]] const PlacementCost& cost() const { return cost_; }
   [[nodiscard]] int load(HostId host) const { return hosts_[host].replicas; }
 
  private:
-  struct Host {
+  struct HostCounts {
     int replicas = 0;
     int leaders = 0;
     std::array<int, phases> in_phase{};
   };
 
-  void add_terms(const Host& host, std::size_t phase, std::int64_t sign) {
+  void add_terms(const HostCounts& host, std::size_t phase, std::int64_t sign) {
     const int off_a_third = std::abs(replicas_per_unit * host.leaders - host.replicas);
     cost_.load += sign * squared(host.replicas);
     cost_.leaders += sign * std::max(0, off_a_third - (replicas_per_unit - 1));
@@ -77,18 +76,18 @@ class CostMeter {
   }
 
   int worst_pair_;
-  std::vector<Host> hosts_;
+  std::vector<HostCounts> hosts_;
   std::vector<int> shared_;
-  Cost cost_;
+  PlacementCost cost_;
 };
 
-class Search {
+class Rebalancer {
  public:
-  Search(Placement before, const ArrayConfig& config, Random random)
+  Rebalancer(Placement before, const ArrayConfig& config, Random random)
       : zones_(number_zones(config.hosts)),
         active_(config.hosts_that_are(HostRole::active)),
         before_(std::move(before)),
-        seats_on_(config.hosts.size()),
+        replicas_on_(config.hosts.size()),
         meter_(config.hosts.size(), config.worst_pair),
         random_(random) {
     before_.resize(config.turbines, no_hosts);
@@ -96,24 +95,24 @@ class Search {
     for (const TurbineId turbine : config.turbines_in_service()) {
       placement_[turbine] = no_hosts;
       for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-        seats_.push_back({turbine, index});
+        replicas_.push_back({turbine, index});
         const HostId host = before_[turbine][index];
-        if (std::ranges::binary_search(active_, host)) put(seats_.back(), host);
+        if (std::ranges::binary_search(active_, host)) put(replicas_.back(), host);
       }
     }
-    for (const NodeId index : seats_) {
-      if (host_of(index) == no_host) put(index, first_choice_for(index));
-      seats_on_[host_of(index)].push_back(index);
+    for (const NodeId replica : replicas_) {
+      if (host_of(replica) == no_host) put(replica, first_choice_for(replica));
+      replicas_on_[host_of(replica)].push_back(replica);
     }
   }
 
-  // Until many tries in a row have gained nothing. Without `spread`, many more changes cost the
-  // same, and those lead the search out of dead ends.
+  // Runs until many tries in a row have gained nothing. Without `spread`, many more changes have
+  // equal cost, and those lead the search out of local minima.
   void improve(bool with_spread) {
     with_spread_ = with_spread;
-    const std::size_t patience = std::max<std::size_t>(100 * seats_.size(), 10'000);
-    for (std::size_t idle = 0; idle < patience;) {
-      const Cost before = cost();
+    const std::size_t max_idle_tries = std::max<std::size_t>(100 * replicas_.size(), 10'000);
+    for (std::size_t idle = 0; idle < max_idle_tries;) {
+      const PlacementCost before = cost();
       try_a_change();
       idle = cost() < before ? 0 : idle + 1;
     }
@@ -122,104 +121,111 @@ class Search {
   [[nodiscard]] const Placement& placement() const { return placement_; }
 
  private:
-  struct Move {
-    NodeId index;
+  struct ReplicaMove {
+    NodeId replica;
     HostId from = 0;
     HostId to = 0;
   };
 
   void try_a_change() {
-    const NodeId index = seats_[random_.below(seats_.size())];
-    const HostId from = host_of(index);
-    const HostId previous = previous_of(index);
+    const NodeId replica = replicas_[random_.below(replicas_.size())];
+    const HostId from = host_of(replica);
+    const HostId previous = previous_of(replica);
     const bool may_return = previous != from && std::ranges::binary_search(active_, previous);
     const HostId to =
         may_return && random_.below(2) == 0 ? previous : active_[random_.below(active_.size())];
-    if (to == from || keep_if_no_worse({{index, from, to}}) || seats_on_[to].empty()) return;
-    const NodeId other = seats_on_[to][random_.below(seats_on_[to].size())];
-    keep_if_no_worse({{index, from, to}, {other, to, from}});
+    if (to == from || keep_if_no_worse({{replica, from, to}}) || replicas_on_[to].empty()) return;
+    const NodeId other = replicas_on_[to][random_.below(replicas_on_[to].size())];
+    keep_if_no_worse({{replica, from, to}, {other, to, from}});
   }
 
-  bool keep_if_no_worse(std::initializer_list<Move> moves) {
-    if (is_plainly_worse(moves)) return false;
-    const Cost before = cost();
-    for (const Move& move : moves) put(move.index, move.to);
-    const auto is_sound = [&](const Move& move) { return fails_apart(move.index, move.to); };
-    if (cost() > before || !std::ranges::all_of(moves, is_sound)) {
-      for (const Move& move : moves) put(move.index, move.from);
+  bool keep_if_no_worse(std::initializer_list<ReplicaMove> moves) {
+    if (is_clearly_worse(moves)) return false;
+    const PlacementCost before = cost();
+    for (const ReplicaMove& move : moves) put(move.replica, move.to);
+    const auto is_allowed = [&](const ReplicaMove& move) {
+      return is_separate_zone(move.replica, move.to);
+    };
+    if (cost() > before || !std::ranges::all_of(moves, is_allowed)) {
+      for (const ReplicaMove& move : moves) put(move.replica, move.from);
       return false;
     }
-    for (const Move& move : moves) {
-      std::erase(seats_on_[move.from], move.index);
-      seats_on_[move.to].push_back(move.index);
+    for (const ReplicaMove& move : moves) {
+      std::erase(replicas_on_[move.from], move.replica);
+      replicas_on_[move.to].push_back(move.replica);
     }
     return true;
   }
 
-  // Most tries are, and this saves counting them. An exchange leaves all loads as they were.
-  [[nodiscard]] bool is_plainly_worse(std::initializer_list<Move> moves) const {
+  // A cheap test that rejects most tries without computing their cost. An exchange changes no load.
+  [[nodiscard]] bool is_clearly_worse(std::initializer_list<ReplicaMove> moves) const {
     if (moves.size() == 1) {
       const int difference = meter_.load(moves.begin()->from) - meter_.load(moves.begin()->to);
       if (difference != 1) return difference < 1;
     }
     int more_moves = 0;
-    for (const auto& [index, from, to] : moves) {
-      if (previous_of(index) == from) ++more_moves;
-      if (previous_of(index) == to) --more_moves;
+    for (const auto& [replica, from, to] : moves) {
+      if (previous_of(replica) == from) ++more_moves;
+      if (previous_of(replica) == to) --more_moves;
     }
     return more_moves > 0 && meter_.cost().leaders == 0 && meter_.cost().excess == 0;
   }
 
-  // Its own zone comes first, as no other seat of the unit can have that.
-  [[nodiscard]] HostId first_choice_for(NodeId index) const {
-    const HostId previous = previous_of(index);
+  // Prefers the replica's previous zone, since no other replica of the unit can be there.
+  [[nodiscard]] HostId first_choice_for(NodeId replica) const {
+    const HostId previous = previous_of(replica);
     const auto rank = [&](HostId host) {
       return std::pair{previous != no_host && zones_[previous] != zones_[host], meter_.load(host)};
     };
     std::optional<HostId> best;
     for (const HostId host : active_) {
-      if (fails_apart(index, host) && (!best || rank(host) < rank(*best))) best = host;
+      if (is_separate_zone(replica, host) && (!best || rank(host) < rank(*best))) best = host;
     }
     if (best) return *best;
     throw InputError{
-        fmt::format("no host is left for a replica of turbine {} that fails apart from the other "
-                    "two: keep three or more hosts, and either no zones or three or more",
-                    index.unit)};
+        fmt::format("no host is left for a replica of turbine {} outside the fault domains of the "
+                    "other two: keep three or more hosts, and either no zones or three or more",
+                    replica.unit)};
   }
 
-  // From the unit's other seats, whether they have moved yet or not.
-  [[nodiscard]] bool fails_apart(NodeId index, HostId host) const {
+  // Whether `host` is in a different zone from the unit's other replicas, before and after they
+  // move.
+  [[nodiscard]] bool is_separate_zone(NodeId replica, HostId host) const {
     for (ReplicaIndex other = 0; other < replicas_per_unit; ++other) {
-      if (other == index.index) continue;
-      for (const HostId taken : {placement_[index.unit][other], before_[index.unit][other]}) {
+      if (other == replica.index) continue;
+      for (const HostId taken : {placement_[replica.unit][other], before_[replica.unit][other]}) {
         if (taken != no_host && zones_[taken] == zones_[host]) return false;
       }
     }
     return true;
   }
 
-  void put(NodeId index, HostId host) {
-    UnitHosts& unit = placement_[index.unit];
-    const HostId left = std::exchange(unit[index.index], no_host);
-    if (left != no_host) meter_.count(index, left, previous_of(index), unit, -1);
-    meter_.count(index, host, previous_of(index), unit, +1);
-    unit[index.index] = host;
+  void put(NodeId replica, HostId host) {
+    UnitHosts& unit = placement_[replica.unit];
+    const HostId left = std::exchange(unit[replica.index], no_host);
+    if (left != no_host) meter_.count(replica, left, previous_of(replica), unit, -1);
+    meter_.count(replica, host, previous_of(replica), unit, +1);
+    unit[replica.index] = host;
   }
 
-  [[nodiscard]] Cost cost() const {
-    Cost cost = meter_.cost();
+  [[nodiscard]] PlacementCost cost() const {
+    PlacementCost cost = meter_.cost();
     if (!with_spread_) cost.spread = 0;
     return cost;
   }
-  [[nodiscard]] HostId host_of(NodeId index) const { return placement_[index.unit][index.index]; }
-  [[nodiscard]] HostId previous_of(NodeId index) const { return before_[index.unit][index.index]; }
+  [[nodiscard]] HostId host_of(NodeId replica) const {
+    return placement_[replica.unit][replica.index];
+  }
+  [[nodiscard]] HostId previous_of(NodeId replica) const {
+    return before_[replica.unit][replica.index];
+  }
 
   std::vector<HostId> zones_;
   std::vector<HostId> active_;  // sorted
   Placement before_;
   Placement placement_;
-  std::vector<NodeId> seats_;  // of the units in service
-  std::vector<std::vector<NodeId>> seats_on_;
+  std::vector<NodeId> replicas_;  // of the units in service
+  std::vector<std::vector<NodeId>> replicas_on_;
   CostMeter meter_;
   Random random_;
   bool with_spread_ = false;
@@ -228,7 +234,7 @@ class Search {
 }  // namespace
 
 Placement rebalance(const Placement& before, const ArrayConfig& config, Random random) {
-  Search search{before, config, random};
+  Rebalancer search{before, config, random};
   for (const bool with_spread : {false, true}) search.improve(with_spread);
   return search.placement();
 }

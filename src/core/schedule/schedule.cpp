@@ -4,24 +4,20 @@
 
 namespace tidal {
 
-bool ArrayConfig::in_service(TurbineId turbine) const {
-  return turbine < turbines && !std::ranges::binary_search(retired_turbines, turbine);
+std::vector<NodeId> Schedule::replicas_on(HostId host) const {
+  std::vector<NodeId> replicas;
+  for (const TurbineId turbine : config.turbines_in_service()) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (units[turbine].replicas[index].host == host) replicas.push_back({turbine, index});
+    }
+  }
+  return replicas;
 }
 
-std::vector<TurbineId> ArrayConfig::turbines_in_service() const {
-  std::vector<TurbineId> found;
-  for (TurbineId turbine = 0; turbine < turbines; ++turbine) {
-    if (in_service(turbine)) found.push_back(turbine);
-  }
-  return found;
-}
-
-std::vector<HostId> ArrayConfig::hosts_that_are(HostRole role) const {
-  std::vector<HostId> found;
-  for (std::size_t host = 0; host < hosts.size(); ++host) {
-    if (hosts[host].role == role) found.push_back(static_cast<HostId>(host));
-  }
-  return found;
+Instance Schedule::initial_instance(NodeId node) const {
+  if (!node.is_replica()) return planned(node);
+  const ReplicaPlan& replica = units[node.unit].replicas[node.index];
+  return {node, replica.previous ? replica.previous->host : replica.host};
 }
 
 Bounded<Instance, limits::hosts_per_replica> Schedule::instances_of(NodeId node) const {
@@ -45,8 +41,8 @@ Address Schedule::address_of(Instance instance) const {
   }
   const auto spare = std::ranges::find(spares, host, &Location::host);
   ensure(spare != spares.end(), "a node has no instance on that host");
-  const int further = node.is_monitor() ? 0 : node.unit + 1;
-  return {spare->address.ip, static_cast<std::uint16_t>(spare->address.port + further)};
+  const int port_offset = node.is_monitor() ? 0 : node.unit + 1;
+  return {spare->address.ip, static_cast<std::uint16_t>(spare->address.port + port_offset)};
 }
 
 }  // namespace tidal

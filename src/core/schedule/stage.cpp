@@ -9,7 +9,6 @@
 #include "core/base/errors.hpp"
 #include "core/base/hash.hpp"
 #include "core/schedule/placement.hpp"
-#include "core/schedule/plan.hpp"
 
 namespace tidal {
 namespace {
@@ -19,8 +18,8 @@ void require_in_service(bool in_service, std::string_view kind, std::size_t numb
   throw InputError{fmt::format("{} {} is not in service, so it cannot be retired", kind, number)};
 }
 
-// All that a schedule depends on, but for addresses. To plan both and compare would take far
-// longer.
+// Everything that a schedule depends on, except addresses. Comparing this is much faster than
+// planning both configs.
 auto planned_from(const ArrayConfig& config) {
   return std::tuple{config.timing,
                     hash_of(config.ratings),
@@ -107,12 +106,12 @@ ArrayConfig after_stages(ArrayConfig config, std::size_t stages) {
   return config;
 }
 
-std::size_t step_of(const ArrayConfig& config) {
+std::size_t config_version(const ArrayConfig& config) {
   return 2 * config.earlier_stages.size() - (config.stage_in_progress ? 1 : 0);
 }
 
 void require_successor(const ArrayConfig& now, const ArrayConfig& next) {
-  if (step_of(next) < step_of(now)) {
+  if (config_version(next) < config_version(now)) {
     throw InputError{"the config is older than the one in force, and no stage can be taken back"};
   }
   const std::size_t stages = now.earlier_stages.size();

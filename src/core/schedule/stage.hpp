@@ -1,7 +1,8 @@
-// An array is built, and taken out of service, in stages. Its config lists them in order, and every
-// machine plans them one after another, so all reach the same schedule from the one file.
+// An array grows and shrinks in stages. Its config lists the stages in order, and every machine
+// plans them one after another, so all machines reach the same schedule from the same file.
 //
-// Numbers never change. New turbines and hosts follow the last, and retired ones leave gaps.
+// Numbers never change. New turbines and hosts get the next free numbers, and retired ones leave
+// gaps.
 #pragma once
 
 #include <vector>
@@ -16,7 +17,7 @@ struct Stage {
   std::vector<PlantConfig> new_plants;
   std::vector<TurbineId> retired_turbines;
   std::vector<HostId> retired_hosts;
-  int worst_pair = 0;  // the most units that two hosts may share afterwards; zero for any number
+  int worst_pair = 0;  // the most units that two hosts may share afterwards; zero for no limit
 
   [[nodiscard]] bool is_empty() const {
     return new_turbines == 0 && new_hosts.empty() && new_plants.empty() &&
@@ -28,18 +29,18 @@ struct Stage {
 // nothing, or retires what is not in service.
 ArrayConfig with_stage(ArrayConfig config, const Stage& stage);
 
-// These two undo with_stage, and need a config that has had a stage.
+// The two halves of the inverse of with_stage. The config must have at least one stage.
 ArrayConfig before_last_stage(ArrayConfig config);
 Stage last_stage(const ArrayConfig& config);
 
 // The config as it was once that many stages were finished.
 ArrayConfig after_stages(ArrayConfig config, std::size_t stages);
 
-// Counts the configs that an array has had: one as each stage begins, and one as it is finished.
-std::size_t step_of(const ArrayConfig& config);
+// Orders the configs of an array. It rises by one when a stage begins, and again when it finishes.
+std::size_t config_version(const ArrayConfig& config);
 
-// Throws InputError unless nodes that run on `now` can take on `next` without a restart: it may add
-// or finish stages, and change addresses.
+// Throws InputError unless nodes that run with `now` can switch to `next` without a restart. `next`
+// may add or finish stages, and change addresses.
 void require_successor(const ArrayConfig& now, const ArrayConfig& next);
 
 }  // namespace tidal

@@ -1,5 +1,3 @@
-#include "core/schedule/verify.hpp"
-
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -7,16 +5,16 @@
 #include <span>
 
 #include "core/base/errors.hpp"
-#include "core/schedule/address.hpp"
-#include "core/schedule/figures.hpp"
-#include "core/schedule/slot_table.hpp"
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/tdma.hpp"
 
 namespace tidal {
 namespace {
 
 template <typename... Values>
-void require(bool holds, fmt::format_string<const Values&...> complaint, const Values&... values) {
-  if (!holds) throw InputError{"unsound schedule: " + fmt::format(complaint, values...)};
+void require(bool holds, fmt::format_string<const Values&...> message, const Values&... values) {
+  if (!holds) throw InputError{"unsound schedule: " + fmt::format(message, values...)};
 }
 
 void verify_clock_bound(const Timing& timing) {
@@ -27,22 +25,22 @@ void verify_clock_bound(const Timing& timing) {
           in_us(timing.clock_bound), std::ceil(in_us(attainable)));
 }
 
-// Tasks wait for late input, so an error between clocks does not add up from slot to slot. It needs
-// room only once, in the longest chain that P4 depends on. That is the first takeover, where the
-// claimant's clock may be late by the bound and the turbine's early by as much.
+// Tasks wait for late input, so clock error does not add up from slot to slot. It needs room only
+// once, in the longest chain of messages that promise P4 depends on. That is the first takeover, in
+// which the candidate's clock may be late by the bound and the turbine's early by as much.
 void verify_slots(const Timing& timing) {
-  for (const Activity& activity : slot_table) {
-    const Window window = window_of(activity, timing);
-    const bool is_longest_chain = activity.first == Slot::first_takeover && activity.trips > 1;
+  for (const SlotAssignment& entry : slot_table) {
+    const SlotWindow window = entry.window(timing);
+    const bool is_longest_chain = entry.first == Slot::first_takeover && entry.trips > 1;
     const Duration needed =
-        timing.network_delay * activity.trips + (is_longest_chain ? 2 * timing.clock_bound : 0ns);
+        timing.network_delay * entry.trips + (is_longest_chain ? 2 * timing.clock_bound : 0ns);
     require(window.closes - window.opens >= needed,
             "the {} needs {} us with this network and these clocks, but has {}: "
             "lengthen slot_us and cycle_us",
-            activity.name, in_us(needed), in_us(window.closes - window.opens));
+            entry.name, in_us(needed), in_us(window.closes - window.opens));
     require(window.closes <= timing.cycle,
             "the {} may end after {} us, in the next cycle: make cycle_us at least {} slots",
-            activity.name, in_us(window.closes), static_cast<int>(Slot::count));
+            entry.name, in_us(window.closes), static_cast<int>(Slot::count));
   }
 }
 
@@ -69,7 +67,7 @@ void verify_ratings(const Ratings& ratings) {
           needed_nm, ratings.torque_nm);
 }
 
-// The planned host, and the previous one while the seat moves.
+// The planned host and, while the replica moves, the previous one.
 Bounded<HostId, 2> hosts_of(const ReplicaPlan& replica) {
   Bounded<HostId, 2> hosts;
   hosts.push_back(replica.host);
@@ -77,9 +75,10 @@ Bounded<HostId, 2> hosts_of(const ReplicaPlan& replica) {
   return hosts;
 }
 
-// Seats move in any order, so two must fail apart whichever of them has moved.
-void verify_apart(const ArrayConfig& config, const ReplicaPlan& one, const ReplicaPlan& another,
-                  TurbineId turbine) {
+// Replicas move in any order, so two must be in different fault domains whichever of them has
+// moved.
+void verify_fault_domains(const ArrayConfig& config, const ReplicaPlan& one,
+                          const ReplicaPlan& another, TurbineId turbine) {
   for (const HostId host : hosts_of(one)) {
     const std::string& zone = config.hosts[host].zone;
     for (const HostId other : hosts_of(another)) {
@@ -106,16 +105,16 @@ void verify_unit(const ArrayConfig& config, const UnitPlan& unit, TurbineId turb
             "turbine {} has a replica on host {}, which is spare or retired", turbine,
             replica.host);
     for (ReplicaIndex earlier = 0; earlier < index; ++earlier) {
-      verify_apart(config, replica, unit.replicas[earlier], turbine);
+      verify_fault_domains(config, replica, unit.replicas[earlier], turbine);
     }
   }
 }
 
-// Zones of unequal size cannot carry equal loads, so hosts are compared within their zone. Only a
-// first plan is free to choose its leaders: rebalance.hpp says why.
+// Zones of unequal size cannot carry equal loads, so hosts are compared within their zone. Leaders
+// are checked only in a first plan; see `rebalance` for why.
 void verify_balance(const Schedule& schedule) {
   const std::vector<HostConfig>& hosts = schedule.config.hosts;
-  const std::vector<HostFigures> loads = figures_of(schedule).hosts;
+  const std::vector<HostStats> loads = placement_stats_of(schedule).hosts;
   const std::vector<HostId> active = schedule.config.hosts_that_are(HostRole::active);
   for (std::size_t host = 0; host < hosts.size(); ++host) {
     require(hosts[host].zone.empty() == hosts[0].zone.empty(),
@@ -138,7 +137,7 @@ void verify_balance(const Schedule& schedule) {
 void verify_worst_pair(const Schedule& schedule) {
   const int wanted = schedule.config.worst_pair;
   if (wanted == 0) return;
-  const int found = figures_of(schedule).worst_pair;
+  const int found = placement_stats_of(schedule).worst_pair;
   require(found <= wanted, "two hosts share {} units, and worst_pair is {}: raise it, or add hosts",
           found, wanted);
 }
@@ -188,7 +187,7 @@ void verify_distant_peers(const std::vector<UnitPlan>& units, NodeId self) {
   }
 }
 
-// Units that no chain of links joins would drift apart for ever.
+// The graph of distant peers must be connected, or its parts would drift apart for ever.
 void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
   std::vector<bool> reached(units.size());
   for (std::size_t unit = 0; unit < units.size(); ++unit) reached[unit] = units[unit].retired;
@@ -213,9 +212,9 @@ void verify_time_reaches_all(const std::vector<UnitPlan>& units) {
 
 }  // namespace
 
-// Three errors add up. A round trip measures another clock only to within one trip. Steering by
-// such readings leaves clocks up to half a trip apart. And then they drift, for as long as a
-// turbine would wait for its next command.
+// Three errors add up. The reading error: a round trip measures another clock only to within one
+// trip. The convergence: correcting by such readings leaves clocks up to half a trip apart. And the
+// drift offset: clocks drift apart for as long as the watchdog would wait for a command.
 Duration least_clock_bound(const Timing& timing) {
   return timing.network_delay * 3 / 2 +
          gain_over(timing.cycle * limits::watchdog_cycles, 2 * timing.drift_ppm);

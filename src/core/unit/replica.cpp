@@ -17,7 +17,7 @@ ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
   const SetpointState setpoint_state = start.disk.value_or(DiskState{}).setpoint_state;
   const Cycle latest = std::max({setpoint_state.version.generation, setpoint_state.newest_start,
                                  setpoint_state.configuration.since});
-  return timetable.start_of(timetable.if_possible(latest)) +
+  return timetable.start_of(timetable.sanitized(latest)) +
          std::max(start.now.time_since_epoch(), 0ns);
 }
 
@@ -471,7 +471,7 @@ Wake Replica::next_wake(ArrayTime time) const {
     return {clock_.when(looks ? look : timetable_.start_of(cycle() + 1, first))};
   }
 
-  const bool awaits_answer = round_.claimed_in && !round_.proposed;
+  const bool awaits_answer = round_.prepared_in && !round_.proposed;
   const ArrayTime quiet_until = round_.start_of(round_.proposed ? Slot::repeat : first);
   if (time < quiet_until && !awaits_answer) return {clock_.when(quiet_until)};
 

@@ -11,7 +11,7 @@
 #include <array>
 #include <optional>
 
-#include "core/schedule/timing.hpp"
+#include "core/schedule/tdma.hpp"
 
 namespace tidal {
 
@@ -38,8 +38,8 @@ class Round {
   [[nodiscard]] std::optional<Slot> turn(int place, bool stood_down) const {
     Slot slot = place == 1 ? Slot::first_takeover : Slot::second_takeover;
     if (place == 0)
-      slot = stood_down || proposed || claimed_in ? Slot::third_takeover : Slot::proposal;
-    return claimed_in >= slot ? std::nullopt : std::optional{slot};
+      slot = stood_down || proposed || prepared_in ? Slot::third_takeover : Slot::proposal;
+    return prepared_in >= slot ? std::nullopt : std::optional{slot};
   }
 
   // A rightful leader that it has promised gets the time to answer first.
@@ -59,7 +59,7 @@ class Round {
   bool yielded = false;  // to another's turn or founding, and so has given up its own
   bool closed = false;   // all of this cycle's work is done
   std::optional<ReplicaIndex> miscomputed;  // proposed a step that comes out otherwise here
-  std::optional<Slot> claimed_in;
+  std::optional<Slot> prepared_in;
   std::optional<ArrayTime> promised_at;
   std::array<bool, turbine_node_index + 1> spoke_to{};
 

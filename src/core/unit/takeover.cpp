@@ -59,7 +59,7 @@ void Replica::repeat_proposal() {
 std::optional<ArrayTime> Replica::grant_time() const {
   if (!prepare_ || prepare_->cycle != cycle() || is_decided()) return std::nullopt;
   if (prepare_->cold_start && !has_saved_assignment()) return std::nullopt;
-  if (round_.claimed_in && round_.proposed) return std::nullopt;  // it has just won the turn
+  if (round_.prepared_in && round_.proposed) return std::nullopt;  // it has just won the turn
   // It tries first to found the unit from all three disks. The third may be unable to take part.
   constexpr int attempts = 10;
   if (is_asked_to_leave_one_out() && declined_cycles_ < attempts) return std::nullopt;
@@ -103,7 +103,7 @@ std::optional<Slot> Replica::turn() const {
   }
   if (wants_founding()) {
     constexpr std::array by_seat{Slot::first_takeover, Slot::second_takeover, Slot::third_takeover};
-    const bool may_claim = !round_.claimed_in && !is_leaving_ && has_saved_assignment();
+    const bool may_claim = !round_.prepared_in && !is_leaving_ && has_saved_assignment();
     return may_claim ? std::optional{by_seat[self_.index]} : std::nullopt;
   }
   if (!agreement_.is_member()) return std::nullopt;
@@ -111,7 +111,7 @@ std::optional<Slot> Replica::turn() const {
 }
 
 void Replica::prepare(Slot turn) {
-  round_.claimed_in = turn;
+  round_.prepared_in = turn;
   const Epoch at_least = std::max(round_.least_epoch(turn), highest_epoch_ + 1);
   auto prepare = agreement_.prepare(cycle(), at_least, wants_founding());
   if (!prepare) return;
@@ -138,10 +138,10 @@ void Replica::count_promise(const Delivery& frame, const Promise& promise) {
   begin_leading();
   if (!promise.accepted) count(Branch::promised_by_newcomer);
   if (agreement_.accepted().hash != before) count(Branch::adopted_later_value);
-  count(round_.claimed_in == Slot::proposal          ? Branch::took_handover
-        : round_.claimed_in == Slot::second_takeover ? Branch::took_over_in_second_turn
-        : round_.claimed_in == Slot::third_takeover  ? Branch::took_over_in_third_turn
-                                                     : Branch::took_over);
+  count(round_.prepared_in == Slot::proposal          ? Branch::took_handover
+        : round_.prepared_in == Slot::second_takeover ? Branch::took_over_in_second_turn
+        : round_.prepared_in == Slot::third_takeover  ? Branch::took_over_in_third_turn
+                                                      : Branch::took_over);
 }
 
 void Replica::begin_leading() {

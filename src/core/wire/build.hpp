@@ -1,8 +1,9 @@
-// Which builds can serve in one array, and how they are told apart.
+// Identifies a build of Tidal, so that operators can tell which builds can serve in one array.
 //
-// Two builds are compatible if both speak the format that the units are in, hold the laws in
-// service, and plan the same schedule from the site's config. All else may differ. Each of these is
-// also enforced where it matters: by an endpoint, a store, and a unit that admits a newcomer.
+// Two builds are compatible if both support the format that the units are in, contain the laws in
+// service, and plan the same schedule from the site's config. Everything else may differ. Each
+// condition is also enforced where it matters: by an endpoint, by a store, and by a unit that
+// admits a joining replica.
 #pragma once
 
 #include <array>
@@ -14,10 +15,9 @@
 
 namespace tidal {
 
-// What a program says of itself.
 struct Build {
   std::array<std::uint8_t, 3> release{};  // major, minor, patch
-  std::uint32_t id = 0;                   // the start of the digest that the linker gave it
+  std::uint32_t id = 0;                   // the first bytes of the linker's build ID
   Formats formats;
   LawFingerprints laws;  // none for a gateway
 

@@ -6,22 +6,23 @@
 namespace tidal {
 namespace {
 
-// Replayed frames of past lives draw greetings too, and a flood of them must not be passed on.
-constexpr Duration greeting_spacing = 2ms;
+// Replayed frames of old incarnations cause challenges too, so challenges are rate-limited.
+constexpr Duration challenge_spacing = 2ms;
 
-// A seat that is heard from is not given to a second machine that claims it.
-constexpr Duration silence_before_move = 500ms;
+// A link adopts a new address only after the old one has been silent this long, so that two
+// machines that claim to be the same instance cannot keep taking the link from each other.
+constexpr Duration silence_before_readdress = 500ms;
 
-// A proposal is the longest message. It takes only the requests that fit, and some always do.
+// A proposal is the longest message. It carries only the requests that fit, and two always do.
 static_assert(max_frame_bytes - (limits::requests_per_cycle - 2) * max_encoded_bytes<Request>() <=
               limits::datagram_bytes);
 
-// Too short to be a frame, so a command's signature can never pass for a frame's tag.
+// A command is too short to be a frame, so its signature can never pass for a frame's tag.
 static_assert(max_encoded_bytes<Command>() < max_encoded_bytes<Header>());
 
 bool is_plausible(const Header& header) {
-  return header.mark == frame_mark && is_within_horizon(header.held) &&
-         is_within_horizon(header.stamp.time.time_since_epoch());
+  return header.mark == frame_mark && is_within_max_duration(header.held) &&
+         is_within_max_duration(header.stamp.time.time_since_epoch());
 }
 
 template <typename Link>
@@ -46,7 +47,7 @@ Endpoint::Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::spa
   relink(peers);
 }
 
-// The room for a replica's or a turbine's links is reserved, so for them this allocates nothing.
+// For a replica or a turbine this does not allocate, because the constructor has reserved enough.
 void Endpoint::relink(std::span<const Peer> peers) {
   for (Link& link : links_) link.is_listed = false;
   const std::size_t old = links_.size();
@@ -58,38 +59,24 @@ void Endpoint::relink(std::span<const Peer> peers) {
   }
   std::erase_if(links_, [](const Link& link) { return !link.is_listed; });
   std::ranges::sort(links_, {}, [](const Link& link) { return link.peer.instance(); });
-  greetings_.clear();
-  greetings_.reserve(links_.capacity());
-  fall_back_on_plan();
+  challenges_.clear();
+  challenges_.reserve(links_.capacity());
+  assign_as_planned();
 }
 
-// For each unit of which no move is known, or whose holders the plan no longer allows.
-void Endpoint::fall_back_on_plan() {
-  const std::size_t units = links_.empty() ? 1 : index_of(links_.back().peer.id.unit) + 1;
-  assignments_.resize(std::max(assignments_.size(), units));
-  for (const Link& link : links_) {
-    const Peer& peer = link.peer;
-    if (!is_seat_of_interest(peer.id)) continue;
-    Assignment& known = assignments_[index_of(peer.id.unit)];
-    if (known.since != Cycle{} && !has_links_for(peer.id.unit, known.hosts)) known.since = {};
-  }
-  for (const Link& link : links_) {
-    const Peer& peer = link.peer;
-    if (!is_seat_of_interest(peer.id) || !peer.initially_assigned) continue;
-    Assignment& known = assignments_[index_of(peer.id.unit)];
-    if (known.since != Cycle{}) continue;
-    known.hosts[peer.id.index] = peer.host;
-    if (self_.is_replica()) known.hosts[self_.index] = peer.own_host;
-  }
+// For a replica, the link to its assigned instance.
+Endpoint::Link& Endpoint::link_to(NodeId peer) {
+  auto link =
+      std::ranges::partition_point(links_, [&](const Link& it) { return it.peer.id < peer; });
+  while (link != links_.end() && link->peer.id == peer && is_candidate(link->peer)) ++link;
+  ensure(link != links_.end() && link->peer.id == peer, "a frame for a node that is no peer");
+  return *link;
 }
 
-const Assignment& Endpoint::assignment(TurbineId unit) const {
-  return assignments_.at(index_of(unit));
-}
-
-void Endpoint::adopt(TurbineId unit, const Assignment& assignment) {
-  Assignment& known = assignments_.at(index_of(unit));
-  if (assignment.since > known.since && has_links_for(unit, assignment.hosts)) known = assignment;
+Endpoint::Link& Endpoint::link_to(Instance peer) {
+  Link* link = find_in(std::span{links_}, peer);
+  if (link == nullptr) broken_invariant("a frame for an instance that is no peer");
+  return *link;
 }
 
 std::optional<LocalTime> Endpoint::last_heard(Instance peer) const {
@@ -108,50 +95,7 @@ LawFingerprints Endpoint::laws_of(Instance candidate) const {
   return link != nullptr ? link->laws : LawFingerprints{};
 }
 
-std::size_t Endpoint::index_of(TurbineId unit) const { return is_in_unit(self_) ? 0 : unit; }
-
-// A replica of another unit is read only for its clock, and only on one host.
-bool Endpoint::is_seat_of_interest(NodeId peer) const {
-  return peer.is_replica() && (!is_in_unit(self_) || peer.unit == self_.unit);
-}
-
-bool Endpoint::has_links_for(TurbineId unit, const UnitHosts& hosts) const {
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const Instance holder{{unit, index}, hosts[index]};
-    if (holder.node != self_ && find_in(std::span{links_}, holder) == nullptr) return false;
-  }
-  return true;
-}
-
-bool Endpoint::is_candidate(const Peer& peer) const {
-  return is_seat_of_interest(peer.id) &&
-         assignments_[index_of(peer.id.unit)].hosts[peer.id.index] != peer.host;
-}
-
-// Two spares may be all that is left of a unit, and a node that has just started knows neither.
-bool Endpoint::is_believed(const Link& link) const {
-  const Peer& peer = link.peer;
-  if (!peer.is_on_spare || !is_candidate(peer) || peer.host == peer.own_host) return true;
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const Instance holder{{peer.id.unit, index}, link.told.hosts[index]};
-    const Link* other = find_in(std::span{links_}, holder);
-    if (other != nullptr && holder.host != peer.host && other->told == link.told) return true;
-  }
-  return false;
-}
-
-// A candidate is sent nothing else, so a greeting tells it if it is behind.
-void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is_challenge) {
-  const Peer& peer = link.peer;
-  if (!peer.id.is_turbine() && !is_seat_of_interest(peer.id)) return;
-  const Cycle since = assignments_[index_of(peer.id.unit)].since;
-  if (theirs.since == since) return;
-  link.told = theirs;
-  if (is_believed(link)) adopt(peer.id.unit, theirs);
-  if (theirs.since < since && is_in_unit(self_) && is_candidate(peer) && !is_challenge) {
-    greet(link, link.newest);
-  }
-}
+// ---- Receiving ----
 
 [[gnu::flatten]] const Delivery* Endpoint::open(Bytes bytes, LocalTime arrived) {
   const Bytes signed_bytes = bytes.first(bytes.size() - std::min(bytes.size(), sizeof(Tag)));
@@ -199,7 +143,8 @@ void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is
   return &delivery_;
 }
 
-// The sender of a frame that cannot be read must still be greeted, or it would never learn why.
+// A frame in an unsupported format is treated as TimeOnly. The link then still completes its
+// challenge, from which the sender learns the formats that this node supports.
 bool Endpoint::read_message(const Header& header, Decoder& decoder) {
   if (!formats_.speaks(header.format)) {
     delivery_.message.emplace<TimeOnly>();
@@ -207,43 +152,6 @@ bool Endpoint::read_message(const Header& header, Decoder& decoder) {
   }
   decoder.set_format(header.format);
   return decoder.get(delivery_.message) && decoder.rest().empty();
-}
-
-Datagram Endpoint::seal(NodeId to, const Message& message, LocalTime now, Stamp stamp,
-                        std::optional<Format> unit_format) {
-  Link& link = link_to(to);
-  return seal(link, link.newest, message, now, stamp, unit_format);
-}
-
-std::optional<Datagram> Endpoint::next_challenge(LocalTime now, Stamp stamp) {
-  if (greetings_.empty()) return std::nullopt;
-  static constexpr Message challenge = Challenge{};
-  const DueGreeting due = greetings_.back();
-  greetings_.pop_back();
-  return seal(link_to(due.to), due.heard, challenge, now, stamp);
-}
-
-Tag Endpoint::sign(NodeId peer, const Command& command) {
-  return authenticate(link_to(peer).peer.key, Encoded{command}.bytes());
-}
-
-bool Endpoint::is_signed_by(NodeId peer, const Command& command, const Tag& signature) {
-  return link_to(peer).peer.has_sealed(Encoded{command}.bytes(), signature);
-}
-
-// To the seat's holder, if it is a seat.
-Endpoint::Link& Endpoint::link_to(NodeId peer) {
-  auto link =
-      std::ranges::partition_point(links_, [&](const Link& it) { return it.peer.id < peer; });
-  while (link != links_.end() && link->peer.id == peer && is_candidate(link->peer)) ++link;
-  ensure(link != links_.end() && link->peer.id == peer, "a frame for a node that is no peer");
-  return *link;
-}
-
-Endpoint::Link& Endpoint::link_to(Instance peer) {
-  Link* link = find_in(std::span{links_}, peer);
-  if (link == nullptr) broken_invariant("a frame for an instance that is no peer");
-  return *link;
 }
 
 Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_bytes,
@@ -256,51 +164,62 @@ Endpoint::Link* Endpoint::authentic_link(const Header& header, Bytes signed_byte
 }
 
 bool Endpoint::is_fresh(Link& link, const Header& header, bool is_challenge, LocalTime arrived) {
-  const Heard heard{header.incarnation, header.sequence, arrived,
-                    header.address == Address{} ? link.peer.address : header.address,
-                    header.formats};
-  const bool is_taken = link.newest.incarnation != Incarnation{} &&
-                        abs(arrived - link.newest.arrived) < silence_before_move;
-  if (is_taken && heard.address != link.newest.address) return false;
+  const ReceivedFrame received{header.incarnation, header.sequence, arrived,
+                               header.address == Address{} ? link.peer.address : header.address,
+                               header.formats};
+  const bool is_active = link.newest.incarnation != Incarnation{} &&
+                         abs(arrived - link.newest.arrived) < silence_before_readdress;
+  if (is_active && received.address != link.newest.address) return false;
 
-  const bool for_this_life = header.echoed_incarnation == incarnation_;
-  if (for_this_life && header.incarnation == link.newest.incarnation) return is_unseen(link, heard);
+  const bool for_this_incarnation = header.echoed_incarnation == incarnation_;
+  if (for_this_incarnation && header.incarnation == link.newest.incarnation)
+    return check_replay_window(link, received);
 
-  const bool switching = for_this_life && header.echoed_sequence > link.sent_before_switch;
+  const bool switching = for_this_incarnation && header.echoed_sequence > link.sent_before_switch;
   if (switching) {
-    link.newest = heard;
+    link.newest = received;
     link.laws.clear();
     link.seen = ~std::uint64_t{0};
     link.sent_before_switch = link.sent;
   }
-  // A stranger needs a greeting to prove itself with. One who greeted first needs ours in return.
-  if (switching == is_challenge) greet(link, heard);
+  // A sender that has not proved itself fresh needs a challenge to echo. A sender that has just
+  // done so with a Challenge of its own needs one in return, to complete the handshake.
+  if (switching == is_challenge) queue_challenge(link, received);
   return switching;
 }
 
-bool Endpoint::is_unseen(Link& link, const Heard& heard) {
+bool Endpoint::check_replay_window(Link& link, const ReceivedFrame& received) {
   constexpr std::uint64_t window = 64;
-  if (heard.sequence > link.newest.sequence) {
-    const std::uint64_t ahead = heard.sequence - link.newest.sequence;
+  if (received.sequence > link.newest.sequence) {
+    const std::uint64_t ahead = received.sequence - link.newest.sequence;
     link.seen = (ahead < window ? link.seen << ahead : 0) | 1U;
-    link.newest = heard;
+    link.newest = received;
     return true;
   }
-  const std::uint64_t behind = link.newest.sequence - heard.sequence;
+  const std::uint64_t behind = link.newest.sequence - received.sequence;
   if (behind >= window || (link.seen >> behind & 1U) != 0) return false;
   link.seen |= std::uint64_t{1} << behind;
   return true;
 }
 
-void Endpoint::greet(Link& link, const Heard& heard) {
-  const bool too_soon = link.greeted_at && abs(heard.arrived - *link.greeted_at) < greeting_spacing;
-  if (too_soon || greetings_.size() == links_.size()) return;
-  link.greeted_at = heard.arrived;
-  greetings_.push_back({link.peer.instance(), heard});
+void Endpoint::queue_challenge(Link& link, const ReceivedFrame& received) {
+  const bool too_soon =
+      link.challenged_at && abs(received.arrived - *link.challenged_at) < challenge_spacing;
+  if (too_soon || challenges_.size() == links_.size()) return;
+  link.challenged_at = received.arrived;
+  challenges_.push_back({link.peer.instance(), received});
 }
 
-[[gnu::flatten]] Datagram Endpoint::seal(Link& link, const Heard& echoed, const Message& message,
-                                         LocalTime now, Stamp stamp,
+// ---- Sending ----
+
+Datagram Endpoint::seal(NodeId to, const Message& message, LocalTime now, Stamp stamp,
+                        std::optional<Format> unit_format) {
+  Link& link = link_to(to);
+  return seal(link, link.newest, message, now, stamp, unit_format);
+}
+
+[[gnu::flatten]] Datagram Endpoint::seal(Link& link, const ReceivedFrame& echoed,
+                                         const Message& message, LocalTime now, Stamp stamp,
                                          std::optional<Format> unit_format) {
   link.sent_at[++link.sent % link.sent_at.size()] = now;
   ++traffic_.sent;
@@ -328,6 +247,105 @@ void Endpoint::greet(Link& link, const Heard& heard) {
   encoder.put(message);
   encoder.put(authenticate(link.peer.key, encoder.bytes()));
   return {link.peer.id, echoed.address, encoder.bytes(), link.peer.host};
+}
+
+std::optional<Datagram> Endpoint::next_challenge(LocalTime now, Stamp stamp) {
+  if (challenges_.empty()) return std::nullopt;
+  static constexpr Message challenge = Challenge{};
+  const PendingChallenge due = challenges_.back();
+  challenges_.pop_back();
+  return seal(link_to(due.to), due.received, challenge, now, stamp);
+}
+
+Tag Endpoint::sign(NodeId peer, const Command& command) {
+  return authenticate(link_to(peer).peer.key, Encoded{command}.bytes());
+}
+
+bool Endpoint::is_signed_by(NodeId peer, const Command& command, const Tag& signature) {
+  return link_to(peer).peer.has_sealed(Encoded{command}.bytes(), signature);
+}
+
+// ---- Which instance of each replica is assigned ----
+
+// Applies to each unit for which no move is known, or whose known hosts the plan no longer allows.
+void Endpoint::assign_as_planned() {
+  const std::size_t units = links_.empty() ? 1 : assignment_index(links_.back().peer.id.unit) + 1;
+  assignments_.resize(std::max(assignments_.size(), units));
+  for (const Link& link : links_) {
+    const Peer& peer = link.peer;
+    if (!tracks_assignment_of(peer.id)) continue;
+    Assignment& known = assignments_[assignment_index(peer.id.unit)];
+    if (known.since != Cycle{} && !has_links_for(peer.id.unit, known.hosts)) known.since = {};
+  }
+  for (const Link& link : links_) {
+    const Peer& peer = link.peer;
+    if (!tracks_assignment_of(peer.id) || !peer.initially_assigned) continue;
+    Assignment& known = assignments_[assignment_index(peer.id.unit)];
+    if (known.since != Cycle{}) continue;
+    known.hosts[peer.id.index] = peer.host;
+    if (self_.is_replica()) known.hosts[self_.index] = peer.own_host;
+  }
+}
+
+const Assignment& Endpoint::assignment(TurbineId unit) const {
+  return assignments_.at(assignment_index(unit));
+}
+
+void Endpoint::adopt(TurbineId unit, const Assignment& assignment) {
+  Assignment& known = assignments_.at(assignment_index(unit));
+  if (assignment.since > known.since && has_links_for(unit, assignment.hosts)) known = assignment;
+}
+
+std::size_t Endpoint::assignment_index(TurbineId unit) const {
+  return is_in_unit(self_) ? 0 : unit;
+}
+
+// A node of a unit tracks only that unit. It reads a distant peer's clock on one host only.
+bool Endpoint::tracks_assignment_of(NodeId peer) const {
+  return peer.is_replica() && (!is_in_unit(self_) || peer.unit == self_.unit);
+}
+
+bool Endpoint::has_links_for(TurbineId unit, const UnitHosts& hosts) const {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const Instance assigned{{unit, index}, hosts[index]};
+    if (assigned.node != self_ && find_in(std::span{links_}, assigned) == nullptr) return false;
+  }
+  return true;
+}
+
+bool Endpoint::is_candidate(const Peer& peer) const {
+  return tracks_assignment_of(peer.id) &&
+         assignments_[assignment_index(peer.id.unit)].hosts[peer.id.index] != peer.host;
+}
+
+// A candidate on a spare could otherwise assign itself. It is trusted only by nodes on the same
+// spare, or if a second spare claims the same assignment. The latter is needed because two spares
+// may be all that is left of a unit, and a node that has just started knows of neither.
+bool Endpoint::trusts_assignment_from(const Link& link) const {
+  const Peer& peer = link.peer;
+  if (!peer.is_on_spare || !is_candidate(peer) || peer.host == peer.own_host) return true;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const Instance assigned{{peer.id.unit, index}, link.claimed_assignment.hosts[index]};
+    const Link* other = find_in(std::span{links_}, assigned);
+    if (other != nullptr && assigned.host != peer.host &&
+        other->claimed_assignment == link.claimed_assignment)
+      return true;
+  }
+  return false;
+}
+
+// Adopts a newer assignment from a header. A candidate with an older one is sent a Challenge, whose
+// header updates it, because it receives no other frames.
+void Endpoint::compare_assignments(Link& link, const Assignment& theirs, bool is_challenge) {
+  const Peer& peer = link.peer;
+  if (!peer.id.is_turbine() && !tracks_assignment_of(peer.id)) return;
+  const Cycle since = assignments_[assignment_index(peer.id.unit)].since;
+  if (theirs.since == since) return;
+  link.claimed_assignment = theirs;
+  if (trusts_assignment_from(link)) adopt(peer.id.unit, theirs);
+  if (theirs.since < since && is_in_unit(self_) && is_candidate(peer) && !is_challenge) {
+    queue_challenge(link, link.newest);
+  }
 }
 
 }  // namespace tidal

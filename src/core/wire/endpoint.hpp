@@ -1,25 +1,33 @@
-// One node's end of all its links: seals what it sends, and lets in only what is authentic, meant
-// for this life of this node, and not seen before.
+// One node's end of all its links. It authenticates what the node sends, and delivers only frames
+// that are authentic and fresh. It needs neither a clock nor a disk for that.
 //
-// Every header echoes the receiver's incarnation and the last sequence number heard from it. A
-// frame that echoes my incarnation was made after I started. Within a sender's life, a window of
-// sequence numbers stops repeats. I switch to another life of the sender only on a frame that
-// echoes something I sent after my last switch, which an earlier life cannot have heard. None of
-// this needs a clock or a disk. The same echo gives each frame a round trip, so time rides on all
-// of them.
+// Freshness. Each run of a node draws a random incarnation, which serves as a nonce. Every header
+// echoes the receiver's incarnation and the last sequence number received from it. So:
 //
-// A header also says where its sender listens. Frames go there from the switch to that life on, so
-// a machine can be replaced by one with another address, and nobody else need be told.
+//   - A frame that echoes this node's incarnation was made after this node started.
+//   - Within one incarnation of the sender, a sliding window of sequence numbers rejects replays,
+//     as in IPsec (RFC 4303).
+//   - A link switches to another incarnation of the sender only on a frame that echoes something
+//     sent since the last switch. An earlier incarnation cannot have received that.
+//   - Any other authentic frame is answered with a Challenge, which gives the sender something
+//     recent to echo.
 //
-// A seat that may move has a link for each host, but only its holder's is used. Another instance is
-// a candidate, whose frames show that it is there and are not delivered. Every header says who
-// holds the seats of the sender's unit, so the news of a move spreads with the frames that are sent
-// anyway. A spare is believed about that only where it is known to hold a seat, or if another spare
-// says the same.
+// Time. The same echo measures a round trip, so every frame is also a clock reading
+// (core/clock/remote_clock.hpp).
 //
-// A header has the same layout in every format, and says which formats its sender speaks. A link
-// uses the newest that both ends do, as the frame being echoed tells it. So a peer that is upgraded
-// or rolled back is understood from the greeting that its new life needs anyway.
+// Addresses. A header carries the address at which its sender listens, and a link adopts that
+// address when it switches incarnation. A machine can thus be replaced by one with another address
+// without reconfiguring its peers.
+//
+// Moving replicas. There is a link to each host on which a replica may run, but only the link to
+// the assigned instance is used. Any other instance is a candidate: its frames show that it is
+// alive, but are not delivered. Every header carries the Assignment of the sender's unit, so the
+// news of a move spreads with ordinary traffic.
+//
+// Formats. The header has the same layout in every format, and says which formats its sender
+// supports. A link uses the newest format that both ends support, according to the frame being
+// echoed. An upgrade or rollback of a peer needs no negotiation beyond the Challenge of its
+// restart.
 #pragma once
 
 #include <array>
@@ -34,14 +42,15 @@
 
 namespace tidal {
 
+// See core/clock/array_clock.hpp. The order matters: a later state is a better one.
 enum class ClockState : std::uint8_t {
-  cold,            // still looking for array time, and may step at any moment
-  unsynchronized,  // has had array time, but cannot vouch for it now
+  cold,            // starting up, and may step at any moment
+  unsynchronized,  // has had array time, but cannot now prove that it is within the bound
   synchronized,
   last = synchronized,
 };
 
-// The sender's clock as the frame leaves.
+// The sender's clock at the moment of sending.
 struct Stamp {
   ArrayTime time;
   ClockState state = ClockState::cold;
@@ -54,7 +63,7 @@ struct Header {
   std::uint8_t mark = frame_mark;
   Format format = newest_format;  // of the message
   Formats formats;                // that the sender speaks
-  Hash schedule{};
+  Hash schedule{};                // Schedule::timing_fingerprint
   NodeId from;
   NodeId to;
   Address address;  // the sender's; none from a gateway, which only ever answers
@@ -62,7 +71,7 @@ struct Header {
   std::uint64_t sequence = 0;
   Incarnation echoed_incarnation{};
   std::uint64_t echoed_sequence = 0;
-  Duration held{};  // from the arrival of the echoed frame until this one left
+  Duration held{};  // the hold time: from the echoed frame's arrival until this frame left
   Stamp stamp;
   HostId host = no_host;  // the sender's
   Assignment assignment;  // blank from a gateway or a monitor
@@ -71,18 +80,19 @@ struct Header {
 inline constexpr std::size_t envelope_bytes = max_encoded_bytes<Header>() + sizeof(Tag);
 inline constexpr std::size_t max_frame_bytes = envelope_bytes + max_encoded_bytes<Message>();
 
+// A frame that has passed all checks.
 struct Delivery {
   NodeId from;
   Incarnation incarnation{};
   Stamp stamp;
-  std::optional<Duration> round_trip;  // less `held`; negative if either clock has jumped
+  std::optional<Duration> round_trip;  // excludes `held`; negative if either clock has jumped
   Duration held{};
   bool overtaken = false;  // a later frame of the sender's has been delivered already
   Formats formats;         // that the sender speaks
   Message message;         // TimeOnly, if it was in a format that this node does not speak
 };
 
-// Valid until the endpoint is next used.
+// A frame to send. `bytes` is valid until the endpoint is next used.
 struct Datagram {
   NodeId to;
   Address address;
@@ -95,9 +105,9 @@ struct Traffic {
   std::uint64_t sent_for_time = 0;
   std::uint64_t delivered = 0;
   std::uint64_t malformed = 0;
-  std::uint64_t forged = 0;          // a wrong tag, or from nobody that this node talks to
-  std::uint64_t other_schedule = 0;  // authentic, but the sender was planned differently
-  std::uint64_t stale = 0;  // replayed, duplicated, from or for another life, or from a candidate
+  std::uint64_t forged = 0;          // a wrong tag, or from a node to which there is no link
+  std::uint64_t other_schedule = 0;  // authentic, but the sender has another timing fingerprint
+  std::uint64_t stale = 0;  // replayed, from or for another incarnation, or from a candidate
 };
 
 class Endpoint {
@@ -105,36 +115,39 @@ class Endpoint {
   Endpoint(NodeId self, Incarnation incarnation, Hash schedule, std::span<const Peer> peers,
            Address address = {}, Formats formats = {});
 
-  // The frame in `bytes`, or null if it was dropped. Valid until the next call.
+  // Checks and decodes a datagram. Returns null if it is dropped. The result is valid until the
+  // next call.
   const Delivery* open(Bytes bytes, LocalTime arrived);
 
-  // Call at the last moment before sending: the delay until then counts as time on the wire.
-  // Within a unit, pass its format. The frame is then in no older one, whatever the peer speaks.
+  // Encodes and authenticates a frame. Call it just before sending, because any delay counts as
+  // time on the wire. Within a unit, pass the unit's format: the frame is then in no older one,
+  // whatever the peer supports.
   Datagram seal(NodeId to, const Message& message, LocalTime now, Stamp stamp = {},
                 std::optional<Format> unit_format = std::nullopt);
 
-  // The greetings that `open` has made due. Send them all after each batch of datagrams.
+  // The challenges that `open` has queued. Send them all after each batch of datagrams.
   std::optional<Datagram> next_challenge(LocalTime now, Stamp stamp = {});
 
-  // For a command that a third node will carry between this one and `peer`.
+  // Authenticates a command that a third node will relay between this node and `peer`. The
+  // signature is a MAC under their link's key, which the relaying node does not have.
   Tag sign(NodeId peer, const Command& command);
   bool is_signed_by(NodeId peer, const Command& command, const Tag& signature);
 
-  // For new keys or a new plan. A link that stays keeps all that it has heard.
+  // Applies new keys or a new plan. A link that remains keeps its state.
   void relink(std::span<const Peer> peers);
 
-  // Of this node's unit or, at a gateway or a monitor, of any. One that is no newer is not adopted,
-  // nor is one that names a host to which there is no link.
+  // The assignment of this node's unit or, at a gateway or a monitor, of any unit. `adopt` ignores
+  // an assignment that is not newer, or that names a host to which there is no link.
   [[nodiscard]] const Assignment& assignment(TurbineId unit) const;
   void adopt(TurbineId unit, const Assignment& assignment);
   [[nodiscard]] bool has_links_for(TurbineId unit, const UnitHosts& hosts) const;
 
-  // When the last fresh frame came from this instance, be it a holder or a candidate.
+  // When the last fresh frame arrived from this instance, whether it is assigned or a candidate.
   [[nodiscard]] std::optional<LocalTime> last_heard(Instance peer) const;
-  [[nodiscard]] bool speaks(Instance peer, Format format) const;    // as that frame said
-  [[nodiscard]] LawFingerprints laws_of(Instance candidate) const;  // none until it has said
+  [[nodiscard]] bool speaks(Instance peer, Format format) const;    // according to that frame
+  [[nodiscard]] LawFingerprints laws_of(Instance candidate) const;  // from its last Heartbeat
 
-  // Begins a new life, to which no earlier frame is addressed.
+  // Starts a new incarnation, which makes all earlier frames to this node stale.
   void reincarnate(Incarnation incarnation) { incarnation_ = incarnation; }
 
   void add_regions(Regions& regions) {
@@ -148,47 +161,47 @@ class Endpoint {
   [[nodiscard]] const Traffic& traffic() const { return traffic_; }
 
  private:
-  // A frame to be echoed.
-  struct Heard {
+  // What a reply needs in order to echo a frame.
+  struct ReceivedFrame {
     Incarnation incarnation{};
     std::uint64_t sequence = 0;
     LocalTime arrived;
-    Address address;  // to answer to
+    Address address;  // where to send the reply
     Formats formats{0};
   };
 
   struct Link {
     Peer peer;
-    std::uint64_t sent = 0;
+    std::uint64_t sent = 0;               // the last sequence number used
     std::array<LocalTime, 16> sent_at{};  // by sequence number, for round trips
-    Heard newest;
-    std::uint64_t seen = 0;  // bit n: the frame n before the newest has been delivered
-    std::uint64_t sent_before_switch = 0;
-    std::optional<LocalTime> greeted_at;
-    LawFingerprints laws;    // of a candidate
-    Assignment told;         // likewise
-    bool is_listed = false;  // during `relink`
+    ReceivedFrame newest;
+    std::uint64_t seen = 0;  // the replay window: bit n is set if frame `newest` - n has arrived
+    std::uint64_t sent_before_switch = 0;  // `sent` when the link last switched incarnation
+    std::optional<LocalTime> challenged_at;
+    LawFingerprints laws;           // of a candidate
+    Assignment claimed_assignment;  // from the last header whose assignment differed
+    bool is_listed = false;         // during `relink`
   };
 
-  struct DueGreeting {
+  struct PendingChallenge {
     Instance to;
-    Heard heard;
+    ReceivedFrame received;
   };
 
-  void fall_back_on_plan();
-  [[nodiscard]] std::size_t index_of(TurbineId unit) const;
-  [[nodiscard]] bool is_seat_of_interest(NodeId peer) const;
+  void assign_as_planned();
+  [[nodiscard]] std::size_t assignment_index(TurbineId unit) const;
+  [[nodiscard]] bool tracks_assignment_of(NodeId peer) const;
   [[nodiscard]] bool is_candidate(const Peer& peer) const;
-  [[nodiscard]] bool is_believed(const Link& link) const;
+  [[nodiscard]] bool trusts_assignment_from(const Link& link) const;
   void compare_assignments(Link& link, const Assignment& theirs, bool is_challenge);
   Link& link_to(NodeId peer);
   Link& link_to(Instance peer);
   Link* authentic_link(const Header& header, Bytes signed_bytes, Bytes tag_bytes);
   bool is_fresh(Link& link, const Header& header, bool is_challenge, LocalTime arrived);
-  static bool is_unseen(Link& link, const Heard& heard);
-  void greet(Link& link, const Heard& heard);
-  Datagram seal(Link& link, const Heard& echoed, const Message& message, LocalTime now, Stamp stamp,
-                std::optional<Format> unit_format = std::nullopt);
+  static bool check_replay_window(Link& link, const ReceivedFrame& received);
+  void queue_challenge(Link& link, const ReceivedFrame& received);
+  Datagram seal(Link& link, const ReceivedFrame& echoed, const Message& message, LocalTime now,
+                Stamp stamp, std::optional<Format> unit_format = std::nullopt);
   bool read_message(const Header& header, Decoder& decoder);
 
   NodeId self_;
@@ -197,8 +210,8 @@ class Endpoint {
   Incarnation incarnation_;
   Hash schedule_;
   std::vector<Link> links_;              // sorted by peer and host
-  std::vector<Assignment> assignments_;  // see `index_of`
-  std::vector<DueGreeting> greetings_;
+  std::vector<Assignment> assignments_;  // see `assignment_index`
+  std::vector<PendingChallenge> challenges_;
   Traffic traffic_;
   Delivery delivery_;
   std::array<std::byte, max_frame_bytes> buffer_{};

@@ -66,7 +66,8 @@ struct Obeyed {
   bool from_deputy = false;
 };
 
-// One cycle near a safe stop, as the turbine saw it; turbine/black_box.hpp says how it travels.
+// One cycle near a safe stop, as the turbine saw it; core/actuator/black_box.hpp says how it
+// travels.
 struct BlackBoxEntry {
   Cycle cycle;
   Sensors sensors;

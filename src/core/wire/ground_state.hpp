@@ -119,7 +119,7 @@ struct Assignment {
 struct Configuration {
   Cycle since;  // when it was decided, which orders all of one unit's
   Assignment assignment;
-  Hash law{};         // see core/control/fingerprint.hpp
+  Hash law{};         // see core/control/installed_law.hpp
   Format format = 0;  // in which the state is hashed, saved and sent within the unit
 
   friend bool operator==(const Configuration&, const Configuration&) = default;

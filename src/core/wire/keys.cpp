@@ -27,8 +27,9 @@ LinkKey key_between(Instance a, Instance b, const SiteKey& site_key) {
 
 auto ends_of(const LinkKeys& link) { return std::pair{link.self, link.peer}; }
 
-// The other nodes of its unit, and those that listen to every replica.
-std::vector<NodeId> nodes_known_to(NodeId node, const Schedule& schedule) {
+// A unit's four nodes have links to each other. Gateways and spare monitors have links to every
+// replica, and between the two kinds.
+std::vector<NodeId> linked_nodes(NodeId node, const Schedule& schedule) {
   std::vector<NodeId> nodes;
   if (node.is_gateway() || node.is_monitor()) {
     for (const TurbineId unit : schedule.config.turbines_in_service()) {
@@ -51,9 +52,9 @@ std::vector<NodeId> nodes_known_to(NodeId node, const Schedule& schedule) {
   return nodes;
 }
 
-// A spare runs the replicas of one planned host, and those read each other's clocks. Or else a
-// small array that has lost two hosts would have no link left between its units. They form a
-// de Bruijn graph, in which each has four peers at most and is a few links from every other.
+// A spare runs the replicas of one dead host, and those replicas read each other's clocks.
+// Otherwise a small array that has lost two hosts would have no link left between its units. They
+// form a de Bruijn graph, in which each has at most four peers and is a few links from every other.
 std::set<NodeId> distant_peers_on_spare(NodeId self, const Schedule& schedule) {
   static_assert(limits::distant_peers >= 4);
   const std::vector<NodeId> all = schedule.replicas_on(schedule.planned(self).host);
@@ -68,7 +69,7 @@ std::set<NodeId> distant_peers_on_spare(NodeId self, const Schedule& schedule) {
 
 }  // namespace
 
-// SipHash with a 128-bit result: a keyed function made for short inputs, which needs no nonce.
+// SipHash with a 128-bit result: a MAC designed for short inputs, which needs no nonce.
 Tag authenticate(const LinkKey& key, Bytes bytes) {
   Tag tag;
   crypto_shorthash_siphashx24(tag.data(), reinterpret_cast<const unsigned char*>(bytes.data()),
@@ -85,10 +86,10 @@ const LinkKeys* Keyring::find(Instance self, Instance peer) const {
   return found != links.end() && ends_of(*found) == std::pair{self, peer} ? &*found : nullptr;
 }
 
-// Distant clocks are read between planned instances, and between those on one spare.
+// Distant clocks are read only between planned instances, and between the instances on one spare.
 std::vector<Instance> partners_of(Instance self, const Schedule& schedule) {
   std::vector<Instance> partners;
-  for (const NodeId node : nodes_known_to(self.node, schedule)) {
+  for (const NodeId node : linked_nodes(self.node, schedule)) {
     const auto instances = schedule.instances_of(node);
     partners.insert(partners.end(), instances.begin(), instances.end());
   }
@@ -107,12 +108,12 @@ std::vector<Instance> partners_of(Instance self, const Schedule& schedule) {
 }
 
 Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule,
-                   const SiteKey& site_key, const std::optional<SiteKey>& spare_site_key) {
+                   const SiteKey& site_key, const std::optional<SiteKey>& alternate_site_key) {
   Keyring keyring;
   for (const Instance self : instances) {
     for (const Instance partner : partners_of(self, schedule)) {
       LinkKeys link{self, partner, key_between(self, partner, site_key)};
-      if (spare_site_key) link.spare_key = key_between(self, partner, *spare_site_key);
+      if (alternate_site_key) link.alternate_key = key_between(self, partner, *alternate_site_key);
       keyring.links.push_back(link);
     }
   }
@@ -128,7 +129,7 @@ std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyrin
     peers.push_back({.id = partner.node,
                      .address = schedule.address_of(partner),
                      .key = link->key,
-                     .spare_key = link->spare_key,
+                     .alternate_key = link->alternate_key,
                      .host = partner.host,
                      .own_host = self.host,
                      .initially_assigned = partner == schedule.initial_instance(partner.node),

@@ -1,11 +1,14 @@
-// Each pair of nodes that talk shares a key of its own, derived from the site's. The site's key
-// stays with its engineer: a machine is given a keyring, and a node only the keys of its own links.
-// A key also depends on the host at each end, so a replica on one host cannot pass for the same
+// Which nodes have links to each other, the keys of those links, and the NodeConfig that gives one
+// node its share of both.
+//
+// Each link has its own key, derived from the site key. The site key stays with the site's
+// engineer: a machine gets a keyring, and a node gets only the keys of its own links. A link's key
+// also depends on the host at each end, so a replica on one host cannot impersonate the same
 // replica on another.
 //
-// A key is changed in three steps: everyone accepts the new one, then everyone seals with it, then
-// everyone drops the old. Nodes that are one step apart understand each other, so nothing has to
-// happen at the same moment, and nothing is negotiated.
+// Keys are rotated in three steps: every node accepts the new key, then every node sends with it,
+// then every node drops the old one. Nodes that are one step apart understand each other, so
+// nothing has to happen simultaneously and nothing is negotiated.
 #pragma once
 
 #include <array>
@@ -22,7 +25,7 @@ namespace tidal {
 
 using SiteKey = std::array<std::uint8_t, 32>;
 using LinkKey = std::array<std::uint8_t, 16>;
-using Tag = std::array<std::uint8_t, 16>;
+using Tag = std::array<std::uint8_t, 16>;  // a message authentication code (MAC)
 
 Tag authenticate(const LinkKey& key, Bytes bytes);
 bool is_authentic(const LinkKey& key, Bytes bytes, const Tag& tag);
@@ -32,30 +35,30 @@ struct LinkKeys {
   Instance self;
   Instance peer;
   LinkKey key{};
-  std::optional<LinkKey> spare_key;  // also accepted, while the key is being changed
+  std::optional<LinkKey> alternate_key;  // also accepted, during a rotation
 };
 
 struct Keyring {
   std::vector<LinkKeys> links;  // sorted by `self`, then `peer`
 
-  // Null if it is not on this ring.
+  // Returns null if the keyring lacks that link.
   [[nodiscard]] const LinkKeys* find(Instance self, Instance peer) const;
 };
 
-// Everyone that `self` may talk to. Of each node's instances the planned one is first.
+// Every instance to which `self` has a link. Of each node's instances, the planned one is first.
 std::vector<Instance> partners_of(Instance self, const Schedule& schedule);
 
 // The keys of all the links of `instances`.
 Keyring keyring_of(std::span<const Instance> instances, const Schedule& schedule,
                    const SiteKey& site_key,
-                   const std::optional<SiteKey>& spare_site_key = std::nullopt);
+                   const std::optional<SiteKey>& alternate_site_key = std::nullopt);
 
 // The other end of a link.
 struct Peer {
   NodeId id;
   Address address;
   LinkKey key{};
-  std::optional<LinkKey> spare_key;
+  std::optional<LinkKey> alternate_key;
   HostId host = no_host;
   HostId own_host = no_host;       // of this end
   bool initially_assigned = true;  // until an Assignment says otherwise
@@ -63,15 +66,16 @@ struct Peer {
 
   [[nodiscard]] Instance instance() const { return {id, host}; }
   [[nodiscard]] bool has_sealed(Bytes bytes, const Tag& tag) const {
-    return is_authentic(key, bytes, tag) || (spare_key && is_authentic(*spare_key, bytes, tag));
+    return is_authentic(key, bytes, tag) ||
+           (alternate_key && is_authentic(*alternate_key, bytes, tag));
   }
 };
 
-// All that a replica or a turbine needs to know of the schedule and the keys.
+// Everything that a replica or a turbine needs from the schedule and the keyring.
 struct NodeConfig {
   NodeId self;
   Address address;
-  Hash schedule{};
+  Hash schedule{};  // Schedule::timing_fingerprint
   Timetable timetable;
   Bounded<Peer, limits::links> peers;
   HostId host = no_host;
@@ -81,7 +85,7 @@ struct NodeConfig {
   Ratings ratings;
 };
 
-// The ring must hold all the node's links.
+// The keyring must hold all of the node's links.
 std::vector<Peer> peers_of(Instance self, const Schedule& schedule, const Keyring& keyring);
 NodeConfig node_config_of(Instance self, const Schedule& schedule, const Keyring& keyring);
 
@@ -91,7 +95,8 @@ NodeConfig node_config_of(NodeId node, const Schedule& schedule, const Keyring& 
 std::vector<Peer> peers_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
 NodeConfig node_config_of(NodeId node, const Schedule& schedule, const SiteKey& site_key);
 
-// These are templates only so that `{unit, index}` cannot be taken for an Instance.
+// For tests and the simulator, which derive the keys from the site key. These are templates only so
+// that `{unit, index}` cannot be mistaken for an Instance.
 std::vector<Peer> peers_of(std::same_as<Instance> auto self, const Schedule& schedule,
                            const SiteKey& site_key) {
   return peers_of(self, schedule, keyring_of({&self, 1}, schedule, site_key));

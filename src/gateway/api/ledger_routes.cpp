@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "gateway/json/parsed.hpp"
 #include "gateway/ledger/audit_search.hpp"
 

@@ -81,7 +81,7 @@ void Chronicle::compare(TurbineId id, const TurbineView& before, const TurbineVi
     next_.events.push_back({id, kind, cycle, std::move(details)});
   };
   if (is.fence > was.fence) {
-    note("leader", claimed_in(is.fence),
+    note("leader", prepared_in(is.fence),
          {{"replica", owner_of(is.fence)}, {"epoch", is.fence.value}});
   }
   if (const std::uint32_t missed = missed_between(was, is); missed > 0) {

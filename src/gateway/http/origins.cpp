@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "gateway/http/call.hpp"
 
 namespace tidal::gateway {

@@ -1,6 +1,6 @@
 #include "gateway/json/laws.hpp"
 
-#include "config/ratings_keys.hpp"
+#include "core/schedule/ratings.hpp"
 #include "gateway/json/fields.hpp"
 #include "gateway/json/hosts.hpp"
 #include "gateway/json/requests.hpp"

@@ -19,7 +19,7 @@ Json parameters_json(const InstalledLaw& law, const Setpoints& setpoints, auto i
   Json values = Json::object();
   for (std::size_t place = 0; place < parameters.size(); ++place) {
     const Parameter& parameter = parameters[place];
-    if (is_wanted(place)) values[parameter.name] = parameter.or_usual(tuning[place]);
+    if (is_wanted(place)) values[parameter.name] = parameter.or_default(tuning[place]);
   }
   return values;
 }
@@ -45,7 +45,7 @@ void add_parameters(Json& listed, const ControlLaw& law) {
     listed.push_back({{"name", each.name},
                       {"meaning", each.meaning},
                       {"minimum", each.minimum},
-                      {"default", each.usual},
+                      {"default", each.default_value},
                       {"maximum", each.maximum}});
   }
 }

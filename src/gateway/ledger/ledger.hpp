@@ -38,7 +38,7 @@ struct LedgerReceipt {
 nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt);
 
 // Entries expire by wall clocks, which can be years wrong. What must not be lost is kept this long.
-inline constexpr Duration for_ever = horizon;
+inline constexpr Duration for_ever = max_duration;
 
 struct LedgerSetup {
   std::filesystem::path file;  // if empty, it is kept in memory

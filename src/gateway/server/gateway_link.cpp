@@ -8,7 +8,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <list>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "gateway/accounts/digest.hpp"
 #include "gateway/server/crowd.hpp"
 

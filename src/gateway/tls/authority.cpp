@@ -8,7 +8,7 @@
 #include <memory>
 
 #include "core/base/errors.hpp"
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "os/entropy.hpp"
 #include "os/supervisor/secrets.hpp"
 

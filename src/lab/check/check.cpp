@@ -134,7 +134,7 @@ RunReport open_report(const RunInfo& run, const Evidence& evidence) {
 
 RunReport check(const RunInfo& run, const EvidenceReader& reader, Laws laws) {
   const Evidence& evidence = reader.outline();
-  if (Timetable{run.timing}.if_possible(evidence.last_cycle) != evidence.last_cycle) {
+  if (Timetable{run.timing}.sanitized(evidence.last_cycle) != evidence.last_cycle) {
     throw InputError(
         fmt::format("a record has the impossible cycle {}", evidence.last_cycle.value));
   }

@@ -34,7 +34,7 @@ struct RangeCheck {
   void take(Cycle cycle) { last_cycle = std::max(last_cycle, cycle); }
   void take(Duration span) { is_possible &= is_within_a_run(span); }
   void take(TrueTime time) { take(time.time_since_epoch()); }
-  void take(ArrayTime time) { is_possible &= is_within_horizon(time.time_since_epoch()); }
+  void take(ArrayTime time) { is_possible &= is_within_max_duration(time.time_since_epoch()); }
   void take(const Change& /*what an operator asked for may be anything*/) {}
 
   template <typename T>

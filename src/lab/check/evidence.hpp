@@ -32,8 +32,8 @@ struct UnitEvidence {
   RecordList<Decided> decisions;
   RecordList<Event> events;
   RecordList<Configured> configurations;
-  RecordList<Sampled> samples;
-  RecordList<Judged> commands;
+  RecordList<SampleRecord> samples;
+  RecordList<CommandRecord> commands;
   RecordList<LatchChanged> latches;
   RecordList<ClockProbe> probes;
   RecordList<TrafficTotals> traffic;

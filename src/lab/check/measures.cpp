@@ -28,9 +28,10 @@ void append(std::vector<Duration>& to, const std::vector<Duration>& more) {
 
 // When the first command under a saved request arrived. None if it had to wait for an operator's
 // restart; a wait for a ride-through does count.
-std::optional<TrueTime> took_effect(const AnalyzedRun& run, std::span<const Judged* const> commands,
+std::optional<TrueTime> took_effect(const AnalyzedRun& run,
+                                    std::span<const CommandRecord* const> commands,
                                     const Requested& request) {
-  const auto first = std::ranges::lower_bound(commands, request.start, {}, &Judged::cycle);
+  const auto first = std::ranges::lower_bound(commands, request.start, {}, &CommandRecord::cycle);
   if (first == commands.end()) return std::nullopt;
   const bool was_latched = std::ranges::any_of(run.stops, [&](const StopEpisode& stop) {
     return stop.latched && stop.released == (*first)->cycle;
@@ -75,7 +76,7 @@ void Measures::add_service(const AnalyzedRun& run) {
     counts_.longest_unserved = std::max(counts_.longest_unserved, count(gap));
     counts_.resume_cycles_max = std::max(counts_.resume_cycles_max, cycles_to_resume(run, gap));
   }
-  for (const Judged& command : run.evidence.commands) {
+  for (const CommandRecord& command : run.evidence.commands) {
     if (is_obeyed_deputy(command) && run.in_window(command.cycle)) ++counts_.deputy_commands;
   }
   CycleSet stalled;
@@ -164,8 +165,8 @@ void Measures::add_skew(const UnitRun& run) {
 
 void Measures::add_requests(const AnalyzedRun& run) {
   if (run.evidence.requests.empty()) return;
-  std::vector<const Judged*> commands;
-  for (const Judged& command : run.evidence.commands) {
+  std::vector<const CommandRecord*> commands;
+  for (const CommandRecord& command : run.evidence.commands) {
     if (is_accepted_control(command)) commands.push_back(&command);
   }
   for (const auto& request : run.evidence.requests) {

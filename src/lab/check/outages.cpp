@@ -144,7 +144,7 @@ std::optional<TrueTime> own_start(const UnitRun& run, const Recorded<Fault>& fau
   }
   if (run.info.kind != RunKind::simulation) {
     for (const auto& step : run.evidence.steps) commands(step.index, step.at);
-    for (const Judged& command : run.evidence.commands) {
+    for (const CommandRecord& command : run.evidence.commands) {
       if (command.is_solo()) commands(command.replica, run.timeline.start_of(command.cycle));
     }
   }
@@ -192,8 +192,8 @@ std::optional<Cycle> first_lost(const UnitRun& run, const Recorded<Fault>& fault
     return std::max(struck, run.timeline.cycle_at(*start));
   }
   // A turbine whose clock jumps ahead skips cycles, which then seem to have passed before the jump.
-  const RecordList<Sampled>& samples = run.evidence.samples;
-  const auto next = std::ranges::upper_bound(samples, fault.at, {}, &Recorded<Sampled>::at);
+  const RecordList<SampleRecord>& samples = run.evidence.samples;
+  const auto next = std::ranges::upper_bound(samples, fault.at, {}, &Recorded<SampleRecord>::at);
   const bool may_skip = fault.index == turbine_node_index && fault.kind == FaultKind::clock;
   return may_skip && next != samples.begin() ? std::prev(next)->cycle : struck;
 }
@@ -258,7 +258,7 @@ std::vector<Outage> find_outages(const UnitRun& run, const Reintegration& reinte
                                  const CycleSet& served) {
   FaultsByStart by_start{run.faults.begin(), run.faults.end()};
   std::ranges::sort(by_start, {}, &Recorded<Fault>::at);
-  const CycleSet on_time = cycles_where(run.evidence.samples, &Sampled::on_time);
+  const CycleSet on_time = cycles_where(run.evidence.samples, &SampleRecord::on_time);
   std::vector<Outage> outages;
   for (const auto& fault : run.faults) {
     const auto first = first_lost(run, fault);

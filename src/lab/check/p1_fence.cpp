@@ -10,7 +10,7 @@ constexpr PromiseId p1 = PromiseId::p1;
 
 // Only a majority's command ends a stop: on an operator's restart, or by ride-through.
 void check_release(std::span<const GenerationLog> generations, std::span<const StopEpisode> stops,
-                   const Judged& command, Cycle since, Findings& findings) {
+                   const CommandRecord& command, Cycle since, Findings& findings) {
   const Cycle cycle = command.cycle;
   findings.expect(!command.is_solo(), p1, cycle, "a deputy released the stop of cycle {}",
                   since.value);
@@ -23,7 +23,7 @@ void check_release(std::span<const GenerationLog> generations, std::span<const S
                   since.value, objection);
 }
 
-void check_epoch(const Judged& command, Epoch fence, Findings& findings) {
+void check_epoch(const CommandRecord& command, Epoch fence, Findings& findings) {
   const Cycle cycle = command.cycle;
   findings.expect(command.epoch >= fence, p1, cycle, "accepted epoch {} after epoch {}",
                   command.epoch.value, fence.value);
@@ -33,7 +33,7 @@ void check_epoch(const Judged& command, Epoch fence, Findings& findings) {
                   command.replica);
   // No replica prepares an epoch more than a cycle ahead. Such an epoch would fence out every other
   // leader.
-  findings.expect(claimed_in(command.epoch) <= cycle + 1, p1, cycle,
+  findings.expect(prepared_in(command.epoch) <= cycle + 1, p1, cycle,
                   "accepted epoch {}, which is ahead of its cycle", command.epoch.value);
 }
 
@@ -41,7 +41,7 @@ void check_epoch(const Judged& command, Epoch fence, Findings& findings) {
 
 void check_fence(const AnalyzedRun& run, Findings& findings) {
   Cycle sampled;
-  for (const Sampled& sample : run.evidence.samples) {
+  for (const SampleRecord& sample : run.evidence.samples) {
     findings.expect(sample.cycle > sampled, p1, sample.cycle, "sampled after cycle {}",
                     sampled.value);
     sampled = sample.cycle;
@@ -49,7 +49,7 @@ void check_fence(const AnalyzedRun& run, Findings& findings) {
 
   Cycle accepted;
   Epoch fence;
-  for (const Judged& command : run.evidence.commands) {
+  for (const CommandRecord& command : run.evidence.commands) {
     if (!is_accepted(command)) continue;
     findings.expect(command.cycle > accepted, p1, command.cycle,
                     "accepted a command after one for cycle {}", accepted.value);
@@ -61,7 +61,7 @@ void check_fence(const AnalyzedRun& run, Findings& findings) {
     if (command.kind != CommandKind::control) continue;
     check_epoch(command, fence, findings);
     fence = std::max(fence, command.epoch);
-    const Sampled* sample = run.timeline.sample_of(command.cycle);
+    const SampleRecord* sample = run.timeline.sample_of(command.cycle);
     if (sample != nullptr && sample->latched_stop != Cycle{} && run.is_on_record(command.cycle)) {
       check_release(run.generations, run.stops, command, sample->latched_stop, findings);
     }

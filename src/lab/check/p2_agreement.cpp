@@ -10,7 +10,7 @@ namespace {
 // All deputies must compute the same command. A new generation resets the law's memory, so it must
 // not begin while the old generation can still have deputies.
 void check_deputies_agree(const AnalyzedRun& run, Findings& findings) {
-  for (const Judged& command : run.evidence.commands) {
+  for (const CommandRecord& command : run.evidence.commands) {
     if (command.verdict != Verdict::contradicted) continue;
     findings.expect(false, PromiseId::p2, command.cycle,
                     "replica {}, as a deputy, computed another command than its peer",

@@ -283,10 +283,10 @@ constexpr std::int64_t cycles_to_inform = 20;
 // The turbine's durable version never falls, except that a restarted plant has only what it last
 // saved, which may be a second old.
 void check_never_falls(const UnitRun& run, const PlantRestarts& restarts, Findings& findings) {
-  const RecordList<Sampled>& samples = run.evidence.samples;
+  const RecordList<SampleRecord>& samples = run.evidence.samples;
   for (std::size_t index = 1; index < samples.size(); ++index) {
-    const Sampled& last = samples[index - 1];
-    const Sampled& next = samples[index];
+    const SampleRecord& last = samples[index - 1];
+    const SampleRecord& next = samples[index];
     if (next.durable == last.durable || restarts.may_lie_between(last.cycle, next.cycle)) continue;
     findings.expect(next.durable > last.durable, p3, next.cycle,
                     "the turbine forgot that revision {} was durable", last.durable.revision.value);
@@ -296,7 +296,7 @@ void check_never_falls(const UnitRun& run, const PlantRestarts& restarts, Findin
 // The cycles that follow `cycles_to_inform` in a row in which all three replicas were deciding and
 // no node was lost.
 CycleSet informed_cycles(const AnalyzedRun& run) {
-  CycleSet steady = cycles_where(run.evidence.samples, &Sampled::on_time);
+  CycleSet steady = cycles_where(run.evidence.samples, &SampleRecord::on_time);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index)
     steady &= run.reintegration.cycles(index);
   for (const Outage& outage : run.outages) steady -= outage.lost + CycleSet{outage.active};
@@ -322,7 +322,7 @@ void check_keeps_up(const AnalyzedRun& run, const CycleSet& informed, Findings& 
     const Cycle earliest = run.timeline.cycle_at(request.at) + cycles_to_inform;
     const auto cycles = informed.lower_bound(only(earliest));
     if (cycles == informed.end()) continue;
-    const Sampled* sample = run.timeline.sample_of(std::max(earliest, first_of(*cycles)));
+    const SampleRecord* sample = run.timeline.sample_of(std::max(earliest, first_of(*cycles)));
     if (sample == nullptr) continue;
     findings.expect(sample->durable >= Version{generation->second, request.revision}, p3,
                     sample->cycle, "the turbine has not been told that revision {} is saved",
@@ -332,7 +332,7 @@ void check_keeps_up(const AnalyzedRun& run, const CycleSet& informed, Findings& 
 
 void check_cold_starts(const UnitRun& run, Findings& findings) {
   for (const ColdStarted& cold_start : run.evidence.cold_starts) {
-    const Sampled* sample = run.timeline.sample_of(cold_start.generation);
+    const SampleRecord* sample = run.timeline.sample_of(cold_start.generation);
     if (cold_start.forced || sample == nullptr) continue;
     findings.expect(cold_start.from >= sample->durable, p3, cold_start.generation,
                     "cold-started by itself from revision {}, though {} was durable",

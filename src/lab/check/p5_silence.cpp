@@ -9,7 +9,7 @@ namespace {
 constexpr PromiseId p5 = PromiseId::p5;
 
 // A turbine whose clock goes back within a cycle may date its command before that cycle began.
-bool is_backdated(const UnitRun& run, const Recorded<Judged>& command) {
+bool is_backdated(const UnitRun& run, const Recorded<CommandRecord>& command) {
   return command.arrival_cycle < command.cycle &&
          std::ranges::any_of(run.faults, [&](const Recorded<Fault>& fault) {
            return fault.kind == FaultKind::clock && fault.index == turbine_node_index &&
@@ -96,9 +96,9 @@ void check_clocks(const AnalyzedRun& run, Findings& findings) {
 // later time is taken. If there is no next sample, or the cycle number leaps before it, only the
 // time of the record is known. A command may be sent in the very wake in which its sender becomes
 // synchronized, so the error bound of the turbine's clock is added.
-TrueTime latest_sending(const UnitRun& run, const Recorded<Judged>& command) {
-  const RecordList<Sampled>& samples = run.evidence.samples;
-  const auto next = std::ranges::lower_bound(samples, command.at, {}, &Recorded<Sampled>::at);
+TrueTime latest_sending(const UnitRun& run, const Recorded<CommandRecord>& command) {
+  const RecordList<SampleRecord>& samples = run.evidence.samples;
+  const auto next = std::ranges::lower_bound(samples, command.at, {}, &Recorded<SampleRecord>::at);
   if (next == samples.end() || is_backdated(run, command)) return command.at;
   if (run.timeline.leaps_before(next->cycle)) return command.at;
   const Duration before = run.info.timing.cycle * (next->cycle - command.arrival_cycle);

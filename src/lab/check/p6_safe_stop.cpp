@@ -19,8 +19,8 @@ CycleSet complete_cycles_of(const UnitRun& run, const Outage& outage) {
   CycleSet cycles{CycleRange{outage.active.lower() + 1, outage.active.upper() - 1}};
   const std::optional<TrueTime>& until = outage.fault->until;
   if (!until) return cycles;
-  const RecordList<Sampled>& samples = run.evidence.samples;
-  const auto next = std::ranges::upper_bound(samples, *until, {}, &Recorded<Sampled>::at);
+  const RecordList<SampleRecord>& samples = run.evidence.samples;
+  const auto next = std::ranges::upper_bound(samples, *until, {}, &Recorded<SampleRecord>::at);
   if (next == samples.begin()) return cycles;
   const Cycle open = std::prev(next)->cycle;
   if (*until < run.timeline.start_of(open) + run.info.timing.cycle) cycles -= only(open);
@@ -51,7 +51,7 @@ CycleSet two_down(const AnalyzedRun& run) {
 
 void check_no_guess(const AnalyzedRun& run, const CycleSet& down, Findings& findings) {
   const int horizon = run.info.timing.horizon_cycles;
-  for (const Judged& command : run.evidence.commands) {
+  for (const CommandRecord& command : run.evidence.commands) {
     if (!is_accepted_control(command)) continue;
     const Cycle cycle = command.cycle;
     if (command.is_solo()) {
@@ -88,7 +88,7 @@ bool is_joining(const UnitRun& run, ReplicaIndex index, TrueTime time) {
 // The watchdog is for when no replica is left. A healthy survivor must request the stop before the
 // watchdog does.
 void check_survivor_asks(const AnalyzedRun& run, const CycleSet& down, Findings& findings) {
-  for (const Recorded<Judged>& stop : run.evidence.commands) {
+  for (const Recorded<CommandRecord>& stop : run.evidence.commands) {
     if (!is_accepted(stop) || stop.kind == CommandKind::control) continue;
     if (stop.cycle > last_of(run.window)) continue;  // a retired turbine's replicas are ended
     const CycleRange lately = through(stop.cycle - most_cycles_to_stop, stop.cycle);
@@ -115,7 +115,7 @@ class CyclesWithout {
   explicit CyclesWithout(std::string_view what) : what_(what) {}
 
   void end() { on_time_ = opened_ = 0; }
-  void extend(const Sampled& sample, Findings& findings) {
+  void extend(const SampleRecord& sample, Findings& findings) {
     ++opened_;
     findings.expect(opened_ != most_late_cycles_to_stop, p6, sample.cycle,
                     "still running after {} cycles, some late, without {}", opened_, what_);
@@ -132,7 +132,7 @@ class CyclesWithout {
 };
 
 // Only a trip takes the place of a stop that is in force.
-bool is_still_stopped(const Sampled& last, const Sampled& next) {
+bool is_still_stopped(const SampleRecord& last, const SampleRecord& next) {
   if (next.latched_stop == last.latched_stop) return next.stop_cause == last.stop_cause;
   return next.latched_stop >= last.cycle && is_trip(next.stop_cause) && !is_trip(last.stop_cause);
 }
@@ -142,21 +142,21 @@ bool is_still_stopped(const Sampled& last, const Sampled& next) {
 // command.
 void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
   const PlantRestarts restarts{run, run.outages};
-  const RecordList<Judged>& commands = run.evidence.commands;
+  const RecordList<CommandRecord>& commands = run.evidence.commands;
   const CycleSet commanded = cycles_where(commands, is_accepted_control);
-  const CycleSet relayed =
-      cycles_where(commands, [&](const Judged& command) { return run.votes.confirm(command); });
-  const CycleSet tripped = cycles_where(commands, [](const Judged& command) {
+  const CycleSet relayed = cycles_where(
+      commands, [&](const CommandRecord& command) { return run.votes.confirm(command); });
+  const CycleSet tripped = cycles_where(commands, [](const CommandRecord& command) {
     return is_accepted_control(command) && command.actuation.trip != Trip::none;
   });
 
   bool running = false;
   CyclesWithout of_commands{"a command"};
   CyclesWithout of_majority{"a majority"};
-  const RecordList<Sampled>& samples = run.evidence.samples;
+  const RecordList<SampleRecord>& samples = run.evidence.samples;
   for (std::size_t index = 1; index < samples.size(); ++index) {
-    const Sampled& last = samples[index - 1];
-    const Sampled& next = samples[index];
+    const SampleRecord& last = samples[index - 1];
+    const SampleRecord& next = samples[index];
     const bool may_be_new_plant = restarts.may_lie_between(last.cycle, next.cycle);
     if (!running || holds(relayed, last.cycle)) of_majority.end();
     if (!may_be_new_plant && holds(tripped, last.cycle)) {
@@ -181,15 +181,15 @@ void check_actuator_stops(const AnalyzedRun& run, Findings& findings) {
 // The plant saves a stop asynchronously, so only a stop that it had time to save must survive its
 // restart.
 void check_stops_outlive_plant(const AnalyzedRun& run, Findings& findings) {
-  const RecordList<Sampled>& samples = run.evidence.samples;
+  const RecordList<SampleRecord>& samples = run.evidence.samples;
   for (const Outage& outage : run.outages) {
     if (outage.index() != turbine_node_index || !outage.is(FaultKind::kill)) continue;
     if (destroys(outage.fault->disk) || !outage.fault->until) continue;
     const auto next =
-        std::ranges::upper_bound(samples, *outage.fault->until, {}, &Recorded<Sampled>::at);
+        std::ranges::upper_bound(samples, *outage.fault->until, {}, &Recorded<SampleRecord>::at);
     if (next == samples.begin() || next == samples.end()) continue;
-    const Sampled& last = *std::prev(next);
-    const auto held = std::count_if(samples.begin(), next, [&](const Sampled& sample) {
+    const SampleRecord& last = *std::prev(next);
+    const auto held = std::count_if(samples.begin(), next, [&](const SampleRecord& sample) {
       return sample.latched_stop != Cycle{} && sample.latched_stop == last.latched_stop;
     });
     const bool released =

@@ -42,7 +42,7 @@ struct Rejoin {
 std::vector<Rejoin> find_rejoins(const UnitRun& run, const Reintegration& reintegration);
 
 // The latest moment at which a command can have left its sender.
-TrueTime latest_sending(const UnitRun& run, const Recorded<Judged>& command);
+TrueTime latest_sending(const UnitRun& run, const Recorded<CommandRecord>& command);
 
 // A condition of each replica, such as being synchronized, that its events switch on and off.
 class ReplicaFlag {
@@ -65,7 +65,8 @@ class ReplicaFlag {
 
   // Whether the condition held at some time in the interval for the replica that made this command.
   // A deputy may not know of a move since its last decision, so its old host counts too.
-  [[nodiscard]] bool held_sometime(const Judged& command, TrueTime from, TrueTime until) const {
+  [[nodiscard]] bool held_sometime(const CommandRecord& command, TrueTime from,
+                                   TrueTime until) const {
     const auto held_on_host_of = [&](Cycle cycle) {
       const ReplicaIndex index = command.replica;
       return held_sometime(switches_of(index, host_history_.in(index, cycle)), from, until);

@@ -73,7 +73,7 @@ class LawReplay {
 
   // A trip stays until a sample shows that the turbine has latched one.
   std::optional<Actuation> run_law(Cycle cycle) {
-    const Sampled* sample = run_.timeline.sample_of(cycle);
+    const SampleRecord* sample = run_.timeline.sample_of(cycle);
     const Duration elapsed = run_.info.timing.cycle * (cycle - std::exchange(cycle_, cycle));
     known_ &= sample != nullptr;
     if (!known_ || sample == nullptr) return std::nullopt;
@@ -169,8 +169,8 @@ class Expectations {
  public:
   Expectations(const UnitRun& run, std::span<const GenerationLog> generations, Laws laws,
                Findings& findings) {
-    std::multimap<Cycle, const Judged*> deputies;  // by the decision that each names
-    for (const Judged& command : run.evidence.commands) {
+    std::multimap<Cycle, const CommandRecord*> deputies;  // by the decision that each names
+    for (const CommandRecord& command : run.evidence.commands) {
       if (!is_obeyed_deputy(command)) continue;
       expect_sample(run, command.cycle, "obeyed a deputy", findings);
       deputies.emplace(command.decided, &command);
@@ -184,7 +184,7 @@ class Expectations {
         decided_.push_back(
             state.step_to(*step.record, is_reported_failed(run, *step.record, findings)));
         for (auto [each, end] = deputies.equal_range(cycle); each != end; ++each) {
-          const Judged* deputy = each->second;
+          const CommandRecord* deputy = each->second;
           const bool fails = deputy->actuation.trip == Trip::faulty_law;
           if (deputy->cycle > cycle) predicted_[deputy] = state.predict(deputy->cycle, fails);
         }
@@ -195,7 +195,7 @@ class Expectations {
   [[nodiscard]] const std::vector<Expected>& decided() const { return decided_; }
 
   // Null if the command is based on no step of the history.
-  [[nodiscard]] const Expected* of(const Judged& command) const {
+  [[nodiscard]] const Expected* of(const CommandRecord& command) const {
     if (command.is_solo()) {
       const auto found = predicted_.find(&command);
       return found == predicted_.end() ? nullptr : &found->second;
@@ -206,10 +206,10 @@ class Expectations {
 
  private:
   std::vector<Expected> decided_;
-  std::map<const Judged*, Expected> predicted_;
+  std::map<const CommandRecord*, Expected> predicted_;
 };
 
-bool is_correct(const Judged& command, const Expected& expected, Findings& findings) {
+bool is_correct(const CommandRecord& command, const Expected& expected, Findings& findings) {
   const Actuation& got = command.actuation;
   const Actuation wanted = expected.actuation.value_or(got);
   const Revision due = expected.revision.value_or(command.revision);
@@ -223,7 +223,7 @@ bool is_correct(const Judged& command, const Expected& expected, Findings& findi
       wanted.brake, wanted.trip != Trip::none);
 }
 
-bool serves(const UnitRun& run, const Judged& command, const Expected* expected,
+bool serves(const UnitRun& run, const CommandRecord& command, const Expected* expected,
             Findings& findings) {
   const Cycle decision = command.is_solo() ? command.decided : command.cycle;
   const bool in_hole = holds(run.holes, command.cycle) || holds(run.holes, decision);
@@ -245,7 +245,7 @@ Replay replay(const UnitRun& run, std::span<const GenerationLog> generations, La
   });
   CycleSetBuilder served;
   std::uint64_t unreplayed = 0;
-  for (const Judged& command : run.evidence.commands) {
+  for (const CommandRecord& command : run.evidence.commands) {
     if (!is_accepted_control(command) && !is_timely_majority(command)) continue;
     const Expected* expected = expectations.of(command);
     const bool is_replayed = expected != nullptr && expected->actuation;

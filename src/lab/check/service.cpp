@@ -86,8 +86,8 @@ class Excuses {
 // The turbine's overspeed switch acts just before a sample. If the plant slept, the rotor may have
 // slowed a little since then. A stuck sensor only repeats its last reading.
 bool rotor_was_too_fast(const UnitRun& run, Cycle cycle) {
-  const Sampled* sample = run.timeline.sample_of(cycle);
-  const Sampled* before = run.timeline.sample_of(cycle - 1);
+  const SampleRecord* sample = run.timeline.sample_of(cycle);
+  const SampleRecord* before = run.timeline.sample_of(cycle - 1);
   const bool slept = before == nullptr;
   const double limit_rad_s =
       slept ? run.info.ratings.overspeed_rad_s() : run.info.ratings.trip_speed_rad_s();
@@ -109,9 +109,9 @@ Cycle last_majority(const UnitRun& run, const CycleSet& served, Cycle stop) {
   if (after == served.begin()) return stop - 1;
   const Cycle last_served = last_of(*std::prev(after));
   Cycle last;
-  for (const Judged& command : run.evidence.commands) {
+  for (const CommandRecord& command : run.evidence.commands) {
     if (command.arrival_cycle > stop || command.cycle > last_served) continue;
-    if (command.seconder) last = std::max(last, command.cycle);
+    if (command.relayer) last = std::max(last, command.cycle);
     if (is_obeyed_deputy(command) && last == Cycle{}) last = command.decided;
   }
   return last;
@@ -155,11 +155,12 @@ StoppedCycles find_stopped_cycles(const UnitRun& run, const std::vector<StopVerd
   };
   for (const StopVerdict& each : stops) add(each.stop.latch.since, only(each.stop.latch.since));
 
-  const RecordList<Sampled>& samples = run.evidence.samples;
+  const RecordList<SampleRecord>& samples = run.evidence.samples;
   for (auto first = samples.begin(); first != samples.end();) {
     const Cycle stop = first->latched_stop;
-    const auto next = std::find_if(
-        first, samples.end(), [&](const Sampled& sample) { return sample.latched_stop != stop; });
+    const auto next = std::find_if(first, samples.end(), [&](const SampleRecord& sample) {
+      return sample.latched_stop != stop;
+    });
     // A plant that is down, before or after these samples, changes nothing for a stopped turbine.
     const Cycle from = first == samples.begin() ? first->cycle : std::prev(first)->cycle + 1;
     const Cycle last = next == samples.end() ? last_of(run.window) : std::prev(next)->cycle;
@@ -228,7 +229,7 @@ Service measure_service(const UnitRun& run, const Replay& replay,
     if (count(gap) > longest_promised_gap) service.long_gaps.push_back({gap, excuses.of(gap)});
   }
   service.excuse_at_end = excuse_at_end(run, replay, stops, excuses, service);
-  service.plant_late = service.missed - cycles_where(run.evidence.samples, &Sampled::on_time);
+  service.plant_late = service.missed - cycles_where(run.evidence.samples, &SampleRecord::on_time);
   return service;
 }
 

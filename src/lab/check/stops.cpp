@@ -32,7 +32,7 @@ class StopTracker {
         books_(generations),
         tripped_(replay.tripped),
         restarts_(run, outages),
-        majority_(cycles_where(run.evidence.commands, [&](const Judged& command) {
+        majority_(cycles_where(run.evidence.commands, [&](const CommandRecord& command) {
           return is_timely_majority(command) && votes.confirm(command);
         })) {}
 
@@ -53,7 +53,7 @@ class StopTracker {
     is_new_plant_ = true;
   }
 
-  void take(const Sampled& sample) {
+  void take(const SampleRecord& sample) {
     open_ = std::max(open_, sample.cycle);
     if (sample.latched_stop != (in_force_ ? current().latch.since : Cycle{})) {
       const bool was_in_force = end(sample.cycle - 1);
@@ -207,9 +207,9 @@ bool Votes::is_decided(Cycle cycle) const {
   return holds(relayed_, cycle) || !run_.is_on_record(cycle);
 }
 
-bool Votes::confirm(const Judged& command) const {
+bool Votes::confirm(const CommandRecord& command) const {
   const ReplicaIndex leader = command.replica;
-  const ReplicaIndex follower = command.seconder.value_or(leader);
+  const ReplicaIndex follower = command.relayer.value_or(leader);
   if (leader == follower || std::max(leader, follower) >= replicas_per_unit) return false;
   const Cycle cycle = command.cycle;
   if (!run_.is_on_record(cycle)) return true;

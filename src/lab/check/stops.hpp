@@ -21,7 +21,7 @@ class Votes {
   // Whether the command's leader proposed in its cycle, and the follower that it names decided that
   // cycle in the same epoch, or in an earlier one if the leader has only just taken over. The
   // leader need not have received the vote.
-  [[nodiscard]] bool confirm(const Judged& command) const;
+  [[nodiscard]] bool confirm(const CommandRecord& command) const;
 
  private:
   const UnitRun& run_;

@@ -10,7 +10,7 @@ constexpr Duration shortest_leap = 1min;
 
 }  // namespace
 
-CycleTimeline::CycleTimeline(const RecordList<Sampled>& samples, Duration cycle_length)
+CycleTimeline::CycleTimeline(const RecordList<SampleRecord>& samples, Duration cycle_length)
     : cycle_length_(cycle_length) {
   marks_.reserve(samples.size());
   for (const auto& sample : samples) {
@@ -45,7 +45,7 @@ TrueTime CycleTimeline::start_of(Cycle cycle) const {
   return mark.start + cycle_length_ * (cycle - mark.cycle);
 }
 
-const Sampled* CycleTimeline::sample_of(Cycle cycle) const {
+const SampleRecord* CycleTimeline::sample_of(Cycle cycle) const {
   const CycleStart& mark = mark_near(cycle);
   return mark.cycle == cycle ? mark.sample : nullptr;
 }

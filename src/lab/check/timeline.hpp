@@ -9,7 +9,7 @@ namespace tidal::lab {
 
 class CycleTimeline {
  public:
-  CycleTimeline(const RecordList<Sampled>& samples, Duration cycle_length);
+  CycleTimeline(const RecordList<SampleRecord>& samples, Duration cycle_length);
 
   // The cycle in progress. Where the turbine took no samples, it is extrapolated from the nearest.
   [[nodiscard]] Cycle cycle_at(TrueTime time) const;
@@ -19,12 +19,12 @@ class CycleTimeline {
   }
 
   // The record's own time will not do: the turbine may read a command a cycle after it arrives.
-  [[nodiscard]] TrueTime arrival_of(const Judged& command) const {
+  [[nodiscard]] TrueTime arrival_of(const CommandRecord& command) const {
     return start_of(command.arrival_cycle) + command.arrival;
   }
 
   // Null if the plant slept through that cycle.
-  [[nodiscard]] const Sampled* sample_of(Cycle cycle) const;
+  [[nodiscard]] const SampleRecord* sample_of(Cycle cycle) const;
 
   // The numbers in `range` that were real cycles. After a black start the cycle number leaps far
   // ahead, and the numbers in between stand for no time.
@@ -35,7 +35,7 @@ class CycleTimeline {
   struct CycleStart {
     Cycle cycle;
     TrueTime start;
-    const Sampled* sample = nullptr;
+    const SampleRecord* sample = nullptr;
   };
 
   [[nodiscard]] const CycleStart& mark_near(Cycle cycle) const;

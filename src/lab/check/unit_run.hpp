@@ -48,18 +48,20 @@ struct UnitRun {
   [[nodiscard]] std::int64_t cycles_in(Duration span) const { return span / info.timing.cycle; }
 };
 
-inline bool is_accepted(const Judged& command) { return command.verdict == Verdict::accepted; }
-inline bool is_accepted_control(const Judged& command) {
+inline bool is_accepted(const CommandRecord& command) {
+  return command.verdict == Verdict::accepted;
+}
+inline bool is_accepted_control(const CommandRecord& command) {
   return is_accepted(command) && command.kind == CommandKind::control;
 }
-inline bool is_obeyed_deputy(const Judged& command) {
+inline bool is_obeyed_deputy(const CommandRecord& command) {
   return is_accepted(command) && command.is_solo();
 }
 
 // Whether the command arrived in time with two replicas behind it, so that only a stop can have
 // kept it from being obeyed.
-inline bool is_timely_majority(const Judged& command) {
-  return command.seconder && command.cycle == command.arrival_cycle &&
+inline bool is_timely_majority(const CommandRecord& command) {
+  return command.relayer && command.cycle == command.arrival_cycle &&
          (is_accepted(command) || command.verdict == Verdict::latched);
 }
 

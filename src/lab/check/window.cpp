@@ -56,7 +56,7 @@ CycleTrail trail_of(const UnitEvidence& evidence, ReplicaIndex index, HostId hos
 }
 
 // A turbine records every cycle in which it runs, so any skip may be a restart.
-CycleTrail trail_of(const RecordList<Sampled>& samples) {
+CycleTrail trail_of(const RecordList<SampleRecord>& samples) {
   CycleTrail trail;
   for (const auto& sample : samples) {
     if (!trail.empty() && sample.cycle > trail.back().second + 1) trail.emplace_back();

@@ -69,7 +69,7 @@ class CsvExporter {
       if (unit.samples.empty()) continue;
       sampled = through(unit.samples.front().cycle, unit.samples.back().cycle - 1);
       end_ = std::max(end_, unit.samples.back().at);
-      const CycleSet on_time = cycles_where(unit.samples, &Sampled::on_time);
+      const CycleSet on_time = cycles_where(unit.samples, &SampleRecord::on_time);
       for (const CycleRange& late : timelines_.back().real_cycles(sampled) - on_time) {
         late_samples_.add(timelines_.size() - 1, first_of(late).value, last_of(late).value);
       }
@@ -116,7 +116,7 @@ class CsvExporter {
     }
   }
 
-  void add_row(NodeId node, TrueTime /*at*/, const Judged& command) {
+  void add_row(NodeId node, TrueTime /*at*/, const CommandRecord& command) {
     const bool accepted = command.verdict == Verdict::accepted;
     commands_.add(node.unit, command.cycle.value, command.arrival_cycle.value, command.epoch.value,
                   command.replica, name_of(command.kind), digit(accepted),
@@ -171,7 +171,7 @@ class CsvExporter {
     const CycleTimeline& timeline = timelines_[turbine];
     for (const CycleRange& gap :
          timeline.real_cycles(sampled_[turbine]) - commanded_[turbine].finish()) {
-      const Sampled* sample = timeline.sample_of(first_of(gap));
+      const SampleRecord* sample = timeline.sample_of(first_of(gap));
       gaps_.add(turbine, first_of(gap).value, last_of(gap).value,
                 to_us(timeline.start_of(first_of(gap))), to_us(timeline.start_of(last_of(gap) + 1)),
                 digit(sample == nullptr || !sample->on_time));
@@ -230,7 +230,7 @@ RecordLosses export_csv(const fs::path& run, const Progress& progress) {
   read_records(
       run,
       [&](const Entry& entry) {
-        if (std::holds_alternative<Sampled>(entry.record) ||
+        if (std::holds_alternative<SampleRecord>(entry.record) ||
             std::holds_alternative<Configured>(entry.record)) {
           samples.add(entry);
         }

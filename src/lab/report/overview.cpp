@@ -17,7 +17,7 @@ struct UnitIncidents {
   // The starts of some cycles. One is added whenever extrapolating from the last would be a step
   // off.
   std::map<TrueTime, Cycle> marks;
-  std::optional<Judged> obeyed;  // the last command so far
+  std::optional<CommandRecord> obeyed;  // the last command so far
   TrueTime obeyed_at;
   Latch latch;  // as it last changed
   std::vector<Failover::RideThrough> ride_throughs;
@@ -46,7 +46,7 @@ void add(Failover& failover, NodeId node, const Decided& decision) {
       owner_of(decision.epoch) == node.index ? ReplicaActivity::led : ReplicaActivity::followed);
 }
 
-void add(Failover& failover, NodeId /*turbine*/, const Sampled& sample) {
+void add(Failover& failover, NodeId /*turbine*/, const SampleRecord& sample) {
   if (!failover.covers(sample.cycle)) return;
   Failover::FailoverColumn& column = failover.columns.at(sample.cycle - failover.first);
   column.sampled = true;
@@ -55,7 +55,7 @@ void add(Failover& failover, NodeId /*turbine*/, const Sampled& sample) {
 
 // Leaves out two routine rejections: the commands that a stopped turbine gets in every cycle, and a
 // second deputy's that equals the first's.
-void add(Failover& failover, NodeId /*turbine*/, const Judged& command) {
+void add(Failover& failover, NodeId /*turbine*/, const CommandRecord& command) {
   if (command.is_solo() && command.verdict == Verdict::duplicate) return;
   if (command.kind == CommandKind::control && command.verdict == Verdict::latched) return;
   if (failover.covers(command.arrival_cycle)) failover.commands.push_back(command);
@@ -77,9 +77,9 @@ class OverviewBuilder {
   void find_incidents(const Entry& entry) {
     if (entry.node.is_gateway() || entry.node.unit >= units_.size()) return;
     UnitIncidents& unit = units_[entry.node.unit];
-    if (const auto* sampled = std::get_if<Sampled>(&entry.record)) {
+    if (const auto* sampled = std::get_if<SampleRecord>(&entry.record)) {
       mark(unit, sampled->cycle, entry.at - sampled->late);
-    } else if (const auto* command = std::get_if<Judged>(&entry.record)) {
+    } else if (const auto* command = std::get_if<CommandRecord>(&entry.record)) {
       if (is_accepted_control(*command)) add_command(unit, *command, entry.at);
     } else if (const auto* change = std::get_if<LatchChanged>(&entry.record)) {
       add_latch(unit, *change, entry.at);
@@ -140,7 +140,7 @@ class OverviewBuilder {
     unit.marks[start] = cycle;
   }
 
-  void add_command(UnitIncidents& unit, const Judged& command, TrueTime at) {
+  void add_command(UnitIncidents& unit, const CommandRecord& command, TrueTime at) {
     if (unit.obeyed && command.cycle > unit.obeyed->cycle + 1) {
       paint(unit.overview.uncommanded, unit.obeyed_at + cycle_, at - cycle_);
     }

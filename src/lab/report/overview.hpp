@@ -40,7 +40,7 @@ struct Failover {
   Cycle first;
   TrueTime begins;
   std::array<FailoverColumn, cycles> columns{};
-  std::vector<Judged> commands;  // all that reached the actuator
+  std::vector<CommandRecord> commands;  // all that reached the actuator
   std::vector<FailoverFault> hits;
   std::vector<RideThrough> ride_throughs;  // that reach into these cycles
 

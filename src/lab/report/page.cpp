@@ -48,7 +48,7 @@ std::string actuator_lane(const Failover& failover) {
     const char empty = column.stopped ? 's' : 'm';
     lane += column.sampled ? empty : '.';
   }
-  for (const Judged& command : failover.commands) {
+  for (const CommandRecord& command : failover.commands) {
     if (!is_accepted(command)) continue;
     const char obeyed = command.is_solo() ? 'd' : 'a';
     lane.at(command.arrival_cycle - failover.first) =
@@ -94,10 +94,10 @@ json json_of(const Failover& failover, const RunInfo& run) {
   }
 
   std::string obeyed(2 * Failover::cycles, ' ');
-  for (Epoch epoch; const Judged& command : failover.commands) {
+  for (Epoch epoch; const CommandRecord& command : failover.commands) {
     const std::int64_t column = command.arrival_cycle - failover.first;
     const double within = std::clamp(in_s(command.arrival) / in_s(run.timing.cycle), 0.0, 0.99);
-    const ReplicaIndex sender = command.seconder.value_or(command.replica);
+    const ReplicaIndex sender = command.relayer.value_or(command.replica);
     if (!is_accepted_control(command)) {
       out["others"].push_back({sender, hundredths(static_cast<double>(column) + within),
                                name_of(command.kind), name_of(command.verdict),

@@ -15,8 +15,8 @@
 #include "lab/scenario/network_faults.hpp"
 #include "lab/scenario/selector.hpp"
 #include "os/oscillator.hpp"
+#include "plant/simulated_turbine.hpp"
 #include "record/records.hpp"
-#include "turbine/machine.hpp"
 
 namespace tidal::lab {
 

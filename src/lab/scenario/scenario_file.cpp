@@ -11,11 +11,11 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
-#include "config/ratings_keys.hpp"
 #include "config/toml_table.hpp"
 #include "core/base/overloaded.hpp"
 #include "core/control/law.hpp"
 #include "core/schedule/plan.hpp"
+#include "core/schedule/ratings.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace tidal::lab {

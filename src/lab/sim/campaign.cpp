@@ -171,7 +171,7 @@ void count_moves(Coverage& coverage, const Run& run) {
 
 void count_run(Coverage& coverage, const Run& run) {
   const Evidence& evidence = run.evidence;
-  count_records(coverage, "command", evidence, &UnitEvidence::commands, &Judged::verdict);
+  count_records(coverage, "command", evidence, &UnitEvidence::commands, &CommandRecord::verdict);
   count_records(coverage, "event", evidence, &UnitEvidence::events, &Event::kind);
   count_records(coverage, "fault", evidence, &UnitEvidence::faults, &Fault::kind);
   count_records(coverage, "request", evidence, &UnitEvidence::requests, &Requested::outcome);

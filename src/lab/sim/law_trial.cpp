@@ -8,8 +8,8 @@
 #include "core/control/arithmetic.hpp"
 #include "os/law_guard.hpp"
 #include "os/true_clock.hpp"
+#include "plant/closed_loop.hpp"
 #include "record/names.hpp"
-#include "turbine/closed_loop.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -48,7 +48,7 @@ void interrupt(ClosedLoop& loop, std::int64_t second) {
   if (second % 10 == 5) loop.miss();
   if (second == 100) loop.stop_safely();
   if (second == 130) loop.release_stop();
-  if (second == 200) loop.machine.set_sensor_fault(SensorFault::out_of_range);
+  if (second == 200) loop.model.set_sensor_fault(SensorFault::out_of_range);
 }
 
 constexpr std::array cases{

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "core/control/installed_law.hpp"
-#include "core/schedule/timing.hpp"
+#include "core/schedule/tdma.hpp"
 
 namespace tidal::lab {
 

@@ -8,7 +8,8 @@ namespace {
 
 // Spreads the replicas' saves as they are spread on the most crowded real disk.
 std::uint8_t disk_turn_of(NodeId replica) {
-  return static_cast<std::uint8_t>((5 * replica.unit + 8 * replica.index) % limits::disk_turns);
+  return static_cast<std::uint8_t>((5 * replica.unit + 8 * replica.index) %
+                                   limits::disk_stagger_cycles);
 }
 
 }  // namespace
@@ -117,16 +118,17 @@ void TurbineProcess::set_sensor(SensorFault fault) {
 
 void TurbineProcess::boot(DiskFate /*disk*/) {
   const Scenario& scenario = env().scenario;
-  turbine_ = std::make_unique<Turbine>(node_config_of(id(), schedule(), site_key),
-                                       TurbineStart{.incarnation = incarnation(),
-                                                    .now = local_now(),
-                                                    .sync = scenario.clocks.sync,
-                                                    .sea = sea_of(scenario),
-                                                    .memory = disk_,
-                                                    .first_cycle = scenario.array.first_cycle,
-                                                    .formats = installed()});
+  turbine_ =
+      std::make_unique<SimulatedTurbine>(node_config_of(id(), schedule(), site_key),
+                                         TurbineStart{.incarnation = incarnation(),
+                                                      .now = local_now(),
+                                                      .sync = scenario.clocks.sync,
+                                                      .disk_state = disk_,
+                                                      .first_cycle = scenario.array.first_cycle,
+                                                      .formats = installed()},
+                                         sea_of(scenario));
   turbine_->set_sensor_fault(sensor_fault_);
-  disk_ = turbine_->memory();
+  disk_ = turbine_->disk_state();
 }
 
 void TurbineProcess::record_log_entries() {
@@ -145,8 +147,8 @@ void TurbineProcess::prefetch_node(LoopStep next) const {
 void TurbineProcess::save_soon() {
   if (!is_running()) return;
   later(draw_between(env().random, 1ms, 20ms), [this] {
-    disk_ = turbine_->memory();
-    turbine_->memory_saved(disk_->used);
+    disk_ = turbine_->disk_state();
+    turbine_->on_saved(disk_->used);
   });
 }
 

@@ -11,7 +11,7 @@
 #include "gateway/core/key_book.hpp"
 #include "lab/sim/disk.hpp"
 #include "lab/sim/process.hpp"
-#include "turbine/turbine.hpp"
+#include "plant/simulated_turbine.hpp"
 
 namespace tidal::lab::sim {
 
@@ -76,8 +76,8 @@ class TurbineProcess final : public SimulatedProcess {
 
   void save_soon();
 
-  std::unique_ptr<Turbine> turbine_;
-  std::optional<TurbineMemory> disk_;
+  std::unique_ptr<SimulatedTurbine> turbine_;
+  std::optional<TurbineDiskState> disk_;
   SensorFault sensor_fault_ = SensorFault::none;
 };
 

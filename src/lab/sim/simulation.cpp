@@ -124,9 +124,9 @@ class Simulation {
       const auto* request = std::get_if<Requested>(&entry.record);
       const bool saved = request != nullptr && request->outcome == RequestOutcome::saved;
       if (saved) runner_->acknowledged(entry.node.unit);
-    } else if (const auto* judged = std::get_if<Judged>(&entry.record)) {
+    } else if (const auto* judged = std::get_if<CommandRecord>(&entry.record)) {
       if (is_accepted_control(*judged)) commanded_.insert(entry.node.unit);
-    } else if (const auto* sampled = std::get_if<Sampled>(&entry.record)) {
+    } else if (const auto* sampled = std::get_if<SampleRecord>(&entry.record)) {
       next_cycle_starts_ = entry.at - sampled->late + cycle();
     }
   }
@@ -166,7 +166,7 @@ Run simulate_into(const std::filesystem::path& folder, const Scenario& scenario,
   RecordWriter writer{folder, "sim"};
   Run run = simulate(scenario, trace, [&](const Entry& entry) {
     writer.append(entry);
-    if (std::holds_alternative<Sampled>(entry.record)) {
+    if (std::holds_alternative<SampleRecord>(entry.record)) {
       progress(in_s(entry.at.time_since_epoch()), in_s(scenario.duration));
     }
   });

@@ -7,7 +7,7 @@
 #include <map>
 #include <set>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "os/entropy.hpp"
 #include "os/termination.hpp"
 #include "os/this_build.hpp"

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <map>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 
@@ -46,7 +46,7 @@ std::vector<Part> parts_of(const Schedule& schedule, const Share& share) {
 
 PlanVersion PlanVersion::of(const Schedule& schedule) {
   return {plan(after_stages(schedule.config, 0)).fingerprint,
-          static_cast<std::uint16_t>(step_of(schedule.config))};
+          static_cast<std::uint16_t>(config_version(schedule.config))};
 }
 
 bool lacks_its_port(const Part& part, const Schedule& schedule) {

@@ -81,7 +81,7 @@ struct Signed {
   }
 
   [[nodiscard]] bool is_by(const LinkKeys& keys) const {
-    const Peer holder{.key = keys.key, .spare_key = keys.spare_key};
+    const Peer holder{.key = keys.key, .alternate_key = keys.alternate_key};
     return tag && holder.has_sealed(Encoded{body}.bytes(), *tag);
   }
 };

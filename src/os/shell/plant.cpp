@@ -12,6 +12,7 @@
 #include "os/shell/shell.hpp"
 #include "os/termination.hpp"
 #include "os/this_build.hpp"
+#include "plant/simulated_turbine.hpp"
 
 namespace tidal::os {
 namespace {
@@ -26,14 +27,15 @@ class Berth {
   Berth(const NodeBrief& brief, const PlantBrief& plant, const PlantMemory& memory,
         RecordRing& records, const Inheritance& inheritance)
       : shell_(brief, records, inheritance),
-        turbine_(brief.node_config, {.incarnation = shell_.first_incarnation(),
-                                     .now = shell_.now(),
-                                     .sync = brief.sync,
-                                     .sea = plant.sea,
-                                     .memory = memory.found(brief.node_config.self.unit),
-                                     .first_cycle = plant.first_cycle,
-                                     .formats = these_formats(shell_.panel())}),
-        remembered_{brief.node_config.self.unit, turbine_.memory()} {}
+        turbine_(brief.node_config,
+                 {.incarnation = shell_.first_incarnation(),
+                  .now = shell_.now(),
+                  .sync = brief.sync,
+                  .disk_state = memory.found(brief.node_config.self.unit),
+                  .first_cycle = plant.first_cycle,
+                  .formats = these_formats(shell_.panel())},
+                 plant.sea),
+        remembered_{brief.node_config.self.unit, turbine_.disk_state()} {}
 
   [[nodiscard]] TrueTime due() const { return due_; }
 
@@ -44,7 +46,7 @@ class Berth {
     if (lock && due() <= true_now()) wake(inbox, saver);
   }
 
-  void confirm_saved(const TurbineMemory& memory) { saved_ = memory.used; }
+  void confirm_saved(const TurbineDiskState& memory) { saved_ = memory.used; }
 
   void record_totals() { shell_.record_totals(turbine_.traffic(), true_now()); }
 
@@ -60,7 +62,7 @@ class Berth {
       return;
     }
     if (const LabPanel* panel = shell_.panel()) turbine_.set_sensor_fault(panel->sensor_fault);
-    turbine_.memory_saved(saved_);
+    turbine_.on_saved(saved_);
     shell_.listen(turbine_, inbox);
     const Alarm alarm = shell_.advance(turbine_);
     ensure(!alarm.on_datagram, "a turbine asked to be woken by a datagram");
@@ -69,14 +71,14 @@ class Berth {
 
     // If the saver is reading just now, the next cycle will do.
     if (const std::unique_lock lock{mutex_, std::try_to_lock}) {
-      const TurbineMemory before = std::exchange(remembered_.memory, turbine_.memory());
+      const TurbineDiskState before = std::exchange(remembered_.memory, turbine_.disk_state());
       if (before.latch != remembered_.memory.latch || turbine_.awaits_save()) saver.ring();
     }
   }
 
   std::mutex turn_;  // over the shell and the turbine
   Shell shell_;
-  Turbine turbine_;
+  SimulatedTurbine turbine_;
   std::atomic<TrueTime> due_;
   std::atomic<Cycle> saved_;
   mutable std::mutex mutex_;

@@ -8,7 +8,7 @@
 
 #include "os/brief.hpp"
 #include "os/shell/node_brief.hpp"
-#include "turbine/sea.hpp"
+#include "plant/sea.hpp"
 
 namespace tidal::os {
 

@@ -27,7 +27,7 @@ PlantMemory::PlantMemory(const std::filesystem::path& folder, std::size_t turbin
   if (!unpack(decoder, found_)) found_.clear();
 }
 
-std::optional<TurbineMemory> PlantMemory::found(TurbineId turbine) const {
+std::optional<TurbineDiskState> PlantMemory::found(TurbineId turbine) const {
   const auto place = std::ranges::find(found_, turbine, &Remembered::turbine);
   return place != found_.end() ? std::optional{place->memory} : std::nullopt;
 }

@@ -4,14 +4,14 @@
 #include <filesystem>
 #include <vector>
 
+#include "core/actuator/turbine_node.hpp"
 #include "os/disk_file.hpp"
-#include "turbine/turbine.hpp"
 
 namespace tidal::os {
 
 struct Remembered {
   TurbineId turbine = 0;
-  TurbineMemory memory;
+  TurbineDiskState memory;
 };
 
 class PlantMemory {
@@ -19,7 +19,7 @@ class PlantMemory {
   // Throws InputError if another process has the folder.
   PlantMemory(const std::filesystem::path& folder, std::size_t turbines);
 
-  [[nodiscard]] std::optional<TurbineMemory> found(TurbineId turbine) const;
+  [[nodiscard]] std::optional<TurbineDiskState> found(TurbineId turbine) const;
   bool save(const std::vector<Remembered>& memories);
 
  private:

@@ -11,7 +11,7 @@
 
 #include "config/config.hpp"
 #include "core/base/hash.hpp"
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "os/brief.hpp"
 #include "os/supervisor/secrets.hpp"
 
@@ -59,7 +59,7 @@ T read_file(const fs::path& file, const Kind& kind) {
 }
 
 bool accepts(const LinkKeys& receiver, const LinkKeys& sender) {
-  return sender.key == receiver.key || sender.key == receiver.spare_key;
+  return sender.key == receiver.key || sender.key == receiver.alternate_key;
 }
 
 }  // namespace
@@ -78,13 +78,13 @@ void SiteKeys::write(const fs::path& file) const { write_file(file, site_key_fil
 void SiteKeys::rotate() {
   switch (rotation) {
     case Rotation::none: *this = {key, Rotation::accepting_next, random_secret_bytes()}; break;
-    case Rotation::accepting_next: *this = {spare_key, Rotation::accepting_last, key}; break;
+    case Rotation::accepting_next: *this = {alternate_key, Rotation::accepting_last, key}; break;
     case Rotation::accepting_last: *this = {key}; break;
   }
 }
 
 Keyring SiteKeys::keyring_for(std::span<const Instance> instances, const Schedule& schedule) const {
-  const auto spare = rotation == Rotation::none ? std::nullopt : std::optional{spare_key};
+  const auto spare = rotation == Rotation::none ? std::nullopt : std::optional{alternate_key};
   return keyring_of(instances, schedule, key, spare);
 }
 
@@ -161,7 +161,7 @@ std::string turbine_charter_json(TurbineId turbine, const Schedule& schedule,
                {"on_spare", peer.is_on_spare},
                {"address", to_string(peer.address)},
                {"key", hex(peer.key)}};
-    if (peer.spare_key) replica["spare_key"] = hex(*peer.spare_key);
+    if (peer.alternate_key) replica["spare_key"] = hex(*peer.alternate_key);
   }
   return json.dump(2);
 }

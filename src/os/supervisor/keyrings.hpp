@@ -21,7 +21,7 @@ enum class Rotation : std::uint8_t { none, accepting_next, accepting_last, last 
 struct SiteKeys {
   SiteKey key{};
   Rotation rotation = Rotation::none;
-  SiteKey spare_key{};  // during a rotation
+  SiteKey alternate_key{};  // during a rotation
 
   static SiteKeys drawn();
   static SiteKeys read(const std::filesystem::path& file);

@@ -12,7 +12,7 @@
 #include "os/demo_block.hpp"
 #include "os/lab_block.hpp"
 #include "os/oscillator.hpp"
-#include "turbine/sea.hpp"
+#include "plant/sea.hpp"
 
 namespace tidal::os {
 

@@ -1,6 +1,6 @@
 #include "os/supervisor/loopback_lease.hpp"
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "os/socket_address.hpp"
 
 namespace tidal::os {

@@ -20,8 +20,8 @@ constexpr Duration loss_shown_for = 20s;
 
 bool shows_service(const Record& record) {
   return std::visit(
-      Overloaded{[](const Judged& judged) { return judged.verdict == Verdict::accepted; },
-                 [](const Sampled& sampled) { return sampled.latched_stop != Cycle{}; },
+      Overloaded{[](const CommandRecord& judged) { return judged.verdict == Verdict::accepted; },
+                 [](const SampleRecord& sampled) { return sampled.latched_stop != Cycle{}; },
                  [](const auto&) { return false; }},
       record);
 }

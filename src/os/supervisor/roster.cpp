@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <map>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "os/disk_file.hpp"
 #include "os/shell/controller.hpp"
 #include "os/shell/plant.hpp"
@@ -91,7 +91,8 @@ void deal_disk_turns(std::vector<Post>& posts) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     for (Post& post : posts) {
       if (post.first().index != index) continue;
-      post.disk_turn = static_cast<std::uint8_t>(dealt++ / saves_per_turn % limits::disk_turns);
+      post.disk_turn =
+          static_cast<std::uint8_t>(dealt++ / saves_per_turn % limits::disk_stagger_cycles);
     }
   }
 }

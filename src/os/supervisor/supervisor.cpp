@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "core/schedule/address.hpp"
+#include "core/schedule/array_config.hpp"
 #include "os/supervisor/lifeguard.hpp"
 #include "os/supervisor/process_table.hpp"
 #include "os/supervisor/recorder.hpp"

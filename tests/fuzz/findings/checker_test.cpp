@@ -13,7 +13,7 @@ namespace {
 const RunInfo one_turbine{.kind = RunKind::simulation, .phases = {0ns}};
 
 Entry sample_at(std::uint64_t cycle, Duration time) {
-  return {TrueTime{time}, NodeId::turbine(0), Sampled{.cycle = Cycle{cycle}}};
+  return {TrueTime{time}, NodeId::turbine(0), SampleRecord{.cycle = Cycle{cycle}}};
 }
 
 TEST(Findings, TheCheckerRefusesAnImpossibleCycleOrTime) {

@@ -33,7 +33,7 @@ std::int64_t worst_gap_when_told_of(Epoch epoch, ReplicaIndex liar) {
   };
   for (int round = 0; round < 20; ++round) {
     insider.run(Timing{}.cycle, observer);
-    const Judged& obeyed = insider.rig().last_obeyed();
+    const CommandRecord& obeyed = insider.rig().last_obeyed();
     if (obeyed.kind == CommandKind::control && obeyed.revision == Revision{1})
       served = obeyed.cycle;
     worst = std::max(worst, cycle - served - 1);
@@ -116,12 +116,13 @@ TEST(Findings, AReplicaTakesNoTimeFromAnImpossibleDisk) {
 
 TEST(Findings, ATurbineTakesNoTimeFromAnImpossibleDiskButKeepsItsStop) {
   const Latch latch{Cycle{5}, StopCause::overspeed};
-  const TurbineMemory memory{.used = beyond_time + 1, .ceiling = beyond_time + 2, .latch = latch};
-  const Turbine turbine{node_config(turbine_node_index),
-                        {.incarnation = Incarnation{1}, .memory = memory}};
+  const TurbineDiskState memory{
+      .used = beyond_time + 1, .ceiling = beyond_time + 2, .latch = latch};
+  const SimulatedTurbine turbine{node_config(turbine_node_index),
+                                 {.incarnation = Incarnation{1}, .disk_state = memory}};
   EXPECT_LT(abs(turbine.clock().estimate({}).time_since_epoch()), 1s);
-  EXPECT_EQ(turbine.memory().used, Cycle{});
-  EXPECT_EQ(turbine.memory().latch, latch);
+  EXPECT_EQ(turbine.disk_state().used, Cycle{});
+  EXPECT_EQ(turbine.disk_state().latch, latch);
 }
 
 }  // namespace

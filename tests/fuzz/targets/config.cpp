@@ -1,7 +1,7 @@
 // A site's config is refused with a reason, or it is planned and can be written back.
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "fuzz/target.hpp"
 

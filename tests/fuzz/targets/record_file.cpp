@@ -43,7 +43,7 @@ std::vector<Input> seeds() {
   RecordWriter writer{run.path(), "fuzz"};
   for (const Record& record : {Record{Stepped{}}, Record{Requested{}}, Record{Fault{}}}) {
     writer.append({.record = record});
-    writer.append({.record = Judged{}});
+    writer.append({.record = CommandRecord{}});
     writer.flush();
   }
   std::ifstream written{file, std::ios::binary};

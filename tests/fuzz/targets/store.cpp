@@ -98,7 +98,7 @@ std::vector<Input> seeds() {
   SetpointState setpoint_state{.version = {Cycle{100}, Revision{1}}};
   setpoint_state.pending.push_back({});
   setpoint_state.receipts.push_back({RequestId{1}, 200});
-  return {seed_of(DiskState{setpoint_state}), seed_of(TurbineMemory{Cycle{100}, Cycle{200}})};
+  return {seed_of(DiskState{setpoint_state}), seed_of(TurbineDiskState{Cycle{100}, Cycle{200}})};
 }
 
 std::size_t try_input(Bytes input) {
@@ -116,8 +116,9 @@ std::size_t try_input(Bytes input) {
   if (const auto setpoint_state = load_and_save(file, DiskState{{.version = {Cycle{7}}}})) {
     Replica{node_config(0), {.incarnation = Incarnation{1}, .disk = setpoint_state}}.advance({});
   }
-  if (const auto memory = load_and_save(file, TurbineMemory{.used = Cycle{7}})) {
-    Turbine{node_config(turbine_node_index), {.incarnation = Incarnation{1}, .memory = memory}}
+  if (const auto memory = load_and_save(file, TurbineDiskState{.used = Cycle{7}})) {
+    SimulatedTurbine{node_config(turbine_node_index),
+                     {.incarnation = Incarnation{1}, .disk_state = memory}}
         .advance({});
   }
   return 0;

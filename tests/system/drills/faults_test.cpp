@@ -89,10 +89,11 @@ TEST_P(Faults, AHostThatKeepsPausingStopsNoTurbine) {
 TEST_P(Faults, TheCommandOfALeaderPausedBeforeItsSendArrivesAndIsRejected) {
   drill(2,
         R"({at_s = 0.5, do = "pause", before_send = true, target = "leader:all", for_ms = 100})");
-  const auto is_rejected_as_old = [](const Judged& command) {
+  const auto is_rejected_as_old = [](const CommandRecord& command) {
     return command.verdict == Verdict::wrong_cycle && command.arrival_cycle - command.cycle > 3;
   };
-  EXPECT_GE(count<Judged>(is_rejected_as_old), is_simulated() ? scenario_.array.turbines : 1U);
+  EXPECT_GE(count<CommandRecord>(is_rejected_as_old),
+            is_simulated() ? scenario_.array.turbines : 1U);
   expect_of_each_unit([&](const UnitEvidence& unit, const Recorded<Fault>& pause) {
     return std::ranges::any_of(unit.commands, is_rejected_as_old) ||
            (!is_simulated() && had_no_command_to_hold(unit, pause));

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "config/config.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"
 #include "system/harness/launcher.hpp"

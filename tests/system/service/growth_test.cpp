@@ -7,7 +7,7 @@
 #include "apps/site/init.hpp"
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
 #include "os/supervisor/secrets.hpp"

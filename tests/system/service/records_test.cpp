@@ -54,7 +54,7 @@ TEST_F(Records, StayCompactAndUnderTheirCapAndSayWhatItDropped) {
   EXPECT_LE(bytes_on_record(run_), 1024 * 1024 / 10);
   std::uint64_t commands = 0;
   read_records(run_, [&](const Entry& entry) {
-    commands += std::holds_alternative<Judged>(entry.record) ? 1 : 0;
+    commands += std::holds_alternative<CommandRecord>(entry.record) ? 1 : 0;
   });
   EXPECT_LT(bytes_on_record(run_), 80 * commands)
       << "including the records of three replicas for each";

@@ -15,7 +15,7 @@
 #include "client/client.hpp"
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 #include "os/roll_call/caller.hpp"

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <thread>
 
-#include "core/schedule/loopback.hpp"
+#include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "os/supervisor/keyrings.hpp"
 #include "os/supervisor/loopback_lease.hpp"
@@ -94,7 +94,7 @@ TEST_F(Supervised, ALeaderKilledJustBeforeItsCommandHasAlreadyRecordedTheCycle) 
   read_records(folder_.path(), [&](const Entry& entry) {
     const auto* step = std::get_if<Stepped>(&entry.record);
     const auto* decision = std::get_if<Decided>(&entry.record);
-    const auto* verdict = std::get_if<Judged>(&entry.record);
+    const auto* verdict = std::get_if<CommandRecord>(&entry.record);
     if (step != nullptr && entry.node == leader) stepped = step->cycle;
     if (decision != nullptr && entry.node == leader) decided = decision->cycle;
     if (verdict != nullptr && verdict->replica == leader->index) commanded = verdict->cycle;

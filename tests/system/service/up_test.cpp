@@ -51,7 +51,7 @@ TEST(Up, CommandsEveryTurbineAndStopsWithoutLatchingAStop) {
   EXPECT_EQ(array.end_with(SIGINT), 0) << array.output();
   EXPECT_TRUE(all_gone(children));
   EXPECT_FALSE(fs::exists(folder / "access.json"));
-  EXPECT_FALSE(recorded<Judged>(folder.path(), 1).empty());
+  EXPECT_FALSE(recorded<CommandRecord>(folder.path(), 1).empty());
   EXPECT_TRUE(recorded<LatchChanged>(folder.path(), 1).empty());
 }
 

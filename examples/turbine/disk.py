@@ -1,0 +1,34 @@
+"""What a turbine saves for a restart, so that it uses no cycle twice and forgets no stop."""
+
+import json
+import os
+from collections import namedtuple
+from concurrent.futures import ThreadPoolExecutor
+
+Saved = namedtuple("Saved", "cycle ceiling latch durable assignment")
+NOTHING = Saved(0, 0, (0, 0, False), (0, 0), (0, ()))
+
+
+class Disk:
+    def __init__(self, path):
+        self.path = path
+        self.on_disk = Saved(**json.loads(path.read_text())) if path.exists() else NOTHING
+        self.asked = self.on_disk
+        self.writer = ThreadPoolExecutor(1)  # A sync can take longer than a cycle.
+
+    def save(self, saved):
+        """Returns a future, for the caller who must wait."""
+        self.asked = saved
+        return self.writer.submit(self._write, saved)
+
+    def _write(self, saved):
+        draft = self.path.with_suffix(".new")
+        with draft.open("w") as file:
+            json.dump(saved._asdict(), file)
+            file.flush()
+            os.fsync(file)
+        draft.replace(self.path)
+        folder = os.open(self.path.parent, os.O_RDONLY)
+        os.fsync(folder)
+        os.close(folder)
+        self.on_disk = saved

@@ -1,0 +1,245 @@
+#include "core/actuator/actuator.hpp"
+
+#include "core/control/arithmetic.hpp"
+
+namespace tidal {
+namespace {
+
+// The state in which a safe stop ends.
+constexpr Actuation stop_actuation{
+    .pitch_mdeg = rounded(Ratings::feathered_deg * 1e3), .brake = true, .mode = Mode::stopping};
+
+// The minimum torque during a stop, in case the last command had none. It rises from zero, at a
+// speed that no normal stop reaches, to the generator's peak at the law's overspeed limit.
+double overspeed_torque_nm(const Ratings& ratings, double speed_rad_s) {
+  const double from_rad_s = 1.1 * ratings.speed_rad_s();
+  const double share = (speed_rad_s - from_rad_s) / (ratings.overspeed_rad_s() - from_rad_s);
+  return std::clamp(share, 0.0, 1.0) * ratings.peak_torque_nm();
+}
+
+CommandRecord record_of(const Command& command, const CommandArrival& arrival, Verdict verdict) {
+  return {command.cycle,        arrival.cycle, arrival.into_cycle, command.epoch,   arrival.from,
+          CommandKind::control, verdict,       command.actuation,  command.revision};
+}
+
+bool agree(const CommandRecord& one, const CommandRecord& other) {
+  return one.actuation == other.actuation && one.revision == other.revision;
+}
+
+}  // namespace
+
+Actuator::Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable)
+    : timing_(timing), ratings_(ratings), feedback_{.durable = durable}, stop_(timing, latch) {}
+
+void Actuator::raise_fence(Epoch epoch) { feedback_.fence = std::max(feedback_.fence, epoch); }
+
+void Actuator::open(Cycle cycle, bool on_time, TurbineLogEntries& log) {
+  count_missed_through(cycle - 1);
+  stop_.open(cycle, log);
+  open_ = OpenCycle{cycle, on_time};
+}
+
+void Actuator::close(TurbineLogEntries& log) {
+  if (!open_) return;
+  without_majority_.count(open_->on_time);
+  without_majority_.limit_to(open_->cycle - majority_cycle_);
+  if (!open_->majority) {
+    stop_.miss_majority();
+    choose_deputy(log);
+  }
+
+  const bool commanded = feedback_.accepted_cycle == open_->cycle;
+  count_missed_through(open_->cycle);
+  if (std::optional<CommandRecord>& requested = open_->requested_stop) {
+    requested->verdict = commanded ? Verdict::duplicate : Verdict::accepted;
+    log.emplace_back(*requested);
+    if (!commanded) stop_.begin(open_->cycle, StopCause::no_majority, log);
+  }
+  if (is_armed() && !commanded) count_empty_cycle(log);
+  open_.reset();
+}
+
+void Actuator::receive(const MajorityCommand& frame, const CommandArrival& arrival,
+                       TurbineLogEntries& log) {
+  const Command& command = frame.command;
+  CommandRecord record = record_of(command, arrival, fence_verdict(command, arrival));
+  record.replica = owner_of(command.epoch);
+  record.relayer = arrival.from == record.replica ? frame.cosigner : arrival.from;
+  // Exactly one of the sender and the cosigner must be the leader that owns the epoch.
+  if ((arrival.from == record.replica) == (frame.cosigner == record.replica)) {
+    record.verdict = Verdict::wrong_owner;
+  } else if (open_ && command.cycle <= open_->cycle) {
+    majority_cycle_ = std::max(majority_cycle_, command.cycle);
+  }
+
+  // Both followers normally relay the same command. The second copy only adds to the feedback.
+  if (record.verdict == Verdict::accepted && open_->majority) {
+    if (command.epoch == open_->majority) {
+      feedback_.relayed.by.at(*record.relayer) = true;
+      return;
+    }
+    record.verdict = Verdict::duplicate;
+  }
+  if (record.verdict == Verdict::accepted) {
+    open_->majority = command.epoch;
+    feedback_.relayed = {command.cycle, command.epoch};
+    feedback_.relayed.by.at(*record.relayer) = true;
+    // Tracked even during a stop, because operators keep changing setpoints.
+    feedback_.durable = std::max(feedback_.durable, command.durable);
+    if (!stop_.permits(command, log)) record.verdict = Verdict::latched;
+  }
+  log.emplace_back(record);
+  if (record.verdict == Verdict::accepted) accept(record, log);
+}
+
+void Actuator::receive(const SoloCommand& frame, const CommandArrival& arrival,
+                       TurbineLogEntries& log) {
+  CommandRecord record = record_of(frame.command, arrival, fence_verdict(frame.command, arrival));
+  record.decided = frame.decided;
+  if (record.verdict == Verdict::accepted) {
+    open_->solos[arrival.from] = record;
+  } else {
+    log.emplace_back(record);
+  }
+}
+
+// A lone replica cannot tell a partition from the death of the other two, so its request for a stop
+// is honoured only if the cycle closes without a command.
+void Actuator::receive(const SafeStop& stop, const CommandArrival& arrival,
+                       TurbineLogEntries& log) {
+  CommandRecord record = stop_record(CommandKind::safe_stop, stop.cycle, stop.epoch, arrival);
+  if (!is_timely(stop.cycle, arrival)) {
+    record.verdict = Verdict::wrong_cycle;
+  } else if (stop_.latch().is_set()) {
+    record.verdict = Verdict::latched;
+  } else if (open_->requested_stop) {
+    record.verdict = Verdict::duplicate;
+  } else {
+    open_->requested_stop = record;
+    return;
+  }
+  log.emplace_back(record);
+}
+
+void Actuator::check_overspeed(double speed_rad_s, Cycle next, TurbineLogEntries& log) {
+  if (speed_rad_s > ratings_.trip_speed_rad_s()) stop_.trip(next, Trip::overspeed, log);
+}
+
+// A safe stop feathers the blades, and brakes once the rotor is slow. It keeps the generator's load
+// meanwhile, because feathering takes nine seconds and an unloaded rotor would overspeed long
+// before.
+Demand Actuator::demand(double speed_rad_s) const {
+  const Actuation& last = obeyed_.actuation;
+  const auto torque_nm = static_cast<double>(last.torque_nm);
+  if (is_armed()) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
+  if (speed_rad_s < Ratings::braking_speed_rad_s) return Demand{};
+  return {Ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(ratings_, speed_rad_s)),
+          false};
+}
+
+std::optional<Obeyed> Actuator::obeyed_in(Cycle cycle) const {
+  if (cycle != feedback_.accepted_cycle) return std::nullopt;
+  return Obeyed{obeyed_.epoch, obeyed_.actuation, obeyed_.is_solo()};
+}
+
+ActuatorFeedback Actuator::feedback() const {
+  ActuatorFeedback feedback = feedback_;
+  feedback.latch = stop_.latch();
+  feedback.released_stops = stop_.ride_throughs();
+  if (is_armed()) {
+    feedback.empty_cycles = without_command_.on_time;
+    feedback.cycles_without_majority = without_majority_.on_time;
+  }
+  return feedback;
+}
+
+bool Actuator::is_timely(Cycle cycle, const CommandArrival& arrival) const {
+  return open_ && cycle == open_->cycle && cycle == arrival.cycle;
+}
+
+Verdict Actuator::fence_verdict(const Command& command, const CommandArrival& arrival) const {
+  if (!is_timely(command.cycle, arrival)) return Verdict::wrong_cycle;
+  if (command.epoch >= epoch_ceiling(open_->cycle)) return Verdict::impossible;
+  return command.epoch < feedback_.fence ? Verdict::deposed : Verdict::accepted;
+}
+
+Verdict Actuator::deputy_verdict(const CommandRecord& solo) const {
+  if (stop_.latch().is_set()) return Verdict::latched;
+  const bool in_horizon =
+      solo.decided < solo.cycle && solo.cycle - solo.decided <= timing_.horizon_cycles;
+  return in_horizon && !without_majority_.has_expired() ? Verdict::accepted : Verdict::no_majority;
+}
+
+// Of the eligible solo commands, accepts the one whose sender knows the newest decision. Accepts
+// none if any two differ.
+void Actuator::choose_deputy(TurbineLogEntries& log) {
+  const CommandRecord* chosen = nullptr;
+  bool unanimous = true;
+  for (const std::optional<CommandRecord>& solo : open_->solos) {
+    if (!solo || deputy_verdict(*solo) != Verdict::accepted) continue;
+    unanimous = unanimous && (chosen == nullptr || agree(*chosen, *solo));
+    if (chosen == nullptr || solo->decided > chosen->decided) chosen = &*solo;
+  }
+  for (std::optional<CommandRecord>& solo : open_->solos) {
+    if (!solo) continue;
+    solo->verdict = deputy_verdict(*solo);
+    if (solo->verdict == Verdict::accepted && !unanimous) solo->verdict = Verdict::contradicted;
+    if (solo->verdict == Verdict::accepted && &*solo != chosen) solo->verdict = Verdict::duplicate;
+    log.emplace_back(*solo);
+  }
+  if (chosen == nullptr || !unanimous) return;
+  ++feedback_.deputy_commands;
+  accept(*chosen, log);
+}
+
+CommandRecord Actuator::stop_record(CommandKind kind, Cycle cycle, Epoch epoch,
+                                    const CommandArrival& arrival) const {
+  return {cycle, arrival.cycle,     arrival.into_cycle, epoch,           arrival.from,
+          kind,  Verdict::accepted, stop_actuation,     obeyed_.revision};
+}
+
+void Actuator::accept(const CommandRecord& record, TurbineLogEntries& log) {
+  obeyed_ = record;
+  feedback_.accepted_cycle = record.cycle;
+  feedback_.fence = record.epoch;
+  without_command_ = {};
+  stop_.trip(record.cycle, record.actuation.trip, log);
+}
+
+// The watchdog is off while the turbine is stopped, and until its first command.
+bool Actuator::is_armed() const {
+  return feedback_.accepted_cycle != Cycle{} && !stop_.latch().is_set();
+}
+
+// Cycles count as missed during a recoverable stop too, but not during one that needs an operator.
+void Actuator::count_missed_through(Cycle cycle) {
+  const std::int64_t missed = cycle - std::max(feedback_.accepted_cycle, feedback_.last_missed);
+  if (feedback_.accepted_cycle == Cycle{} || stop_.latch().needs_restart() || missed <= 0) return;
+  feedback_.missed_cycles += static_cast<std::uint32_t>(missed);
+  feedback_.last_missed = cycle;
+}
+
+void Actuator::count_empty_cycle(TurbineLogEntries& log) {
+  without_command_.count(open_->on_time);
+  if (!without_command_.has_expired() && !without_majority_.has_expired()) return;
+  const CommandArrival at_the_end{turbine_node_index, open_->cycle, timing_.cycle - 1ns};
+  log.emplace_back(stop_record(CommandKind::watchdog, open_->cycle, feedback_.fence, at_the_end));
+  stop_.begin(open_->cycle, StopCause::watchdog, log);
+}
+
+void Actuator::MissCounter::count(bool was_on_time) {
+  if (has_expired()) return;
+  ++all;
+  if (was_on_time) ++on_time;
+}
+
+void Actuator::MissCounter::limit_to(std::int64_t cycles) {
+  on_time = static_cast<std::uint8_t>(std::min<std::int64_t>(on_time, cycles));
+  all = static_cast<std::uint8_t>(std::min<std::int64_t>(all, cycles));
+}
+
+bool Actuator::MissCounter::has_expired() const {
+  return on_time >= limits::watchdog_cycles || all >= limits::late_watchdog_cycles;
+}
+
+}  // namespace tidal

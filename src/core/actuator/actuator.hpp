@@ -1,0 +1,119 @@
+// The actuator decides which command the turbine follows. It is the last line of defence: a leader
+// can be paused between its last check and its send, so no replica can police itself, and when all
+// three replicas are gone none is left to ask for a stop. Three mechanisms cover that.
+//
+// The fence. A command's epoch is a fencing token (Kleppmann, "Designing Data-Intensive
+// Applications", chapter 8; Chubby calls it a sequencer). The actuator accepts at most one command
+// in a cycle, only if it was made for that cycle and arrived in it, and only if its epoch is no
+// lower than any accepted before. This does the work of the bus guardian in TTP.
+//
+// The watchdog. It stops the turbine when commands cease, or no longer come from a majority.
+//
+// The latch. It holds a safe stop until the stop is released (safe_stop.hpp).
+//
+// The actuator is also the voter of the triple redundancy. The first command that two replicas have
+// computed is accepted at once. A solo command, from one replica alone, waits for the end of the
+// cycle. It is accepted only if no majority command came, it lies within the horizon, and no other
+// solo command differs from it. Its sender is then called a deputy.
+//
+// The actuator reads no clock. Its caller opens and closes cycles, and says when each frame
+// arrived.
+#pragma once
+
+#include <optional>
+
+#include "core/actuator/log_entries.hpp"
+#include "core/actuator/safe_stop.hpp"
+#include "core/schedule/tdma.hpp"
+
+namespace tidal {
+
+// What the pitch drive, the generator and the brake must do. The default is parked.
+struct Demand {
+  double pitch_deg = Ratings::feathered_deg;
+  double torque_nm = 0;
+  bool brake = true;
+};
+
+struct CommandArrival {
+  ReplicaIndex from = 0;
+  Cycle cycle;
+  Duration into_cycle{};
+};
+
+class Actuator {
+ public:
+  // Starts parked, with the latch and the version that were saved before a restart.
+  Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable);
+
+  // Rejects every epoch below this one from now on.
+  void raise_fence(Epoch epoch);
+
+  // Cycles must increase, and each must be closed before the next is opened. `on_time` says whether
+  // the cycle's sample was sent on time. If it was not, the fault is not the replicas', and the
+  // watchdog waits longer.
+  void open(Cycle cycle, bool on_time, TurbineLogEntries& log);
+  void close(TurbineLogEntries& log);
+
+  // The caller must have checked the cosigner's signature. Each call logs one CommandRecord, at
+  // once or when the cycle closes. The exceptions are a second majority command of the same epoch,
+  // a timely solo command in a cycle with a majority, and a solo command that its sender has
+  // replaced.
+  void receive(const MajorityCommand& frame, const CommandArrival& arrival, TurbineLogEntries& log);
+  void receive(const SoloCommand& frame, const CommandArrival& arrival, TurbineLogEntries& log);
+  void receive(const SafeStop& stop, const CommandArrival& arrival, TurbineLogEntries& log);
+
+  // The overspeed switch, which works without any controller. Call it between cycles.
+  void check_overspeed(double speed_rad_s, Cycle next, TurbineLogEntries& log);
+
+  // The last accepted command or, during a safe stop, the stopping sequence.
+  [[nodiscard]] Demand demand(double speed_rad_s) const;
+
+  // The last accepted command, if it was accepted in `cycle`.
+  [[nodiscard]] std::optional<Obeyed> obeyed_in(Cycle cycle) const;
+
+  // The feedback for the next sample. The caller fills in `hears` and `losing_records`.
+  [[nodiscard]] ActuatorFeedback feedback() const;
+
+ private:
+  // One of the watchdog's timers: it counts consecutive cycles that lacked something.
+  struct MissCounter {
+    std::uint8_t on_time = 0;  // those whose sample was sent on time
+    std::uint8_t all = 0;
+
+    void count(bool was_on_time);
+    void limit_to(std::int64_t cycles);
+    [[nodiscard]] bool has_expired() const;
+  };
+
+  struct OpenCycle {
+    Cycle cycle;
+    bool on_time = false;
+    std::optional<Epoch> majority;  // the epoch of the first majority command to pass the fence
+    std::array<std::optional<CommandRecord>, replicas_per_unit> solos;
+    std::optional<CommandRecord> requested_stop;
+  };
+
+  [[nodiscard]] bool is_timely(Cycle cycle, const CommandArrival& arrival) const;
+  [[nodiscard]] Verdict fence_verdict(const Command& command, const CommandArrival& arrival) const;
+  [[nodiscard]] Verdict deputy_verdict(const CommandRecord& solo) const;
+  [[nodiscard]] CommandRecord stop_record(CommandKind kind, Cycle cycle, Epoch epoch,
+                                          const CommandArrival& arrival) const;
+  [[nodiscard]] bool is_armed() const;
+  void choose_deputy(TurbineLogEntries& log);
+  void accept(const CommandRecord& record, TurbineLogEntries& log);
+  void count_missed_through(Cycle cycle);
+  void count_empty_cycle(TurbineLogEntries& log);
+
+  Timing timing_;
+  Ratings ratings_;
+  ActuatorFeedback feedback_;  // holds the fence; `feedback` adds the counters and the latch
+  std::optional<OpenCycle> open_;
+  SafeStopLatch stop_;
+  MissCounter without_command_;
+  MissCounter without_majority_;
+  Cycle majority_cycle_;  // the last cycle with a majority command, even a late one
+  CommandRecord obeyed_;  // the last accepted command
+};
+
+}  // namespace tidal

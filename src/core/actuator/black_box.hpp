@@ -1,0 +1,44 @@
+// A flight recorder: it keeps the cycles around each safe stop that needs a restart, for operators
+// to study.
+//
+// A stop usually means that two or three replicas were down, so only the turbine saw all of it. The
+// turbine has no link to a gateway. Instead each sample carries one recorded cycle, and replicas
+// forward those in their reports. The recording repeats for as long as the stop is latched, and a
+// little longer. So nothing needs an acknowledgement, and a gateway that returns late still gets
+// all of it. A healthy turbine sends nothing.
+//
+// A stop that is ridden through is not kept, since one stall may cause such a stop at every
+// turbine. Which kind a stop is shows only when ride-through ends, so the ring buffer is that much
+// longer.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "core/schedule/tdma.hpp"
+#include "core/wire/frames.hpp"
+
+namespace tidal {
+
+class BlackBox {
+ public:
+  explicit BlackBox(const Timing& timing);
+
+  // Call this for each cycle that was opened, once it has closed.
+  void record(const BlackBoxEntry& entry);
+
+  // The entry for the next sample to carry.
+  std::optional<BlackBoxEntry> next();
+
+ private:
+  void begin_recording(Cycle since);
+  void keep(const BlackBoxEntry& entry);
+
+  std::vector<BlackBoxEntry> recent_;  // a ring buffer, indexed by cycle
+  std::vector<BlackBoxEntry> kept_;    // the recording, oldest first
+  std::size_t next_ = 0;
+  Cycle keep_until_;
+  Cycle repeat_until_;
+};
+
+}  // namespace tidal

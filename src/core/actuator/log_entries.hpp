@@ -1,0 +1,65 @@
+// What a turbine node gives its shell to record: every sample, and every command with its verdict.
+// The checker verifies the promises from these records.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "core/wire/frames.hpp"
+
+namespace tidal {
+
+// One for each cycle that was opened. A cycle that the turbine slept through has none.
+struct SampleRecord {
+  Cycle cycle;
+  Sensors sensors;
+  Cycle latched_stop;
+  Duration late{};       // from the cycle's start until the sample was taken
+  bool on_time = false;  // early enough for the watchdog to count the cycle
+  Version durable;       // as reported in the sample
+  StopCause stop_cause = StopCause::none;
+};
+
+enum class CommandKind : std::uint8_t { control, safe_stop, watchdog, last = watchdog };
+
+enum class Verdict : std::uint8_t {
+  accepted,
+  wrong_cycle,   // made for a cycle other than the one in which it arrived
+  deposed,       // its epoch is below the fence
+  wrong_owner,   // not computed by the epoch's leader and one follower
+  duplicate,     // the cycle already has its command
+  latched,       // a stop is latched, and this does not release it
+  impossible,    // its epoch is too high to have been prepared yet
+  no_majority,   // a solo command whose sender may not act as a deputy
+  contradicted,  // two deputies disagree
+  last = contradicted,
+};
+
+struct CommandRecord {
+  Cycle cycle;
+  Cycle arrival_cycle;
+  Duration arrival{};  // since the start of that cycle, by the turbine's clock
+  Epoch epoch;
+  ReplicaIndex replica = 0;  // the leader, a solo sender, or turbine_node_index for the watchdog
+  CommandKind kind = CommandKind::control;
+  Verdict verdict = Verdict::accepted;
+  Actuation actuation;
+  Revision revision;
+  // A majority command names the follower that also computed it. A solo command instead gives the
+  // last cycle that its sender knew was decided.
+  std::optional<ReplicaIndex> relayer;
+  Cycle decided;
+
+  [[nodiscard]] bool is_solo() const { return kind == CommandKind::control && !relayer; }
+};
+
+// A stop began, became unrecoverable or, if `latch` is not set, was released.
+struct LatchChanged {
+  Cycle cycle;
+  Latch latch;
+};
+
+using TurbineLogEntry = std::variant<SampleRecord, CommandRecord, LatchChanged>;
+using TurbineLogEntries = std::vector<TurbineLogEntry>;
+
+}  // namespace tidal

@@ -1,0 +1,57 @@
+#include "core/actuator/safe_stop.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidal {
+
+void SafeStopLatch::open(Cycle cycle, TurbineLogEntries& log) {
+  const std::int64_t passed = cycle - std::exchange(last_opened_, cycle);
+  const Duration earned = timing_.cycle * std::min(passed, refill_time / timing_.cycle);
+  budget_left_ = std::min(budget_left_ + earned / (refill_time / budget), budget);
+
+  if (!latch_.recoverable) return;
+  const bool too_old = cycle - latch_.since > timing_.ride_through / timing_.cycle;
+  if (too_old || cost_by(cycle) > budget_left_) set(cycle, {latch_.since, latch_.cause}, log);
+}
+
+void SafeStopLatch::begin(Cycle cycle, StopCause cause, TurbineLogEntries& log) {
+  if (latch_.is_set()) return;
+  set(cycle, {cycle, cause, timing_.ride_through > 0ns && generation_ != Cycle{}}, log);
+}
+
+void SafeStopLatch::trip(Cycle cycle, Trip trip, TurbineLogEntries& log) {
+  if (trip == Trip::none || is_trip(latch_.cause)) return;
+  const StopCause cause = trip == Trip::overspeed    ? StopCause::overspeed
+                          : trip == Trip::bad_sensor ? StopCause::bad_sensor
+                                                     : StopCause::faulty_law;
+  set(cycle, {cycle, cause}, log);
+}
+
+bool SafeStopLatch::permits(const Command& command, TurbineLogEntries& log) {
+  const Cycle cycle = command.cycle;
+  if (latch_.is_set() && command.released_stop != latch_.since) {
+    trip(cycle, command.actuation.trip, log);
+    if (latch_.recoverable && command.generation != generation_) {
+      set(cycle, {latch_.since, latch_.cause}, log);
+    }
+    if (!latch_.recoverable || ++majority_cycles_ < limits::cycles_to_release) return false;
+    budget_left_ -= cost_by(cycle);
+    ++ride_throughs_;
+  }
+  if (latch_.is_set()) set(cycle, {}, log);
+  generation_ = command.generation;
+  return true;
+}
+
+Duration SafeStopLatch::cost_by(Cycle cycle) const {
+  return reversal_cost + timing_.cycle * (cycle - latch_.since);
+}
+
+void SafeStopLatch::set(Cycle cycle, Latch latch, TurbineLogEntries& log) {
+  latch_ = latch;
+  majority_cycles_ = 0;
+  log.emplace_back(LatchChanged{cycle, latch});
+}
+
+}  // namespace tidal

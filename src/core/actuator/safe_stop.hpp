@@ -1,0 +1,62 @@
+// The latch that holds a safe stop, and the two ways to release it.
+//
+// Restart. An operator releases any stop, through a command that names the stop's first cycle.
+//
+// Ride-through. Feathering takes nine seconds, and its first half second does no harm. So a stop
+// whose only cause is the loss of the majority starts out recoverable, and is released when the
+// majority returns. The law has tracked the stopping rotor meanwhile, so the transfer is bumpless.
+//
+// A stop becomes unrecoverable when it has lasted too long, when anything trips, when the unit
+// returns from a cold start without the law's memory, when the turbine restarts, or when the budget
+// runs out. The budget is a token bucket. It spares the pitch drive, and makes an operator look at
+// a site that keeps stalling.
+#pragma once
+
+#include "core/actuator/log_entries.hpp"
+#include "core/schedule/tdma.hpp"
+
+namespace tidal {
+
+class SafeStopLatch {
+ public:
+  // A ride-through costs its duration, plus a fixed amount for reversing the pitch drive. The
+  // budget refills in a minute. journal/ride-through.md has the loads on the rotor.
+  static constexpr Duration budget = 10s;
+  static constexpr Duration reversal_cost = 200ms;
+  static constexpr Duration refill_time = 60s;
+
+  SafeStopLatch(const Timing& timing, Latch saved)
+      : timing_(timing), latch_{saved.since, saved.cause} {}
+
+  [[nodiscard]] const Latch& latch() const { return latch_; }
+  [[nodiscard]] std::uint32_t ride_throughs() const { return ride_throughs_; }
+
+  // Call this for each cycle that is opened.
+  void open(Cycle cycle, TurbineLogEntries& log);
+
+  // Begins a stop for lack of a majority or of commands.
+  void begin(Cycle cycle, StopCause cause, TurbineLogEntries& log);
+
+  // Begins an unrecoverable stop. During a stop with another cause it begins a new one, so that a
+  // restart that is already on its way does not release it.
+  void trip(Cycle cycle, Trip trip, TurbineLogEntries& log);
+
+  // Call one of these two in each cycle. `permits` returns whether the majority's command may be
+  // obeyed, and if so releases any stop.
+  bool permits(const Command& command, TurbineLogEntries& log);
+  void miss_majority() { majority_cycles_ = 0; }
+
+ private:
+  [[nodiscard]] Duration cost_by(Cycle cycle) const;
+  void set(Cycle cycle, Latch latch, TurbineLogEntries& log);
+
+  Timing timing_;
+  Latch latch_;
+  Cycle generation_;         // of the last command that was permitted
+  int majority_cycles_ = 0;  // consecutive, during this stop
+  Cycle last_opened_;
+  Duration budget_left_ = budget;
+  std::uint32_t ride_throughs_ = 0;
+};
+
+}  // namespace tidal

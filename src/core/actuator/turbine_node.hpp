@@ -1,0 +1,277 @@
+// A turbine as a node of its unit: the electronics between the network and the rotor. It runs no
+// control law and has no vote. docs/turbine-interface.md specifies what it does, for those who
+// build a real one, and plant/simulated_turbine.hpp attaches it to a model.
+//
+// The node wakes once a cycle, to close the previous cycle, drive the rotor and send the next
+// sample. Commands wait in the socket until then, and are checked against the time at which they
+// arrived, not the time at which they are read. Whatever its clock does, it never opens a cycle
+// twice.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <utility>
+
+#include "core/actuator/actuator.hpp"
+#include "core/actuator/black_box.hpp"
+#include "core/actuator/cycle_lease.hpp"
+#include "core/clock/node.hpp"
+
+namespace tidal {
+
+// The physical side of a turbine: its sensors and drives.
+template <typename T>
+concept ControlledObject = requires(T object, Duration cycle, Demand demand) {
+  object.advance(cycle, demand);  // one cycle has passed; follow `demand` from now on
+  { object.read_sensors() } -> std::same_as<Sensors>;
+  { object.speed_rad_s() } -> std::same_as<double>;  // independent of the speed sensor
+};
+
+// What must survive a restart, so that cycles and epochs never go back and a stop stays latched.
+struct TurbineDiskState {
+  Cycle used;     // the last cycle opened, or about to be opened; see cycle_lease.hpp
+  Cycle ceiling;  // an hour later: the clock's first guess, in case no node knows the time
+  Latch latch;
+  Version durable;
+  Assignment assignment;
+
+  friend bool operator==(const TurbineDiskState&, const TurbineDiskState&) = default;
+};
+
+struct TurbineStart {
+  Incarnation incarnation{};  // random, never zero
+  LocalTime now;
+  Sync sync = Sync::on;
+  std::optional<TurbineDiskState> disk_state;  // nothing if the disk is empty or corrupt
+  Cycle first_cycle;                           // where to start in that case
+  Formats formats;
+};
+
+template <ControlledObject Object>
+class TurbineNode {
+ public:
+  TurbineNode(const NodeConfig& node_config, const TurbineStart& start, Object object)
+      : TurbineNode(node_config, start, std::move(object),
+                    start.disk_state.value_or(TurbineDiskState{.used = start.first_cycle}),
+                    first_guess(node_config.timetable, start)) {}
+
+  // The Node interface; see core/clock/node.hpp.
+  void receive(Bytes bytes, LocalTime arrived);
+  Wake advance(LocalTime now);
+  std::optional<Datagram> transmit(LocalTime now);
+  [[nodiscard]] std::span<const TurbineLogEntry> log_entries() const { return log_; }
+  void clear_log_entries() { log_.clear(); }
+  [[nodiscard]] const ArrayClock& clock() const { return clock_; }
+  [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
+  void relink(const NodeConfig& node_config) { endpoint_.relink(node_config.peers); }
+  void set_losing_records(bool losing) { losing_records_ = losing; }  // reported in samples
+
+  // The shell saves this before the first `advance`. After that it may save on another thread:
+  // every second, soon after a LatchChanged entry, and while `awaits_save`. Once a state is synced,
+  // the shell passes its `used` to `on_saved`.
+  [[nodiscard]] TurbineDiskState disk_state() const;
+  [[nodiscard]] bool awaits_save() const { return lease_.awaits_save(); }
+  void on_saved(Cycle used) { lease_.on_saved(used); }
+
+  Object& object() { return object_; }
+
+ private:
+  // A turbine whose clock steps back must wait until it reaches unused cycles again. So it follows
+  // its replicas back only this far. Beyond that, they have to step forward to it.
+  static constexpr Duration longest_step_back = 1s;
+  // A sample that is sent later than this leaves the unit too little of the cycle.
+  static constexpr int on_time_slots = 2;
+  // Long enough for the replicas, if they are up, to correct an unsynchronized clock.
+  static constexpr int leap_wait_cycles = 6;
+  // After a longer sleep the object is advanced only this far: nothing controlled it meanwhile.
+  static constexpr Duration longest_catch_up = 200ms;
+  // Enough that `log_` never grows. Commands only answer samples, so few accumulate in a stall.
+  static constexpr std::size_t reserved_log_entries = 256;
+
+  TurbineNode(const NodeConfig& node_config, const TurbineStart& start, Object object,
+              const TurbineDiskState& saved, ArrayTime guess);
+
+  static ArrayTime first_guess(const Timetable& timetable, const TurbineStart& start) {
+    if (start.disk_state) return timetable.start_of(timetable.sanitized(start.disk_state->ceiling));
+    return timetable.start_of(start.first_cycle) + std::max(start.now.time_since_epoch(), 0ns);
+  }
+  [[nodiscard]] Cycle ceiling_above(Cycle cycle) const {
+    return cycle + 1h / timetable_.timing.cycle;
+  }
+
+  [[nodiscard]] CommandArrival arrival_of(ReplicaIndex from, LocalTime arrived) const;
+  bool may_open(Cycle cycle, LocalTime now);
+  void advance_object_to(Cycle cycle);
+  Sample open(Cycle cycle, LocalTime now);
+  [[nodiscard]] LocalTime next_wake(LocalTime now) const;
+
+  TurbineId id_;
+  Timetable timetable_;
+  Endpoint endpoint_;
+  ArrayClock clock_;
+  Object object_;
+  Actuator actuator_;
+  BlackBox black_box_;
+  TurbineLogEntries log_;
+  bool losing_records_ = false;
+
+  bool fence_lost_;  // from a restart until the first cycle is opened
+  CycleLease lease_;
+  Cycle ceiling_;
+  std::int64_t suspect_leaps_ = 0;  // consecutive wakes; see may_open
+  LocalTime wake_;
+  std::array<std::optional<LocalTime>, replicas_per_unit> last_frame_;
+  // After each wake every replica is sent the sample or, if there is none, only the time.
+  std::optional<Sample> sample_;
+  EarlierSamples recent_;
+  ReplicaIndex next_recipient_ = replicas_per_unit;
+};
+
+template <ControlledObject Object>
+TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineStart& start,
+                                 Object object, const TurbineDiskState& saved, ArrayTime guess)
+    : id_(node_config.self.unit),
+      timetable_(node_config.timetable),
+      endpoint_(node_config.self, start.incarnation, node_config.schedule, node_config.peers,
+                node_config.address, start.formats),
+      clock_(node_config, start.now, guess, timetable_.start_of(timetable_.sanitized(saved.used)),
+             start.sync),
+      object_(std::move(object)),
+      actuator_(timetable_.timing, node_config.ratings, saved.latch, saved.durable),
+      black_box_(timetable_.timing),
+      fence_lost_(start.disk_state.has_value()),
+      lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
+             start.disk_state.has_value()),
+      ceiling_(ceiling_above(timetable_.cycle_at(guess))),
+      wake_(start.now) {
+  log_.reserve(reserved_log_entries);
+  endpoint_.adopt(id_, saved.assignment);
+}
+
+template <ControlledObject Object>
+void TurbineNode<Object>::receive(Bytes bytes, LocalTime arrived) {
+  const Delivery* frame = endpoint_.open(bytes, arrived);
+  if (frame == nullptr || !frame->from.is_replica()) return;
+  const ReplicaIndex from = frame->from.index;
+  clock_.observe(*frame, arrived);
+  last_frame_[from] = arrived;
+  if (const auto* majority = std::get_if<MajorityCommand>(&frame->message)) {
+    const auto& [command, cosigner, signature] = *majority;
+    if (cosigner < replicas_per_unit &&
+        endpoint_.is_signed_by(NodeId::replica(id_, cosigner), command, signature)) {
+      actuator_.receive(*majority, arrival_of(from, arrived), log_);
+    }
+  } else if (const auto* solo = std::get_if<SoloCommand>(&frame->message)) {
+    actuator_.receive(*solo, arrival_of(from, arrived), log_);
+  } else if (const auto* stop = std::get_if<SafeStop>(&frame->message)) {
+    actuator_.receive(*stop, arrival_of(from, arrived), log_);
+  }
+}
+
+template <ControlledObject Object>
+Wake TurbineNode<Object>::advance(LocalTime now) {
+  // Too early. But if the wake seems more than two cycles away, the oscillator has jumped back.
+  if (now < wake_ && wake_ - now <= 2 * timetable_.timing.cycle) return {wake_};
+
+  actuator_.close(log_);
+  if (sample_) {
+    black_box_.record({sample_->cycle, sample_->sensors, sample_->feedback.hears,
+                       actuator_.obeyed_in(sample_->cycle), actuator_.feedback().latch});
+  }
+  clock_.correct(now);
+  sample_.reset();
+  const Cycle cycle = timetable_.cycle_at(clock_.estimate(now));
+  lease_.cancel_leap();
+  if (may_open(cycle, now) && lease_.covers(cycle)) {
+    advance_object_to(cycle);
+    sample_ = open(cycle, now);
+  }
+  next_recipient_ = 0;
+  wake_ = next_wake(now);
+  return {wake_};
+}
+
+template <ControlledObject Object>
+std::optional<Datagram> TurbineNode<Object>::transmit(LocalTime now) {
+  const Stamp stamp = clock_.stamp(now);
+  if (next_recipient_ == replicas_per_unit) return endpoint_.next_challenge(now, stamp);
+  const NodeId to = NodeId::replica(id_, next_recipient_++);
+  return endpoint_.seal(to, sample_ ? Message{*sample_} : Message{TimeOnly{}}, now, stamp);
+}
+
+template <ControlledObject Object>
+TurbineDiskState TurbineNode<Object>::disk_state() const {
+  const Cycle ceiling = lease_.is_leaping() ? ceiling_above(lease_.to_save()) : ceiling_;
+  return {lease_.to_save(), ceiling, actuator_.feedback().latch, actuator_.feedback().durable,
+          endpoint_.assignment(id_)};
+}
+
+template <ControlledObject Object>
+CommandArrival TurbineNode<Object>::arrival_of(ReplicaIndex from, LocalTime arrived) const {
+  const ArrayTime time = clock_.estimate(arrived);
+  const Cycle cycle = timetable_.cycle_at(time);
+  return {from, cycle, time - timetable_.start_of(cycle)};
+}
+
+// A cycle far ahead of the last one means either a long pause or a clock that has jumped. Opening
+// it by mistake would leave the turbine waiting until time caught up. So if the clock is not
+// synchronized, the node first waits for readings of its replicas.
+template <ControlledObject Object>
+bool TurbineNode<Object>::may_open(Cycle cycle, LocalTime now) {
+  const ClockState state = clock_.state(now);
+  const Cycle last = lease_.last_used();
+  const bool suspect = state != ClockState::synchronized && cycle > last + limits::watchdog_cycles;
+  suspect_leaps_ = suspect ? suspect_leaps_ + 1 : 0;
+  return state != ClockState::cold && cycle > last &&
+         (!suspect || suspect_leaps_ > leap_wait_cycles);
+}
+
+template <ControlledObject Object>
+void TurbineNode<Object>::advance_object_to(Cycle cycle) {
+  const Duration length = timetable_.timing.cycle;
+  const std::int64_t max_steps = std::max<std::int64_t>(longest_catch_up / length, 1);
+  for (std::int64_t left = std::min(cycle - lease_.last_used(), max_steps); left > 0; --left) {
+    object_.advance(length, actuator_.demand(object_.speed_rad_s()));
+    actuator_.check_overspeed(object_.speed_rad_s(), cycle, log_);
+  }
+}
+
+template <ControlledObject Object>
+Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
+  const Timing& timing = timetable_.timing;
+  // The fence is not saved, but every epoch from before the restart is below this one. The leader
+  // sees the new fence in the sample's feedback, and prepares a higher epoch.
+  if (std::exchange(fence_lost_, false)) actuator_.raise_fence(epoch_floor(cycle));
+  lease_.use(cycle);
+  clock_.raise_floor(timetable_.start_of(cycle) - longest_step_back);
+  ceiling_ = ceiling_above(cycle);
+
+  const Duration late = clock_.estimate(now) - timetable_.start_of(cycle);
+  const bool on_time = late <= on_time_slots * timing.slot;
+  actuator_.open(cycle, on_time, log_);
+
+  Sample sample{cycle, object_.read_sensors(), actuator_.feedback(), recent_, black_box_.next()};
+  sample.earlier.erase_if(
+      [&](const PlantInput& each) { return cycle - each.cycle >= limits::start_lead_cycles; });
+  if (recent_.full()) recent_.pop_front();
+  recent_.push_back(sample.input());
+  sample.feedback.losing_records = losing_records_;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<LocalTime>& arrived = last_frame_[index];
+    sample.feedback.hears[index] = arrived && now - *arrived <= 2 * timing.cycle;
+  }
+  log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
+                                 sample.feedback.durable, sample.feedback.latch.cause});
+  return sample;
+}
+
+// The node wakes even for a cycle that it may not open, because the replicas need its time.
+template <ControlledObject Object>
+LocalTime TurbineNode<Object>::next_wake(LocalTime now) const {
+  if (clock_.state(now) == ClockState::cold) return now + timetable_.timing.cycle;
+  const Cycle next = timetable_.cycle_at(clock_.estimate(now)) + 1;
+  return clock_.when(timetable_.start_of(next));
+}
+
+}  // namespace tidal

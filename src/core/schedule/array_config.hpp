@@ -1,0 +1,129 @@
+// What a site engineer specifies about an array: its turbines, machines and timing. The planner
+// (plan.hpp) turns this into a Schedule, and config/config.hpp reads it from the site's file.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "core/base/ids.hpp"
+#include "core/base/limits.hpp"
+#include "core/schedule/ratings.hpp"
+#include "core/schedule/tdma.hpp"
+
+namespace tidal {
+
+// A machine's address, and the first of the consecutive UDP ports that Tidal uses there.
+struct PortRange {
+  std::string address;
+  std::uint16_t first_port = 0;
+};
+
+enum class HostRole : std::uint8_t {
+  active,
+  spare,    // runs nothing until it replaces a dead host
+  retired,  // stays in the list, so that no other host's number changes
+  last = retired,
+};
+
+constexpr std::string_view name_of(HostRole role) {
+  return std::array{"active", "spare", "retired"}.at(static_cast<std::size_t>(role));
+}
+
+struct HostConfig {
+  PortRange ports;   // one for each replica that it runs
+  std::string zone;  // empty if zones are not used
+  HostRole role = HostRole::active;
+};
+
+struct PlantConfig {
+  PortRange ports;  // one for each turbine; plants divide the turbines equally
+};
+
+struct ModbusConfig {
+  std::string address = "127.0.0.1";
+  std::uint16_t port = 0;  // zero if Modbus is not served
+  std::string writes_as;   // the name in the audit trail; empty if writes are refused
+};
+
+struct GatewayConfig {
+  PortRange ports;  // one port
+  std::string http_address;
+  std::uint16_t http_port = 0;
+  std::string http_name;  // the name in its URL; empty if people use the address
+  ModbusConfig modbus;
+};
+
+// What was in service before a later stage changed it. See stage.hpp.
+struct EarlierStage {
+  TurbineId turbines = 0;
+  std::vector<TurbineId> retired_turbines;
+  std::vector<HostRole> roles;  // of the hosts that existed then
+  std::size_t plants = 0;
+  int worst_pair = 0;
+
+  friend bool operator==(const EarlierStage&, const EarlierStage&) = default;
+};
+
+// The array as of its last stage.
+struct ArrayConfig {
+  TurbineId turbines = 0;  // including retired ones, whose numbers are not reused
+  Timing timing;
+  std::vector<HostConfig> hosts;
+  std::vector<PlantConfig> plants;
+  std::vector<GatewayConfig> gateways;
+  Ratings ratings;
+  Duration spare_after = 20s;  // how long a host must be dead before a spare replaces it
+
+  std::vector<TurbineId> retired_turbines;  // sorted
+  int worst_pair = 0;                       // as in the last Stage
+  std::vector<EarlierStage> earlier_stages;
+  bool stage_in_progress = false;  // replicas may still be on their previous hosts
+
+  [[nodiscard]] bool in_service(TurbineId turbine) const;
+  [[nodiscard]] std::vector<TurbineId> turbines_in_service() const;
+  [[nodiscard]] std::vector<HostId> hosts_that_are(HostRole role) const;
+};
+
+// Throws InputError unless `count` is from `min` to `max`. `things` names what is counted.
+void require_count(std::string_view things, std::size_t count, std::size_t min, std::size_t max);
+
+// ---- Addresses ----
+
+// An IPv4 address and UDP port, in host byte order.
+struct Address {
+  std::uint32_t ip = 0;
+  std::uint16_t port = 0;
+
+  friend constexpr auto operator<=>(Address, Address) = default;
+};
+
+std::optional<std::uint32_t> parse_ip(std::string_view dotted);
+std::string format_ip(std::uint32_t ip);  // "10.0.0.7"
+std::string to_string(Address address);   // "10.0.0.7:20003"
+
+// A gateway serves only TLS, unless it listens on a loopback address.
+bool needs_tls(const GatewayConfig& gateway);
+
+std::string http_host_of(const GatewayConfig& gateway);  // the name or address in its URL
+std::string url_of(const GatewayConfig& gateway);        // "https://10.0.8.1:8443"
+
+// ---- An array on one machine, where each host, plant and gateway has its own loopback address
+// ----
+
+// All addresses lie in 127.`network`.0.0/16, so arrays on different networks can run side by side.
+// Host h is in zone h % `zones`, if there are zones. Throws InputError for an impossible size.
+ArrayConfig loopback_config(std::size_t turbines, std::size_t hosts, std::size_t zones = 0,
+                            std::size_t gateways = 2, std::uint8_t network = 1);
+
+// The next `count` hosts for such a config, on its network and in its zones.
+std::vector<HostConfig> more_loopback_hosts(const ArrayConfig& config, std::size_t count,
+                                            HostRole role = HostRole::active);
+
+// Adds that many spares, numbered after the other hosts.
+ArrayConfig with_loopback_spares(ArrayConfig config, std::size_t spares);
+
+}  // namespace tidal

@@ -1,0 +1,130 @@
+// The TDMA schedule of one unit: who sends what, and when (Kopetz, "Real-Time Systems", chapter 7).
+//
+// Array time is divided into cycles (TDMA rounds), and each cycle into ten slots. Nodes act when
+// the clock reaches their slot, not when something happens, so the load is the same in every cycle
+// and silence in a slot shows a failure at once. With the default timing a slot lasts 1 ms:
+//
+//   slot   0        1          2       3     4     5     6     7     8     9
+//          sample   proposal   vote    takeover 1  takeover 2  takeover 3  close
+//          turbine  leader     followers      (only if the cycle is undecided)
+//
+// Unlike in TTP or FlexRay, no hardware enforces the slots, and a Linux process can be late. So a
+// slot says when a task starts, and a task whose input is late waits for it. Only the end of the
+// cycle is a hard deadline, which the actuator enforces. Lateness can cost a cycle but never makes
+// a command wrong: see core/unit/agreement.hpp.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "core/base/ids.hpp"
+#include "core/base/time.hpp"
+
+namespace tidal {
+
+// The same for every unit. `verify` in plan.hpp checks that these values fit together.
+struct Timing {
+  Duration cycle = 10ms;
+  Duration slot = 1ms;
+  Duration clock_bound = 250us;    // the precision: a replica that may be further off is silent
+  Duration network_delay = 150us;  // the longest one-way trip between healthy nodes
+  double drift_ppm = 200;          // the highest drift rate of a healthy oscillator
+
+  // For how many cycles after the last decision one replica may command alone, as a deputy.
+  int horizon_cycles = 0;
+  // A stop for lack of a majority is released if the majority is back within this time.
+  Duration ride_through = 500ms;
+
+  // Replicas on one machine round their sleeps up to a common tick, and so share timer interrupts.
+  // A task may therefore begin up to a tick into its slot. Takeovers have no time to spare, and are
+  // not rounded. See journal/cpu.md.
+  [[nodiscard]] constexpr Duration tick() const { return slot / 2; }
+
+  friend bool operator==(const Timing&, const Timing&) = default;
+};
+
+enum class Slot : std::uint8_t {
+  sample = 0,    // turbine to replicas
+  proposal = 1,  // leader to followers and turbine; then its reports and time frames
+  vote = 2,      // followers to leader and turbine; then their reports and time frames
+  repeat = 3,    // only after recent trouble: the leader sends the majority's command again
+
+  // Used only while the cycle is undecided. Each replica has one of these slots in which to send a
+  // Prepare. Promise, proposal and command then follow as fast as they can.
+  first_takeover = 3,
+  second_takeover = 5,
+  third_takeover = 7,
+
+  close = 9,  // a replica that has sent nothing in this cycle sends its heartbeat and reports
+  count = 10,
+};
+
+// Maps one unit's cycles and slots to array time. Units start their cycles at different offsets,
+// called phases, so that the replicas on a host do not all wake at once.
+struct Timetable {
+  Timing timing;
+  Duration phase{};
+
+  [[nodiscard]] constexpr Cycle cycle_at(ArrayTime time) const {
+    const Duration since_zero = time.time_since_epoch() - phase;
+    return {since_zero < 0ns ? 0 : static_cast<std::uint64_t>(since_zero / timing.cycle)};
+  }
+
+  [[nodiscard]] constexpr ArrayTime start_of(Cycle cycle, Slot slot = Slot::sample) const {
+    return ArrayTime{phase + timing.cycle * static_cast<std::int64_t>(cycle.value) +
+                     timing.slot * static_cast<int>(slot)};
+  }
+
+  // For a cycle read from a file: that cycle, or zero if its start would overflow an ArrayTime.
+  [[nodiscard]] constexpr Cycle sanitized(Cycle cycle) const {
+    return cycle < cycle_at(ArrayTime{max_duration}) ? cycle : Cycle{};
+  }
+};
+
+// ---- Every message of a cycle. The verifier checks this table, and `tidal plan` prints it. ----
+
+// From the start of the unit's cycle.
+struct SlotWindow {
+  Duration opens;
+  Duration closes;
+};
+
+struct SlotAssignment {
+  std::string_view name;
+  std::string_view sender;
+  std::string_view task;  // what the sender does before it sends
+  std::string_view receivers;
+  Slot first;
+  Slot last = first;
+  int trips = 1;  // messages that follow one another within the window
+
+  [[nodiscard]] constexpr SlotWindow window(const Timing& timing) const {
+    return {timing.slot * static_cast<int>(first), timing.slot * (static_cast<int>(last) + 1)};
+  }
+};
+
+// A takeover needs four trips: prepare, promise, proposal, command.
+constexpr SlotAssignment takeover_in(Slot slot, std::string_view name, std::string_view sender) {
+  return {name, sender, "if undecided, prepares a new epoch", "unit", slot, Slot::close, 4};
+}
+
+inline constexpr auto slot_table = std::to_array<SlotAssignment>({
+    {"sample", "turbine", "reads its sensors", "replicas", Slot::sample},
+    {"proposal", "leader", "fixes the inputs, runs the law, signs the command",
+     "followers, turbine", Slot::proposal},
+    {"leader report", "leader", "reports, sends its time", "gateways, distant peers",
+     Slot::proposal},
+    {"vote", "followers", "run the law, compare hashes", "unit", Slot::vote},
+    {"command", "followers", "relay the leader's command", "turbine", Slot::vote},
+    {"follower report", "followers", "answer, report, send their time", "gateways, distant peers",
+     Slot::vote},
+    {"repeated command", "leader", "after recent trouble, awaits one matching vote", "turbine",
+     Slot::repeat},
+    takeover_in(Slot::first_takeover, "first takeover", "first candidate"),
+    takeover_in(Slot::second_takeover, "second takeover", "second candidate"),
+    takeover_in(Slot::third_takeover, "third takeover", "third candidate"),
+    {"heartbeat", "silent replicas", "report, send their time", "all their peers", Slot::close},
+});
+
+}  // namespace tidal

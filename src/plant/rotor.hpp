@@ -1,0 +1,62 @@
+// A one-mass model of a turbine: blades, a rigid drive train, generator and brake.
+#pragma once
+
+#include "core/actuator/actuator.hpp"
+#include "core/base/time.hpp"
+#include "core/control/arithmetic.hpp"
+#include "core/schedule/ratings.hpp"
+
+namespace tidal {
+
+// The water's torque on the blades, which is negative when they churn it.
+//
+// This is a curve fit, not a blade element model: the flow drives the blades, and their own motion
+// holds them back. At fine pitch the power coefficient peaks where the data sheet says, 9 degrees
+// give rated power at 2.5 m/s, and feathered blades are not driven at all. Stall is not modelled.
+inline double water_torque_nm(const Ratings& ratings, double flow_m_s, double speed_rad_s,
+                              double pitch_deg) {
+  const double drive = 1.5 * (1 - pitch_deg / Ratings::feathered_deg);
+  const double drag = 0.5 + 0.06 * pitch_deg + 0.003 * squared(pitch_deg);
+  return ratings.best_torque_per_flow_squared() *
+         (drive * squared(flow_m_s) - drag * squared(ratings.matching_flow_m_s(speed_rad_s)));
+}
+
+class Rotor {
+ public:
+  explicit Rotor(const Ratings& ratings) : ratings_(ratings) {}
+
+  // Demands beyond the turbine's range are clamped.
+  void obey(const Demand& demand) {
+    demand_ = {std::clamp(demand.pitch_deg, 0.0, Ratings::feathered_deg),
+               std::clamp(demand.torque_nm, 0.0, ratings_.peak_torque_nm()), demand.brake};
+  }
+
+  // One Euler step, of at most `longest_step`.
+  void advance(double step_s, double flow_m_s) {
+    pitch_deg_ = approach(pitch_deg_, demand_.pitch_deg, ratings_.pitch_rate_deg_s * step_s);
+    const double brake_torque_nm = 2 * ratings_.torque_nm * ratings_.load_factor();
+    const double net_nm = water_torque_nm(ratings_, flow_m_s, speed_rad_s_, pitch_deg_) -
+                          demand_.torque_nm * ratings_.load_factor() -
+                          (demand_.brake ? brake_torque_nm : 0);
+    // Generator and brake can stop the rotor, but not turn it backwards.
+    speed_rad_s_ = std::max(speed_rad_s_ + net_nm / ratings_.inertia_kg_m2 * step_s, 0.0);
+  }
+
+  static constexpr Duration longest_step = 10ms;
+
+  [[nodiscard]] const Ratings& ratings() const { return ratings_; }
+  [[nodiscard]] double speed_rad_s() const { return speed_rad_s_; }
+  [[nodiscard]] double pitch_deg() const { return pitch_deg_; }
+  [[nodiscard]] double torque_nm() const { return demand_.torque_nm; }
+  [[nodiscard]] double power_w() const {
+    return ratings_.watts_per_torque_and_speed() * torque_nm() * speed_rad_s_;
+  }
+
+ private:
+  Ratings ratings_;
+  Demand demand_;
+  double speed_rad_s_ = 0;
+  double pitch_deg_ = Ratings::feathered_deg;
+};
+
+}  // namespace tidal

@@ -1,0 +1,93 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "core/actuator/black_box.hpp"
+
+namespace tidal {
+namespace {
+
+class BlackBoxTest : public testing::Test {
+ protected:
+  // Returns the cycles that the black box sends meanwhile.
+  std::set<std::uint64_t> run(int cycles) {
+    std::set<std::uint64_t> sent;
+    for (; cycles > 0; --cycles, cycle = cycle + 1) {
+      if (const auto entry = box.next()) sent.insert(entry->cycle.value);
+      box.record({.cycle = cycle, .latch = latch});
+    }
+    return sent;
+  }
+
+  void stop() { latch = {cycle, StopCause::watchdog}; }
+
+  static std::set<std::uint64_t> span(std::uint64_t first, std::uint64_t last) {
+    std::set<std::uint64_t> all;
+    while (first <= last) all.insert(first++);
+    return all;
+  }
+
+  BlackBox box{{.ride_through = limits::longest_ride_through}};
+  Cycle cycle{1000};
+  Latch latch;
+};
+
+TEST_F(BlackBoxTest, RepeatsTheCyclesAroundAStopUntilSoonAfterTheRestart) {
+  EXPECT_TRUE(run(500).empty());
+  stop();
+  EXPECT_EQ(run(202), span(1400, 1600));
+  run(10'000);
+  EXPECT_EQ(run(201), span(1400, 1600));
+  latch = {};
+  EXPECT_EQ(run(1300), span(1400, 1600));
+  EXPECT_TRUE(run(500).empty());
+}
+
+TEST_F(BlackBoxTest, KeepsNothingOfAStopThatIsRiddenThrough) {
+  run(500);
+  latch = {cycle, StopCause::watchdog, true};
+  EXPECT_TRUE(run(100).empty());
+  latch = {};
+  EXPECT_TRUE(run(500).empty());
+}
+
+TEST_F(BlackBoxTest, HasTheCyclesBeforeAStopThatLatchesAfterTheLongestRideThrough) {
+  run(500);
+  latch = {cycle, StopCause::watchdog, true};
+  run(101);
+  latch.recoverable = false;
+  EXPECT_EQ(run(500), span(1400, 1600));
+}
+
+TEST_F(BlackBoxTest, RecordsATripDuringARideThroughAroundItsOwnCycle) {
+  run(500);
+  latch = {cycle, StopCause::watchdog, true};
+  run(30);
+  latch = {cycle, StopCause::overspeed};
+  EXPECT_EQ(run(500), span(1430, 1630));
+}
+
+TEST_F(BlackBoxTest, LeavesOutCyclesThatTheTurbineSleptThrough) {
+  run(500);
+  cycle = cycle + 70;
+  stop();
+  std::set<std::uint64_t> expected = span(1470, 1499);
+  expected.merge(span(1570, 1670));
+  EXPECT_EQ(run(300), expected);
+}
+
+TEST_F(BlackBoxTest, LosesNothingOfStopsThatComeOneUponAnother) {
+  run(500);
+  std::set<std::uint64_t> sent;
+  for (int stops = 0; stops < 20; ++stops) {
+    stop();
+    sent.merge(run(20));
+    latch = {};
+    sent.merge(run(130));
+  }
+  sent.merge(run(1000));
+  EXPECT_EQ(sent, span(1400, 1500 + 19 * 150 + 100));
+}
+
+}  // namespace
+}  // namespace tidal

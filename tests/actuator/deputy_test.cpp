@@ -1,0 +1,203 @@
+// When the actuator accepts a command that only one replica has computed.
+#include "actuator/actuator_fixture.hpp"
+
+namespace tidal {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+class DeputyTest : public ActuatorTest {
+ protected:
+  DeputyTest() : ActuatorTest({.horizon_cycles = 3}) {
+    serve();
+    log.clear();
+  }
+
+  // A cycle with one solo command and no other.
+  Verdict serve_alone(std::int64_t lead = 1, bool next_on_time = true) {
+    log.clear();
+    send_alone(1, command(), lead);
+    next_cycle(next_on_time);
+    return verdicts().at(0);
+  }
+
+  [[nodiscard]] Command pitching_to(std::int32_t pitch_mdeg) const {
+    Command changed = command();
+    changed.actuation.pitch_mdeg = pitch_mdeg;
+    return changed;
+  }
+};
+
+TEST_F(DeputyTest, IsObeyedOnlyAtTheEndOfItsCycleAndOverrulesASafeStop) {
+  const Command sent = pitching_to(7'000);
+  ask_for_stop(0);
+  EXPECT_EQ(send_alone(1, sent), std::nullopt);
+  EXPECT_EQ(actuator.demand(1).pitch_deg, 9);
+  next_cycle();
+  EXPECT_EQ(actuator.demand(1).pitch_deg, 7);
+  EXPECT_THAT(verdicts(), ElementsAre(Verdict::accepted, Verdict::duplicate));
+  EXPECT_TRUE(records()[0].is_solo());
+  EXPECT_EQ(records()[0].replica, 1);
+  EXPECT_EQ(records()[0].decided, sent.cycle - 1);
+  EXPECT_THAT(*actuator.obeyed_in(sent.cycle), FieldsAre(sent.epoch, sent.actuation, true));
+  EXPECT_EQ(feedback().deputy_commands, 1U);
+  EXPECT_EQ(feedback().missed_cycles, 0U);
+  EXPECT_EQ(feedback().empty_cycles, 0);
+  EXPECT_EQ(feedback().cycles_without_majority, 1);
+}
+
+TEST_F(DeputyTest, YieldsToTheMajorityWhicheverCameFirst) {
+  send_alone(1, pitching_to(1));
+  send(command());
+  send_alone(2, pitching_to(1));
+  next_cycle();
+  EXPECT_THAT(verdicts(), ElementsAre(Verdict::accepted));
+  EXPECT_EQ(actuator.demand(1).pitch_deg, 9);
+  EXPECT_EQ(feedback().deputy_commands, 0U);
+  next_cycle();
+  EXPECT_EQ(feedback().empty_cycles, 1) << "nothing is held over for the next cycle";
+}
+
+TEST_F(DeputyTest, IsObeyedExactlyWithinTheHorizon) {
+  for (int horizon_cycles = 0; horizon_cycles <= limits::start_lead_cycles; ++horizon_cycles) {
+    boot({.horizon_cycles = horizon_cycles});
+    for (const std::int64_t lead : {-1'000, -1, 0, 1, 2, 3, 4, 90}) {
+      serve();
+      const bool within = 1 <= lead && lead <= horizon_cycles;
+      EXPECT_EQ(serve_alone(lead), within ? Verdict::accepted : Verdict::no_majority)
+          << lead << " cycles after a decision, at horizon " << horizon_cycles;
+      EXPECT_EQ(feedback().empty_cycles, within ? 0 : 1);
+    }
+  }
+}
+
+TEST_F(DeputyTest, TheOneWithTheNewestDecisionIsChosenAndThenTheLowestIndex) {
+  send_alone(2, command(), 1);
+  send_alone(1, command(), 1);
+  send_alone(0, command(), 2);
+  next_cycle();
+  EXPECT_THAT(verdicts(), ElementsAre(Verdict::duplicate, Verdict::accepted, Verdict::duplicate));
+  EXPECT_EQ(records()[1].replica, 1);
+  EXPECT_EQ(feedback().deputy_commands, 1U);
+}
+
+TEST_F(DeputyTest, NoneIsObeyedIfAnyOneDiffersInActuationOrRevision) {
+  for (ReplicaIndex odd = 0; odd < replicas_per_unit; ++odd) {
+    for (const bool in_revision : {false, true}) {
+      serve();
+      log.clear();
+      Command different = pitching_to(in_revision ? 9'000 : 9'001);
+      if (in_revision) different.revision = Revision{6};
+      for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+        send_alone(index, index == odd ? different : command(), index == 1 ? 1 : 2);
+      }
+      next_cycle();
+      EXPECT_EQ(verdicts(), std::vector(3, Verdict::contradicted));
+      EXPECT_EQ(feedback().empty_cycles, 1);
+    }
+  }
+}
+
+TEST_F(DeputyTest, OneThatMayNotBeObeyedContradictsNobody) {
+  Command deposed = pitching_to(1);
+  deposed.epoch = Epoch{2};
+  EXPECT_EQ(send_alone(0, deposed), Verdict::deposed);
+  send_alone(1, pitching_to(2), 4);
+  send_alone(2, command(), 3);
+  next_cycle();
+  EXPECT_THAT(verdicts(), ElementsAre(Verdict::deposed, Verdict::no_majority, Verdict::accepted));
+}
+
+TEST_F(DeputyTest, MustBeOnTime) {
+  const Command old = command();
+  EXPECT_EQ(deliver(SoloCommand{old, cycle - 1}, {1, cycle + 1}), Verdict::wrong_cycle);
+  next_cycle();
+  EXPECT_EQ(send_alone(1, old), Verdict::wrong_cycle);
+  next_cycle();
+  EXPECT_EQ(feedback().empty_cycles, 2);
+}
+
+TEST_F(DeputyTest, RaisesTheFenceOnlyIfItIsObeyed) {
+  send_alone(1, command(7), 4);
+  next_cycle();
+  EXPECT_EQ(feedback().fence, Epoch{3});
+  send_alone(1, command(6));
+  next_cycle();
+  EXPECT_EQ(feedback().fence, Epoch{6});
+}
+
+TEST_F(DeputyTest, CannotPutOffTheStopWhateverItSaysWasDecided) {
+  for (int served = 0; served < 3; ++served) EXPECT_EQ(serve_alone(), Verdict::accepted);
+  EXPECT_EQ(serve_alone(), Verdict::no_majority);
+  EXPECT_EQ(latch(), (Latch{Cycle{104}, StopCause::watchdog, true}));
+}
+
+TEST_F(DeputyTest, CannotPutOffTheStopOfALatePlantEither) {
+  send(command());
+  next_cycle(false);
+  for (int served = 0; served < 15; ++served) EXPECT_EQ(serve_alone(1, false), Verdict::accepted);
+  EXPECT_EQ(serve_alone(1, false), Verdict::no_majority);
+  EXPECT_EQ(latch().cause, StopCause::watchdog);
+}
+
+TEST_F(DeputyTest, CannotStartATurbineThatHasLongSeenNoMajority) {
+  boot({.horizon_cycles = 3});
+  pass(3);
+  for (int served = 0; served < 1'000; ++served) ASSERT_EQ(serve_alone(), Verdict::no_majority);
+}
+
+TEST_F(DeputyTest, GoesOnForAsLongAsTheMajorityIsSeenHoweverLate) {
+  std::vector<Command> under_way;
+  for (std::size_t served = 0; served < 100; ++served) {
+    under_way.push_back(command());
+    if (served >= 3) send(under_way[served - 3]);
+    ASSERT_EQ(serve_alone(3), Verdict::accepted);
+  }
+  EXPECT_EQ(feedback().cycles_without_majority, 3);
+  send(under_way[0]);
+  EXPECT_EQ(serve_alone(3), Verdict::no_majority);
+}
+
+TEST_F(DeputyTest, AnOldMajorityCommandDoesNotUndoANewerOne) {
+  const Command old = command();
+  pass(2);
+  send(command());
+  send(old);
+  next_cycle();
+  EXPECT_EQ(feedback().cycles_without_majority, 0);
+}
+
+TEST_F(DeputyTest, NeitherAFutureCycleNorOneReplicaSigningTwiceShowsAMajority) {
+  Command early = command();
+  early.cycle = cycle + 1;
+  send(early);
+  deliver(MajorityCommand{command(), 0}, {0, cycle});
+  next_cycle();
+  EXPECT_EQ(feedback().cycles_without_majority, 1);
+}
+
+TEST_F(DeputyTest, MayTrip) {
+  Command tripping = command();
+  tripping.actuation.trip = Trip::bad_sensor;
+  send_alone(1, tripping);
+  next_cycle();
+  EXPECT_EQ(latch(), (Latch{tripping.cycle, StopCause::bad_sensor}));
+}
+
+TEST_F(DeputyTest, NeverReleasesAStopThoughItNamesItAndTheMajorityIsSeen) {
+  lose_majority();
+  const Latch stop = latch();
+  for (int served = 0; served < 10; ++served) {
+    Command releasing = command();
+    releasing.released_stop = stop.since;
+    send(releasing, cycle + 1);
+    send_alone(1, releasing);
+    next_cycle();
+    EXPECT_EQ(verdicts().back(), Verdict::latched);
+  }
+  EXPECT_EQ(latch(), stop);
+}
+
+}  // namespace
+}  // namespace tidal

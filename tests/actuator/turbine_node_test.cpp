@@ -1,0 +1,352 @@
+#include <gmock/gmock.h>
+
+#include "actuator/actuator_fixture.hpp"
+#include "plant/simulated_turbine.hpp"
+
+namespace tidal {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr Timetable timetable{};
+constexpr Cycle running_cycle{1'000};
+
+constexpr Version durable{Cycle{2}, Revision{7}};
+
+// A turbine, and three stand-ins for replicas whose clocks are perfect and whose links are instant.
+class TurbineNodeTest : public testing::Test {
+ protected:
+  TurbineNodeTest() {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const LinkKey key{index};
+      const std::array turbine_peer{Peer{.id = node_config.self, .key = key}};
+      node_config.peers.push_back({.id = NodeId::replica(0, index), .key = key});
+      replicas.emplace_back(NodeId::replica(0, index), Incarnation{1}, Hash{}, turbine_peer);
+    }
+    boot({});
+  }
+
+  void boot(TurbineStart start) {
+    start.incarnation = Incarnation{++incarnations};
+    start.now = local();
+    turbine.emplace(node_config, start);
+    wake = local();
+    samples.clear();
+  }
+
+  [[nodiscard]] LocalTime local() const { return LocalTime{elapsed + oscillator_error}; }
+  [[nodiscard]] Stamp stamp() const {
+    return {timetable.start_of(running_cycle) + elapsed, ClockState::synchronized};
+  }
+
+  void send(ReplicaIndex from, const Message& message) {
+    const Datagram sealed =
+        replicas[from].seal(node_config.self, message, LocalTime{elapsed}, stamp());
+    turbine->receive(sealed.bytes, local());
+  }
+
+  MajorityCommand signed_by(ReplicaIndex cosigner, const Command& sent) {
+    return {sent, cosigner, replicas[cosigner].sign(node_config.self, sent)};
+  }
+
+  Verdict command(Cycle cycle, Epoch epoch = Epoch{3}) {
+    const Command sent{.cycle = cycle, .epoch = epoch, .generation = Cycle{2}, .durable = durable};
+    send(owner_of(epoch + 1), signed_by(owner_of(epoch), sent));
+    return entries_of<CommandRecord>(turbine->log_entries()).back().verdict;
+  }
+
+  // Lets the turbine oversleep by `late`, then run once.
+  void tick(Duration late = 0ns) {
+    elapsed += std::max(wake - local(), 0ns) + late;
+    wake = turbine->advance(local()).at;
+    if (disk_works) turbine->on_saved(turbine->disk_state().used);
+    while (const auto datagram = turbine->transmit(local())) deliver(*datagram);
+    for (const ReplicaIndex index : answering) answer(index);
+  }
+
+  void run(int ticks) {
+    for (; ticks > 0; --ticks) tick();
+  }
+
+  void deliver(const Datagram& datagram) {
+    const Delivery* frame = replicas[datagram.to.index].open(datagram.bytes, LocalTime{elapsed});
+    if (frame == nullptr) return;
+    if (const auto* sample = std::get_if<Sample>(&frame->message)) samples.push_back(*sample);
+  }
+
+  void answer(ReplicaIndex index) {
+    while (const auto challenge = replicas[index].next_challenge(LocalTime{elapsed}, stamp())) {
+      turbine->receive(challenge->bytes, local());
+    }
+    send(index, TimeOnly{});
+  }
+
+  [[nodiscard]] Cycle sampled() const { return samples.at(samples.size() - 1).cycle; }
+
+  NodeConfig node_config{.self = NodeId::turbine(0), .timetable = timetable};
+  std::vector<Endpoint> replicas;
+  std::vector<ReplicaIndex> answering{0, 1, 2};
+  std::optional<SimulatedTurbine> turbine;
+  bool disk_works = true;
+  std::uint64_t incarnations = 0;
+  Duration elapsed{};
+  Duration oscillator_error{};
+  LocalTime wake;
+  std::vector<Sample> samples;
+};
+
+TEST_F(TurbineNodeTest, SendsOnlyTimeWhileItsClockIsCold) {
+  answering.clear();
+  run(500);
+  EXPECT_EQ(elapsed, 499 * 10ms);
+  EXPECT_EQ(turbine->traffic().sent_for_time, 1'500U);
+  EXPECT_TRUE(turbine->log_entries().empty());
+}
+
+TEST_F(TurbineNodeTest, WakesOnceACycleAndSamplesForAllThree) {
+  run(10);
+  const Cycle before = sampled();
+  samples.clear();
+  run(100);
+  EXPECT_EQ(samples.size(), 300U);
+  EXPECT_EQ(sampled(), before + 100);
+  EXPECT_EQ(stamp().time, timetable.start_of(sampled()));
+
+  elapsed += 9ms;
+  const Wake again = turbine->advance(local());
+  EXPECT_EQ(again.at, wake);
+  EXPECT_FALSE(again.on_datagram);
+  EXPECT_FALSE(turbine->transmit(local()));
+}
+
+TEST_F(TurbineNodeTest, JudgesACommandByItsArrivalThoughItsCycleIsStillOpen) {
+  run(10);
+  elapsed += 9'999us;
+  EXPECT_EQ(command(sampled()), Verdict::accepted);
+  tick();
+  elapsed += 10'001us;
+  EXPECT_EQ(command(sampled()), Verdict::wrong_cycle);
+  const CommandRecord record = entries_of<CommandRecord>(turbine->log_entries()).back();
+  EXPECT_EQ(record.arrival_cycle, sampled() + 1);
+  EXPECT_EQ(record.arrival, 1us);
+}
+
+TEST_F(TurbineNodeTest, TakesACommandOnlyIfAnotherReplicaSignedThatVeryCommand) {
+  run(10);
+  const Command genuine{.cycle = sampled(), .epoch = Epoch{3}, .actuation = {.pitch_mdeg = 5}};
+  const auto send_altered = [&](auto alter) {
+    MajorityCommand frame = signed_by(0, genuine);
+    alter(frame);
+    send(1, frame);
+  };
+  send_altered([&](auto& frame) { frame.signature = signed_by(1, genuine).signature; });
+  send_altered([&](auto& frame) { frame.signature = signed_by(2, genuine).signature; });
+  send_altered([](auto& frame) { frame.signature = {}; });
+  send_altered([](auto& frame) { frame.command.cycle = frame.command.cycle - 1; });
+  send_altered([](auto& frame) { frame.command.epoch = Epoch{6}; });
+  send_altered([](auto& frame) { frame.command.actuation.pitch_mdeg = 6; });
+  send_altered([](auto& frame) { frame.command.generation = Cycle{1}; });
+  send_altered([](auto& frame) { frame.command.durable = durable; });
+  send_altered([](auto& frame) { frame.command.released_stop = Cycle{1}; });
+  for (const ReplicaIndex nobody : {turbine_node_index, gateway_node_index, ReplicaIndex{255}}) {
+    send_altered([&](auto& frame) { frame.cosigner = nobody; });
+  }
+  EXPECT_TRUE(entries_of<CommandRecord>(turbine->log_entries()).empty());
+
+  send(0, signed_by(0, genuine));
+  send(1, signed_by(1, genuine));
+  send(1, signed_by(2, genuine));
+  send(0, signed_by(2, genuine));
+  const auto records = entries_of<CommandRecord>(turbine->log_entries());
+  EXPECT_EQ(std::ranges::count(records, Verdict::wrong_owner, &CommandRecord::verdict), 3);
+  EXPECT_EQ(records.back().verdict, Verdict::accepted);
+}
+
+TEST_F(TurbineNodeTest, ObeysADeputyOnlyIfItsConfigGivesAHorizon) {
+  for (const int horizon_cycles : {0, 3}) {
+    node_config.timetable.timing.horizon_cycles = horizon_cycles;
+    boot({});
+    run(10);
+    command(sampled());
+    tick();
+    send(1, SoloCommand{{.cycle = sampled(), .epoch = Epoch{3}}, sampled() - 1});
+    tick();
+    EXPECT_EQ(samples.back().feedback.accepted_cycle, sampled() - (horizon_cycles > 0 ? 1 : 2));
+  }
+}
+
+TEST_F(TurbineNodeTest, RepeatsWhatThisIncarnationSampledInTheTwoCyclesBefore) {
+  const auto repeated = [&] {
+    std::vector<std::int64_t> ages;
+    for (const PlantInput& earlier : samples.back().earlier) {
+      const auto sent = std::ranges::find(samples, earlier.cycle, &Sample::cycle);
+      EXPECT_TRUE(sent != samples.end() && sent->sensors == earlier.sensors &&
+                  sent->feedback.latch.cause == earlier.stop);
+      ages.push_back(sampled() - earlier.cycle);
+    }
+    return ages;
+  };
+  run(10);
+  command(sampled());
+  for (int cycle = 0; cycle < 10; ++cycle) {  // the watchdog expires meanwhile
+    tick();
+    EXPECT_THAT(repeated(), ElementsAre(2, 1));
+  }
+  tick(10ms);
+  EXPECT_THAT(repeated(), ElementsAre(2));
+  tick();
+  EXPECT_THAT(repeated(), ElementsAre(1));
+  tick(20ms);
+  EXPECT_THAT(repeated(), ElementsAre());
+  boot({});
+  while (samples.empty()) tick();
+  EXPECT_THAT(repeated(), ElementsAre());
+}
+
+TEST_F(TurbineNodeTest, TripsOnOverspeedThoughItsSpeedSensorIsStuckAndCommandsKeepComing) {
+  run(10);
+  turbine->set_sensor_fault(SensorFault::stuck);
+  for (int cycle = 0; cycle < 2'000 && !samples.back().feedback.latch.is_set(); ++cycle) {
+    ASSERT_EQ(command(sampled()), Verdict::accepted);  // fine pitch and no load
+    tick();
+  }
+  EXPECT_EQ(samples.back().feedback.latch, (Latch{sampled(), StopCause::overspeed}));
+  EXPECT_EQ(command(sampled()), Verdict::latched);
+}
+
+TEST_F(TurbineNodeTest, AStalledPlantSamplesLateAndStopsNothing) {
+  run(10);
+  command(sampled());
+  const Cycle before = sampled();
+  turbine->clear_log_entries();
+  for (int stall = 0; stall < 10; ++stall) tick(45ms);
+  EXPECT_EQ(sampled(), before + 50);
+  const auto records = entries_of<SampleRecord>(turbine->log_entries());
+  EXPECT_EQ(records.size(), 10U);
+  EXPECT_EQ(records.back().late, 5ms);
+  EXPECT_FALSE(records.back().on_time);
+  EXPECT_FALSE(turbine->disk_state().latch.is_set());
+}
+
+TEST_F(TurbineNodeTest, ReportsWhichReplicasItReceivesFrom) {
+  run(10);
+  answering = {0, 2};
+  run(3);
+  EXPECT_THAT(samples.back().feedback.hears, ElementsAre(true, false, true));
+}
+
+TEST_F(TurbineNodeTest, NeverOpensACycleTwiceWhateverItsOscillatorDoes) {
+  run(10);
+  for (const Duration jump : {300ms, -300ms, -25ms, 4ms}) {
+    oscillator_error += jump;
+    wake += jump;  // the shell's timer does not jump
+    run(100);
+    EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time + 1ms)) << jump.count();
+  }
+  Cycle last;
+  for (const SampleRecord& record : entries_of<SampleRecord>(turbine->log_entries())) {
+    ASSERT_GT(record.cycle, last);
+    last = record.cycle;
+  }
+}
+
+TEST_F(TurbineNodeTest, OpensNoFutureCycleAfterAForwardJump) {
+  run(10);
+  oscillator_error += 1h;
+  wake += 1h;
+  run(10);
+  EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time + 1ms));
+}
+
+TEST_F(TurbineNodeTest, KeepsSendingTimeWhileItWaitsOutABackwardJump) {
+  run(10);
+  const std::uint64_t sent_before = turbine->traffic().sent_for_time;
+  oscillator_error -= 1s;
+  wake -= 1s;
+  tick();
+  EXPECT_LE(wake - local(), 10ms);
+  EXPECT_EQ(turbine->traffic().sent_for_time, sent_before + 3);
+}
+
+TEST_F(TurbineNodeTest, RejoinsARunningUnitParkedAndWithItsFenceAboveEveryOldEpoch) {
+  run(10);
+  const Epoch old_epoch = epoch_floor(sampled());
+  ASSERT_EQ(command(sampled(), old_epoch), Verdict::accepted);
+  tick();
+  boot({.disk_state = turbine->disk_state()});
+  run(170);
+  EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
+  const Sample& sample = samples.back();
+  EXPECT_EQ(sample.sensors.pitch_mdeg, 90'000);
+  EXPECT_FALSE(sample.feedback.latch.is_set());
+  EXPECT_EQ(sample.feedback.durable, durable);
+  EXPECT_EQ(command(sampled(), old_epoch), Verdict::deposed);
+  EXPECT_EQ(command(sampled(), sample.feedback.fence), Verdict::accepted);
+}
+
+TEST_F(TurbineNodeTest, ReusesNoCycleThoughItsSaveIsOldAndTheReplicasTimeHasGoneBack) {
+  run(10);
+  const TurbineDiskState saved = turbine->disk_state();
+  run(100);
+  const Cycle last = sampled();
+  elapsed -= 500ms;
+  boot({.disk_state = saved});
+  run(200);
+  EXPECT_GT(samples.at(0).cycle, last);
+}
+
+TEST_F(TurbineNodeTest, DoesNotFollowItsReplicasBackToWhereItWouldWaitLong) {
+  run(300);
+  const Cycle last = sampled();
+  elapsed -= 2s;
+  oscillator_error += 2s;
+  run(50);
+  EXPECT_EQ(sampled(), last + 50);
+}
+
+TEST_F(TurbineNodeTest, RunsOnWithoutItsDiskButLeapsOnlyOnceThatIsSaved) {
+  run(10);
+  disk_works = false;
+  run(500);
+  const Cycle last = sampled();
+  EXPECT_EQ(last, timetable.cycle_at(stamp().time));
+  tick(10s);
+  run(20);
+  EXPECT_EQ(sampled(), last);
+  EXPECT_TRUE(turbine->awaits_save());
+  disk_works = true;
+  run(2);
+  EXPECT_EQ(sampled(), timetable.cycle_at(stamp().time));
+}
+
+TEST_F(TurbineNodeTest, StaysLatchedAcrossARestartAndThenNeedsAPerson) {
+  run(10);
+  command(sampled());
+  run(10);
+  const TurbineDiskState saved = turbine->disk_state();
+  ASSERT_EQ(saved.latch.cause, StopCause::watchdog);
+  ASSERT_TRUE(saved.latch.recoverable);
+  boot({.disk_state = saved});
+  run(160);
+  EXPECT_EQ(samples.at(0).feedback.latch, (Latch{saved.latch.since, StopCause::watchdog}));
+}
+
+TEST_F(TurbineNodeTest, GuessesItsSavedCeilingAndHasAHigherOneToSave) {
+  run(10);
+  const TurbineDiskState saved = turbine->disk_state();
+  EXPECT_EQ(saved.used, sampled());
+  EXPECT_EQ(saved.ceiling, saved.used + 360'000);
+  boot({.disk_state = saved});
+  EXPECT_EQ(turbine->clock().estimate(local()), timetable.start_of(saved.ceiling));
+  EXPECT_EQ(turbine->disk_state().ceiling, saved.ceiling + 360'000);
+}
+
+TEST_F(TurbineNodeTest, WithNothingSavedGuessesTheFirstCycleThatItIsGiven) {
+  constexpr Cycle first{(1ULL << 32U) - 100};
+  oscillator_error = 300ms;
+  boot({.first_cycle = first});
+  EXPECT_EQ(turbine->clock().estimate(local()), timetable.start_of(first) + 300ms);
+}
+
+}  // namespace
+}  // namespace tidal

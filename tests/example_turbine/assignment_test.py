@@ -1,0 +1,94 @@
+"""Which instances the example turbine listens to, by the rules of docs/turbine-interface.md."""
+
+import unittest
+
+import frames
+from assignment import AssignedLinks
+
+OWN_INCARNATION, SCHEDULE, UNIT = 77, 5, 0
+SPARE, OTHER_SPARE = 3, 4
+PLANNED, MOVED = (0, (0, 1, 2)), (900, (0, 1, SPARE))
+
+
+def key_of(index, host):
+    return bytes([index, host] * 8)
+
+
+REPLICAS = [
+    {
+        "seat": index,
+        "host": host,
+        "holds_at_first": host == index,
+        "on_spare": host != index,
+        "address": f"10.0.0.{host}:4000",
+        "key": key_of(index, host).hex(),
+    }
+    for index in range(3)
+    for host in (index, SPARE, OTHER_SPARE)
+]
+
+
+class AssignmentTest(unittest.TestCase):
+    def setUp(self):
+        self.links = AssignedLinks(REPLICAS, OWN_INCARNATION, PLANNED)
+        self.sequence = 0
+
+    def delivers(self, index, host, assignment, key=None, incarnation=OWN_INCARNATION):
+        self.sequence += 1
+        route = frames.FORMAT, SCHEDULE, UNIT, index, UNIT, frames.TURBINE_INDEX, host, 4000
+        sequences = 100 + host, self.sequence, incarnation, 1
+        since, hosts = assignment
+        header = frames.Header(*route, *sequences, 0, 0, frames.SYNCHRONIZED, host, since, *hosts)
+        datagram = frames.seal(header, frames.TIME_ONLY, b"", key or key_of(index, host))
+        frame = frames.unseal(datagram, SCHEDULE, UNIT, self.links.all)
+        return frame is not None and self.links.admit(frame, self.sequence)
+
+    def test_a_candidate_is_ignored_until_an_assigned_replica_announces_its_move(self):
+        self.assertFalse(self.delivers(2, SPARE, PLANNED))
+        self.assertTrue(self.delivers(2, 2, PLANNED))
+        self.assertTrue(self.delivers(0, 0, MOVED))
+        self.assertTrue(self.delivers(2, SPARE, MOVED))
+        self.assertFalse(self.delivers(2, OTHER_SPARE, MOVED))
+
+    def test_the_old_instance_is_ignored_and_told_of_the_move(self):
+        self.delivers(2, 2, PLANNED)
+        self.delivers(0, 0, MOVED)
+        self.assertFalse(self.delivers(2, 2, MOVED))
+        self.assertIsNone(self.links.all[2, 2].to_challenge)
+        self.assertFalse(self.delivers(2, 2, PLANNED))
+        self.assertIsNotNone(self.links.all[2, 2].to_challenge)
+        self.assertEqual(self.links.assignment, MOVED)
+
+    def test_a_spare_cannot_assign_itself_or_impersonate_the_assigned_instance(self):
+        self.assertFalse(self.delivers(2, SPARE, MOVED))
+        self.assertFalse(self.delivers(2, 2, MOVED, key=key_of(2, SPARE)))
+        self.assertEqual(self.links.assignment, PLANNED)
+
+    def test_an_assigned_spare_is_trusted_and_so_is_a_host_that_gets_its_replica_back(self):
+        self.delivers(0, 0, MOVED)
+        self.assertTrue(self.delivers(2, SPARE, (950, (0, OTHER_SPARE, SPARE))))
+        self.assertTrue(self.delivers(1, 1, (990, (0, 1, SPARE))))
+
+    def test_no_move_is_taken_from_a_stale_frame_or_to_a_host_without_a_link(self):
+        self.delivers(0, 0, MOVED, incarnation=OWN_INCARNATION - 1)
+        self.assertTrue(self.delivers(0, 0, (900, (0, 1, 9))))
+        self.assertEqual(self.links.assignment, PLANNED)
+
+    def test_only_an_assigned_instance_can_sign_a_command(self):
+        def is_signed_by(host):
+            command = bytes(frames.COMMAND_FIELDS.size)
+            fields = command + b"\2" + frames.tag(command, key_of(2, host))
+            return frames.parse_majority_command(fields, self.links.keys()) is not None
+
+        self.assertEqual((is_signed_by(2), is_signed_by(SPARE)), (True, False))
+        self.delivers(0, 0, MOVED)
+        self.assertEqual((is_signed_by(2), is_signed_by(SPARE)), (False, True))
+
+    def test_a_saved_move_holds_from_the_start(self):
+        self.links = AssignedLinks(REPLICAS, OWN_INCARNATION, [900, [0, 1, SPARE]])
+        self.assertFalse(self.delivers(2, 2, PLANNED))
+        self.assertTrue(self.delivers(2, SPARE, MOVED))
+
+
+if __name__ == "__main__":
+    unittest.main()
