@@ -24,7 +24,7 @@
 #include "core/base/time.hpp"
 #include "lab/drill/drill.hpp"
 #include "lab/scenario/scenario.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 #include "record/record_reader.hpp"
 
 namespace tidal::bench {

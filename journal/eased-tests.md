@@ -87,7 +87,7 @@ Again the reader wrote none of them.
 | The audit: stops that end by themselves, deputies, and a late plant | Rightly replaced, and stricter for a late plant, whose gaps were not judged at all. At horizon 0 any deputy is a finding |
 | The audit pauses two hosts for 2 s, not 0.7 s | Slightly weaker. 0.7 s was already beyond the ride-through, and now no two hosts pause for between 0.3 and 2 s, so real processes are not tried just past that limit |
 | The audit's own count of `latched_stops` | Slightly weaker: it is not compared if any stop began in the last 50 cycles. `safe_stops` always is |
-| `was_handed_down` in `src/os/brief.cpp` | Sound: both blocks come from `memfd_create`, whose files have no links. It came with no test |
+| `was_handed_down` in `src/os/launch_args.cpp` | Sound: both blocks come from `memfd_create`, whose files have no links. It came with no test |
 | `Requests.ForACrowdedTurbine…` allows 96 for 64 | As strict: exactly the 97th is refused, and a stop still passes |
 | `Golden`: three new values under frame version 6 and disk version 3 | **Weaker.** The test's own rule is to raise the version. Earlier builds claim the same numbers with other layouts, so this is safe only if none of them was installed |
 | `FollowersTakeTurnsToHearEachOther` | Rightly replaced by exact counts of frames and the time to notice each cut. The price is that a calm follower hears the other every eighth cycle, not every second |

@@ -53,7 +53,7 @@ take 0.06 of a core, in the supervisor. This VM makes them move a replica some 4
 Yes. [Ride-through](ride-through.md) releases the stops that a slow core causes, but only moving prevents them. Deputies do not, because a replica that is
 alone must still ask for the stop.
 
-We drilled 1aa48e9, with the checker of 02a08fb, as it is and with a `Lifeguard` that guards nobody. The two took turns for three rounds, at 400 turbines on a 32-core AMD EPYC VM.
+We drilled 1aa48e9, with the checker of 02a08fb, as it is and with a `CoreMigrator` that guards nobody. The two took turns for three rounds, at 400 turbines on a 32-core AMD EPYC VM.
 Each cell spans three runs of `tidal drill`, and `steal_s` was 0.04 to 1.75. Here is [every run](../bench/results/slow-cores.csv). No stop latched in any.
 
 | Scenario | Horizon | With moves: unserved cycles; stops | Without: unserved cycles | … released stops | Controller cores, median: with; without |

@@ -18,12 +18,9 @@ tidal_library(record record tidal_unit tidal_actuator fmt::fmt nlohmann_json::nl
 tidal_library(os os tidal_plant Threads::Threads)
 target_compile_definitions(tidal_os PRIVATE TIDAL_RELEASE=${release})
 tidal_library(shell os/shell tidal_os tidal_unit)
-tidal_library(supervisor os/supervisor tidal_os tidal_record PkgConfig::sodium)
-tidal_library(roll_call os/roll_call tidal_supervisor)
-tidal_library(gateway_tls gateway/tls tidal_supervisor OpenSSL::Crypto)
-tidal_library(site apps/site tidal_roll_call tidal_config tidal_client tidal_gateway_tls
-              nlohmann_json::nlohmann_json)
+tidal_library(site site tidal_os tidal_config nlohmann_json::nlohmann_json OpenSSL::Crypto)
 tidal_embed(site ${PROJECT_SOURCE_DIR}/deploy/array.toml) # which `tidal init` fills in
+tidal_library(supervisor site/supervisor tidal_site tidal_record)
 
 # ---- The gateway ----
 

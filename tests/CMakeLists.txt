@@ -11,10 +11,10 @@ tidal_tests(plant tidal_plant)
 tidal_tests(unit tidal_unit tidal_insider)
 
 tidal_tests(record tidal_record)
-tidal_tests(os tidal_supervisor tidal_shell)
-tidal_tests(site tidal_site)
+tidal_tests(os tidal_shell)
+tidal_tests(site tidal_supervisor)
 
-tidal_tests(gateway tidal_gateway_server tidal_status_pages tidal_client tidal_gateway_tls)
+tidal_tests(gateway tidal_gateway_server tidal_status_pages tidal_client tidal_site)
 tidal_tests(watch tidal_gateway_alarms tidal_gateway_history tidal_rig)
 tidal_tests(maintenance tidal_client tidal_gateway_server tidal_shell tidal_rig)
 

@@ -7,11 +7,11 @@
 #include <span>
 
 #include "os/realtime.hpp"
-#include "os/udp_socket.hpp"
+#include "os/sockets.hpp"
 
 namespace tidal::bench {
 
-struct BareLaunchArgs {
+struct BareArgs {
   Timing timing;
   UnitPlan unit;
   ReplicaIndex index = 0;
@@ -32,7 +32,7 @@ inline void send(const os::UdpSocket& socket, Address to, BareFrame frame) {
   socket.send(to, datagram);
 }
 
-inline std::optional<BareFrame> frame_in(const os::Arrival& arrival) {
+inline std::optional<BareFrame> frame_in(const os::ReceivedDatagram& arrival) {
   if (arrival.bytes.size() != BareFrame::bytes) return std::nullopt;
   BareFrame frame;
   std::memcpy(&frame, arrival.bytes.data(), sizeof frame);

@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <cstdio>
 
-#include "os/brief.hpp"
+#include "os/clocks.hpp"
+#include "os/launch_args.hpp"
 #include "os/realtime.hpp"
-#include "os/true_clock.hpp"
 #include "protocol.hpp"
 
 namespace tidal::bench {
@@ -17,7 +17,7 @@ namespace {
 
 class BareReplica {
  public:
-  explicit BareReplica(const BareLaunchArgs& args);
+  explicit BareReplica(const BareArgs& args);
 
   [[noreturn]] void run();
 
@@ -44,7 +44,7 @@ class BareReplica {
   TrueTime sample_cycle_began_;
 };
 
-BareReplica::BareReplica(const BareLaunchArgs& args)
+BareReplica::BareReplica(const BareArgs& args)
     : timing_(args.timing),
       unit_(args.unit),
       leads_(args.index == 0),
@@ -86,10 +86,10 @@ bool BareReplica::await(Cycle cycle, Slot slot, const Cycle& input) {
 }
 
 void BareReplica::receive_all() {
-  std::span<const os::Arrival> arrivals;
+  std::span<const os::ReceivedDatagram> arrivals;
   do {
     arrivals = socket_.receive(inbox_);
-    for (const os::Arrival& arrival : arrivals) {
+    for (const os::ReceivedDatagram& arrival : arrivals) {
       const auto frame = frame_in(arrival);
       if (!frame) continue;
       if (frame->slot == Slot::sample) on_sample(frame->cycle, arrival.at);
@@ -118,7 +118,7 @@ TrueTime BareReplica::start_of(Cycle cycle) const {
 int main() {
   using namespace tidal;
   try {
-    const auto args = os::Inheritance{}.brief<bench::BareLaunchArgs>();
+    const auto args = os::ChildContext{}.args<bench::BareArgs>();
     bench::BareReplica replica{args};
     os::become_cycle_thread(args.core, os::controller_priority);
     replica.run();

@@ -22,12 +22,11 @@
 #include "core/schedule/plan.hpp"
 #include "core/schedule/schedule.hpp"
 #include "misses.hpp"
-#include "os/brief.hpp"
-#include "os/supervisor/core_plan.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/spawn.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
+#include "os/launch_args.hpp"
 #include "protocol.hpp"
+#include "site/machines.hpp"
+#include "site/supervisor/core_plan.hpp"
 
 namespace tidal::bench {
 namespace {
@@ -71,7 +70,7 @@ BareTurbine::BareTurbine(const Schedule& schedule, TurbineId id, MeasuredSpan me
 
 void BareTurbine::begin(Cycle cycle, os::Inbox& inbox) {
   if (os::true_now() < start_of(cycle)) os::sleep_until(start_of(cycle));
-  for (const os::Arrival& arrival : socket_.receive(inbox)) {
+  for (const os::ReceivedDatagram& arrival : socket_.receive(inbox)) {
     const auto command = frame_in(arrival);
     if (command && arrival.at < start_of(command->cycle + 1)) misses_.served(command->cycle);
   }
@@ -108,11 +107,12 @@ std::filesystem::path replica_program() {
 class BareController {
  public:
   BareController(const Schedule& schedule, NodeId node, os::Core core) {
-    const BareLaunchArgs args{schedule.config.timing, schedule.units[node.unit], node.index, core};
-    os::BriefBoard board{0};
-    board.post(Encoded{args}.bytes(), {});
+    const BareArgs args{schedule.config.timing, schedule.units[node.unit], node.index, core};
+    os::SharedArgs shared_args{0};
+    shared_args.publish(Encoded{args}.bytes(), {});
     const os::Descriptor program{::open(replica_program().c_str(), O_RDONLY | O_CLOEXEC)};
-    const auto started = os::spawn({replica_program(), "", program.number(), board.descriptor()});
+    const auto started =
+        os::spawn({replica_program(), "", program.number(), shared_args.descriptor()});
     if (!started) os::fail_to("start a controller", os::raise_limits);
     process_ = *started;
     ::clock_getcpuclockid(process_, &cpu_clock_);
@@ -178,7 +178,7 @@ nlohmann::ordered_json service_of(const std::deque<BareTurbine>& turbines, std::
 // Runs `nodes` on this machine, and gives their figures over `duration` after `warm_up`.
 nlohmann::ordered_json run_skeleton(const Schedule& schedule, const std::vector<NodeId>& nodes,
                                     Duration warm_up, Duration duration) {
-  const os::CorePlan cores = os::plan_cores(schedule, nodes, os::allowed_cores());
+  const CorePlan cores = plan_cores(schedule, nodes, os::allowed_cores());
   os::load_in_huge_pages(replica_program());
   std::deque<BareController> controllers;
   for (const auto& [node, core] : cores.core_of) {
@@ -261,7 +261,7 @@ std::vector<NodeId> share_of(const Schedule& schedule, const Flags& flags) {
 
 void run(const Flags& flags) {
   os::allow_many_descriptors();
-  std::optional<os::LoopbackLease> lease;
+  std::optional<LoopbackLease> lease;
   if (flags.config.empty()) lease.emplace(loopback_config(flags.turbines, flags.hosts));
   ArrayConfig config = lease ? lease->config() : read_config(flags.config).array;
   if (flags.cycle_ms) {

@@ -1,4 +1,4 @@
-#include "os/shell/controller.hpp"
+#include "os/shell/programs.hpp"
 #include "os/this_build.hpp"
 
 int main(int argc, char** argv) {

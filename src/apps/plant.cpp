@@ -1,3 +1,3 @@
-#include "os/shell/plant.hpp"
+#include "os/shell/programs.hpp"
 
 int main() { return tidal::os::run_child("tidal-plant", tidal::os::run_plant); }

@@ -8,7 +8,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::gateway {
 namespace {

@@ -7,7 +7,6 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "apps/site/init.hpp"
 #include "client/maintenance.hpp"
 #include "config/config.hpp"
 #include "config/describe.hpp"
@@ -15,10 +14,11 @@
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "gateway/json/problem.hpp"
-#include "os/disk_file.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/secrets.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
+#include "os/store.hpp"
+#include "site/init.hpp"
+#include "site/keys.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal {
 namespace {
@@ -67,7 +67,7 @@ std::vector<HostConfig> hosts_to_add(const std::vector<std::string>& named,
 }
 
 bool is_retired(const std::string& address, const ArrayConfig& config) {
-  const os::Share share = os::Share::at(config, address);
+  const Share share = Share::at(config, address);
   return !share.hosts.empty() && share.plants.empty() && share.gateways.empty() &&
          std::ranges::all_of(share.hosts, [&](HostId host) {
            return config.hosts[host].role == HostRole::retired;
@@ -122,7 +122,7 @@ class SiteFolder {
   [[nodiscard]] bool is_site() const { return config_file_.filename() == site_config_name; }
 
   [[nodiscard]] bool reload(const std::string& address) const {
-    const fs::path folder = fs::absolute(os::machine_folder(folder_, address));
+    const fs::path folder = fs::absolute(machine_folder(folder_, address));
     return gateway::output_of(fmt::format("export TIDAL_ADDRESS={} TIDAL_FOLDER={}; exec >&2; {}",
                                           address, gateway::shell_quoted(folder),
                                           reload_.value_or("")))
@@ -167,7 +167,7 @@ class StageRollout {
     const Stage stage = last_stage(next.schedule.config);
     require_idle_spares(stage.retired_hosts, present.schedule);
     if (!stage.retired_turbines.empty()) stop(stage.retired_turbines);
-    os::write_private_file(folder_.config_file(), next.text);
+    write_private_file(folder_.config_file(), next.text);
   }
 
   void finish(PlannedConfig plan) {
@@ -175,7 +175,7 @@ class StageRollout {
       distribute(plan.schedule, "the new plan");
       move_replicas(plan.schedule);
       plan = {with_stage_finished(plan.text), folder_.config_file()};
-      os::write_private_file(folder_.config_file(), plan.text);
+      write_private_file(folder_.config_file(), plan.text);
     }
     distribute(plan.schedule, "its final keys");
     const ArrayConfig& config = plan.schedule.config;
@@ -337,10 +337,10 @@ std::vector<std::vector<std::string>> reload_order(const ArrayConfig& config) {
   enum ReloadGroup : std::uint8_t { old_hosts, new_hosts, gateways, plants, count };
   const ArrayConfig before = before_last_stage(config);
   std::vector<std::vector<std::string>> groups(count);
-  for (const std::string& address : os::machine_addresses(config)) {
+  for (const std::string& address : machine_addresses(config)) {
     if (is_retired(address, before)) continue;
-    const os::Share share = os::Share::at(config, address);
-    ReloadGroup group = os::Share::at(before, address).hosts.empty() ? new_hosts : old_hosts;
+    const Share share = Share::at(config, address);
+    ReloadGroup group = Share::at(before, address).hosts.empty() ? new_hosts : old_hosts;
     if (share.hosts.empty()) group = gateways;
     if (!share.plants.empty()) group = plants;
     groups[group].push_back(address);

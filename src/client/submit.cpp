@@ -9,7 +9,7 @@
 #include "core/unit/setpoint_state.hpp"
 #include "gateway/json/requests.hpp"
 #include "gateway/json/results.hpp"
-#include "os/entropy.hpp"
+#include "os/system.hpp"
 
 namespace tidal::gateway {
 namespace {

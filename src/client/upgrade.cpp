@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "gateway/json/problem.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::gateway {
 namespace {

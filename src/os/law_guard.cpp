@@ -8,20 +8,20 @@
 #include <vector>
 
 #include "core/schedule/tdma.hpp"
-#include "os/appointment.hpp"
+#include "os/realtime.hpp"
 
 namespace tidal::os {
 namespace {
 
-constexpr int looks_per_budget = 5;
+constexpr int checks_per_budget = 5;
 constexpr int calls_timed_after_overrun = 1'000;
 
 // What a guarded call shares with the signal handlers, which run on its thread.
 struct GuardedCall {
   std::atomic<bool> running = false;
-  int looks = 0;  // that have found it running
+  int checks = 0;  // that have found it running
   int calls_to_time = 0;
-  Duration cpu_at_first_look{};
+  Duration cpu_at_first_check{};
   Duration budget{};
   timer_t timer{};
   LawFault fault = LawFault::none;
@@ -40,7 +40,7 @@ Duration thread_cpu_time() {
 timer_t make_timer(clockid_t clock) {
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
-  event.sigev_signo = rousing_signal;
+  event.sigev_signo = wake_signal;
   event._sigev_un._tid = ::gettid();  // NOLINT(*-union-access): the C library has no other name
   timer_t timer{};
   if (::timer_create(clock, &event, &timer) != 0) {
@@ -62,16 +62,16 @@ void set_timer(timer_t timer, Duration span, bool repeats = false) {
   ::siglongjmp(guarded.exit, 1);
 }
 
-void look_at_call(int /*signal*/) {
+void check_call(int /*signal*/) {
   if (!guarded.running.exchange(false)) return;  // which also keeps a second signal out
-  if (guarded.looks++ == 0) guarded.cpu_at_first_look = thread_cpu_time();
-  if (guarded.looks > looks_per_budget &&
-      thread_cpu_time() - guarded.cpu_at_first_look >= guarded.budget) {
+  if (guarded.checks++ == 0) guarded.cpu_at_first_check = thread_cpu_time();
+  if (guarded.checks > checks_per_budget &&
+      thread_cpu_time() - guarded.cpu_at_first_check >= guarded.budget) {
     guarded.calls_to_time = calls_timed_after_overrun;
     abandon_call(LawFault::overran);
   }
   guarded.running = true;
-  set_timer(guarded.timer, guarded.budget / looks_per_budget);
+  set_timer(guarded.timer, guarded.budget / checks_per_budget);
 }
 
 // A crash outside a law ends the process as it always would.
@@ -100,7 +100,7 @@ LawGuard::LawGuard(Duration budget) : cpu_timer_(make_timer(CLOCK_THREAD_CPUTIME
   for (std::size_t each = 0; each < crash_signals.size(); ++each) {
     handle(crash_signals.at(each), on_crash, &previous_actions_.at(each));
   }
-  handle(rousing_signal, look_at_call, nullptr);
+  handle(wake_signal, check_call, nullptr);
   set_timer(cpu_timer_, budget, true);
 }
 
@@ -114,13 +114,13 @@ LawGuard::~LawGuard() {
 }
 
 LawFault LawGuard::call(Law law, LawMemory& memory, const LawInput& input, Actuation& result) {
-  guarded.looks = 0;
+  guarded.checks = 0;
   guarded.fault = LawFault::none;
   if (sigsetjmp(guarded.exit, 0) == 0) {
     guarded.running.store(true, std::memory_order_relaxed);
     if (guarded.calls_to_time > 0) {
       --guarded.calls_to_time;
-      look_at_call(0);
+      check_call(0);
     }
     std::atomic_signal_fence(std::memory_order_seq_cst);
     try {
@@ -131,7 +131,7 @@ LawFault LawGuard::call(Law law, LawMemory& memory, const LawInput& input, Actua
     std::atomic_signal_fence(std::memory_order_seq_cst);
     guarded.running.store(false, std::memory_order_relaxed);
   }
-  if (guarded.looks > 0) set_timer(guarded.timer, 0ns);
+  if (guarded.checks > 0) set_timer(guarded.timer, 0ns);
   return guarded.fault;
 }
 

@@ -4,16 +4,15 @@
 
 #include <memory>
 
-#include "os/impairment.hpp"
-#include "os/lab_block.hpp"
-#include "os/udp_socket.hpp"
+#include "os/fault_injection.hpp"
+#include "os/sockets.hpp"
 
 namespace tidal::os {
 
 class Port {
  public:
   // `lab` is null except in a drill. Throws InputError.
-  Port(Instance self, Address address, const LabBlock* lab)
+  Port(Instance self, Address address, const LabMemory* lab)
       : socket_(address),
         self_(self),
         lab_(lab),
@@ -26,7 +25,7 @@ class Port {
   }
 
   // These two are as a UdpSocket's.
-  std::span<const Arrival> receive(Inbox& inbox) {
+  std::span<const ReceivedDatagram> receive(Inbox& inbox) {
     return delayed_ ? delayed_->receive(socket_, inbox) : socket_.receive(inbox);
   }
   void await(TrueTime deadline) const {
@@ -41,7 +40,7 @@ class Port {
 
   UdpSocket socket_;
   Instance self_;
-  const LabBlock* lab_;
+  const LabMemory* lab_;
   std::unique_ptr<DelayQueue> delayed_;
 };
 

@@ -11,7 +11,7 @@
 #include <span>
 #include <thread>
 
-#include "os/descriptor.hpp"
+#include "os/system.hpp"
 
 namespace tidal::os {
 namespace {

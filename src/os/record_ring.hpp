@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "core/base/codec.hpp"
-#include "os/appointment.hpp"
+#include "os/realtime.hpp"
 
 namespace tidal::os {
 
@@ -37,7 +37,7 @@ class RecordRing {
   void set_losing(bool losing) { losing_ = losing; }
 
   // It lodges here because every wake touches this page anyway.
-  Appointment& appointment() { return appointment_; }
+  WakeDeadline& wake_deadline() { return wake_deadline_; }
 
  private:
   static constexpr std::size_t cache_line = 64;
@@ -46,7 +46,7 @@ class RecordRing {
   alignas(cache_line) std::atomic<std::uint64_t> written_ = 0;
   std::atomic<std::uint64_t> dropped_ = 0;
   std::atomic<bool> losing_ = false;
-  Appointment appointment_;
+  WakeDeadline wake_deadline_;
   alignas(cache_line) std::atomic<std::uint64_t> read_ = 0;
   alignas(cache_line) std::array<std::byte, capacity> bytes_{};
 };

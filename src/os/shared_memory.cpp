@@ -28,7 +28,7 @@ void reserve_memory(const Descriptor& memory, std::size_t bytes) {
   }
 }
 
-Mapping::Mapping(int descriptor, Window window) {
+Mapping::Mapping(int descriptor, MemoryWindow window) {
   void* start = ::mmap(nullptr, window.bytes, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor,
                        static_cast<off_t>(window.offset));
   if (start == MAP_FAILED) fail_to("map shared memory", raise_limits);

@@ -5,11 +5,11 @@
 #include <cstddef>
 #include <span>
 
-#include "os/descriptor.hpp"
+#include "os/system.hpp"
 
 namespace tidal::os {
 
-struct Window {
+struct MemoryWindow {
   std::size_t offset = 0;  // at a page boundary
   std::size_t bytes = 0;
 };
@@ -20,7 +20,7 @@ void reserve_memory(const Descriptor& memory, std::size_t bytes);  // never shri
 // A window on such memory. It may reach beyond the end, for memory that is yet to grow.
 class Mapping {
  public:
-  Mapping(int descriptor, Window window);
+  Mapping(int descriptor, MemoryWindow window);
   Mapping(const Mapping&) = delete;
   Mapping& operator=(const Mapping&) = delete;
   ~Mapping();

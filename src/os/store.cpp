@@ -1,6 +1,13 @@
 #include "os/store.hpp"
 
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
+#include <thread>
+#include <vector>
 
 #include "core/base/hash.hpp"
 
@@ -11,32 +18,33 @@ namespace {
 constexpr std::size_t block_bytes = 4096;
 
 // Follows the checksum, which covers it and the value.
-struct Label {
+struct SlotHeader {
   std::uint16_t format = 0;
   std::uint64_t sequence = 0;
   std::uint32_t value_bytes = 0;
 };
 
-struct Contents {
+struct SlotContents {
   std::uint16_t format = 0;
   std::uint64_t sequence = 0;
   Bytes value;
 };
 
 std::size_t slot_bytes(std::size_t most_value_bytes) {
-  const std::size_t needed = sizeof(Hash) + max_encoded_bytes<Label>() + most_value_bytes;
+  const std::size_t needed = sizeof(Hash) + max_encoded_bytes<SlotHeader>() + most_value_bytes;
   return (needed + block_bytes - 1) / block_bytes * block_bytes;
 }
 
-std::optional<Contents> contents_of(Bytes slot) {
+std::optional<SlotContents> contents_of(Bytes slot) {
   Decoder decoder{slot};
   Hash checksum{};
-  Label label;
+  SlotHeader header;
   decoder.get(checksum);
-  if (!decoder.get(label) || label.value_bytes > decoder.rest().size()) return std::nullopt;
-  const Bytes covered = slot.subspan(sizeof(Hash), max_encoded_bytes<Label>() + label.value_bytes);
+  if (!decoder.get(header) || header.value_bytes > decoder.rest().size()) return std::nullopt;
+  const Bytes covered =
+      slot.subspan(sizeof(Hash), max_encoded_bytes<SlotHeader>() + header.value_bytes);
   if (hash_bytes(covered) != checksum) return std::nullopt;
-  return Contents{label.format, label.sequence, covered.last(label.value_bytes)};
+  return SlotContents{header.format, header.sequence, covered.last(header.value_bytes)};
 }
 
 }  // namespace
@@ -55,7 +63,7 @@ Store::Store(File& file, std::size_t most_value_bytes, Formats formats)
     found_format_ = static_cast<Format>(contents->format);
     found_unsynced_ = true;
     sequence_ = contents->sequence;
-    spare_ = 1 - index;
+    free_slot_ = 1 - index;
   }
   if (foreign_format_) found_.reset();
 }
@@ -73,16 +81,16 @@ bool Store::write(Bytes value, Format format) {
   if (found_unsynced_ && !sync()) return false;
 
   // A slot that could not be read might later be, and its old value outrank the new.
-  if (second_unread_ && spare_ == 0) {
+  if (second_unread_ && free_slot_ == 0) {
     std::ranges::fill(slot_, std::byte{});
     if (!file_.write(slot_.size(), slot_)) return false;
   }
 
   Encoder covered{std::span{slot_}.subspan(sizeof(Hash))};
-  covered.put(Label{format, ++sequence_, static_cast<std::uint32_t>(value.size())});
+  covered.put(SlotHeader{format, ++sequence_, static_cast<std::uint32_t>(value.size())});
   covered.put_raw(value);
   Encoder{slot_}.put(hash_bytes(covered.bytes()));
-  written_ = file_.write(spare_ * slot_.size(), slot_);
+  written_ = file_.write(free_slot_ * slot_.size(), slot_);
   return written_;
 }
 
@@ -90,11 +98,97 @@ bool Store::sync() {
   const bool synced = file_.sync();
   if (synced) found_unsynced_ = false;
   if (synced && written_) {
-    spare_ = 1 - spare_;
+    free_slot_ = 1 - free_slot_;
     second_unread_ = false;
   }
   written_ = false;  // after a failed sync the kernel may have dropped the write
   return synced;
+}
+
+namespace {
+
+Descriptor open_folder(const std::filesystem::path& folder) {
+  return Descriptor{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+}
+
+bool sync_folder(const std::filesystem::path& folder) {
+  return ::fsync(open_folder(folder).number()) == 0;
+}
+
+bool write_all(const Descriptor& file, std::size_t offset, Bytes bytes) {
+  return ::pwrite(file.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
+         std::ssize(bytes);
+}
+
+}  // namespace
+
+Descriptor lock_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error) errno = error.value();
+  if (error || ::access(folder.c_str(), R_OK | W_OK | X_OK) != 0) {
+    fail_to("use the folder " + folder.string(), "choose one that this user may write to");
+  }
+  return lock_folder_if_there(folder);
+}
+
+Descriptor lock_folder_if_there(const std::filesystem::path& folder) {
+  Descriptor lock = open_folder(folder);
+  if (::flock(lock.number(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw InputError(folder.string() +
+                     " is in use by another process; stop it, or choose another folder");
+  }
+  return lock;
+}
+
+void require_readable(const std::filesystem::path& folder,
+                      std::optional<std::uint16_t> foreign_format) {
+  if (!foreign_format) return;
+  throw InputError(folder.string() + " was saved in format " + std::to_string(*foreign_format) +
+                   ", which this build cannot read; it is untouched: run the build that wrote it, "
+                   "or move the folder away to start empty");
+}
+
+DiskFile::DiskFile(std::filesystem::path path, std::size_t size, FaultControls* lab)
+    : path_(std::move(path)),
+      size_(size),
+      lab_(lab),
+      file_(::open(path_.c_str(), O_RDONLY | O_CLOEXEC)) {}
+
+bool DiskFile::read(std::size_t offset, std::span<std::byte> bytes) {
+  return ::pread(file_.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
+         std::ssize(bytes);
+}
+
+bool DiskFile::write(std::size_t offset, Bytes bytes) {
+  if (has_fault(DiskFault::full) || !prepare()) return false;
+  if (lab_ != nullptr) lab_->unsynced_offset = static_cast<std::int64_t>(offset) + 1;
+  return write_all(file_, offset, bytes);
+}
+
+bool DiskFile::sync() {
+  if (lab_ != nullptr) std::this_thread::sleep_for(lab_->disk_delay.load());
+  if (has_fault(DiskFault::failing) || !prepare() || ::fdatasync(file_.number()) != 0) return false;
+  if (lab_ != nullptr) lab_->unsynced_offset = 0;
+  return true;
+}
+
+// Gives the file all its blocks, so that later saves change no metadata and need no free space, and
+// makes its name durable. An earlier life may have died halfway through this, so each life does it.
+bool DiskFile::prepare() {
+  if (prepared_) return true;
+  const std::filesystem::path folder = path_.parent_path();
+  ::mkdir(folder.c_str(), 0777);
+  file_ = Descriptor{::open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)};
+  if (!file_.is_open()) return false;
+  const auto end = static_cast<std::size_t>(::lseek(file_.number(), 0, SEEK_END));
+  if (end < size_ && !write_all(file_, end, std::vector<std::byte>(size_ - end))) return false;
+  prepared_ = sync_folder(folder) && sync_folder(folder / "..");
+  return prepared_;
+}
+
+bool DiskFile::has_fault(DiskFault fault) const {
+  return lab_ != nullptr && lab_->disk_fault == fault;
 }
 
 }  // namespace tidal::os

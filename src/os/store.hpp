@@ -9,11 +9,14 @@
 #pragma once
 
 #include <algorithm>
+#include <filesystem>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "core/base/codec.hpp"
+#include "os/fault_injection.hpp"
+#include "os/system.hpp"
 
 namespace tidal::os {
 
@@ -45,7 +48,7 @@ class Store {
   bool sync();
 
  protected:
-  void cannot_read_found() { foreign_format_ = found_format_; }
+  void mark_unreadable() { foreign_format_ = found_format_; }
 
  private:
   File& file_;
@@ -54,7 +57,7 @@ class Store {
   Format found_format_ = newest_format;
   std::optional<std::uint16_t> foreign_format_;
   std::uint64_t sequence_ = 0;
-  std::size_t spare_ = 0;  // the slot that may be overwritten
+  std::size_t free_slot_ = 0;  // the slot that may be overwritten
   bool found_unsynced_ = false;
   bool second_unread_ = false;
   bool written_ = false;
@@ -66,7 +69,7 @@ class StoreOf : private Store {
  public:
   explicit StoreOf(File& file, Formats formats = {})
       : Store(file, max_encoded_bytes<T>(), formats) {
-    if (Store::found() && !found()) cannot_read_found();
+    if (Store::found() && !found()) mark_unreadable();
   }
 
   static std::size_t file_bytes() { return Store::file_bytes(max_encoded_bytes<T>()); }
@@ -81,6 +84,41 @@ class StoreOf : private Store {
   }
   using Store::foreign_format;
   using Store::sync;
+};
+
+// A store's file on a real disk.
+
+// Claims a folder, made if need be, until the descriptor is closed. Throws InputError if another
+// process has claimed it, or if it cannot be written to.
+Descriptor lock_folder(const std::filesystem::path& folder);
+
+// The same for one who must carry on with a broken disk: only another's claim is an error.
+Descriptor lock_folder_if_there(const std::filesystem::path& folder);
+
+// Throws InputError if the store in this folder has a foreign version. To start from it as from an
+// empty disk would lose setpoints that are there.
+void require_readable(const std::filesystem::path& folder,
+                      std::optional<std::uint16_t> foreign_format);
+
+// Nothing is created or synced before the first write, so a slow or full disk delays no start.
+class DiskFile final : public File {
+ public:
+  // `lab` is null except in a drill.
+  DiskFile(std::filesystem::path path, std::size_t size, FaultControls* lab = nullptr);
+
+  bool read(std::size_t offset, std::span<std::byte> bytes) override;
+  bool write(std::size_t offset, Bytes bytes) override;
+  bool sync() override;
+
+ private:
+  bool prepare();
+  [[nodiscard]] bool has_fault(DiskFault fault) const;
+
+  std::filesystem::path path_;
+  std::size_t size_;
+  FaultControls* lab_;
+  Descriptor file_;
+  bool prepared_ = false;
 };
 
 }  // namespace tidal::os

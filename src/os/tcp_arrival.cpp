@@ -10,8 +10,8 @@
 #include <array>
 #include <utility>
 
-#include "os/true_clock.hpp"
-#include "os/udp_socket.hpp"
+#include "os/clocks.hpp"
+#include "os/sockets.hpp"
 
 namespace tidal::os {
 namespace {

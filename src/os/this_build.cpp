@@ -9,7 +9,7 @@
 #include <span>
 
 #include "core/base/codec.hpp"
-#include "os/lab_block.hpp"
+#include "os/fault_injection.hpp"
 #include "os/law_guard.hpp"
 
 namespace tidal::os {
@@ -48,7 +48,7 @@ std::uint32_t build_id() {
 
 }  // namespace
 
-Formats these_formats(const LabPanel* lab) {
+Formats these_formats(const FaultControls* lab) {
   if (lab != nullptr && lab->older_build) return older_build;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment
   return std::getenv("TIDAL_ACT_AS_OLDER_BUILD") != nullptr ? older_build : Formats{};
@@ -58,7 +58,7 @@ Build this_build() {
   return {.release = {TIDAL_RELEASE}, .id = build_id(), .formats = these_formats()};
 }
 
-Build controller_build(const LabPanel* lab) {
+Build controller_build(const FaultControls* lab) {
   Build build = this_build();
   build.formats = these_formats(lab);
   build.laws = fingerprints_of(installed_laws());

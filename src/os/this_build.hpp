@@ -7,14 +7,14 @@
 
 namespace tidal::os {
 
-struct LabPanel;
+struct FaultControls;
 
 // This build's, or those of the build before it if TIDAL_ACT_AS_OLDER_BUILD is set in the
 // environment or a drill says so. That lets one build rehearse a change of format by itself.
-Formats these_formats(const LabPanel* lab = nullptr);
+Formats these_formats(const FaultControls* lab = nullptr);
 
 Build this_build();
-Build controller_build(const LabPanel* lab = nullptr);
+Build controller_build(const FaultControls* lab = nullptr);
 
 // Such as "0.1.0+3fa9c2d1". `readelf -n` shows the same digits.
 std::string name_of(const Build& build);

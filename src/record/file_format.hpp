@@ -1,6 +1,6 @@
 // The layout of a record file: chunks, end to end, each a header and some whole entries, arranged
-// by record/columns.hpp and compressed by zstd. The header has a checksum of its own, so a damaged
-// length is not taken for a torn tail.
+// by record/file_format.hpp and compressed by zstd. The header has a checksum of its own, so a
+// damaged length is not taken for a torn tail.
 //
 // A chunk is in the older of its writer's two formats unless that would lose something. So until
 // the units' format is raised, the build before can read it too.
@@ -13,7 +13,9 @@
 #include <filesystem>
 #include <map>
 #include <string>
+#include <vector>
 
+#include "core/base/codec.hpp"
 #include "core/base/hash.hpp"
 
 namespace tidal {
@@ -26,7 +28,7 @@ struct LostEntries {
   [[nodiscard]] std::uint64_t total() const { return refused + overrun; }
 };
 
-struct ChunkFacts {
+struct ChunkInfo {
   std::uint16_t format = oldest_format;  // of its entries
   std::uint32_t stored_bytes = 0;
   std::uint32_t plain_bytes = 0;
@@ -35,7 +37,7 @@ struct ChunkFacts {
 };
 
 struct ChunkHeader {
-  ChunkFacts facts;
+  ChunkInfo info;
   Hash check{};  // of the facts
 };
 
@@ -54,5 +56,20 @@ std::map<std::string, Segments> find_segments(const std::filesystem::path& folde
 
 // Of all the record files of a run.
 std::uint64_t bytes_on_record(const std::filesystem::path& run);
+
+// Rearranges entries so that they compress well. Most of an entry is as it was a cycle before, but
+// its few noisy bytes are scattered, and cut short every match that a compressor could find.
+//
+// So entries of one length, which are nearly always of one kind, become the rows of a table. Each
+// byte is replaced by its difference from the one above, and the table is written column by column:
+//
+//   the count of entries (32 bits), the length of each (8 bits), the tables, narrowest first
+
+// Returns how many entries there are.
+std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns,
+                       Format format = newest_format);
+
+// Gives back the same bytes. False if `to_columns` cannot have made these.
+bool from_columns(Bytes columns, std::vector<std::byte>& entries);
 
 }  // namespace tidal

@@ -7,7 +7,6 @@
 #include <future>
 #include <thread>
 
-#include "record/columns.hpp"
 #include "record/file_format.hpp"
 
 namespace tidal {
@@ -27,7 +26,7 @@ bool read_exactly(std::istream& file, std::size_t count, std::vector<std::byte>&
 }
 
 // Calls `work` with each number below `count`, all at once. The caller's thread does the first.
-void side_by_side(std::size_t count, const std::function<void(std::size_t)>& work) {
+void run_in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) {
   std::vector<std::future<void>> others;
   for (std::size_t each = 1; each < count; ++each) {
     others.push_back(std::async(std::launch::async, std::cref(work), each));
@@ -39,22 +38,22 @@ void side_by_side(std::size_t count, const std::function<void(std::size_t)>& wor
 // One chunk, on its way from a file to its entries. It is used again, for the sake of its buffers.
 struct Chunk {
   std::size_t offset = 0;
-  ChunkFacts facts;
+  ChunkInfo info;
   std::vector<std::byte> stored;
   std::vector<std::byte> columns;
   std::vector<std::byte> plain;
   std::vector<std::vector<Entry>> lanes;
-  bool is_sound = false;  // if not, the lanes have the entries that came before the damage
+  bool is_intact = false;  // if not, the lanes have the entries that came before the damage
 
   [[gnu::flatten]] bool unpack(const Lanes& plan) {
     lanes.resize(plan.count);
     for (std::vector<Entry>& lane : lanes) lane.clear();
-    if (hash_bytes(stored) != facts.content) return false;
-    columns.resize(facts.plain_bytes);
+    if (hash_bytes(stored) != info.content) return false;
+    columns.resize(info.plain_bytes);
     const auto size = ZSTD_decompress(columns.data(), columns.size(), stored.data(), stored.size());
     if (size != columns.size() || !from_columns(columns, plain)) return false;
 
-    Decoder decoder{plain, static_cast<Format>(facts.format)};
+    Decoder decoder{plain, static_cast<Format>(info.format)};
     for (Entry entry; !decoder.rest().empty();) {
       if (!decoder.get(entry)) return false;
       lanes[plan.of(entry.node)].push_back(entry);
@@ -64,9 +63,10 @@ struct Chunk {
 };
 
 // Reads a batch of chunks, unpacks them side by side, and then hands out the lanes side by side.
-class Reader {
+class RecordFileReader {
  public:
-  Reader(const Take& take, const Progress& progress, const Lanes& lanes, std::uint64_t total_bytes)
+  RecordFileReader(const Take& take, const Progress& progress, const Lanes& lanes,
+                   std::uint64_t total_bytes)
       : take_(take), progress_(progress), lanes_(lanes), total_bytes_(total_bytes) {}
 
   void read_series(const std::string& writer, const Segments& segments) {
@@ -92,32 +92,32 @@ class Reader {
     std::size_t offset = 0;
     const auto report = [&](const std::string& what) {
       finish_batch();  // whose damage lies before this
-      note_damage(offset, what);
+      report_damage(offset, what);
     };
     if (!file) return report("cannot be read");
     for (std::vector<std::byte> header; read_exactly(file, chunk_header_bytes, header);) {
-      const auto [facts, check] = decode<ChunkHeader>(header).value_or(ChunkHeader{});
-      if (check != hash_of(facts) ||
-          std::max(facts.stored_bytes, facts.plain_bytes) > largest_chunk_bytes) {
+      const auto [info, check] = decode<ChunkHeader>(header).value_or(ChunkHeader{});
+      if (check != hash_of(info) ||
+          std::max(info.stored_bytes, info.plain_bytes) > largest_chunk_bytes) {
         return report("a damaged header hides the rest of the file");
       }
-      if (!Formats{}.reads_file(facts.format)) {
+      if (!Formats{}.reads_file(info.format)) {
         throw InputError(
             fmt::format("{}: this build cannot read record format {}; use the tidal that wrote it",
-                        path_.string(), facts.format));
+                        path_.string(), info.format));
       }
-      const auto [refused, overrun] = facts.lost_before;
+      const auto [refused, overrun] = info.lost_before;
       if (refused > 0) report(fmt::format("the disk refused {} records", refused));
       if (overrun > 0) {
         report(fmt::format("{} records came faster than the disk took them", overrun));
       }
       Chunk& chunk = in_batch_ < chunks_.size() ? chunks_[in_batch_] : chunks_.emplace_back();
-      if (facts.stored_bytes == 0 || !read_exactly(file, facts.stored_bytes, chunk.stored)) return;
-      chunk.facts = facts;
+      if (info.stored_bytes == 0 || !read_exactly(file, info.stored_bytes, chunk.stored)) return;
+      chunk.info = info;
       chunk.offset = offset;
-      offset += chunk_header_bytes + facts.stored_bytes;
+      offset += chunk_header_bytes + info.stored_bytes;
       ++in_batch_;
-      batch_bytes_ += facts.plain_bytes;
+      batch_bytes_ += info.plain_bytes;
       if (batch_bytes_ >= (lanes_.count - 1) * batch_bytes_per_thread) finish_batch();
     }
   }
@@ -125,18 +125,18 @@ class Reader {
   void finish_batch() {
     const std::span batch = std::span{chunks_}.first(std::exchange(in_batch_, 0));
     batch_bytes_ = 0;
-    side_by_side(lanes_.count, [&](std::size_t first) {
+    run_in_parallel(lanes_.count, [&](std::size_t first) {
       for (std::size_t each = first; each < batch.size(); each += lanes_.count) {
-        batch[each].is_sound = batch[each].unpack(lanes_);
+        batch[each].is_intact = batch[each].unpack(lanes_);
       }
     });
-    side_by_side(lanes_.count, [&](std::size_t lane) {
+    run_in_parallel(lanes_.count, [&](std::size_t lane) {
       for (const Chunk& chunk : batch) std::ranges::for_each(chunk.lanes[lane], std::cref(take_));
     });
     for (const Chunk& chunk : batch) {
       if (begins_late_) trust_only_what_follows(chunk);
-      if (!chunk.is_sound) note_damage(chunk.offset, "a damaged chunk was skipped");
-      progress_(bytes_read_ += chunk_header_bytes + chunk.facts.stored_bytes, total_bytes_);
+      if (!chunk.is_intact) report_damage(chunk.offset, "a damaged chunk was skipped");
+      progress_(bytes_read_ += chunk_header_bytes + chunk.info.stored_bytes, total_bytes_);
     }
   }
 
@@ -147,10 +147,10 @@ class Reader {
         losses_.complete_from = std::max(losses_.complete_from, {entry.at});
       }
     }
-    begins_late_ = !chunk.is_sound;
+    begins_late_ = !chunk.is_intact;
   }
 
-  void note_damage(std::size_t offset, const std::string& what) {
+  void report_damage(std::size_t offset, const std::string& what) {
     losses_.damage.push_back(fmt::format("{} at byte {}: {}", path_.string(), offset, what));
   }
 
@@ -181,7 +181,7 @@ RecordLosses read_records(const fs::path& run, const Take& take, const Progress&
     throw InputError(fmt::format("{}: no record files; name the folder of a finished run",
                                  records_folder(run).string()));
   }
-  Reader reader{take, progress, lanes, bytes_on_record(run)};
+  RecordFileReader reader{take, progress, lanes, bytes_on_record(run)};
   for (const auto& [writer, segments] : writers) reader.read_series(writer, segments);
   return reader.losses();
 }

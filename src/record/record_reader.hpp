@@ -5,12 +5,33 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
-#include "record/progress.hpp"
 #include "record/records.hpp"
 
 namespace tidal {
+
+// Lets a long piece of work say how far it has got. By default it tells nobody.
+class Progress {
+ public:
+  using Listener = std::function<void(std::string_view stage, double share_done)>;
+
+  Progress() = default;
+  explicit Progress(Listener listener, std::string_view stage = "")
+      : listener_(std::move(listener)), stage_(stage) {}
+
+  // For a part of the work, which counts from nothing again.
+  [[nodiscard]] Progress stage(const char* name) const { return Progress{listener_, name}; }
+
+  void operator()(auto done, auto of) const {
+    if (listener_ && of > 0) listener_(stage_, static_cast<double>(done) / static_cast<double>(of));
+  }
+
+ private:
+  Listener listener_;
+  std::string_view stage_;
+};
 
 // A file that ends in the middle of a chunk is not counted as damaged: its writer was killed.
 struct RecordLosses {

@@ -8,7 +8,7 @@
 #include <cerrno>
 #include <tuple>
 
-#include "record/columns.hpp"
+#include "record/file_format.hpp"
 
 namespace tidal {
 namespace {
@@ -20,8 +20,8 @@ constexpr std::uint64_t largest_segment_bytes = std::uint64_t{64} << 20U;
 constexpr std::uint64_t segments_under_cap = 8;  // so a cap keeps at least 7/8 of what it allows
 constexpr int compression_level = 1;
 
-Encoded<ChunkHeader> header_of(const ChunkFacts& facts) {
-  return Encoded{ChunkHeader{facts, hash_of(facts)}};
+Encoded<ChunkHeader> header_of(const ChunkInfo& info) {
+  return Encoded{ChunkHeader{info, hash_of(info)}};
 }
 
 // False if the entries hold something that is new, or are damaged.
@@ -105,12 +105,12 @@ void RecordWriter::pack_chunk(Format format) {
   const std::size_t stored =
       ZSTD_compress(room.data(), room.size(), columns_.data(), columns_.size(), compression_level);
   ensure(ZSTD_isError(stored) == 0, "zstd could not compress");
-  const ChunkFacts facts{.format = format,
-                         .stored_bytes = static_cast<std::uint32_t>(stored),
-                         .plain_bytes = static_cast<std::uint32_t>(columns_.size()),
-                         .lost_before = unreported_,
-                         .content = hash_bytes(room.first(stored))};
-  Encoder{chunk_}.put_raw(header_of(facts).bytes());
+  const ChunkInfo info{.format = format,
+                       .stored_bytes = static_cast<std::uint32_t>(stored),
+                       .plain_bytes = static_cast<std::uint32_t>(columns_.size()),
+                       .lost_before = unreported_,
+                       .content = hash_bytes(room.first(stored))};
+  Encoder{chunk_}.put_raw(header_of(info).bytes());
   Encoder{room.subspan(stored)}.put_raw(header_of({}).bytes());
   chunk_.resize(2 * chunk_header_bytes + stored);
 }
@@ -125,8 +125,8 @@ bool RecordWriter::write_chunk() {
   // Left alone, the kernel writes many seconds' worth at once, and a controller's fdatasync on the
   // same disk waits behind all of it. Only whole pages go, as the last will be written to again.
   constexpr std::uint64_t page_bytes = 4096;
-  const auto whole_pages = static_cast<off_t>(end / page_bytes * page_bytes);
-  if (whole_pages > 0) ::sync_file_range(file_, 0, whole_pages, SYNC_FILE_RANGE_WRITE);
+  const auto full_pages = static_cast<off_t>(end / page_bytes * page_bytes);
+  if (full_pages > 0) ::sync_file_range(file_, 0, full_pages, SYNC_FILE_RANGE_WRITE);
   return true;
 }
 

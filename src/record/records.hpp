@@ -83,16 +83,16 @@ struct Fault {
 };
 
 // The simulator's word that a slow disk has only now let a save finish. Its fault may be long over.
-struct HeldSave {
+struct SlowSaveFinished {
   TrueTime since;
 };
 
 // The simulator's word that a deferred pause has now begun.
-struct HeldCommand {};
+struct DeferredPauseBegan {};
 
 using Record = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured,
                             LawFailed, SampleRecord, CommandRecord, LatchChanged, ClockProbe,
-                            TrafficTotals, Requested, Fault, HeldSave, HeldCommand>;
+                            TrafficTotals, Requested, Fault, SlowSaveFinished, DeferredPauseBegan>;
 
 struct Entry {
   TrueTime at;  // for a node's note, the `now` of the advance after which it was collected

@@ -107,7 +107,7 @@ TEST_F(P4, ExcusesADeferredPauseOnceItHasHeldACommand) {
   fault(1, FaultKind::degrade);
   add(2, 0ms, Fault{.kind = FaultKind::pause, .deferred = true});
   serve(5);
-  add(2, 2ms, HeldCommand{});
+  add(2, 2ms, DeferredPauseBegan{});
   miss(3);
   EXPECT_EQ(broken(), "");
 }

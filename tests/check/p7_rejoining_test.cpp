@@ -64,7 +64,7 @@ TEST_F(P7AfterARestart, WaitsLongerForAReplicaWhoseDiskFails) {
 TEST_F(P7AfterARestart, WaitsForASaveThatASlowDiskHoldsButNoLonger) {
   const TrueTime began = now() - 10ms;
   serve(300);
-  add(2, 0ms, HeldSave{began});
+  add(2, 0ms, SlowSaveFinished{began});
   EXPECT_EQ(broken(), "");
   serve(10);
   EXPECT_EQ(broken(), "P7");

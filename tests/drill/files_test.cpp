@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "lab/drill/disk_faults.hpp"
-#include "os/disk_file.hpp"
 #include "os/scratch_folder.hpp"
-#include "record/run_folder.hpp"
+#include "os/store.hpp"
+#include "record/run_info.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -13,10 +13,10 @@ namespace {
 std::optional<std::uint64_t> revision_found(DiskFate fate, bool synced) {
   const Instance replica{NodeId::replica(0, 0), 0};
   const ScratchFolder folder;
-  const os::LabBlock lab{std::vector{replica}};
+  const os::LabMemory lab{std::vector{replica}};
   const auto open = [&] {
     return os::DiskFile{folder / "store", os::StoreOf<DiskState>::file_bytes(),
-                        &lab.panel(replica)};
+                        &lab.controls(replica)};
   };
   os::DiskFile before = open();
   os::StoreOf<DiskState> store{before};

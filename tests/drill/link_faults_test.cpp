@@ -7,9 +7,9 @@
 #include "core/schedule/plan.hpp"
 #include "lab/drill/link_faults.hpp"
 #include "lab/drill/threads.hpp"
+#include "os/clocks.hpp"
 #include "os/port.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/true_clock.hpp"
+#include "site/machines.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -29,7 +29,7 @@ class LinkFaultsTest : public testing::Test {
     link_faults_.set_links(links, pool_);
   }
 
-  os::Route route(NodeId from, NodeId to) const {
+  os::LinkRoute route(NodeId from, NodeId to) const {
     return lab_.route(schedule_.planned(from), schedule_.planned(to));
   }
 
@@ -40,16 +40,16 @@ class LinkFaultsTest : public testing::Test {
     std::vector<TrueTime> times;
     for (const TrueTime end = os::true_now() + 10s; times.size() < count && os::true_now() < end;) {
       far_.await(end);
-      for (const os::Arrival& arrival : far_.receive(inbox_)) {
+      for (const os::ReceivedDatagram& arrival : far_.receive(inbox_)) {
         if (std::ranges::equal(arrival.bytes, frame_.bytes())) times.push_back(arrival.at);
       }
     }
     return times;
   }
 
-  os::LoopbackLease lease_{loopback_config(1, 3)};
+  LoopbackLease lease_{loopback_config(1, 3)};
   Schedule schedule_ = plan(lease_.config());
-  os::LabBlock lab_{all_instances(schedule_)};
+  os::LabMemory lab_{all_instances(schedule_)};
   LinkFaults link_faults_{{&schedule_, 1}, lab_, {}, Random{1}};
   os::Port near_{schedule_.planned(near), schedule_.address_of(near), &lab_};
   os::Port far_{{far}, schedule_.address_of(far), &lab_};
@@ -61,11 +61,11 @@ class LinkFaultsTest : public testing::Test {
 TEST_F(LinkFaultsTest, ACutIsMadeAtTheSenderAndLeavesOtherLinksAlone) {
   impair(Impairment::cut(), true);
   EXPECT_TRUE(lab_.impairment(route(near, far).impairment).is_cut());
-  EXPECT_EQ(route(far, near), os::Route{});
-  EXPECT_EQ(route(near, bystander), os::Route{});
+  EXPECT_EQ(route(far, near), os::LinkRoute{});
+  EXPECT_EQ(route(near, bystander), os::LinkRoute{});
 
   link_faults_.set_links({}, pool_);
-  EXPECT_EQ(route(near, far), os::Route{});
+  EXPECT_EQ(route(near, far), os::LinkRoute{});
 }
 
 TEST_F(LinkFaultsTest, ADegradedLinkDelaysAndDuplicates) {
@@ -111,7 +111,7 @@ TEST_F(LinkFaultsTest, GarbageReplaysWhatItsVictimWasSent) {
   EXPECT_GE(arrivals(3).size(), 3U);
 
   link_faults_.set_garbage({far}, 0);
-  EXPECT_EQ(route(near, far), os::Route{});
+  EXPECT_EQ(route(near, far), os::LinkRoute{});
 }
 
 TEST(WorkerPool, HasDoneEachNodeOnceWhenItReturns) {

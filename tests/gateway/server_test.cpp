@@ -18,11 +18,10 @@
 #include "gateway/server/http_server.hpp"
 #include "gateway/storage/loop.hpp"
 #include "gateway/test_address.hpp"
-#include "gateway/tls/authority.hpp"
+#include "os/clocks.hpp"
 #include "os/scratch_folder.hpp"
-#include "os/socket_address.hpp"
-#include "os/true_clock.hpp"
-#include "os/udp_socket.hpp"
+#include "os/sockets.hpp"
+#include "site/keys.hpp"
 
 namespace tidal::gateway {
 namespace {

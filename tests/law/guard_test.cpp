@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "law/faulty_laws.hpp"
-#include "os/appointment.hpp"
 #include "os/law_guard.hpp"
+#include "os/realtime.hpp"
 
 namespace tidal::os {
 namespace {
@@ -49,9 +49,9 @@ TEST(ALawGuard, ReturnsFromAnEndlessLoop) {
 }
 
 void be_signalled_and_paused(Actuation& /*actuation*/) {
-  (void)std::raise(rousing_signal);
+  (void)std::raise(wake_signal);
   (void)std::raise(SIGSTOP);
-  (void)std::raise(rousing_signal);
+  (void)std::raise(wake_signal);
 }
 
 TEST(ALawGuard, DoesNotBlameALawForAPauseOfItsHost) {
@@ -72,7 +72,7 @@ TEST(ALawGuard, DoesNotBlameALawForAPauseOfItsHost) {
 
 // A hypervisor's stall can be charged to the thread as CPU time, but no signal is handled in it.
 void be_signalled_and_stalled(Actuation& /*actuation*/) {
-  (void)std::raise(rousing_signal);
+  (void)std::raise(wake_signal);
   sigset_t all;
   sigset_t before;
   ::sigfillset(&all);

@@ -2,7 +2,7 @@
 
 #include "lab/sim/law_trial.hpp"
 #include "law/faulty_laws.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab {
 namespace {

@@ -14,10 +14,10 @@
 #include "core/control/shipped_laws.hpp"
 #include "core/unit/state_machine.hpp"
 #include "core/wire/endpoint.hpp"
-#include "os/roll_call/calls.hpp"
-#include "os/shell/plant_memory.hpp"
+#include "os/shell/programs.hpp"
 #include "record/file_format.hpp"
 #include "record/records.hpp"
+#include "site/peer_probe.hpp"
 
 namespace tidal {
 namespace {
@@ -133,7 +133,7 @@ Pins pins_of_this_build() {
         fmt::format("{:016x}", static_cast<std::uint64_t>(hash));
   };
   for (Format format = first_format; format <= newest_format; ++format) {
-    pin(format, "stores", shapes_of<DiskState, os::Remembered>(format));
+    pin(format, "stores", shapes_of<DiskState, os::SavedTurbine>(format));
     pin(format, "records", shapes_of<Entry>(format));
     if (!Formats{}.speaks(format)) continue;
     pin(format, "frames", shapes_of<Message>(format));
@@ -141,7 +141,7 @@ Pins pins_of_this_build() {
   }
   // These are read before their format is known, or are signed by one node for a third.
   pin("every", "envelopes",
-      shapes_of<Header, Tag, Command, ChunkHeader, os::RollCall, os::RollAnswer>(newest_format));
+      shapes_of<Header, Tag, Command, ChunkHeader, ProbeRequest, ProbeReply>(newest_format));
   pin("every", "store_size", hash_of(os::StoreOf<DiskState>::file_bytes()));
   return pins;
 }

@@ -2,15 +2,15 @@
 // machines.
 #include <gmock/gmock.h>
 
-#include "apps/site/init.hpp"
 #include "client/stage_rollout.hpp"
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/plan.hpp"
-#include "os/roll_call/calls.hpp"
 #include "os/scratch_folder.hpp"
-#include "os/supervisor/secrets.hpp"
 #include "schedule/refusal.hpp"
+#include "site/init.hpp"
+#include "site/peer_probe.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal {
 namespace {
@@ -27,12 +27,12 @@ class SiteStage : public testing::Test {
     return after_stages(config, config.earlier_stages.size());
   }
 
-  const SiteSketch sketch_{.turbines = 8,
-                           .hosts = {"10.0.3.1", "10.0.3.2", "10.0.3.3", "10.0.3.4"},
-                           .plants = {"10.0.2.1"},
-                           .gateways = {"10.0.1.1"},
-                           .spares = {"10.0.4.1"}};
-  const std::string text_ = commented_config(sketch_);
+  const NewSite new_site_{.turbines = 8,
+                          .hosts = {"10.0.3.1", "10.0.3.2", "10.0.3.3", "10.0.3.4"},
+                          .plants = {"10.0.2.1"},
+                          .gateways = {"10.0.1.1"},
+                          .spares = {"10.0.4.1"}};
+  const std::string text_ = commented_config(new_site_);
   const ArrayConfig first_ = parse_config(text_).array;
   const StageRequest growth_{.turbines = 12, .hosts = {"10.0.0.1"}, .worst_pair = 6};
 };
@@ -84,9 +84,9 @@ TEST_F(SiteStage, IsAcceptedByARunningMachineOnlyIfItIsNewer) {
 }
 
 TEST_F(SiteStage, LetsAMachineStartAmongPeersThatAreOneStepAway) {
-  const auto version = [](const ArrayConfig& config) { return os::PlanVersion::of(plan(config)); };
-  const os::PlanVersion begun = version(after(growth_));
-  const os::PlanVersion done = version(finished(after(growth_)));
+  const auto version = [](const ArrayConfig& config) { return PlanVersion::of(plan(config)); };
+  const PlanVersion begun = version(after(growth_));
+  const PlanVersion done = version(finished(after(growth_)));
   EXPECT_TRUE(version(first_).works_with(begun));
   EXPECT_TRUE(done.works_with(begun));
   EXPECT_FALSE(version(first_).works_with(done));
@@ -94,8 +94,8 @@ TEST_F(SiteStage, LetsAMachineStartAmongPeersThatAreOneStepAway) {
 
 TEST_F(SiteStage, IsNoChangeOfScheduleToInit) {
   const ScratchFolder scratch;
-  init_site(scratch / "site", sketch_);
-  os::write_private_file(scratch / "site/array.toml", text_ + last_stage_toml(after(growth_)));
+  init_site(scratch / "site", new_site_);
+  write_private_file(scratch / "site/array.toml", text_ + last_stage_toml(after(growth_)));
   const WrittenSite written = init_site(scratch / "site", std::nullopt);
   EXPECT_FALSE(written.schedule_changed);
   EXPECT_THAT(written.machines, testing::Contains("10.0.0.1"));
@@ -103,9 +103,9 @@ TEST_F(SiteStage, IsNoChangeOfScheduleToInit) {
 
 TEST_F(SiteStage, TakesARetiredHostOutOfTheInventoryOnceItsReplicasHaveMoved) {
   const ScratchFolder scratch;
-  init_site(scratch / "site", sketch_);
+  init_site(scratch / "site", new_site_);
   const auto inventory_of = [&](const std::string& config) {
-    os::write_private_file(scratch / "site/array.toml", config);
+    write_private_file(scratch / "site/array.toml", config);
     init_site(scratch / "site", std::nullopt);
     return read_text_file(scratch / "site/inventory.yml");
   };

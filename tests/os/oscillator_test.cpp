@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/random.hpp"
-#include "os/oscillator.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::os {
 namespace {

@@ -1,5 +1,3 @@
-#include "os/port.hpp"
-
 #include <gtest/gtest.h>
 #include <net/if.h>
 #include <netinet/in.h>
@@ -8,7 +6,8 @@
 
 #include <thread>
 
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
+#include "os/port.hpp"
 
 namespace tidal::os {
 namespace {
@@ -69,7 +68,7 @@ TEST(UdpSocket, RefusesAPortInUse) {
   EXPECT_THROW(UdpSocket{first.address()}, InputError);
 }
 
-TEST(LabBlock, RoutesEachDirectionOfEachLinkByItself) {
+TEST(LabMemory, RoutesEachDirectionOfEachLinkByItself) {
   UdpSocket socket{any_port};
   UdpSocket forger{any_port};
   Inbox inbox;
@@ -77,11 +76,11 @@ TEST(LabBlock, RoutesEachDirectionOfEachLinkByItself) {
                                     {NodeId::replica(0, 1), 7},
                                     {NodeId::turbine(1)},
                                     {NodeId::replica(0, 1), 8}};
-  const LabBlock lab{nodes};
+  const LabMemory lab{nodes};
   lab.impairment(1) = Impairment::cut();
   lab.set_route(nodes[0], nodes[2], {.impairment = 1});
-  lab.set_route(nodes[2], nodes[1], {.overheard = true});
-  lab.panel(nodes[2]).forger = forger.address();
+  lab.set_route(nodes[2], nodes[1], {.copy_to_forger = true});
+  lab.controls(nodes[2]).forger = forger.address();
 
   const auto delivered_and_overheard = [&](Instance from, Instance to) {
     lab.send(socket, from, {to.node, socket.address(), payload, to.host});
@@ -112,7 +111,8 @@ TEST(DelayQueue, GivesABacklogInTheOrderInWhichItWasDue) {
   for (const std::size_t size : {16U, 16U, 9U, 0U}) {
     const auto arrivals = queue.receive(socket, inbox);
     EXPECT_EQ(arrivals.size(), size);
-    for (const Arrival& arrival : arrivals) EXPECT_EQ(static_cast<int>(arrival.bytes[0]), next++);
+    for (const ReceivedDatagram& arrival : arrivals)
+      EXPECT_EQ(static_cast<int>(arrival.bytes[0]), next++);
   }
   EXPECT_GT(queue.next_due(), true_now() + 59min);
 }

@@ -1,8 +1,8 @@
-#include "os/record_ring.hpp"
-
 #include <gtest/gtest.h>
 
 #include <thread>
+
+#include "os/record_ring.hpp"
 
 namespace tidal::os {
 namespace {

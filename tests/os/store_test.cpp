@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "core/base/hash.hpp"
-#include "os/disk_file.hpp"
 #include "os/scratch_folder.hpp"
 #include "os/store.hpp"
 

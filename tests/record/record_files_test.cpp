@@ -114,7 +114,7 @@ TEST_F(RecordFiles, SkipAndReportADamagedChunk) {
 
 TEST_F(RecordFiles, DoNotTakeADamagedLengthForATornTail) {
   write(1, 3);
-  overwrite(sizeof(ChunkFacts::format), Encoded{std::uint32_t{99'999}}.bytes());
+  overwrite(sizeof(ChunkInfo::format), Encoded{std::uint32_t{99'999}}.bytes());
   EXPECT_THAT(read(), IsEmpty());
   EXPECT_THAT(losses.damage, ElementsAre(HasSubstr("damaged header")));
 }
@@ -189,8 +189,8 @@ TEST_F(RecordFiles, StayInTheOlderFormatUntilTheyHoldSomethingNewAndAreReadInBot
 
 TEST_F(RecordFiles, AreRefusedInAnotherFormat) {
   write(1, 1);
-  const ChunkFacts facts{.format = newest_format + 1};
-  overwrite(0, Encoded{ChunkHeader{facts, hash_of(facts)}}.bytes());
+  const ChunkInfo info{.format = newest_format + 1};
+  overwrite(0, Encoded{ChunkHeader{info, hash_of(info)}}.bytes());
   EXPECT_THAT([&] { read(); }, ThrowsMessage<InputError>(HasSubstr("record format")));
 }
 

@@ -55,7 +55,7 @@ TEST(Links, LoseRepeatAndReorderTheirShares) {
   int copies = 0;
   int held = 0;
   for (int sent = 0; sent < 10'000; ++sent) {
-    for (const Duration delay : draw_arrivals(impairment, random)) {
+    for (const Duration delay : draw_delays(impairment, random)) {
       ++copies;
       held += delay >= 2ms ? 1 : 0;
       ASSERT_GE(delay, 1ms);

@@ -1,15 +1,14 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "apps/site/init.hpp"
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/plan.hpp"
-#include "gateway/tls/authority.hpp"
 #include "os/scratch_folder.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/secrets.hpp"
 #include "schedule/refusal.hpp"
+#include "site/init.hpp"
+#include "site/keys.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal {
 namespace {
@@ -20,10 +19,10 @@ using ::testing::UnorderedElementsAre;
 
 class Init : public ::testing::Test {
  protected:
-  Init() { init_site(site_, sketch_); }
+  Init() { init_site(site_, new_site_); }
 
   [[nodiscard]] fs::path machine(const char* address) const {
-    return os::machine_folder(site_, address);
+    return machine_folder(site_, address);
   }
 
   static std::vector<std::string> names_in(const fs::path& folder) {
@@ -36,10 +35,10 @@ class Init : public ::testing::Test {
 
   const ScratchFolder scratch_;
   const fs::path site_ = scratch_ / "site";
-  const SiteSketch sketch_{.turbines = 8,
-                           .hosts = {"10.1.0.1:a", "10.1.0.2:b", "10.1.0.3:c", "10.1.0.4:c"},
-                           .plants = {"10.1.0.9"},
-                           .gateways = {"10.1.0.9", "10.1.0.1"}};
+  const NewSite new_site_{.turbines = 8,
+                          .hosts = {"10.1.0.1:a", "10.1.0.2:b", "10.1.0.3:c", "10.1.0.4:c"},
+                          .plants = {"10.1.0.9"},
+                          .gateways = {"10.1.0.9", "10.1.0.1"}};
 };
 
 TEST_F(Init, TheConfigHasTheSitesMachinesAndTheExamplesComments) {
@@ -60,7 +59,7 @@ TEST_F(Init, AHostGetsOnlyTheConfigAndTheKeysOfItsOwnLinks) {
   EXPECT_THAT(names_in(machine("10.1.0.2")), UnorderedElementsAre("array.toml", "keyring"));
   const Schedule schedule = plan(read_config(site_ / "array.toml").array);
   for (const LinkKeys& link :
-       os::read_keyring(machine("10.1.0.2") / "keyring", {.hosts = {1}}, schedule).links) {
+       read_keyring(machine("10.1.0.2") / "keyring", {.hosts = {1}}, schedule).links) {
     ASSERT_TRUE(link.self.node.is_replica());
     EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.index].host, 1);
   }
@@ -71,14 +70,14 @@ TEST_F(Init, AGatewayAlsoGetsTheTokenAndACertificateButNotTheAuthoritysKey) {
   EXPECT_THAT(names_in(machine("10.1.0.9")),
               UnorderedElementsAre("array.toml", "keyring", "gateway.token", "gateway.pem",
                                    "authority.crt"));
-  EXPECT_GT(gateway::validity_left(machine("10.1.0.9") / "gateway.pem").count(), 2 * 365);
+  EXPECT_GT(validity_left(machine("10.1.0.9") / "gateway.pem").count(), 2 * 365);
 }
 
 TEST_F(Init, RunAgainItSpreadsAnEditAndReplacesNoSecret) {
   const std::string keyring = read_text_file(machine("10.1.0.9") / "keyring");
   const std::string token = read_text_file(machine("10.1.0.9") / "gateway.token");
   const std::string edited = read_text_file(site_ / "array.toml") + "# edited\n";
-  os::write_private_file(site_ / "array.toml", edited);
+  write_private_file(site_ / "array.toml", edited);
   EXPECT_FALSE(init_site(site_, std::nullopt).schedule_changed);
   EXPECT_EQ(read_text_file(machine("10.1.0.9") / "array.toml"), edited);
   EXPECT_EQ(read_text_file(machine("10.1.0.9") / "keyring"), keyring);
@@ -88,20 +87,20 @@ TEST_F(Init, RunAgainItSpreadsAnEditAndReplacesNoSecret) {
 TEST_F(Init, AnEditThatChangesTheScheduleIsPointedOut) {
   SiteConfig config = read_config(site_ / "array.toml");
   ++config.array.turbines;
-  os::write_private_file(site_ / "array.toml", to_toml(config));
+  write_private_file(site_ / "array.toml", to_toml(config));
   EXPECT_TRUE(init_site(site_, std::nullopt).schedule_changed);
 }
 
 TEST_F(Init, NeitherASiteNorALostKeyIsMadeAnew) {
-  EXPECT_THAT(refusal_of([&] { init_site(site_, sketch_); }), HasSubstr("exists; edit it"));
+  EXPECT_THAT(refusal_of([&] { init_site(site_, new_site_); }), HasSubstr("exists; edit it"));
   fs::remove(site_ / "site.key");
   EXPECT_THAT(refusal_of([&] { init_site(site_, std::nullopt); }), HasSubstr("restore it"));
 }
 
 TEST_F(Init, AnUnsoundSketchLeavesNothingBehind) {
-  SiteSketch sketch = sketch_;
-  sketch.hosts.back() = "turbine-hall-4";
-  EXPECT_THAT(refusal_of([&] { init_site(scratch_ / "other", sketch); }),
+  NewSite new_site = new_site_;
+  new_site.hosts.back() = "turbine-hall-4";
+  EXPECT_THAT(refusal_of([&] { init_site(scratch_ / "other", new_site); }),
               HasSubstr("\"turbine-hall-4\" is not an IPv4 address"));
   EXPECT_FALSE(fs::exists(scratch_ / "other"));
 }

@@ -9,7 +9,7 @@
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
 #include "gateway/json/problem.hpp"
-#include "os/supervisor/secrets.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal {
 namespace {
@@ -103,7 +103,7 @@ void log_in(const GatewayFlags& flags, const std::string& name, const std::strin
   Json session{{"gateways", access.gateways}, {"token", answer.at("token")}};
   if (!access.authority.empty()) session["authority"] = fs::absolute(access.authority);
   fs::create_directories(session_file().parent_path());
-  os::write_private_file(session_file(), session.dump(2) + '\n');
+  write_private_file(session_file(), session.dump(2) + '\n');
   answer.erase("token");
   fmt::print("{}", flags.json() ? answer.dump() + '\n' : identity_page(reply.body));
 }
@@ -280,7 +280,7 @@ void add_token_subcommands(CLI::App& token) {
       .with_days()
       .example("token add prometheus --role viewer > token")
       .runs([](const AccountFlags& flags) {
-        Json body{{"name", flags.name}, {"days", flags.days}, {"nonce", os::random_secret()}};
+        Json body{{"name", flags.name}, {"days", flags.days}, {"nonce", random_secret()}};
         if (!flags.role.empty()) body["role"] = flags.role;
         flags.send("POST", tokens_path, body, new_token_page);
       });

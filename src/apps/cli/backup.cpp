@@ -20,7 +20,7 @@
 #include "gateway/json/status.hpp"
 #include "gateway/json/values.hpp"
 #include "gateway/ledger/rows.hpp"
-#include "os/supervisor/secrets.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal {
 namespace {
@@ -43,7 +43,7 @@ std::string backup_trailer(Hash hash) {
 // read it.
 void write_backup(const std::filesystem::path& file,
                   const std::function<void(const LineSink&)>& fill) {
-  os::PrivateDraft draft{file};
+  PrivateFileWriter draft{file};
   Hash hash{};
   fill([&](const Json& json) {
     const std::string line = json.dump();

@@ -10,15 +10,13 @@
 #include "apps/cli/service.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/stage.hpp"
-#include "os/roll_call/caller.hpp"
-#include "os/roll_call/responder.hpp"
-#include "os/service_manager.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/secrets.hpp"
-#include "os/supervisor/supervisor.hpp"
-#include "os/termination.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
+#include "os/system.hpp"
 #include "record/run_info.hpp"
+#include "site/keys.hpp"
+#include "site/peer_probe.hpp"
+#include "site/secrets.hpp"
+#include "site/supervisor/supervisor.hpp"
 
 namespace tidal {
 namespace {
@@ -28,7 +26,7 @@ constexpr Duration key_probe_span = 200ms;
 
 struct ShareOptions {
   std::filesystem::path config;
-  os::Share share;
+  Share share;
   bool require_real_time = false;
 };
 
@@ -37,15 +35,15 @@ bool shares_one_clock(const Schedule& schedule) {
   return schedule.units.front().turbine_address.ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
 }
 
-os::Launch launch_for(const ShareOptions& options, const SiteConfig& site) {
+LaunchPlan launch_for(const ShareOptions& options, const SiteConfig& site) {
   if (options.require_real_time && !os::may_run_in_real_time()) {
     throw InputError(
         fmt::format("this user has no right to real-time priority; {}", os::how_to_get_real_time));
   }
-  os::Launch launch = service_launch(site, options.share);
+  LaunchPlan launch = service_launch(site, options.share);
   if (shares_one_clock(launch.schedule)) launch.crystal_of = random_clock_errors(site.array.timing);
-  launch.keyring = os::read_keyring(site.files.keyring, launch.share, launch.schedule);
-  if (!launch.share.gateways.empty()) launch.token = os::read_secret(site.files.gateway_token);
+  launch.keyring = read_keyring(site.files.keyring, launch.share, launch.schedule);
+  if (!launch.share.gateways.empty()) launch.token = read_secret(site.files.gateway_token);
   launch.certificate = site.files.certificate;
   launch.data = site.files.data;
   launch.run = site.files.data;
@@ -93,15 +91,14 @@ class RunningShare {
   }
 
   void check_peers() {
-    const auto results =
-        os::call_roll(launch_.schedule, launch_.share, launch_.keyring, probe_span);
-    const os::Belonging verdict = os::judge_belonging(results);
-    const std::string mismatch = os::describe_dissent(results);
-    if (verdict == os::Belonging::stranger) throw std::runtime_error(mismatch);
+    const auto results = probe_peers(launch_.schedule, launch_.share, launch_.keyring, probe_span);
+    const SiteMatch verdict = judge_site_match(results);
+    const std::string mismatch = describe_mismatch(results);
+    if (verdict == SiteMatch::differs) throw std::runtime_error(mismatch);
     if (!mismatch.empty() && !std::exchange(has_logged_mismatch_, true)) {
       log_line(fmt::format("Carrying on, though {}.", mismatch));
     }
-    peers_agree_ = verdict == os::Belonging::belongs || results.empty();
+    peers_agree_ = verdict == SiteMatch::matches || results.empty();
   }
 
   void reload() {
@@ -111,8 +108,8 @@ class RunningShare {
       const SiteConfig site = parse_config(text, config_file_);
       require_successor(launch_.schedule.config, site.array);
       Schedule schedule = plan(site.array);
-      Keyring keyring = os::read_keyring(site.files.keyring, launch_.share, schedule);
-      if (!os::is_within_one_step(launch_.keyring, keyring)) {
+      Keyring keyring = read_keyring(site.files.keyring, launch_.share, schedule);
+      if (!is_within_one_step(launch_.keyring, keyring)) {
         throw InputError(site.files.keyring.string() +
                          " skips a step of a rotation, or is another site's");
       }
@@ -132,8 +129,8 @@ class RunningShare {
 
   // Peers are probed at the new config's addresses, so a replaced machine cannot block the change.
   void require_peers_to_understand(const Schedule& schedule, const Keyring& keyring) const {
-    const std::string behind = os::who_takes(
-        os::Stance::other_keys, os::call_roll(schedule, launch_.share, keyring, key_probe_span));
+    const std::string behind = peers_with(
+        PeerStatus::other_keys, probe_peers(schedule, launch_.share, keyring, key_probe_span));
     if (behind.empty()) return;
     throw InputError(behind + " would not understand the new keyring; finish the last step there");
   }
@@ -144,8 +141,8 @@ class RunningShare {
     responder_.emplace(launch_.schedule, launch_.share, launch_.keyring);
     try {
       if (const char* folder = ::secure_getenv("RUNTIME_DIRECTORY")) {
-        os::write_keyring(std::filesystem::path{folder} / "keyring", launch_.keyring);
-        os::write_private_file(std::filesystem::path{folder} / site_config_name, config_text_);
+        write_keyring(std::filesystem::path{folder} / "keyring", launch_.keyring);
+        write_private_file(std::filesystem::path{folder} / site_config_name, config_text_);
       }
       write_run_info(launch_.run, describe_run("tidal host", RunKind::site, launch_.schedule));
     } catch (const InputError& error) {
@@ -155,9 +152,9 @@ class RunningShare {
 
   std::filesystem::path config_file_;
   std::string config_text_;
-  os::Launch launch_;
-  os::Supervisor supervisor_{launch_};
-  std::optional<os::Responder> responder_;
+  LaunchPlan launch_;
+  Supervisor supervisor_{launch_};
+  std::optional<ProbeResponder> responder_;
   bool peers_agree_ = false;
   bool has_logged_mismatch_ = false;
 };

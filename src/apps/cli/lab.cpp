@@ -20,8 +20,8 @@
 #include "lab/sim/campaign.hpp"
 #include "lab/sim/generator.hpp"
 #include "lab/sim/simulation.hpp"
-#include "os/termination.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
+#include "os/system.hpp"
 
 namespace tidal {
 namespace {

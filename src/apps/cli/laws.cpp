@@ -12,8 +12,8 @@
 #include "gateway/json/problem.hpp"
 #include "lab/sim/law_trial.hpp"
 #include "os/law_guard.hpp"
-#include "os/supervisor/launch.hpp"
 #include "record/run_info.hpp"
+#include "site/supervisor/launch_plan.hpp"
 
 namespace tidal {
 namespace {
@@ -95,7 +95,8 @@ bool roll_out_law(gateway::Client& client, const std::string& law, const OrderFl
 lab::LawTrial try_here_and_in_a_controller(const InstalledLaw& law, const InstalledLaw& in_service,
                                            const Timing& timing, const Ratings& ratings) {
   lab::LawTrial trial = lab::try_law(law, in_service, timing, ratings);
-  const gateway::BuildFacts controller = gateway::target_build_in(os::own_folder(), {}).controller;
+  const gateway::BuildFacts controller =
+      gateway::target_build_in(os::program_folder(), {}).controller;
   if (!trial.refusal && !controller.laws.contains(gateway::text_of(law.fingerprint))) {
     trial.refusal = "it is not deterministic: it gives other results in tidal-controller than here";
   }

@@ -11,8 +11,8 @@
 #include "config/config.hpp"
 #include "core/schedule/plan.hpp"
 #include "gateway/json/reconfigurations.hpp"
-#include "os/supervisor/launch.hpp"
 #include "os/this_build.hpp"
+#include "site/supervisor/launch_plan.hpp"
 
 namespace tidal {
 namespace {
@@ -186,7 +186,7 @@ void add_upgrade_command(CLI::App& app) {
   command->callback([flags] {
     flags->options.json = flags->gateway.json();
     const auto target =
-        gateway::target_build_in(os::own_folder(), plan(read_config(flags->config).array));
+        gateway::target_build_in(os::program_folder(), plan(read_config(flags->config).array));
     fail_unless(upgrade_array(target, flags->options, flags->gateway.access()));
   });
 }

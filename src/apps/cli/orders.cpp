@@ -18,7 +18,7 @@
 #include "gateway/json/results.hpp"
 #include "gateway/json/status.hpp"
 #include "gateway/json/values.hpp"
-#include "os/demo_block.hpp"
+#include "os/demo_mailbox.hpp"
 
 namespace tidal {
 namespace {

@@ -9,9 +9,9 @@
 #include "core/base/hash.hpp"
 #include "core/base/random.hpp"
 #include "core/schedule/plan.hpp"
-#include "os/entropy.hpp"
 #include "os/realtime.hpp"
-#include "os/supervisor/launch.hpp"
+#include "os/system.hpp"
+#include "site/supervisor/launch_plan.hpp"
 
 namespace tidal {
 
@@ -28,9 +28,9 @@ inline void log_line(std::string_view text, std::string_view ending = "\n") {
 }
 
 // Warns if the processes will have no real-time priority.
-inline os::Launch service_launch(const SiteConfig& site, os::Share share) {
+inline LaunchPlan service_launch(const SiteConfig& site, Share share) {
   constexpr double bytes_per_mib = 1024 * 1024;
-  if (share.keeps_a_timetable() && !os::may_run_in_real_time()) {
+  if (share.needs_real_time() && !os::may_run_in_real_time()) {
     log_line(
         fmt::format("Without the right to real-time priority nothing is pinned, and more cycles "
                     "will be missed; {}.",

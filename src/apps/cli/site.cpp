@@ -4,14 +4,15 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/commands.hpp"
-#include "apps/site/doctor.hpp"
-#include "apps/site/init.hpp"
+#include "client/client.hpp"
 #include "config/config.hpp"
 #include "config/describe.hpp"
 #include "core/base/errors.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
-#include "os/supervisor/keyrings.hpp"
+#include "site/doctor.hpp"
+#include "site/init.hpp"
+#include "site/keys.hpp"
 
 namespace tidal {
 namespace {
@@ -57,11 +58,11 @@ void add_plan_command(CLI::App& app) {
 
 struct InitFlags {
   std::string site;
-  SiteSketch sketch;
+  NewSite sketch;
   bool json = false;
 };
 
-void add_sketch_flags(CLI::App& command, SiteSketch& sketch) {
+void add_sketch_flags(CLI::App& command, NewSite& sketch) {
   auto* turbines = command.add_option("--turbines", sketch.turbines, "For a new site: how many")
                        ->check(count_of_turbines());
   const auto add_machines = [&](const char* flag, std::vector<std::string>& to, const char* help) {
@@ -117,6 +118,15 @@ struct DoctorFlags {
   bool json = false;
 };
 
+std::optional<ArrayCounters> read_counters(const std::vector<std::string>& urls,
+                                           const std::string& token,
+                                           const std::filesystem::path& authority) {
+  const auto seen = gateway::Client{{urls, token, authority}}.summary();
+  if (!seen) return std::nullopt;
+  return ArrayCounters{seen->cycle,         seen->turbines,       seen->stale,
+                       seen->missed_cycles, seen->released_stops, seen->stops_often};
+}
+
 void add_doctor_command(CLI::App& app) {
   auto flags = std::make_shared<DoctorFlags>();
   auto* command =
@@ -135,17 +145,17 @@ void add_doctor_command(CLI::App& app) {
       "Exits with 0 if all is well, 1 if something should change, 2 for an unusable file.");
   command->callback([flags] {
     (void)std::fputs(fmt::format("Measuring for {} s.\n", flags->seconds).c_str(), stderr);
-    const Diagnosis diagnosis = examine(flags->config, flags->seconds * 1s);
+    const Diagnosis diagnosis = examine(flags->config, flags->seconds * 1s, read_counters);
     fmt::print("{}", flags->json ? diagnosis.in_json() : diagnosis.in_words());
     fail_unless(diagnosis.is_healthy());
   });
 }
 
-std::string_view meaning_of(os::Rotation rotation) {
+std::string_view meaning_of(Rotation rotation) {
   switch (rotation) {
-    case os::Rotation::accepting_next: return "Step 1 of 3: they also accept a new key.";
-    case os::Rotation::accepting_last: return "Step 2 of 3: they use the new key.";
-    case os::Rotation::none: break;
+    case Rotation::accepting_next: return "Step 1 of 3: they also accept a new key.";
+    case Rotation::accepting_last: return "Step 2 of 3: they use the new key.";
+    case Rotation::none: break;
   }
   return "They accept one key, and no other.";
 }
@@ -156,24 +166,24 @@ Schedule site_schedule(const std::filesystem::path& site) {
 
 void write_keys(const std::filesystem::path& site, bool rotate) {
   const Schedule schedule = site_schedule(site);
-  const std::filesystem::path file = site / os::site_key_file_name;
+  const std::filesystem::path file = site / site_key_file_name;
   // A site whose key has been lost must not be given another by accident.
   const bool is_new = !std::filesystem::exists(site / "machines");
-  os::SiteKeys keys = is_new ? os::SiteKeys::read_or_draw(file) : os::SiteKeys::read(file);
+  SiteKeys keys = is_new ? SiteKeys::read_or_generate(file) : SiteKeys::read(file);
   if (rotate) {
     keys.rotate();
     keys.write(file);  // first, so that no keyring holds a key that a crash could lose
   }
-  os::write_keyrings(site, schedule, keys);
+  write_keyrings(site, schedule, keys);
   fmt::print("Wrote the keyrings in {}. {}\nCopy each to its machine, and reload Tidal there{}.\n",
              (site / "machines").string(), meaning_of(keys.rotation),
-             keys.rotation == os::Rotation::none ? "" : "; then run `tidal keys rotate`");
+             keys.rotation == Rotation::none ? "" : "; then run `tidal keys rotate`");
 }
 
 void print_turbine_config(const std::filesystem::path& site, TurbineId turbine) {
   const Schedule schedule = site_schedule(site);
-  const auto keys = os::SiteKeys::read(site / os::site_key_file_name);
-  fmt::print("{}\n", os::turbine_charter_json(turbine, schedule, keys));
+  const auto keys = SiteKeys::read(site / site_key_file_name);
+  fmt::print("{}\n", turbine_config_json(turbine, schedule, keys));
 }
 
 void add_keys_command(CLI::App& app) {

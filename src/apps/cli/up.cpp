@@ -12,17 +12,15 @@
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
 #include "gateway/json/problem.hpp"
-#include "gateway/tls/authority.hpp"
-#include "os/disk_file.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/saboteur.hpp"
-#include "os/supervisor/secrets.hpp"
-#include "os/supervisor/supervisor.hpp"
-#include "os/termination.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
+#include "os/store.hpp"
+#include "os/system.hpp"
 #include "record/file_format.hpp"
 #include "record/run_info.hpp"
+#include "site/keys.hpp"
+#include "site/machines.hpp"
+#include "site/secrets.hpp"
+#include "site/supervisor/supervisor.hpp"
 
 namespace tidal {
 namespace {
@@ -98,13 +96,13 @@ void clear_last_run(const fs::path& folder) {
   fs::rename(records_folder(folder), folder / "previous-records", absent);
 }
 
-os::Launch launch_in(const fs::path& folder, const SiteConfig& site) {
+LaunchPlan launch_in(const fs::path& folder, const SiteConfig& site) {
   const SiteFiles names;
-  os::Launch launch = service_launch(site, os::Share::whole(site.array));
+  LaunchPlan launch = service_launch(site, Share::entire(site.array));
   launch.crystal_of = random_clock_errors(site.array.timing);
-  launch.keyring = os::SiteKeys::read_or_draw(folder / os::site_key_file_name)
+  launch.keyring = SiteKeys::read_or_generate(folder / site_key_file_name)
                        .keyring_for(launch.share, launch.schedule);
-  launch.token = os::read_or_create_secret(folder / names.gateway_token);
+  launch.token = read_or_create_secret(folder / names.gateway_token);
   launch.data = folder / names.data;
   launch.certificate = folder / names.certificate;
   launch.run = folder;
@@ -123,8 +121,8 @@ fs::path certify_gateways(const ArrayConfig& config, const fs::path& folder) {
   if (std::ranges::none_of(config.gateways, needs_tls)) return {};
   std::vector<std::string> names(config.gateways.size());
   std::ranges::transform(config.gateways, names.begin(), http_host_of);
-  gateway::issue_certificate(folder, names, folder);
-  return fs::absolute(folder / gateway::authority_file_name);
+  issue_certificate(folder, names, folder);
+  return fs::absolute(folder / authority_file_name);
 }
 
 struct DemoLogin {
@@ -138,8 +136,8 @@ std::optional<DemoLogin> provide_login(const gateway::Access& access,
                                        const std::filesystem::path& folder) {
   using gateway::HttpStatus;
   constexpr std::size_t password_digits = 20;
-  const DemoLogin login{
-      "demo", os::read_or_create_secret(folder / "demo.password").substr(0, password_digits)};
+  const DemoLogin login{"demo",
+                        read_or_create_secret(folder / "demo.password").substr(0, password_digits)};
 
   gateway::Client client{access};
   const auto send = [&](const char* method, const std::string& path, nlohmann::json body) {
@@ -166,7 +164,7 @@ bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs
                       {"console", access.gateways.front() + '/'}};
   if (!access.authority.empty()) json["authority"] = access.authority;
   if (login) json["login"] = {{"name", login->name}, {"password", login->password}};
-  os::write_private_file(folder / "access.json", json.dump(2) + '\n');
+  write_private_file(folder / "access.json", json.dump(2) + '\n');
   log_line(fmt::format("The array is up; {} lets clients in. Ctrl-C stops it.",
                        (folder / "access.json").string()));
   log_line(login ? fmt::format("\n  Console   {}/\n  Name      {}\n  Password  {}\n",
@@ -180,14 +178,14 @@ class LiveConfig {
  public:
   LiveConfig(const fs::path& folder, const SiteConfig& site, Schedule schedule)
       : folder_(folder), schedule_(std::move(schedule)) {
-    os::write_private_file(folder / up_config_name, to_toml(site));
+    write_private_file(folder / up_config_name, to_toml(site));
     record_retired(schedule_.config, os::true_now());
   }
 
   [[nodiscard]] const Schedule& schedule() const { return schedule_; }
   [[nodiscard]] const std::map<TurbineId, TrueTime>& retired() const { return retired_; }
 
-  void follow(os::Supervisor& supervisor) {
+  void follow(Supervisor& supervisor) {
     const fs::path file = folder_ / up_config_name;
     try {
       std::error_code absent;
@@ -197,8 +195,8 @@ class LiveConfig {
       Schedule schedule = plan(next);
       if (schedule.fingerprint == schedule_.fingerprint) return;
       require_successor(schedule_.config, next);
-      const os::Share share = os::Share::whole(next);
-      const auto keys = os::SiteKeys::read(folder_ / os::site_key_file_name);
+      const Share share = Share::entire(next);
+      const auto keys = SiteKeys::read(folder_ / site_key_file_name);
       const TrueTime began = os::true_now();
       supervisor.reload(schedule, share, keys.keyring_for(share, schedule));
       schedule_ = std::move(schedule);
@@ -253,7 +251,7 @@ class StatusLine {
   TrueTime logged_at_;
 };
 
-void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config,
+void watch_until_terminated(Supervisor& supervisor, LiveConfig& config,
                             const gateway::Access& access, const fs::path& folder) {
   const std::uint16_t modbus_port = config.schedule().config.gateways.front().modbus.port;
   gateway::Client client{access};
@@ -273,7 +271,7 @@ void watch_until_terminated(os::Supervisor& supervisor, LiveConfig& config,
 void run_array(const UpOptions& options) {
   os::catch_termination();
   SiteConfig site = config_to_run(options);
-  std::optional<os::LoopbackLease> lease;
+  std::optional<LoopbackLease> lease;
   if (!options.config) site.array = lease.emplace(site.array).config();
   site = with_options(std::move(site), options);
   const ArrayConfig& config = site.array;
@@ -283,16 +281,16 @@ void run_array(const UpOptions& options) {
   const fs::path& folder = options.folder;
   const os::Descriptor lock = os::lock_folder(folder);
   clear_last_run(folder);
-  os::Launch launch = launch_in(folder, site);
-  const os::DemoBlock demo;
+  LaunchPlan launch = launch_in(folder, site);
+  const os::DemoMailbox demo;
   launch.demo = &demo;
 
   LiveConfig live{folder, site, launch.schedule};
   write_run_info(folder, describe_run("tidal up", RunKind::service, launch.schedule));
-  const gateway::Access access{os::gateway_urls(config), launch.token,
+  const gateway::Access access{gateway_urls(config), launch.token,
                                certify_gateways(config, folder)};
-  os::Supervisor supervisor{launch};
-  const os::Saboteur saboteur{demo, supervisor};
+  Supervisor supervisor{launch};
+  const DemoFaultInjector demo_faults{demo, supervisor};
   const std::size_t turbines = config.turbines_in_service().size();
   log_line(fmt::format("{} turbines, {} controller processes on {} hosts. Gateways: {}", turbines,
                        turbines * replicas_per_unit, config.hosts_that_are(HostRole::active).size(),

@@ -3,7 +3,7 @@
 #include "core/base/errors.hpp"
 #include "gateway/accounts/digest.hpp"
 #include "gateway/json/names.hpp"
-#include "os/supervisor/secrets.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -89,7 +89,7 @@ std::vector<const Credential*> Credentials::tokens() const {
 void Credentials::add_account(const std::string& name, Right right,
                               const std::string& password_hash, Ledger::Settled settled) {
   ledger_.append("account",
-                 {{"id", os::random_secret().substr(0, id_digits)},
+                 {{"id", random_secret().substr(0, id_digits)},
                   {"name", name},
                   {"role", name_of(right)},
                   {"password_hash", password_hash}},
@@ -113,7 +113,7 @@ void Credentials::remove_account(const Account& account, Ledger::Settled settled
 
 void Credentials::open_session(const Account& account, Issued issued) {
   issue({{"account", account.id}, {"password_mark", digest_of(account.password_hash)}},
-        session_lifetime, os::random_secret(), std::move(issued));
+        session_lifetime, random_secret(), std::move(issued));
 }
 
 void Credentials::add_token(const Account& account, const std::string& name, Right most,

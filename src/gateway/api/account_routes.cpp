@@ -2,7 +2,7 @@
 
 #include "gateway/accounts/digest.hpp"
 #include "gateway/api/account_fields.hpp"
-#include "os/supervisor/secrets.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -18,7 +18,7 @@ constexpr std::size_t shortest_nonce = 32;
 // can work it out, as no gateway keeps the caller's own secret or the nonce.
 std::string take_token_secret(const Call& call, Fields& fields) {
   const std::optional<Json> nonce = fields.take("nonce");
-  if (!nonce) return os::random_secret();
+  if (!nonce) return random_secret();
   if (!nonce->is_string() || nonce->get<std::string>().size() < shortest_nonce) {
     reject("nonce", fmt::format("must be {} or more random characters", shortest_nonce));
   }

@@ -2,7 +2,7 @@
 
 #include "gateway/api/format_route.hpp"
 #include "gateway/console/page.hpp"
-#include "os/supervisor/loopback_lease.hpp"
+#include "site/machines.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -20,7 +20,7 @@ LedgerSetup ledger_setup(const ApiSetup& api) {
 
 HttpResponse console_response(const ArrayConfig& config) {
   HttpResponse page = text_response("text/html; charset=utf-8", console_page());
-  page.headers = {{"Content-Security-Policy", console_policy(os::gateway_urls(config))}};
+  page.headers = {{"Content-Security-Policy", console_policy(gateway_urls(config))}};
   return page;
 }
 

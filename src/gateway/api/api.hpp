@@ -22,7 +22,7 @@ struct ApiSetup {
   Schedule schedule;
   std::string token;
   std::filesystem::path folder;  // for its databases; if empty, they are kept in memory
-  const os::DemoBlock* demo = nullptr;
+  const os::DemoMailbox* demo = nullptr;
   Courier courier;  // to the other gateways' `answer_gateway`; without one, there are none
   HashCost hash_cost = HashCost::full;
 };

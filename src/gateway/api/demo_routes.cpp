@@ -8,7 +8,7 @@ namespace {
 
 using nlohmann::json;
 using os::DemoFault;
-using Kind = DemoFault::Kind;
+using Kind = os::DemoFaultKind;
 
 std::string_view name_of(Kind kind) {
   return name_among(kind, "kill_leader", "stall_host", "lose_two_replicas");
@@ -47,7 +47,7 @@ Deed deed_of(const DemoFault& fault) {
 }  // namespace
 
 DemoRoutes::DemoRoutes(Router& router, const ArrayView& array, const ArrayConfig& config,
-                       const os::DemoBlock* demo)
+                       const os::DemoMailbox* demo)
     : array_(array), config_(config), demo_(demo) {
   router.add("GET", "/api/v1/demo", Right::view, &DemoRoutes::get_demo, this);
   router.add("POST", "/api/v1/demo/faults", Right::operate, &DemoRoutes::post_fault, this);
@@ -55,7 +55,7 @@ DemoRoutes::DemoRoutes(Router& router, const ArrayView& array, const ArrayConfig
 
 void DemoRoutes::get_demo(const Call& call) const {
   json answer{{"demo", demo_ != nullptr}};
-  if (const auto fault = demo_ != nullptr ? demo_->playing() : std::nullopt) {
+  if (const auto fault = demo_ != nullptr ? demo_->in_progress() : std::nullopt) {
     answer["playing"] = json_of(*fault);
   }
   call.respond(json_response(answer.dump()));

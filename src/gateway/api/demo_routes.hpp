@@ -3,7 +3,7 @@
 
 #include "gateway/core/array_view.hpp"
 #include "gateway/http/router.hpp"
-#include "os/demo_block.hpp"
+#include "os/demo_mailbox.hpp"
 
 namespace tidal::gateway {
 
@@ -11,7 +11,7 @@ class DemoRoutes {
  public:
   // `demo` is null on a site, where there is then no way to ask for a fault.
   DemoRoutes(Router& router, const ArrayView& array, const ArrayConfig& config,
-             const os::DemoBlock* demo);
+             const os::DemoMailbox* demo);
 
  private:
   void get_demo(const Call& call) const;
@@ -21,7 +21,7 @@ class DemoRoutes {
 
   const ArrayView& array_;
   const ArrayConfig& config_;
-  const os::DemoBlock* demo_;
+  const os::DemoMailbox* demo_;
 };
 
 }  // namespace tidal::gateway

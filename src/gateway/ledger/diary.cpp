@@ -1,6 +1,6 @@
 #include "gateway/ledger/diary.hpp"
 
-#include "os/entropy.hpp"
+#include "os/system.hpp"
 
 namespace tidal::gateway {
 namespace {

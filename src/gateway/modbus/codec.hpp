@@ -12,7 +12,7 @@
 #include <variant>
 #include <vector>
 
-#include "os/descriptor.hpp"
+#include "os/system.hpp"
 
 namespace tidal::gateway::modbus {
 

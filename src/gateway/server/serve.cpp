@@ -10,12 +10,11 @@
 #include "gateway/modbus/server.hpp"
 #include "gateway/server/gateway_link.hpp"
 #include "gateway/server/http_server.hpp"
-#include "os/entropy.hpp"
+#include "os/clocks.hpp"
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
-#include "os/termination.hpp"
+#include "os/system.hpp"
 #include "os/this_build.hpp"
-#include "os/true_clock.hpp"
 #include "record/records.hpp"
 
 namespace tidal::gateway {
@@ -35,28 +34,28 @@ constexpr Duration longest_farewell = 2s;
 
 class Shell : public Loop {
  public:
-  Shell(const os::GatewayBrief& brief, const os::Inheritance& inheritance)
-      : inheritance_(inheritance),
-        self_(NodeId::gateway(brief.index)),
-        records_(inheritance.ring(brief.records)),
-        port_({self_}, brief.schedule.gateways.at(brief.index), inheritance.lab()),
-        gateway_(gateway_node_config_of(brief.index, brief.schedule, brief.peers), incarnation_,
-                 os::these_formats(inheritance.lab() != nullptr ? &inheritance.lab()->panel({self_})
-                                                                : nullptr)),
+  Shell(const os::GatewayArgs& args, const os::ChildContext& context)
+      : context_(context),
+        self_(NodeId::gateway(args.index)),
+        records_(context.ring(args.records)),
+        port_({self_}, args.schedule.gateways.at(args.index), context.lab()),
+        gateway_(gateway_node_config_of(args.index, args.schedule, args.peers), incarnation_,
+                 os::these_formats(context.lab() != nullptr ? &context.lab()->controls({self_})
+                                                            : nullptr)),
         api_(gateway_, *this,
-             {brief.index, brief.schedule, brief.token, brief.data_folder, inheritance.demo(),
+             {args.index, args.schedule, args.token, args.data_folder, context.demo(),
               std::bind_front(&Shell::ask_gateway, this)}),
-        link_(io_, brief.schedule.gateways, brief.index, brief.token,
+        link_(io_, args.schedule.gateways, args.index, args.token,
               std::bind_front(&Api::answer_gateway, &api_)),
         server_(
-            io_, brief.schedule.config.gateways.at(brief.index).http_address,
-            brief.schedule.config.gateways.at(brief.index).http_port,
+            io_, args.schedule.config.gateways.at(args.index).http_address,
+            args.schedule.config.gateways.at(args.index).http_port,
             [this](const HttpRequest& request, const Respond& respond) {
               serve_call(request, respond);
               act();
             },
-            {}, brief.certificate) {
-    serve_modbus(brief.schedule.config.gateways.at(brief.index).modbus);
+            {}, args.certificate) {
+    serve_modbus(args.schedule.config.gateways.at(args.index).modbus);
   }
 
   void run() {
@@ -94,21 +93,21 @@ class Shell : public Loop {
 
   void read_port() {
     for (int round = 0; round < inboxes_per_beat; ++round) {
-      const std::span<const os::Arrival> arrivals = port_.receive(inbox_);
-      for (const os::Arrival& arrival : arrivals) {
+      const std::span<const os::ReceivedDatagram> arrivals = port_.receive(inbox_);
+      for (const os::ReceivedDatagram& arrival : arrivals) {
         gateway_.receive(arrival.bytes, local(arrival.at));
       }
       if (arrivals.size() < os::Inbox::capacity) break;
     }
   }
 
-  void follow(os::GatewayBrief brief) {
-    gateway_.relink(gateway_node_config_of(brief.index, brief.schedule, std::move(brief.peers)));
-    api_.follow(std::move(brief.schedule));
+  void follow(os::GatewayArgs args) {
+    gateway_.relink(gateway_node_config_of(args.index, args.schedule, std::move(args.peers)));
+    api_.follow(std::move(args.schedule));
   }
 
   void on_beat() {
-    if (inheritance_.has_new_brief()) follow(inheritance_.brief<os::GatewayBrief>());
+    if (context_.has_new_args()) follow(context_.args<os::GatewayArgs>());
     read_port();
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
     if (os::termination_requested()) wind_down();
@@ -153,9 +152,9 @@ class Shell : public Loop {
     records_.push(Encoded<Entry>{entry}.bytes());
   }
 
-  const os::Inheritance& inheritance_;
+  const os::ChildContext& context_;
   NodeId self_;
-  Incarnation incarnation_ = os::draw_incarnation();
+  Incarnation incarnation_ = os::random_incarnation();
   os::RecordRing& records_;
   TrueTime totals_recorded_;
   std::optional<LocalTime> closed_at_;
@@ -173,11 +172,11 @@ class Shell : public Loop {
 
 }  // namespace
 
-void serve(const os::Inheritance& inheritance) {
+void serve(const os::ChildContext& context) {
   ::umask(S_IRWXG | S_IRWXO);  // its files hold the hashes of passwords
   os::catch_termination();
-  const auto brief = inheritance.brief<os::GatewayBrief>();
-  Shell{brief, inheritance}.run();
+  const auto args = context.args<os::GatewayArgs>();
+  Shell{args, context}.run();
 }
 
 }  // namespace tidal::gateway

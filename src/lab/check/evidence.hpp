@@ -39,8 +39,8 @@ struct UnitEvidence {
   RecordList<TrafficTotals> traffic;
   RecordList<Requested> requests;
   RecordList<Fault> faults;
-  RecordList<HeldSave> held_saves;
-  RecordList<HeldCommand> held_commands;
+  RecordList<SlowSaveFinished> held_saves;
+  RecordList<DeferredPauseBegan> held_commands;
   RecordList<LawFailed> law_faults;
   std::uint32_t count = 0;
 };

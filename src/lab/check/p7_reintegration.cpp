@@ -270,7 +270,7 @@ CycleSet left_alone(const AnalyzedRun& run, const CycleSet& deciding, ReplicaInd
 // Whether one save was delayed through all of these cycles, except for the few that the next save
 // takes.
 bool waited_for_disk(const UnitRun& run, ReplicaIndex index, const CycleRange& cycles) {
-  return std::ranges::any_of(run.evidence.held_saves, [&](const Recorded<HeldSave>& save) {
+  return std::ranges::any_of(run.evidence.held_saves, [&](const Recorded<SlowSaveFinished>& save) {
     return save.index == index && run.timeline.cycle_at(save.since) <= first_of(cycles) &&
            last_of(cycles) <= run.timeline.cycle_at(save.at) + aftermath_cycles;
   });

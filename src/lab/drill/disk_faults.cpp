@@ -5,8 +5,8 @@
 #include <sstream>
 
 #include "lab/scenario/executor.hpp"
+#include "os/clocks.hpp"
 #include "os/store.hpp"
-#include "os/true_clock.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -36,13 +36,13 @@ std::string corrupted(std::string image) {
 
 }  // namespace
 
-DiskFaults::DiskFaults(const Scenario& scenario, const os::LabBlock& lab) : lab_(lab) {
+DiskFaults::DiskFaults(const Scenario& scenario, const os::LabMemory& lab) : lab_(lab) {
   if (std::none_of(scenario.events.begin(), scenario.events.end(), wants_stale_disk)) {
     next_copy_ = TrueTime::max();
   }
 }
 
-void DiskFaults::keep_copies(const os::Supervisor& supervisor) {
+void DiskFaults::keep_copies(const Supervisor& supervisor) {
   if (os::true_now() < next_copy_) return;
   next_copy_ = os::true_now() + stale_disk_age;
   for (const Instance node : supervisor.processes()) {
@@ -69,7 +69,7 @@ void DiskFaults::apply(Instance replica, const std::filesystem::path& file, Disk
                        TrueTime killed_at) {
   if (fate == DiskFate::keep) return;  // an unsynced slot stays marked, for a later kill
   // One more than the slot's offset, or zero if all is synced.
-  const std::int64_t unsynced = lab_.panel(replica).unsynced_offset.exchange(0);
+  const std::int64_t unsynced = lab_.controls(replica).unsynced_offset.exchange(0);
   std::error_code already_gone;
   switch (fate) {
     case DiskFate::keep: break;

@@ -11,16 +11,16 @@
 #include <string>
 
 #include "lab/scenario/scenario.hpp"
-#include "os/supervisor/supervisor.hpp"
+#include "site/supervisor/supervisor.hpp"
 
 namespace tidal::lab {
 
 class DiskFaults {
  public:
-  DiskFaults(const Scenario& scenario, const os::LabBlock& lab);
+  DiskFaults(const Scenario& scenario, const os::LabMemory& lab);
 
   // Call often, from an ordinary thread. Keeps old copies if the scenario will want stale disks.
-  void keep_copies(const os::Supervisor& supervisor);
+  void keep_copies(const Supervisor& supervisor);
 
   // Call once the replica's process has gone.
   void apply(Instance replica, const std::filesystem::path& file, DiskFate fate,
@@ -31,7 +31,7 @@ class DiskFaults {
 
   Image image_before(Instance replica, TrueTime time);
 
-  const os::LabBlock& lab_;
+  const os::LabMemory& lab_;
   TrueTime next_copy_;
   std::mutex mutex_;                                      // guards copies_
   std::map<Instance, std::map<TrueTime, Image>> copies_;  // each replica's first, and its last few

@@ -8,10 +8,10 @@
 #include "lab/drill/threads.hpp"
 #include "lab/scenario/runner.hpp"
 #include "lab/scenario/scenario.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/secrets.hpp"
-#include "record/run_folder.hpp"
+#include "record/run_info.hpp"
+#include "site/keys.hpp"
+#include "site/machines.hpp"
+#include "site/secrets.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -33,7 +33,7 @@ RunInfo claim_folder(const Scenario& scenario, std::span<const Schedule> plans,
 // The replicas and turbines that start on each core. Fallback cores are included even if they are
 // empty.
 std::map<os::Core, Instances> nodes_by_core(const Schedule& schedule,
-                                            const os::Supervisor& supervisor) {
+                                            const Supervisor& supervisor) {
   const std::vector<os::Core> anywhere = os::allowed_cores();
   std::map<os::Core, Instances> present;
   for (const Instance each : all_instances(schedule)) {
@@ -43,7 +43,7 @@ std::map<os::Core, Instances> nodes_by_core(const Schedule& schedule,
     for (const os::Core core : pinned ? std::vector{*pinned} : anywhere) {
       present[core].push_back(each);
     }
-    if (const auto fallback = supervisor.refuge_of(node)) present.try_emplace(*fallback);
+    if (const auto fallback = supervisor.fallback_of(node)) present.try_emplace(*fallback);
   }
   return present;
 }
@@ -74,7 +74,7 @@ class Drill {
       : scenario_(scenario), options_(options) {}
 
   void run() {
-    if (supervisor_.spare_cores().empty()) {
+    if (supervisor_.housekeeping_cores().empty()) {
       options_.log(
           "Without the right to real-time priority nothing is pinned: expect missed cycles. A "
           "stall of any core counts as a fault of every node, which makes P4 easier to keep.");
@@ -98,10 +98,10 @@ class Drill {
   }
 
  private:
-  [[nodiscard]] os::Launch launch() const {
+  [[nodiscard]] LaunchPlan launch() const {
     return {.schedule = schedule_,
-            .share = os::Share::whole(schedule_.config),
-            .keyring = keys_.keyring_for(os::Share::whole(schedule_.config), schedule_),
+            .share = Share::entire(schedule_.config),
+            .keyring = keys_.keyring_for(Share::entire(schedule_.config), schedule_),
             .token = access_.token,
             .programs = options_.programs,
             .data = options_.out / "data",
@@ -114,7 +114,7 @@ class Drill {
   }
 
   void reload(const Schedule& next) {
-    const os::Share share = os::Share::whole(next.config);
+    const Share share = Share::entire(next.config);
     supervisor_.reload(next, share, keys_.keyring_for(share, next));
     stall_detector_.add(nodes_by_core(next, supervisor_));
   }
@@ -157,8 +157,8 @@ class Drill {
     ScenarioRunner runner{scenario_, schedule_, executor};
 
     const TrueTime end = runner.end();
-    std::jthread runner_thread =
-        start_runner_thread(runner, schedule_, stages, acknowledgements, supervisor_.spare_cores());
+    std::jthread runner_thread = start_runner_thread(runner, schedule_, stages, acknowledgements,
+                                                     supervisor_.housekeeping_cores());
     const bool played_out = do_housekeeping_until(end);
     if (!played_out) runner_thread.request_stop();
     runner_thread.join();
@@ -190,19 +190,19 @@ class Drill {
 
   const Scenario& scenario_;
   const DrillOptions& options_;
-  os::LoopbackLease lease_{last_config(scenario_)};
+  LoopbackLease lease_{last_config(scenario_)};
   const std::vector<Schedule> plans_ = plans_up_to(lease_.config());
   Schedule schedule_ = plans_.front();  // belongs to the runner's thread once that starts
   const Instances everyone_ = all_instances(scenario_, schedule_);
-  const os::SiteKeys keys_ = os::SiteKeys::drawn();
+  const SiteKeys keys_ = SiteKeys::generate();
   std::string stage_error_;
-  gateway::Access access_{os::gateway_urls(schedule_.config), os::random_secret()};
+  gateway::Access access_{gateway_urls(schedule_.config), random_secret()};
   RunInfo info_ = claim_folder(scenario_, plans_, options_.out);
   RecordBuffer records_{options_.out};
-  os::LabBlock lab_{everyone_, scenario_.array.older_build};
+  os::LabMemory lab_{everyone_, scenario_.array.older_build};
   DiskFaults disks_{scenario_, lab_};
-  os::Supervisor supervisor_{launch()};  // declared after all that its processes use
-  LinkFaults link_faults_{plans_, lab_, supervisor_.spare_cores(), Random{scenario_.seed}};
+  Supervisor supervisor_{launch()};  // declared after all that its processes use
+  LinkFaults link_faults_{plans_, lab_, supervisor_.housekeeping_cores(), Random{scenario_.seed}};
   StallDetector stall_detector_{nodes_by_core(schedule_, supervisor_), scenario_.timing.slot};
 };
 

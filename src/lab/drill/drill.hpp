@@ -8,13 +8,13 @@
 
 #include "client/client.hpp"
 #include "lab/scenario/scenario.hpp"
-#include "os/supervisor/launch.hpp"
+#include "site/supervisor/launch_plan.hpp"
 
 namespace tidal::lab {
 
 struct DrillOptions {
   std::filesystem::path out;
-  std::filesystem::path programs = os::own_folder();
+  std::filesystem::path programs = os::program_folder();
 
   // Called with each remark for the user, as a sentence.
   std::function<void(std::string_view)> log = [](std::string_view) {};

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "gateway/json/laws.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab {
 namespace {

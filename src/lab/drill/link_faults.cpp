@@ -4,7 +4,7 @@
 
 #include "core/wire/endpoint.hpp"
 #include "lab/drill/threads.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -20,15 +20,15 @@ constexpr int batches_per_burst = 8;
 }  // namespace
 
 GarbageSender::GarbageSender(std::span<const Schedule> plans,
-                             const std::vector<os::Core>& spare_cores, Random random)
+                             const std::vector<os::Core>& housekeeping_cores, Random random)
     : socket_({.ip = INADDR_LOOPBACK}) {
   for (const Schedule& schedule : plans) {
     for (const Instance node : all_instances(schedule)) {
       victims_.try_emplace(node, schedule, node, Random{random.next()});
     }
   }
-  thread_ = std::jthread{[this, spare_cores](const std::stop_token& stop) {
-    pin_and_prioritize(spare_cores, garbage_priority);
+  thread_ = std::jthread{[this, housekeeping_cores](const std::stop_token& stop) {
+    pin_and_prioritize(housekeeping_cores, garbage_priority);
     run(stop);
   }};
 }
@@ -41,7 +41,7 @@ void GarbageSender::set_rate(Instance victim, double per_s) {
 void GarbageSender::capture_frames() {
   for (int batch = 0; batch < batches_per_burst; ++batch) {
     const auto arrivals = socket_.receive(inbox_);
-    for (const os::Arrival& arrival : arrivals) {
+    for (const os::ReceivedDatagram& arrival : arrivals) {
       Header header;
       if (!Decoder{arrival.bytes}.get(header)) continue;
       // A frame does not name the host that it is for.
@@ -72,9 +72,9 @@ void GarbageSender::send_burst(Victim& victim, Duration elapsed) {
   for (int sent = 0; sent < burst; ++sent) socket_.send(victim.address, victim.generator.next());
 }
 
-LinkFaults::LinkFaults(std::span<const Schedule> plans, const os::LabBlock& lab,
-                       const std::vector<os::Core>& spare_cores, Random random)
-    : lab_(lab), garbage_(plans, spare_cores, Random{random.next()}) {
+LinkFaults::LinkFaults(std::span<const Schedule> plans, const os::LabMemory& lab,
+                       const std::vector<os::Core>& housekeeping_cores, Random random)
+    : lab_(lab), garbage_(plans, housekeeping_cores, Random{random.next()}) {
   for (const Schedule& schedule : plans) {
     for (const Instance node : all_instances(schedule)) {
       for (const Instance peer : partners_of(node, schedule)) routes_[node][peer] = {};
@@ -82,8 +82,8 @@ LinkFaults::LinkFaults(std::span<const Schedule> plans, const os::LabBlock& lab,
   }
   for (const auto& [node, routes] : routes_) {
     nodes_.push_back(node);
-    lab_.panel(node).forger = garbage_.address();
-    lab_.panel(node).link_random = Random{random.next()};
+    lab_.controls(node).forger = garbage_.address();
+    lab_.controls(node).link_random = Random{random.next()};
   }
 }
 
@@ -103,7 +103,7 @@ void LinkFaults::set_garbage(Instance victim, double per_s) {
 // Most routes stay as they are, and a write would evict them from their sender's cache.
 void LinkFaults::reroute(Instance from, Routes::value_type& link) {
   auto& [to, known] = link;
-  const os::Route route{number_of(links_.between(from, to)), garbage_.is_aimed_at(to)};
+  const os::LinkRoute route{number_of(links_.between(from, to)), garbage_.is_aimed_at(to)};
   if (std::exchange(known, route) != route) lab_.set_route(from, to, route);
 }
 
@@ -120,7 +120,7 @@ std::uint16_t LinkFaults::number_of(const Impairment& impairment) {
   if (find()) return number;
   const std::scoped_lock lock{adding_impairment_};
   if (find()) return number;
-  ensure(number < os::LabBlock::most_impairments, "a drill has too many kinds of bad link");
+  ensure(number < os::LabMemory::most_impairments, "a drill has too many kinds of bad link");
   lab_.impairment(number) = impairment;
   ++impairments_;
   return number;

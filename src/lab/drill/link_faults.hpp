@@ -10,16 +10,16 @@
 #include "lab/drill/threads.hpp"
 #include "lab/scenario/instances.hpp"
 #include "lab/scenario/network_faults.hpp"
-#include "os/lab_block.hpp"
+#include "os/fault_injection.hpp"
 #include "os/realtime.hpp"
-#include "os/udp_socket.hpp"
+#include "os/sockets.hpp"
 
 namespace tidal::lab {
 
 // Sends garbage to its victims' real sockets, in a burst every millisecond. Thread-safe.
 class GarbageSender {
  public:
-  GarbageSender(std::span<const Schedule> plans, const std::vector<os::Core>& spare_cores,
+  GarbageSender(std::span<const Schedule> plans, const std::vector<os::Core>& housekeeping_cores,
                 Random random);
 
   void set_rate(Instance victim, double per_s);
@@ -51,22 +51,22 @@ class GarbageSender {
 };
 
 // Tells each sender, through shared memory, what is to happen to the datagrams on each of its
-// links. The sender applies that itself: see os/impairment.hpp.
+// links. The sender applies that itself: see os/fault_injection.hpp.
 class LinkFaults {
  public:
-  LinkFaults(std::span<const Schedule> plans, const os::LabBlock& lab,
-             const std::vector<os::Core>& spare_cores, Random random);
+  LinkFaults(std::span<const Schedule> plans, const os::LabMemory& lab,
+             const std::vector<os::Core>& housekeeping_cores, Random random);
 
   void set_links(const LinkTable& links, WorkerPool& pool);
   void set_garbage(Instance victim, double per_s);
 
  private:
-  using Routes = std::map<Instance, os::Route>;  // of one sender, as last written to the block
+  using Routes = std::map<Instance, os::LinkRoute>;  // of one sender, as last written to the block
 
   void reroute(Instance from, Routes::value_type& link);
   std::uint16_t number_of(const Impairment& impairment);
 
-  const os::LabBlock& lab_;
+  const os::LabMemory& lab_;
   Instances nodes_;
   std::map<Instance, Routes> routes_;
   LinkTable links_;

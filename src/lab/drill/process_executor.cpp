@@ -26,10 +26,10 @@ std::optional<ReplicaIndex> ProcessExecutor::leader_of(TurbineId turbine) {
   const UnitHosts hosts = hosts_of_unit(turbine);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const Instance replica{{turbine, index}, hosts[index]};
-    const os::LabPanel& panel = parts_.lab.panel(replica);
+    const os::FaultControls& controls = parts_.lab.controls(replica);
     const bool halted =
-        panel.held_by != 0 || (armed_.contains(replica) && !panel.stop_before_command);
-    if (panel.leading && !halted) return index;
+        controls.held_by != 0 || (armed_.contains(replica) && !controls.stop_before_command);
+    if (controls.leading && !halted) return index;
   }
   return std::nullopt;
 }
@@ -39,7 +39,7 @@ UnitHosts ProcessExecutor::hosts_of_unit(TurbineId turbine) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const HostId first = parts_.last_plan.units[turbine].replicas[index].first_host;
     const auto rank = [&](Instance each) {
-      return std::pair{parts_.lab.panel(each).seated_since.load(), each.host == first};
+      return std::pair{parts_.lab.controls(each).assigned_since.load(), each.host == first};
     };
     const NodeId node{turbine, index};
     const std::span instances{std::ranges::lower_bound(parts_.everyone, node, {}, &Instance::node),
@@ -51,7 +51,7 @@ UnitHosts ProcessExecutor::hosts_of_unit(TurbineId turbine) {
 
 void ProcessExecutor::signal(const Instances& instances, int number) {
   pool_.for_each(instances, [&](Instance each) {
-    parts_.lab.panel(each).held_by = number == SIGCONT ? 0 : number;
+    parts_.lab.controls(each).held_by = number == SIGCONT ? 0 : number;
     parts_.supervisor.signal(each, number);
   });
 }
@@ -62,15 +62,15 @@ void ProcessExecutor::kill(const Instances& instances) {
   for (const Instance each : instances) {
     killed_at_[each] = time;
     armed_.erase(each);
-    parts_.lab.panel(each).stop_before_command = false;
+    parts_.lab.controls(each).stop_before_command = false;
   }
 }
 
 void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
   pool_.for_each(instances, [&](Instance each) {
-    parts_.lab.panel(each).held_by = 0;
+    parts_.lab.controls(each).held_by = 0;
     if (!each.node.is_replica()) return parts_.supervisor.restart(each);
-    parts_.lab.panel(each).leading = false;
+    parts_.lab.controls(each).leading = false;
     parts_.supervisor.restart(each, [&disks = parts_.disks, &supervisor = parts_.supervisor, each,
                                      disk, killed_at = killed_at_.at(each)] {
       disks.apply(each, supervisor.store_file(each), disk, killed_at);
@@ -82,7 +82,7 @@ void ProcessExecutor::start(const Instances& instances, DiskFate disk) {
 void ProcessExecutor::pause(const Instances& instances) { signal(instances, SIGSTOP); }
 
 void ProcessExecutor::pause_before_send(const Instances& instances) {
-  for (const Instance replica : instances) parts_.lab.panel(replica).stop_before_command = true;
+  for (const Instance replica : instances) parts_.lab.controls(replica).stop_before_command = true;
   armed_.insert(instances.begin(), instances.end());
 }
 
@@ -96,41 +96,41 @@ void ProcessExecutor::resume(const Instances& instances) {
 // A replica that has already read the flag is about to stop itself. A SIGCONT that came before that
 // would be lost, and the replica would stay stopped.
 void ProcessExecutor::disarm(Instance replica) {
-  if (parts_.lab.panel(replica).stop_before_command.exchange(false)) return;
+  if (parts_.lab.controls(replica).stop_before_command.exchange(false)) return;
   if (const auto process = parts_.supervisor.pid_of(replica)) await_stop(*process);
 }
 
 void ProcessExecutor::flip_state_bit(Instance instance, std::size_t bit, bool anywhere) {
-  os::LabPanel& panel = parts_.lab.panel(instance);
-  panel.flipped_bit = static_cast<std::uint32_t>(bit);
-  panel.flips_anywhere = anywhere;
-  ++panel.flips;
-  ++panel.changes;
+  os::FaultControls& controls = parts_.lab.controls(instance);
+  controls.flipped_bit = static_cast<std::uint32_t>(bit);
+  controls.flips_anywhere = anywhere;
+  ++controls.flips;
+  ++controls.changes;
 }
 
 void ProcessExecutor::step_clock(Instance instance, Duration step) {
-  os::LabPanel& panel = parts_.lab.panel(instance);
-  panel.clock_stepped = panel.clock_stepped.load() + step;
-  ++panel.changes;
+  os::FaultControls& controls = parts_.lab.controls(instance);
+  controls.clock_stepped = controls.clock_stepped.load() + step;
+  ++controls.changes;
 }
 
 void ProcessExecutor::set_drift(Instance instance, double drift_ppm) {
-  os::LabPanel& panel = parts_.lab.panel(instance);
-  panel.drift_ppm = drift_ppm;
-  panel.drift_forced = true;
-  ++panel.changes;
+  os::FaultControls& controls = parts_.lab.controls(instance);
+  controls.drift_ppm = drift_ppm;
+  controls.drift_forced = true;
+  ++controls.changes;
 }
 
 void ProcessExecutor::set_disk(Instance instance, const DiskTrouble& trouble) {
-  os::LabPanel& panel = parts_.lab.panel(instance);
-  panel.disk_delay = trouble.delay;
-  panel.disk_fault = trouble.full      ? os::DiskFault::full
-                     : trouble.failing ? os::DiskFault::failing
-                                       : os::DiskFault::none;
+  os::FaultControls& controls = parts_.lab.controls(instance);
+  controls.disk_delay = trouble.delay;
+  controls.disk_fault = trouble.full      ? os::DiskFault::full
+                        : trouble.failing ? os::DiskFault::failing
+                                          : os::DiskFault::none;
 }
 
 void ProcessExecutor::set_sensor(TurbineId turbine, SensorFault fault) {
-  parts_.lab.panel({NodeId::turbine(turbine)}).sensor_fault = fault;
+  parts_.lab.controls({NodeId::turbine(turbine)}).sensor_fault = fault;
 }
 
 // An ordinary hog runs on every core that the node can use. One that steals slows only the node's
@@ -140,7 +140,7 @@ void ProcessExecutor::set_hog(Instance instance, std::optional<verb::CpuHog> hog
   for (const auto core : std::exchange(cores, {})) hogs_.set(core, std::nullopt);
   if (!hog) return;
   cores.push_back(parts_.supervisor.core_of(instance.node));
-  const auto fallback = parts_.supervisor.refuge_of(instance.node);
+  const auto fallback = parts_.supervisor.fallback_of(instance.node);
   if (fallback && hog->steal_percent == 0) cores.push_back(fallback);
   for (const auto core : cores) hogs_.set(core, hog);
 }

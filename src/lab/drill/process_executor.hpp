@@ -12,7 +12,7 @@
 #include "lab/drill/stage_runner.hpp"
 #include "lab/drill/threads.hpp"
 #include "lab/scenario/executor.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab {
 
@@ -20,8 +20,8 @@ namespace tidal::lab {
 struct DrillParts {
   const Schedule& last_plan;
   const Instances& everyone;
-  const os::LabBlock& lab;
-  os::Supervisor& supervisor;
+  const os::LabMemory& lab;
+  Supervisor& supervisor;
   LinkFaults& link_faults;
   DiskFaults& disks;
   HttpOperators& operators;
@@ -32,7 +32,7 @@ struct DrillParts {
 class ProcessExecutor final : public Executor {
  public:
   explicit ProcessExecutor(const DrillParts& parts)
-      : parts_(parts), pool_(parts.supervisor.spare_cores()) {}
+      : parts_(parts), pool_(parts.supervisor.housekeeping_cores()) {}
 
   TrueTime now() override { return os::true_now(); }
   std::optional<ReplicaIndex> leader_of(TurbineId turbine) override;
@@ -45,7 +45,7 @@ class ProcessExecutor final : public Executor {
   void pause_before_send(const Instances& instances) override;
   void resume(const Instances& instances) override;
   void set_build(Instance instance, Formats build) override {
-    parts_.lab.panel(instance).older_build = build == older_build;
+    parts_.lab.controls(instance).older_build = build == older_build;
   }
   void flip_state_bit(Instance instance, std::size_t bit, bool anywhere) override;
 

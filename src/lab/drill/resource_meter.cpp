@@ -5,7 +5,7 @@
 
 #include <fstream>
 
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -33,7 +33,7 @@ std::optional<double> steal_so_far_s() {
 
 }  // namespace
 
-ResourceMeter::ResourceMeter(const os::Supervisor& supervisor)
+ResourceMeter::ResourceMeter(const Supervisor& supervisor)
     : supervisor_(supervisor), at_start_(spent()) {}
 
 ResourceUse ResourceMeter::read() const {

@@ -1,15 +1,15 @@
 // Measures the CPU time and memory that a drill's processes use, for the report.
 #pragma once
 
-#include "os/supervisor/supervisor.hpp"
 #include "record/run_info.hpp"
+#include "site/supervisor/supervisor.hpp"
 
 namespace tidal::lab {
 
 class ResourceMeter {
  public:
   // Starts counting CPU time, that of killed processes included.
-  explicit ResourceMeter(const os::Supervisor& supervisor);
+  explicit ResourceMeter(const Supervisor& supervisor);
 
   // Mean CPU use since the start, and memory use now. Reading a process's memory map delays its
   // page faults, so call this only after the judged window has closed.
@@ -27,7 +27,7 @@ class ResourceMeter {
   [[nodiscard]] CpuTotals spent() const;
   [[nodiscard]] double mean_controller_pss_kib() const;
 
-  const os::Supervisor& supervisor_;
+  const Supervisor& supervisor_;
   CpuTotals at_start_;
 };
 

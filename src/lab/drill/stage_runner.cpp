@@ -3,7 +3,7 @@
 #include "client/maintenance.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab {
 namespace {

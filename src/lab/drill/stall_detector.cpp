@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "lab/drill/threads.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab {
 
@@ -44,7 +44,7 @@ void StallDetector::watch(const std::stop_token& stop, Duration slot, WatchedCor
 }
 
 StallSummary StallDetector::finish(RecordBuffer& records, const RunInfo& run,
-                                   const std::deque<os::Move>& moves) {
+                                   const std::deque<CoreMove>& moves) {
   for (auto& [core, watched] : cores_) watched.thread = {};
   const auto end_stay = [&](const WatchedCore& watched, Instance node, TrueTime at) {
     const TimeSpan stay{watched.present.at(node), at};
@@ -56,7 +56,7 @@ StallSummary StallDetector::finish(RecordBuffer& records, const RunInfo& run,
     }
   };
   constexpr std::size_t moves_per_flush = 10'000;
-  for (std::size_t done = 0; const os::Move& move : moves) {
+  for (std::size_t done = 0; const CoreMove& move : moves) {
     if (++done % moves_per_flush == 0) records.flush();
     end_stay(cores_.at(move.from), move.node, move.at);
     cores_.at(move.from).present.erase(move.node);

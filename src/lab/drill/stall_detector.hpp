@@ -15,8 +15,8 @@
 
 #include "lab/drill/record_buffer.hpp"
 #include "lab/scenario/instances.hpp"
-#include "os/supervisor/core_plan.hpp"
 #include "record/run_info.hpp"
+#include "site/supervisor/core_plan.hpp"
 
 namespace tidal::lab {
 
@@ -51,7 +51,7 @@ class StallDetector {
   // Stops watching, and records each stall as a fault of the nodes that were on its core, for as
   // long as they were there. Returns a summary of the stalls in the run's judged window.
   StallSummary finish(RecordBuffer& records, const RunInfo& run,
-                      const std::deque<os::Move>& moves = {});
+                      const std::deque<CoreMove>& moves = {});
 
  private:
   struct WatchedCore {

@@ -1,6 +1,6 @@
 #include "lab/drill/threads.hpp"
 
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab {
 namespace {
@@ -22,10 +22,10 @@ void steal_while(double percent, const auto& wanted) {
 
 }  // namespace
 
-WorkerPool::WorkerPool(const std::vector<os::Core>& spare_cores) {
-  while (threads_.size() + 1 < spare_cores.size()) {
-    threads_.emplace_back([this, spare_cores](const std::stop_token& stop) {
-      pin_and_prioritize(spare_cores, runner_priority);
+WorkerPool::WorkerPool(const std::vector<os::Core>& housekeeping_cores) {
+  while (threads_.size() + 1 < housekeeping_cores.size()) {
+    threads_.emplace_back([this, housekeeping_cores](const std::stop_token& stop) {
+      pin_and_prioritize(housekeeping_cores, runner_priority);
       work_until(stop);
     });
   }

@@ -43,7 +43,7 @@ inline void pin_and_prioritize(const std::vector<os::Core>& cores, int priority)
 // different parts of the cycle. This pool shares out such work.
 class WorkerPool {
  public:
-  explicit WorkerPool(const std::vector<os::Core>& spare_cores);
+  explicit WorkerPool(const std::vector<os::Core>& housekeeping_cores);
 
   // Returns when `task` has been called for each node, on several threads if there are many.
   void for_each(const Instances& nodes, const std::function<void(Instance)>& task);

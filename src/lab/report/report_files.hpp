@@ -5,7 +5,6 @@
 #include <filesystem>
 
 #include "lab/check/report.hpp"
-#include "record/progress.hpp"
 #include "record/record_reader.hpp"
 
 namespace tidal::lab {

@@ -9,11 +9,11 @@
 #include "core/base/random.hpp"
 #include "core/schedule/schedule.hpp"
 #include "lab/scenario/instances.hpp"
-#include "os/impairment.hpp"
+#include "os/fault_injection.hpp"
 
 namespace tidal::lab {
 
-using os::Arrivals;
+using os::CopyDelays;
 using os::Impairment;
 
 // Applies to what `target` sends to `others` and, unless it is one way, to what they send back.

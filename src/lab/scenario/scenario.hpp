@@ -14,7 +14,7 @@
 #include "core/clock/array_clock.hpp"
 #include "lab/scenario/network_faults.hpp"
 #include "lab/scenario/selector.hpp"
-#include "os/oscillator.hpp"
+#include "os/clocks.hpp"
 #include "plant/simulated_turbine.hpp"
 #include "record/records.hpp"
 

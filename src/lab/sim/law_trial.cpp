@@ -6,8 +6,8 @@
 #include <cmath>
 
 #include "core/control/arithmetic.hpp"
+#include "os/clocks.hpp"
 #include "os/law_guard.hpp"
-#include "os/true_clock.hpp"
 #include "plant/closed_loop.hpp"
 #include "record/names.hpp"
 

@@ -47,7 +47,7 @@ Packet& SimulatedNetwork::pack(Bytes bytes) {
 }
 
 void SimulatedNetwork::send(Instance from, Instance to, Packet& packet) {
-  const Arrivals arrivals = draw_arrivals(links_.between(from, to), env_.random);
+  const CopyDelays arrivals = draw_delays(links_.between(from, to), env_.random);
   env_.trace.frame(env_.now(), to, packet.bytes(), arrivals);
   if (arrivals.empty()) return recycle(packet);
 

@@ -102,7 +102,7 @@ void ReplicaProcess::save(const DiskState& state) {
     const Duration latency = disk_.draw_latency();
     later(latency, [this, written, latency] {
       synced_ = written && store_->sync();
-      if (latency > 1s) record(HeldSave{env().now() - latency});
+      if (latency > 1s) record(SlowSaveFinished{env().now() - latency});
     });
   });
 }

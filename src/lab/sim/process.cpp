@@ -195,7 +195,7 @@ void SimulatedProcess::seal_next() {
   sealed_for_ = {datagram->to, datagram->host};
   sealed_ = &env_.network.pack(datagram->bytes);
   if (pause_at_command_ && is_command(datagram->bytes)) {
-    record(HeldCommand{});
+    record(DeferredPauseBegan{});
     pause();
   }
   schedule_step(LoopStep::send, env_.now() + draw_between(env_.random, 4us, 16us));

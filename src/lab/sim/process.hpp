@@ -9,7 +9,7 @@
 
 #include "core/clock/node.hpp"
 #include "lab/sim/environment.hpp"
-#include "os/oscillator.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal::lab::sim {
 

@@ -18,7 +18,7 @@
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/simulated_array.hpp"
 #include "record/record_writer.hpp"
-#include "record/run_folder.hpp"
+#include "record/run_info.hpp"
 
 namespace tidal::lab::sim {
 namespace {

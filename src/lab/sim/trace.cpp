@@ -83,7 +83,7 @@ std::optional<DecodedFrame> peek(Bytes datagram) {
   return decoder.get(frame.message) ? std::optional{frame} : std::nullopt;
 }
 
-void Trace::frame(TrueTime sent, Instance to, Bytes datagram, const Arrivals& arrivals) const {
+void Trace::frame(TrueTime sent, Instance to, Bytes datagram, const CopyDelays& arrivals) const {
   if (on_loss && arrivals.empty()) {
     if (const auto lost = peek(datagram)) on_loss(*lost);
   }

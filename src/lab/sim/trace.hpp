@@ -29,7 +29,7 @@ struct Trace {
   TrueTime until = TrueTime::max();
   std::function<void(const DecodedFrame&)> on_loss;  // if set, gets every lost frame of any unit
 
-  void frame(TrueTime sent, Instance to, Bytes datagram, const Arrivals& arrivals) const;
+  void frame(TrueTime sent, Instance to, Bytes datagram, const CopyDelays& arrivals) const;
   void record(TrueTime now, const Entry& entry) const;
   void fault(TrueTime now, Instance instance, std::string_view what) const;
 };

@@ -1,14 +1,12 @@
-#include "os/shell/controller.hpp"
-
 #include <sched.h>
 #include <unistd.h>
 
 #include "core/unit/replica.hpp"
-#include "os/disk_file.hpp"
 #include "os/law_guard.hpp"
-#include "os/shell/book_saver.hpp"
+#include "os/shell/programs.hpp"
 #include "os/shell/shell.hpp"
-#include "os/termination.hpp"
+#include "os/store.hpp"
+#include "os/system.hpp"
 #include "os/this_build.hpp"
 
 namespace tidal::os {
@@ -16,110 +14,147 @@ namespace {
 
 class Controller {
  public:
-  Controller(const ControllerBrief& brief, RecordRing& records, const Inheritance& inheritance,
+  Controller(const ControllerArgs& args, RecordRing& records, const ChildContext& context,
              const std::vector<Core>& cores)
-      : index_(brief.node.node_config.self.index),
-        tick_(brief.node.node_config.timetable.timing.tick()),
-        appointment_(records.appointment()),
-        lock_(lock_folder_if_there(brief.data_folder)),
-        shell_(brief.node, records, inheritance),
-        file_(std::filesystem::path{brief.data_folder} / store_file_name,
-              StoreOf<DiskState>::file_bytes(), shell_.panel()),
-        replica_(brief.node.node_config, {.incarnation = shell_.first_incarnation(),
-                                          .disk = store_.found(),
-                                          .now = shell_.now(),
-                                          .laws = installed_laws(),
-                                          .guard = LawGuard::call,
-                                          .sync = brief.node.sync,
-                                          .disk_turn = brief.disk_turn,
-                                          .build = controller_build(shell_.panel())}),
-        saver_(store_, cores),
-        flips_seen_(shell_.panel() != nullptr ? shell_.panel()->flips.load() : 0) {
-    require_readable(brief.data_folder, store_.foreign_format());
+      : index_(args.node.node_config.self.index),
+        tick_(args.node.node_config.timetable.timing.tick()),
+        wake_deadline_(records.wake_deadline()),
+        lock_(lock_folder_if_there(args.data_folder)),
+        shell_(args.node, records, context),
+        file_(std::filesystem::path{args.data_folder} / store_file_name,
+              StoreOf<DiskState>::file_bytes(), shell_.controls()),
+        replica_(args.node.node_config, {.incarnation = shell_.first_incarnation(),
+                                         .disk = store_.found(),
+                                         .now = shell_.now(),
+                                         .laws = installed_laws(),
+                                         .guard = LawGuard::call,
+                                         .sync = args.node.sync,
+                                         .disk_turn = args.disk_turn,
+                                         .build = controller_build(shell_.controls())}),
+        save_thread_(store_, cores),
+        flips_seen_(shell_.controls() != nullptr ? shell_.controls()->flips.load() : 0) {
+    require_readable(args.data_folder, store_.foreign_format());
   }
 
   // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
   // It returns when told to end, or when the replica's memory has changed while it slept.
   void run(Core core) {
-    become_cycle_thread(core, newcomer_priority);
-    appointment_.thread = ::gettid();
-    at_sleep_ = replica_.checksum();
-    for (bool is_new = true; !termination_requested();) {
-      if (replica_.checksum() != at_sleep_) {
+    become_cycle_thread(core, joiner_priority);
+    wake_deadline_.thread = ::gettid();
+    checksum_at_sleep_ = replica_.checksum();
+    for (bool is_joining = true; !termination_requested();) {
+      if (replica_.checksum() != checksum_at_sleep_) {
         shell_.record(true_now(), Event{{}, EventKind::corrupt, index_});
         break;
       }
-      const Alarm alarm = wake();
-      at_sleep_ = replica_.checksum();
-      if (is_new && replica_.clock().state(shell_.now()) == ClockState::synchronized) {
+      const NextWake next = wake();
+      checksum_at_sleep_ = replica_.checksum();
+      if (is_joining && replica_.clock().state(shell_.now()) == ClockState::synchronized) {
         raise_to_real_time(controller_priority);
-        is_new = false;
+        is_joining = false;
       }
-      if (LabPanel* panel = shell_.panel()) attend(*panel);
+      if (FaultControls* controls = shell_.controls()) follow_controls(*controls);
       if (const Core here = ::sched_getcpu(); std::exchange(core, here) != here) {
-        appointment_.arrived = true_now();
+        wake_deadline_.arrived = true_now();
       }
-      appointment_.due.store(alarm.on_datagram ? alarm.at : rounded_up(alarm.at, tick_),
-                             std::memory_order_release);
-      if (alarm.on_datagram) {
-        shell_.port().await(alarm.at);
+      wake_deadline_.due.store(next.on_datagram ? next.at : rounded_up(next.at, tick_),
+                               std::memory_order_release);
+      if (next.on_datagram) {
+        shell_.port().await(next.at);
       } else {
-        sleep_until_tick(alarm.at, tick_);
+        sleep_until_tick(next.at, tick_);
       }
     }
-    appointment_.due = TrueTime{};  // or it would be taken for late, and moved
+    wake_deadline_.due = TrueTime{};  // or it would be taken for late, and moved
     shell_.record_totals(replica_.traffic(), true_now());
     leave_real_time();
   }
 
  private:
-  Alarm wake() {
+  NextWake wake() {
     shell_.listen(replica_, inbox_);
-    if (const auto synced = saver_.take_outcome()) replica_.save_finished(*synced);
-    const Alarm alarm = shell_.advance(replica_);
+    if (const auto synced = save_thread_.take_outcome()) replica_.save_finished(*synced);
+    const NextWake next = shell_.advance(replica_);
     shell_.transmit(replica_);
-    if (const DiskState* state = replica_.next_save()) saver_.save(*state);
-    return alarm;
+    if (const DiskState* state = replica_.next_save()) save_thread_.save(*state);
+    return next;
   }
 
-  void attend(LabPanel& panel) {
-    panel.leading = replica_.is_leading();
+  void follow_controls(FaultControls& controls) {
+    controls.leading = replica_.is_leading();
     if (replica_.is_assigned()) {
-      panel.seated_since = std::max(panel.seated_since.load(), replica_.assignment().since);
+      controls.assigned_since =
+          std::max(controls.assigned_since.load(), replica_.assignment().since);
     }
-    const std::uint32_t flips = panel.flips;
+    const std::uint32_t flips = controls.flips;
     if (std::exchange(flips_seen_, flips) == flips) return;
-    replica_.flip_state_bit(panel.flipped_bit, panel.flips_anywhere);
-    if (!panel.flips_anywhere) at_sleep_ = replica_.checksum();  // as if during the wake
+    replica_.flip_state_bit(controls.flipped_bit, controls.flips_anywhere);
+    if (!controls.flips_anywhere)
+      checksum_at_sleep_ = replica_.checksum();  // as if during the wake
   }
 
   ReplicaIndex index_;
   Duration tick_;
-  Appointment& appointment_;
+  WakeDeadline& wake_deadline_;
   Descriptor lock_;
-  Shell shell_;
+  NodeShell shell_;
   DiskFile file_;
-  StoreOf<DiskState> store_{file_, these_formats(shell_.panel())};
+  StoreOf<DiskState> store_{file_, these_formats(shell_.controls())};
   Replica replica_;
-  BookSaver saver_;
+  SaveThread save_thread_;
   Inbox inbox_;
   std::uint32_t flips_seen_;
-  Hash at_sleep_{};  // the replica's checksum
+  Hash checksum_at_sleep_{};  // the replica's checksum
 };
 
 }  // namespace
 
-void run_controller(const Inheritance& inheritance) {
+void run_controller(const ChildContext& context) {
   catch_termination();
-  const NodeBrief first = inheritance.brief<ControllerBrief>().node;
-  RecordRing& ring = inheritance.ring(first.records);
+  const NodeArgs first = context.args<ControllerArgs>().node;
+  RecordRing& ring = context.ring(first.records);
   const std::vector<Core> cores = allowed_cores();
   installed_laws();  // their trial has a guard of its own
   const LawGuard guard{law_budget(first.node_config.timetable.timing.slot)};
   while (!termination_requested()) {
-    const auto brief = inheritance.brief<ControllerBrief>();
-    Controller{brief, ring, inheritance, cores}.run(brief.node.core);
+    const auto args = context.args<ControllerArgs>();
+    Controller{args, ring, context, cores}.run(args.node.core);
     pin_to(cores);
+  }
+}
+
+SaveThread::SaveThread(StoreOf<DiskState>& store, const std::vector<Core>& cores)
+    : store_(store), thread_([this, cores] { serve(cores); }) {}
+
+SaveThread::~SaveThread() {
+  closing_ = true;
+  wake_.ring();
+  thread_.join();
+}
+
+void SaveThread::save(const DiskState& state) {
+  ensure(save_state_ == SaveState::idle, "a book was offered while another was being saved");
+  state_ = state;
+  save_state_ = SaveState::saving;
+  wake_.ring();
+}
+
+std::optional<bool> SaveThread::take_outcome() {
+  const SaveState state = save_state_;
+  if (state == SaveState::idle || state == SaveState::saving) return std::nullopt;
+  save_state_ = SaveState::idle;
+  return state == SaveState::synced;
+}
+
+// The thread that made this one may have been pinned to a core that runs cycles.
+void SaveThread::serve(const std::vector<Core>& cores) {
+  pin_to(cores);
+  while (!closing_) {
+    wake_.wait_until();
+    if (save_state_ != SaveState::saving) continue;
+    const Format format = state_.setpoint_state.configuration.format;
+    save_state_ =
+        store_.write(state_, format) && store_.sync() ? SaveState::synced : SaveState::failed;
   }
 }
 

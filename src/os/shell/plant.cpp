@@ -1,5 +1,3 @@
-#include "os/shell/plant.hpp"
-
 #include <algorithm>
 #include <atomic>
 #include <deque>
@@ -7,10 +5,11 @@
 #include <mutex>
 #include <thread>
 
-#include "os/shell/doorbell.hpp"
-#include "os/shell/plant_memory.hpp"
+#include "os/launch_args.hpp"
+#include "os/realtime.hpp"
+#include "os/shell/programs.hpp"
 #include "os/shell/shell.hpp"
-#include "os/termination.hpp"
+#include "os/system.hpp"
 #include "os/this_build.hpp"
 #include "plant/simulated_turbine.hpp"
 
@@ -18,31 +17,31 @@ namespace tidal::os {
 namespace {
 
 constexpr Duration save_period = 1s;
-constexpr Duration stand_in_grid = 500us;
+constexpr Duration backup_grid = 500us;
 constexpr Duration retired_period = 100ms;  // a thread with only such berths must still see its end
 
 // One turbine in its shell.
-class Berth {
+class HostedTurbine {
  public:
-  Berth(const NodeBrief& brief, const PlantBrief& plant, const PlantMemory& memory,
-        RecordRing& records, const Inheritance& inheritance)
-      : shell_(brief, records, inheritance),
-        turbine_(brief.node_config,
+  HostedTurbine(const NodeArgs& args, const PlantArgs& plant, const PlantStore& memory,
+                RecordRing& records, const ChildContext& context)
+      : shell_(args, records, context),
+        turbine_(args.node_config,
                  {.incarnation = shell_.first_incarnation(),
                   .now = shell_.now(),
-                  .sync = brief.sync,
-                  .disk_state = memory.found(brief.node_config.self.unit),
+                  .sync = args.sync,
+                  .disk_state = memory.found(args.node_config.self.unit),
                   .first_cycle = plant.first_cycle,
-                  .formats = these_formats(shell_.panel())},
+                  .formats = these_formats(shell_.controls())},
                  plant.sea),
-        remembered_{brief.node_config.self.unit, turbine_.disk_state()} {}
+        to_save_{args.node_config.self.unit, turbine_.disk_state()} {}
 
   [[nodiscard]] TrueTime due() const { return due_; }
 
   // Does nothing if another thread has seen to it, or is doing so.
-  void wake_if_due(Inbox& inbox, Doorbell& saver) {
+  void wake_if_due(Inbox& inbox, Semaphore& saver) {
     if (due() > true_now()) return;
-    const std::unique_lock lock{turn_, std::try_to_lock};
+    const std::unique_lock lock{wake_mutex_, std::try_to_lock};
     if (lock && due() <= true_now()) wake(inbox, saver);
   }
 
@@ -50,131 +49,166 @@ class Berth {
 
   void record_totals() { shell_.record_totals(turbine_.traffic(), true_now()); }
 
-  [[nodiscard]] Remembered remembered() const {
+  [[nodiscard]] SavedTurbine to_save() const {
     const std::scoped_lock lock{mutex_};
-    return remembered_;
+    return to_save_;
   }
 
  private:
-  void wake(Inbox& inbox, Doorbell& saver) {
+  void wake(Inbox& inbox, Semaphore& saver) {
     if (shell_.is_retired()) {
       due_ = true_now() + retired_period;
       return;
     }
-    if (const LabPanel* panel = shell_.panel()) turbine_.set_sensor_fault(panel->sensor_fault);
+    if (const FaultControls* controls = shell_.controls())
+      turbine_.set_sensor_fault(controls->sensor_fault);
     turbine_.on_saved(saved_);
     shell_.listen(turbine_, inbox);
-    const Alarm alarm = shell_.advance(turbine_);
-    ensure(!alarm.on_datagram, "a turbine asked to be woken by a datagram");
-    due_ = alarm.at;
+    const NextWake next = shell_.advance(turbine_);
+    ensure(!next.on_datagram, "a turbine asked to be woken by a datagram");
+    due_ = next.at;
     shell_.transmit(turbine_);
 
     // If the saver is reading just now, the next cycle will do.
     if (const std::unique_lock lock{mutex_, std::try_to_lock}) {
-      const TurbineDiskState before = std::exchange(remembered_.memory, turbine_.disk_state());
-      if (before.latch != remembered_.memory.latch || turbine_.awaits_save()) saver.ring();
+      const TurbineDiskState before = std::exchange(to_save_.memory, turbine_.disk_state());
+      if (before.latch != to_save_.memory.latch || turbine_.awaits_save()) saver.ring();
     }
   }
 
-  std::mutex turn_;  // over the shell and the turbine
-  Shell shell_;
+  std::mutex wake_mutex_;  // over the shell and the turbine
+  NodeShell shell_;
   SimulatedTurbine turbine_;
   std::atomic<TrueTime> due_;
   std::atomic<Cycle> saved_;
   mutable std::mutex mutex_;
-  Remembered remembered_;
+  SavedTurbine to_save_;
 };
 
 // A real turbine does not stall with some core of a server. So each berth is on two threads' lists,
 // and the second looks in shortly after the first should have.
 struct Visit {
-  Berth* berth = nullptr;
-  bool standing_in = false;
+  HostedTurbine* turbine = nullptr;
+  bool is_backup = false;
   TrueTime at;
 
   void plan_next() {
-    const TrueTime due = std::max(berth->due(), true_now());
+    const TrueTime due = std::max(turbine->due(), true_now());
     // On a grid, so that all of a stand-in's visits in that time take one wake.
-    const TrueTime afterwards = due + 2 * stand_in_grid - due.time_since_epoch() % stand_in_grid;
-    at = standing_in || due > berth->due() ? afterwards : due;
+    const TrueTime afterwards = due + 2 * backup_grid - due.time_since_epoch() % backup_grid;
+    at = is_backup || due > turbine->due() ? afterwards : due;
   }
 };
 
 // The body of one thread: always the visit that is due soonest.
-void serve(std::vector<Visit> visits, Doorbell& saver) {
+void serve(std::vector<Visit> visits, Semaphore& saver) {
   Inbox inbox;
   while (!termination_requested()) {
     std::ranges::pop_heap(visits, std::greater{}, &Visit::at);
     Visit& next = visits.back();
     if (next.at > true_now()) sleep_until(next.at);
-    next.berth->wake_if_due(inbox, saver);
+    next.turbine->wake_if_due(inbox, saver);
     next.plan_next();
     std::ranges::push_heap(visits, std::greater{}, &Visit::at);
   }
   saver.ring();
 }
 
-using Crews = std::map<Core, std::vector<Visit>>;
+using VisitsByCore = std::map<Core, std::vector<Visit>>;
 
 // A crew's berths are shared out among all the others, so that none is overloaded by standing in.
-void add_stand_ins(Crews& crews) {
-  const Crews own = crews;
+void add_backups(VisitsByCore& visits_by_core) {
+  const VisitsByCore own = visits_by_core;
   if (own.size() < 2) return;
-  auto stand_in = crews.begin();
+  auto backup = visits_by_core.begin();
   for (const auto& [core, visits] : own) {
     for (const Visit& visit : visits) {
       do {
-        if (++stand_in == crews.end()) stand_in = crews.begin();
-      } while (stand_in->first == core);
-      stand_in->second.push_back({visit.berth, true});
+        if (++backup == visits_by_core.end()) backup = visits_by_core.begin();
+      } while (backup->first == core);
+      backup->second.push_back({visit.turbine, true});
     }
   }
 }
 
-bool save(std::deque<Berth>& berths, PlantMemory& memory) {
-  std::vector<Remembered> memories;
-  memories.reserve(berths.size());
-  for (const Berth& berth : berths) memories.push_back(berth.remembered());
+bool save(std::deque<HostedTurbine>& turbines, PlantStore& memory) {
+  std::vector<SavedTurbine> memories;
+  memories.reserve(turbines.size());
+  for (const HostedTurbine& turbine : turbines) memories.push_back(turbine.to_save());
   if (!memory.save(memories)) return false;
-  for (std::size_t i = 0; i < berths.size(); ++i) berths[i].confirm_saved(memories[i].memory);
+  for (std::size_t i = 0; i < turbines.size(); ++i) turbines[i].confirm_saved(memories[i].memory);
   return true;
 }
 
 }  // namespace
 
-void run_plant(const Inheritance& inheritance) {
+void run_plant(const ChildContext& context) {
   catch_termination();
-  const auto brief = inheritance.brief<PlantBrief>();
-  PlantMemory memory{brief.data_folder, brief.first_count};
+  const auto args = context.args<PlantArgs>();
+  PlantStore memory{args.data_folder, args.first_count};
 
-  std::deque<Berth> berths;
-  Crews crews;
-  for (const NodeBrief& turbine : brief.turbines) {
-    berths.emplace_back(turbine, brief, memory, inheritance.ring(turbine.records), inheritance);
-    crews[turbine.core].push_back({&berths.back()});
+  std::deque<HostedTurbine> turbines;
+  VisitsByCore visits_by_core;
+  for (const NodeArgs& turbine : args.turbines) {
+    turbines.emplace_back(turbine, args, memory, context.ring(turbine.records), context);
+    visits_by_core[turbine.core].push_back({&turbines.back()});
   }
-  add_stand_ins(crews);
-  if (!save(berths, memory)) {
-    fail_to("save to " + brief.data_folder, "a plant needs a working disk to start");
+  add_backups(visits_by_core);
+  if (!save(turbines, memory)) {
+    fail_to("save to " + args.data_folder, "a plant needs a working disk to start");
   }
 
-  Doorbell saver;
+  Semaphore saver;
   std::vector<std::jthread> threads;
-  threads.reserve(crews.size());
-  for (const auto& crew : crews) {
-    threads.emplace_back([&crew, &saver] {
-      become_cycle_thread(crew.first, plant_priority);
-      serve(crew.second, saver);
+  threads.reserve(visits_by_core.size());
+  for (const auto& core_and_visits : visits_by_core) {
+    threads.emplace_back([&core_and_visits, &saver] {
+      become_cycle_thread(core_and_visits.first, plant_priority);
+      serve(core_and_visits.second, saver);
     });
   }
   // A save that fails now stops no turbine that is running.
   while (!termination_requested()) {
     saver.wait_until(true_now() + save_period);
-    save(berths, memory);
+    save(turbines, memory);
   }
   threads.clear();
-  for (Berth& berth : berths) berth.record_totals();
-  save(berths, memory);
+  for (HostedTurbine& turbine : turbines) turbine.record_totals();
+  save(turbines, memory);
+}
+
+namespace {
+
+// More than is needed, so that a new format can add to it and leave the store's slots in place.
+constexpr std::size_t bytes_per_turbine = 128;
+static_assert(max_encoded_bytes<SavedTurbine>() <= bytes_per_turbine);
+
+std::size_t packed_bytes(std::size_t turbines) {
+  return sizeof(std::size_t) + turbines * bytes_per_turbine;
+}
+
+}  // namespace
+
+PlantStore::PlantStore(const std::filesystem::path& folder, std::size_t turbines)
+    : lock_(lock_folder(folder)),
+      file_(folder / store_file_name, Store::file_bytes(packed_bytes(turbines))),
+      store_(file_, packed_bytes(turbines)) {
+  require_readable(folder, store_.foreign_format());
+  Decoder decoder{store_.found().value_or(Bytes{}), store_.found_format()};
+  if (!unpack(decoder, found_)) found_.clear();
+}
+
+std::optional<TurbineDiskState> PlantStore::found(TurbineId turbine) const {
+  const auto place = std::ranges::find(found_, turbine, &SavedTurbine::turbine);
+  return place != found_.end() ? std::optional{place->memory} : std::nullopt;
+}
+
+bool PlantStore::save(const std::vector<SavedTurbine>& memories) {
+  Format format = oldest_format;
+  for (const SavedTurbine& each : memories) format = std::max(format, format_to_save(each));
+  std::vector<std::byte> bytes;
+  pack(memories, bytes, format);
+  return store_.write(bytes, format) && store_.sync();
 }
 
 }  // namespace tidal::os

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "os/entropy.hpp"
+#include "os/system.hpp"
 
 namespace tidal::os {
 namespace {
@@ -28,29 +28,30 @@ bool is_command(const Datagram& datagram) {
 
 }  // namespace
 
-Shell::Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inheritance)
-    : self_{brief.node_config.self, brief.node_config.host},
-      incarnation_(draw_incarnation()),
-      port_(self_, brief.node_config.address, inheritance.lab()),
-      node_configs_(inheritance.board(), self_.node),
-      oscillator_(brief.crystal, brief.origin),
+NodeShell::NodeShell(const NodeArgs& args, RecordRing& records, const ChildContext& context)
+    : self_{args.node_config.self, args.node_config.host},
+      incarnation_(random_incarnation()),
+      port_(self_, args.node_config.address, context.lab()),
+      node_configs_(context.shared_args(), self_.node),
+      oscillator_(args.crystal, args.origin),
       records_(records),
       next_probe_(first_probe_after(true_now())),
-      panel_(inheritance.lab() != nullptr ? &inheritance.lab()->panel(self_) : nullptr),
-      own_drift_ppm_(brief.crystal.drift_ppm) {
-  if (panel_ != nullptr) follow_lab_clock();
+      controls_(context.lab() != nullptr ? &context.lab()->controls(self_) : nullptr),
+      own_drift_ppm_(args.crystal.drift_ppm) {
+  if (controls_ != nullptr) follow_lab_clock();
 }
 
-[[gnu::flatten]] void Shell::record(TrueTime at, const Record& record) {
+[[gnu::flatten]] void NodeShell::record(TrueTime at, const Record& record) {
   records_.push(Encoded<Entry>{{at, self_.node, record, self_.host}}.bytes());
 }
 
-void Shell::record_totals(const Traffic& traffic, TrueTime at) {
+void NodeShell::record_totals(const Traffic& traffic, TrueTime at) {
   record(at, TrafficTotals{incarnation_, traffic});
 }
 
 // The node has slept since before these instants, so its clock still says what it said at them.
-void Shell::record_measurements(const ArrayClock& clock, const Traffic& traffic, TrueTime woke) {
+void NodeShell::record_measurements(const ArrayClock& clock, const Traffic& traffic,
+                                    TrueTime woke) {
   next_probe_ = std::max(next_probe_, first_probe_after(woke - oldest_probe));
   for (; next_probe_ <= woke; next_probe_ += clock_probe_period) {
     const LocalTime then = oscillator_.read(next_probe_);
@@ -59,18 +60,18 @@ void Shell::record_measurements(const ArrayClock& clock, const Traffic& traffic,
   }
 }
 
-void Shell::follow_lab_clock() {
-  const std::uint32_t changes = panel_->changes;
-  if (std::exchange(panel_changes_seen_, changes) == changes) return;
-  const Duration stepped = panel_->clock_stepped;
+void NodeShell::follow_lab_clock() {
+  const std::uint32_t changes = controls_->changes;
+  if (std::exchange(changes_seen_, changes) == changes) return;
+  const Duration stepped = controls_->clock_stepped;
   oscillator_.step(stepped - std::exchange(clock_stepped_, stepped));
   oscillator_.set_drift(true_now(),
-                        panel_->drift_forced ? panel_->drift_ppm.load() : own_drift_ppm_);
+                        controls_->drift_forced ? controls_->drift_ppm.load() : own_drift_ppm_);
 }
 
-void Shell::stop_if_command(const Datagram& datagram) {
-  if (!is_command(datagram) || !panel_->stop_before_command.exchange(false)) return;
-  panel_->stopped_itself_at = true_now();
+void NodeShell::stop_if_command(const Datagram& datagram) {
+  if (!is_command(datagram) || !controls_->stop_before_command.exchange(false)) return;
+  controls_->stopped_itself_at = true_now();
   (void)std::raise(SIGSTOP);
 }
 

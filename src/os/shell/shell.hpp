@@ -5,37 +5,37 @@
 #include <sched.h>
 
 #include "core/clock/node.hpp"
-#include "os/brief.hpp"
+#include "os/clocks.hpp"
+#include "os/launch_args.hpp"
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
-#include "os/shell/node_brief.hpp"
-#include "os/true_clock.hpp"
+#include "os/shell/programs.hpp"
 #include "record/records.hpp"
 
 namespace tidal::os {
 
 // A Wake, on the machine's clock.
-struct Alarm {
+struct NextWake {
   TrueTime at;
   bool on_datagram = false;
 };
 
-class Shell {
+class NodeShell {
  public:
   // Throws InputError if the node's port is taken.
-  Shell(const NodeBrief& brief, RecordRing& records, const Inheritance& inheritance);
+  NodeShell(const NodeArgs& args, RecordRing& records, const ChildContext& context);
 
   [[nodiscard]] LocalTime now() const { return oscillator_.read(true_now()); }
   [[nodiscard]] Incarnation first_incarnation() const { return incarnation_; }
   [[nodiscard]] const Port& port() const { return port_; }
   [[nodiscard]] bool is_retired() const { return node_configs_.is_withdrawn(); }
-  [[nodiscard]] LabPanel* panel() const { return panel_; }
+  [[nodiscard]] FaultControls* controls() const { return controls_; }
 
   void listen(Node auto& node, Inbox& inbox) {
     const TrueTime woke = true_now();
     if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
     node.set_losing_records(records_.is_losing());
-    if (panel_ != nullptr) follow_lab_clock();
+    if (controls_ != nullptr) follow_lab_clock();
     node_configs_.update(node);  // while the outbox is empty
     for (int batch = 0; batch < batches_per_wake; ++batch) {
       const auto arrivals = port_.receive(inbox);
@@ -46,19 +46,19 @@ class Shell {
   }
 
   // The node's notes are safe before anything that follows from them can be sent.
-  Alarm advance(Node auto& node) {
+  NextWake advance(Node auto& node) {
     advanced_at_ = true_now();
     const Wake wake = node.advance(oscillator_.read(advanced_at_));
-    record_notes(node);
+    record_log_entries(node);
     return {oscillator_.when(wake.at), wake.on_datagram};
   }
 
   void transmit(Node auto& node) {
     while (const auto datagram = node.transmit(now())) {
-      if (panel_ != nullptr && panel_->stop_before_command) stop_if_command(*datagram);
+      if (controls_ != nullptr && controls_->stop_before_command) stop_if_command(*datagram);
       port_.send(*datagram);
     }
-    record_notes(node);
+    record_log_entries(node);
   }
 
   void record(TrueTime at, const Record& record);
@@ -68,9 +68,9 @@ class Shell {
   // However much is waiting, the node gets to act on its timetable.
   static constexpr int batches_per_wake = 16;
 
-  void record_notes(Node auto& node) {
-    for (const auto& note : node.log_entries()) {
-      std::visit([this](const auto& chosen) { record(advanced_at_, chosen); }, note);
+  void record_log_entries(Node auto& node) {
+    for (const auto& entry : node.log_entries()) {
+      std::visit([this](const auto& chosen) { record(advanced_at_, chosen); }, entry);
     }
     node.clear_log_entries();
   }
@@ -82,14 +82,14 @@ class Shell {
   Instance self_;
   Incarnation incarnation_;
   Port port_;
-  BriefBoard::CharterReader node_configs_;
+  SharedArgs::NodeConfigReader node_configs_;
   Oscillator oscillator_;
   RecordRing& records_;
   TrueTime advanced_at_;
   TrueTime next_probe_;
 
-  LabPanel* panel_;
-  std::uint32_t panel_changes_seen_ = 0;
+  FaultControls* controls_;
+  std::uint32_t changes_seen_ = 0;
   Duration clock_stepped_{};
   double own_drift_ppm_;
 };

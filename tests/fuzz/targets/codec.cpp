@@ -1,8 +1,8 @@
 // The decoder takes only what the encoder could have made, so equal values have equal bytes.
 #include "fuzz/insider.hpp"
 #include "fuzz/target.hpp"
-#include "os/roll_call/calls.hpp"
 #include "record/records.hpp"
+#include "site/peer_probe.hpp"
 
 namespace tidal::fuzz {
 namespace {
@@ -33,8 +33,8 @@ std::vector<Input> seeds() {
 std::size_t try_input(Bytes input) {
   round_trip<Message>(input);
   round_trip<Entry>(input);
-  round_trip<os::Signed<os::RollCall>>(input);
-  round_trip<os::Signed<os::RollAnswer>>(input);
+  round_trip<Signed<ProbeRequest>>(input);
+  round_trip<Signed<ProbeReply>>(input);
   return 1;
 }
 

@@ -3,7 +3,6 @@
 
 #include "fuzz/target.hpp"
 #include "os/scratch_folder.hpp"
-#include "record/columns.hpp"
 #include "record/file_format.hpp"
 #include "record/record_reader.hpp"
 #include "record/record_writer.hpp"
@@ -18,13 +17,13 @@ const std::filesystem::path file = segment_path(records_folder(run.path()), "fuz
 // Makes the first chunk's checksums right, which no fuzzer could. Later chunks stay as they are.
 void fix_checksums(Input& bytes) {
   if (bytes.size() < chunk_header_bytes) return;
-  ChunkFacts facts = value_in<ChunkFacts>(bytes);
-  for (std::uint32_t* size : {&facts.stored_bytes, &facts.plain_bytes}) {
+  ChunkInfo info = value_in<ChunkInfo>(bytes);
+  for (std::uint32_t* size : {&info.stored_bytes, &info.plain_bytes}) {
     if (*size <= largest_chunk_bytes) *size %= 1U << 16U;  // more is only slower to allocate
   }
   const Bytes rest = Bytes{bytes}.subspan(chunk_header_bytes);
-  facts.content = hash_bytes(rest.first(std::min<std::size_t>(facts.stored_bytes, rest.size())));
-  Encoder{bytes}.put(ChunkHeader{facts, hash_of(facts)});
+  info.content = hash_bytes(rest.first(std::min<std::size_t>(info.stored_bytes, rest.size())));
+  Encoder{bytes}.put(ChunkHeader{info, hash_of(info)});
 }
 
 // A fuzzer would hardly reach these two decoders through zstd, so they are called directly.

@@ -12,11 +12,11 @@
 #include "lab/drill/http_operators.hpp"
 #include "lab/drill/stall_detector.hpp"
 #include "lab/scenario/instances.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/secrets.hpp"
-#include "os/true_clock.hpp"
-#include "record/run_folder.hpp"
+#include "os/clocks.hpp"
+#include "record/run_info.hpp"
+#include "site/keys.hpp"
+#include "site/machines.hpp"
+#include "site/secrets.hpp"
 #include "system/drills/drill_fixture.hpp"
 #include "system/harness/launcher.hpp"
 
@@ -71,10 +71,9 @@ class Namespaces : public Drills {
     for (HostId host = 0; host < hosts; ++host) plug_in(host);
     claim_run_folder(out_, info_);
     write_text(out_ / "array.toml", to_toml(SiteConfig{schedule_.config, {.data = "."}}));
-    os::write_keyring(
-        out_ / SiteFiles{}.keyring,
-        os::SiteKeys::drawn().keyring_for(os::Share::whole(schedule_.config), schedule_));
-    access_.token = os::read_or_create_secret(out_ / SiteFiles{}.gateway_token);
+    write_keyring(out_ / SiteFiles{}.keyring,
+                  SiteKeys::generate().keyring_for(Share::entire(schedule_.config), schedule_));
+    access_.token = read_or_create_secret(out_ / SiteFiles{}.gateway_token);
   }
 
   void plug_in(HostId host) {
@@ -152,7 +151,7 @@ class Namespaces : public Drills {
   std::vector<os::Descriptor> namespaces_;
   Schedule schedule_ = plan(bridged_config());
   RunInfo info_ = describe_run("nftables", RunKind::drill, schedule_);
-  gateway::Access access_{os::gateway_urls(schedule_.config)};
+  gateway::Access access_{gateway_urls(schedule_.config)};
   std::map<os::Core, Instances> nodes_by_core_;
   std::deque<RunningTidal> running_;  // the plant first, so that it is stopped first
 };

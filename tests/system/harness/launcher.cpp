@@ -10,7 +10,7 @@
 #include <regex>
 #include <sstream>
 
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 
 namespace tidal {
 namespace {

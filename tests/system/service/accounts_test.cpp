@@ -8,8 +8,8 @@
 
 #include "config/config.hpp"
 #include "core/schedule/array_config.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/secrets.hpp"
+#include "site/machines.hpp"
+#include "site/secrets.hpp"
 #include "system/harness/launcher.hpp"
 
 namespace tidal {
@@ -22,7 +22,7 @@ class Accounts : public LocalArray {
  protected:
   Accounts() {
     ::setenv("XDG_STATE_HOME", folder_.path().c_str(), 1);
-    os::write_private_file(password_file, "correct horse battery\n");
+    write_private_file(password_file, "correct horse battery\n");
   }
 
   [[nodiscard]] gateway::Reply ask(int gateway, const std::string& token, const char* path) const {
@@ -129,10 +129,10 @@ TEST_F(Accounts, ABackupIsRestoredIntoAnEmptySite) {
 }
 
 TEST_F(Accounts, OnlyTlsIsServedOffLoopback) {
-  const os::LoopbackLease lease{loopback_config(1, 3)};
+  const LoopbackLease lease{loopback_config(1, 3)};
   SiteConfig site{lease.config()};
   for (GatewayConfig& gateway : site.array.gateways) gateway.http_address = "0.0.0.0";
-  os::write_private_file(folder_ / "array.toml", to_toml(site));
+  write_private_file(folder_ / "array.toml", to_toml(site));
   start(folder_ / "run", {"--config", folder_ / "array.toml"});
   ASSERT_THAT(access_.gateways[0], testing::StartsWith("https://"));
   tidal({"status"});

@@ -4,13 +4,13 @@
 #include <csignal>
 #include <cstdlib>
 
-#include "apps/site/init.hpp"
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/secrets.hpp"
+#include "site/init.hpp"
+#include "site/keys.hpp"
+#include "site/machines.hpp"
+#include "site/secrets.hpp"
 #include "system/harness/launcher.hpp"
 
 namespace tidal {
@@ -96,7 +96,7 @@ class SiteGrowth : public Growth {
   void SetUp() override {
     run_ = folder_ / "site";
     fs::create_directories(run_);
-    os::write_private_file(run_ / site_config_name, to_toml({lease_.config()}));
+    write_private_file(run_ / site_config_name, to_toml({lease_.config()}));
     init_site(run_, std::nullopt);
     access_ = gateway::read_access(run_ / "access.json");
     for (HostId host = 0; host < 4; ++host) start_machine(address_of(host), "--host", host);
@@ -106,7 +106,7 @@ class SiteGrowth : public Growth {
   }
 
   void start_machine(const std::string& address, const char* part, int number) {
-    const fs::path folder = os::machine_folder(run_, address);
+    const fs::path folder = machine_folder(run_, address);
     fs::create_directories(folder / "run");
     ::setenv("RUNTIME_DIRECTORY", (folder / "run").c_str(), 1);  // NOLINT(*-mt-unsafe)
     const RunningTidal& machine =
@@ -115,7 +115,7 @@ class SiteGrowth : public Growth {
     ::unsetenv("RUNTIME_DIRECTORY");  // NOLINT(*-mt-unsafe)
     ASSERT_TRUE(eventually([&] { return machine.output().find("Running") != std::string::npos; }))
         << machine.output();
-    os::write_private_file(folder / "run/pid", std::to_string(machine.pid()));
+    write_private_file(folder / "run/pid", std::to_string(machine.pid()));
   }
 
   [[nodiscard]] std::string address_of(HostId host) const {
@@ -127,7 +127,7 @@ class SiteGrowth : public Growth {
   const std::string reload_ =
       "export CONFIGURATION_DIRECTORY=$TIDAL_FOLDER RUNTIME_DIRECTORY=$TIDAL_FOLDER/run; "
       "export MAINPID=$(cat $RUNTIME_DIRECTORY/pid) && " TIDAL_SOURCE_DIR "/deploy/reload";
-  const os::LoopbackLease lease_{loopback_config(4, 4, 0, 1)};
+  const LoopbackLease lease_{loopback_config(4, 4, 0, 1)};
   std::map<std::string, RunningTidal> machines_;
 };
 

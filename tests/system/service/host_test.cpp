@@ -16,10 +16,10 @@
 #include "core/schedule/plan.hpp"
 #include "gateway/json/status.hpp"
 #include "os/law_guard.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/secrets.hpp"
-#include "os/udp_socket.hpp"
+#include "os/sockets.hpp"
+#include "site/keys.hpp"
+#include "site/machines.hpp"
+#include "site/secrets.hpp"
 #include "system/harness/launcher.hpp"
 
 namespace tidal {
@@ -62,25 +62,25 @@ int cores_of(pid_t thread) {
 class Host : public ::testing::Test {
  protected:
   Host() {
-    os::write_private_file(folder_ / "array.toml", to_toml({lease_.config()}));
+    write_private_file(folder_ / "array.toml", to_toml({lease_.config()}));
     write_keyring();
   }
 
   void write_keyring() const {
     const Schedule schedule = plan(lease_.config());
-    os::write_keyring(folder_ / "keyring",
-                      keys_.keyring_for(os::Share::whole(schedule.config), schedule));
+    tidal::write_keyring(folder_ / "keyring",
+                         keys_.keyring_for(Share::entire(schedule.config), schedule));
   }
 
   [[nodiscard]] Arguments share(const char* part, int index) const {
     return host_command(folder_ / "array.toml", part, index);
   }
 
-  os::SiteKeys keys_ = os::SiteKeys::drawn();
+  SiteKeys keys_ = SiteKeys::generate();
   const ScratchFolder folder_;
-  const os::LoopbackLease lease_{loopback_config(2, 3, 0, 1)};
-  const gateway::Access access_{os::gateway_urls(lease_.config()),
-                                os::read_or_create_secret(folder_ / "gateway.token")};
+  const LoopbackLease lease_{loopback_config(2, 3, 0, 1)};
+  const gateway::Access access_{gateway_urls(lease_.config()),
+                                read_or_create_secret(folder_ / "gateway.token")};
 };
 
 TEST_F(Host, SeparateSharesRunAsOneArrayAndAKilledControllerComesBack) {
@@ -243,7 +243,7 @@ TEST_F(Host, AHostThatTheConfigLacksIsRefused) {
 }
 
 TEST_F(Host, ADamagedKeyringIsRefused) {
-  os::write_private_file(folder_ / "keyring", "hunter2\n");
+  write_private_file(folder_ / "keyring", "hunter2\n");
   RunningTidal host{share("--host", 0)};
   EXPECT_EQ(host.end_with(0), 2);
   EXPECT_THAT(host.output(), HasSubstr("keyring is damaged"));

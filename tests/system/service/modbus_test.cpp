@@ -7,7 +7,7 @@
 #include <future>
 
 #include "config/toml_table.hpp"
-#include "os/socket_address.hpp"
+#include "os/sockets.hpp"
 #include "system/harness/launcher.hpp"
 
 namespace tidal {

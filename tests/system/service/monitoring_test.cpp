@@ -5,7 +5,7 @@
 #include <regex>
 
 #include "config/toml_table.hpp"
-#include "os/true_clock.hpp"
+#include "os/clocks.hpp"
 #include "record/run_info.hpp"
 #include "system/harness/launcher.hpp"
 

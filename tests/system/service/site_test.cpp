@@ -11,21 +11,20 @@
 #include <future>
 #include <nlohmann/json.hpp>
 
-#include "apps/site/init.hpp"
 #include "client/client.hpp"
 #include "config/config.hpp"
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
-#include "os/roll_call/caller.hpp"
-#include "os/roll_call/responder.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/secrets.hpp"
-#include "os/supervisor/supervisor.hpp"
-#include "os/true_clock.hpp"
-#include "os/udp_socket.hpp"
+#include "os/clocks.hpp"
+#include "os/sockets.hpp"
+#include "site/init.hpp"
+#include "site/keys.hpp"
+#include "site/machines.hpp"
+#include "site/peer_probe.hpp"
+#include "site/secrets.hpp"
+#include "site/supervisor/supervisor.hpp"
 #include "system/harness/launcher.hpp"
 
 namespace tidal {
@@ -37,9 +36,9 @@ using ::testing::HasSubstr;
 // Listens on the peer probe ports of a share, and answers in its place.
 class FakePeers {
  public:
-  FakePeers(const Schedule& schedule, const os::Share& share) {
-    for (const os::Part& part : os::parts_of(schedule, share)) {
-      sockets_.emplace_back(part.roll_call);
+  FakePeers(const Schedule& schedule, const Share& share) {
+    for (const ArrayPart& part : parts_of(schedule, share)) {
+      sockets_.emplace_back(part.probe_address);
     }
   }
 
@@ -48,8 +47,8 @@ class FakePeers {
     for (const TrueTime end = os::true_now() + 3s; os::true_now() < end;) {
       os::sleep_until(os::true_now() + 5ms);
       for (os::UdpSocket& socket : sockets_) {
-        for (const os::Arrival& arrival : socket.receive(inbox)) {
-          const auto call = decode<os::Signed<os::RollCall>>(arrival.bytes).value();
+        for (const os::ReceivedDatagram& arrival : socket.receive(inbox)) {
+          const auto call = decode<Signed<ProbeRequest>>(arrival.bytes).value();
           socket.send(call.body.reply_to, Encoded{answer_to(call)}.bytes());
         }
       }
@@ -68,12 +67,12 @@ class Site : public ::testing::Test {
 
   void make_site(const char* name) const {
     fs::create_directory(folder_ / name);
-    os::write_private_file(folder_ / name / "array.toml", to_toml({config_}));
+    write_private_file(folder_ / name / "array.toml", to_toml({config_}));
     init_site(folder_ / name, std::nullopt);
   }
 
   [[nodiscard]] fs::path folder_of(const PortRange& machine, const char* site = "site") const {
-    return os::machine_folder(folder_ / site, machine.address);
+    return machine_folder(folder_ / site, machine.address);
   }
   [[nodiscard]] fs::path host_folder(HostId host, const char* site = "site") const {
     return folder_of(config_.hosts[host].ports, site);
@@ -92,7 +91,7 @@ class Site : public ::testing::Test {
   void change_the_schedule_of(HostId index) const {
     ArrayConfig other = config_;
     other.timing.cycle += 1ms;
-    os::write_private_file(host_folder(index) / "array.toml", to_toml({other}));
+    write_private_file(host_folder(index) / "array.toml", to_toml({other}));
   }
 
   // Starts everything, so that the units cold-start, and then stops host 0 for the test to use.
@@ -141,7 +140,7 @@ class Site : public ::testing::Test {
   }
 
   const ScratchFolder folder_;
-  const os::LoopbackLease lease_;
+  const LoopbackLease lease_;
   const ArrayConfig& config_ = lease_.config();
   std::deque<RunningTidal> machines_;
   std::vector<std::map<std::string, pid_t>> children_;
@@ -157,7 +156,7 @@ TEST_F(Site, EachMistakeOnAHostGivesOneMessageAndHarmsNoRunningUnit) {
   change_the_schedule_of(0);
   expect_one_message(host(0), 1, "gives another schedule than that of host 1");
 
-  os::write_private_file(host_folder(0) / "array.toml", "turbines = \n");
+  write_private_file(host_folder(0) / "array.toml", "turbines = \n");
   expect_one_message(host(0), 2, "array.toml:1");
   init_site(folder_ / "site", std::nullopt);
 
@@ -176,7 +175,7 @@ TEST_F(Site, AGatewayWithADamagedCertificateGivesOneMessageAndIsNotStartedAgain)
   ArrayConfig public_gateway = config_;
   public_gateway.gateways[0].http_address = "0.0.0.0";
   const fs::path machine = folder_of(config_.gateways[0].ports);
-  os::write_private_file(machine / "array.toml", to_toml({public_gateway}));
+  write_private_file(machine / "array.toml", to_toml({public_gateway}));
   fs::resize_file(machine / "gateway.pem", 100);
   expect_one_message(run(machine, "--gateway", 0), 2, "gateway.pem must hold a key");
 }
@@ -209,8 +208,8 @@ TEST_F(Site, AForgerWhoOutnumbersItsPeersStopsNoHost) {
   ASSERT_TRUE(prints(peer, "Running"));
   FakePeers forger{plan(config_), {{2}, {0}, {0}}};
   RunningTidal victim{host(0)};
-  forger.answer_three_probes([](const os::Signed<os::RollCall>& call) {
-    return os::Signed<os::RollAnswer>{{.nonce = call.body.nonce}, call.tag};
+  forger.answer_three_probes([](const Signed<ProbeRequest>& call) {
+    return Signed<ProbeReply>{{.nonce = call.body.nonce}, call.tag};
   });
   EXPECT_THAT(victim.output(), HasSubstr("Carrying on"));
   EXPECT_EQ(victim.end_with(SIGTERM), 0) << victim.output();
@@ -219,22 +218,21 @@ TEST_F(Site, AForgerWhoOutnumbersItsPeersStopsNoHost) {
 TEST_F(Site, AForgerWhoDoesNotSeeTheProbesStopsNotEvenALoneHost) {
   FakePeers forger{plan(config_), {{1, 2}, {0}, {0}}};
   RunningTidal victim{host(0)};
-  forger.answer_three_probes([](const auto&) { return os::Signed<os::RollAnswer>{}; });
+  forger.answer_three_probes([](const auto&) { return Signed<ProbeReply>{}; });
   EXPECT_EQ(victim.end_with(SIGTERM), 0) << victim.output();
 }
 
 TEST_F(Site, AHostAmongPeersOfAnotherKindOfBuildSaysSo) {
   const Schedule schedule = plan(config_);
-  const os::Share others{.hosts = {1, 2}};
-  const Keyring keys =
-      os::SiteKeys::read(folder_ / "site" / "site.key").keyring_for(others, schedule);
+  const Share others{.hosts = {1, 2}};
+  const Keyring keys = SiteKeys::read(folder_ / "site" / "site.key").keyring_for(others, schedule);
   FakePeers peers{schedule, others};
   RunningTidal other_build{host(0)};
-  peers.answer_three_probes([&](const os::Signed<os::RollCall>& call) {
-    return os::Signed<os::RollAnswer>::with(*keys.find(call.body.to, call.body.from),
-                                            {.nonce = call.body.nonce,
-                                             .plan = os::PlanVersion::of(schedule),
-                                             .formats = {newest_format + 2}});
+  peers.answer_three_probes([&](const Signed<ProbeRequest>& call) {
+    return Signed<ProbeReply>::with(*keys.find(call.body.to, call.body.from),
+                                    {.nonce = call.body.nonce,
+                                     .plan = PlanVersion::of(schedule),
+                                     .formats = {newest_format + 2}});
   });
   EXPECT_EQ(other_build.end_with(0), 1);
   EXPECT_THAT(other_build.output(), HasSubstr("build has no format in common"));
@@ -253,14 +251,14 @@ TEST_F(Site, AHostDoesNotGetTwoStepsOfARotationAheadOfARunningPeer) {
   // Once the other host has been replaced, as a stolen one would be, it blocks no rotation.
   ArrayConfig replaced = config_;
   replaced.hosts[1].ports.address += "0";
-  os::write_private_file(host_folder(0) / "array.toml", to_toml({replaced}));
+  write_private_file(host_folder(0) / "array.toml", to_toml({replaced}));
   ahead.signal(SIGHUP);
   EXPECT_TRUE(prints(ahead, "step there\nThe new keyring is in force")) << ahead.output();
 }
 
 TEST_F(Site, DoctorsAnswerEachOtherBeforeTheArrayRuns) {
   const Schedule schedule = plan(config_);
-  const os::UdpSocket port_in_use{schedule.address_of(os::Share{{1}}.nodes(schedule).back())};
+  const os::UdpSocket port_in_use{schedule.address_of(Share{{1}}.nodes(schedule).back())};
   RunningTidal first{doctor(0)};
   RunningTidal second{doctor(1)};
   const nlohmann::json findings = findings_of(first);
@@ -300,39 +298,39 @@ TEST_F(Site, TheDoctorOfAGatewayAdvisesDeputiesForAnArrayThatStalls) {
 
 TEST_F(Site, ProbesCountAsLostOnlyBetweenTwoThatWereAnswered) {
   const Schedule schedule = plan(config_);
-  const os::SiteKeys keys = os::SiteKeys::drawn();
-  const os::Share caller{.hosts = {0}};
-  auto hearings = std::async(std::launch::async, [&] {
-    return os::call_roll(schedule, caller, keys.keyring_for(caller, schedule), 2s);
+  const SiteKeys keys = SiteKeys::generate();
+  const Share caller{.hosts = {0}};
+  auto probe_results = std::async(std::launch::async, [&] {
+    return probe_peers(schedule, caller, keys.keyring_for(caller, schedule), 2s);
   });
-  const os::Share peers{.hosts = {1, 2}};
-  for (const os::Share& running : {peers, os::Share{.hosts = {2}}}) {
+  const Share peers{.hosts = {1, 2}};
+  for (const Share& running : {peers, Share{.hosts = {2}}}) {
     os::sleep_until(os::true_now() + 300ms);
-    const os::Responder responder{schedule, running, keys.keyring_for(running, schedule)};
+    const ProbeResponder responder{schedule, running, keys.keyring_for(running, schedule)};
     os::sleep_until(os::true_now() + 300ms);
   }
-  const std::vector<os::Hearing> heard = hearings.get();
-  EXPECT_EQ(heard.at(0).stance, os::Stance::agrees);
-  EXPECT_EQ(heard.at(0).lost_calls, 0U) << "host 1 began late and ended early";
-  EXPECT_GT(heard.at(1).lost_calls, 0U) << "host 2 came back";
+  const std::vector<ProbeResult> heard = probe_results.get();
+  EXPECT_EQ(heard.at(0).status, PeerStatus::agrees);
+  EXPECT_EQ(heard.at(0).lost_probes, 0U) << "host 1 began late and ended early";
+  EXPECT_GT(heard.at(1).lost_probes, 0U) << "host 2 came back";
 }
 
 TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade) {
   fs::create_directory(folder_ / "bin");
   fs::copy(TIDAL_BINARY_DIR "/tidal-controller", folder_ / "bin");
   const Schedule schedule = plan(config_);
-  const os::Share share{.hosts = {0}};
-  os::Supervisor supervisor{{.schedule = schedule,
-                             .share = share,
-                             .keyring = os::SiteKeys::drawn().keyring_for(share, schedule),
-                             .programs = folder_ / "bin",
-                             .data = folder_ / "data",
-                             .run = folder_ / "data",
-                             .restart_dead = true}};
+  const Share share{.hosts = {0}};
+  Supervisor supervisor{{.schedule = schedule,
+                         .share = share,
+                         .keyring = SiteKeys::generate().keyring_for(share, schedule),
+                         .programs = folder_ / "bin",
+                         .data = folder_ / "data",
+                         .run = folder_ / "data",
+                         .restart_dead = true}};
   const Instance node = supervisor.processes().front();
   ASSERT_TRUE(eventually([&] { return supervisor.pid_of(node).has_value(); }));
   const pid_t first = supervisor.pid_of(node).value();
-  os::write_private_file(folder_ / "bin" / "tidal-controller", "another build");
+  write_private_file(folder_ / "bin" / "tidal-controller", "another build");
   ::kill(first, SIGKILL);
   EXPECT_TRUE(eventually([&] {
     std::error_code not_running;
@@ -344,32 +342,33 @@ TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade
 }
 
 // The results of host 0's probes of all other hosts, when those run `theirs`.
-std::set<os::Stance> stances_between(const ArrayConfig& ours, const os::SiteKeys& our_keys,
-                                     const ArrayConfig& theirs, const os::SiteKeys& their_keys) {
-  const os::Share caller{.hosts = {0}};
-  os::Share others{os::Share::whole(theirs).hosts};
+std::set<PeerStatus> stances_between(const ArrayConfig& ours, const SiteKeys& our_keys,
+                                     const ArrayConfig& theirs, const SiteKeys& their_keys) {
+  const Share caller{.hosts = {0}};
+  Share others{Share::entire(theirs).hosts};
   std::erase(others.hosts, 0);
-  const os::Responder responder{plan(theirs), others, their_keys.keyring_for(others, plan(theirs))};
-  std::set<os::Stance> stances;
-  for (const os::Hearing& hearing :
-       os::call_roll(plan(ours), caller, our_keys.keyring_for(caller, plan(ours)), 400ms)) {
-    if (hearing.stance != os::Stance::silent) stances.insert(hearing.stance);
+  const ProbeResponder responder{plan(theirs), others,
+                                 their_keys.keyring_for(others, plan(theirs))};
+  std::set<PeerStatus> stances;
+  for (const ProbeResult& hearing :
+       probe_peers(plan(ours), caller, our_keys.keyring_for(caller, plan(ours)), 400ms)) {
+    if (hearing.status != PeerStatus::silent) stances.insert(hearing.status);
   }
   return stances;
 }
 
-TEST(RollCall, TellsOtherKeysFromAnotherPlanAndTakesOneThatIsAStepAway) {
-  using enum os::Stance;
+TEST(PeerProbe, TellsOtherKeysFromAnotherPlanAndTakesOneThatIsAStepAway) {
+  using enum PeerStatus;
   using ::testing::AnyOf;
-  const os::LoopbackLease lease{with_loopback_spares(loopback_config(20, 5), 1)};
+  const LoopbackLease lease{with_loopback_spares(loopback_config(20, 5), 1)};
   const ArrayConfig& first = lease.config();
   const ArrayConfig begun = with_stage(first, {6, more_loopback_hosts(first, 3)});
   const ArrayConfig finished = after_stages(begun, 1);
   ArrayConfig another = first;
   another.turbines = 13;
-  const os::SiteKeys keys = os::SiteKeys::drawn();
+  const SiteKeys keys = SiteKeys::generate();
 
-  EXPECT_EQ(stances_between(first, keys, first, os::SiteKeys::drawn()), std::set{other_keys});
+  EXPECT_EQ(stances_between(first, keys, first, SiteKeys::generate()), std::set{other_keys});
   EXPECT_THAT(stances_between(first, keys, another, keys),
               testing::AllOf(testing::Contains(other_schedule),
                              testing::Each(AnyOf(other_schedule, other_links))));

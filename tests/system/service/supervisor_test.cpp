@@ -7,10 +7,10 @@
 
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
-#include "os/supervisor/keyrings.hpp"
-#include "os/supervisor/loopback_lease.hpp"
-#include "os/supervisor/supervisor.hpp"
 #include "record/record_reader.hpp"
+#include "site/keys.hpp"
+#include "site/machines.hpp"
+#include "site/supervisor/supervisor.hpp"
 #include "system/harness/launcher.hpp"
 
 namespace tidal::os {
@@ -29,12 +29,12 @@ class Supervised : public ::testing::Test {
   const ScratchFolder folder_;
   const LoopbackLease lease_{loopback_config(1, 3, 0, 0)};
   const Schedule schedule_ = plan(lease_.config());
-  const Share share_ = Share::whole(lease_.config());
-  const LabBlock lab_{share_.instances(schedule_)};
+  const Share share_ = Share::entire(lease_.config());
+  const LabMemory lab_{share_.instances(schedule_)};
   const Instance replica_ = instance_of(1);
   Supervisor supervisor_{{.schedule = schedule_,
                           .share = share_,
-                          .keyring = SiteKeys::drawn().keyring_for(share_, schedule_),
+                          .keyring = SiteKeys::generate().keyring_for(share_, schedule_),
                           .programs = TIDAL_BINARY_DIR,
                           .data = folder_ / "data",
                           .run = folder_.path(),
@@ -75,11 +75,11 @@ TEST_F(Supervised, AControllerWhoseDiskIsGoneStillTakesPart) {
 TEST_F(Supervised, ALeaderKilledJustBeforeItsCommandHasAlreadyRecordedTheCycle) {
   std::optional<NodeId> leader;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    lab_.panel(instance_of(index)).stop_before_command = true;
+    lab_.controls(instance_of(index)).stop_before_command = true;
   }
   ASSERT_TRUE(eventually([&] {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      if (lab_.panel(instance_of(index)).stopped_itself_at.load() != TrueTime{})
+      if (lab_.controls(instance_of(index)).stopped_itself_at.load() != TrueTime{})
         leader = {0, index};
     }
     return leader.has_value();

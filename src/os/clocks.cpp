@@ -1,0 +1,62 @@
+#include "os/clocks.hpp"
+
+#include <cmath>
+
+namespace tidal::os {
+
+TrueTime true_now() {
+  timespec now{};
+  ::clock_gettime(CLOCK_MONOTONIC, &now);
+  return TrueTime{to_duration(now)};
+}
+
+void sleep_until(TrueTime time) {
+  const timespec until = to_timespec(time.time_since_epoch());
+  ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+}
+
+void sleep_until_tick(TrueTime time, Duration tick) {
+  if (time <= true_now()) return;
+  sleep_until(rounded_up(time, tick));
+}
+
+Oscillator::Oscillator(const Crystal& crystal, TrueTime origin)
+    : crystal_(crystal),
+      origin_(origin),
+      anchor_(origin),
+      anchor_reading_(crystal.offset - wandered_by(origin)) {}
+
+LocalTime Oscillator::read(TrueTime time) const {
+  const Duration span = time - anchor_;
+  return anchor_reading_ + span + gain_over(span, crystal_.drift_ppm) + wandered_by(time);
+}
+
+TrueTime Oscillator::when(LocalTime time) const {
+  // Each round leaves only what wander and rounding add, a few parts in ten thousand of the last.
+  const double rate = 1 + crystal_.drift_ppm * 1e-6;
+  TrueTime guess = anchor_;
+  for (Duration miss = time - read(guess); abs(miss) > 2ns; miss = time - read(guess)) {
+    guess += duration_cast<Duration>(miss / rate);
+  }
+  while (read(guess) < time) guess += 1ns;
+  while (read(guess - 1ns) >= time) guess -= 1ns;
+  return guess;
+}
+
+void Oscillator::set_drift(TrueTime now, double ppm) {
+  anchor_reading_ = read(now) - wandered_by(now);
+  anchor_ = now;
+  crystal_.drift_ppm = ppm;
+}
+
+// The integral of a triangle wave: two arcs of a parabola, which cancel over each period.
+Duration Oscillator::wandered_by(TrueTime time) const {
+  if (crystal_.wander_ppm == 0) return 0ns;
+  const double periods =
+      in_s(time - origin_) / in_s(crystal_.wander_period) + crystal_.wander_phase;
+  const double from_peak = periods - std::floor(periods) - 0.5;
+  const double area = from_peak * (1 - 2 * std::abs(from_peak));
+  return gain_over(crystal_.wander_period, crystal_.wander_ppm * area);
+}
+
+}  // namespace tidal::os

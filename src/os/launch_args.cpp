@@ -1,0 +1,154 @@
+#include "os/launch_args.hpp"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <thread>
+
+namespace tidal::os {
+
+static_assert(std::is_trivially_copyable_v<NodeConfig>);
+
+SharedArgs::SharedArgs(std::size_t max_configs)
+    : file_(create_memory(sizeof(ArgsHeader), "brief")),
+      mapping_(descriptor(), window_for(max_configs)) {
+  header().max_configs = max_configs;
+}
+
+SharedArgs::SharedArgs(Descriptor inherited)
+    : file_(std::move(inherited)), mapping_(descriptor(), [this] {
+        const Mapping first{descriptor(), window_for(0)};
+        return window_for(reinterpret_cast<const ArgsHeader*>(first.bytes().data())->max_configs);
+      }()) {}
+
+void SharedArgs::publish(Bytes args, std::span<const NodeConfig> node_configs) {
+  ensure(node_configs.size() <= header().max_configs, "a process cannot gain a node");
+  const std::size_t args_offset = window_for(node_configs.size()).bytes;
+  reserve_memory(file_, args_offset + args.size());
+  const Mapping entire{descriptor(), {0, args_offset + args.size()}};
+  ++header().version;
+  std::ranges::copy(std::as_bytes(node_configs), &entire.bytes()[sizeof(ArgsHeader)]);
+  std::ranges::copy(args, entire.bytes().subspan(args_offset).begin());
+  header().node_configs = node_configs.size();
+  header().args_bytes = args.size();
+  ++header().version;
+}
+
+SharedArgs::VersionedArgs SharedArgs::read() const {
+  for (;; std::this_thread::sleep_for(1ms)) {
+    VersionedArgs copy{version()};
+    copy.args.resize(header().args_bytes);
+    const auto offset = static_cast<off_t>(window_for(header().node_configs).bytes);
+    const auto got = ::pread(descriptor(), copy.args.data(), copy.args.size(), offset);
+    if (copy.version % 2 != 0 || version() != copy.version) continue;
+    ensure(got == std::ssize(copy.args), "a brief is shorter than its board says");
+    return copy;
+  }
+}
+
+MemoryWindow SharedArgs::window_for(std::size_t node_configs) {
+  return {0, sizeof(ArgsHeader) + node_configs * sizeof(NodeConfig)};
+}
+
+std::optional<NodeConfig> SharedArgs::node_config_of(NodeId node) const {
+  const std::span node_configs{reinterpret_cast<const NodeConfig*>(&header() + 1),
+                               header().node_configs};
+  const auto found = std::ranges::lower_bound(node_configs, node, {}, &NodeConfig::self);
+  return found != node_configs.end() && found->self == node ? std::optional{*found} : std::nullopt;
+}
+
+namespace {
+
+// A number that the supervisor left free may have been taken before main, by a preloaded library.
+// What the supervisor hands down is memory that has no name in any folder.
+bool was_handed_down(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0;
+}
+
+}  // namespace
+
+ChildContext::ChildContext() {
+  if (!was_handed_down(inherited::args)) refuse();
+  shared_args_.emplace(Descriptor{inherited::args});
+  if (was_handed_down(inherited::lab)) {
+    lab_ = std::make_unique<LabMemory>(Descriptor{inherited::lab});
+  }
+  if (was_handed_down(inherited::demo)) {
+    demo_ = std::make_unique<DemoMailbox>(Descriptor{inherited::demo});
+  }
+}
+
+RecordRing& ChildContext::ring(MemoryWindow records) const {
+  const Mapping& mapping = rings_.emplace_back(inherited::records, records);
+  mapping.populate();
+  return RecordRing::in(mapping.bytes());
+}
+
+void ChildContext::refuse() {
+  throw InputError("this program is started by `tidal up` or `tidal host` of the same build");
+}
+
+int run_child(const char* name, void (*program)(const ChildContext&)) {
+  ::prctl(PR_SET_NAME, name);  // or `top` would show the number of the descriptor it was run from
+  try {
+    program(ChildContext{});
+    return 0;
+  } catch (const InputError& error) {
+    (void)std::fprintf(stderr, "%s: %s\n", name, error.what());
+    return 2;
+  }
+}
+
+namespace {
+
+constexpr int executable_descriptor = inherited::demo + 1;
+constexpr int first_unused_descriptor = executable_descriptor + 1;
+
+// Runs in the parent's memory while the parent waits, so it may only make system calls. posix_spawn
+// would do, if it could ask for the death signal; fork would copy the supervisor's page tables.
+[[noreturn]] void exec_child(char* const* arguments, std::array<int, 5> descriptors, pid_t parent) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) ::_exit(1);
+  ::setpgid(0, 0);
+  (void)std::signal(SIGTTOU, SIG_IGN);  // so that it may still complain to the terminal
+
+  // In two steps, as one's number may be another's destination.
+  for (int& number : descriptors) number = ::fcntl(number, F_DUPFD, first_unused_descriptor);
+  int destination = inherited::args;
+  for (const int number : descriptors) {
+    if (::dup2(number, destination) < 0) ::close(destination);
+    ++destination;
+  }
+  ::closefrom(first_unused_descriptor);
+
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  ::fcntl(executable_descriptor, F_SETFD, FD_CLOEXEC);
+  ::fexecve(executable_descriptor, arguments, environ);
+  ::_exit(1);
+}
+
+}  // namespace
+
+std::optional<pid_t> spawn(const SpawnOptions& options) {
+  std::string program = options.program;
+  std::string title = options.title;
+  const std::array<char*, 3> arguments{program.data(), title.data(), nullptr};
+  const std::array descriptors{options.args, options.records, options.lab.value_or(-1),
+                               options.demo.value_or(-1), options.executable};
+  const pid_t parent = ::getpid();
+
+  const pid_t child = ::vfork();  // NOLINT(*vfork*): see `exec_child`
+  if (child == 0) exec_child(arguments.data(), descriptors, parent);  // NOLINT(*Vfork*)
+  return child > 0 ? std::optional{child} : std::nullopt;
+}
+
+}  // namespace tidal::os

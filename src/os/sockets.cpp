@@ -1,0 +1,149 @@
+#include "os/sockets.hpp"
+
+#include <netinet/in.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <optional>
+
+#include "core/schedule/array_config.hpp"
+#include "os/clocks.hpp"
+
+namespace tidal::os {
+
+bool try_to_bind(const Descriptor& socket, Address address) {
+  const sockaddr_in local = to_socket_address(address);
+  return ::bind(socket.number(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0;
+}
+
+void bind_to(const Descriptor& socket, Address address) {
+  if (!socket.is_open()) fail_to("open a socket", raise_limits);
+  if (try_to_bind(socket, address)) return;
+  fail_to("listen on " + to_string(address),
+          errno == EADDRINUSE ? "stop what is using it, or give the config another port"
+                              : "give the config an address and port that this machine may use");
+}
+
+Descriptor reserve_tcp(Address address) {
+  Descriptor socket{::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  const int yes = 1;
+  if (socket.is_open()) ::setsockopt(socket.number(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes);
+  bind_to(socket, address);
+  return socket;
+}
+
+Address bound_address(const Descriptor& socket) {
+  sockaddr_in local{};
+  socklen_t size = sizeof local;
+  ::getsockname(socket.number(), reinterpret_cast<sockaddr*>(&local), &size);
+  return {ntohl(local.sin_addr.s_addr), ntohs(local.sin_port)};
+}
+
+namespace {
+
+// Enough that a flood during a stall does not push out real frames. Unused space costs nothing.
+constexpr int receive_buffer_bytes = 4 << 20;
+
+// How well two clocks can be read as if at once.
+constexpr Duration reading_error = 2us;
+
+// The wall clock less the true one. It changes only when someone sets the wall clock.
+Duration wall_lead() {
+  Duration lead{};
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const TrueTime before = true_now();
+    lead = std::chrono::system_clock::now().time_since_epoch() - before.time_since_epoch();
+    if (true_now() - before < reading_error) break;
+  }
+  return lead;
+}
+
+// Linux numbers every datagram that it might have to fragment, from counters that all cores share.
+// So a socket does without fragments until a path proves too narrow. Routers are asked not to
+// fragment in both of these modes. Any other is an administrator's choice, and stays.
+constexpr int never_fragment = IP_PMTUDISC_DO;
+constexpr int fragment_if_need_be = IP_PMTUDISC_WANT;
+
+void change_fragmenting(int socket, int from, int to) {
+  int mode = 0;
+  socklen_t size = sizeof mode;
+  if (::getsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, &mode, &size) == 0 && mode == from) {
+    ::setsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, &to, sizeof to);
+  }
+}
+
+}  // namespace
+
+std::optional<Duration> wall_stamp(msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  if (control == nullptr || control->cmsg_type != SCM_TIMESTAMPNS) return std::nullopt;
+  timespec stamp{};
+  std::memcpy(&stamp, CMSG_DATA(control), sizeof stamp);
+  return to_duration(stamp);
+}
+
+Inbox::Inbox() {
+  for (std::size_t i = 0; i < capacity; ++i) {
+    InboxSlot& slot = slots_[i];
+    slot.vector = {slot.payload.data(), slot.payload.size()};
+    headers_[i].msg_hdr = {.msg_iov = &slot.vector, .msg_iovlen = 1, .msg_control = &slot.stamp};
+  }
+}
+
+UdpSocket::UdpSocket(Address address)
+    : socket_(::socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)),
+      wall_lead_(wall_lead()) {
+  const auto set = [this](int option, int value) {
+    return ::setsockopt(descriptor(), SOL_SOCKET, option, &value, sizeof value) == 0;
+  };
+  set(SO_TIMESTAMPNS, 1);
+  if (!set(SO_RCVBUFFORCE, receive_buffer_bytes)) set(SO_RCVBUF, receive_buffer_bytes);
+  change_fragmenting(descriptor(), fragment_if_need_be, never_fragment);
+  bind_to(socket_, address);
+}
+
+void UdpSocket::send(Address to, Bytes bytes) const {
+  const sockaddr_in remote = to_socket_address(to);
+  const auto attempt = [&] {
+    return ::sendto(descriptor(), bytes.data(), bytes.size(), 0,
+                    reinterpret_cast<const sockaddr*>(&remote), sizeof remote) >= 0;
+  };
+  if (attempt() || errno != EMSGSIZE) return;
+  change_fragmenting(descriptor(), never_fragment, fragment_if_need_be);
+  attempt();
+}
+
+std::span<const ReceivedDatagram> UdpSocket::receive(Inbox& inbox) {
+  for (mmsghdr& header : inbox.headers_) {
+    header.msg_hdr.msg_controllen = sizeof(Inbox::InboxSlot::stamp);
+  }
+  const int received = ::recvmmsg(descriptor(), inbox.headers_.data(), Inbox::capacity, 0, nullptr);
+  const auto count = static_cast<std::size_t>(std::max(received, 0));
+
+  // The kernel stamps by the wall clock. If that was set while these waited, they count as arriving
+  // now. That looks like a slow network, and clocks already distrust long round trips.
+  const Duration lead = wall_lead();
+  const bool wall_was_set = abs(lead - wall_lead_) > reading_error;
+  if (count < Inbox::capacity) wall_lead_ = lead;
+
+  const TrueTime now = true_now();
+  for (std::size_t i = 0; i < count; ++i) {
+    mmsghdr& header = inbox.headers_[i];
+    const auto stamp = wall_was_set ? std::nullopt : wall_stamp(header.msg_hdr);
+    inbox.arrivals_[i] = {std::span{inbox.slots_[i].payload}.first(header.msg_len),
+                          stamp ? std::min(TrueTime{*stamp - lead}, now) : now};
+  }
+  return std::span{inbox.arrivals_}.first(count);
+}
+
+void UdpSocket::await(TrueTime deadline) const {
+  pollfd readable{.fd = descriptor(), .events = POLLIN};
+  const timespec timeout = to_timespec(std::max(deadline - true_now(), 0ns));
+  ::ppoll(&readable, 1, &timeout, nullptr);
+}
+
+Address UdpSocket::address() const { return bound_address(socket_); }
+
+}  // namespace tidal::os

@@ -1,0 +1,89 @@
+#include "os/system.hpp"
+
+#include <sys/random.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+#include <cstddef>
+#include <cstdlib>
+#include <string>
+#include <system_error>
+
+#include "core/base/errors.hpp"
+
+namespace tidal::os {
+
+Descriptor::~Descriptor() {
+  if (is_open()) ::close(number_);
+}
+
+void allow_many_descriptors() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void fail_to(std::string_view action, std::string_view remedy) {
+  const std::string reason = std::generic_category().message(errno);
+  throw InputError("cannot " + std::string{action} + ": " + reason + "; " + std::string{remedy});
+}
+
+std::uint64_t random_bits() {
+  std::uint64_t generate = 0;
+  while (generate == 0) {
+    ensure(::getentropy(&generate, sizeof generate) == 0, "the kernel gave no randomness");
+  }
+  return generate;
+}
+
+namespace {
+
+// NOLINTBEGIN(*-non-const-global-variables): a handler has nothing else
+std::atomic<bool> requested;
+std::atomic<bool> reload_requested;
+// NOLINTEND(*-non-const-global-variables)
+
+}  // namespace
+
+void catch_termination() {
+  for (const int number : {SIGINT, SIGTERM}) {
+    (void)std::signal(number, [](int) { requested = true; });
+  }
+}
+
+bool termination_requested() { return requested; }
+
+void stop_catching_termination() {
+  for (const int number : {SIGINT, SIGTERM}) (void)std::signal(number, SIG_DFL);
+}
+
+void catch_reload() {
+  (void)std::signal(SIGHUP, [](int) { reload_requested = true; });
+}
+
+bool take_reload_request() { return reload_requested.exchange(false); }
+
+void notify_service_manager(std::string_view state) {
+  const char* path = ::secure_getenv("NOTIFY_SOCKET");
+  if (path == nullptr) return;
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t length =
+      std::string_view{path}.copy(&address.sun_path[0], sizeof address.sun_path);
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';  // a name that is not a file
+  const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  (void)::sendto(socket.number(), state.data(), state.size(), 0,
+                 reinterpret_cast<const sockaddr*>(&address),
+                 static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + length));
+}
+
+std::filesystem::path program_folder() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path();
+}
+
+}  // namespace tidal::os

@@ -1,0 +1,259 @@
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "os/realtime.hpp"
+#include "site/doctor.hpp"
+
+namespace tidal {
+namespace {
+
+using Steps = std::chrono::duration<std::int64_t, std::ratio<50, 1'000'000>>;  // of 50 us
+constexpr std::chrono::days time_to_renew{90};
+constexpr double tolerable_loss = 1e-3;      // of calls
+constexpr double tolerable_misses = 100e-6;  // of cycles, as in deploy/prometheus/alerts.yml
+constexpr std::string_view see_timing = "or use the timing below";
+
+std::int64_t ceil_us(Duration span) {
+  return std::chrono::ceil<std::chrono::microseconds>(span).count();
+}
+
+Finding finding(std::string subject, std::string seen, bool is_well, std::string remedy) {
+  return {std::move(subject), std::move(seen), is_well ? "" : std::move(remedy)};
+}
+
+std::string against(const Percentiles& spread, Duration allowed) {
+  return fmt::format("median {} us, p99 {} us, worst {} us; the schedule allows {} us at p99",
+                     ceil_us(spread.median), ceil_us(spread.p99), ceil_us(spread.worst),
+                     ceil_us(allowed));
+}
+
+// Gateways are left out, as no slot waits for one. One slow peer of many is too few to show in a
+// percentile of them all, so its median counts too.
+Percentiles one_way_delay(const std::vector<ProbeResult>& probe_results) {
+  std::vector<Duration> trips;
+  Duration slowest_median{};
+  for (const ProbeResult& result : probe_results) {
+    if (result.peer.is_gateway()) continue;
+    for (const Duration round_trip : result.round_trips) trips.push_back(round_trip / 2);
+    slowest_median = std::max(slowest_median, Percentiles::of(result.round_trips).median / 2);
+  }
+  Percentiles delay = Percentiles::of(std::move(trips));
+  delay.p99 = std::max(delay.p99, slowest_median);
+  return delay;
+}
+
+Finding judge_ports(const Measurements& measured, const Schedule& schedule, const Share& share) {
+  if (!measured.taken_ports.empty()) {
+    return {"ports", "another program has " + to_string(measured.taken_ports.front()),
+            "stop it, or give the config other ports"};
+  }
+  for (const ArrayPart& part : parts_of(schedule, share)) {
+    if (!lacks_probe_port(part, schedule)) continue;
+    return {"ports", part.name() + " has no port for the roll call",
+            "in the config, leave one port free below its first"};
+  }
+  return {"ports", "free, or in Tidal's own hands"};
+}
+
+Finding judge_peers(const std::vector<ProbeResult>& probe_results) {
+  const std::string seen =
+      fmt::format("{} of {} answer, with the same keys, schedule and kind of build",
+                  std::ranges::count(probe_results, PeerStatus::agrees, &ProbeResult::status),
+                  probe_results.size());
+  const std::string mismatch = describe_mismatch(probe_results);
+  if (!mismatch.empty()) return {"peers", seen, mismatch};
+  const std::string silent = peers_with(PeerStatus::silent, probe_results);
+  return finding("peers", seen, silent.empty(),
+                 fmt::format("no answer from {}; run Tidal or its doctor there at the same time, "
+                             "and let UDP through",
+                             silent));
+}
+
+// What matters only on a machine with controllers or turbines.
+void judge_timekeeping(const Measurements& measured, const Timing& timing, Diagnosis& diagnosis) {
+  const Percentiles delay = one_way_delay(measured.probe_results);
+  const Duration slack = timing.slot - timing.network_delay;
+  const bool is_punctual = measured.lateness.p99 <= slack;
+  const bool is_near = delay.p99 <= timing.network_delay;
+  const auto add = [&](Finding next) { diagnosis.findings.push_back(std::move(next)); };
+  add(finding("rights", measured.real_time ? "real-time priority" : "ordinary priority only",
+              measured.real_time, std::string{os::how_to_get_real_time}));
+  add(finding(
+      "wake-up", against(measured.lateness, slack), is_punctual,
+      fmt::format("take other work off the machine and turn deep CPU sleep off, {}", see_timing)));
+  add(finding("network", delay.worst > 0ns ? against(delay, timing.network_delay) : "not measured",
+              is_near, fmt::format("give the array a faster or quieter network, {}", see_timing)));
+  add(finding("clock", fmt::format("steered by {:.0f} ppm", measured.slew_ppm),
+              std::abs(measured.slew_ppm) <= timing.drift_ppm,
+              fmt::format("make the time daemon steer more gently (chrony: maxslewrate {:.0f})",
+                          timing.drift_ppm / 2)));
+  if (!is_punctual || !is_near) {
+    diagnosis.timing = timing_for(timing, delay.p99, measured.lateness.p99);
+  }
+}
+
+// Whatever makes a replica miss a whole cycle. That costs the cycle if another is late or down.
+std::vector<std::string> delays_in(const Measurements& measured, const Timing& timing) {
+  std::vector<std::string> signs;
+  if (measured.lateness.worst >= timing.cycle) {
+    signs.push_back(fmt::format("a wake-up was {} us late", ceil_us(measured.lateness.worst)));
+  }
+  if (const Duration trip = 2 * one_way_delay(measured.probe_results).worst; trip >= timing.cycle) {
+    signs.push_back(fmt::format("a round trip took {} us", ceil_us(trip)));
+  }
+  std::size_t lost = 0;
+  std::size_t calls = 0;
+  for (const ProbeResult& result : measured.probe_results) {
+    if (result.peer.is_gateway()) continue;
+    lost += result.lost_probes;
+    calls += result.lost_probes + result.round_trips.size();
+  }
+  if (static_cast<double>(lost) > tolerable_loss * static_cast<double>(calls)) {
+    signs.push_back(fmt::format("{} of {} calls were lost", lost, calls));
+  }
+  return signs;
+}
+
+// The counts go back to each turbine's start, so only what they gained meanwhile is news.
+std::vector<std::string> outages_between(const ArrayCounters& before, const ArrayCounters& after) {
+  std::vector<std::string> signs;
+  if (after.stops_often > 0) {
+    signs.push_back(fmt::format("{} turbines often ride through stops", after.stops_often));
+  }
+  if (after.stale != before.stale) return signs;  // the sums are over different turbines
+  if (after.released_stops > before.released_stops) {
+    signs.push_back(
+        fmt::format("{} stops were ridden through", after.released_stops - before.released_stops));
+  }
+  const std::int64_t cycles = (after.cycle - before.cycle) * static_cast<int>(after.turbines);
+  const auto missed = static_cast<std::int64_t>(after.missed_cycles - before.missed_cycles);
+  if (cycles > 0 && static_cast<double>(missed) > tolerable_misses * static_cast<double>(cycles)) {
+    signs.push_back(fmt::format("the array missed {} of {} cycles", missed, cycles));
+  }
+  return signs;
+}
+
+Finding judge_horizon(const Measurements& measured, const Timing& timing, const Share& share) {
+  const std::string chosen = fmt::format("horizon_cycles is {}", timing.horizon_cycles);
+  if (timing.horizon_cycles == limits::start_lead_cycles) return {"horizon", chosen};
+  std::vector<std::string> signs;
+  if (share.needs_real_time()) signs = delays_in(measured, timing);
+  if (measured.array_before && measured.array_after) {
+    std::ranges::copy(outages_between(*measured.array_before, *measured.array_after),
+                      std::back_inserter(signs));
+  }
+  if (signs.empty()) {
+    return {"horizon", fmt::format("{}; nothing seen {} calls for more", chosen,
+                                   measured.array_after ? "here or in the array" : "here")};
+  }
+  return {.subject = "horizon",
+          .seen = fmt::format("{}, and {}", chosen, fmt::join(signs, "; ")),
+          .advice = fmt::format(
+              "choose horizon_cycles = {}, so that one punctual replica is enough for a cycle. The "
+              "price: a deputy's command is checked by no second replica",
+              limits::start_lead_cycles)};
+}
+
+bool is_sound(const Timing& timing) {
+  try {
+    verify(timing);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+nlohmann::ordered_json config_keys_of(const Timing& timing) {
+  return {{"cycle_us", ceil_us(timing.cycle)},
+          {"slot_us", ceil_us(timing.slot)},
+          {"network_delay_us", ceil_us(timing.network_delay)},
+          {"clock_bound_us", ceil_us(timing.clock_bound)},
+          {"drift_ppm", timing.drift_ppm},
+          {"horizon_cycles", timing.horizon_cycles},
+          {"ride_through_ms", timing.ride_through / 1ms}};
+}
+
+}  // namespace
+
+Timing timing_for(Timing timing, Duration network_delay, Duration lateness) {
+  const auto raise = [](Duration& figure, Duration least) {
+    if (figure < least) figure = std::chrono::ceil<Steps>(least);
+  };
+  raise(timing.network_delay, network_delay);
+  raise(timing.slot, lateness + timing.network_delay);
+  for (;; timing.slot += Steps{1}) {
+    raise(timing.cycle, timing.slot * static_cast<int>(Slot::count));
+    // Clocks on real networks kept losing a bound near the least that the planner takes.
+    raise(timing.clock_bound, least_clock_bound(timing) + timing.network_delay / 2);
+    // With a long cycle, a ride-through must last longer too, or be given up.
+    const Duration shortest = timing.cycle * limits::cycles_to_release;
+    if (timing.ride_through > 0ns && timing.ride_through < shortest) {
+      timing.ride_through =
+          shortest <= limits::longest_ride_through ? limits::longest_ride_through : 0ms;
+    }
+    if (is_sound(timing)) return timing;
+  }
+}
+
+Diagnosis diagnose(const Measurements& measured, const Schedule& schedule, const Share& share) {
+  const Timing& timing = schedule.config.timing;
+  const Duration save = timing.cycle * limits::start_lead_cycles;
+
+  Diagnosis diagnosis{{{"files", "the config is sound, and the keyring has every link"},
+                       judge_ports(measured, schedule, share),
+                       judge_peers(measured.probe_results)}};
+  const auto add = [&](Finding next) { diagnosis.findings.push_back(std::move(next)); };
+  if (share.needs_real_time()) judge_timekeeping(measured, timing, diagnosis);
+  if (share.needs_real_time() || measured.array_after) add(judge_horizon(measured, timing, share));
+  if (const auto left = measured.certificate_left) {
+    add(finding("tls", fmt::format("the certificate lasts {} more days", left->count()),
+                *left >= time_to_renew,
+                "remove gateway.pem from its folder in the site's, run `tidal init`, deploy, and "
+                "restart the gateway"));
+  }
+  add(finding("disk", against(measured.disk_sync, save), measured.disk_sync.p99 <= save,
+              "put the data folder on a faster or quieter disk, or setpoints will be in force "
+              "before they are acknowledged"));
+  return diagnosis;
+}
+
+bool Diagnosis::is_healthy() const {
+  return std::ranges::all_of(findings, [](const Finding& found) { return found.remedy.empty(); });
+}
+
+std::string Diagnosis::in_words() const {
+  std::string text;
+  for (const Finding& found : findings) {
+    const char* mark = found.advice.empty() ? "ok" : "ADVICE";
+    text += fmt::format("{:7}{:9}{}\n", found.remedy.empty() ? mark : "CHANGE", found.subject,
+                        found.seen);
+    const std::string more = found.remedy + found.advice;
+    if (!more.empty()) text += fmt::format("{:16}{}\n", "", more);
+  }
+  if (!timing) return text;
+  text +=
+      "\nThis would suit the machine. All must have the same, so take the slowest's:\n\n[timing]\n";
+  const nlohmann::ordered_json keys = config_keys_of(*timing);
+  for (const auto& key : keys.items()) {
+    text += fmt::format("{} = {}\n", key.key(), key.value().dump());
+  }
+  return text;
+}
+
+std::string Diagnosis::in_json() const {
+  nlohmann::ordered_json json{{"healthy", is_healthy()}};
+  for (const Finding& found : findings) {
+    json["findings"][found.subject] = {{"seen", found.seen}};
+    if (!found.remedy.empty()) json["findings"][found.subject]["remedy"] = found.remedy;
+    if (!found.advice.empty()) json["findings"][found.subject]["advice"] = found.advice;
+  }
+  if (timing) json["timing"] = config_keys_of(*timing);
+  return json.dump(2) + '\n';
+}
+
+}  // namespace tidal

@@ -1,0 +1,191 @@
+#include "site/doctor.hpp"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <future>
+#include <set>
+#include <sstream>
+
+#include "config/config.hpp"
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "os/clocks.hpp"
+#include "os/realtime.hpp"
+#include "site/keys.hpp"
+#include "site/peer_probe.hpp"
+#include "site/secrets.hpp"
+
+namespace tidal {
+namespace {
+
+namespace fs = std::filesystem;
+using Samples = std::vector<Duration>;
+
+constexpr Duration wake_period = 2ms;
+constexpr Duration sync_period = 50ms;
+
+Samples lateness_on(os::Core core, TrueTime end) {
+  if (os::raise_to_real_time(os::controller_priority - 1)) os::pin_to({core});
+  Samples samples;
+  // A stall makes every wake-up late that was due during it, as it would every slot.
+  for (TrueTime due = os::true_now() + wake_period; due < end; due += wake_period) {
+    os::sleep_until(due);
+    samples.push_back(os::true_now() - due);
+  }
+  return samples;
+}
+
+// As a setpoint is saved: one block, written over and synced. The file is unlinked at once.
+Samples sync_times(const fs::path& data, TrueTime end) {
+  const auto fail = [&] {
+    os::fail_to("write in " + data.string(), "free some space, or let this user write there");
+  };
+  std::error_code reported_below;
+  fs::create_directories(data, reported_below);
+  std::string name = data / "doctor.XXXXXX";
+  const os::Descriptor file{::mkostemp(name.data(), O_CLOEXEC)};
+  if (!file.is_open() || ::unlink(name.c_str()) != 0) fail();
+
+  const std::array<std::byte, 4096> block{};
+  Samples samples;
+  for (TrueTime start = os::true_now(); start < end; start = os::true_now()) {
+    if (::pwrite(file.number(), block.data(), block.size(), 0) < 0) fail();
+    if (::fdatasync(file.number()) != 0) fail();
+    samples.push_back(os::true_now() - start);
+    os::sleep_until(start + sync_period);
+  }
+  return samples;
+}
+
+// How far the monotonic clock has been steered from the bare oscillator.
+Duration steering() {
+  timespec raw{};
+  ::clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
+  return os::true_now().time_since_epoch() - os::to_duration(raw);
+}
+
+// From the kernel's list, as trying a port could keep a restarting controller from it.
+std::set<Address> udp_ports_in_use() {
+  std::set<Address> used;
+  std::ifstream table{"/proc/net/udp"};
+  for (std::string line; std::getline(table, line);) {
+    std::string row;
+    Address address;
+    char colon = 0;
+    if (std::istringstream{line} >> row >> std::hex >> address.ip >> colon >> address.port) {
+      used.insert({ntohl(address.ip), address.port});
+    }
+  }
+  return used;
+}
+
+// With those that a spare may come to need.
+std::set<Address> addresses_of(const ArrayPart& part, const Schedule& schedule) {
+  const bool is_spare = part.kind == "host" && schedule.is_spare(part.number);
+  std::set<Address> addresses;
+  for (const Instance node : is_spare ? Share{{part.number}}.instances(schedule) : part.nodes) {
+    addresses.insert(schedule.address_of(node));
+  }
+  return addresses;
+}
+
+// A part whose roll call port is in use is running, and has its ports by right.
+std::vector<Address> taken_ports(const Schedule& schedule, const Share& share) {
+  const std::set<Address> used = udp_ports_in_use();
+  std::vector<Address> taken;
+  for (const ArrayPart& part : parts_of(schedule, share)) {
+    const bool is_running = used.contains(part.probe_address);
+    for (const Address address : addresses_of(part, schedule)) {
+      if (used.contains({INADDR_ANY, address.port}) || (used.contains(address) && !is_running)) {
+        taken.push_back(address);
+      }
+    }
+  }
+  return taken;
+}
+
+}  // namespace
+
+Percentiles Percentiles::of(Samples samples) {
+  if (samples.empty()) return {};
+  std::ranges::sort(samples);
+  return {samples[samples.size() / 2], samples[(samples.size() - 1) * 99 / 100], samples.back()};
+}
+
+Measurements measure_machine(const Schedule& schedule, const Share& share, const Keyring& keyring,
+                             const fs::path& data, Duration span) {
+  Measurements measured{.real_time = os::may_run_in_real_time(),
+                        .taken_ports = taken_ports(schedule, share)};
+  const ProbeResponder responder{schedule, share, keyring};
+  const TrueTime start = os::true_now();
+  const Duration steered = steering();
+
+  auto disk = std::async(std::launch::async, sync_times, data, start + span);
+  std::vector<std::future<Samples>> cores;
+  for (const os::Core core : os::allowed_cores()) {
+    cores.push_back(std::async(std::launch::async, lateness_on, core, start + span));
+  }
+  measured.probe_results = probe_peers(schedule, share, keyring, span);
+
+  measured.slew_ppm = 1e6 * in_us(steering() - steered) / in_us(os::true_now() - start);
+  measured.disk_sync = Percentiles::of(disk.get());
+  Samples lateness;
+  for (auto& core : cores) std::ranges::copy(core.get(), std::back_inserter(lateness));
+  measured.lateness = Percentiles::of(std::move(lateness));
+  return measured;
+}
+
+namespace {
+
+Share share_opened_by(const std::filesystem::path& file, const Schedule& schedule) {
+  const Keyring keyring = read_keyring(file, {}, schedule);
+  for (const std::string& address : machine_addresses(schedule.config)) {
+    Share share = Share::at(schedule.config, address);
+    if (std::ranges::any_of(share.instances(schedule), [&](Instance node) {
+          return keyring.find(node, partners_of(node, schedule).front()) != nullptr;
+        })) {
+      return share;
+    }
+  }
+  throw InputError(file.string() +
+                   " opens no link of this config; copy this machine's from the site's folder");
+}
+
+}  // namespace
+
+Diagnosis examine(const std::filesystem::path& config, Duration span,
+                  const CounterReader& read_counters) {
+  const SiteConfig site = read_config(config);
+  const Schedule schedule = plan(site.array);
+  const Share share = share_opened_by(site.files.keyring, schedule);
+  const Keyring keyring = read_keyring(site.files.keyring, share, schedule);
+  std::optional<std::chrono::days> certificate_left;
+  std::vector<std::string> urls;
+  std::string token;
+  fs::path authority;
+  for (const std::uint16_t index : share.gateways) {
+    token = read_secret(site.files.gateway_token);
+    urls.push_back(url_of(site.array.gateways[index]));
+    if (!needs_tls(site.array.gateways[index])) continue;
+    certificate_left = validity_left(site.files.certificate);
+    authority = site.files.certificate.parent_path() / authority_file_name;
+  }
+  const auto counters = [&]() -> std::optional<ArrayCounters> {
+    // A gateway itself needs no copy of the authority's certificate, so that file may be missing.
+    if (urls.empty() || (!authority.empty() && !exists(authority))) return std::nullopt;
+    return read_counters(urls, token, authority);
+  };
+  // Not waited for, since the doctors of all machines must call each other at the same time.
+  auto before = std::async(std::launch::async, counters);
+  Measurements measured = measure_machine(schedule, share, keyring, site.files.data, span);
+  measured.certificate_left = certificate_left;
+  measured.array_before = before.get();
+  if (measured.array_before) measured.array_after = counters();
+  return diagnose(measured, schedule, share);
+}
+
+}  // namespace tidal

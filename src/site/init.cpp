@@ -1,0 +1,193 @@
+#include "site/init.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "config/config.hpp"
+#include "config/toml_table.hpp"
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
+#include "os/store.hpp"
+#include "site/keys.hpp"
+#include "site/secrets.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr std::string_view example =
+#include "array.toml.inc"
+    ;
+
+// Each begins and ends with a newline, so that every line of it follows one.
+std::vector<std::string> paragraphs_of(std::string_view text) {
+  std::vector<std::string> paragraphs;
+  while (!text.empty()) {
+    const std::size_t end = std::min(text.find("\n\n"), text.size() - 1);
+    paragraphs.push_back(fmt::format("\n{}", text.substr(0, end + 1)));
+    text.remove_prefix(std::min(end + 2, text.size()));
+  }
+  return paragraphs;
+}
+
+// Does nothing unless the paragraph has the key. A comment after the value keeps its column.
+void set(std::string& paragraph, std::string_view key, const std::string& value) {
+  const std::string lead = fmt::format("\n{} = ", key);
+  const std::size_t line = paragraph.find(lead);
+  if (line == std::string::npos) return;
+  const std::size_t start = line + lead.size();
+  const std::size_t end = paragraph.find_first_of("#\n", start);
+  const std::size_t width = end - start;
+  paragraph.replace(start, width,
+                    paragraph[end] == '#' ? fmt::format("{:{}}", value + "  ", width) : value);
+}
+
+std::string in_quotes(std::string_view text) { return fmt::format("{:?}", text); }
+
+std::string section_for(const std::string& machine, std::string section) {
+  const std::size_t colon = machine.find(':');
+  const std::string address = machine.substr(0, colon);
+  if (!parse_ip(address)) {
+    throw InputError(fmt::format("\"{}\" is not an IPv4 address: write it like 10.0.0.7", address));
+  }
+  set(section, "address", in_quotes(address));
+  set(section, "http_address", in_quotes(address));
+  set(section, "zone", in_quotes(colon == std::string::npos ? "" : machine.substr(colon + 1)));
+  return section;
+}
+
+}  // namespace
+
+std::string commented_config(const NewSite& new_site) {
+  std::map<std::string, std::vector<std::string>> unwritten{{"[[host]]", new_site.hosts},
+                                                            {"[[plant]]", new_site.plants},
+                                                            {"[[gateway]]", new_site.gateways}};
+  std::vector<std::string> spares = new_site.spares;
+  std::string text;
+  for (std::string paragraph : paragraphs_of(example)) {
+    set(paragraph, "turbines", std::to_string(new_site.turbines));
+    set(paragraph, "data", in_quotes(new_site.data));
+    const std::size_t start = paragraph.find("\n[[");
+    text += paragraph.substr(0, start);
+    if (start == std::string::npos) continue;
+
+    // The example's first section of each kind is the pattern for all, and its others are dropped.
+    const std::string pattern = paragraph.substr(start);
+    const std::string header = pattern.substr(1, pattern.find('\n', 1) - 1);
+    for (const std::string& machine : std::exchange(unwritten[header], {})) {
+      text += section_for(machine, pattern);
+    }
+    if (header != "[[host]]") continue;
+    for (const std::string& machine : std::exchange(spares, {})) {
+      text += section_for(machine, pattern) + "spare = true\n";
+    }
+  }
+  return text.substr(1);
+}
+
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string inventory_of(const Schedule& schedule) {
+  std::string text =
+      "# Written by `tidal init`, and written over by the next.\n---\ntidal:\n  hosts:\n";
+  for (const std::string& address : machine_addresses(schedule.config)) {
+    std::vector<std::string> parts;
+    for (const ArrayPart& part : parts_of(schedule, Share::at(schedule.config, address))) {
+      const bool is_idle_host = part.kind == "host" && part.nodes.empty();
+      if (is_idle_host && schedule.config.hosts[part.number].role == HostRole::retired) continue;
+      parts.push_back(fmt::format("{{kind: {}, number: {}}}", part.kind, part.number));
+    }
+    if (parts.empty()) continue;
+    text += fmt::format("    {}:\n      tidal_parts: [{}]\n", address, fmt::join(parts, ", "));
+  }
+  return text;
+}
+
+// Gateways on one machine share its certificate.
+std::vector<std::string> names_at(const std::string& address, const ArrayConfig& config) {
+  std::vector<std::string> names{address};
+  for (const GatewayConfig& gateway : config.gateways) {
+    if (gateway.ports.address != address) continue;
+    if (gateway.http_address != address) names.push_back(gateway.http_address);
+    if (!gateway.http_name.empty()) names.push_back(gateway.http_name);
+  }
+  return names;
+}
+
+void equip_gateways(const fs::path& site, const ArrayConfig& config) {
+  const fs::path token_name = SiteFiles{}.gateway_token;
+  const std::string token = read_or_create_secret(site / token_name);
+  for (const GatewayConfig& gateway : config.gateways) {
+    const fs::path folder = machine_folder(site, gateway.ports.address);
+    write_private_file(folder / token_name, token + '\n');
+    if (fs::exists(folder / SiteFiles{}.certificate)) continue;
+    issue_certificate(site, names_at(gateway.ports.address, config), folder);
+  }
+  const nlohmann::json access{
+      {"gateways", gateway_urls(config)}, {"token", token}, {"authority", authority_file_name}};
+  write_private_file(site / "access.json", access.dump(2) + '\n');
+}
+
+// Once machines have keyrings, a lost site key must not be replaced: new machines would get keys
+// that the others do not know.
+SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
+  const bool has_machines = std::ranges::any_of(
+      machine_addresses(config),
+      [&](const std::string& address) { return fs::exists(machine_folder(site, address)); });
+  const fs::path file = site / site_key_file_name;
+  return has_machines ? SiteKeys::read(file) : SiteKeys::read_or_generate(file);
+}
+
+bool plans_otherwise(const fs::path& config, const Schedule& schedule) {
+  std::optional<ArrayConfig> deployed;
+  try {
+    deployed = plan(read_config(config).array).config;
+    require_successor(*deployed, schedule.config);
+    return false;
+  } catch (const InputError&) {
+    return deployed.has_value();  // or else it is missing or damaged, and plans nothing
+  }
+}
+
+}  // namespace
+
+WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_site) {
+  const fs::path file = site / site_config_name;
+  if (std::error_code absent; fs::exists(file, absent) == new_site.has_value()) {
+    const char* trouble = new_site
+                              ? "exists; edit it, and run `tidal init` with only the folder"
+                              : "does not exist; to begin a site, give --turbines and its machines";
+    throw InputError(fmt::format("{} {}", file.string(), trouble));
+  }
+  const std::string text = new_site ? commented_config(*new_site) : read_text_file(file);
+  const Schedule schedule = plan(parse_config(text, file).array);
+
+  const os::Descriptor lock = os::lock_folder(site);
+  if (new_site) {
+    fs::permissions(site, fs::perms::owner_all);
+    write_private_file(file, text);
+  }
+  write_keyrings(site, schedule, site_keys_of(site, schedule.config));
+  WrittenSite written{machine_addresses(schedule.config)};
+  bool is_compared = false;
+  for (const std::string& address : written.machines) {
+    const fs::path copy = machine_folder(site, address) / site_config_name;
+    // All copies are alike, and planning takes a while.
+    if (std::error_code absent; !is_compared && fs::exists(copy, absent)) {
+      written.schedule_changed = plans_otherwise(copy, schedule);
+      is_compared = true;
+    }
+    write_private_file(copy, text);
+  }
+  equip_gateways(site, schedule.config);
+  write_private_file(site / "inventory.yml", inventory_of(schedule));
+  return written;
+}
+
+}  // namespace tidal

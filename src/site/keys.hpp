@@ -1,0 +1,74 @@
+// The site's key, which stays in the engineer's folder, and the keyrings that are cut from it:
+//
+//   SITE/array.toml
+//   SITE/site.key
+//   SITE/machines/<address>/keyring    opens the links of that machine's nodes, and no other
+//
+// Everything here throws InputError for a file that is missing, damaged or not meant for this use.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "core/wire/keys.hpp"
+#include "site/machines.hpp"
+
+namespace tidal {
+
+inline constexpr const char* site_key_file_name = "site.key";
+
+// core/wire/keys.hpp says why a change takes three steps.
+enum class Rotation : std::uint8_t { none, accepting_next, accepting_last, last = accepting_last };
+
+struct SiteKeys {
+  SiteKey key{};
+  Rotation rotation = Rotation::none;
+  SiteKey alternate_key{};  // during a rotation
+
+  static SiteKeys generate();
+  static SiteKeys read(const std::filesystem::path& file);
+  static SiteKeys read_or_generate(const std::filesystem::path& file);
+  void write(const std::filesystem::path& file) const;
+
+  // Takes the next of the three steps.
+  void rotate();
+
+  [[nodiscard]] Keyring keyring_for(std::span<const Instance> instances,
+                                    const Schedule& schedule) const;
+  [[nodiscard]] Keyring keyring_for(const Share& share, const Schedule& schedule) const;
+};
+
+void write_keyring(const std::filesystem::path& file, const Keyring& keyring);
+Keyring read_keyring(const std::filesystem::path& file, const Share& share,
+                     const Schedule& schedule);
+
+// The folder that is copied to the machine with this address.
+std::filesystem::path machine_folder(const std::filesystem::path& site, std::string_view address);
+
+void write_keyrings(const std::filesystem::path& site, const Schedule& schedule,
+                    const SiteKeys& keys);
+
+// What a real turbine's interface is given in place of a keyring: see docs/turbine-interface.md.
+std::string turbine_config_json(TurbineId turbine, const Schedule& schedule, const SiteKeys& keys);
+
+// Whether a machine that holds `next` and one that holds `now` understand each other. If not, a
+// step was skipped, or `next` is another site's.
+bool is_within_one_step(const Keyring& now, const Keyring& next);
+
+// A site's own certificate authority. Browsers and clients are told to trust it once, and then know
+// every gateway of the site.
+
+inline constexpr const char* authority_file_name = "authority.crt";
+
+// Makes authority.key and authority.crt in `site` unless they are there. Writes into `machine` a
+// copy of authority.crt, and gateway.pem: a new key, and its certificate for `names`, which are IP
+// addresses or DNS names. Throws InputError.
+void issue_certificate(const std::filesystem::path& site, const std::vector<std::string>& names,
+                       const std::filesystem::path& machine);
+
+// Until the certificate in `file` expires. Throws InputError.
+std::chrono::days validity_left(const std::filesystem::path& file);
+
+}  // namespace tidal

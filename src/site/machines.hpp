@@ -1,0 +1,60 @@
+// Lets arrays run side by side on one machine: each leases a loopback network that no other is
+// using, and free HTTP ports on 127.0.0.1. The kernel ends the lease when its process ends.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/schedule/schedule.hpp"
+#include "os/system.hpp"
+
+namespace tidal {
+
+// A share of an array, by the indexes of its config.
+struct Share {
+  std::vector<HostId> hosts;
+  std::vector<std::uint16_t> plants;
+  std::vector<std::uint16_t> gateways;
+
+  static Share entire(const ArrayConfig& config);
+  static Share at(const ArrayConfig& config, std::string_view address);
+
+  [[nodiscard]] bool needs_real_time() const { return !hosts.empty() || !plants.empty(); }
+  [[nodiscard]] std::vector<NodeId> nodes(const Schedule& schedule) const;  // planned here
+  // All that may come to run here, and so needs keys.
+  [[nodiscard]] std::vector<Instance> instances(const Schedule& schedule) const;
+};
+
+// One [[host]], [[plant]] or [[gateway]] of the config.
+struct ArrayPart {
+  std::string kind;
+  std::uint16_t number = 0;
+  Address probe_address;
+  std::vector<Instance> nodes;  // those that always run; on a spare, only its monitor
+
+  [[nodiscard]] bool is_gateway() const { return kind == "gateway"; }
+  [[nodiscard]] std::string name() const;  // "host 7"
+};
+
+std::vector<ArrayPart> parts_of(const Schedule& schedule, const Share& share);
+
+// Each address of the config, once.
+std::vector<std::string> machine_addresses(const ArrayConfig& config);
+
+class LoopbackLease {
+ public:
+  // Takes a config from loopback_config, on any network. Throws InputError.
+  explicit LoopbackLease(ArrayConfig config);
+
+  // The same array, at the leased addresses.
+  [[nodiscard]] const ArrayConfig& config() const { return config_; }
+
+ private:
+  ArrayConfig config_;
+  std::vector<os::Descriptor> held_;
+};
+
+// "http://127.0.0.1:8080", for each gateway.
+std::vector<std::string> gateway_urls(const ArrayConfig& config);
+
+}  // namespace tidal

@@ -1,0 +1,272 @@
+#include "site/peer_probe.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "core/schedule/stage.hpp"
+#include "os/clocks.hpp"
+#include "os/sockets.hpp"
+#include "os/system.hpp"
+#include "os/this_build.hpp"
+
+namespace tidal {
+PlanVersion PlanVersion::of(const Schedule& schedule) {
+  return {plan(after_stages(schedule.config, 0)).fingerprint,
+          static_cast<std::uint16_t>(config_version(schedule.config))};
+}
+
+bool lacks_probe_port(const ArrayPart& part, const Schedule& schedule) {
+  return std::ranges::any_of(
+      Share::at(schedule.config, format_ip(part.probe_address.ip)).instances(schedule),
+      [&](Instance node) { return schedule.address_of(node) == part.probe_address; });
+}
+
+namespace {
+
+constexpr Duration probe_period = 40ms;
+constexpr std::size_t most_named = 3;
+
+bool is_settled(Instance each, const Schedule& schedule) {
+  return each == schedule.planned(each.node) && each == schedule.initial_instance(each.node);
+}
+
+class Prober {
+ public:
+  Prober(const Schedule& schedule, const Share& share, const Keyring& keyring)
+      : plan_(PlanVersion::of(schedule)),
+        socket_({parts_of(schedule, share).at(0).probe_address.ip, 0}) {
+    const std::vector<Instance> own = share.instances(schedule);
+    std::map<Instance, std::vector<const LinkKeys*>> links_to;
+    for (const Instance self : own) {
+      for (const Instance peer : partners_of(self, schedule)) {
+        links_to[peer].push_back(keyring.find(self, peer));
+      }
+    }
+    for (const Instance self : own) links_to.erase(self);
+    for (const ArrayPart& part : parts_of(schedule, Share::entire(schedule.config))) {
+      std::deque<const LinkKeys*> links;
+      for (const Instance node : part.nodes)
+        std::ranges::copy(links_to[node], back_inserter(links));
+      if (links.empty() || lacks_probe_port(part, schedule)) continue;
+      // These are the likeliest to be in a plan that is one step away.
+      std::stable_partition(links.begin(), links.end(), [&](const LinkKeys* link) {
+        return is_settled(link->self, schedule) && is_settled(link->peer, schedule);
+      });
+      links_.push_back(std::move(links));
+      results_.push_back({part});
+    }
+  }
+
+  void send_probes() {
+    for (std::size_t peer = 0; peer < links_.size(); ++peer) {
+      const LinkKeys& link = *links_[peer].front();
+      const ProbeRequest request{.nonce = Nonce{os::random_bits()},
+                                 .from = link.self,
+                                 .to = link.peer,
+                                 .reply_to = socket_.address()};
+      const Encoded message{Signed<ProbeRequest>::with(link, request)};
+      unanswered_[request.nonce] = {peer, &link, os::true_now()};
+      socket_.send(results_[peer].peer.probe_address, message.bytes());
+    }
+  }
+
+  void listen_until(TrueTime deadline) {
+    while (os::true_now() < deadline) {
+      socket_.await(deadline);
+      for (const os::ReceivedDatagram& arrival : socket_.receive(inbox_)) receive(arrival);
+    }
+  }
+
+  [[nodiscard]] std::vector<ProbeResult> probe_results() const {
+    std::vector<ProbeResult> probe_results = results_;
+    for (const auto& [nonce, sent] : unanswered_) {
+      const auto answered = answered_.find(sent.peer);
+      if (answered == answered_.end()) continue;
+      const auto [first, last] = answered->second;
+      if (first < sent.at && sent.at < last) ++probe_results[sent.peer].lost_probes;
+    }
+    return probe_results;
+  }
+
+ private:
+  struct SentProbe {
+    std::size_t peer = 0;
+    const LinkKeys* link = nullptr;
+    TrueTime at;
+  };
+
+  [[nodiscard]] PeerStatus status_of(const ProbeReply& reply) const {
+    if (std::abs(reply.formats.newest - os::these_formats().newest) > 1)
+      return PeerStatus::other_build;
+    return reply.plan.works_with(plan_) ? PeerStatus::agrees : PeerStatus::other_schedule;
+  }
+
+  void try_next_link(const SentProbe& sent, PlanVersion theirs) {
+    PeerStatus& status = results_[sent.peer].status;
+    if (!theirs.works_with(plan_)) status = std::max(status, PeerStatus::other_links);
+    std::deque<const LinkKeys*>& links = links_[sent.peer];
+    if (links.front() != sent.link) return;
+    links.pop_front();
+    links.push_back(sent.link);
+  }
+
+  void receive(const os::ReceivedDatagram& arrival) {
+    const auto message = decode<Signed<ProbeReply>>(arrival.bytes);
+    if (!message || message->body.kind == ProbeKind::request) return;
+    const ProbeReply& reply = message->body;
+    const auto found = unanswered_.find(reply.nonce);
+    if (found == unanswered_.end()) return;
+    const SentProbe sent = found->second;
+    ProbeResult& result = results_[sent.peer];
+
+    // The call stays open, so a forger who is quicker than the peer does not drown it out.
+    if (reply.kind == ProbeKind::no_such_link) return try_next_link(sent, reply.plan);
+    if (!message->is_by(*sent.link)) {
+      result.status = std::max(result.status, PeerStatus::other_keys);
+      return;
+    }
+    unanswered_.erase(found);
+    auto& last = answered_.try_emplace(sent.peer, sent.at, sent.at).first->second.second;
+    last = std::max(last, sent.at);
+    result.status = std::max(result.status, status_of(reply));
+    const Duration waited = std::max(arrival.at - sent.at, 0ns);
+    result.round_trips.push_back(waited - std::clamp(reply.held, 0ns, waited));
+  }
+
+  PlanVersion plan_;
+  os::UdpSocket socket_;
+  os::Inbox inbox_;
+  std::vector<std::deque<const LinkKeys*>> links_;  // for each hearing; the first is in use
+  std::vector<ProbeResult> results_;
+  std::map<Nonce, SentProbe> unanswered_;
+  std::map<std::size_t, std::pair<TrueTime, TrueTime>>
+      answered_;  // each peer's first and last call
+};
+
+// Parts that share a machine share its files, so they are one voice.
+std::size_t machines_between(PeerStatus least, PeerStatus most,
+                             std::span<const ProbeResult> probe_results) {
+  std::set<std::uint32_t> machines;
+  for (const ProbeResult& result : probe_results) {
+    if (result.status >= least && result.status <= most) {
+      machines.insert(result.peer.probe_address.ip);
+    }
+  }
+  return machines.size();
+}
+
+}  // namespace
+
+std::vector<ProbeResult> probe_peers(const Schedule& schedule, const Share& share,
+                                     const Keyring& keyring, Duration span) {
+  Prober prober{schedule, share, keyring};
+  for (auto left = span / probe_period; left > 0 && !os::termination_requested(); --left) {
+    prober.send_probes();
+    prober.listen_until(os::true_now() + probe_period);
+  }
+  return prober.probe_results();
+}
+
+std::string peers_with(PeerStatus status, std::span<const ProbeResult> probe_results) {
+  std::vector<std::string> names;
+  for (const ProbeResult& result : probe_results) {
+    if (result.status != status) continue;
+    names.push_back(
+        fmt::format("{} ({})", result.peer.name(), format_ip(result.peer.probe_address.ip)));
+  }
+  if (names.size() <= most_named) return fmt::to_string(fmt::join(names, ", "));
+  return fmt::format("{} and {} more", fmt::join(std::span{names}.first(most_named), ", "),
+                     names.size() - most_named);
+}
+
+std::string describe_mismatch(std::span<const ProbeResult> probe_results) {
+  if (const std::string build = peers_with(PeerStatus::other_build, probe_results);
+      !build.empty()) {
+    return fmt::format(
+        "this machine's build has no format in common with "
+        "that of {}; install the same package on both",
+        build);
+  }
+  std::string schedule = peers_with(PeerStatus::other_schedule, probe_results);
+  if (schedule.empty()) schedule = peers_with(PeerStatus::other_links, probe_results);
+  const std::string keys = peers_with(PeerStatus::other_keys, probe_results);
+  if (schedule.empty() && keys.empty()) return "";
+  return fmt::format(
+      "this machine's {}; give each machine its folder from the site's latest `tidal init`",
+      schedule.empty() ? "keys differ from those of " + keys
+                       : "config gives another schedule than that of " + schedule);
+}
+
+SiteMatch judge_site_match(std::span<const ProbeResult> probe_results) {
+  const std::size_t agreeing =
+      machines_between(PeerStatus::agrees, PeerStatus::agrees, probe_results);
+  const PeerStatus weakest_mismatch =
+      agreeing == 0 ? PeerStatus::other_links : PeerStatus::other_build;
+  const std::size_t differing =
+      machines_between(weakest_mismatch, PeerStatus::other_schedule, probe_results);
+  if (differing >= 2 && differing > agreeing) return SiteMatch::differs;
+  return agreeing >= 2 ? SiteMatch::matches : SiteMatch::undecided;
+}
+
+namespace {
+
+constexpr Duration pause_after_inbox = 5ms;  // so at most 3,200 answers a second
+constexpr Duration longest_wait = 1s;
+constexpr Duration wait_for_port = 100ms;
+
+}  // namespace
+
+ProbeResponder::ProbeResponder(const Schedule& schedule, const Share& share, Keyring keyring)
+    : plan_(PlanVersion::of(schedule)), keyring_(std::move(keyring)) {
+  for (const ArrayPart& part : parts_of(schedule, Share::entire(schedule.config))) {
+    site_ips_.insert(part.probe_address.ip);
+  }
+  for (const ArrayPart& part : parts_of(schedule, share)) {
+    if (lacks_probe_port(part, schedule)) continue;
+    threads_.emplace_back([this, address = part.probe_address](const std::stop_token& stop) {
+      serve(address, stop);
+    });
+  }
+}
+
+void ProbeResponder::serve(Address address, const std::stop_token& stop) const {
+  while (!stop.stop_requested()) {
+    try {
+      os::UdpSocket socket{address};
+      // An empty datagram ends the wait.
+      const std::stop_callback wake{stop, [&] { socket.send(address, {}); }};
+      for (os::Inbox inbox; !stop.stop_requested(); socket.await(os::true_now() + longest_wait)) {
+        for (const os::ReceivedDatagram& arrival : socket.receive(inbox)) reply(arrival, socket);
+        os::sleep_until(os::true_now() + pause_after_inbox);
+      }
+    } catch (const InputError&) {
+      os::sleep_until(os::true_now() + wait_for_port);
+    }
+  }
+}
+
+void ProbeResponder::reply(const os::ReceivedDatagram& arrival, const os::UdpSocket& socket) const {
+  const auto message = decode<Signed<ProbeRequest>>(arrival.bytes);
+  if (!message || message->body.kind != ProbeKind::request) return;
+  const ProbeRequest& request = message->body;
+  const LinkKeys* keys = keyring_.find(request.to, request.from);
+  if (keys != nullptr && message->is_by(*keys)) {
+    const ProbeReply reply{.nonce = request.nonce,
+                           .plan = plan_,
+                           .formats = os::these_formats(),
+                           .held = os::true_now() - arrival.at};
+    socket.send(request.reply_to, Encoded{Signed<ProbeReply>::with(*keys, reply)}.bytes());
+  } else if (site_ips_.contains(request.reply_to.ip)) {
+    const ProbeKind kind = keys != nullptr ? ProbeKind::reply : ProbeKind::no_such_link;
+    socket.send(request.reply_to,
+                Encoded{Signed<ProbeReply>{{kind, request.nonce, plan_}}}.bytes());
+  }
+}
+
+}  // namespace tidal

@@ -1,0 +1,192 @@
+#include "site/supervisor/child_monitor.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+
+#include "os/clocks.hpp"
+#include "os/system.hpp"
+
+namespace tidal {
+namespace {
+
+// A process that keeps dying young is started ever more slowly.
+constexpr Duration shortest_pause = 10ms;
+constexpr Duration longest_pause = 5s;
+constexpr Duration healthy_run = 1s;
+
+// How a child ends that has found bad input and said so, and how long it may take to find it.
+constexpr std::string_view refusal = "exited with status 2";
+constexpr Duration longest_start = 10s;
+
+Duration cpu_time_of(pid_t pid) {
+  clockid_t clock{};
+  timespec used{};
+  if (::clock_getcpuclockid(pid, &clock) == 0) ::clock_gettime(clock, &used);
+  return os::to_duration(used);
+}
+
+void send(pid_t pid, int number) {
+  if (number == SIGKILL) os::leave_real_time(pid);
+  ::kill(pid, number);
+}
+
+// Leaves it unreaped, and says how it ended.
+std::string await_exit(pid_t pid) {
+  // Whenever any child stops, continues or dies, it walks the list of all its parent's threads that
+  // sleep in waitid, under one spinlock and on its own core. So keepers sleep on a pidfd instead.
+  const os::Descriptor process{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
+  pollfd ended{.fd = process.number(), .events = POLLIN};
+  while (process.is_open() && ::poll(&ended, 1, -1) < 0 && errno == EINTR) {
+  }
+  siginfo_t end{};
+  while (::waitid(P_PID, static_cast<id_t>(pid), &end, WEXITED | WNOWAIT) != 0 && errno == EINTR) {
+  }
+  return end.si_code == CLD_EXITED ? fmt::format("exited with status {}", end.si_status)
+                                   : fmt::format("died of signal {}", end.si_status);
+}
+
+}  // namespace
+
+ChildMonitor::ChildMonitor(os::SpawnOptions options, std::vector<os::Core> cores,
+                           RestartRules rules, StartRateLimiter& start_limiter)
+    : options_(std::move(options)),
+      rules_(rules),
+      start_limiter_(start_limiter),
+      thread_([this, on = std::move(cores)] {
+        os::pin_to(on);
+        monitor_child();
+      }) {}
+
+ChildMonitor::~ChildMonitor() {
+  retire();
+  signal(SIGKILL);
+  thread_.join();
+}
+
+void ChildMonitor::signal(int number) {
+  const std::scoped_lock lock{mutex_};
+  if (starting_) {
+    signals_due_.push_back(number);
+  } else if (pid_) {
+    send(*pid_, number);
+  }
+  killed_ = killed_ || number == SIGKILL;
+}
+
+void ChildMonitor::kill_for(Duration span) {
+  {
+    const std::scoped_lock lock{mutex_};
+    dead_until_ = std::chrono::steady_clock::now() + span;
+  }
+  signal(SIGKILL);
+}
+
+void ChildMonitor::restart(std::function<void()> prepare) {
+  const std::scoped_lock lock{mutex_};
+  if (!killed_ && (pid_ || starting_)) return;
+  killed_ = false;
+  starting_ = true;
+  signals_due_.clear();
+  prepare_ = std::move(prepare);
+  changed_.notify_all();
+}
+
+void ChildMonitor::retire() {
+  {
+    const std::scoped_lock lock{mutex_};
+    retired_ = true;
+    changed_.notify_all();
+  }
+  signal(SIGTERM);
+  signal(SIGCONT);
+}
+
+void ChildMonitor::await_end(std::chrono::steady_clock::time_point deadline) {
+  std::unique_lock lock{mutex_};
+  changed_.wait_until(lock, deadline, [this] { return !pid_; });
+}
+
+std::optional<pid_t> ChildMonitor::pid() const {
+  const std::scoped_lock lock{mutex_};
+  return pid_;
+}
+
+bool ChildMonitor::refused_to_start() const {
+  const std::scoped_lock lock{mutex_};
+  return refused_to_start_;
+}
+
+Duration ChildMonitor::cpu_time() const {
+  const std::scoped_lock lock{mutex_};
+  return cpu_of_earlier_runs_ + (pid_ ? cpu_time_of(*pid_) : 0ns);
+}
+
+void ChildMonitor::monitor_child() {
+  std::unique_lock lock{mutex_};
+  Duration pause = shortest_pause;
+  for (bool is_first_run = true;; is_first_run = false) {
+    changed_.wait(lock, [this] { return starting_ || retired_; });
+    if (!is_first_run || rules_.joins_running_array) {
+      const TrueTime now = os::true_now();
+      changed_.wait_for(lock, start_limiter_.take_turn(now) - now, [this] { return retired_; });
+    }
+    if (retired_) return;
+    const TrueTime started = os::true_now();
+    const std::string end = run_once(lock);
+    if (retired_ || starting_ || (killed_ && !rules_.restart_dead)) continue;
+    refused_to_start_ = !rules_.joins_running_array && is_first_run && end == refusal &&
+                        os::true_now() - started < longest_start;
+    if (refused_to_start_) continue;
+
+    lock.unlock();
+    (void)std::fputs(fmt::format("tidal: {} {}{}\n", options_.title, end,
+                                 rules_.restart_dead ? "; starting it again" : "")
+                         .c_str(),
+                     stderr);
+    lock.lock();
+    if (!rules_.restart_dead) continue;
+    pause = os::true_now() - started > healthy_run ? shortest_pause
+                                                   : std::min(2 * pause, longest_pause);
+    changed_.wait_until(lock, std::max(std::chrono::steady_clock::now() + pause, dead_until_),
+                        [this] { return retired_; });
+    starting_ = true;
+    killed_ = false;
+  }
+}
+
+// One life. The lock is let go during all that is slow.
+std::string ChildMonitor::run_once(std::unique_lock<std::mutex>& lock) {
+  while (const auto prepare = std::exchange(prepare_, {})) {
+    lock.unlock();
+    prepare();
+    lock.lock();
+  }
+  lock.unlock();
+  const std::optional<pid_t> pid = os::spawn(options_);
+  lock.lock();
+  pid_ = pid;
+  starting_ = false;
+  const std::vector<int> signals = std::exchange(signals_due_, {});
+  if (!pid) return fmt::format("could not be started ({})", os::raise_limits);
+  for (const int number : signals) send(*pid, number);
+
+  lock.unlock();
+  std::string end = await_exit(*pid);
+  lock.lock();
+  cpu_of_earlier_runs_ += cpu_time_of(*pid);
+  pid_.reset();
+  changed_.notify_all();
+  lock.unlock();
+  ::waitpid(*pid, nullptr, 0);
+  lock.lock();
+  return end;
+}
+
+}  // namespace tidal

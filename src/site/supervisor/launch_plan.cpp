@@ -1,0 +1,187 @@
+#include "site/supervisor/launch_plan.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+
+#include "core/schedule/array_config.hpp"
+#include "os/shell/programs.hpp"
+#include "os/sockets.hpp"
+#include "os/store.hpp"
+#include "os/this_build.hpp"
+
+namespace tidal {
+namespace {
+
+void require_in_config(std::string_view kind, const std::vector<std::uint16_t>& indexes,
+                       std::size_t count) {
+  for (const std::uint16_t index : indexes) {
+    if (std::ranges::count(indexes, index) > 1) {
+      throw InputError(fmt::format("{} {} is named twice; name it once", kind, index));
+    }
+    if (index < count) continue;
+    throw InputError(fmt::format("there is no {} {}: the config has {}, and they count from 0",
+                                 kind, index, count));
+  }
+}
+
+// Empty if it needs none.
+std::string certificate_of(std::uint16_t gateway, const LaunchPlan& launch) {
+  return needs_tls(launch.schedule.config.gateways[gateway]) ? launch.certificate : "";
+}
+
+void require_certificate(std::uint16_t gateway, const LaunchPlan& launch) {
+  const GatewayConfig& config = launch.schedule.config.gateways[gateway];
+  if (!needs_tls(config) || ::access(launch.certificate.c_str(), R_OK) == 0) return;
+  throw InputError(fmt::format(
+      "gateway {} is to serve on {}, which needs TLS, but {} cannot be read; `tidal init` "
+      "makes one",
+      gateway, config.http_address, launch.certificate.string()));
+}
+
+// A plant's turbines, retired or not, by the stage that added them.
+std::map<std::size_t, std::vector<TurbineId>> turbines_by_stage(std::uint16_t plant,
+                                                                const Schedule& schedule) {
+  const std::vector<EarlierStage>& earlier = schedule.config.earlier_stages;
+  std::map<std::size_t, std::vector<TurbineId>> stages;
+  for (TurbineId turbine = 0; turbine < schedule.config.turbines; ++turbine) {
+    if (schedule.units[turbine].plant != plant) continue;
+    const auto first_with = std::ranges::upper_bound(earlier, turbine, {}, &EarlierStage::turbines);
+    stages[first_with - earlier.begin()].push_back(turbine);
+  }
+  return stages;
+}
+
+void add_plant_specs(std::uint16_t plant, const LaunchPlan& launch,
+                     std::vector<ProcessSpec>& specs) {
+  for (const auto& [stage, turbines] : turbines_by_stage(plant, launch.schedule)) {
+    ProcessSpec spec{.title = fmt::format("plant {}", plant),
+                     .program = launch.programs / "tidal-plant",
+                     .data_folder = launch.data / fmt::format("plant-{}", plant),
+                     .first_count = turbines.size()};
+    if (stage > 0) {
+      spec.title += fmt::format(" stage {}", stage);
+      spec.data_folder += fmt::format("-stage-{}", stage);
+    }
+    for (const TurbineId turbine : turbines) {
+      if (launch.schedule.config.in_service(turbine))
+        spec.nodes.push_back({NodeId::turbine(turbine)});
+    }
+    specs.push_back(std::move(spec));
+  }
+}
+
+// The folder is named for its host only away from the seat's first, where it has always been.
+std::string folder_name(Instance replica, const Schedule& schedule) {
+  const auto [node, host] = replica;
+  const std::string index = fmt::format("turbine-{}-seat-{}", node.unit, node.index);
+  const bool is_first = node.unit < schedule.units.size() &&
+                        host == schedule.units[node.unit].replicas[node.index].first_host;
+  return is_first ? index : fmt::format("{}-host-{}", index, host);
+}
+
+// Seat by seat, so that every unit has its two disks before any has its third. A real host's
+// replicas all have the first turn.
+void assign_disk_turns(std::vector<ProcessSpec>& specs) {
+  constexpr std::size_t saves_per_turn = 50;
+  std::size_t assigned = 0;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    for (ProcessSpec& spec : specs) {
+      if (spec.first().index != index) continue;
+      spec.disk_turn =
+          static_cast<std::uint8_t>(assigned++ / saves_per_turn % limits::disk_stagger_cycles);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch) {
+  const ArrayConfig& config = launch.schedule.config;
+  require_in_config("host", launch.share.hosts, config.hosts.size());
+  require_in_config("plant", launch.share.plants, config.plants.size());
+  require_in_config("gateway", launch.share.gateways, config.gateways.size());
+
+  // Plants go first, as theirs is the saved time that the rest must find.
+  std::vector<ProcessSpec> specs;
+  for (const auto plant : launch.share.plants) add_plant_specs(plant, launch, specs);
+  for (const Instance each : launch.share.instances(launch.schedule)) {
+    if (!each.node.is_replica() || launch.schedule.is_spare(each.host)) continue;
+    specs.push_back(controller_spec(each, launch));
+  }
+  std::erase_if(specs, [](const ProcessSpec& spec) { return spec.nodes.empty(); });
+  assign_disk_turns(specs);
+  for (const auto gateway : launch.share.gateways) {
+    require_certificate(gateway, launch);
+    specs.push_back({.nodes = {{NodeId::gateway(gateway)}},
+                     .title = fmt::format("gateway {}", gateway),
+                     .program = launch.programs / "tidal-gateway",
+                     .data_folder = launch.data / fmt::format("gateway-{}", gateway)});
+  }
+  return specs;
+}
+
+ProcessSpec controller_spec(Instance replica, const LaunchPlan& launch) {
+  const auto [node, host] = replica;
+  return {.nodes = {replica},
+          .title = fmt::format("turbine {} seat {} host {}", node.unit, node.index, host),
+          .program = launch.programs / "tidal-controller",
+          .data_folder = launch.data / folder_name(replica, launch.schedule)};
+}
+
+void prepare(const ProcessSpec& spec, const Schedule& schedule) {
+  if (::access(spec.program.c_str(), X_OK) != 0) {
+    os::fail_to("run " + spec.program.string(), "build all of Tidal with `make`");
+  }
+  for (const Instance node : spec.nodes) os::UdpSocket{schedule.address_of(node)};
+  if (const NodeId node = spec.first(); node.is_gateway()) {
+    const GatewayConfig& gateway = schedule.config.gateways[node.unit];
+    os::reserve_tcp({parse_ip(gateway.http_address).value_or(0), gateway.http_port});
+    if (gateway.modbus.port != 0) {
+      os::reserve_tcp({parse_ip(gateway.modbus.address).value_or(0), gateway.modbus.port});
+    }
+    std::error_code broken;  // a gateway without a disk must still carry a stop
+    std::filesystem::create_directories(spec.data_folder, broken);
+    return;
+  }
+  os::lock_folder(spec.data_folder);
+  if (spec.first().is_replica()) {
+    os::DiskFile file{spec.data_folder / os::store_file_name, os::StoreOf<DiskState>::file_bytes()};
+    os::require_readable(spec.data_folder,
+                         os::StoreOf<DiskState>{file, os::these_formats()}.foreign_format());
+  }
+}
+
+void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const LaunchPlan& launch,
+                  TrueTime origin, const std::function<NodeResources(Instance)>& resources_of) {
+  std::vector<NodeConfig> node_configs;
+  const auto node_args = [&](Instance self) {
+    const auto [records, core] = resources_of(self);
+    return os::NodeArgs{
+        node_configs.emplace_back(node_config_of(self, launch.schedule, launch.keyring)),
+        launch.crystal_of(self),
+        origin,
+        launch.sync,
+        core,
+        records};
+  };
+  std::vector<std::byte> bytes;
+  if (const Instance self = spec.nodes.front(); self.node.is_replica()) {
+    os::pack(os::ControllerArgs{node_args(self), spec.data_folder, spec.disk_turn}, bytes);
+  } else if (self.node.is_gateway()) {
+    os::pack(os::GatewayArgs{self.node.unit, launch.schedule,
+                             peers_of(self, launch.schedule, launch.keyring), launch.token,
+                             resources_of(self).records, spec.data_folder,
+                             certificate_of(self.node.unit, launch)},
+             bytes);
+  } else {
+    os::PlantArgs args{{}, spec.data_folder, launch.sea, launch.first_cycle, spec.first_count};
+    for (const Instance turbine : spec.nodes) args.turbines.push_back(node_args(turbine));
+    os::pack(args, bytes);
+  }
+  shared_args.publish(bytes, node_configs);
+}
+
+}  // namespace tidal

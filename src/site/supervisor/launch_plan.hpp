@@ -1,0 +1,83 @@
+// What to run on this machine, and how.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/clock/array_clock.hpp"
+#include "core/wire/keys.hpp"
+#include "os/clocks.hpp"
+#include "os/demo_mailbox.hpp"
+#include "os/fault_injection.hpp"
+#include "os/launch_args.hpp"
+#include "os/shell/programs.hpp"
+#include "plant/sea.hpp"
+#include "site/machines.hpp"
+
+namespace tidal {
+
+struct LaunchPlan {
+  Schedule schedule;
+  Share share;
+  Keyring keyring;  // with every link of the share
+  std::string token;
+  std::filesystem::path certificate;  // for gateways that are not on loopback
+
+  std::filesystem::path programs = os::program_folder();
+  std::filesystem::path data;  // gets a folder for each controller and plant
+  std::filesystem::path run;   // gets records/
+  std::optional<std::uint64_t> records_cap_bytes;
+
+  // Of each replica and turbine, and the same each time it is asked. All count from when the
+  // supervisor was made.
+  std::function<os::Crystal(Instance)> crystal_of = [](Instance) { return os::Crystal{}; };
+
+  SeaState sea;
+  Cycle first_cycle;  // where a plant with nothing saved begins
+
+  bool restart_dead = false;
+
+  const os::DemoMailbox* demo = nullptr;  // for `tidal up` only
+
+  // For drills only.
+  const os::LabMemory* lab = nullptr;
+  Sync sync = Sync::on;
+};
+
+// The processes that a launch calls for, and what each is told.
+
+struct ProcessSpec {
+  std::vector<Instance> nodes;  // one replica, one gateway, or a plant's turbines
+  std::string title;            // no two have the same
+  std::filesystem::path program;
+  std::filesystem::path data_folder;
+  std::uint8_t disk_turn = 0;
+  std::size_t first_count = 0;  // of a plant: see PlantArgs
+
+  [[nodiscard]] NodeId first() const { return nodes.front().node; }
+};
+
+// All but the replicas on spares, which their monitors choose. Throws InputError if the share names
+// something that the config lacks.
+std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch);
+
+ProcessSpec controller_spec(Instance replica, const LaunchPlan& launch);
+
+// Makes the post's data folder, and throws InputError for whatever would keep it from starting. So
+// a person reads one message, not one from each of a thousand children.
+void prepare(const ProcessSpec& spec, const Schedule& schedule);
+
+// What a node is given on this machine. It keeps these through every change of plan.
+struct NodeResources {
+  os::MemoryWindow records;
+  os::Core core = 0;
+};
+
+// `origin` is that of all oscillators.
+void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const LaunchPlan& launch,
+                  TrueTime origin, const std::function<NodeResources(Instance)>& resources_of);
+
+}  // namespace tidal

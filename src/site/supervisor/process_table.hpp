@@ -1,0 +1,60 @@
+// The processes and monitors that a supervisor has just now. Any thread may look one up while
+// another changes the set, and a lookup never waits for a start or an end.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <shared_mutex>
+
+#include "site/supervisor/child_monitor.hpp"
+#include "site/supervisor/launch_plan.hpp"
+#include "site/supervisor/spare_monitor_thread.hpp"
+
+namespace tidal {
+
+struct ChildProcess {
+  explicit ChildProcess(const ProcessSpec& first) : spec(first), shared_args(first.nodes.size()) {}
+
+  ProcessSpec spec;  // only for the thread that changes the set
+  os::SharedArgs shared_args;
+  std::optional<ChildMonitor> child;  // there before it enters the table
+};
+
+using Processes = std::vector<std::shared_ptr<ChildProcess>>;
+
+class ProcessTable {
+ public:
+  // Again whenever the nodes of its post change.
+  void insert(const std::shared_ptr<ChildProcess>& process);
+  void insert(HostId spare, std::shared_ptr<SpareMonitorThread> monitor);
+
+  // Asks them to end, waits a while, kills what is left, and takes them out.
+  void end(const Processes& processes);
+
+  // Takes out the monitors of all but these hosts. Their threads run until they are let go of.
+  std::vector<std::shared_ptr<SpareMonitorThread>> keep_monitors(const std::vector<HostId>& spares);
+
+  // Null if there is none.
+  [[nodiscard]] std::shared_ptr<ChildProcess> find(Instance node) const;
+  [[nodiscard]] std::shared_ptr<ChildProcess> find(const ProcessSpec& spec) const;
+  [[nodiscard]] std::shared_ptr<SpareMonitorThread> find_monitor(HostId spare) const;
+
+  [[nodiscard]] Processes where(const std::function<bool(const ProcessSpec&)>& chosen) const;
+  [[nodiscard]] std::vector<Instance> names() const;
+  [[nodiscard]] std::map<Instance, Duration> cpu_times() const;
+  [[nodiscard]] bool any_refused_to_start() const;
+
+ private:
+  struct ProcessRow {
+    Instance name;
+    std::shared_ptr<ChildProcess> process;
+  };
+
+  mutable std::shared_mutex mutex_;
+  std::map<std::string, ProcessRow> by_title_;
+  std::map<Instance, std::weak_ptr<ChildProcess>> by_node_;
+  std::map<Instance, Duration> cpu_of_ended_;
+  std::map<HostId, std::shared_ptr<SpareMonitorThread>> monitors_;  // last, as they use the rest
+};
+
+}  // namespace tidal

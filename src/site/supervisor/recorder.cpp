@@ -1,0 +1,114 @@
+#include "site/supervisor/recorder.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+
+#include "core/base/overloaded.hpp"
+#include "os/clocks.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr Duration drain_period = 100ms;
+constexpr Duration starting_drain_period = 5ms;  // a drill counts time from the first commands
+
+// A loss stays on show for longer than Prometheus leaves between two looks.
+constexpr Duration loss_shown_for = 20s;
+
+bool shows_service(const Record& record) {
+  return std::visit(
+      Overloaded{[](const CommandRecord& judged) { return judged.verdict == Verdict::accepted; },
+                 [](const SampleRecord& sampled) { return sampled.latched_stop != Cycle{}; },
+                 [](const auto&) { return false; }},
+      record);
+}
+
+}  // namespace
+
+Recorder::Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path& run,
+                   std::string name, std::optional<std::uint64_t> cap_bytes,
+                   std::vector<os::Core> cores)
+    : writer_(run, std::move(name), cap_bytes) {
+  (void)std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is one more full disk
+  for (const NodeId node : nodes) {
+    if (node.is_turbine()) uncommanded_.insert(node);
+  }
+  thread_ = std::jthread{[this, on = std::move(cores)](const std::stop_token& stop) {
+    os::pin_to(on);
+    while (!stop.stop_requested()) {
+      drain();
+      os::sleep_until(os::true_now() + (all_commanded_ ? drain_period : starting_drain_period));
+    }
+    drain();
+  }};
+}
+
+std::pair<os::MemoryWindow, os::RecordRing&> Recorder::add_ring() {
+  const std::scoped_lock lock{mutex_};
+  const os::MemoryWindow window{rings_.size() * os::RecordRing::footprint,
+                                os::RecordRing::footprint};
+  os::reserve_memory(memory_, window.offset + window.bytes);
+  const os::Mapping& mapping = rings_.emplace_back(descriptor(), window);
+  mapping.populate();
+  return {window, os::RecordRing::in(mapping.bytes())};
+}
+
+std::vector<os::RecordRing*> Recorder::rings() const {
+  const std::scoped_lock lock{mutex_};
+  std::vector<os::RecordRing*> rings;
+  rings.reserve(rings_.size());
+  for (const os::Mapping& mapping : rings_) rings.push_back(&os::RecordRing::in(mapping.bytes()));
+  return rings;
+}
+
+std::uint64_t Recorder::dropped() const {
+  std::uint64_t total = 0;
+  for (const os::RecordRing* ring : rings()) total += ring->dropped();
+  return total;
+}
+
+std::optional<TrueTime> Recorder::all_commanded_at() const {
+  return all_commanded_ ? std::optional{last_first_command_} : std::nullopt;
+}
+
+void Recorder::drain() {
+  writer_.note_overrun(dropped() - writer_.lost().overrun);
+  for (os::RecordRing* ring : rings()) {
+    drained_.clear();
+    ring->drain_into(drained_);
+    if (!uncommanded_.empty()) look_for_commands(drained_);
+    writer_.append_encoded(drained_);
+  }
+  writer_.flush();
+  all_commanded_ = uncommanded_.empty();
+  report_losses();
+}
+
+void Recorder::report_losses() {
+  const LostEntries lost = writer_.lost();
+  const bool was_losing = last_loss_.has_value();
+  if (std::exchange(lost_seen_, lost.total()) != lost.total()) last_loss_ = os::true_now();
+  if (last_loss_ && os::true_now() > *last_loss_ + loss_shown_for) last_loss_.reset();
+  if (last_loss_.has_value() == was_losing) return;
+
+  for (os::RecordRing* ring : rings()) ring->set_losing(!was_losing);
+  const std::string message =
+      was_losing ? fmt::format("tidal: records are kept again; {} were lost in all\n", lost.total())
+                 : "tidal: records are being lost, as their disk is full, failing or slow; control "
+                   "goes on\n";
+  (void)std::fputs(message.c_str(), stderr);
+}
+
+[[gnu::flatten]] void Recorder::look_for_commands(Bytes records) {
+  Decoder decoder{records};
+  for (Entry entry; decoder.get(entry);) {
+    if (shows_service(entry.record) && uncommanded_.erase(entry.node) > 0) {
+      last_first_command_ = std::max(last_first_command_, entry.at);
+    }
+  }
+}
+
+}  // namespace tidal

@@ -1,0 +1,52 @@
+// Owns the record rings of a machine's nodes, and empties them into files.
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "os/realtime.hpp"
+#include "os/record_ring.hpp"
+#include "os/shared_memory.hpp"
+#include "record/record_writer.hpp"
+
+namespace tidal {
+
+class Recorder {
+ public:
+  // It looks out for the first commands of the turbines among `nodes`. Throws InputError.
+  Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path& run, std::string name,
+           std::optional<std::uint64_t> cap_bytes, std::vector<os::Core> cores);
+
+  // For one more node, and for good. The window is in the memory that `descriptor` names.
+  std::pair<os::MemoryWindow, os::RecordRing&> add_ring();
+
+  // Takes what is left. Call when every child has ended.
+  void finish() { thread_ = {}; }
+
+  [[nodiscard]] int descriptor() const { return memory_.number(); }
+  [[nodiscard]] std::uint64_t dropped() const;
+  [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;
+
+ private:
+  [[nodiscard]] std::vector<os::RecordRing*> rings() const;
+  void drain();
+  void report_losses();
+  void look_for_commands(Bytes records);
+
+  os::Descriptor memory_ = os::create_memory(0, "tidal");
+  mutable std::mutex mutex_;  // over the list of rings, and never held while a file is written
+  std::deque<os::Mapping> rings_;
+  RecordWriter writer_;
+  std::vector<std::byte> drained_;
+  std::uint64_t lost_seen_ = 0;
+  std::optional<TrueTime> last_loss_;  // while that is recent
+  std::set<NodeId> uncommanded_;
+  TrueTime last_first_command_;
+  std::atomic<bool> all_commanded_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace tidal

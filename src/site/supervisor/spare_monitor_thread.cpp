@@ -1,0 +1,90 @@
+#include "site/supervisor/spare_monitor_thread.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "os/clocks.hpp"
+#include "os/system.hpp"
+#include "os/this_build.hpp"
+
+namespace tidal {
+namespace {
+
+// The port is read on a beat, and only so much of it, so that a flood cannot take a core.
+constexpr Duration poll_period = 10ms;
+constexpr int inboxes_per_poll = 64;
+
+LocalTime local(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
+
+}  // namespace
+
+SpareMonitorThread::SpareMonitorThread(MonitorNodeConfig node_config, MonitorSetup setup)
+    : setup_(std::move(setup)),
+      port_({NodeId::monitor(node_config.host), node_config.host}, setup_.address, setup_.lab),
+      node_config_(std::move(node_config)),
+      thread_([this](const std::stop_token& stop) {
+        os::pin_to(setup_.cores);
+        for (; !stop.stop_requested(); os::sleep_until(os::true_now() + poll_period)) {
+          try {
+            poll_once();
+          } catch (const InputError& error) {
+            if (std::exchange(is_failing_, true)) continue;
+            (void)std::fputs(fmt::format("tidal: {}\n", error.what()).c_str(), stderr);
+          }
+        }
+      }) {}
+
+void SpareMonitorThread::relink(MonitorNodeConfig node_config) {
+  const std::scoped_lock lock{mutex_};
+  node_config_ = std::move(node_config);
+  has_new_config_ = true;
+}
+
+void SpareMonitorThread::signal(int number) {
+  const std::scoped_lock lock{mutex_};
+  is_killed_ = is_killed_ || number == SIGKILL;
+  is_paused_ = number == SIGSTOP;
+}
+
+void SpareMonitorThread::restart() {
+  const std::scoped_lock lock{mutex_};
+  must_start_ = std::exchange(is_killed_, false) || must_start_;
+}
+
+void SpareMonitorThread::poll_once() {
+  if (!apply_requests(local(os::true_now()))) return;
+  for (int round = 0; round < inboxes_per_poll; ++round) {
+    const std::span<const os::ReceivedDatagram> arrivals = port_.receive(inbox_);
+    for (const auto& [bytes, at] : arrivals) monitor_->receive(bytes, local(at));
+    if (arrivals.size() < os::Inbox::capacity) break;
+  }
+  while (const auto challenge = monitor_->transmit(local(os::true_now()))) port_.send(*challenge);
+  if (local(os::true_now()) < next_advance_) return;
+  next_advance_ = monitor_->advance(local(os::true_now()));
+  if (running_ == monitor_->places()) return;
+  running_.reset();
+  setup_.run_replicas(monitor_->places());
+  running_ = monitor_->places();
+  is_failing_ = false;
+}
+
+// Says whether it is to run just now.
+bool SpareMonitorThread::apply_requests(LocalTime now) {
+  std::unique_lock lock{mutex_};
+  if (is_killed_ || is_paused_) return false;
+  const bool must_start = std::exchange(must_start_, false);
+  if (!std::exchange(has_new_config_, false) && !must_start) return true;
+  const MonitorNodeConfig node_config = node_config_;
+  lock.unlock();
+  if (must_start) {
+    monitor_.emplace(node_config, os::random_incarnation(), setup_.replicas_on_disk(), now,
+                     os::these_formats());
+  } else {
+    monitor_->relink(node_config);
+  }
+  return true;
+}
+
+}  // namespace tidal

@@ -1,0 +1,358 @@
+#include "site/supervisor/supervisor.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "core/schedule/array_config.hpp"
+#include "os/clocks.hpp"
+#include "site/supervisor/core_migrator.hpp"
+#include "site/supervisor/process_table.hpp"
+#include "site/supervisor/recorder.hpp"
+
+namespace tidal {
+namespace {
+
+// Differs between supervisors that share a folder.
+std::string writer_name(const Share& share) {
+  if (!share.hosts.empty()) return fmt::format("host-{}", share.hosts.front());
+  if (!share.plants.empty()) return fmt::format("plant-{}", share.plants.front());
+  return fmt::format("gateway-{}", fmt::join(share.gateways, "-"));
+}
+
+std::vector<HostId> spares_of(const LaunchPlan& launch) {
+  std::vector<HostId> spares = launch.share.hosts;
+  std::erase_if(spares, [&](HostId host) { return !launch.schedule.is_spare(host); });
+  return spares;
+}
+
+// For all that may come to run here, so that a spare has nothing to plan when it is needed.
+CorePlan cores_for(const LaunchPlan& launch) {
+  std::set<NodeId> nodes;
+  for (const auto [node, host] : launch.share.instances(launch.schedule)) {
+    if (node.is_replica() || node.is_turbine()) nodes.insert(node);
+  }
+  return plan_cores(launch.schedule, {nodes.begin(), nodes.end()}, os::allowed_cores());
+}
+
+// Held open, as an upgrade may put another build at their paths.
+std::map<std::filesystem::path, os::Descriptor> open_programs(const LaunchPlan& launch) {
+  if (!launch.share.hosts.empty()) os::load_in_huge_pages(launch.programs / "tidal-controller");
+  std::map<std::filesystem::path, os::Descriptor> programs;
+  for (const char* name : {"tidal-controller", "tidal-plant", "tidal-gateway"}) {
+    const std::filesystem::path path = launch.programs / name;
+    programs.emplace(path, ::open(path.c_str(), O_PATH | O_CLOEXEC));
+  }
+  return programs;
+}
+
+// What a spare runs is left to its monitor.
+bool stays(const ProcessSpec& spec, const LaunchPlan& next) {
+  const auto [node, host] = spec.nodes.front();
+  return next.schedule.is_spare(host) && next.schedule.config.in_service(node.unit);
+}
+
+void require_same_address(Instance node, const Schedule& now, const Schedule& next) {
+  if (now.address_of(node) == next.address_of(node)) return;
+  throw InputError(fmt::format("the config moves {} of this machine to {}, which takes a restart",
+                               to_string(now.address_of(node)), to_string(next.address_of(node))));
+}
+
+}  // namespace
+
+struct Supervisor::SupervisorState {
+  SupervisorState(const LaunchPlan& first, const std::vector<ProcessSpec>& specs)
+      : launch(first),
+        programs(open_programs(launch)),
+        cores(cores_for(launch)),
+        ordinary_cores(pinned ? cores.housekeeping : os::allowed_cores()),
+        recorder(launch.share.nodes(launch.schedule), launch.run, writer_name(launch.share),
+                 launch.records_cap_bytes, ordinary_cores),
+        migrator(cores.housekeeping, launch.schedule.config.timing, launch.lab != nullptr) {
+    const std::scoped_lock lock{changing};
+    for (const ProcessSpec& spec : specs) run(spec);
+    has_started = true;
+    for (const HostId spare : spares_of(launch)) run_monitor(spare);
+  }
+
+  // Starts the process, or gives it its new brief.
+  void run(const ProcessSpec& spec) {
+    std::shared_ptr<ChildProcess> process = table.find(spec);
+    if (!process) process = std::make_shared<ChildProcess>(spec);
+    process->spec = spec;
+    publish_args(process->shared_args, spec, launch, origin,
+                 std::bind_front(&SupervisorState::resources_of, this));
+    if (process->child) return table.insert(process);
+    os::SpawnOptions options{spec.program, spec.title, programs.at(spec.program).number(),
+                             process->shared_args.descriptor(), recorder.descriptor()};
+    if (launch.lab != nullptr) options.lab = launch.lab->descriptor();
+    if (launch.demo != nullptr && spec.first().is_gateway()) {
+      options.demo = launch.demo->descriptor();
+    }
+    process->child.emplace(std::move(options), ordinary_cores,
+                           ChildMonitor::RestartRules{launch.restart_dead, has_started},
+                           start_limiter);
+    table.insert(process);
+    if (launch.lab == nullptr) return;
+    if (const int number = launch.lab->controls(spec.nodes.front()).held_by)
+      process->child->signal(number);
+  }
+
+  NodeResources resources_of(Instance self) {
+    if (const auto known = resources.find(self); known != resources.end()) return known->second;
+    const auto [records, ring] = recorder.add_ring();
+    const os::Core core = self.node.is_gateway() ? 0 : cores.core_of.at(self.node);
+    if (const auto fallback = cores.fallback_of.find(self.node);
+        fallback != cores.fallback_of.end()) {
+      migrator.watch(self, ring.wake_deadline(), core, fallback->second);
+    }
+    return resources[self] = {records, core};
+  }
+
+  void run_monitor(HostId spare) {
+    MonitorNodeConfig node_config = monitor_node_config_of(spare, launch.schedule, launch.keyring);
+    if (const auto monitor = table.find_monitor(spare))
+      return monitor->relink(std::move(node_config));
+    const SpareMonitorThread::MonitorSetup setup{
+        launch.schedule.address_of(NodeId::monitor(spare)), launch.lab, ordinary_cores,
+        std::bind_front(&SupervisorState::replicas_on_disk, this, spare),
+        std::bind_front(&SupervisorState::run_replicas, this, spare)};
+    table.insert(spare, std::make_shared<SpareMonitorThread>(std::move(node_config), setup));
+  }
+
+  std::vector<NodeId> replicas_on_disk(HostId spare) {
+    const std::scoped_lock lock{changing};
+    std::vector<NodeId> places;
+    for (const auto [node, host] : Share{{spare}}.instances(launch.schedule)) {
+      std::error_code absent;
+      if (node.is_replica() && exists(controller_spec({node, host}, launch).data_folder, absent)) {
+        places.push_back(node);
+      }
+    }
+    return places;
+  }
+
+  // Ends go first, as a unit's seats share one port on a spare.
+  void run_replicas(HostId spare, const std::set<NodeId>& places) {
+    const std::scoped_lock lock{changing};
+    if (!launch.schedule.is_spare(spare)) return;
+    std::vector<std::filesystem::path> folders;
+    table.end(table.where([&](const ProcessSpec& spec) {
+      const bool is_given_up = spec.nodes.front().host == spare && !places.contains(spec.first());
+      if (is_given_up) folders.push_back(spec.data_folder);
+      return is_given_up;
+    }));
+    for (const NodeId place : places) {
+      if (table.find({place, spare}) || !launch.schedule.config.in_service(place.unit)) continue;
+      run(controller_spec({place, spare}, launch));
+    }
+    std::error_code broken;  // a folder that stays is only run once more, at the next start
+    for (const auto& folder : folders) remove_all(folder, broken);
+  }
+
+  void require_ready(const std::vector<ProcessSpec>& specs, const LaunchPlan& next) const {
+    for (const ProcessSpec& spec : specs) {
+      if (!table.find(spec)) prepare(spec, next.schedule);
+      for (const Instance node : spec.nodes) {
+        if (table.find(node)) require_same_address(node, launch.schedule, next.schedule);
+      }
+    }
+    for (const HostId spare : spares_of(next)) {
+      const Instance monitor{NodeId::monitor(spare), spare};
+      if (table.find_monitor(spare)) {
+        require_same_address(monitor, launch.schedule, next.schedule);
+      } else {
+        os::UdpSocket{next.schedule.address_of(monitor)};
+      }
+    }
+  }
+
+  // A new unit takes the array's time from other units, so they get their links before its turbine
+  // starts. No turbine sees its controllers go.
+  void change_to(LaunchPlan next, std::vector<ProcessSpec> specs) {
+    CorePlan more = cores_for(next);
+    std::erase_if(more.fallback_of, [&](auto each) { return cores.core_of.contains(each.first); });
+    {
+      const std::scoped_lock lock{reading};
+      launch = std::move(next);
+      cores.core_of.merge(more.core_of);
+      cores.fallback_of.merge(more.fallback_of);
+    }
+    for (const auto& kept :
+         table.where([&](const ProcessSpec& spec) { return stays(spec, launch); })) {
+      specs.push_back(kept->spec);
+    }
+    std::stable_partition(specs.begin(), specs.end(),
+                          [](const ProcessSpec& spec) { return spec.first().is_replica(); });
+    std::set<std::string> titles;
+    for (const ProcessSpec& spec : specs) {
+      run(spec);
+      titles.insert(spec.title);
+    }
+    for (const HostId spare : spares_of(launch)) run_monitor(spare);
+    end_where([&](const ProcessSpec& spec) {
+      return spec.first().is_turbine() && !titles.contains(spec.title);
+    });
+    end_where([&](const ProcessSpec& spec) { return !titles.contains(spec.title); });
+  }
+
+  void end_where(const std::function<bool(const ProcessSpec&)>& chosen) {
+    table.end(table.where(chosen));
+  }
+
+  std::optional<os::Core> pinned_to(const std::map<NodeId, os::Core>& choice, NodeId node) const {
+    const std::scoped_lock lock{reading};
+    const auto found = choice.find(node);
+    return pinned && found != choice.end() ? std::optional{found->second} : std::nullopt;
+  }
+
+  std::mutex changing;         // held for as long as the set of processes is changed
+  mutable std::mutex reading;  // `launch` and `cores` are written under both
+  bool has_started = false;
+  const bool pinned = os::may_run_in_real_time();
+  const TrueTime origin = os::true_now();
+  LaunchPlan launch;
+  const std::map<std::filesystem::path, os::Descriptor> programs;
+  CorePlan cores;
+  const std::vector<os::Core> ordinary_cores;
+  Recorder recorder;
+  CoreMigrator migrator;
+  std::map<Instance, NodeResources> resources;
+  StartRateLimiter start_limiter;
+  ProcessTable table;  // last, as its monitors use the rest
+};
+
+Supervisor::Supervisor(const LaunchPlan& launch) {
+  os::allow_many_descriptors();
+  const std::vector<ProcessSpec> specs = planned_processes(launch);
+  for (const ProcessSpec& spec : specs) prepare(spec, launch.schedule);
+  state_ = std::make_unique<SupervisorState>(launch, specs);
+}
+
+Supervisor::~Supervisor() { stop(); }
+
+void Supervisor::stop() {
+  state_->table.keep_monitors({});
+  const std::scoped_lock lock{state_->changing};
+  state_->end_where([](const ProcessSpec& spec) { return spec.first().is_turbine(); });
+  state_->migrator.finish();
+  state_->end_where([](const ProcessSpec&) { return true; });
+  state_->recorder.finish();
+}
+
+void Supervisor::reload(Schedule schedule, Share share, Keyring keyring) {
+  std::vector<std::shared_ptr<SpareMonitorThread>>
+      retired;  // outlive the lock, which they may wait for
+  const std::scoped_lock lock{state_->changing};
+  LaunchPlan next = state_->launch;
+  next.schedule = std::move(schedule);
+  next.share = std::move(share);
+  next.keyring = std::move(keyring);
+  std::vector<ProcessSpec> specs = planned_processes(next);
+  state_->require_ready(specs, next);
+  retired = state_->table.keep_monitors(spares_of(next));
+  state_->change_to(std::move(next), std::move(specs));
+}
+
+void Supervisor::signal(Instance node, int number) {
+  if (const auto process = state_->table.find(node)) return process->child->signal(number);
+  if (!node.node.is_monitor()) return;
+  if (const auto monitor = state_->table.find_monitor(node.host)) monitor->signal(number);
+}
+
+void Supervisor::kill_for(Instance node, Duration span) {
+  if (const auto process = state_->table.find(node)) process->child->kill_for(span);
+}
+
+void Supervisor::restart(Instance node, std::function<void()> prepare) {
+  if (const auto process = state_->table.find(node)) {
+    return process->child->restart(std::move(prepare));
+  }
+  if (!node.node.is_monitor()) return;
+  if (const auto monitor = state_->table.find_monitor(node.host)) monitor->restart();
+}
+
+std::vector<Instance> Supervisor::processes() const { return state_->table.names(); }
+
+std::optional<pid_t> Supervisor::pid_of(Instance node) const {
+  const auto process = state_->table.find(node);
+  return process ? process->child->pid() : std::nullopt;
+}
+
+std::map<Instance, Duration> Supervisor::cpu_times() const { return state_->table.cpu_times(); }
+
+std::filesystem::path Supervisor::store_file(Instance replica) const {
+  const std::scoped_lock lock{state_->reading};
+  return controller_spec(replica, state_->launch).data_folder / os::store_file_name;
+}
+
+std::optional<os::Core> Supervisor::core_of(NodeId node) const {
+  return state_->pinned_to(state_->cores.core_of, node);
+}
+
+std::optional<os::Core> Supervisor::fallback_of(NodeId node) const {
+  return state_->pinned_to(state_->cores.fallback_of, node);
+}
+
+std::vector<os::Core> Supervisor::housekeeping_cores() const {
+  return state_->pinned ? state_->cores.housekeeping : std::vector<os::Core>{};
+}
+
+const std::deque<CoreMove>& Supervisor::moves() const { return state_->migrator.log(); }
+
+std::optional<TrueTime> Supervisor::all_commanded_at() const {
+  return state_->recorder.all_commanded_at();
+}
+
+bool Supervisor::any_refused_to_start() const { return state_->table.any_refused_to_start(); }
+
+std::uint64_t Supervisor::records_dropped() const { return state_->recorder.dropped(); }
+
+namespace {
+
+constexpr Duration poll_period = 10ms;
+
+// Time for the victims to be whole again, or the next fault would be two at once.
+constexpr Duration recovery = 1s;
+
+}  // namespace
+
+DemoFaultInjector::DemoFaultInjector(const os::DemoMailbox& block, Supervisor& supervisor)
+    : supervisor_(supervisor), thread_([this, &block](const std::stop_token& stop) {
+        for (; !stop.stop_requested(); sleep_for(poll_period, stop)) {
+          if (const std::optional<os::DemoFault> fault = block.in_progress()) {
+            inject(*fault, stop);
+            block.end();
+          }
+        }
+      }) {}
+
+// The word comes from a process that faces the network, so its bounds are held here too.
+void DemoFaultInjector::inject(const os::DemoFault& fault, const std::stop_token& stop) {
+  const Duration span = 1ms * std::min(fault.for_ms, os::DemoFault::longest_ms);
+  const bool stalls = fault.kind == os::DemoFaultKind::stall_host;
+  if (stalls) signal_host(fault.target, SIGSTOP);
+  for (const Instance each : supervisor_.processes()) {
+    if (each.node.is_replica() && each.node.unit == fault.target && fault.kills(each.node.index)) {
+      supervisor_.kill_for(each, span);
+    }
+  }
+  sleep_for(span, stop);
+  if (stalls) signal_host(fault.target, SIGCONT);
+  sleep_for(recovery, stop);
+}
+
+void DemoFaultInjector::signal_host(HostId host, int number) {
+  for (const Instance each : supervisor_.processes()) {
+    if (each.node.is_replica() && each.host == host) supervisor_.signal(each, number);
+  }
+}
+
+void DemoFaultInjector::sleep_for(Duration span, const std::stop_token& stop) {
+  std::unique_lock lock{mutex_};
+  stopped_.wait_for(lock, stop, span, [] { return false; });
+}
+
+}  // namespace tidal

@@ -1,0 +1,125 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "config/config.hpp"
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "site/doctor.hpp"
+
+namespace tidal {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+class Doctor : public ::testing::Test {
+ protected:
+  Doctor() {
+    for (const ArrayPart& peer : parts_of(schedule_, {.hosts = {1, 2}, .gateways = {0}})) {
+      measured_.probe_results.push_back(
+          {peer, PeerStatus::agrees, std::vector<Duration>(1000, 100us)});
+    }
+  }
+
+  [[nodiscard]] Diagnosis diagnosis() const {
+    return diagnose(measured_, schedule_, {.hosts = {0}});
+  }
+
+  [[nodiscard]] std::vector<std::string> troubles() const {
+    std::vector<std::string> subjects;
+    for (const Finding& found : diagnosis().findings) {
+      if (!found.remedy.empty()) subjects.push_back(found.subject);
+    }
+    return subjects;
+  }
+
+  // What it saw, if it advises a longer horizon.
+  [[nodiscard]] std::string reason_for_deputies() const {
+    const auto findings = diagnosis().findings;
+    const Finding& found = *std::ranges::find(findings, "horizon", &Finding::subject);
+    return found.advice.empty() ? "" : found.seen;
+  }
+
+  Schedule schedule_ = plan(loopback_config(3, 3));
+  Measurements measured_{
+      .real_time = true, .lateness = {50us, 200us, 5ms}, .disk_sync = {1ms, 3ms, 9ms}};
+};
+
+TEST_F(Doctor, AFitMachineIsToldToChangeNothingHoweverFarItsGateway) {
+  measured_.probe_results.back().round_trips.assign(1000, 20ms);
+  EXPECT_THAT(troubles(), IsEmpty());
+  EXPECT_FALSE(diagnosis().timing);
+  EXPECT_THAT(reason_for_deputies(), IsEmpty());
+}
+
+TEST_F(Doctor, AStallLossOrASlowRoundTripCallsForDeputiesUnlessTheSiteHasThem) {
+  measured_.lateness.worst = 30ms;
+  EXPECT_THAT(reason_for_deputies(), HasSubstr("30000 us late"));
+  measured_.probe_results[0].round_trips.back() = 12ms;
+  EXPECT_THAT(reason_for_deputies(), HasSubstr("took 12000 us"));
+  measured_.probe_results[1].lost_probes = 20;
+  EXPECT_THAT(reason_for_deputies(), HasSubstr("20 of 2020 calls"));
+  EXPECT_THAT(diagnosis().in_words(), HasSubstr("checked by no second replica"));
+  EXPECT_TRUE(diagnosis().is_healthy());
+
+  schedule_.config.timing.horizon_cycles = 3;
+  EXPECT_THAT(reason_for_deputies(), IsEmpty());
+}
+
+TEST_F(Doctor, OnlyWhatARunningArrayMissesMeanwhileCallsForDeputies) {
+  ArrayCounters array{
+      .cycle = {5000}, .turbines = 400, .missed_cycles = 9000, .released_stops = 400};
+  measured_.array_before = array;
+  array.cycle = {6000};
+  array.missed_cycles += 10;
+  measured_.array_after = array;
+  EXPECT_THAT(reason_for_deputies(), IsEmpty());
+
+  array.missed_cycles += 90;
+  array.released_stops += 2;
+  measured_.array_after = array;
+  EXPECT_THAT(reason_for_deputies(), testing::AllOf(HasSubstr("2 stops were ridden through"),
+                                                    HasSubstr("missed 100 of 400000 cycles")));
+}
+
+TEST_F(Doctor, EachTroubleIsNamed) {
+  measured_.taken_ports = {schedule_.gateways[0]};
+  measured_.probe_results[1].status = PeerStatus::silent;
+  measured_.real_time = false;
+  measured_.lateness.p99 = 900us;
+  measured_.slew_ppm = -500;
+  measured_.certificate_left = std::chrono::days{30};
+  measured_.disk_sync.p99 = 87ms;
+  EXPECT_THAT(troubles(),
+              ElementsAre("ports", "peers", "rights", "wake-up", "clock", "tls", "disk"));
+}
+
+TEST_F(Doctor, OneSlowPeerAmongManyFastAnswersGetsATimingToPasteIntoTheConfig) {
+  measured_.probe_results[0].round_trips.assign(5, 2200us);
+  EXPECT_THAT(troubles(), ElementsAre("network"));
+
+  const std::string words = diagnosis().in_words();
+  std::string config = to_toml({schedule_.config});
+  config.replace(config.find("[timing]"),
+                 config.find("\n\n", config.find("[timing]")) - config.find("[timing]"),
+                 words.substr(words.find("[timing]")));
+  const Schedule slower = plan(parse_config(config).array);
+  EXPECT_EQ(slower.config.timing.network_delay, 1100us);
+  EXPECT_TRUE(diagnose(measured_, slower, {.hosts = {0}}).is_healthy());
+}
+
+TEST_F(Doctor, ThePlannerAcceptsEveryTimingThatItAdvises) {
+  ArrayConfig config = schedule_.config;
+  for (Duration delay = 10us; delay < 100ms; delay = delay * 3 / 2) {
+    for (Duration lateness = 10us; lateness < 100ms; lateness *= 3) {
+      config.timing = timing_for({}, delay, lateness);
+      EXPECT_NO_THROW(plan(config));
+      EXPECT_GE(config.timing.network_delay, delay);
+      EXPECT_GE(config.timing.slot - config.timing.network_delay, lateness);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tidal

@@ -1,0 +1,103 @@
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+#include "core/base/errors.hpp"
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "os/launch_args.hpp"
+#include "os/scratch_folder.hpp"
+#include "site/keys.hpp"
+#include "site/secrets.hpp"
+
+namespace tidal {
+namespace {
+
+class Keyrings : public testing::Test {
+ protected:
+  [[nodiscard]] Keyring ring() const { return keys.keyring_for(host, schedule); }
+
+  const Schedule schedule = plan(loopback_config(12, 6));
+  const Share host{.hosts = {2}};
+  const ScratchFolder site;
+  SiteKeys keys = SiteKeys::generate();
+};
+
+TEST_F(Keyrings, AMachineGetsTheKeysOfItsOwnNodesOnly) {
+  write_keyrings(site.path(), schedule, keys);
+  const auto file = machine_folder(site.path(), schedule.config.hosts[2].ports.address) / "keyring";
+  const Keyring keyring = read_keyring(file, host, schedule);
+  ASSERT_FALSE(keyring.links.empty());
+  for (const LinkKeys& link : keyring.links) {
+    ASSERT_TRUE(link.self.node.is_replica());
+    EXPECT_EQ(schedule.units[link.self.node.unit].replicas[link.self.node.index].host, 2);
+  }
+  EXPECT_THROW(read_keyring(file, {.hosts = {3}}, schedule), InputError);
+}
+
+TEST_F(Keyrings, AFileWithAnyByteChangedIsRefused) {
+  keys.write(site / "key");
+  ASSERT_EQ(SiteKeys::read(site / "key").key, keys.key);
+  std::ifstream stream{site / "key"};
+  const std::string sound{std::istreambuf_iterator{stream}, {}};
+  for (std::size_t place = 0; place < sound.size(); ++place) {
+    std::string damaged = sound;
+    damaged[place] ^= 1;
+    write_private_file(site / "key", damaged);
+    EXPECT_THROW(SiteKeys::read(site / "key"), InputError) << place;
+  }
+}
+
+TEST_F(Keyrings, OnlyNeighbouringStepsOfARotationUnderstandEachOther) {
+  std::vector<Keyring> steps;
+  for (int step = 0; step <= 3; ++step, keys.rotate()) steps.push_back(ring());
+  for (int a = 0; a <= 3; ++a) {
+    for (int b = 0; b <= 3; ++b) {
+      EXPECT_EQ(is_within_one_step(steps[a], steps[b]), std::abs(a - b) <= 1) << a << ' ' << b;
+    }
+  }
+  EXPECT_FALSE(steps.back().links.front().alternate_key);
+}
+
+TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
+  struct {
+    std::vector<NodeConfig> given;
+    void relink(const NodeConfig& node_config) { given.push_back(node_config); }
+  } node;
+  const std::vector<Instance> nodes = host.instances(schedule);
+  os::SharedArgs shared_args{nodes.size()};
+  os::SharedArgs::NodeConfigReader reader{shared_args, nodes[1].node};
+  for (int step = 0; step < 2; ++step) {
+    keys.rotate();
+    std::vector<NodeConfig> node_configs;
+    node_configs.reserve(nodes.size());
+    for (const Instance each : nodes)
+      node_configs.push_back(node_config_of(each, schedule, ring()));
+    shared_args.publish(Encoded{step}.bytes(), node_configs);
+  }
+  reader.update(node);
+  reader.update(node);
+  ASSERT_EQ(node.given.size(), 1U);
+  EXPECT_EQ(decode<int>(shared_args.read().args), 1);
+  const Keyring last = ring();
+  ASSERT_EQ(node.given[0].peers.size(), partners_of(nodes[1], schedule).size());
+  for (const Peer& peer : node.given[0].peers) {
+    EXPECT_EQ(peer.key, last.find(nodes[1], peer.instance())->key);
+  }
+}
+
+}  // namespace
+
+namespace {
+
+namespace fs = std::filesystem;
+
+TEST(APrivateFile, ThatCannotBePutInPlaceLeavesNoCopyOfItsSecretBehind) {
+  const ScratchFolder folder;
+  fs::create_directory(folder / "token");
+  EXPECT_THROW(write_private_file(folder / "token", random_secret()), InputError);
+  EXPECT_EQ(std::distance(fs::directory_iterator{folder.path()}, {}), 1);
+}
+
+}  // namespace
+}  // namespace tidal

@@ -1,0 +1,138 @@
+#include <gtest/gtest.h>
+
+#include <numeric>
+#include <set>
+
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "os/realtime.hpp"
+#include "site/supervisor/child_monitor.hpp"
+#include "site/supervisor/core_plan.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr TurbineId turbines = 60;
+
+// The machine has only the odd cores, as under an affinity mask.
+CorePlan plan_for(int core_count) {
+  static const Schedule schedule = plan(loopback_config(turbines, 6));
+  std::vector<NodeId> nodes;
+  for (TurbineId unit = 0; unit < turbines; ++unit) {
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+      nodes.push_back({unit, index});
+  }
+  std::vector<os::Core> cores(core_count);
+  for (int i = 0; i < core_count; ++i) cores[i] = 2 * i + 1;
+  return plan_cores(schedule, nodes, cores);
+}
+
+TEST(CorePlan, AUnitsReplicasShareACoreOnlyIfThereAreFewerThanThree) {
+  for (int core_count = 1; core_count <= 64; ++core_count) {
+    const CorePlan plan = plan_for(core_count);
+    EXPECT_FALSE(plan.housekeeping.empty());
+    for (TurbineId unit = 0; unit < turbines; ++unit) {
+      const std::set used{plan.core_of.at({unit, 0}), plan.core_of.at({unit, 1}),
+                          plan.core_of.at({unit, 2})};
+      ASSERT_EQ(std::ssize(used), std::min(core_count, 3)) << core_count;
+    }
+  }
+}
+
+TEST(CorePlan, HostsThatShareAllOfAMachineLoadItsCoresAlike) {
+  const Schedule schedule = plan(loopback_config(400, 40));
+  std::vector<os::Core> cores(32);
+  std::iota(cores.begin(), cores.end(), 0);
+  std::map<os::Core, int> replicas_on;
+  for (HostId host = 0; host < 40; ++host) {
+    const CorePlan own = plan_cores(schedule, schedule.replicas_on(host), cores);
+    for (const auto& [node, core] : own.core_of) ++replicas_on[core];
+  }
+  for (const auto& [core, replicas] : replicas_on) EXPECT_LE(replicas, 56) << core;
+}
+
+TEST(CorePlan, HostsThatShareAMachineKeepAUnitsReplicasApartWithoutAWord) {
+  const Schedule schedule = plan(loopback_config(turbines, 6));
+  std::map<TurbineId, std::set<os::Core>> used;
+  for (HostId host = 0; host < 6; ++host) {
+    const std::vector<NodeId> nodes = schedule.replicas_on(host);
+    const CorePlan own = plan_cores(schedule, nodes, {host, host + 1, host + 2, host + 3});
+    for (const auto& [node, core] : own.core_of) used[node.unit].insert(core);
+    // Each has a refuge, though only the first core and the last are of one third.
+    EXPECT_EQ(own.fallback_of.size(), nodes.size());
+    for (const auto& [node, home] : own.core_of) {
+      if (home % 3 != host % 3) continue;
+      EXPECT_EQ(own.fallback_of.at(node) % 3, home % 3);
+    }
+  }
+  for (const auto& [unit, cores] : used) EXPECT_EQ(cores.size(), replicas_per_unit) << unit;
+}
+
+TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
+  for (int core_count = 5; core_count <= 64; ++core_count) {
+    const CorePlan plan = plan_for(core_count);
+    std::map<os::Core, std::set<std::string_view>> users;
+    for (const os::Core core : plan.housekeeping) users[core].insert("spare");
+    for (const auto& [node, core] : plan.core_of) {
+      users[core].insert(node.is_turbine() ? "turbine" : "replica");
+    }
+    EXPECT_EQ(std::ssize(users), core_count);
+    for (const auto& [core, kinds] : users) ASSERT_TRUE(core % 2 == 1 && kinds.size() == 1);
+  }
+}
+
+TEST(CorePlan, NoRefugeIsOnACoreThatTheRestOfItsUnitMayUse) {
+  for (int core_count = 3; core_count <= 64; ++core_count) {
+    const CorePlan plan = plan_for(core_count);
+    std::set<std::pair<TurbineId, os::Core>> used;
+    for (const auto& [node, core] : plan.core_of) used.emplace(node.unit, core);
+    for (const auto& [node, core] : plan.fallback_of) {
+      ASSERT_TRUE(used.emplace(node.unit, core).second) << core_count;
+    }
+    if (core_count < 7) continue;
+    EXPECT_EQ(plan.fallback_of.size(), turbines * replicas_per_unit) << core_count;
+  }
+}
+
+TEST(CorePlan, AFewReplicasLeaveMostOfALargeMachineSpare) {
+  EXPECT_EQ(plan_for(64).housekeeping.size(),
+            64U - 8 - 7);  // 8 for the turbines, 7 for 180 replicas
+}
+
+}  // namespace
+
+namespace {
+
+// The mover read the clock at 10 ms and at 50 ms.
+TrueTime moved_by(Duration arrived) {
+  os::WakeDeadline wake_deadline;
+  wake_deadline.arrived = TrueTime{arrived};
+  return wake_deadline.moved_by(TrueTime{10ms}, TrueTime{50ms});
+}
+
+TEST(WakeDeadline, AMoverThatStallsDoesNotLengthenAReplicasStayOnItsOldCore) {
+  EXPECT_EQ(moved_by(11ms), TrueTime{11ms});
+}
+
+TEST(WakeDeadline, AReplicaThatHadNotRunOnItsNewCoreWasHeldUntilTheMoverWasDone) {
+  EXPECT_EQ(moved_by(5ms), TrueTime{50ms});
+  EXPECT_EQ(moved_by(51ms), TrueTime{50ms});
+}
+
+}  // namespace
+
+namespace {
+
+TEST(StartRateLimiter, LetsAHostStartAtOnceSpreadsACrowdAndKeepsNobodyLong) {
+  StartRateLimiter limiter;
+  const auto wait_of_last = [&](int starts, TrueTime now) {
+    while (--starts > 0) limiter.take_turn(now);
+    return limiter.take_turn(now) - now;
+  };
+  EXPECT_EQ(wait_of_last(30, TrueTime{1s}), 0ms);
+  EXPECT_GT(wait_of_last(400, TrueTime{2s}), 300ms);
+  EXPECT_EQ(wait_of_last(1'200, TrueTime{3s}), 500ms);
+}
+
+}  // namespace
+}  // namespace tidal
