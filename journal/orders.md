@@ -28,7 +28,7 @@ misses that very cycle starts late, and says so. One campaign of 2,000 seeds had
 
 **Keys.** The gateways' ledger has no majority. If a key had to reach every gateway, one dead gateway would stop all keyed
 requests. If it did not, two that are cut off from each other could each apply it. The unit is the one party that both
-reach, so it keeps 17 bytes on who last worked alone (`gateway/core/key_book.hpp`). The simulator's operators repeat keys
+reach, so it keeps 17 bytes on who last worked alone (`gateway/link/key_table.hpp`). The simulator's operators repeat keys
 up to 2.5 s later while the link between gateways breaks. With three gateways and one dead, the two that are left both
 count as alone, and shut each other out of a turbine; that is safe, and was left so.
 

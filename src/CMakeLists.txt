@@ -24,34 +24,25 @@ tidal_library(supervisor site/supervisor tidal_site tidal_record)
 
 # ---- The gateway ----
 
-tidal_library(gateway_core gateway/core tidal_record tidal_os)
-tidal_library(gateway_json gateway/json tidal_gateway_core tidal_os nlohmann_json::nlohmann_json)
-tidal_library(gateway_storage gateway/storage tidal_base SQLite::SQLite3 Threads::Threads)
-tidal_library(gateway_ledger gateway/ledger tidal_gateway_storage tidal_gateway_json)
-tidal_library(gateway_accounts gateway/accounts tidal_gateway_ledger tidal_supervisor)
-tidal_library(gateway_http gateway/http tidal_gateway_accounts)
-tidal_library(gateway_orders gateway/orders tidal_gateway_http)
-add_subdirectory(gateway/console)
-tidal_library(gateway_survey gateway/survey tidal_gateway_json)
-tidal_library(gateway_alarms gateway/alarms tidal_gateway_survey tidal_gateway_ledger)
-tidal_library(gateway_history gateway/history tidal_gateway_survey tidal_gateway_storage)
-tidal_library(gateway_watch gateway/watch tidal_gateway_alarms tidal_gateway_history tidal_gateway_http)
-tidal_library(gateway_metrics gateway/metrics tidal_gateway_survey tidal_gateway_http)
-tidal_library(gateway_api gateway/api tidal_supervisor tidal_gateway_orders tidal_gateway_metrics
-              tidal_gateway_console tidal_gateway_watch tidal_config)
-tidal_embed(gateway_api ${PROJECT_SOURCE_DIR}/spec/openapi.json) # so that it is of the same version
-tidal_library(gateway_modbus gateway/modbus tidal_gateway_http tidal_os PkgConfig::modbus)
-tidal_library(gateway_server gateway/server tidal_gateway_api tidal_gateway_modbus tidal_os OpenSSL::SSL)
+tidal_library(gateway_link gateway/link tidal_record)
+tidal_library(gateway_http gateway/http tidal_os nlohmann_json::nlohmann_json OpenSSL::SSL)
+tidal_library(gateway_store gateway/store tidal_gateway_link tidal_gateway_http SQLite::SQLite3)
+tidal_library(gateway_accounts gateway/accounts tidal_gateway_store tidal_supervisor)
+tidal_library(gateway_orders gateway/orders tidal_gateway_accounts)
+tidal_library(gateway_monitoring gateway/monitoring tidal_gateway_orders tidal_config)
+tidal_library(gateway_maintenance gateway/maintenance tidal_gateway_monitoring)
+tidal_library(gateway_modbus gateway/modbus tidal_gateway_orders PkgConfig::modbus)
+add_subdirectory(gateway/server)
 
 # ---- Its client ----
 
-tidal_library(client client tidal_gateway_json tidal_site OpenSSL::SSL Threads::Threads)
+tidal_library(client client tidal_gateway_maintenance tidal_site OpenSSL::SSL Threads::Threads)
 # GCC 12 mistakes the allocator of an Asio coroutine for a mismatch, if it inlines only half of it.
 target_compile_options(tidal_client PRIVATE -Wno-mismatched-new-delete)
 
 # ---- The lab ----
 
-tidal_library(scenario lab/scenario tidal_config tidal_gateway_core tidal_os nlohmann_json::nlohmann_json)
+tidal_library(scenario lab/scenario tidal_config tidal_gateway_link tidal_os nlohmann_json::nlohmann_json)
 tidal_library(check lab/check tidal_record tidal_os)
 tidal_library(report lab/report tidal_check)
 tidal_embed(report lab/report/page.html lab/report/page.js)

@@ -14,8 +14,7 @@ tidal_tests(record tidal_record)
 tidal_tests(os tidal_shell)
 tidal_tests(site tidal_supervisor)
 
-tidal_tests(gateway tidal_gateway_server tidal_status_pages tidal_client tidal_site)
-tidal_tests(watch tidal_gateway_alarms tidal_gateway_history tidal_rig)
+tidal_tests(gateway tidal_gateway_server tidal_status_pages tidal_client tidal_site tidal_rig)
 tidal_tests(maintenance tidal_client tidal_gateway_server tidal_shell tidal_rig)
 
 tidal_tests(scenario tidal_scenario)

@@ -42,7 +42,7 @@ describe("spares", () => {
     await host(page, "Host 1: lost").waitFor();
     await button(page, "Hand back").click();
     await button(page, "Confirm").click();
-    await page.getByText("its unit does not hear host 1").waitFor();
+    await page.getByText("its unit cannot reach host 1").waitFor();
 
     array.signal("CONT", "seat . host 1( |$)");
     await host(page, "Host 1: up, replaced by host 6").waitFor();

@@ -9,8 +9,8 @@
 #include <nlohmann/json.hpp>
 
 #include "client/submit.hpp"
-#include "gateway/json/problem.hpp"
-#include "gateway/json/requests.hpp"
+#include "gateway/http/messages.hpp"
+#include "gateway/orders/json.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -123,7 +123,7 @@ class Client::Impl {
   awaitable<Reply> force_cold_start(TurbineId turbine) {
     const std::string path = turbine_path(turbine);
     const Reply status = co_await ask("GET", path, {});
-    const std::optional<Version> seen = held_version_from(status.body);
+    const std::optional<Version> seen = blocked_version_from(status.body);
     if (!seen) co_return status;
     co_return co_await ask("POST", path + "/reform", to_json(*seen));
   }

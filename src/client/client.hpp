@@ -15,8 +15,8 @@
 #include <string>
 #include <vector>
 
-#include "gateway/core/array_view.hpp"
-#include "gateway/core/submission.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/link/submission.hpp"
 
 namespace tidal::gateway {
 

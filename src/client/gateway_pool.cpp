@@ -14,7 +14,7 @@
 #include <boost/beast/ssl/ssl_stream.hpp>
 #include <deque>
 
-#include "gateway/json/problem.hpp"
+#include "gateway/http/messages.hpp"
 
 namespace tidal::gateway {
 namespace {

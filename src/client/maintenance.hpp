@@ -5,7 +5,7 @@
 #include <functional>
 
 #include "client/client.hpp"
-#include "gateway/json/hosts.hpp"
+#include "gateway/maintenance/fleet.hpp"
 
 namespace tidal::gateway {
 

@@ -13,7 +13,7 @@
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
-#include "gateway/json/problem.hpp"
+#include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
 #include "os/store.hpp"
 #include "site/init.hpp"

@@ -7,8 +7,7 @@
 #include <boost/asio/use_awaitable.hpp>
 
 #include "core/unit/setpoint_state.hpp"
-#include "gateway/json/requests.hpp"
-#include "gateway/json/results.hpp"
+#include "gateway/orders/json.hpp"
 #include "os/system.hpp"
 
 namespace tidal::gateway {
@@ -81,7 +80,7 @@ asio::awaitable<Result> issue(GatewayPool& gateways, CycleEstimate& estimate,
   const Cycles now = co_await estimate.current(highest);
   const std::vector<Cycle>& cycles = now.by_turbine;
 
-  Label& label = submission.label.emplace(Label{RequestId{os::random_bits()}});
+  RequestLabel& label = submission.label.emplace(RequestLabel{RequestId{os::random_bits()}});
   if (turbines.empty() || highest >= cycles.size()) {
     const Reason reason = cycles.empty() ? Reason::no_gateway : Reason::out_of_range;
     co_return unsent(submission, RequestOutcome::refused, reason);

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "client/gateway_pool.hpp"
-#include "gateway/json/status.hpp"
+#include "gateway/monitoring/status.hpp"
 
 namespace tidal::gateway {
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "gateway/json/problem.hpp"
+#include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::gateway {

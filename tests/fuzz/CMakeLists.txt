@@ -1,5 +1,5 @@
 add_library(tidal_insider STATIC insider.cpp)
-target_link_libraries(tidal_insider PUBLIC tidal_rig tidal_gateway_api)
+target_link_libraries(tidal_insider PUBLIC tidal_rig tidal_gateway_server)
 
 add_subdirectory(findings)
 

@@ -2,8 +2,9 @@
 
 #include "core/base/hash.hpp"
 #include "core/base/overloaded.hpp"
-#include "gateway/json/status.hpp"
-#include "gateway/metrics/survey_metrics.hpp"
+#include "gateway/monitoring/metrics.hpp"
+#include "gateway/monitoring/status.hpp"
+#include "os/law_guard.hpp"
 
 namespace tidal::fuzz {
 namespace {
@@ -38,7 +39,8 @@ GroundState result_of(const Proposal& proposal) {
 
 Insider::Insider(int horizon_cycles, Laws laws)
     : rig_({}, horizon_cycles, laws),
-      gateway_(gateway::gateway_node_config_of(gateway_id.unit, Rig::schedule(), Rig::site_key),
+      gateway_(gateway::gateway_node_config_of(gateway_id.unit, Rig::schedule(), Rig::site_key,
+                                               os::installed_laws()),
                Incarnation{1}) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const NodeId replica = NodeId::replica(Rig::unit, index);
@@ -178,7 +180,7 @@ std::size_t play(const std::vector<Action>& actions) {
   const gateway::ArrayView& view = insider.gateway().view();
   gateway::turbine_json(view, Rig::unit, Rig::schedule(), insider.now());
   gateway::Exposition metrics;
-  add_survey(metrics, survey_of(view, Rig::schedule(), insider.now(), {}));
+  add_snapshot_metrics(metrics, take_snapshot(view, Rig::schedule(), insider.now(), {}));
   return insider.forged();
 }
 

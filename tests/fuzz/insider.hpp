@@ -7,7 +7,7 @@
 
 #include <map>
 
-#include "gateway/core/gateway.hpp"
+#include "gateway/link/gateway.hpp"
 #include "rig/rig.hpp"
 
 namespace tidal::fuzz {

@@ -3,7 +3,7 @@
 #include <regex>
 
 #include "core/schedule/array_config.hpp"
-#include "gateway/described.hpp"
+#include "gateway/openapi_check.hpp"
 #include "gateway/site.hpp"
 
 namespace tidal::gateway {
@@ -37,24 +37,25 @@ TEST_F(Accounts, EveryReadIsAsDescribed) {
 }
 
 TEST(TheDescription, CatchesAResponseThatDepartsFromIt) {
-  EXPECT_THAT(
-      departures("GET", "/api/v1/session", 200, R"({"role":"king","expires_utc_ms":"x","y":1})"),
-      testing::SizeIs(4));
+  EXPECT_THAT(schema_violations("GET", "/api/v1/session", 200,
+                                R"({"role":"king","expires_utc_ms":"x","y":1})"),
+              testing::SizeIs(4));
 }
 
 TEST_F(Accounts, EachRouteRefusesEveryRoleBelowItsOwn) {
   add_account(0, "vic", "viewer");
-  const std::map<Right, std::string> tokens{
-      {Right::none, "wrong"}, {Right::view, log_in(0, "vic")}, {Right::operate, log_in(0, "ada")}};
+  const std::map<AccessRole, std::string> tokens{{AccessRole::none, "wrong"},
+                                                 {AccessRole::view, log_in(0, "vic")},
+                                                 {AccessRole::operate, log_in(0, "ada")}};
   for (const Route& route : machines[0].api->routes()) {
     const bool is_personal = std::regex_match(route.path, std::regex{"/api/v1/(session|tokens).*"});
-    EXPECT_TRUE(route.method == "GET" || is_personal || route.least >= Right::operate)
+    EXPECT_TRUE(route.method == "GET" || is_personal || route.required_role >= AccessRole::operate)
         << route.path;
-    for (const auto& [right, token] : tokens) {
-      if (right >= route.least) continue;
+    for (const auto& [role, token] : tokens) {
+      if (role >= route.required_role) continue;
       const HttpRequest request{
           std::string{route.method}, route.path, {{"Authorization", "Bearer " + token}}};
-      EXPECT_EQ(ask(1, request)->status, right == Right::none ? 401 : 403) << route.path;
+      EXPECT_EQ(ask(1, request)->status, role == AccessRole::none ? 401 : 403) << route.path;
     }
   }
 }
@@ -87,7 +88,7 @@ TEST_F(Accounts, AStepOfTheWallClockEndsNoSessionAndLosesNoEntry) {
   EXPECT_EQ(trail(0, "action=login").size(), 1);
 }
 
-TEST_F(Accounts, ATokenNeverHasMoreRightThanItsOwnerAndGoesWithIt) {
+TEST_F(Accounts, ATokenNeverHasAHigherRoleThanItsOwnerAndIsRemovedWithIt) {
   const std::string session = log_in(0, "ada");
   EXPECT_EQ(call(0, "POST", "tokens", {{"name", "t"}, {"role", "engineer"}}, session).status, 403);
   const std::string token = call(0, "POST", "tokens", {{"name", "t"}}, session).body["token"];

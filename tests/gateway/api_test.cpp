@@ -1,14 +1,13 @@
-#include "gateway/api/api.hpp"
-
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 
-#include "gateway/described.hpp"
 #include "gateway/manual_loop.hpp"
+#include "gateway/openapi_check.hpp"
 #include "gateway/scripted_array.hpp"
+#include "gateway/server/api.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -47,8 +46,9 @@ class TheApi : public testing::Test, protected ScriptedArray {
   Json get(const std::string& path) { return Json::parse(*call("GET", path).body); }
 
   void expect_described(const std::string& method, const std::string& path) const {
-    EXPECT_THAT(departures(method, path, static_cast<unsigned>(response.status), *response.body),
-                testing::IsEmpty())
+    EXPECT_THAT(
+        schema_violations(method, path, static_cast<unsigned>(response.status), *response.body),
+        testing::IsEmpty())
         << path;
   }
 
@@ -60,19 +60,21 @@ class TheApi : public testing::Test, protected ScriptedArray {
 
 TEST_F(TheApi, LetsOnlyEngineersDrainAndOnlyHostsThatExist) {
   for (const Route& route : api.routes()) {
-    EXPECT_TRUE(!route.path.ends_with("drain") || route.least == Right::engineer) << route.path;
+    EXPECT_TRUE(!route.path.ends_with("drain") || route.required_role == AccessRole::engineer)
+        << route.path;
   }
   EXPECT_EQ(call("POST", "/api/v1/hosts/3/drain").status, HttpStatus::not_found);
   EXPECT_EQ(call("POST", "/api/v1/hosts/0/drain", R"({"force":true})").status,
             HttpStatus::bad_request);
 }
 
-TEST_F(TheApi, LetsOnlyEngineersMovePlacesAndAuditsWhatCameOfIt) {
+TEST_F(TheApi, LetsOnlyEngineersMoveReplicasAndAuditsTheResult) {
   const std::string path = "/api/v1/places/move";
-  EXPECT_EQ(std::ranges::find(api.routes(), path, &Route::path)->least, Right::engineer);
+  EXPECT_EQ(std::ranges::find(api.routes(), path, &Route::path)->required_role,
+            AccessRole::engineer);
   EXPECT_EQ(call("POST", path, R"({"host":3})").status, HttpStatus::bad_request);
 
-  call("POST", path, R"({"host":2})");  // of units that tell no configuration
+  call("POST", path, R"({"host":2})");  // of units that report no configuration
   run(4s);
   api.advance();
   EXPECT_EQ(response.status, HttpStatus::conflict);
@@ -94,7 +96,7 @@ TEST_F(TheApi, LetsOnlyEngineersMovePlacesAndAuditsWhatCameOfIt) {
 
 TEST_F(TheApi, LetsOnlyEngineersRaiseTheFormatAndOnlyToItsOwn) {
   for (const Route& route : api.routes()) {
-    EXPECT_TRUE(!route.path.ends_with("/format") || route.least == Right::engineer);
+    EXPECT_TRUE(!route.path.ends_with("/format") || route.required_role == AccessRole::engineer);
   }
   EXPECT_EQ(call("POST", "/api/v1/format", "{}").status, HttpStatus::bad_request);
   const HttpResponse refusal = call("POST", "/api/v1/format", R"({"format":255})");
@@ -105,8 +107,8 @@ TEST_F(TheApi, LetsOnlyEngineersRaiseTheFormatAndOnlyToItsOwn) {
 TEST_F(TheApi, HasExactlyTheRoutesThatItDescribes) {
   std::set<std::string> served;
   for (const Route& route : api.routes()) {
-    served.insert(
-        fmt::format("{} {} open={}", route.method, route.path, route.least == Right::none));
+    served.insert(fmt::format("{} {} open={}", route.method, route.path,
+                              route.required_role == AccessRole::none));
   }
   std::set<std::string> described;
   const Json paths = get("/openapi.json")["paths"];
@@ -182,7 +184,7 @@ TEST_F(TheApi, TakesParametersOnlyFromAnEngineerAndOnlyWithinTheirRanges) {
   api.handle({.method = "POST",
               .target = "/api/v1/parameters",
               .body = R"({"turbines":[1],"parameters":{"cut_in_mm_s":600}})",
-              .caller = Caller{"olga", Right::operate}},
+              .caller = Caller{"olga", AccessRole::operate}},
              [this](HttpResponse given) { response = std::move(given); });
   EXPECT_EQ(response.status, HttpStatus::forbidden);
   for (const char* wrong : {"{}", "7", R"({"cut_in_mm_s":499})", R"({"cut_in_mm_s":66136})",
@@ -212,7 +214,7 @@ TEST_F(TheApi, ShowsWhatItHasAcknowledgedWithoutWaitingForAReport) {
   EXPECT_EQ(turbine["run"], false);
 }
 
-TEST_F(TheApi, ShowsAStrangerWhereToBegin) {
+TEST_F(TheApi, ShowsAnAnonymousCallerWhereToBegin) {
   EXPECT_EQ(call("GET", "/", "", "").status, HttpStatus::ok);
   EXPECT_THAT(*response.body, testing::AllOf(HasSubstr("/openapi.json"), HasSubstr("/healthz")));
 }

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "apps/cli/status_pages.hpp"
-#include "gateway/core/array_view.hpp"
-#include "gateway/json/status.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/monitoring/status.hpp"
 #include "gateway/scripted_array.hpp"
 
 namespace tidal::gateway {
@@ -22,7 +22,7 @@ class TheView : public testing::Test, protected ScriptedArray {
 };
 
 TEST_F(TheView, CountsNoStopTwiceThatAReplicaWithAnOldSampleLeavesOut) {
-  replica(0, 0).hears_samples = false;
+  replica(0, 0).receives_samples = false;
   const auto let_others_report = [&](bool reports) {
     for (ReplicaIndex index = 1; index < replicas_per_unit; ++index) {
       replica(0, index).report.sample.feedback.released_stops = 2;
@@ -39,28 +39,28 @@ TEST_F(TheView, CountsNoStopTwiceThatAReplicaWithAnOldSampleLeavesOut) {
 
 TEST_F(TheView, FollowsTheMajorityWhenOneReplicaIsCutOff) {
   Replica& lost = replica(0, 0);
-  lost.decides = lost.hears_samples = false;
+  lost.decides = lost.receives_samples = false;
   lost.report.sample.sensors.power_w = 1;
   lost.report.blocked_by = ColdStartBlock::replica_missing;
   run(1s);
   EXPECT_EQ(view(0).condition, Condition::commanded);
-  EXPECT_EQ(view(0).whole_replicas, 2);
-  EXPECT_EQ(view(0).hold, ColdStartBlock::none);
+  EXPECT_EQ(view(0).reintegrated_replicas, 2);
+  EXPECT_EQ(view(0).blocked_by, ColdStartBlock::none);
   EXPECT_EQ(gateway.view().summary(now).power_w, 321'000);
 }
 
-TEST_F(TheView, ShowsNothingOnTheWordOfANewcomerThatItHappensToHearFirst) {
+TEST_F(TheView, ShowsNothingFromAJoinerThatHappensToReportFirst) {
   ArrayView fresh{1, 10ms};
   const Report blank{
       .cycle = {900}, .role = Role::joining, .synchronized = true, .sample = {.cycle = {900}}};
-  fresh.hear(NodeId::replica(0, 0), blank, now);
+  fresh.observe(NodeId::replica(0, 0), blank, now);
   EXPECT_EQ(fresh.turbine(0, now + 90ms).condition, Condition::stale);
 
   Report member = blank;
   member.role = Role::following;
   member.decided = member.cycle;
   member.newest.version = {Cycle{5}, Revision{38}};
-  fresh.hear(NodeId::replica(0, 1), member, now + 90ms);
+  fresh.observe(NodeId::replica(0, 1), member, now + 90ms);
   EXPECT_NE(fresh.turbine(0, now + 90ms).condition, Condition::stale);
   EXPECT_EQ(fresh.turbine(0, now + 90ms).newest.version.revision, Revision{38});
 }
@@ -78,21 +78,21 @@ TEST_F(TheView, ShowsNoMeasurementsOnceReportsStop) {
 }
 
 TEST_F(TheView, ShowsNoMeasurementsWhenFreshReportsCarryOldSamples) {
-  for_unit(0, [](Replica& one) { one.decides = one.hears_samples = false; });
+  for_unit(0, [](Replica& one) { one.decides = one.receives_samples = false; });
   run(400ms);
   EXPECT_EQ(view(0).condition, Condition::silent);
   EXPECT_THAT(detail(), Not(HasSubstr("321000")));
 }
 
 TEST_F(TheView, ShowsNoMeasurementForEvenAMillisecondTooLong) {
-  for_unit(0, [](Replica& one) { one.hears_samples = false; });
+  for_unit(0, [](Replica& one) { one.receives_samples = false; });
   for (int count = 0; count < 600; ++count) {
     run(1ms);
     ASSERT_TRUE(!view(0).is_measured() || view(0).age <= 400ms) << count;
   }
 }
 
-TEST_F(TheView, TellsClientsOfStopsAndHolds) {
+TEST_F(TheView, ShowsClientsStopsAndBlockedColdStarts) {
   const Latch latch{Cycle{1010}, StopCause::no_majority};
   const Version version{Cycle{900}, Revision{8}};
   for_unit(0, [&](Replica& one) { one.report.sample.feedback.latch = latch; });
@@ -108,7 +108,7 @@ TEST_F(TheView, TellsClientsOfStopsAndHolds) {
   });
   run(200ms);
   EXPECT_EQ(view(0).condition, Condition::no_majority);
-  EXPECT_EQ(held_version_from(detail()), version);
+  EXPECT_EQ(blocked_version_from(detail()), version);
   EXPECT_THAT(turbine_page(detail()), HasSubstr("--generation 900 --revision 8"));
   EXPECT_THAT(turbine_page(detail()), HasSubstr("available: 77 kW"));
 }
@@ -124,7 +124,7 @@ TEST_F(TheView, DoesNotGoBackWhenTwoReplicasFreezeAndTheThirdRestartsBlank) {
   const Cycle sampled = survivor.report.sample.cycle;
   EXPECT_EQ(view(0).age, 10ms);
 
-  survivor.hears_samples = false;
+  survivor.receives_samples = false;
   survivor.report = {};
   for (int look = 0; look < 10; ++look) {
     EXPECT_EQ(view(0).newest.version.revision, Revision{222});
@@ -148,14 +148,14 @@ TEST_F(TheView, FollowsAUnitWhoseCycleNumbersHaveStartedAgain) {
 
 TEST_F(TheView, StopsGuessingTheCycleOfAUnitThatHasLongBeenSilent) {
   ArrayView fresh{2, 10ms};
-  fresh.hear(NodeId::replica(0, 0), {.cycle = {900}, .synchronized = true}, now);
-  fresh.hear(NodeId::replica(1, 0), {.cycle = {5930}, .synchronized = true}, now + 50s);
+  fresh.observe(NodeId::replica(0, 0), {.cycle = {900}, .synchronized = true}, now);
+  fresh.observe(NodeId::replica(1, 0), {.cycle = {5930}, .synchronized = true}, now + 50s);
   EXPECT_THAT(fresh.cycles(now + 50s), testing::ElementsAre(Cycle{5900}, Cycle{5930}));
   EXPECT_THAT(fresh.cycles(now + 70s), testing::Each(Cycle{7930}));
 }
 
 TEST_F(TheView, DatesASampleByWhenItWasTakenAndNotByLaterReports) {
-  for_unit(0, [](Replica& one) { one.hears_samples = false; });
+  for_unit(0, [](Replica& one) { one.receives_samples = false; });
   run(200ms);
   EXPECT_EQ(view(0).age, 250ms);
 }

@@ -1,9 +1,9 @@
 // Draining a host against units that answer as a test tells them to. tests/sim has real ones.
 #include <gtest/gtest.h>
 
-#include "gateway/json/drains.hpp"
+#include "gateway/maintenance/answers.hpp"
+#include "gateway/monitoring/snapshot.hpp"
 #include "gateway/scripted_array.hpp"
-#include "gateway/survey/survey.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -48,7 +48,7 @@ TEST_F(ADrain, IsDoneOnlyWhenNoUnitIsLedFromTheHost) {
   EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
 }
 
-// What a gateway has heard may be out of date, and a unit that is drained already is not asked.
+// A gateway's view may be out of date, and a unit that is drained already is not asked.
 class ARepeatedDrain : public ADrain {
  protected:
   void SetUp() override {
@@ -72,7 +72,7 @@ TEST_F(ARepeatedDrain, IsRefusedIfAnotherReplicaDiedSinceTheLastReports) {
   EXPECT_EQ(result_after(3s).value().outcome, DrainOutcome::refused);
 }
 
-TEST_F(ARepeatedDrain, NeedsNoWordFromTheHostItself) {
+TEST_F(ARepeatedDrain, NeedsNoReportFromTheHostItself) {
   replica(0, own(0)).reports = replica(1, own(1)).reports = false;
   begin();
   EXPECT_EQ(result_after(200ms).value().outcome, DrainOutcome::done);
@@ -88,8 +88,9 @@ TEST_F(ADrain, ThatLosesOneUnitGivesBackTheOthersAndNamesTheWinner) {
   EXPECT_EQ(replica(1, 0).drain_orders.back().index, own(1));
   decide(0, {}, other(0));
 
-  const DrainAnswer answer = answer_for(result_after(200ms).value(), 0, true,
-                                        survey_of(gateway.view(), schedule, now, {}).holders);
+  const MaintenanceAnswer answer =
+      answer_for(result_after(200ms).value(), 0, true,
+                 take_snapshot(gateway.view(), schedule, now, {}).replica_hosts);
   EXPECT_EQ(answer.status, HttpStatus::conflict);
   const HostId winner = schedule.units[1].replicas[other(1)].host;
   EXPECT_NE(answer.detail.find("host " + std::to_string(winner) + " is drained"),
@@ -103,7 +104,7 @@ TEST_F(ADrain, IsRefusedUnsentWhileAnotherReplicasDiskFails) {
   const DrainResult result = result_after(3s).value();
   EXPECT_EQ(result.outcome, DrainOutcome::refused);
   ASSERT_EQ(result.obstacles.size(), 1);
-  EXPECT_EQ(result.obstacles[0].kind, Obstacle::Kind::other_not_whole);
+  EXPECT_EQ(result.obstacles[0].kind, DrainObstacle::Kind::other_unhealthy);
   EXPECT_TRUE(replica(0, 0).drain_orders.empty());
 }
 

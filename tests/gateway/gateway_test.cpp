@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "gateway/core/gateway.hpp"
-#include "gateway/core/key_book.hpp"
+#include "gateway/link/gateway.hpp"
+#include "gateway/link/key_table.hpp"
 #include "gateway/scripted_array.hpp"
 
 namespace tidal::gateway {
@@ -22,12 +22,12 @@ class Requests : public testing::Test, protected ScriptedArray {
  protected:
   void SetUp() override { run(warm_up); }
 
-  void submit(const Change& change, std::optional<Label> label = std::nullopt) {
+  void submit(const Change& change, std::optional<RequestLabel> label = std::nullopt) {
     gateway.submit({{0}, change, label}, now);
     run(1ms);
   }
 
-  Label retry() { return {RequestId{42}, {cycle() + 20}}; }
+  RequestLabel retry() { return {RequestId{42}, {cycle() + 20}}; }
 
   std::vector<TurbineResult> results() {
     std::vector<TurbineResult> all;
@@ -85,7 +85,7 @@ TEST_F(Requests, AreSentAgainUnchangedToThoseThatHaveNotSavedThem) {
   EXPECT_EQ(sent[2].change, less_power);
 }
 
-TEST_F(Requests, AreRefusedOnOneWordThatTheyExpired) {
+TEST_F(Requests, AreRefusedOnOneAnswerThatTheyExpired) {
   submit(less_power);
   answer({0, 1}, Outcome::expired);
   EXPECT_THAT(results(), Ended(refused, Reason::expired));
@@ -126,7 +126,7 @@ TEST_F(Requests, ThatNobodyAnswersEndUnknownWithWhatARetryNeeds) {
 TEST_F(Requests, ThatAreOutOfRangeAreRefusedUnsent) {
   submit({.speed_limit_urad_s = reference_model.lowest_speed_urad_s - 1});
   EXPECT_THAT(results(), Ended(refused, Reason::out_of_range));
-  submit(less_power, Label{RequestId{42}, {cycle() + 1000}, /*first_attempt=*/true});
+  submit(less_power, RequestLabel{RequestId{42}, {cycle() + 1000}, /*first_attempt=*/true});
   EXPECT_THAT(results(), Ended(refused, Reason::expiry_too_far));
   EXPECT_THAT(replica(0, 0).requests, IsEmpty());
 }
@@ -138,7 +138,7 @@ TEST_F(Requests, AreRefusedUnsentWhenTheUnitHasNoMajority) {
   EXPECT_THAT(replica(0, 2).requests, IsEmpty());
 }
 
-TEST_F(Requests, ThatAnotherGatewayMayHaveSentAreNotRefusedOnThisOnesWord) {
+TEST_F(Requests, ThatAnotherGatewayMayHaveSentAreNotRefusedLocally) {
   lose_majority();
   submit(less_power, retry());
   run(1s);
@@ -169,7 +169,7 @@ TEST_F(Stops, ThatExpiredAreIssuedAgainUnderANewId) {
   EXPECT_THAT(results(), Ended(saved, Reason::none));
 }
 
-TEST_F(Stops, AreNotIssuedAgainForEver) {
+TEST_F(Stops, AreNotIssuedAgainForever) {
   submit(stop);
   for (int issue = 0; issue < 3; ++issue) {
     ASSERT_THAT(results(), IsEmpty());
@@ -191,13 +191,13 @@ TEST_F(Stops, AreNotIssuedAgainIfTheyMayHaveBeenApplied) {
 
 // Another gateway may be refusing the same id at this moment.
 TEST_F(Stops, WithALabelAreLeftToTheirClientToIssueAgain) {
-  submit(stop, Label{RequestId{42}, {cycle() + 45}, /*first_attempt=*/true});
+  submit(stop, RequestLabel{RequestId{42}, {cycle() + 45}, /*first_attempt=*/true});
   run(limits::longest_ride_through);
   answer({0, 1}, Outcome::expired);
   EXPECT_THAT(results(), Ended(refused, Reason::expired));
 }
 
-TEST_F(Stops, AreRefusedForWantOfAMajorityOnlyIfTheTurbineIsLatched) {
+TEST_F(Stops, AreRefusedForLackOfAMajorityOnlyIfTheTurbineIsLatched) {
   Latch& latch = replica(0, 2).report.sample.feedback.latch;
   latch = {cycle(), StopCause::no_majority, /*recoverable=*/true};
   lose_majority();
@@ -212,7 +212,7 @@ TEST_F(Stops, AreRefusedForWantOfAMajorityOnlyIfTheTurbineIsLatched) {
 }
 
 TEST_F(Requests, ThatMeetTheirOwnRetryShareItsAnswers) {
-  const Label label = retry();
+  const RequestLabel label = retry();
   submit(less_power, label);
   submit(less_power, label);
   answer({0, 0}, Outcome::on_disk);
@@ -268,14 +268,14 @@ TEST(AChangeForSeveralTurbines, IsBroughtForwardOnlyForUnitsThatWouldWait) {
 }
 
 TEST_F(Requests, ThatExpireEarlyAtOneUnitDoNotStartEarlyThere) {
-  const Label label{RequestId{42}, {cycle() + lifetime_cycles, cycle() + 20}};
+  const RequestLabel label{RequestId{42}, {cycle() + lifetime_cycles, cycle() + 20}};
   gateway.submit({.turbines = {0, 1}, .change = less_power, .label = label, .start = cycle() + 15},
                  now);
   run(1ms);
   EXPECT_EQ(replica(1, 0).requests.at(0).start, cycle() + 15);
 }
 
-TEST_F(Requests, AreSentWhenTheFirstReplicaHeardAfterASilenceIsAFailedOne) {
+TEST_F(Requests, AreSentWhenTheFirstReplicaToReportAfterASilenceIsAFailedOne) {
   replica(0, 2).decides = false;
   run(300ms);
   for_unit(0, [](Replica& one) { one.reports = false; });
@@ -286,7 +286,7 @@ TEST_F(Requests, AreSentWhenTheFirstReplicaHeardAfterASilenceIsAFailedOne) {
   EXPECT_THAT(replica(0, 0).requests, SizeIs(1));
 }
 
-TEST_F(Requests, ForACrowdedTurbineAreRefusedUnlessTheyStopIt) {
+TEST_F(Requests, ForABusyTurbineAreRefusedUnlessTheyStopIt) {
   for (std::size_t sent = 0; sent <= 96; ++sent) submit(less_power);
   EXPECT_THAT(results(), Ended(refused, Reason::busy));
   gateway.submit({{0}, {.run = false}}, now);
@@ -305,7 +305,7 @@ class OrdersToRun : public Requests {
 
   void save_stop(ReplicaIndex index) { replica(0, index).report.saved_stop = {stop}; }
 
-  StopId known_stop(LocalTime arrived, std::optional<Label> label = std::nullopt) {
+  StopId known_stop(LocalTime arrived, std::optional<RequestLabel> label = std::nullopt) {
     gateway.submit(
         {.turbines = {0}, .change = {.run = true}, .label = std::move(label), .arrived = arrived},
         now);
@@ -313,8 +313,8 @@ class OrdersToRun : public Requests {
     return replica(0, 0).requests.back().known_stop;
   }
 
-  // For an order that comes now, while the gateways are in touch.
-  StopId known_stop_under(KeyBook& keys, Hash key) {
+  // For an order that comes now, while the gateways are connected.
+  StopId known_stop_under(KeyTable& keys, Hash key) {
     const Submission order{{0}, {.run = true}};
     for (int round = 0; round < 2; ++round) keys.advance(now, now);
     keys.note_arrival(key, order, now);
@@ -336,7 +336,7 @@ TEST_F(OrdersToRun, NameOnlyAStopThatTwoDisksHeldWhenTheyArrived) {
   EXPECT_EQ(known_stop(on_one_disk), StopId{});
 }
 
-TEST_F(OrdersToRun, NameNoStopThatIsHeardOfLater) {
+TEST_F(OrdersToRun, NameNoStopThatIsReportedLater) {
   const LocalTime arrived = now - 1ms;
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(1ms);
@@ -344,7 +344,7 @@ TEST_F(OrdersToRun, NameNoStopThatIsHeardOfLater) {
 }
 
 TEST_F(OrdersToRun, ThatAreRetriesAreNotDatedByTheirExpiry) {
-  const Label from_a_cycle_too_high{RequestId{42}, {cycle() + 20 + lifetime_cycles}};
+  const RequestLabel from_a_cycle_too_high{RequestId{42}, {cycle() + 20 + lifetime_cycles}};
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
   EXPECT_EQ(known_stop(now, from_a_cycle_too_high), StopId{});
@@ -353,7 +353,7 @@ TEST_F(OrdersToRun, ThatAreRetriesAreNotDatedByTheirExpiry) {
 TEST_F(OrdersToRun, ThatAreRetriesNameTheStopThatTheirLabelKnew) {
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
-  Label label = retry();
+  RequestLabel label = retry();
   label.known_stops = {{StopId{76}}};
   EXPECT_EQ(known_stop(now, label), StopId{76});
 }
@@ -361,23 +361,23 @@ TEST_F(OrdersToRun, ThatAreRetriesNameTheStopThatTheirLabelKnew) {
 TEST_F(OrdersToRun, ThatRepeatAKeyWhichAnOlderBuildClaimedNameNoStop) {
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
-  KeyBook keys{0, 2, gateway.view()};
-  keys.hear({.key = Hash{1}, .gateway = 1, .expiries = {cycle() + 20}, .shared_until = {cycle()}},
-            now);
+  KeyTable keys{0, 2, gateway.view()};
+  keys.observe(
+      {.key = Hash{1}, .gateway = 1, .expiries = {cycle() + 20}, .shared_until = {cycle()}}, now);
   EXPECT_EQ(known_stop_under(keys, Hash{1}), StopId{});
 }
 
-// The other gateway has not heard of turbine 0, and takes it to be in step with turbine 1.
+// The other gateway has had no report from turbine 0, and takes it to be in step with turbine 1.
 TEST_F(OrdersToRun, ThatRepeatAKeyAreNotDatedByTheCycleThatTheFirstGatewayGuessed) {
   ScriptedArray other;
   other.for_unit(0, [](Replica& one) { one.reports = false; });
   other.for_unit(1, [](Replica& one) { one.offset_cycles = 100; });
   other.run(warm_up);
-  KeyBook others_keys{1, 2, other.gateway.view()};
-  KeyBook keys{0, 2, gateway.view()};
+  KeyTable others_keys{1, 2, other.gateway.view()};
+  KeyTable keys{0, 2, gateway.view()};
   const Hash key{1};
   const Submission order{{0}, {.run = true}};
-  keys.hear(others_keys.note_arrival(key, order, other.now).value(), now);
+  keys.observe(others_keys.note_arrival(key, order, other.now).value(), now);
 
   for (const ReplicaIndex index : {ReplicaIndex{0}, ReplicaIndex{1}}) save_stop(index);
   run(100ms);
@@ -419,19 +419,19 @@ TEST_F(Requests, ToRestartNameTheLatchedStopAndNoOther) {
   EXPECT_EQ(replica(0, 0).requests.at(0).change.release_stop, Cycle{990});
 }
 
-TEST_F(Requests, ToRestartAreNotToldAStopThatAnEarlierAttemptMayNotHaveNamed) {
+TEST_F(Requests, ToRestartDoNotReportAStopThatAnEarlierAttemptMayNotHaveNamed) {
   for_unit(0, [](Replica& one) {
     one.report.sample.feedback.latch = {{990}, StopCause::watchdog};
   });
   run(100ms);
-  const auto stop_told = [&](std::optional<Label> label) {
+  const auto stop_reported = [&](std::optional<RequestLabel> label) {
     submit(restart, std::move(label));
     answer({0, 0}, Outcome::on_disk);
     answer({0, 1}, Outcome::on_disk);
     return results().at(0).released_stop;
   };
-  EXPECT_EQ(stop_told(std::nullopt), Cycle{990});
-  EXPECT_EQ(stop_told(retry()), Cycle{});
+  EXPECT_EQ(stop_reported(std::nullopt), Cycle{990});
+  EXPECT_EQ(stop_reported(retry()), Cycle{});
 }
 
 TEST_F(Requests, ToRestartDuringARideThroughNameItsStopInCaseItLatches) {
@@ -450,11 +450,11 @@ TEST_F(Requests, ToRestartLeaveARunningTurbineAlone) {
   EXPECT_THAT(replica(0, 0).requests, IsEmpty());
 }
 
-TEST_F(Requests, ToReformMustEchoTheNewestVersionOfAHeldUnit) {
+TEST_F(Requests, ToForceAColdStartMustNameTheNewestVersionOfABlockedUnit) {
   const Version newest{Cycle{900}, Revision{8}};
   replica(0, 1).report.newest.version = newest;
   run(100ms);
-  EXPECT_FALSE(gateway.reform(0, newest, now));
+  EXPECT_FALSE(gateway.force_cold_start(0, newest, now));
 
   replica(0, 0).reports = false;
   for_unit(0, [](Replica& one) {
@@ -462,14 +462,14 @@ TEST_F(Requests, ToReformMustEchoTheNewestVersionOfAHeldUnit) {
     one.report.blocked_by = ColdStartBlock::replica_missing;
   });
   run(1s);
-  EXPECT_FALSE(gateway.reform(0, {Cycle{900}, Revision{7}}, now));
-  EXPECT_TRUE(gateway.reform(0, newest, now));
+  EXPECT_FALSE(gateway.force_cold_start(0, {Cycle{900}, Revision{7}}, now));
+  EXPECT_TRUE(gateway.force_cold_start(0, newest, now));
   run(1ms);
   ASSERT_THAT(replica(0, 2).overrides, SizeIs(1));
   EXPECT_EQ(replica(0, 2).overrides[0].seen, newest);
 }
 
-TEST(AGatewayThatHasJustStarted, HoldsRequestsUntilItHearsTheUnit) {
+TEST(AGatewayThatHasJustStarted, HoldsRequestsUntilTheUnitReports) {
   ScriptedArray array;
   array.for_unit(1, [](auto& one) { one.reports = false; });
   array.gateway.submit({{0, 1}, less_power}, array.now);

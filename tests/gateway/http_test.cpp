@@ -11,9 +11,9 @@
 #include <thread>
 
 #include "client/client.hpp"
-#include "gateway/json/requests.hpp"
-#include "gateway/json/status.hpp"
-#include "gateway/server/http_server.hpp"
+#include "gateway/http/server.hpp"
+#include "gateway/monitoring/status.hpp"
+#include "gateway/orders/json.hpp"
 #include "gateway/test_address.hpp"
 
 namespace tidal::gateway {
@@ -40,14 +40,14 @@ class FakeGateway {
 
   [[nodiscard]] std::string url() const { return fmt::format("http://{}:{}", test_address, port_); }
 
-  tcp::socket connect(std::string_view greeting) {
+  tcp::socket connect(std::string_view first_bytes) {
     tcp::socket socket{io_};
     socket.connect({test_ip, port_});
-    asio::write(socket, asio::buffer(greeting));
+    asio::write(socket, asio::buffer(first_bytes));
     return socket;
   }
 
-  Label first_label() { return first_label_.get_future().get(); }
+  RequestLabel first_label() { return first_label_.get_future().get(); }
 
   // Returns whether it is idle, and so could end.
   bool close() {
@@ -72,7 +72,7 @@ class FakeGateway {
       return respond(
           json_response(to_json(Cycles{10ms, {Cycle{1000}}, {{StopId{7}, Cycle{990}}}})));
     }
-    const Label label = parse_setpoints(request.body, {1}, reference_model).label.value();
+    const RequestLabel label = parse_setpoints(request.body, {1}, reference_model).label.value();
     if (++submissions_ == 1) first_label_.set_value(label);
     const Result saved{label.id, {{.outcome = RequestOutcome::saved}}};
     if (manner_ == Manner::saves) respond(json_response(to_json(saved)));
@@ -81,7 +81,7 @@ class FakeGateway {
 
   Manner manner_;
   int submissions_ = 0;
-  std::promise<Label> first_label_;
+  std::promise<RequestLabel> first_label_;
   asio::io_context io_;
   HttpServer server_;
   Respond waiting_;
@@ -112,17 +112,17 @@ TEST(TheServer, AnswersMalformedAndOversizedRequestsWithAProblem) {
 }
 
 TEST(TheServer, HangsUpOnARequestThatNeverEnds) {
-  FakeGateway gateway{FakeGateway::Manner::saves, {.patience = 50ms}};
+  FakeGateway gateway{FakeGateway::Manner::saves, {.timeout = 50ms}};
   EXPECT_EQ(read_to_end(gateway.connect("GET / HT")), "");
 }
 
-TEST(TheServer, ServesANewcomerWhileIdlersHoldEveryConnection) {
-  FakeGateway gateway{FakeGateway::Manner::saves, {.patience = 1h, .connections = 4}};
-  std::vector<tcp::socket> idlers;
-  while (idlers.size() < 20) idlers.push_back(gateway.connect("GET / HT"));
+TEST(TheServer, ServesANewClientWhileIdleOnesHoldEveryConnection) {
+  FakeGateway gateway{FakeGateway::Manner::saves, {.timeout = 1h, .connections = 4}};
+  std::vector<tcp::socket> idle_clients;
+  while (idle_clients.size() < 20) idle_clients.push_back(gateway.connect("GET / HT"));
   EXPECT_THAT(read_to_end(gateway.connect("GET / HTTP/1.1\r\nConnection: close\r\n\r\n")),
               StartsWith("HTTP/1.1 200"));
-  EXPECT_EQ(read_to_end(std::move(idlers.front())), "");
+  EXPECT_EQ(read_to_end(std::move(idle_clients.front())), "");
 }
 
 TEST(TheServer, AnswersWhatItHasTakenAfterItIsClosed) {
@@ -142,8 +142,8 @@ TEST(TheClient, RetriesElsewhereUnderTheSameIdAndExpiry) {
   FakeGateway working;
   const Result result = Client{{{hanging.url(), working.url()}, "secret"}}.submit(stop);
   ASSERT_TRUE(result.succeeded());
-  const Label first = hanging.first_label();
-  const Label second = working.first_label();
+  const RequestLabel first = hanging.first_label();
+  const RequestLabel second = working.first_label();
   EXPECT_EQ(second.id, first.id);
   EXPECT_EQ(second.expiries, first.expiries);
   EXPECT_TRUE(first.first_attempt);
@@ -179,7 +179,7 @@ TEST_F(AHedge, IsWonByTheSlowGatewayIfTheOtherHangs) {
   EXPECT_TRUE(result.get().succeeded());
 }
 
-TEST_F(AHedge, OutweighsARefusalOnTheFirstGatewaysOwnWord) {
+TEST_F(AHedge, OutweighsTheFirstGatewaysLocalRefusal) {
   first.answer(RequestOutcome::refused, Reason::busy);
   EXPECT_EQ(result.wait_for(100ms), std::future_status::timeout);
   second.answer(RequestOutcome::saved, Reason::none);

@@ -150,7 +150,7 @@ TEST_F(IdempotencyKeys, TwoBodiesThatWereSentWhileCutOffAreNotDeniedAfterwards) 
   EXPECT_THAT(sent(1, 0), testing::IsEmpty());
 }
 
-TEST_F(IdempotencyKeys, NoGatewayRefusesOnItsOwnWordWhatAnotherMayGetSaved) {
+TEST_F(IdempotencyKeys, NoGatewayRefusesLocallyWhatAnotherMayGetSaved) {
   machines[0].array.for_unit(0, [](auto& replica) { replica.decides = false; });
   pass(1s);
   const Json both{{"turbines", {0, 1}}, {"power_limit_w", 5}};
@@ -168,7 +168,7 @@ TEST_F(IdempotencyKeys, AUnitsRefusalStandsWhereNoOtherGatewayClaimedTheKey) {
   EXPECT_EQ(await(only).status, 409);
 }
 
-TEST_F(IdempotencyKeys, ATurbineThatARestartPassedOverIsPassedOverByEveryRepeat) {
+TEST_F(IdempotencyKeys, ATurbineThatARestartSkippedIsSkippedByEveryRepeat) {
   const Json both{{"turbines", {0, 1}}};
   const auto stop = [&](TurbineId turbine) {
     for (Machine& machine : machines) {
@@ -207,16 +207,16 @@ TEST_F(IdempotencyKeys, ARepeatElsewhereNamesTheStopsThatTheFirstAttemptKnewAndN
   EXPECT_EQ(sent(1, 1).at(0).known_stop, StopId{});
 }
 
-TEST_F(IdempotencyKeys, ARepeatOutOfTouchNamesNoCycleLaterThanTheChangeBegan) {
+TEST_F(IdempotencyKeys, ARepeatAtADisconnectedGatewayNamesNoCycleLaterThanTheChangeBegan) {
   cut(0, 1);
   pass(1500ms);
   const Cycle began = machines[1].array.cycle();
   const Pending repeat = post(1, {{"turbines", "all"}, {"power_limit_w", 5}});
   answer(1, 0, Outcome::on_disk, began);
   answer(1, 1, Outcome::on_disk, began + 1);
-  Json told = await(repeat).body;
-  EXPECT_EQ(told["start_cycle"], began.value);
-  EXPECT_EQ(told["results"][1].value("late", false), true);
+  Json answer_body = await(repeat).body;
+  EXPECT_EQ(answer_body["start_cycle"], began.value);
+  EXPECT_EQ(answer_body["results"][1].value("late", false), true);
 }
 
 TEST_F(IdempotencyKeys, TheTrailDoesNotGuessAPreviousValueThatTheUnitNoLongerKnows) {
@@ -229,7 +229,7 @@ TEST_F(IdempotencyKeys, TheTrailDoesNotGuessAPreviousValueThatTheUnitNoLongerKno
   EXPECT_EQ(entry["before"], Json::array({nullptr}));
 }
 
-TEST(AGatewayJustStarted, NamesTheStartCycleOnceItHearsTheArray) {
+TEST(AGatewayJustStarted, NamesTheStartCycleOnceTheArrayHasReported) {
   ScriptedArray array;
   array.gateway.submit({.turbines = {0, 1}, .change = curtailment(50, reference_model)}, array.now);
   array.run(ScriptedArray::warm_up);

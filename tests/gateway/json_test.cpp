@@ -1,19 +1,20 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
-#include "gateway/json/requests.hpp"
-#include "gateway/json/results.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/orders/routes.hpp"
 
 namespace tidal::gateway {
 namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
 
 auto rated(auto parse) {
   return [=](std::string_view body, const TurbineNumbers& turbines) {
     return parse(body, turbines, reference_model);
   };
 }
-
-using testing::HasSubstr;
-using testing::ThrowsMessage;
 
 void expect_complaints(auto parse,
                        std::initializer_list<std::pair<std::string, const char*>> cases) {
@@ -57,7 +58,7 @@ TEST(Bodies, ThatAreWrongAreRefusedByName) {
                      {R"({"turbines":"all","percent":"5"})", "percent"},
                      {R"({"turbines":"all","percent":100.1})", "percent"}});
   expect_complaints(parse_restart, {{R"({"turbines":"all","stop":0})", "\"stop\""}});
-  EXPECT_THROW(parse_reform(R"({"revision":3})"), InputError);
+  EXPECT_THROW(parse_forced_cold_start(R"({"revision":3})"), InputError);
 }
 
 TEST(Bodies, WithAnIdButNoExpiryAreRefusedBecauseARetryCouldApplyTwice) {
@@ -74,8 +75,9 @@ TEST(Bodies, AreTakenForRetriesUnlessTheySayOtherwise) {
 }
 
 TEST(Bodies, CarryAllThatAClientSubmits) {
-  const Submission sent{
-      {3, 0}, {0, 400'000, false}, Label{RequestId{~0ULL}, {Cycle{1ULL << 33U}, Cycle{7}}, true}};
+  const Submission sent{{3, 0},
+                        {0, 400'000, false},
+                        RequestLabel{RequestId{~0ULL}, {Cycle{1ULL << 33U}, Cycle{7}}, true}};
   const Submission read = parse_setpoints(to_json(sent), {4}, reference_model);
   EXPECT_EQ(read.turbines, sent.turbines);
   EXPECT_EQ(read.change, sent.change);
@@ -113,5 +115,20 @@ TEST(Results, GiveTheExpiryOfAReissuedStopOnlyAlongWithItsNewId) {
   EXPECT_EQ(to_json(result_from(to_json(result)).value()), to_json(result));
 }
 
+AuditOutcome noted_as(RequestOutcome first, RequestOutcome second) {
+  Result result;
+  result.turbines = {{.turbine = 0, .outcome = first}, {.turbine = 1, .outcome = second}};
+  return audit_result_of(result).outcome;
+}
+
+TEST(AuditedOutcome, CallsAnOrderRefusedOnlyIfNoTurbineTookIt) {
+  using enum RequestOutcome;
+  EXPECT_EQ(noted_as(refused, refused), AuditOutcome::refused);
+  EXPECT_EQ(noted_as(saved, refused), AuditOutcome::partial);
+  EXPECT_EQ(noted_as(saved, unknown), AuditOutcome::unknown);
+  EXPECT_EQ(noted_as(saved, saved), AuditOutcome::saved);
+}
+
 }  // namespace
+
 }  // namespace tidal::gateway

@@ -1,10 +1,15 @@
 // What gateways remember together, while they die, pause, part and come back with bad disks.
+#include <gtest/gtest.h>
+
 #include <fstream>
 
 #include "core/base/random.hpp"
-#include "gateway/described.hpp"
+#include "gateway/manual_loop.hpp"
+#include "gateway/openapi_check.hpp"
 #include "gateway/site.hpp"
+#include "gateway/store/ledger.hpp"
 #include "os/full_disk.hpp"
+#include "os/scratch_folder.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -129,8 +134,8 @@ TEST_F(TwoGateways, DropAnExpiredSessionAfterRunningForAWeek) {
   LedgerFile file{folder(0) / "accounts.db"};
   EXPECT_TRUE(until([&] {
     int credentials = 0;
-    file.read_all([&](const Stretch& stretch) {
-      for (const LedgerRow& row : stretch.rows) credentials += row.kind == "credential" ? 1 : 0;
+    file.read_all([&](const LogSegment& segment) {
+      for (const LedgerRow& row : segment.rows) credentials += row.kind == "credential" ? 1 : 0;
     });
     return credentials == 1;  // the token
   }));
@@ -191,7 +196,7 @@ TEST_F(TwoGateways, CountNoAlarmsUntilCaughtUp) {
   const auto streamed_counts = [&] {
     pass(100ms);
     const std::string frame = stream->unsent->substr(stream->unsent->find('{'));
-    EXPECT_THAT(departures("GET", "/api/v1/stream", 200, frame), testing::IsEmpty());
+    EXPECT_THAT(schema_violations("GET", "/api/v1/stream", 200, frame), testing::IsEmpty());
     return Json::parse(frame).at("alarms");
   };
   const auto metrics = [&] {
@@ -207,7 +212,7 @@ TEST_F(TwoGateways, CountNoAlarmsUntilCaughtUp) {
   EXPECT_THAT(metrics(), testing::HasSubstr("\ntidal_alarms_shelved 0"));
 }
 
-TEST_F(TwoGateways, TrustADiskOnNoEngineersWord) {
+TEST_F(TwoGateways, TrustADiskOnlyWithTheSiteToken) {
   add_account(0, "eve", "engineer");
   EXPECT_EQ(call(0, "POST", "trust", {}, log_in(0, "eve")).status, 403);
 }
@@ -326,7 +331,7 @@ TEST_F(TwoGateways, KeepTheTraceOfAnOrderWhoseGatewayIsLostAsItSendsIt) {
   EXPECT_EQ(entries[0]["after"]["power_limit_w"], 12'345);
 }
 
-TEST_F(TwoGateways, NoteRefusalsButCannotBeFloodedWithThem) {
+TEST_F(TwoGateways, AuditRefusalsButCannotBeFloodedWithThem) {
   for (int attempt = 0; attempt < 100; ++attempt) call(0, "POST", "curtail", {}, "wrong");
   pass(1s);
   call(0, "POST", "curtail", {}, "wrong");
@@ -369,7 +374,7 @@ class ThreeGateways : public TwoGateways {
   ThreeGateways() : TwoGateways(3) {}
 };
 
-TEST_F(ThreeGateways, TakeTheWordOfOneThatHasBeenUpAllAlong) {
+TEST_F(ThreeGateways, CatchUpFromOneThatHasBeenUpAllAlong) {
   kill(2);
   fs::remove_all(folder(2));
   ASSERT_EQ(revoke_at(0)["outcome"], "saved");
@@ -378,7 +383,7 @@ TEST_F(ThreeGateways, TakeTheWordOfOneThatHasBeenUpAllAlong) {
   expect_never_honoured_at(2);
 }
 
-TEST_F(ThreeGateways, DoNotTakeEachOthersWordWhenBothWereAway) {
+TEST_F(ThreeGateways, DoNotCatchUpFromEachOtherWhenBothWereDown) {
   kill(1);
   kill(2);
   revoke_at(0);
@@ -412,5 +417,45 @@ TEST_F(ThreeGateways, NeverHonourATokenWhoseRevocationWasSaved) {
   }
 }
 
+TEST(ALedgersFile, DropsWhatHasExpiredAndThenTheOldestButRemembersHowFarItCame) {
+  LedgerFile file{{}};
+  LogSegment segment{.log = 7, .through = 3'000};
+  for (std::int64_t number = 1; number <= segment.through; ++number) {
+    segment.rows.push_back({number, number, number, number <= 10 ? 50 : 9'000, "kind", "{}"});
+  }
+  file.write({segment});
+  file.prune(100, INT64_MAX);
+  EXPECT_EQ(file.read(7, 0).rows.front().number, 11);
+  file.prune(100, 1'000);
+  EXPECT_GT(file.read(7, 0).rows.front().number, 1'000);
+  file.prune(10'000, INT64_MAX);
+  EXPECT_TRUE(file.read(7, 0).rows.empty());
+  EXPECT_EQ(file.read(7, 0).through, 3'000);
+}
+
+TEST(ALedger, StartsANewLogAfterDroppingWhatItsDiskWouldNotTake) {
+  const ScratchFolder folder;
+  LocalTime now;
+  ManualLoop loop{now};
+  Ledger ledger{loop, {.file = folder / "absent" / "ledger.db"}};
+  for (int entry = 0; entry < 70; ++entry) ledger.append("bulk", std::string(1 << 20, 'x'), 1h);
+  EXPECT_EQ(ledger.persister().take_dropped(), 64);
+
+  create_directory(folder / "absent");
+  const auto until = [&](const std::function<bool()>& condition) {
+    return loop.turn_until([&] {
+      now += 1ms;
+      ledger.advance();
+      return condition();
+    });
+  };
+  ASSERT_TRUE(until([&] { return ledger.status().is_current(); }));
+  const Ledger::EntryRef ref = ledger.append("kind", {}, 1h);
+  EXPECT_TRUE(until([&] { return ledger.survives_crash(ref); }));
+}
+
 }  // namespace
+
+// One ledger and its file, with no gateway around them.
+
 }  // namespace tidal::gateway

@@ -6,11 +6,11 @@
 #include <utility>
 #include <vector>
 
-#include "gateway/storage/loop.hpp"
+#include "gateway/http/event_loop.hpp"
 
 namespace tidal::gateway {
 
-class ManualLoop : public Loop {
+class ManualLoop : public EventLoop {
  public:
   explicit ManualLoop(const LocalTime& now) : now_(now) {}
 

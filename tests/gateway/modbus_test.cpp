@@ -5,8 +5,8 @@
 #include <deque>
 #include <thread>
 
-#include "gateway/json/requests.hpp"
 #include "gateway/modbus/server.hpp"
+#include "gateway/orders/json.hpp"
 #include "gateway/scripted_array.hpp"
 #include "gateway/test_address.hpp"
 
@@ -55,10 +55,10 @@ class ModbusDevice : public testing::Test, protected ScriptedArray {
     return words;
   }
 
-  [[nodiscard]] std::optional<Refusal> refusal() const {
-    return reply.at(7) > 0x80 ? std::optional{Refusal{reply.at(8)}} : std::nullopt;
+  [[nodiscard]] std::optional<ExceptionCode> refusal() const {
+    return reply.at(7) > 0x80 ? std::optional{ExceptionCode{reply.at(8)}} : std::nullopt;
   }
-  std::optional<Refusal> refusal_of(const Frame& request) {
+  std::optional<ExceptionCode> refusal_of(const Frame& request) {
     ask(request, device);
     return refusal();
   }
@@ -94,7 +94,7 @@ TEST_F(ModbusDevice, NeverShowsOldDataAsLive) {
   EXPECT_THAT(read(140, 3), Each(no_value));
   EXPECT_THAT(read(0, 9), ElementsAre(2, 2, 1, 0, 0, 0, 0, 500, 1));
 
-  for_unit(0, [](Replica& one) { one.hears_samples = false; });
+  for_unit(0, [](Replica& one) { one.receives_samples = false; });
   run(600ms);
   EXPECT_THAT(read(0, 5), ElementsAre(0, 2, 0, 0, no_value));
 }
@@ -109,13 +109,13 @@ TEST(ModbusMap, ReachesEveryTurbineOfTheLargestArrayAndNoOther) {
 }
 
 TEST_F(ModbusDevice, RefusesWhatIsMalformedOrOutOfRangeAndSendsNothing) {
-  EXPECT_EQ(refusal_of(frame_of(1, {0, 1})), Refusal::illegal_function);
-  EXPECT_EQ(refusal_of(frame_of(read_holding, {0})), Refusal::illegal_value);
-  EXPECT_EQ(refusal_of(frame_of(read_holding, {0, 1, 2})), Refusal::illegal_value);
-  EXPECT_EQ(refusal_of(frame_of(read_holding, {100, 126})), Refusal::illegal_value);
-  EXPECT_EQ(refusal_of(frame_of(read_holding, {149, 2})), Refusal::illegal_address);
-  EXPECT_EQ(refusal_of(frame_of(read_holding, {0, 1}, 2)), Refusal::illegal_address);
-  EXPECT_EQ(refusal_of(frame_of(write_one, {104, 1})), Refusal::illegal_address);
+  EXPECT_EQ(refusal_of(frame_of(1, {0, 1})), ExceptionCode::illegal_function);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {0})), ExceptionCode::illegal_value);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {0, 1, 2})), ExceptionCode::illegal_value);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {100, 126})), ExceptionCode::illegal_value);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {149, 2})), ExceptionCode::illegal_address);
+  EXPECT_EQ(refusal_of(frame_of(read_holding, {0, 1}, 2)), ExceptionCode::illegal_address);
+  EXPECT_EQ(refusal_of(frame_of(write_one, {104, 1})), ExceptionCode::illegal_address);
   for (const Words& write : {Words{115, 5001},
                              {115, 0xFFFF},
                              {116, 399},
@@ -123,7 +123,7 @@ TEST_F(ModbusDevice, RefusesWhatIsMalformedOrOutOfRangeAndSendsNothing) {
                              {117, 2},
                              {118, 0},
                              {15, 10'001}}) {
-    EXPECT_EQ(refusal_of(frame_of(write_one, write)), Refusal::illegal_value) << write[0];
+    EXPECT_EQ(refusal_of(frame_of(write_one, write)), ExceptionCode::illegal_value) << write[0];
   }
   EXPECT_EQ(refusal_of(frame_of(read_holding, {0, 25})), std::nullopt);
   EXPECT_THAT(calls, IsEmpty());
@@ -132,7 +132,7 @@ TEST_F(ModbusDevice, RefusesWhatIsMalformedOrOutOfRangeAndSendsNothing) {
 TEST_F(ModbusDevice, IsReadOnlyWithoutANameToWriteUnder) {
   Device read_only{gateway.view(), api, ""};
   ask(frame_of(write_one, {117, 0}), read_only);
-  EXPECT_EQ(refusal(), Refusal::illegal_function);
+  EXPECT_EQ(refusal(), ExceptionCode::illegal_function);
   EXPECT_THAT(calls, IsEmpty());
 }
 
@@ -155,9 +155,9 @@ TEST_F(ModbusDevice, CallsAWriteRefusedOnlyIfNoTurbineCanHaveTakenIt) {
     conclude({RequestId{1}, {{0, RequestOutcome::refused, Reason::busy}, {1, second}}});
     return std::pair{refusal(), read(21, 1).at(0)};
   };
-  EXPECT_THAT(curtail(RequestOutcome::refused), testing::Pair(Refusal::not_done, 3));
-  EXPECT_THAT(curtail(RequestOutcome::unknown), testing::Pair(Refusal::no_answer, 4));
-  EXPECT_THAT(curtail(RequestOutcome::saved), testing::Pair(Refusal::no_answer, 4));
+  EXPECT_THAT(curtail(RequestOutcome::refused), testing::Pair(ExceptionCode::not_done, 3));
+  EXPECT_THAT(curtail(RequestOutcome::unknown), testing::Pair(ExceptionCode::no_answer, 4));
+  EXPECT_THAT(curtail(RequestOutcome::saved), testing::Pair(ExceptionCode::no_answer, 4));
   EXPECT_EQ(calls.at(0).body, to_json(Submission{{0, 1}, curtailment(60, reference_model)}));
 }
 
@@ -172,7 +172,7 @@ class ModbusServer : public testing::Test {
     return socket;
   }
 
-  bool hears_echo(asio::ip::tcp::socket& socket) const {
+  bool receives_feedback(asio::ip::tcp::socket& socket) const {
     Frame feedback(request.size());
     boost::system::error_code closed;
     asio::read(socket, asio::buffer(feedback), closed);
@@ -181,7 +181,7 @@ class ModbusServer : public testing::Test {
 
   bool is_served(asio::ip::tcp::socket& socket) const {
     asio::write(socket, asio::buffer(request));
-    return hears_echo(socket);
+    return receives_feedback(socket);
   }
 
   const Frame request = frame_of(read_input, {0, 1});
@@ -198,24 +198,24 @@ TEST_F(ModbusServer, ServesOthersWhileOneClientStopsInTheMiddleOfAFrame) {
   auto prompt = connect();
   EXPECT_TRUE(is_served(prompt));
   asio::write(slow, asio::buffer(request) + 8);
-  EXPECT_TRUE(hears_echo(slow));
+  EXPECT_TRUE(receives_feedback(slow));
 }
 
-TEST_F(ModbusServer, DropsIdlersToMakeRoomAndKeepsAClientThatAsks) {
+TEST_F(ModbusServer, EvictsIdleClientsAndKeepsAnActiveOne) {
   auto poller = connect();
   ASSERT_TRUE(is_served(poller));
-  std::deque<asio::ip::tcp::socket> idlers;
-  while (idlers.size() < 3 * Server::most_connections) idlers.push_back(connect());
-  auto newcomer = connect();
-  EXPECT_TRUE(is_served(newcomer));
+  std::deque<asio::ip::tcp::socket> idle_clients;
+  while (idle_clients.size() < 3 * Server::most_connections) idle_clients.push_back(connect());
+  auto new_client = connect();
+  EXPECT_TRUE(is_served(new_client));
   EXPECT_TRUE(is_served(poller));
-  EXPECT_FALSE(hears_echo(idlers.front()));
+  EXPECT_FALSE(receives_feedback(idle_clients.front()));
 }
 
 TEST_F(ModbusServer, HangsUpOnAnotherProtocol) {
   auto browser = connect();
   asio::write(browser, asio::buffer("POST / HTTP/1.1\r\n\r\n"));
-  EXPECT_FALSE(hears_echo(browser));
+  EXPECT_FALSE(receives_feedback(browser));
 }
 
 }  // namespace

@@ -1,8 +1,8 @@
 // Changing units that answer as a test tells them to. tests/sim has real ones.
 #include <gmock/gmock.h>
 
-#include "gateway/core/places.hpp"
-#include "gateway/json/reconfigurations.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/maintenance/answers.hpp"
 #include "gateway/scripted_array.hpp"
 
 namespace tidal::gateway {
@@ -11,9 +11,9 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using Kind = Setback::Kind;
+using Kind = GoalFailure::Kind;
 
-constexpr Duration patience = 3s;
+constexpr Duration timeout = 3s;
 
 class AReconfiguration : public testing::Test, protected ScriptedArray {
  protected:
@@ -28,7 +28,7 @@ class AReconfiguration : public testing::Test, protected ScriptedArray {
     const auto finished = gateway.reconfigurer().take_finished();
     return finished.empty() ? std::nullopt : std::optional{finished.front()};
   }
-  Setback setback() { return result_after(patience + 100ms).value().setbacks.at(0); }
+  GoalFailure failure() { return result_after(timeout + 100ms).value().failures.at(0); }
 
   const Configuration& asked(TurbineId turbine) {
     const std::vector<Configuration>& wanted = replica(turbine, 2).wanted;
@@ -55,12 +55,12 @@ TEST_F(AReconfiguration, AsksForOneChangeAtATimeAgainstTheConfigurationThatItSaw
   EXPECT_EQ(asked(0).law, Hash{});
 
   configure(0, asked(0));
-  ASSERT_FALSE(result_after(patience - 500ms));
+  ASSERT_FALSE(result_after(timeout - 500ms));
   EXPECT_EQ(asked(0).since, view(0).configuration.since);
   EXPECT_THAT(asked(0).assignment.hosts, ElementsAre(spare, other_spare, planned(2)));
 
   configure(0, asked(0));
-  ASSERT_FALSE(result_after(patience - 500ms)) << "each change has its own time";
+  ASSERT_FALSE(result_after(timeout - 500ms)) << "each change has its own time";
   EXPECT_EQ(asked(0).law, Hash{7});
   configure(0, asked(0));
   EXPECT_THAT(result_after(200ms).value().reached, ElementsAre(0));
@@ -76,7 +76,7 @@ TEST_F(AReconfiguration, GivesUpALawThatAnotherOrderHasReplaced) {
   ASSERT_FALSE(result_after(500ms));
   configuration.law = Hash{8};
   configure(0, configuration);
-  EXPECT_EQ(result_after(200ms).value().setbacks.at(0).kind, Kind::overtaken);
+  EXPECT_EQ(result_after(200ms).value().failures.at(0).kind, Kind::superseded);
 }
 
 TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
@@ -89,12 +89,12 @@ TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
   EXPECT_THAT(result_after(200ms).value().reached, ElementsAre(0));
 }
 
-TEST_F(AReconfiguration, OfASeatIsReachedOnlyOnceItsNewHolderIsWhole) {
+TEST_F(AReconfiguration, OfAHostIsReachedOnlyOnceTheMovedReplicaIsReintegrated) {
   begin({move_of_seat_0});
   move({0, 0}, spare);
   replica(0, 0).report.reintegrated = false;
-  const Setback found = result_after(patience + 300ms).value().setbacks.at(0);
-  EXPECT_EQ(found.kind, Kind::not_whole);
+  const GoalFailure found = result_after(timeout + 300ms).value().failures.at(0);
+  EXPECT_EQ(found.kind, Kind::unhealthy);
   EXPECT_EQ(found.host, spare);
 }
 
@@ -104,41 +104,41 @@ TEST_F(AReconfiguration, ThatIsReachedAlreadySendsNothing) {
   EXPECT_THAT(replica(0, 0).wanted, IsEmpty());
 }
 
-TEST_F(AReconfiguration, BlamesTheNewHostAndNotTheDeadHolder) {
+TEST_F(AReconfiguration, BlamesTheNewHostAndNotTheDeadOne) {
   replica(0, 0).reports = false;
   begin({move_of_seat_0});
-  const Setback found = setback();
-  EXPECT_EQ(found.kind, Kind::not_heard);
+  const GoalFailure found = failure();
+  EXPECT_EQ(found.kind, Kind::unreachable);
   EXPECT_EQ(found.host, spare);
 }
 
-TEST_F(AReconfiguration, NamesAHostThatMustStayAndIsNotWhole) {
+TEST_F(AReconfiguration, NamesAHostThatMustStayAndIsNotReintegrated) {
   replica(0, 2).report.disk_failing = true;
   begin({move_of_seat_0});
-  const Setback found = setback();
-  EXPECT_EQ(found.kind, Kind::not_whole);
+  const GoalFailure found = failure();
+  EXPECT_EQ(found.kind, Kind::unhealthy);
   EXPECT_EQ(found.host, planned(2));
 }
 
 TEST_F(AReconfiguration, NamesAHostThatMustStayAndIsDrained) {
   for_unit(0, [&](Replica& each) { each.report.membership.drain = {1, cycle()}; });
   begin({move_of_seat_0});
-  const Setback found = setback();
+  const GoalFailure found = failure();
   EXPECT_EQ(found.kind, Kind::drained);
   EXPECT_EQ(found.host, planned(1));
 }
 
-TEST_F(AReconfiguration, TellsOfEachSetbackInTheWordsOfItsGoal) {
+TEST_F(AReconfiguration, ReportsEachFailureInTheWordsOfItsGoal) {
   for_unit(1, [](Replica& each) { each.reports = false; });
   begin({{.turbine = 0, .law = Hash{7}}, {.turbine = 1, .law = Hash{7}}});
-  const ReconfigurationAnswer answer =
-      answer_for(result_after(patience + 100ms).value(), {"run the law", "a replica lacks it"});
+  const MaintenanceAnswer answer =
+      answer_for(result_after(timeout + 100ms).value(), {"run the law", "a replica lacks it"});
   EXPECT_EQ(answer.status, HttpStatus::conflict);
   EXPECT_EQ(answer.detail, "0 of 2 turbines run the law; not turbine 0, as a replica lacks it");
   EXPECT_THAT(reconfiguration_page(answer.json), HasSubstr("turbine 1: its unit is not deciding"));
 }
 
-TEST_F(AReconfiguration, ToThePlanNamesOnlySeatsThatAHostHoldsOrShouldHold) {
+TEST_F(AReconfiguration, ToThePlanNamesOnlyReplicasThatAHostRunsOrShouldRun) {
   EXPECT_THAT(plan_for({}), IsEmpty());
   move({0, 1}, spare);
   move({1, 2}, other_spare);
@@ -148,7 +148,7 @@ TEST_F(AReconfiguration, ToThePlanNamesOnlySeatsThatAHostHoldsOrShouldHold) {
   EXPECT_EQ(plan_for(planned(1)).at(0).hosts, plan_for(spare).at(0).hosts);
 }
 
-TEST_F(AReconfiguration, ToThePlanDoesNotTakeAUnitForDoneThatItHasNeverHeard) {
+TEST_F(AReconfiguration, ToThePlanDoesNotAssumeThatASilentUnitIsDone) {
   const ArrayView unheard{2, 10ms};
   EXPECT_EQ(goals_of_plan(0, unheard, schedule, now).size(), 2);
 }
@@ -158,14 +158,14 @@ class ALargeReconfiguration : public AReconfiguration {
   ALargeReconfiguration() : AReconfiguration(80) {}
 };
 
-TEST_F(ALargeReconfiguration, ChangesFewUnitsAtOnceAndEndsAfterAsManySetbacks) {
+TEST_F(ALargeReconfiguration, ChangesFewUnitsAtOnceAndEndsAfterAsManyFailures) {
   std::vector<Goal> goals;
   for (TurbineId id = 0; id < 80; ++id) goals.push_back({.turbine = id, .law = Hash{7}});
   begin(goals);
   run(100ms);
   EXPECT_THAT(replica(32, 0).wanted, IsEmpty());
-  const ReconfigurationResult result = result_after(patience).value();
-  EXPECT_EQ(result.setbacks.size(), 32);
+  const ReconfigurationResult result = result_after(timeout).value();
+  EXPECT_EQ(result.failures.size(), 32);
   EXPECT_EQ(result.untried.size(), 48);
   EXPECT_THAT(replica(32, 0).wanted, IsEmpty());
 }

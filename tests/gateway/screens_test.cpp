@@ -5,13 +5,12 @@
 #include <nlohmann/json.hpp>
 
 #include "apps/cli/status_pages.hpp"
-#include "gateway/json/status.hpp"
-#include "gateway/metrics/survey_metrics.hpp"
+#include "gateway/maintenance/fleet.hpp"
 #include "gateway/modbus/register_map.hpp"
+#include "gateway/monitoring/metrics.hpp"
+#include "gateway/monitoring/snapshot.hpp"
+#include "gateway/monitoring/status.hpp"
 #include "gateway/scripted_array.hpp"
-#include "gateway/survey/cluster.hpp"
-#include "gateway/survey/fleet.hpp"
-#include "gateway/survey/frame.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -42,7 +41,7 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
     report.newest = {{{900}, {1}}, {.power_limit_w = 300'000, .run = state != "switched_off"}};
     report.sample.sensors.power_w = state == "generating" ? 211'000 : 0;
     one.reports = state != "unheard";
-    one.hears_samples = state != "no_samples";
+    one.receives_samples = state != "no_samples";
     one.decides = state != "held" && state != "not_commanded";
     if (state == "held") report.blocked_by = ColdStartBlock::replica_missing;
     if (state == "safe_stop") report.sample.feedback.latch = {{1000}, StopCause::watchdog};
@@ -56,10 +55,14 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
     if (state == "stopping") report.actuation.mode = Mode::stopping;
   }
 
-  [[nodiscard]] Survey survey() const { return survey_of(gateway.view(), schedule, now, {}); }
+  [[nodiscard]] Snapshot snapshot() const {
+    return take_snapshot(gateway.view(), schedule, now, {});
+  }
   [[nodiscard]] Json status() const { return Json::parse(array_json(gateway.view(), now)); }
-  [[nodiscard]] Json frame() const { return Json::parse(frame_json(survey(), "null")); }
-  [[nodiscard]] Json cluster() const { return Json::parse(Cluster{schedule}.json(survey(), {})); }
+  [[nodiscard]] Json frame() const { return Json::parse(frame_json(snapshot(), "null")); }
+  [[nodiscard]] Json cluster() const {
+    return Json::parse(ClusterView{schedule}.json(snapshot(), {}));
+  }
   [[nodiscard]] std::string page() const { return array_page(status().dump()); }
   [[nodiscard]] modbus::Block totals() const {
     return modbus::array_block(gateway.view(), false, now);
@@ -68,7 +71,7 @@ class EveryScreen : public testing::Test, protected ScriptedArray {
   // -1 if there is no such series.
   [[nodiscard]] std::int64_t metric(const std::string& series) const {
     Exposition out;
-    add_survey(out, survey());
+    add_snapshot_metrics(out, snapshot());
     const std::string text = std::move(out).text();
     const std::string start = "\ntidal_" + series + ' ';
     const std::size_t at = text.find(start);
@@ -138,9 +141,9 @@ TEST_F(EveryScreen, GivesTheSamePowerAndLimit) {
   EXPECT_THAT(page(), HasSubstr("0.21 MW, limit 2.40"));
 }
 
-TEST_F(EveryScreen, CountsTheSameWholeReplicas) {
+TEST_F(EveryScreen, CountsTheSameReintegratedReplicas) {
   std::int64_t on_hosts = 0;
-  for (const HostFacts& host : fleet_of(survey(), schedule, 0).hosts) {
+  for (const HostFacts& host : fleet_of(snapshot(), schedule, 0).hosts) {
     EXPECT_EQ(cluster()["hosts"][host.host]["whole_replicas"], host.whole);
     EXPECT_EQ(metric(fmt::format(R"(host_whole_replicas{{host="{}"}})", host.host)), host.whole);
     on_hosts += host.whole;
@@ -148,18 +151,18 @@ TEST_F(EveryScreen, CountsTheSameWholeReplicas) {
   EXPECT_EQ(status()["summary"]["whole_replicas"], on_hosts);
   EXPECT_EQ(metric("whole_replicas"), on_hosts);
   EXPECT_EQ(totals()[10], on_hosts);
-  for (int whole = 0; whole <= replicas_per_unit; ++whole) {
-    EXPECT_EQ(cluster()["units_by_whole_replicas"][whole],
-              metric(fmt::format(R"(units{{whole_replicas="{}"}})", whole)));
+  for (int reintegrated = 0; reintegrated <= replicas_per_unit; ++reintegrated) {
+    EXPECT_EQ(cluster()["units_by_whole_replicas"][reintegrated],
+              metric(fmt::format(R"(units{{whole_replicas="{}"}})", reintegrated)));
   }
 }
 
-// Eight units decide. One of their leaders is heard of only through its followers.
+// Eight units decide. One of their leaders is known only through its followers.
 TEST_F(EveryScreen, CountsTheSameLeaders) {
   replica(8, 0).reports = false;
   run(1s);
   int leaders = 0;
-  for (const HostFacts& host : fleet_of(survey(), schedule, 0).hosts) {
+  for (const HostFacts& host : fleet_of(snapshot(), schedule, 0).hosts) {
     EXPECT_EQ(cluster()["hosts"][host.host]["leaders"], host.leading);
     EXPECT_EQ(metric(fmt::format(R"(host_leaders{{host="{}"}})", host.host)), host.leading);
     leaders += host.leading;

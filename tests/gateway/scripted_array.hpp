@@ -7,7 +7,8 @@
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
-#include "gateway/core/gateway.hpp"
+#include "gateway/link/gateway.hpp"
+#include "os/law_guard.hpp"
 
 namespace tidal::gateway {
 
@@ -18,7 +19,7 @@ class ScriptedArray {
     Report report{.role = Role::following, .synchronized = true, .reintegrated = true};
     bool reports = true;
     bool decides = true;
-    bool hears_samples = true;
+    bool receives_samples = true;
     std::int64_t offset_cycles = 0;  // of its clock from the array's
     std::vector<Request> requests;   // every one received, repeats included
     std::vector<ForceColdStart> overrides;
@@ -26,21 +27,22 @@ class ScriptedArray {
     std::vector<Configuration> wanted;
   };
 
-  // Long enough for greetings, and then a report from everyone.
+  // Long enough for the challenges, and then a report from everyone.
   static constexpr Duration warm_up = 250ms;
 
-  // Spares come last. Whoever holds a seat, its reports come over the link of its planned host.
+  // Spares come last. Wherever a replica runs, its reports come over the link of its planned host.
   // A spare's monitor is among the replicas, and its reports pass for its heartbeats.
   explicit ScriptedArray(TurbineId turbines = 2, HostId spares = 0)
       : schedule(plan(config_of(turbines, spares))),
-        gateway(gateway_node_config_of(0, schedule, site_key), Incarnation{7}) {
+        gateway(gateway_node_config_of(0, schedule, site_key, os::installed_laws()),
+                Incarnation{7}) {
     add_replicas();
   }
 
-  // For one that moves no seat. The replicas of a retired turbine go on reporting.
+  // For a plan that moves no replica. The replicas of a retired turbine go on reporting.
   void take_stage(const Stage& stage) {
     schedule = plan(with_stage(schedule.config, stage));
-    gateway.relink(gateway_node_config_of(0, schedule, site_key));
+    gateway.relink(gateway_node_config_of(0, schedule, site_key, os::installed_laws()));
     add_replicas();
   }
 
@@ -112,8 +114,8 @@ class ScriptedArray {
           receiver.wanted.push_back(change->wanted);
         }
       }
-      if (const auto greeting = receiver.endpoint.next_challenge(now)) {
-        gateway.receive(greeting->bytes, now);
+      if (const auto challenge = receiver.endpoint.next_challenge(now)) {
+        gateway.receive(challenge->bytes, now);
       }
     }
   }
@@ -144,7 +146,7 @@ class ScriptedArray {
     for (auto& [id, sender] : replicas_) {
       Report& report = sender.report;
       report.cycle = cycle() + sender.offset_cycles;
-      if (sender.hears_samples) report.sample.cycle = report.cycle;
+      if (sender.receives_samples) report.sample.cycle = report.cycle;
       if (sender.decides) report.decided = report.sample.feedback.accepted_cycle = report.cycle - 1;
       if (sender.reports) say(sender, report);
     }

@@ -1,4 +1,4 @@
-// Streams, crowds, TLS and the link between gateways, on real sockets.
+// Streams, connection limits, TLS and the transport between gateways, on real sockets.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -12,11 +12,10 @@
 #include <thread>
 
 #include "client/client.hpp"
-#include "gateway/json/requests.hpp"
-#include "gateway/json/results.hpp"
-#include "gateway/server/gateway_link.hpp"
-#include "gateway/server/http_server.hpp"
-#include "gateway/storage/loop.hpp"
+#include "gateway/http/event_loop.hpp"
+#include "gateway/http/server.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/server/tls_transport.hpp"
 #include "gateway/test_address.hpp"
 #include "os/clocks.hpp"
 #include "os/scratch_folder.hpp"
@@ -31,25 +30,26 @@ using asio::ip::tcp;
 using testing::HasSubstr;
 
 // Gives /stream to a caller with a name, /at/PORT only if that is its own, and {} for all else.
-class Streamer {
+class StreamingServer {
  public:
-  explicit Streamer(HttpLimits limits, const std::filesystem::path& certificate = {},
-                    const char* address = test_address)
-      : server_(io_, address, 0, std::bind_front(&Streamer::handle, this), limits, certificate),
+  explicit StreamingServer(HttpLimits limits, const std::filesystem::path& certificate = {},
+                           const char* address = test_address)
+      : server_(io_, address, 0, std::bind_front(&StreamingServer::handle, this), limits,
+                certificate),
         port_(server_.port()),
         thread_([this] { io_.run(); }) {}
-  ~Streamer() { io_.stop(); }
+  ~StreamingServer() { io_.stop(); }
 
   [[nodiscard]] std::uint16_t port() const { return port_; }
 
-  tcp::socket connect(std::string_view greeting) {
+  tcp::socket connect(std::string_view first_bytes) {
     tcp::socket socket{io_};
     socket.connect({test_ip, port_});
-    asio::write(socket, asio::buffer(greeting));
+    asio::write(socket, asio::buffer(first_bytes));
     return socket;
   }
 
-  tcp::socket watch() {
+  tcp::socket monitoring() {
     tcp::socket socket = connect("GET /stream HTTP/1.1\r\n\r\n");
     read_through(socket, "\r\n\r\n");
     return socket;
@@ -84,9 +84,9 @@ class Streamer {
 };
 
 TEST(AClient, AsksTheNextGatewayForWhatOneLacks) {
-  const Streamer first{{}};
-  const Streamer second{{}};
-  const auto url_of = [](const Streamer& one) {
+  const StreamingServer first{{}};
+  const StreamingServer second{{}};
+  const auto url_of = [](const StreamingServer& one) {
     return fmt::format("http://{}:{}", test_address, one.port());
   };
   Client client{{{url_of(first), url_of(second)}, "token"}};
@@ -95,13 +95,14 @@ TEST(AClient, AsksTheNextGatewayForWhatOneLacks) {
 }
 
 // Through a gateway at which turbine 1 lets the first `expiries` requests expire.
-Result submit_amid_expiries(const Change& change, int expiries, std::vector<Submission>& heard) {
+Result submit_amid_expiries(const Change& change, int expiries, std::vector<Submission>& received) {
   const auto handle = [&](const HttpRequest& request, const Respond& respond) {
     if (request.method == "GET") {
       return respond(json_response(R"({"cycle_us": 10000, "cycles": [1000, 1000]})"));
     }
-    Result result = unsent(heard.emplace_back(parse_setpoints(request.body, {2}, reference_model)),
-                           RequestOutcome::saved, {});
+    Result result =
+        unsent(received.emplace_back(parse_setpoints(request.body, {2}, reference_model)),
+               RequestOutcome::saved, {});
     if (expiries-- > 0) result.turbines.back() = {1, RequestOutcome::refused, Reason::expired};
     respond(json_response(to_json(result), status_of(result)));
   };
@@ -115,17 +116,17 @@ Result submit_amid_expiries(const Change& change, int expiries, std::vector<Subm
 }
 
 TEST(AClient, IssuesAStopAgainUnderANewIdWhereItExpired) {
-  std::vector<Submission> heard;
-  EXPECT_TRUE(submit_amid_expiries({.run = false}, 1, heard).succeeded());
-  ASSERT_EQ(heard.size(), 2);
-  EXPECT_THAT(heard[1].turbines, testing::ElementsAre(1));
-  EXPECT_NE(heard[1].label.value().id, heard[0].label.value().id);
+  std::vector<Submission> received;
+  EXPECT_TRUE(submit_amid_expiries({.run = false}, 1, received).succeeded());
+  ASSERT_EQ(received.size(), 2);
+  EXPECT_THAT(received[1].turbines, testing::ElementsAre(1));
+  EXPECT_NE(received[1].label.value().id, received[0].label.value().id);
 }
 
 TEST(AClient, GivesUpOnAStopThatKeepsExpiringAndIssuesNothingElseAgain) {
-  std::vector<Submission> heard;
-  EXPECT_EQ(submit_amid_expiries({.run = false}, 99, heard).count(Reason::expired), 1);
-  EXPECT_EQ(submit_amid_expiries({.run = true}, 1, heard).count(Reason::expired), 1);
+  std::vector<Submission> received;
+  EXPECT_EQ(submit_amid_expiries({.run = false}, 99, received).count(Reason::expired), 1);
+  EXPECT_EQ(submit_amid_expiries({.run = true}, 1, received).count(Reason::expired), 1);
 }
 
 TEST(AClient, OrdersATurbineThatTheArrayHasJustGained) {
@@ -135,8 +136,8 @@ TEST(AClient, OrdersATurbineThatTheArrayHasJustGained) {
       return respond(json_response(has_grown ? R"({"cycle_us": 10000, "cycles": [1000, 1000]})"
                                              : R"({"cycle_us": 10000, "cycles": [1000]})"));
     }
-    const Submission heard = parse_setpoints(request.body, {2}, reference_model);
-    respond(json_response(to_json(unsent(heard, RequestOutcome::saved, {}))));
+    const Submission received = parse_setpoints(request.body, {2}, reference_model);
+    respond(json_response(to_json(unsent(received, RequestOutcome::saved, {}))));
   };
   asio::io_context io;
   const HttpServer server{io, test_address, 0, handle};
@@ -187,27 +188,29 @@ TEST(ARequest, IsNotMadeNewerByWhatFollowsIt) {
 }
 
 TEST(AStream, SkipsFramesForASlowReaderAndDelaysNoOther) {
-  Streamer gateway{{.patience = 1h}};
-  tcp::socket slow = gateway.watch();
-  tcp::socket quick = gateway.watch();
+  StreamingServer gateway{{.timeout = 1h}};
+  tcp::socket slow = gateway.monitoring();
+  tcp::socket quick = gateway.monitoring();
   constexpr int frames = 300;
   const std::string bulk(100'000, 'x');
   for (int frame = 1; frame <= frames; ++frame) {
     gateway.publish(fmt::format("{}<{}>", bulk, frame));
-    Streamer::read_through(quick, fmt::format("<{}>\n\n", frame));
+    StreamingServer::read_through(quick, fmt::format("<{}>\n\n", frame));
   }
-  EXPECT_LT(Streamer::read_through(slow, fmt::format("<{}>\n\n", frames)).size(), 20 * bulk.size());
+  EXPECT_LT(StreamingServer::read_through(slow, fmt::format("<{}>\n\n", frames)).size(),
+            20 * bulk.size());
 }
 
-TEST(AStream, OutlastsAFloodOfIdlers) {
-  Streamer gateway{{.patience = 1h, .connections = 420}};
+TEST(AStream, OutlastsAFloodOfIdleConnections) {
+  StreamingServer gateway{{.timeout = 1h, .connections = 420}};
   std::vector<tcp::socket> watchers;
-  while (watchers.size() < 400) watchers.push_back(gateway.watch());
-  std::vector<tcp::socket> idlers;
-  while (idlers.size() < 100) idlers.push_back(gateway.connect("GET / HT"));
-  watchers.push_back(gateway.watch());
+  while (watchers.size() < 400) watchers.push_back(gateway.monitoring());
+  std::vector<tcp::socket> idle_clients;
+  while (idle_clients.size() < 100) idle_clients.push_back(gateway.connect("GET / HT"));
+  watchers.push_back(gateway.monitoring());
   gateway.publish("1");
-  for (tcp::socket& watcher : watchers) EXPECT_NO_THROW(Streamer::read_through(watcher, "data: 1"));
+  for (tcp::socket& watcher : watchers)
+    EXPECT_NO_THROW(StreamingServer::read_through(watcher, "data: 1"));
 }
 
 TEST(Tls, ARequestThatWaitedForItsHandshakeIsAsOldAsItsConnectionAndTheNextIsNot) {
@@ -275,7 +278,7 @@ TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {
   const ScratchFolder other;
   issue_certificate(site.path(), {"127.0.0.1"}, site.path());
   issue_certificate(other.path(), {"127.0.0.1"}, other.path());
-  const Streamer gateway{{}, site / "gateway.pem", "127.0.0.1"};  // which is also localhost
+  const StreamingServer gateway{{}, site / "gateway.pem", "127.0.0.1"};  // which is also localhost
   const auto ask = [&](const char* start, const std::filesystem::path& authority) {
     return Client{{{fmt::format("{}:{}", start, gateway.port())}, "secret", authority}}
         .get("/")
@@ -286,33 +289,33 @@ TEST(Tls, IsTakenOnlyFromTheSitesAuthorityAndForTheRightName) {
   EXPECT_THAT(ask("https://127.0.0.1", ""), HasSubstr("not trusted"));
   EXPECT_THAT(ask("https://localhost", site / authority_file_name), HasSubstr("mismatch"));
   EXPECT_NE(ask("http://127.0.0.1", ""), "{}");
-  EXPECT_THROW(Streamer({}, site / authority_file_name), InputError);
+  EXPECT_THROW(StreamingServer({}, site / authority_file_name), InputError);
 }
 
-TEST(TheLinkBetweenGateways, CarriesNothingForOneWithAnotherToken) {
+TEST(TheTransportBetweenGateways, CarriesNothingForOneWithAnotherToken) {
   std::vector<os::Descriptor> ports;
   std::vector<Address> addresses;
   while (addresses.size() < 3) {
     addresses.push_back(bound_address(ports.emplace_back(os::reserve_tcp({test_ip.to_uint(), 0}))));
   }
   asio::io_context io;
-  std::vector<std::string> heard;
+  std::vector<std::string> received;
   const auto answer = [&](std::string_view message) {
-    return "re: " + heard.emplace_back(message);
+    return "re: " + received.emplace_back(message);
   };
-  GatewayLink first{io, addresses, 0, "secret", answer};
-  GatewayLink second{io, addresses, 1, "secret", answer};
-  GatewayLink stranger{io, addresses, 2, "guess", answer};
-  const auto ask = [&](GatewayLink& link, std::uint16_t to, const char* message) {
+  TlsTransport first{io, addresses, 0, "secret", answer};
+  TlsTransport second{io, addresses, 1, "secret", answer};
+  TlsTransport anonymous{io, addresses, 2, "guess", answer};
+  const auto ask = [&](TlsTransport& link, std::uint16_t to, const char* message) {
     std::optional<std::string> reply;
     link.send(to, message, [&](const std::string& given) { reply = given; });
     while (!reply) io.run_one();
     return *reply;
   };
   EXPECT_EQ(ask(first, 1, "hello"), "re: hello");
-  EXPECT_EQ(ask(stranger, 1, "let me in"), "");
+  EXPECT_EQ(ask(anonymous, 1, "let me in"), "");
   EXPECT_EQ(ask(first, 2, "hashes"), "");
-  EXPECT_THAT(heard, testing::ElementsAre("hello"));
+  EXPECT_THAT(received, testing::ElementsAre("hello"));
 }
 
 }  // namespace

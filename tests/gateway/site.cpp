@@ -1,6 +1,6 @@
 #include "gateway/site.hpp"
 
-#include "gateway/described.hpp"
+#include "gateway/openapi_check.hpp"
 
 namespace tidal::gateway {
 
@@ -17,10 +17,10 @@ void Site::start(int gateway, bool waits) {
   Schedule schedule = machine.array.schedule;
   schedule.gateways.resize(machines.size());
   schedule.config.gateways.resize(machines.size(), schedule.config.gateways.front());
-  const auto courier = [this, gateway, life = machine.lives](int to, std::string message,
-                                                             auto replied) {
-    letters_.push_back({gateway, life, to, machines[0].array.now + courier_patience,
-                        std::move(message), std::move(replied)});
+  const auto transport = [this, gateway, log = machine.incarnations](int to, std::string message,
+                                                                     auto replied) {
+    in_flight_.push_back({gateway, log, to, machines[0].array.now + peer_timeout,
+                          std::move(message), std::move(replied)});
   };
   create_directories(folder(gateway));
   machine.api.emplace(machine.array.gateway, machine.loop,
@@ -28,7 +28,7 @@ void Site::start(int gateway, bool waits) {
                                .schedule = schedule,
                                .token = site_token,
                                .folder = folder(gateway),
-                               .courier = courier,
+                               .transport = transport,
                                .hash_cost = HashCost::least});
   EXPECT_TRUE(!waits || until([&] { return is_current(gateway); }));
 }
@@ -37,7 +37,7 @@ void Site::kill(int gateway) {
   Machine& machine = machines.at(gateway);
   machine.array.gateway.set_listener({});
   machine.api.reset();
-  ++machine.lives;
+  ++machine.incarnations;
 }
 
 std::filesystem::path Site::folder(int gateway) const { return folders / std::to_string(gateway); }
@@ -51,7 +51,7 @@ std::shared_ptr<Site::Answered> Site::ask(int gateway, HttpRequest request) {
     *answered = {static_cast<unsigned>(response.status),
                  Json::parse(*response.body, nullptr, /*allow_exceptions=*/false), response};
     if (request.method == "OPTIONS") return;
-    EXPECT_THAT(departures(request.method, request.target, answered->status, *response.body),
+    EXPECT_THAT(schema_violations(request.method, request.target, answered->status, *response.body),
                 testing::IsEmpty())
         << request.method << ' ' << request.target;
   });
@@ -117,19 +117,20 @@ void Site::step() {
     }
     machine.array.run(1ms);
   }
-  for (Letter& letter : std::exchange(letters_, {})) deliver(std::move(letter));
+  for (PeerMessage& pending : std::exchange(in_flight_, {})) deliver(std::move(pending));
 }
 
 // A dead gateway refuses at once, and one that is paused or cut off says nothing.
-void Site::deliver(Letter letter) {
-  const Machine& sender = machines[letter.from];
-  Machine& receiver = machines[letter.to];
-  if (sender.lives != letter.life) return;
-  const bool is_silent = receiver.is_paused || cuts_.contains({letter.from, letter.to});
-  if (sender.is_paused || (is_silent && sender.array.now < letter.deadline)) {
-    letters_.push_back(std::move(letter));
+void Site::deliver(PeerMessage pending) {
+  const Machine& sender = machines[pending.from];
+  Machine& receiver = machines[pending.to];
+  if (sender.incarnations != pending.log) return;
+  const bool is_silent = receiver.is_paused || cuts_.contains({pending.from, pending.to});
+  if (sender.is_paused || (is_silent && sender.array.now < pending.deadline)) {
+    in_flight_.push_back(std::move(pending));
   } else {
-    letter.replied(is_silent || !receiver.api ? "" : receiver.api->answer_gateway(letter.message));
+    pending.replied(is_silent || !receiver.api ? ""
+                                               : receiver.api->answer_gateway(pending.message));
   }
 }
 

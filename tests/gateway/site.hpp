@@ -6,9 +6,9 @@
 #include <deque>
 #include <set>
 
-#include "gateway/api/api.hpp"
 #include "gateway/manual_loop.hpp"
 #include "gateway/scripted_array.hpp"
+#include "gateway/server/api.hpp"
 #include "os/scratch_folder.hpp"
 
 namespace tidal::gateway {
@@ -30,7 +30,7 @@ class Site : public testing::Test {
     ScriptedArray array;
     ManualLoop loop{array.now};
     std::optional<Api> api;
-    int lives = 0;
+    int incarnations = 0;
     bool is_paused = false;
   };
 
@@ -43,7 +43,7 @@ class Site : public testing::Test {
   void cut(int one, int other);
   void heal() { cuts_.clear(); }
 
-  // Every answer is held against the description.
+  // Every answer is checked against spec/openapi.json.
   std::shared_ptr<Answered> ask(int gateway, HttpRequest request);
   Answered call(int gateway, const std::string& method, const std::string& path,
                 const Json& body = {}, const std::string& token = site_token);
@@ -64,17 +64,17 @@ class Site : public testing::Test {
   std::deque<Machine> machines;
 
  private:
-  struct Letter {
-    int from, life, to;
+  struct PeerMessage {
+    int from, log, to;
     LocalTime deadline;
     std::string message;
     std::function<void(const std::string&)> replied;
   };
 
   void step();
-  void deliver(Letter letter);
+  void deliver(PeerMessage pending);
 
-  std::vector<Letter> letters_;
+  std::vector<PeerMessage> in_flight_;
   std::set<std::pair<int, int>> cuts_;
 };
 

@@ -61,7 +61,7 @@ class AUnit : public testing::TestWithParam<int> {
     EXPECT_EQ(latch().cause, StopCause::faulty_law);
     EXPECT_TRUE(latch().needs_restart());
     unit.run(2s);
-    EXPECT_EQ(view().whole_replicas, 3);
+    EXPECT_EQ(view().reintegrated_replicas, 3);
 
     const Cycle first_stop = latch().since;
     order({.release_stop = first_stop});
@@ -105,7 +105,7 @@ TEST_P(AUnit, SwitchesItsLawAtTheAgreedCycleAndRepeatsTheLastCommandThere) {
 TEST_P(AUnit, KeepsItsLawWhileOneReplicaLacksTheNewOne) {
   start(stock);
   upgrade(2, Laws{stock}.first(1));
-  ASSERT_EQ(view().whole_replicas, 3);
+  ASSERT_EQ(view().reintegrated_replicas, 3);
   switch_to(other);
   EXPECT_EQ(view().law, sound);
 }
@@ -114,10 +114,10 @@ TEST_P(AUnit, AdmitsOnlyAJoinerThatHoldsTheLawInForce) {
   start(stock);
   switch_to(other);
   upgrade(2, Laws{stock}.first(1));
-  EXPECT_EQ(view().whole_replicas, 2);
+  EXPECT_EQ(view().reintegrated_replicas, 2);
   EXPECT_TRUE(unit.gateway().view().is_refused_for_its_law(Rig::unit, 2, unit.now()));
   upgrade(2, Laws{stock}.last(1));
-  EXPECT_EQ(view().whole_replicas, 3);
+  EXPECT_EQ(view().reintegrated_replicas, 3);
   EXPECT_EQ(missed(), 0);
 }
 

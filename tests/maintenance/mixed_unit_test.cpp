@@ -4,7 +4,8 @@
 
 #include <set>
 
-#include "gateway/core/gateway.hpp"
+#include "gateway/link/gateway.hpp"
+#include "os/law_guard.hpp"
 #include "rig/rig.hpp"
 
 namespace tidal::gateway {
@@ -58,11 +59,12 @@ class AMixedUnit : public testing::Test {
   bool reaches(Format wanted) {
     gateway.reconfigurer().begin({{.turbine = Rig::unit, .format = wanted}}, now());
     run(4s);
-    return gateway.reconfigurer().take_finished().at(0).setbacks.empty();
+    return gateway.reconfigurer().take_finished().at(0).failures.empty();
   }
 
   Rig rig;
-  Gateway gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key), Incarnation{77}};
+  Gateway gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key, os::installed_laws()),
+                  Incarnation{77}};
   std::set<Format> within_unit;  // of the frames in the last run
   std::set<Format> to_gateway;
 };
@@ -71,10 +73,11 @@ TEST_F(AMixedUnit, FirstColdStartsInTheNewestFormatThatAllThreeSpeak) {
   restart_all(false, {newer, newer, newer});
   EXPECT_EQ(format(), newest_format);
   rig = Rig{};
-  gateway = Gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key), Incarnation{78}};
+  gateway = Gateway{gateway_node_config_of(0, Rig::schedule(), Rig::site_key, os::installed_laws()),
+                    Incarnation{78}};
   restart_all(false, {newer, newer, older});
   EXPECT_EQ(format(), oldest_format);
-  EXPECT_EQ(view().whole_replicas, 3);
+  EXPECT_EQ(view().reintegrated_replicas, 3);
 }
 
 TEST_F(AMixedUnit, IsRaisedOnlyOnceItsLastReplicaSpeaksTheFormat) {
@@ -107,18 +110,18 @@ TEST_F(AMixedUnit, KeepsItsFormatThroughAColdStart) {
   ASSERT_TRUE(reaches(newest_format));
   restart_all(true, {newer, newer, newer});
   EXPECT_EQ(format(), newest_format);
-  EXPECT_EQ(view().whole_replicas, 3);
+  EXPECT_EQ(view().reintegrated_replicas, 3);
 }
 
 TEST_F(AMixedUnit, KeepsOutABuildThatIsTooOldAndSaysWhy) {
   restart_all(false, {newer, newer, newer});
   restart(1, false, older);
-  EXPECT_THAT(view().whole, ElementsAre(true, false, true));
+  EXPECT_THAT(view().reintegrated, ElementsAre(true, false, true));
   EXPECT_EQ(view().condition, Condition::commanded);
   EXPECT_TRUE(gateway.view().is_refused_for_its_format(Rig::unit, 1, now()));
   EXPECT_FALSE(gateway.view().is_refused_for_its_format(Rig::unit, 0, now()));
   restart(1, false, newer);
-  EXPECT_EQ(view().whole_replicas, 3);
+  EXPECT_EQ(view().reintegrated_replicas, 3);
 }
 
 TEST_F(AMixedUnit, CountsABuildThatIsTooOldAsMissingAtAColdStart) {
@@ -126,10 +129,10 @@ TEST_F(AMixedUnit, CountsABuildThatIsTooOldAsMissingAtAColdStart) {
   rig.restart(0, true);
   rig.restart(1, true);
   restart(2, false, older);
-  ASSERT_EQ(view().hold, ColdStartBlock::replica_missing);
-  ASSERT_TRUE(gateway.reform(Rig::unit, view().at_hand.version, now()));
+  ASSERT_EQ(view().blocked_by, ColdStartBlock::replica_missing);
+  ASSERT_TRUE(gateway.force_cold_start(Rig::unit, view().best_available.version, now()));
   run(2s);
-  EXPECT_THAT(view().whole, ElementsAre(true, true, false));
+  EXPECT_THAT(view().reintegrated, ElementsAre(true, true, false));
   EXPECT_EQ(format(), newest_format);
 }
 

@@ -9,8 +9,8 @@
 #include "client/upgrade.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
-#include "gateway/json/status.hpp"
-#include "gateway/server/http_server.hpp"
+#include "gateway/http/server.hpp"
+#include "gateway/monitoring/status.hpp"
 #include "gateway/test_address.hpp"
 #include "os/scratch_folder.hpp"
 

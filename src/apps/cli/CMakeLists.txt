@@ -1,6 +1,6 @@
 # The tests compare these pages with what the gateway's other interfaces show.
 add_library(tidal_status_pages STATIC status_pages.cpp)
-target_link_libraries(tidal_status_pages PUBLIC tidal_gateway_json)
+target_link_libraries(tidal_status_pages PUBLIC tidal_gateway_maintenance)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX status_pages)

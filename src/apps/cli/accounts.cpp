@@ -8,7 +8,7 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
-#include "gateway/json/problem.hpp"
+#include "gateway/http/messages.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal {

@@ -15,11 +15,10 @@
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "core/base/hash.hpp"
-#include "gateway/json/requests.hpp"
-#include "gateway/json/results.hpp"
-#include "gateway/json/status.hpp"
-#include "gateway/json/values.hpp"
-#include "gateway/ledger/rows.hpp"
+#include "gateway/monitoring/status.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/orders/setpoints.hpp"
+#include "gateway/store/log.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal {
@@ -76,7 +75,7 @@ struct BackupCounts {
   std::set<TurbineId> left_out;
   std::size_t entries = 0;
 
-  void count(const gateway::Stretch& stretch) {
+  void count(const gateway::LogSegment& stretch) {
     entries += stretch.rows.size();
     if (::isatty(STDERR_FILENO) == 1) fmt::print(stderr, "{} entries\r", entries);
   }
@@ -127,9 +126,8 @@ Json values_in_force(gateway::Client& client) {
     const bool is_known = shown.value("formation", 0UL) != 0 && !shown.contains("hold");
     if (!is_known || !parameters.at(turbine).contains("parameters")) continue;
     values["parameters"]["parameters"] = parameters[turbine]["parameters"];
-    for (const char* field : {"power_limit_w", "speed_limit_urad_s", "run"}) {
-      values["setpoints"][field] = shown.at(field);
-    }
+    gateway::for_each_setpoint(
+        [&](const char* name, auto... /*rest*/) { values["setpoints"][name] = shown.at(name); });
   }
   return all;
 }
@@ -174,10 +172,10 @@ void restore_values(gateway::Client& client, const Json& wanted, BackupCounts& c
 
 void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& put,
                  BackupCounts& counts) {
-  const gateway::Watermarks marks = send_with_retries(client, "GET", ledger_path(ledger));
-  for (const auto& [life, last] : marks.by_life) {
+  const gateway::VersionVector marks = send_with_retries(client, "GET", ledger_path(ledger));
+  for (const auto& [life, last] : marks.by_log) {
     for (std::int64_t after = 0; after < last;) {
-      const gateway::Stretch stretch = send_with_retries(
+      const gateway::LogSegment stretch = send_with_retries(
           client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), life, after));
       if (stretch.through <= after) throw std::runtime_error("a gateway was lost; try again");
       put({{"ledger", ledger}, {"stretch", stretch}});
@@ -188,10 +186,10 @@ void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& pu
 }
 
 void wait_until_on_disk(gateway::Client& client, const std::string& ledger,
-                        const gateway::Watermarks& marks) {
+                        const gateway::VersionVector& marks) {
   for (int retries = 0; !send_with_retries(client, "GET", ledger_path(ledger))
-                             .get<gateway::Watermarks>()
-                             .cover(marks);) {
+                             .get<gateway::VersionVector>()
+                             .dominates(marks);) {
     if (++retries > backup_retries)
       throw std::runtime_error("the gateway's disk has not taken them");
     std::this_thread::sleep_for(backup_retry_period);
@@ -233,13 +231,13 @@ bool back_up(const BackupFlags& flags) {
 bool restore(const BackupFlags& flags) {
   gateway::Client client = flags.gateway.connect();
   BackupCounts counts;
-  std::map<std::string, gateway::Watermarks> restored;
+  std::map<std::string, gateway::VersionVector> restored;
   read_backup(flags.file, [&](const Json& line) {
     if (flags.setpoints && line.contains("turbines")) {
       restore_values(client, line["turbines"], counts);
     } else if (flags.ledgers && line.contains("ledger")) {
       const std::string ledger = line["ledger"];
-      const gateway::Stretch stretch = line.at("stretch");
+      const gateway::LogSegment stretch = line.at("stretch");
       send_with_retries(client, "POST", ledger_path(ledger), line["stretch"].dump());
       restored[ledger].extend(stretch);
       counts.count(stretch);

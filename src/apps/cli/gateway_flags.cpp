@@ -7,7 +7,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "client/maintenance.hpp"
-#include "gateway/json/status.hpp"
+#include "gateway/monitoring/status.hpp"
 
 namespace tidal {
 

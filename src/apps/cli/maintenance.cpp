@@ -10,7 +10,7 @@
 #include "client/upgrade.hpp"
 #include "config/config.hpp"
 #include "core/schedule/plan.hpp"
-#include "gateway/json/reconfigurations.hpp"
+#include "gateway/maintenance/answers.hpp"
 #include "os/this_build.hpp"
 #include "site/supervisor/launch_plan.hpp"
 

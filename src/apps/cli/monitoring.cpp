@@ -1,12 +1,13 @@
 // The commands that show the array: status, alarms, history and stops.
 #include <fmt/format.h>
 #include <unistd.h>
+
 #include <thread>
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
 #include "apps/cli/status_pages.hpp"
-#include "gateway/json/problem.hpp"
+#include "gateway/http/messages.hpp"
 
 namespace tidal {
 namespace {

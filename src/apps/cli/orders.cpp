@@ -14,10 +14,9 @@
 #include "apps/cli/status_pages.hpp"
 #include "client/maintenance.hpp"
 #include "core/control/arithmetic.hpp"
-#include "gateway/json/requests.hpp"
-#include "gateway/json/results.hpp"
-#include "gateway/json/status.hpp"
-#include "gateway/json/values.hpp"
+#include "gateway/monitoring/status.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/orders/setpoints.hpp"
 #include "os/demo_mailbox.hpp"
 
 namespace tidal {
@@ -31,7 +30,7 @@ std::string result_line(const gateway::TurbineResult& one, const gateway::Result
                        one.turbine, one.current->version.revision.value,
                        gateway::values_json(one.current->setpoints, result.change).dump());
   }
-  if (one.is_passed_over()) {
+  if (one.is_skipped()) {
     return fmt::format("turbine {}: needs no restart: {}\n", one.turbine, explain(one.reason));
   }
   if (one.outcome != RequestOutcome::saved) {
@@ -253,7 +252,7 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
   constexpr int attempts = 15;
   gateway::Client client = flags.connect();
   const std::string path = gateway::turbine_path(turbine);
-  const auto blocked_at = [&] { return gateway::held_version_from(body_of(client.get(path))); };
+  const auto blocked_at = [&] { return gateway::blocked_version_from(body_of(client.get(path))); };
   if (blocked_at() != seen) {
     flags.print(client.get(path), turbine_page);
     fmt::print(stderr,

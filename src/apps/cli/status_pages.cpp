@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "gateway/json/hosts.hpp"
-#include "gateway/json/names.hpp"
+#include "gateway/http/fields.hpp"
+#include "gateway/maintenance/fleet.hpp"
 
 namespace tidal {
 namespace {

@@ -11,7 +11,7 @@
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
 #include "core/schedule/stage.hpp"
-#include "gateway/json/problem.hpp"
+#include "gateway/http/messages.hpp"
 #include "os/clocks.hpp"
 #include "os/store.hpp"
 #include "os/system.hpp"
@@ -225,7 +225,7 @@ std::string status_counts(const gateway::Summary& summary) {
       "commanded {}/{}  stopped {}{}{}  switched off {}  reintegrated replicas {}/{}",
       summary.commanded, summary.turbines, summary.stopped,
       summary.stopped > 0 ? " (tidal restart)" : "", ridden,
-      summary.count(gateway::TurbineState::switched_off), summary.whole_replicas,
+      summary.count(gateway::TurbineState::switched_off), summary.reintegrated_replicas,
       summary.turbines * replicas_per_unit);
 }
 

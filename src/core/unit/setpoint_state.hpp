@@ -11,8 +11,9 @@
 //
 // Requests overtake each other on the way here, so their order says nothing of which was sent
 // first. One that would start the turbine must therefore name the newest stop, which its gateway
-// does only if that stop was saved before the request arrived (gateway/core/stop_times.hpp). A stop
-// is named after its cycle, because lost disks can take revisions back, and cycles never go back.
+// does only if that stop was saved before the request arrived (gateway/link/known_stops.hpp). A
+// stop is named after its cycle, because lost disks can take revisions back, and cycles never go
+// back.
 #pragma once
 
 #include <optional>

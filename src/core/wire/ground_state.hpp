@@ -34,7 +34,7 @@ struct Change {
   friend bool operator==(const Change&, const Change&) = default;
 };
 
-// Goes with a request that has an idempotency key; gateway/core/key_book.hpp has the argument.
+// Goes with a request that has an idempotency key; gateway/link/key_table.hpp has the argument.
 struct KeyCheck {
   std::uint8_t gateway = 0;
   bool alone = false;  // it could not tell all the others of this key

@@ -1,8 +1,7 @@
 #include "gateway/accounts/credentials.hpp"
 
 #include "core/base/errors.hpp"
-#include "gateway/accounts/digest.hpp"
-#include "gateway/json/names.hpp"
+#include "gateway/http/fields.hpp"
 #include "site/secrets.hpp"
 
 namespace tidal::gateway {
@@ -17,28 +16,28 @@ constexpr const char* site_name = "site token";  // which no account can have
 // clock is wrong, no disk drops the logout while it still holds the session.
 constexpr Duration logout_kept_for = 30 * 24h;
 
-Right right_in(const Json& role) { return named(role.get<std::string>(), Right::none); }
+AccessRole role_in(const Json& role) { return named(role.get<std::string>(), AccessRole::none); }
 
 }  // namespace
 
-Credentials::Credentials(Loop& loop, Ledger& ledger, std::string_view site_token)
+Credentials::Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_token)
     : loop_(loop), ledger_(ledger), site_token_hash_(digest_of(site_token)) {
   if (site_token.empty()) throw InputError("the site token is empty; put a secret in its file");
   // The site token has an account of its own, so tokens made with it end when it is replaced.
   const std::string id = digest_of(site_token_hash_).substr(0, id_digits);
-  accounts_[id] = {.id = id, .name = site_name, .right = Right::engineer};
-  ledger.follow("account", std::bind_front(&Credentials::fold_account, this));
-  ledger.follow("credential", std::bind_front(&Credentials::fold_credential, this));
-  ledger.follow("revocation", std::bind_front(&Credentials::fold_revocation, this));
+  accounts_[id] = {.id = id, .name = site_name, .role = AccessRole::engineer};
+  ledger.subscribe("account", std::bind_front(&Credentials::apply_account, this));
+  ledger.subscribe("credential", std::bind_front(&Credentials::apply_credential, this));
+  ledger.subscribe("revocation", std::bind_front(&Credentials::apply_revocation, this));
 }
 
 Caller Credentials::identify(std::string_view secret) const {
   const std::string hash = digest_of(secret);
-  if (hash == site_token_hash_) return {site_name, Right::engineer};
+  if (hash == site_token_hash_) return {site_name, AccessRole::engineer};
   const Credential* found = credential(hash.substr(0, id_digits));
   if (!is_current() || found == nullptr || found->hash != hash) return {};
   const Account& owner = owner_of(*found);
-  return {owner.name, std::min(owner.right, found->most), found->id, found->name};
+  return {owner.name, std::min(owner.role, found->max_role), found->id, found->name};
 }
 
 // Two gateways may each have made an account of one name. The later hides the earlier.
@@ -73,7 +72,7 @@ const Credential* Credentials::credential(const std::string& id) const {
     return nullptr;
   }
   const bool is_outdated = credential.is_session() && id != owner->second.spared_session &&
-                           credential.password_mark != digest_of(owner->second.password_hash);
+                           credential.password_digest != digest_of(owner->second.password_hash);
   return is_outdated ? nullptr : &credential;
 }
 
@@ -86,29 +85,29 @@ std::vector<const Credential*> Credentials::tokens() const {
   return good;
 }
 
-void Credentials::add_account(const std::string& name, Right right,
+void Credentials::add_account(const std::string& name, AccessRole role,
                               const std::string& password_hash, Ledger::Settled settled) {
   ledger_.append("account",
                  {{"id", random_secret().substr(0, id_digits)},
                   {"name", name},
-                  {"role", name_of(right)},
+                  {"role", name_of(role)},
                   {"password_hash", password_hash}},
-                 for_ever, std::move(settled));
+                 forever, std::move(settled));
 }
 
-void Credentials::change_account(const Account& account, std::optional<Right> right,
+void Credentials::change_account(const Account& account, std::optional<AccessRole> role,
                                  const std::string& password_hash,
                                  const std::string& spared_session, Ledger::Settled settled) {
   Json body{{"id", account.id}};
-  if (right) body["role"] = name_of(*right);
+  if (role) body["role"] = name_of(*role);
   if (!password_hash.empty()) {
     body.update({{"password_hash", password_hash}, {"spared_session", spared_session}});
   }
-  ledger_.append("account", body, for_ever, std::move(settled));
+  ledger_.append("account", body, forever, std::move(settled));
 }
 
 void Credentials::remove_account(const Account& account, Ledger::Settled settled) {
-  ledger_.append("revocation", {{"id", account.id}}, for_ever, std::move(settled));
+  ledger_.append("revocation", {{"id", account.id}}, forever, std::move(settled));
 }
 
 void Credentials::open_session(const Account& account, Issued issued) {
@@ -116,9 +115,9 @@ void Credentials::open_session(const Account& account, Issued issued) {
         session_lifetime, random_secret(), std::move(issued));
 }
 
-void Credentials::add_token(const Account& account, const std::string& name, Right most,
+void Credentials::add_token(const Account& account, const std::string& name, AccessRole max_role,
                             Duration lifetime, const std::string& secret, Issued issued) {
-  issue({{"account", account.id}, {"name", name}, {"role", name_of(most)}}, lifetime, secret,
+  issue({{"account", account.id}, {"name", name}, {"role", name_of(max_role)}}, lifetime, secret,
         std::move(issued));
 }
 
@@ -136,12 +135,12 @@ void Credentials::issue(Json body, Duration lifetime, const std::string& secret,
 
 void Credentials::revoke(const Credential& credential, Ledger::Settled settled) {
   const Duration left = std::clamp(credential.expires - loop_.utc(), UtcTime::duration{},
-                                   std::chrono::floor<UtcTime::duration>(for_ever));
+                                   std::chrono::floor<UtcTime::duration>(forever));
   ledger_.append("revocation", {{"id", credential.id}, {"is_logout", credential.is_session()}},
-                 credential.is_session() ? left + logout_kept_for : for_ever, std::move(settled));
+                 credential.is_session() ? left + logout_kept_for : forever, std::move(settled));
 }
 
-void Credentials::fold_account(const LedgerEntry& entry) {
+void Credentials::apply_account(const LedgerEntry& entry) {
   ++version_;
   const Json& body = entry.body;
   Account& account = accounts_[body.at("id")];
@@ -151,9 +150,9 @@ void Credentials::fold_account(const LedgerEntry& entry) {
     account.made = entry.at;
     account.made_stamp = entry.stamp;
   }
-  if (body.contains("role") && entry.stamp > account.right_stamp) {
-    account.right = right_in(body["role"]);
-    account.right_stamp = entry.stamp;
+  if (body.contains("role") && entry.stamp > account.role_stamp) {
+    account.role = role_in(body["role"]);
+    account.role_stamp = entry.stamp;
   }
   if (body.contains("password_hash") && entry.stamp > account.password_stamp) {
     account.password_hash = body["password_hash"];
@@ -162,7 +161,7 @@ void Credentials::fold_account(const LedgerEntry& entry) {
   }
 }
 
-void Credentials::fold_credential(const LedgerEntry& entry) {
+void Credentials::apply_credential(const LedgerEntry& entry) {
   const LocalTime now = loop_.now();
   if (now >= next_sweep_) {
     next_sweep_ = now + 1h;
@@ -173,22 +172,23 @@ void Credentials::fold_credential(const LedgerEntry& entry) {
   const std::string hash = body.at("hash");
   const std::chrono::seconds lifetime{body.at("lifetime_s").get<std::uint32_t>()};
   const auto age = std::clamp<UtcTime::duration>(loop_.utc() - entry.at, 0s, lifetime);
-  const Credential credential{.id = hash.substr(0, id_digits),
-                              .hash = hash,
-                              .account = body.at("account"),
-                              .name = body.value("name", ""),
-                              .most = body.contains("role") ? right_in(body["role"]) : Right::last,
-                              .password_mark = body.value("password_mark", ""),
-                              .made = entry.at,
-                              .expires = entry.at + lifetime,
-                              .stamp = entry.stamp,
-                              .deadline = now + (lifetime - age),
-                              .was_heard_late = !is_current()};
+  const Credential credential{
+      .id = hash.substr(0, id_digits),
+      .hash = hash,
+      .account = body.at("account"),
+      .name = body.value("name", ""),
+      .max_role = body.contains("role") ? role_in(body["role"]) : AccessRole::last,
+      .password_digest = body.value("password_mark", ""),
+      .made = entry.at,
+      .expires = entry.at + lifetime,
+      .stamp = entry.stamp,
+      .deadline = now + (lifetime - age),
+      .was_received_late = !is_current()};
   Credential& known = credentials_.try_emplace(credential.id, credential).first->second;
   if (credential.stamp > known.stamp) known = credential;
 }
 
-void Credentials::fold_revocation(const LedgerEntry& entry) {
+void Credentials::apply_revocation(const LedgerEntry& entry) {
   ++version_;
   revoked_[entry.body.at("id")] =
       entry.body.value("is_logout", false) ? loop_.now() + logout_kept_for : LocalTime::max();

@@ -1,17 +1,40 @@
-// The accounts of a site and their sessions and tokens, folded from the ledger.
+// A site's accounts, with their sessions and tokens, as built from the ledger.
 //
-// No two things have one id, and nothing undoes a revocation. So a revocation wins in whatever
-// order entries arrive, and an account made again under an old name inherits nothing. Of two
-// changes to a role or a password, the one with the higher stamp stands, and so it is with a token
-// that was asked for twice. No secret is kept, only its hash.
+// Ids are never reused, and nothing undoes a revocation. So a revocation wins in whatever order
+// entries arrive, and an account made again under an old name inherits nothing. Of two changes to a
+// role or a password, or two issues of one token, the last writer wins. No secret is stored, only
+// its hash.
 #pragma once
 
-#include <optional>
+#include <fmt/format.h>
+#include <sodium.h>
 
-#include "gateway/accounts/caller.hpp"
-#include "gateway/ledger/ledger.hpp"
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "gateway/http/messages.hpp"
+#include "gateway/http/router.hpp"
+#include "gateway/store/ledger.hpp"
 
 namespace tidal::gateway {
+
+// BLAKE2b, for text that an attacker may choose or must not learn. core/base/hash.hpp is faster,
+// but stands up only to accidents.
+template <std::size_t Size>
+std::array<unsigned char, Size> digest(std::string_view text) {
+  static_assert(Size >= crypto_generichash_BYTES_MIN && Size <= crypto_generichash_BYTES_MAX);
+  std::array<unsigned char, Size> bytes{};
+  ::crypto_generichash(bytes.data(), Size, reinterpret_cast<const unsigned char*>(text.data()),
+                       text.size(), nullptr, 0);
+  return bytes;
+}
+
+// In hexadecimal digits. Secrets are 256 random bits, so a fast hash is enough for them. As only
+// hashes are compared, the time that a comparison takes reveals nothing.
+inline std::string digest_of(std::string_view text) {
+  return fmt::format("{:02x}", fmt::join(digest<32>(text), ""));
+}
 
 inline constexpr Duration session_lifetime = 12h;  // a long shift
 
@@ -19,14 +42,14 @@ struct Account {
   std::string id;
   std::string name;
   UtcTime made;
-  Right right = Right::none;
+  AccessRole role = AccessRole::none;
   std::string password_hash;
-  std::string spared_session;  // the one that set that password, and so outlives the change
+  std::string spared_session;  // the one that set the password, and so survives the change
 
-  // Of the entries that made the account, and that set its right and its password.
-  LedgerStamp made_stamp;
-  LedgerStamp right_stamp;
-  LedgerStamp password_stamp;
+  // Of the entries that made the account, and that set its role and its password.
+  LamportStamp made_stamp;
+  LamportStamp role_stamp;
+  LamportStamp password_stamp;
 };
 
 // A session, or a token.
@@ -34,70 +57,65 @@ struct Credential {
   std::string id;  // the start of its hash
   std::string hash;
   std::string account;
-  std::string name;           // a token's
-  Right most = Right::last;   // likewise
-  std::string password_mark;  // a session's: it ends when the account has another password
+  std::string name;                        // a token's
+  AccessRole max_role = AccessRole::last;  // a token's highest role
+  std::string password_digest;  // a session's: it ends when the account has another password
   UtcTime made;
   UtcTime expires;
-  LedgerStamp stamp;
+  LamportStamp stamp;
   LocalTime deadline;  // `expires`, safe from steps of the wall clock
 
-  // It was learned of in catching up, so only the wall clock told its age, and that may have been
-  // behind. It is therefore judged by that clock as well.
-  bool was_heard_late = false;
+  // The entry arrived while catching up, so only the wall clock gave its age, and that clock may
+  // have been behind. So its expiry is checked against the wall clock as well.
+  bool was_received_late = false;
 
-  [[nodiscard]] bool is_session() const { return !password_mark.empty(); }
-  [[nodiscard]] bool has_expired(const Loop& loop) const {
-    return loop.now() >= deadline || (was_heard_late && loop.utc() >= expires);
+  [[nodiscard]] bool is_session() const { return !password_digest.empty(); }
+  [[nodiscard]] bool has_expired(const EventLoop& loop) const {
+    return loop.now() >= deadline || (was_received_late && loop.utc() >= expires);
   }
 };
 
-class Credentials {
+class Credentials : public Authenticator {
  public:
-  Credentials(Loop& loop, Ledger& ledger, std::string_view site_token);
+  Credentials(EventLoop& loop, Ledger& ledger, std::string_view site_token);
 
-  // A stranger, if the secret is not good now.
-  [[nodiscard]] Caller identify(std::string_view secret) const;
-
-  // Whether the ledger has caught up with the others. Until then, only the site token is good.
-  [[nodiscard]] bool is_current() const { return ledger_.standing().is_current(); }
-
-  // Grows with every change.
-  [[nodiscard]] std::uint64_t version() const { return version_; }
+  [[nodiscard]] Caller identify(std::string_view secret) const override;
+  [[nodiscard]] bool is_current() const override { return ledger_.status().is_current(); }
+  [[nodiscard]] std::uint64_t version() const override { return version_; }
 
   [[nodiscard]] const Account* account_named(std::string_view name) const;
   [[nodiscard]] std::vector<const Account*> accounts() const;
-  [[nodiscard]] const Credential* credential(const std::string& id) const;  // while it is good
+  [[nodiscard]] const Credential* credential(const std::string& id) const;  // null unless valid
   [[nodiscard]] std::vector<const Credential*> tokens() const;
   [[nodiscard]] const Account& owner_of(const Credential& credential) const {
     return accounts_.at(credential.account);
   }
 
-  void add_account(const std::string& name, Right right, const std::string& password_hash,
+  void add_account(const std::string& name, AccessRole role, const std::string& password_hash,
                    Ledger::Settled settled);
 
   // An empty hash leaves the password as it is.
-  void change_account(const Account& account, std::optional<Right> right,
+  void change_account(const Account& account, std::optional<AccessRole> role,
                       const std::string& password_hash, const std::string& spared_session,
                       Ledger::Settled settled);
   void remove_account(const Account& account, Ledger::Settled settled);
 
-  // These two tell the secret, once the other gateways know it.
+  // These two call back with the secret, once the other gateways know of it.
   using Issued = std::function<void(const std::string& secret, const Credential&, LedgerReceipt)>;
   void open_session(const Account& account, Issued issued);
-  void add_token(const Account& account, const std::string& name, Right most, Duration lifetime,
-                 const std::string& secret, Issued issued);
+  void add_token(const Account& account, const std::string& name, AccessRole max_role,
+                 Duration lifetime, const std::string& secret, Issued issued);
   [[nodiscard]] bool was_revoked(std::string_view secret) const;
   void revoke(const Credential& credential, Ledger::Settled settled);
 
  private:
   void issue(nlohmann::json body, Duration lifetime, const std::string& secret, Issued issued);
-  void fold_account(const LedgerEntry& entry);
-  void fold_credential(const LedgerEntry& entry);
-  void fold_revocation(const LedgerEntry& entry);
+  void apply_account(const LedgerEntry& entry);
+  void apply_credential(const LedgerEntry& entry);
+  void apply_revocation(const LedgerEntry& entry);
   [[nodiscard]] bool is_live(const Account& account) const;
 
-  Loop& loop_;
+  EventLoop& loop_;
   Ledger& ledger_;
   std::string site_token_hash_;
 

@@ -24,22 +24,26 @@ std::string hash_of(const std::string& password, HashCost cost) {
   return hash.data();
 }
 
+std::string name_and_address(const LoginAttempt& attempt) {
+  return attempt.name + '@' + attempt.from;
+}
+
 }  // namespace
 
-Passwords::Passwords(Loop& loop, HashCost cost) : cost_(cost), worker_(loop) {
+PasswordHasher::PasswordHasher(EventLoop& loop, HashCost cost) : cost_(cost), worker_(loop) {
   ensure(::sodium_init() >= 0, "there is no source of random numbers");
 }
 
-bool Passwords::is_busy() const { return worker_.backlog() >= longest_queue; }
+bool PasswordHasher::is_busy() const { return worker_.backlog() >= longest_queue; }
 
-void Passwords::hash(std::string password, std::function<void(const std::string&)> done,
-                     Worker::Failed failed) {
+void PasswordHasher::hash(std::string password, std::function<void(const std::string&)> done,
+                          Worker::Failed failed) {
   worker_.run([password = std::move(password), cost = cost_] { return hash_of(password, cost); },
               std::move(done), std::move(failed));
 }
 
-void Passwords::verify(std::string password, std::string hash, std::function<void(bool)> done,
-                       Worker::Failed failed) {
+void PasswordHasher::verify(std::string password, std::string hash, std::function<void(bool)> done,
+                            Worker::Failed failed) {
   worker_.run(
       [password = std::move(password), hash = std::move(hash), cost = cost_] {
         if (hash.empty()) return hash_of(password, cost).empty();
@@ -47,6 +51,32 @@ void Passwords::verify(std::string password, std::string hash, std::function<voi
                                                    password.size()) == 0;
       },
       std::move(done), std::move(failed));
+}
+
+Duration LoginChecker::wait(const LoginAttempt& attempt) const {
+  return std::max({guesses_at_name_.wait(name_and_address(attempt), attempt.at),
+                   guesses_at_any_.wait(attempt.from, attempt.at),
+                   successes_.wait(attempt.name, attempt.at)});
+}
+
+void LoginChecker::count(const LoginAttempt& attempt) {
+  guesses_at_name_.take(name_and_address(attempt), attempt.at);
+  guesses_at_any_.take(attempt.from, attempt.at);
+}
+
+void LoginChecker::check(const LoginAttempt& attempt, Checked checked, Worker::Failed failed) {
+  const Account* known = credentials_.account_named(attempt.name);
+  const std::string hash = known != nullptr ? known->password_hash : "";
+  const auto conclude = [this, attempt, hash, checked = std::move(checked)](bool matches) {
+    // The account may have gone, or got another password, while this one was being hashed.
+    const Account* account = credentials_.account_named(attempt.name);
+    if (!matches || account == nullptr || account->password_hash != hash) return checked(nullptr);
+    guesses_at_name_.give_back(name_and_address(attempt));
+    guesses_at_any_.give_back(attempt.from);
+    successes_.take(attempt.name, attempt.at);
+    checked(account);
+  };
+  passwords_.verify(attempt.password, hash, conclude, std::move(failed));
 }
 
 }  // namespace tidal::gateway

@@ -1,30 +1,66 @@
-// Passwords are hashed with Argon2id, which takes 64 MiB and a tenth of a second on purpose. So it
-// is done off the loop, for one password at a time, and the queue has an end.
+// Hashing and checking passwords. Argon2id takes 64 MiB and a tenth of a second on purpose, so it
+// runs off the event loop, for one password at a time, and with a bounded queue.
 #pragma once
 
-#include "gateway/storage/worker.hpp"
+#include "gateway/accounts/credentials.hpp"
+#include "gateway/http/event_loop.hpp"
+#include "gateway/http/rate_limiter.hpp"
 
 namespace tidal::gateway {
 
 // `least` is for tests, which hash thousands of passwords.
 enum class HashCost : std::uint8_t { full, least };
 
-class Passwords {
+class PasswordHasher {
  public:
-  Passwords(Loop& loop, HashCost cost);
+  PasswordHasher(EventLoop& loop, HashCost cost);
 
   [[nodiscard]] bool is_busy() const;
 
   void hash(std::string password, std::function<void(const std::string&)> done,
             Worker::Failed failed);
 
-  // An empty hash matches nothing, but takes as long: the time does not tell which names exist.
+  // An empty hash matches nothing but takes as long, so that timing does not reveal which names
+  // exist.
   void verify(std::string password, std::string hash, std::function<void(bool)> done,
               Worker::Failed failed);
 
  private:
   HashCost cost_;
   Worker worker_;
+};
+
+struct LoginAttempt {
+  std::string name;
+  std::string password;
+  std::string from;  // a network address
+  LocalTime at;
+};
+
+// Checks logins at a rate that makes guessing hopeless.
+//
+// Guesses count against the address that they come from, so nobody can lock an operator out from
+// elsewhere. They are counted in advance, or many could be made at once, and a correct password is
+// refunded.
+class LoginChecker {
+ public:
+  // Null if the name or the password is wrong.
+  using Checked = std::function<void(const Account*)>;
+
+  LoginChecker(const Credentials& credentials, PasswordHasher& passwords)
+      : credentials_(credentials), passwords_(passwords) {}
+
+  // Zero if the attempt may be made now. Then `count` it at once, and `check` it when ready.
+  [[nodiscard]] Duration wait(const LoginAttempt& attempt) const;
+  void count(const LoginAttempt& attempt);
+  void check(const LoginAttempt& attempt, Checked checked, Worker::Failed failed);
+
+ private:
+  const Credentials& credentials_;
+  PasswordHasher& passwords_;
+  RateLimiter guesses_at_name_{5, 30s};
+  RateLimiter guesses_at_any_{30, 1s};
+  RateLimiter successes_{200, 10s};  // limited too, as the ledger must keep each
 };
 
 }  // namespace tidal::gateway

@@ -1,13 +1,14 @@
-// One request, as the route that serves it sees it. To answer later, keep a copy of `respond`.
+// One request, as the route that serves it sees it: its URL taken apart, its caller, and the means
+// to answer it and to audit it. To answer later, keep a copy of `respond`.
 #pragma once
 
 #include <map>
+#include <nlohmann/json.hpp>
 #include <optional>
 #include <stdexcept>
 
-#include "gateway/accounts/caller.hpp"
+#include "core/base/ids.hpp"
 #include "gateway/http/messages.hpp"
-#include "gateway/ledger/audit_trail.hpp"
 
 namespace tidal::gateway {
 
@@ -24,19 +25,65 @@ class HttpError : public std::runtime_error {
   std::chrono::seconds retry_after_;
 };
 
+// What somebody set out to do.
+struct AuditEvent {
+  std::string action;  // like "setpoints" or "host.drain"
+  std::vector<TurbineId> turbines;
+  std::string subject;  // what else it was done to, like "host 7"
+  nlohmann::json before;
+  nlohmann::json after;
+  bool is_stop = false;  // a stop is done at once, without waiting for the audit log
+  std::string who;       // Call::audit fills in these two
+  std::string from;      // a network address
+};
+
+enum class AuditOutcome : std::uint8_t {
+  begun,    // and not yet concluded
+  saved,    // done, and on two disks
+  done,     // with no promise about disks
+  partial,  // saved at some turbines, and refused by the rest
+  refused,  // and so without any effect
+  unknown,
+  last = unknown,
+};
+
+struct AuditResult {
+  AuditOutcome outcome = AuditOutcome::begun;
+  std::string detail;
+  Cycle cycle;                     // from which it holds; zero for the array's present one
+  nlohmann::json before;           // replaces that of the event, if it is known only now
+  std::function<void()> on_saved;  // for a caller who waits until the entire entry is saved
+};
+
+// Where calls are audited. store/audit_trail.hpp implements it.
+class AuditLog {
+ public:
+  using Conclude = std::function<void(const AuditResult&)>;
+  using Act = std::function<void(const Conclude&)>;
+
+  virtual ~AuditLog() = default;
+
+  // Logs the event and then calls `act`, which does it and concludes once, at any time. Acts keep
+  // their order. One may run after this has returned, so it must own what it uses, and not throw.
+  virtual void perform(const AuditEvent& event, const Act& act) = 0;
+
+  // For what is over already, or was refused.
+  virtual void record(const AuditEvent& event, const AuditResult& result) = 0;
+};
+
 using UrlParameters = std::map<std::string, std::string, std::less<>>;
 
 struct Call {
   const HttpRequest& request;
   Caller caller;
   UrlParameters path;   // by the names in the route's pattern
-  UrlParameters query;  // percent-decoded, like those
+  UrlParameters query;  // percent-decoded, as `path` is
   LocalTime now;
   Respond respond;
 
-  // AuditTrail::perform in the caller's name. A changing call that does without this is audited by
-  // its route and its answer alone.
-  std::function<void(Deed, const AuditTrail::Act&)> audit;
+  // AuditLog::perform in the caller's name. If a route changes something without calling this, the
+  // router audits the call by its path and its answer alone.
+  std::function<void(AuditEvent, const AuditLog::Act&)> audit;
 
   [[nodiscard]] std::string_view header(std::string_view name) const {
     return header_in(request.headers, name);
@@ -45,10 +92,21 @@ struct Call {
   // A path parameter that numbers one of `count` things, like {turbine}; otherwise throws a 404.
   [[nodiscard]] std::size_t index(std::string_view name, std::size_t count) const;
 
-  // Query parameters, if given. A number that is none, or out of range, throws a 400.
+  // Query parameters, if given. One that should be a number and is not, or is out of range, throws
+  // a 400.
   [[nodiscard]] std::optional<std::string> text(std::string_view name) const;
   [[nodiscard]] std::optional<std::int64_t> number(std::string_view name, std::int64_t least = 0,
                                                    std::int64_t most = INT64_MAX) const;
 };
+
+// The target of a request is like /api/v1/turbines/7/history?last_s=60.
+std::string_view path_of(std::string_view target);
+
+// Throws InputError if the query is wrongly encoded.
+UrlParameters query_of(std::string_view target);
+
+// If `path` fits `pattern`, its segments that stand for the pattern's {names}. Throws InputError if
+// one is wrongly encoded.
+std::optional<UrlParameters> match(std::string_view pattern, std::string_view path);
 
 }  // namespace tidal::gateway

@@ -1,23 +1,102 @@
-// Requests and responses with no socket behind them, so that HTTP clients, Modbus writes and tests
-// all reach the routes in the same way.
+// HTTP requests and responses with no socket behind them, so that HTTP clients, Modbus writes and
+// tests all reach the routes in the same way.
 #pragma once
 
+#include <chrono>
+#include <cstdint>
 #include <functional>
 #include <memory>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "gateway/accounts/caller.hpp"
-#include "gateway/http/broadcast.hpp"
-#include "gateway/json/results.hpp"
+#include "core/base/time.hpp"
 
 namespace tidal::gateway {
 
+enum class HttpStatus : unsigned {
+  ok = 200,
+  created = 201,
+  accepted = 202,
+  bad_request = 400,
+  unauthorized = 401,
+  forbidden = 403,
+  not_found = 404,
+  method_not_allowed = 405,
+  conflict = 409,
+  content_too_large = 413,
+  misdirected_request = 421,
+  unprocessable_content = 422,
+  too_many_requests = 429,
+  service_unavailable = 503,
+  gateway_timeout = 504,
+};
+
+// Why a call failed, in the form that every route uses: a "problem details" object of RFC 9457. Use
+// the object for an answer that has more to add.
+nlohmann::ordered_json problem(HttpStatus status, std::string_view detail);
+std::string problem_json(HttpStatus status, std::string_view detail);
+
+// A problem's detail, or the whole text if it is not a problem.
+std::string detail_of(std::string_view problem);
+
+// What a role may do. Each includes those before it.
+enum class AccessRole : std::uint8_t { none, view, operate, engineer, last = engineer };
+
+constexpr std::string_view name_of(AccessRole role) {
+  switch (role) {
+    case AccessRole::view: return "viewer";
+    case AccessRole::operate: return "operator";
+    case AccessRole::engineer: return "engineer";
+    case AccessRole::none: break;
+  }
+  return "anyone";
+}
+
+struct Caller {
+  std::string name;  // empty if anonymous
+  AccessRole role = AccessRole::none;
+  std::string credential;  // the id of the session or token; empty for the site token
+  std::string token_name;  // if the credential is an account's token
+};
+
+using EventFrame = std::shared_ptr<const std::string>;
+
+// A server-sent event. `data` is one line, such as JSON.
+EventFrame event_frame(std::string_view event, std::string_view data);
+
+// One reader's state in a broadcast.
+struct Subscription {
+  EventFrame unsent;
+  bool ended = false;
+  std::function<void()> wake = [] {};  // set by the reader, and called when either of those changes
+
+  void end() {
+    ended = true;
+    wake();
+  }
+};
+
+// One stream of events for many readers. A frame is written once and shared. A reader that is still
+// busy with one frame skips to the newest, so it delays nobody and nothing queues up behind it.
+// Every frame must therefore make sense alone.
+class Broadcast {
+ public:
+  std::shared_ptr<Subscription> subscribe();
+  void publish(const EventFrame& frame);
+
+  // With none, there is no need to write a frame.
+  [[nodiscard]] std::size_t readers() const;
+
+ private:
+  std::vector<std::weak_ptr<Subscription>> subscriptions_;
+};
+
 using Headers = std::vector<std::pair<std::string, std::string>>;
 
-// Empty if there is none of that name, in any case.
+// Ignores case. Empty if there is no such header.
 std::string_view header_in(const Headers& headers, std::string_view name);
 
 struct HttpRequest {
@@ -27,16 +106,16 @@ struct HttpRequest {
   std::string body;
   std::string from;                  // the client's address
   std::optional<Caller> caller;      // only in a call that the gateway makes itself, for Modbus
-  std::optional<LocalTime> arrived;  // at the socket, or earlier; none if it came through no socket
+  std::optional<LocalTime> arrived;  // a lower bound; none if it came through no socket
 };
 
 struct HttpResponse {
   HttpStatus status = HttpStatus::ok;
   std::string_view content_type;
   std::shared_ptr<const std::string> body;  // shared, because every watcher is sent the same one
-  Headers headers;                          // without Cache-Control, nothing is stored
-  std::shared_ptr<Subscription> events;     // if these follow the body
-  std::string caller;  // the router's word on whom it is for; empty for a stranger
+  Headers headers;  // the router adds its defaults, such as Cache-Control: no-store
+  std::shared_ptr<Subscription> events;  // for a stream, whose events follow the body
+  std::string caller;                    // set by the router; empty if anonymous
 };
 
 // Called exactly once, at once or later.

@@ -4,13 +4,15 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "gateway/http/target.hpp"
+#include "core/base/errors.hpp"
+#include "core/schedule/array_config.hpp"
+#include "gateway/http/call.hpp"
 
 namespace tidal::gateway {
 namespace {
 
 constexpr Duration readers_check_period = 100ms;
-constexpr std::size_t longest_noted_path = 100;
+constexpr std::size_t longest_recorded_path = 100;
 
 std::string secret_in(std::string_view authorization) {
   constexpr std::string_view scheme = "Bearer ";
@@ -44,8 +46,65 @@ HttpResponse response_to_other_method(std::string_view method,
 
 }  // namespace
 
-void require_current(const Credentials& credentials) {
-  if (credentials.is_current()) return;
+Origins::Origins(const std::vector<GatewayConfig>& gateways, std::uint16_t own_index)
+    : has_tls_(needs_tls(gateways.at(own_index))), own_name_(http_host_of(gateways.at(own_index))) {
+  for (const GatewayConfig& gateway : gateways) {
+    const std::string url = url_of(gateway);
+    const std::string_view usual_port = needs_tls(gateway) ? ":443" : ":80";  // which is left out
+    origins_.insert(
+        url.substr(0, url.size() - (url.ends_with(usual_port) ? usual_port.size() : 0)));
+    if (gateway.http_address == "127.0.0.1") {
+      origins_.insert(fmt::format("http://localhost:{}", gateway.http_port));
+    }
+  }
+}
+
+// DNS rebinding: whoever owns a name can point it at 127.0.0.1, and a page from that name is then
+// "the same origin". Nobody can do that with an address or with localhost, and under TLS the
+// certificate prevents it. The port is not checked, because a tunnel changes it.
+void Origins::admit(const HttpRequest& request) const {
+  const std::string_view host = header_in(request.headers, "Host");
+  const std::string_view name = host.substr(0, host.rfind(':'));
+  if (!has_tls_ && !host.empty() && name != own_name_ && name != "localhost" && !parse_ip(name)) {
+    throw HttpError(HttpStatus::misdirected_request,
+                    fmt::format("this gateway is {}; for another name, set http_name", own_name_));
+  }
+  const std::string_view origin = header_in(request.headers, "Origin");
+  if (!origin.empty() && !is_ours(origin, host)) {
+    throw HttpError(HttpStatus::forbidden, "only the gateways' own pages may call them");
+  }
+}
+
+bool Origins::is_ours(std::string_view origin, std::string_view host) const {
+  return origins_.contains(origin) ||
+         origin == fmt::format("{}://{}", has_tls_ ? "https" : "http", host);
+}
+
+Headers Origins::headers_for(const HttpRequest& request) const {
+  Headers headers{{"Cache-Control", "no-store"},
+                  {"Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'"},
+                  {"Cross-Origin-Opener-Policy", "same-origin"},
+                  {"Cross-Origin-Resource-Policy", "same-origin"},
+                  {"Referrer-Policy", "same-origin"},
+                  {"Vary", "Origin"},
+                  {"X-Content-Type-Options", "nosniff"},
+                  {"X-Frame-Options", "DENY"}};
+  if (has_tls_) headers.emplace_back("Strict-Transport-Security", "max-age=31536000");
+  const std::string_view origin = header_in(request.headers, "Origin");
+  if (!origins_.contains(origin)) return headers;
+  headers.emplace_back("Access-Control-Allow-Origin", origin);
+  headers.emplace_back("Access-Control-Expose-Headers", "Retry-After, Idempotent-Replayed");
+  if (request.method == "OPTIONS") {
+    headers.insert(headers.end(), {{"Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE"},
+                                   {"Access-Control-Allow-Headers",
+                                    "Authorization, Content-Type, Idempotency-Key"},
+                                   {"Access-Control-Max-Age", "7200"}});
+  }
+  return headers;
+}
+
+void require_current(const Authenticator& authenticator) {
+  if (authenticator.is_current()) return;
   throw HttpError(
       HttpStatus::service_unavailable,
       "this gateway has not caught up with the others, so it cannot use or change accounts; "
@@ -53,12 +112,13 @@ void require_current(const Credentials& credentials) {
       1s);
 }
 
-Router::Router(Loop& loop, const Credentials& credentials, AuditTrail& trail, Origins origins)
-    : loop_(loop), credentials_(credentials), trail_(trail), origins_(std::move(origins)) {}
+Router::Router(EventLoop& loop, const Authenticator& authenticator, AuditLog& trail,
+               Origins origins)
+    : loop_(loop), authenticator_(authenticator), trail_(trail), origins_(std::move(origins)) {}
 
 void Router::handle(const HttpRequest& request, const Respond& respond) {
   const std::string secret = secret_in(header_in(request.headers, "Authorization"));
-  const Caller caller = request.caller ? *request.caller : credentials_.identify(secret);
+  const Caller caller = request.caller ? *request.caller : authenticator_.identify(secret);
   const auto exchange = std::make_shared<Exchange>(
       Exchange{respond, origins_.headers_for(request), secret, caller, request.from});
   if (!caller.token_name.empty()) exchange->from += " with token " + caller.token_name;
@@ -67,11 +127,11 @@ void Router::handle(const HttpRequest& request, const Respond& respond) {
   call.respond = [this, exchange](HttpResponse response) {
     answer(*exchange, std::move(response));
   };
-  call.audit = [this, exchange](Deed deed, const AuditTrail::Act& act) {
+  call.audit = [this, exchange](AuditEvent event, const AuditLog::Act& act) {
     exchange->unaudited.reset();
-    if (deed.who.empty()) deed.who = exchange->caller.name;
-    deed.from = exchange->from;
-    trail_.perform(deed, act);
+    if (event.who.empty()) event.who = exchange->caller.name;
+    event.from = exchange->from;
+    trail_.perform(event, act);
   };
   try {
     dispatch(call, *exchange);
@@ -91,23 +151,24 @@ void Router::dispatch(Call& call, Exchange& exchange) {
     if (!parameters) continue;
     if (route.method == request.method) {
       call.path = std::move(*parameters);
-      return let_in(route, call, exchange);
+      return serve_route(route, call, exchange);
     }
     other_methods.push_back(&route);
   }
   origins_.admit(request);
   if (other_methods.empty())
     throw HttpError(HttpStatus::not_found, "/openapi.json lists the paths");
-  exchange.least = std::ranges::min(other_methods, {}, &Route::least)->least;
+  exchange.required_role =
+      std::ranges::min(other_methods, {}, &Route::required_role)->required_role;
   if (request.method != "OPTIONS") authorize(exchange);
   call.respond(response_to_other_method(request.method, other_methods));
 }
 
-void Router::let_in(const Route& route, Call& call, Exchange& exchange) {
+void Router::serve_route(const Route& route, Call& call, Exchange& exchange) {
   const HttpRequest& request = call.request;
-  exchange.least = route.least;
+  exchange.required_role = route.required_role;
   if (route.method != "GET") {
-    const std::string_view path = path_of(request.target).substr(0, longest_noted_path);
+    const std::string_view path = path_of(request.target).substr(0, longest_recorded_path);
     exchange.unaudited = {.action = action_of(route),
                           .subject = fmt::format("{} {}", route.method, path),
                           .who = call.caller.name.empty() ? "a stranger" : call.caller.name,
@@ -120,13 +181,14 @@ void Router::let_in(const Route& route, Call& call, Exchange& exchange) {
 }
 
 void Router::authorize(const Exchange& exchange) const {
-  const Right right = exchange.caller.right;
-  if (right >= exchange.least) return;
-  if (right != Right::none) {
-    throw HttpError(HttpStatus::forbidden, fmt::format("this needs the role {}; yours is {}",
-                                                       name_of(exchange.least), name_of(right)));
+  const AccessRole role = exchange.caller.role;
+  if (role >= exchange.required_role) return;
+  if (role != AccessRole::none) {
+    throw HttpError(HttpStatus::forbidden,
+                    fmt::format("this needs the role {}; yours is {}",
+                                name_of(exchange.required_role), name_of(role)));
   }
-  if (!exchange.secret.empty()) require_current(credentials_);
+  if (!exchange.secret.empty()) require_current(authenticator_);
   throw HttpError(HttpStatus::unauthorized,
                   "log in, or send a valid token as \"Authorization: Bearer TOKEN\"");
 }
@@ -138,40 +200,42 @@ void Router::answer(Exchange& exchange, HttpResponse response) {
     }
   }
   response.caller = exchange.caller.name;
-  if (response.events) readers_.push_back({response.events, exchange.secret, exchange.least});
-  if (exchange.unaudited) note(*exchange.unaudited, response);
+  if (response.events)
+    readers_.push_back({response.events, exchange.secret, exchange.required_role});
+  if (exchange.unaudited) record(*exchange.unaudited, response);
   exchange.respond(std::move(response));
 }
 
-void Router::note(const Deed& deed, const HttpResponse& response) {
-  if (response.status < HttpStatus::bad_request) return trail_.note(deed, {DeedOutcome::done});
+void Router::record(const AuditEvent& event, const HttpResponse& response) {
+  if (response.status < HttpStatus::bad_request) return trail_.record(event, {AuditOutcome::done});
   std::string detail = detail_of(*response.body);
   if (response.status == HttpStatus::gateway_timeout)
-    return trail_.note(deed, {DeedOutcome::unknown, detail});
+    return trail_.record(event, {AuditOutcome::unknown, detail});
 
   const LocalTime now = loop_.now();
-  if (!refusals_by_caller_.try_take(deed.who + deed.from, now) ||
-      (response.caller.empty() && !refusals_of_strangers_.try_take("", now))) {
-    ++refusals_unnoted_;
+  if (!refusals_by_caller_.try_take(event.who + event.from, now) ||
+      (response.caller.empty() && !anonymous_refusals_.try_take("", now))) {
+    ++refusals_unrecorded_;
     return;
   }
-  if (refusals_unnoted_ > 0) {
-    detail += fmt::format(" ({} refusals before this one came too fast to be noted)",
-                          std::exchange(refusals_unnoted_, 0));
+  if (refusals_unrecorded_ > 0) {
+    detail += fmt::format(" ({} refusals before this one came too fast to be recorded)",
+                          std::exchange(refusals_unrecorded_, 0));
   }
-  trail_.note(deed, {DeedOutcome::refused, detail});
+  trail_.record(event, {AuditOutcome::refused, detail});
 }
 
 void Router::advance() {
   const LocalTime now = loop_.now();
-  if (version_checked_ == credentials_.version() && now - readers_checked_ < readers_check_period) {
+  if (version_checked_ == authenticator_.version() &&
+      now - readers_checked_ < readers_check_period) {
     return;
   }
-  version_checked_ = credentials_.version();
+  version_checked_ = authenticator_.version();
   readers_checked_ = now;
-  std::erase_if(readers_, [&](const Reader& reader) {
+  std::erase_if(readers_, [&](const StreamReader& reader) {
     const auto events = reader.events.lock();
-    if (events && credentials_.identify(reader.secret).right < reader.least) events->end();
+    if (events && authenticator_.identify(reader.secret).role < reader.required_role) events->end();
     return !events || events->ended;
   });
 }

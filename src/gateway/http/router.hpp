@@ -1,49 +1,90 @@
-// Finds a request's route, and lets only those through who have the right to it. Whatever is not a
-// GET ends up in the audit trail, whether or not its route sees to that.
+// Finds a request's route, and lets it through only if the caller has the role that the route
+// requires. Every request but a GET ends up in the audit trail, whether or not its route records
+// it.
 #pragma once
 
+#include <set>
 #include <span>
 
-#include "gateway/accounts/credentials.hpp"
-#include "gateway/accounts/throttle.hpp"
+#include "core/schedule/schedule.hpp"
 #include "gateway/http/call.hpp"
-#include "gateway/http/origins.hpp"
+#include "gateway/http/event_loop.hpp"
+#include "gateway/http/messages.hpp"
+#include "gateway/http/rate_limiter.hpp"
 
 namespace tidal::gateway {
+
+// Keeps other sites' pages out. There are no cookies, so such a page cannot borrow a session, but
+// it could still use an operator's browser to guess passwords at a gateway on loopback. A browser
+// says where a page is from in Origin, and which name it looked up in Host.
+class Origins {
+ public:
+  Origins(const std::vector<GatewayConfig>& gateways, std::uint16_t own_index);
+
+  // Throws HttpError unless the request is from a program, or from a page of one of the gateways.
+  void admit(const HttpRequest& request) const;
+
+  // What to add to every response to this request, where it has no such header of its own.
+  [[nodiscard]] Headers headers_for(const HttpRequest& request) const;
+
+ private:
+  [[nodiscard]] bool is_ours(std::string_view origin, std::string_view host) const;
+
+  bool has_tls_;
+  std::string own_name_;
+  std::set<std::string, std::less<>> origins_;
+};
 
 struct Route {
   std::string_view method;
   std::string path;  // as in spec/openapi.json: a segment like {name} stands for any one segment
-  Right least;
+  AccessRole required_role;
   std::function<void(const Call&)> serve;
 };
 
-// Throws a 503 unless accounts can be judged.
-void require_current(const Credentials& credentials);
+// Says who is calling. accounts/credentials.hpp implements it.
+class Authenticator {
+ public:
+  virtual ~Authenticator() = default;
+
+  // An anonymous caller, if the secret is not valid now.
+  [[nodiscard]] virtual Caller identify(std::string_view secret) const = 0;
+
+  // Whether the accounts are up to date. Until they are, only the site token is valid.
+  [[nodiscard]] virtual bool is_current() const = 0;
+
+  // Grows with every change that could make a secret invalid.
+  [[nodiscard]] virtual std::uint64_t version() const = 0;
+};
+
+// Throws a 503 while the accounts may be out of date.
+void require_current(const Authenticator& authenticator);
 
 class Router {
  public:
-  Router(Loop& loop, const Credentials& credentials, AuditTrail& trail, Origins origins);
+  Router(EventLoop& loop, const Authenticator& authenticator, AuditLog& trail, Origins origins);
 
   // Where two routes fit a request, the one added first gets it.
   void add(Route route) { routes_.push_back(std::move(route)); }
 
-  // Like: router.add("GET", "/api/v1/summary", Right::view, &StatusRoutes::get_summary, this)
+  // Like: router.add("GET", "/api/v1/summary", AccessRole::view, &Routes::get_summary, this)
   template <typename Member, typename Group>
-  void add(std::string_view method, std::string path, Right least, Member serve, Group* group) {
-    add({method, std::move(path), least, std::bind_front(serve, group)});
+  void add(std::string_view method, std::string path, AccessRole required_role, Member serve,
+           Group* group) {
+    add({method, std::move(path), required_role, std::bind_front(serve, group)});
   }
 
   // A GET whose answer never changes.
-  void add_fixed(std::string path, Right least, const HttpResponse& response) {
-    add({"GET", std::move(path), least, [response](const Call& call) { call.respond(response); }});
+  void add_fixed(std::string path, AccessRole required_role, const HttpResponse& response) {
+    add({"GET", std::move(path), required_role,
+         [response](const Call& call) { call.respond(response); }});
   }
 
   [[nodiscard]] std::span<const Route> routes() const { return routes_; }
 
   void handle(const HttpRequest& request, const Respond& respond);
 
-  // Ends the streams of those who may no longer have them.
+  // Ends the streams of callers whose credentials are no longer valid.
   void advance();
 
  private:
@@ -54,37 +95,38 @@ class Router {
     std::string secret;
     Caller caller;
     std::string from;
-    Right least = Right::none;
-    std::optional<Deed> unaudited;  // what to note, unless the route audits the call itself
+    AccessRole required_role = AccessRole::none;
+    std::optional<AuditEvent> unaudited;  // what to record, unless the route audits the call itself
   };
 
-  // One who has a stream open.
-  struct Reader {
+  // A caller with an open stream.
+  struct StreamReader {
     std::weak_ptr<Subscription> events;
     std::string secret;
-    Right least;
+    AccessRole required_role;
   };
 
   void dispatch(Call& call, Exchange& exchange);
-  void let_in(const Route& route, Call& call, Exchange& exchange);
+  void serve_route(const Route& route, Call& call, Exchange& exchange);
   void authorize(const Exchange& exchange) const;
   void answer(Exchange& exchange, HttpResponse response);
-  void note(const Deed& deed, const HttpResponse& response);
+  void record(const AuditEvent& event, const HttpResponse& response);
 
-  Loop& loop_;
-  const Credentials& credentials_;
-  AuditTrail& trail_;
+  EventLoop& loop_;
+  const Authenticator& authenticator_;
+  AuditLog& trail_;
   Origins origins_;
   std::vector<Route> routes_;
 
-  std::vector<Reader> readers_;
+  std::vector<StreamReader> readers_;
   LocalTime readers_checked_;
   std::uint64_t version_checked_ = 0;
 
-  // Refusals are noted at a bounded rate, or anyone could fill the trail and push out what matters.
-  Throttle refusals_by_caller_{20, 1s};
-  Throttle refusals_of_strangers_{200, 1s};
-  std::size_t refusals_unnoted_ = 0;
+  // Refusals are recorded at a bounded rate, or anyone could fill the trail and push out what
+  // matters.
+  RateLimiter refusals_by_caller_{20, 1s};
+  RateLimiter anonymous_refusals_{200, 1s};
+  std::size_t refusals_unrecorded_ = 0;
 };
 
 }  // namespace tidal::gateway

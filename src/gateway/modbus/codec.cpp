@@ -8,7 +8,7 @@
 namespace tidal::gateway::modbus {
 namespace {
 
-// Places in a frame.
+// Offsets in a frame.
 constexpr std::size_t protocol_at = 2;
 constexpr std::size_t length_at = 4;
 constexpr std::size_t unit_at = 6;
@@ -17,8 +17,8 @@ constexpr std::size_t address_at = 8;
 constexpr std::size_t count_at = 10;  // or the value, where one register is written
 constexpr std::size_t values_at = 13;
 
-std::uint16_t word_at(std::span<const std::uint8_t> frame, std::size_t place) {
-  return static_cast<std::uint16_t>(frame[place] << 8U | frame[place + 1]);
+std::uint16_t word_at(std::span<const std::uint8_t> frame, std::size_t offset) {
+  return static_cast<std::uint16_t>(frame[offset] << 8U | frame[offset + 1]);
 }
 
 }  // namespace
@@ -38,33 +38,34 @@ Codec::Codec() : context_(modbus_new_tcp("127.0.0.1", 0), modbus_free) {
     os::fail_to("set up Modbus", os::raise_limits);
   }
   modbus_set_socket(context_.get(), theirs_.number());
-  // Nothing more is coming, so it need not wait. A time of zero would mean for ever.
+  // Nothing more is coming, so it need not wait. A time of zero would mean forever.
   modbus_set_byte_timeout(context_.get(), 0, 1);
   modbus_set_response_timeout(context_.get(), 0, 1);
 }
 
-std::variant<Query, Refusal> Codec::decode(const Frame& request) {
+std::variant<Query, ExceptionCode> Codec::decode(const Frame& request) {
   const int function = request[function_at];
   const bool reads =
       function == MODBUS_FC_READ_HOLDING_REGISTERS || function == MODBUS_FC_READ_INPUT_REGISTERS;
   const bool writes_one = function == MODBUS_FC_WRITE_SINGLE_REGISTER;
   if (!reads && !writes_one && function != MODBUS_FC_WRITE_MULTIPLE_REGISTERS) {
-    return Refusal::illegal_function;
+    return ExceptionCode::illegal_function;
   }
-  if (!is_complete(request)) return Refusal::illegal_value;
+  if (!is_complete(request)) return ExceptionCode::illegal_value;
 
   Query query{request[unit_at], word_at(request, address_at), word_at(request, count_at)};
   if (writes_one) return Query{query.unit, query.address, 1, {query.count}};
-  if (query.count == 0 || query.count > MODBUS_MAX_READ_REGISTERS) return Refusal::illegal_value;
+  if (query.count == 0 || query.count > MODBUS_MAX_READ_REGISTERS)
+    return ExceptionCode::illegal_value;
   if (reads) return query;
-  if (request.size() != values_at + 2UL * query.count) return Refusal::illegal_value;
-  for (std::size_t place = values_at; place < request.size(); place += 2) {
-    query.written.push_back(word_at(request, place));
+  if (request.size() != values_at + 2UL * query.count) return ExceptionCode::illegal_value;
+  for (std::size_t offset = values_at; offset < request.size(); offset += 2) {
+    query.written.push_back(word_at(request, offset));
   }
   return query;
 }
 
-Frame Codec::refuse(const Frame& request, Refusal refusal) {
+Frame Codec::refuse(const Frame& request, ExceptionCode refusal) {
   modbus_reply_exception(context_.get(), request.data(), static_cast<unsigned>(refusal));
   return collect();
 }

@@ -1,8 +1,8 @@
 // Modbus TCP frames, read and written by libmodbus.
 //
-// That library does its own I/O: it waits for the rest of a frame, and aborts on a descriptor above
-// 1023. So it never sees a client's socket. It has one end of a private pair, made at start-up, and
-// is handed only frames that have wholly arrived.
+// That library does its own I/O: it blocks for the rest of a frame, and aborts on a descriptor
+// above 1023. So it never sees a client's socket. It has one end of a private socket pair, made at
+// start-up, and is handed only frames that have fully arrived.
 #pragma once
 
 #include <modbus.h>
@@ -25,7 +25,7 @@ inline constexpr std::size_t prefix_bytes = 6;
 // Of the whole frame; zero if this is not Modbus TCP.
 std::size_t frame_bytes(std::span<const std::uint8_t, prefix_bytes> prefix);
 
-enum class Refusal : std::uint8_t {
+enum class ExceptionCode : std::uint8_t {
   illegal_function = MODBUS_EXCEPTION_ILLEGAL_FUNCTION,
   illegal_address = MODBUS_EXCEPTION_ILLEGAL_DATA_ADDRESS,
   illegal_value = MODBUS_EXCEPTION_ILLEGAL_DATA_VALUE,
@@ -45,8 +45,8 @@ class Codec {
   Codec();  // throws InputError
 
   // Each takes a frame that is as long as its prefix says.
-  std::variant<Query, Refusal> decode(const Frame& request);
-  Frame refuse(const Frame& request, Refusal refusal);
+  std::variant<Query, ExceptionCode> decode(const Frame& request);
+  Frame refuse(const Frame& request, ExceptionCode refusal);
   // `words` are the registers that the request names.
   Frame answer(const Frame& request, std::uint16_t address, Words words);
 

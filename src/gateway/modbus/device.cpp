@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "gateway/json/requests.hpp"
+#include "gateway/orders/json.hpp"
 
 namespace tidal::gateway::modbus {
 namespace {
@@ -29,7 +29,7 @@ Cycle last_start(const Result& result) {
 void Device::handle(const Frame& request, const std::string& from, LocalTime arrived, LocalTime now,
                     const Reply& reply) {
   const auto decoded = codec_.decode(request);
-  if (const auto* refusal = std::get_if<Refusal>(&decoded)) {
+  if (const auto* refusal = std::get_if<ExceptionCode>(&decoded)) {
     return reply(codec_.refuse(request, *refusal));
   }
   const auto& query = std::get<Query>(decoded);
@@ -40,10 +40,10 @@ void Device::handle(const Frame& request, const std::string& from, LocalTime arr
 Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
   Words words;
   while (words.size() < query.count) {
-    const auto place = place_of(query.unit, query.address + words.size(), array_.turbines());
-    if (!place) return codec_.refuse(request, Refusal::illegal_address);
-    const Block block = block_of(place->owner, now);
-    words.insert(words.end(), block.begin() + place->offset, block.end());
+    const auto ref = place_of(query.unit, query.address + words.size(), array_.turbines());
+    if (!ref) return codec_.refuse(request, ExceptionCode::illegal_address);
+    const Block block = block_of(ref->owner, now);
+    words.insert(words.end(), block.begin() + ref->offset, block.end());
   }
   words.resize(query.count);
   return codec_.answer(request, query.address, std::move(words));
@@ -51,23 +51,23 @@ Frame Device::read(const Frame& request, const Query& query, LocalTime now) {
 
 void Device::write(const Frame& request, const Query& query, const std::string& from,
                    LocalTime arrived, const Reply& reply) {
-  if (writer_.empty()) return reply(codec_.refuse(request, Refusal::illegal_function));
-  const auto place = place_of(query.unit, query.address, array_.turbines());
-  if (!place || !is_writable(*place, query.count)) {
-    return reply(codec_.refuse(request, Refusal::illegal_address));
+  if (writer_.empty()) return reply(codec_.refuse(request, ExceptionCode::illegal_function));
+  const auto ref = place_of(query.unit, query.address, array_.turbines());
+  if (!ref || !is_writable(*ref, query.count)) {
+    return reply(codec_.refuse(request, ExceptionCode::illegal_address));
   }
-  const std::optional<Change> change = change_of(*place, query.written, array_.ratings());
-  if (!change) return reply(codec_.refuse(request, Refusal::illegal_value));
+  const std::optional<Change> change = change_of(*ref, query.written, array_.ratings());
+  if (!change) return reply(codec_.refuse(request, ExceptionCode::illegal_value));
 
-  LastWrite& last = last_writes_[place->owner];
+  LastWrite& last = last_writes_[ref->owner];
   last = {static_cast<std::uint16_t>(last.number + 1), WriteOutcome::pending};
-  const Submission submission{
-      place->owner ? std::vector{*place->owner} : array_.numbers().in_service(), *change};
+  const Submission submission{ref->owner ? std::vector{*ref->owner} : array_.numbers().in_service(),
+                              *change};
   const HttpRequest call{.method = "POST",
                          .target = change->release_stop ? "/api/v1/restart" : "/api/v1/setpoints",
                          .body = to_json(submission),
                          .from = from,
-                         .caller = Caller{writer_ + " (Modbus)", Right::operate},
+                         .caller = Caller{writer_ + " (Modbus)", AccessRole::operate},
                          .arrived = arrived};
   api_(call, [=, this, &last, number = last.number](const HttpResponse& response) {
     const Result result = result_from(*response.body).value_or(Result{});
@@ -77,8 +77,8 @@ void Device::write(const Frame& request, const Query& query, const std::string& 
     if (outcome == WriteOutcome::done) {
       return reply(codec_.answer(request, query.address, query.written));
     }
-    reply(codec_.refuse(request,
-                        outcome == WriteOutcome::refused ? Refusal::not_done : Refusal::no_answer));
+    reply(codec_.refuse(request, outcome == WriteOutcome::refused ? ExceptionCode::not_done
+                                                                  : ExceptionCode::no_answer));
   });
 }
 

@@ -10,7 +10,7 @@ namespace at {
 
 // In every block.
 constexpr std::size_t quality = 0;
-constexpr std::size_t whole_replicas = 10;
+constexpr std::size_t reintegrated_replicas = 10;
 constexpr std::size_t cycle_32 = 12;
 constexpr std::size_t power_limit = 15;
 constexpr std::size_t speed_limit = 16;
@@ -86,16 +86,16 @@ Block blank_block() {
 
 }  // namespace
 
-std::optional<Place> place_of(std::uint8_t unit, std::size_t address, TurbineId turbines) {
+std::optional<RegisterRef> place_of(std::uint8_t unit, std::size_t address, TurbineId turbines) {
   // Clients that take a TCP server for one device send 0 or 255.
   const std::size_t first = unit == 0 || unit == UINT8_MAX ? 0 : (unit - 1) * turbines_per_unit;
   if (first >= turbines) return std::nullopt;
-  if (address < block_words) return Place{std::nullopt, address};
+  if (address < block_words) return RegisterRef{std::nullopt, address};
   if (address < first_turbine_address) return std::nullopt;
   const std::size_t nth = (address - first_turbine_address) / block_words;
   if (nth >= turbines_per_unit || first + nth >= turbines) return std::nullopt;
-  return Place{static_cast<TurbineId>(first + nth),
-               (address - first_turbine_address) % block_words};
+  return RegisterRef{static_cast<TurbineId>(first + nth),
+                     (address - first_turbine_address) % block_words};
 }
 
 Block turbine_block(const TurbineView& turbine) {
@@ -103,7 +103,7 @@ Block turbine_block(const TurbineView& turbine) {
   if (turbine.age) block[at::age] = saturated(*turbine.age / 1ms);
   block[at::condition] = word(turbine.condition);
   block[at::state] = word(turbine.state);
-  block[at::whole_replicas] = turbine.whole_replicas;
+  block[at::reintegrated_replicas] = turbine.reintegrated_replicas;
   if (!turbine.is_measured()) return block;
 
   const Sensors& sensors = turbine.sample.sensors;
@@ -138,7 +138,7 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now) {
   block[at::generating] = word(summary.count(TurbineState::generating));
   block[at::stale] = word(summary.stale);
   block[at::writable] = word(is_writable);
-  block[at::whole_replicas] = word(summary.whole_replicas);
+  block[at::reintegrated_replicas] = word(summary.reintegrated_replicas);
   const auto measured = static_cast<std::int64_t>(summary.turbines - summary.stale);
   if (measured == 0) return block;
 
@@ -166,12 +166,12 @@ void add_last_write(Block& block, const LastWrite& write) {
 }
 
 // A restart is a request of another kind, so it cannot share one outcome with setpoints.
-bool is_writable(const Place& first, std::size_t count) {
+bool is_writable(const RegisterRef& first, std::size_t count) {
   if (first.offset == at::restart) return count == 1;
   return first.offset >= at::power_limit && first.offset + count <= at::restart;
 }
 
-std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values,
+std::optional<Change> change_of(const RegisterRef& first, std::span<const std::uint16_t> values,
                                 const Ratings& ratings) {
   Change change;
   for (std::size_t offset = first.offset; const std::int32_t value : values) {

@@ -1,11 +1,11 @@
-// What each register means. docs/modbus.md is this file in words, and plants wire their systems to
+// What each register means. docs/modbus.md describes the same map, and sites wire their systems to
 // it: a register may be added, but never moved.
 #pragma once
 
 #include <optional>
 
-#include "gateway/core/array_view.hpp"
-#include "gateway/core/submission.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/link/submission.hpp"
 
 namespace tidal::gateway::modbus {
 
@@ -20,12 +20,12 @@ using Block = std::array<std::uint16_t, block_words>;
 // Whose block it is: a turbine's, or else the array's.
 using Owner = std::optional<TurbineId>;
 
-struct Place {
+struct RegisterRef {
   Owner owner;
   std::size_t offset = 0;
 };
 
-std::optional<Place> place_of(std::uint8_t unit, std::size_t address, TurbineId turbines);
+std::optional<RegisterRef> place_of(std::uint8_t unit, std::size_t address, TurbineId turbines);
 
 // Stands for a value that is not known to be current.
 inline constexpr std::uint16_t no_value = 0x8000;
@@ -45,10 +45,10 @@ Block array_block(const ArrayView& array, bool is_writable, LocalTime now);
 void add_last_write(Block& block, const LastWrite& write);
 
 // Whether one request may write `count` registers from here on.
-bool is_writable(const Place& first, std::size_t count);
+bool is_writable(const RegisterRef& first, std::size_t count);
 
 // What such a write asks for; none if a value is out of range.
-std::optional<Change> change_of(const Place& first, std::span<const std::uint16_t> values,
+std::optional<Change> change_of(const RegisterRef& first, std::span<const std::uint16_t> values,
                                 const Ratings& ratings);
 
 }  // namespace tidal::gateway::modbus

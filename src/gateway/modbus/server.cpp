@@ -9,7 +9,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 
-#include "gateway/storage/loop.hpp"
+#include "gateway/http/event_loop.hpp"
 #include "os/tcp_arrival.hpp"
 
 namespace tidal::gateway::modbus {
@@ -66,12 +66,12 @@ asio::awaitable<void> Server::accept() {
     }
     socket->set_option(tcp::no_delay{true}, error);
     connections_[socket] = {false, Clock::now()};
-    co_spawn(acceptor_.get_executor(), converse(socket), asio::detached);
+    co_spawn(acceptor_.get_executor(), serve_connection(socket), asio::detached);
   }
 }
 
-// A client that dawdles holds one place, and only until another wants it.
-asio::awaitable<void> Server::converse(std::shared_ptr<Socket> socket) {
+// A slow client holds one connection, and only until another client needs it.
+asio::awaitable<void> Server::serve_connection(std::shared_ptr<Socket> socket) {
   error_code error;
   const std::string from = socket->remote_endpoint(error).address().to_string();
   os::TcpArrival arrival{socket->native_handle()};

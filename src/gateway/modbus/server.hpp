@@ -1,6 +1,7 @@
 // Serves Modbus TCP on the gateway's thread without ever waiting for a client. Modbus has no
-// passwords, so anyone who can connect may be hostile: all clients together get a fixed share of
-// the thread, in turn, and one that has never asked anything is the first to make room for another.
+// passwords, so anyone who can connect may be hostile. All clients together get a fixed share of
+// the thread, in turn, and a connection that has never sent a request is the first to be closed to
+// make room.
 #pragma once
 
 #include <boost/asio/awaitable.hpp>
@@ -34,17 +35,18 @@ class Server {
  private:
   using Socket = boost::asio::ip::tcp::socket;
   using Clock = std::chrono::steady_clock;
-  // Whether it has ever sent a frame, and when it last did or came. The lowest makes room.
-  using Standing = std::pair<bool, Clock::time_point>;
+  // Whether it has ever sent a frame, and when it last did so or connected. The lowest is evicted
+  // first.
+  using EvictionRank = std::pair<bool, Clock::time_point>;
 
   boost::asio::awaitable<void> accept();
-  boost::asio::awaitable<void> converse(std::shared_ptr<Socket> socket);
+  boost::asio::awaitable<void> serve_connection(std::shared_ptr<Socket> socket);
   boost::asio::awaitable<Frame> answer(Frame request, std::string from, LocalTime arrived);
   boost::asio::awaitable<void> take_turn();
 
   boost::asio::ip::tcp::acceptor acceptor_;
   Handler handler_;
-  std::map<std::shared_ptr<Socket>, Standing> connections_;
+  std::map<std::shared_ptr<Socket>, EvictionRank> connections_;
   Clock::time_point next_turn_;
   std::size_t unanswered_ = 0;
 };

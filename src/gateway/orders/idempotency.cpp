@@ -1,9 +1,9 @@
 #include "gateway/orders/idempotency.hpp"
 
 #include "core/unit/setpoint_state.hpp"
-#include "gateway/accounts/digest.hpp"
-#include "gateway/json/requests.hpp"
-#include "gateway/json/values.hpp"
+#include "gateway/accounts/credentials.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/orders/setpoints.hpp"
 
 namespace tidal::gateway {
 namespace {
@@ -12,11 +12,11 @@ using Json = nlohmann::json;
 
 constexpr std::size_t longest_key = 255;
 
-// A claim waits this long to reach the other gateways, and as long again to hear of their claims.
+// A claim waits this long to reach the other gateways, and as long again to receive their claims.
 // That leaves a third of the request's lifetime for its unit.
-constexpr Duration claim_patience = 150ms;
+constexpr Duration claim_timeout = 150ms;
 
-// Beyond this the oldest answers go. Their keys still do not apply again.
+// Beyond this the oldest answers are dropped. Their keys still do not apply again.
 constexpr std::size_t most_answer_bytes = std::size_t{64} << 20U;
 
 // Clients choose the text, so they must not be able to make two collide.
@@ -31,8 +31,9 @@ Json json_of(const KeyClaim& claim) {
             {"start", claim.start.value},
             {"known_stops", known_stops_json(claim.known_stops)},
             {"turbines", Json::array()}};
-  for (std::size_t place = 0; place < claim.expiries.size(); ++place) {
-    body["turbines"].push_back({claim.expiries[place].value, claim.shared_until[place].value});
+  for (std::size_t position = 0; position < claim.expiries.size(); ++position) {
+    body["turbines"].push_back(
+        {claim.expiries[position].value, claim.shared_until[position].value});
   }
   return body;
 }
@@ -57,33 +58,33 @@ std::optional<KeyedCall> keyed_call_of(const Call& call, const Submission& submi
   return KeyedCall{hash_of_text(call.caller.name + '\n' + key), hash_of_text(to_json(submission))};
 }
 
-Idempotency::Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Dispatcher& dispatcher)
-    : loop_(loop), ledger_(ledger), book_(std::move(book)), dispatcher_(dispatcher) {
-  ledger.follow("claim", [this](const LedgerEntry& entry) {
-    book_.hear(claim_from(entry.body), loop_.now());
+Idempotency::Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatcher& dispatcher)
+    : loop_(loop), ledger_(ledger), keys_(std::move(keys)), dispatcher_(dispatcher) {
+  ledger.subscribe("claim", [this](const LedgerEntry& entry) {
+    keys_.observe(claim_from(entry.body), loop_.now());
   });
-  ledger.follow("answer", std::bind_front(&Idempotency::hear_answer, this));
+  ledger.subscribe("answer", std::bind_front(&Idempotency::apply_answer, this));
 }
 
 void Idempotency::advance() {
   const LocalTime now = loop_.now();
-  book_.advance(ledger_.standing().caught_up_at(), now);
-  for (; !listeners_.empty(); listeners_.pop_front()) {
-    const Listener& first = listeners_.front();
-    const bool has_heard_all = ledger_.standing().caught_up_at() >= first.since;
-    if (!has_heard_all && now - first.since < claim_patience) break;
-    if (has_heard_all) book_.mark_shared(first.key);
-    first.go_on();
+  keys_.advance(ledger_.status().caught_up_at(), now);
+  for (; !waiting_calls_.empty(); waiting_calls_.pop_front()) {
+    const WaitingCall& first = waiting_calls_.front();
+    const bool has_all_claims = ledger_.status().caught_up_at() >= first.since;
+    if (!has_all_claims && now - first.since < claim_timeout) break;
+    if (has_all_claims) keys_.mark_shared(first.key);
+    first.proceed();
   }
   for (; !answers_by_age_.empty(); answers_by_age_.pop_front()) {
-    const auto [heard, id] = answers_by_age_.front();
-    if (answer_bytes_ <= most_answer_bytes && now - heard <= key_lifetime) break;
+    const auto [received, id] = answers_by_age_.front();
+    if (answer_bytes_ <= most_answer_bytes && now - received <= key_lifetime) break;
     answer_bytes_ -= answers_.extract(id).mapped().body->size();
   }
 }
 
 bool Idempotency::is_misused(const KeyedCall& call) const {
-  return book_.is_misused(call.key, call.body);
+  return keys_.is_misused(call.key, call.body);
 }
 
 std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) const {
@@ -92,46 +93,47 @@ std::optional<HttpResponse> Idempotency::earlier_answer(const KeyedCall& call) c
 }
 
 void Idempotency::note_arrival(const KeyedCall& call, const Submission& submission) {
-  if (const auto note = book_.note_arrival(call.key, submission, loop_.now())) {
+  if (const auto note = keys_.note_arrival(call.key, submission, loop_.now())) {
     ledger_.append("claim", json_of(*note), key_lifetime);
   }
 }
 
-void Idempotency::turn_away(const KeyedCall& call, const Result& result, const Done& done) {
-  const std::optional<KeyClaim> note = book_.note_of(call.key);
+void Idempotency::reject_unclaimed(const KeyedCall& call, const Result& result, const Done& done) {
+  const std::optional<KeyClaim> note = keys_.note_of(call.key);
   if (!note) return done(result);
   const auto settled = [result, done](LedgerReceipt /*receipt*/) { done(result); };
-  ledger_.append("claim", json_of(*note), key_lifetime, settled, claim_patience);
+  ledger_.append("claim", json_of(*note), key_lifetime, settled, claim_timeout);
 }
 
 // A repeat writes the claim again, because it too may be sent only once a disk holds the claim.
 void Idempotency::submit(const KeyedCall& call, const Submission& submission, const Done& done) {
-  const KeyClaim* claim = book_.claim(call.key, call.body, submission, loop_.now());
-  const auto go_on = [=, this] { send(call, submission, done); };
+  const KeyClaim* claim = keys_.claim(call.key, call.body, submission, loop_.now());
+  const auto proceed = [=, this] { send(call, submission, done); };
   if (claim == nullptr) {
-    return is_stop(submission.change) ? go_on() : turn_away(call, unchecked(submission), done);
+    return is_stop(submission.change) ? proceed()
+                                      : reject_unclaimed(call, unchecked(submission), done);
   }
 
   // A stop waits for no ledger. To stop a turbine twice is the lesser harm.
   if (is_stop(submission.change)) {
     ledger_.append("claim", json_of(*claim), key_lifetime);
-    return go_on();
+    return proceed();
   }
   const auto listen = [=, this](LedgerReceipt receipt) {
     if (receipt.copies == 0) return done(unchecked(submission));
-    if (!receipt.everywhere || book_.is_shared(call.key)) return go_on();
-    listeners_.push_back({call.key, loop_.now(), go_on});
-    ledger_.take_stock_now();
+    if (!receipt.everywhere || keys_.is_shared(call.key)) return proceed();
+    waiting_calls_.push_back({call.key, loop_.now(), proceed});
+    ledger_.start_anti_entropy();
   };
-  ledger_.append("claim", json_of(*claim), key_lifetime, listen, claim_patience);
+  ledger_.append("claim", json_of(*claim), key_lifetime, listen, claim_timeout);
 }
 
-// What is unknown is not kept, so that a repeat asks the units again.
+// An unknown outcome is not stored, so that a repeat asks the units again.
 void Idempotency::send(const KeyedCall& call, const Submission& submission, const Done& done) {
-  const std::optional<Submission> labelled = book_.labelled(submission, call.key, loop_.now());
+  const std::optional<Submission> labelled = keys_.labelled(submission, call.key, loop_.now());
   if (!labelled && !is_stop(submission.change)) return done(unchecked(submission));
   dispatcher_.submit(labelled.value_or(submission), [this, call, done](Result result) {
-    book_.allow_for_rivals(result, call.key);
+    keys_.allow_for_competing_claims(result, call.key);
     if (result.count(RequestOutcome::unknown) == 0) {
       const Json answer{{"id", id_for(call.key, call.body)},
                         {"status", status_of(result)},
@@ -142,7 +144,7 @@ void Idempotency::send(const KeyedCall& call, const Submission& submission, cons
   });
 }
 
-void Idempotency::hear_answer(const LedgerEntry& entry) {
+void Idempotency::apply_answer(const LedgerEntry& entry) {
   HttpResponse answer = json_response(entry.body.at("text"), entry.body.at("status"));
   answer.headers.emplace_back("Idempotent-Replayed", "true");
   const RequestId id = entry.body.at("id");

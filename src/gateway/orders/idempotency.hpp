@@ -1,17 +1,46 @@
-// The Idempotency-Key header: a key's claim and then its answer go into a ledger, so that a repeat
-// through any gateway is told what the first was. core/key_book.hpp says why none applies twice.
+// The Idempotency-Key header. A key's claim and then its answer go into a ledger, so that a repeat
+// through any gateway gets the same answer as the first request. link/key_table.hpp explains why no
+// key applies twice.
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 
-#include "gateway/core/key_book.hpp"
 #include "gateway/http/call.hpp"
-#include "gateway/orders/dispatcher.hpp"
+#include "gateway/http/event_loop.hpp"
+#include "gateway/link/gateway.hpp"
+#include "gateway/link/key_table.hpp"
+#include "gateway/store/ledger.hpp"
 
 namespace tidal::gateway {
 
-// Digests of a key with the account that it belongs to, and of what was asked under it.
+// The link has no callbacks: it gives each submission a ticket, and later returns that ticket's
+// result. This maps tickets to callbacks.
+class Dispatcher {
+ public:
+  using Done = std::function<void(Result)>;
+
+  Dispatcher(Gateway& gateway, const EventLoop& loop) : gateway_(gateway), loop_(loop) {}
+
+  // `done` is called once, from a later `advance`.
+  void submit(Submission submission, Done done) {
+    waiting_.emplace(gateway_.submit(std::move(submission), loop_.now()), std::move(done));
+  }
+
+  void advance() {
+    for (auto& [ticket, result] : gateway_.take_finished()) {
+      waiting_.extract(ticket).mapped()(std::move(result));
+    }
+  }
+
+ private:
+  Gateway& gateway_;
+  const EventLoop& loop_;
+  std::map<Ticket, Done> waiting_;
+};
+
+// Digests of a key together with its account, and of the request that was made under it.
 struct KeyedCall {
   Hash key{};
   Hash body{};
@@ -24,7 +53,7 @@ class Idempotency {
  public:
   using Done = Dispatcher::Done;
 
-  Idempotency(Loop& loop, Ledger& ledger, KeyBook book, Dispatcher& dispatcher);
+  Idempotency(EventLoop& loop, Ledger& ledger, KeyTable keys, Dispatcher& dispatcher);
 
   void advance();
 
@@ -35,31 +64,31 @@ class Idempotency {
   // later.
   void submit(const KeyedCall& call, const Submission& submission, const Done& done);
 
-  // Call as soon as the request is read: see KeyBook::note_arrival.
+  // Call as soon as the request is read: see KeyTable::note_arrival.
   void note_arrival(const KeyedCall& call, const Submission& submission);
 
-  // Answers a call that has no claim. For an order to start that waits for a disk to hold its note,
-  // or a power cut could make the client's repeat look like a new order.
-  void turn_away(const KeyedCall& call, const Result& result, const Done& done);
+  // Answers a call that has no claim. An order to start first waits for its arrival note to reach a
+  // disk, or a power cut could make the client's repeat look like a new order.
+  void reject_unclaimed(const KeyedCall& call, const Result& result, const Done& done);
 
-  [[nodiscard]] bool is_claimed(const KeyedCall& call) const { return book_.is_claimed(call.key); }
+  [[nodiscard]] bool is_claimed(const KeyedCall& call) const { return keys_.is_claimed(call.key); }
 
  private:
-  // A call whose claim has reached every gateway, and that waits to hear of any claims of theirs.
-  struct Listener {
+  // A call whose claim has reached every gateway, and that waits to receive any claims of theirs.
+  struct WaitingCall {
     Hash key{};
     LocalTime since;
-    std::function<void()> go_on;
+    std::function<void()> proceed;
   };
 
   void send(const KeyedCall& call, const Submission& submission, const Done& done);
-  void hear_answer(const LedgerEntry& entry);
+  void apply_answer(const LedgerEntry& entry);
 
-  Loop& loop_;
+  EventLoop& loop_;
   Ledger& ledger_;
-  KeyBook book_;
+  KeyTable keys_;
   Dispatcher& dispatcher_;
-  std::deque<Listener> listeners_;
+  std::deque<WaitingCall> waiting_calls_;
   std::map<RequestId, HttpResponse> answers_;
   std::deque<std::pair<LocalTime, RequestId>> answers_by_age_;
   std::size_t answer_bytes_ = 0;

@@ -6,11 +6,12 @@
 #include <boost/asio/steady_timer.hpp>
 #include <cstdlib>
 
-#include "gateway/api/api.hpp"
+#include "gateway/http/server.hpp"
 #include "gateway/modbus/server.hpp"
-#include "gateway/server/gateway_link.hpp"
-#include "gateway/server/http_server.hpp"
+#include "gateway/server/api.hpp"
+#include "gateway/server/tls_transport.hpp"
 #include "os/clocks.hpp"
+#include "os/law_guard.hpp"
 #include "os/port.hpp"
 #include "os/record_ring.hpp"
 #include "os/system.hpp"
@@ -20,53 +21,55 @@
 namespace tidal::gateway {
 namespace {
 
-// The port is read on a beat, not as datagrams come. 400 turbines send 12,000 reports a second, and
-// waking for each would be paid for by the controllers that send them too.
-constexpr Duration beat = 1ms;
-constexpr int inboxes_per_beat = 32;  // so that a flood cannot starve the HTTP side
+// The port is polled, not read as datagrams come. 400 turbines send 12,000 reports a second, and
+// waking for each would cost the sending controllers CPU time too.
+constexpr Duration poll_period = 1ms;
+constexpr int inboxes_per_poll = 32;  // so that a flood cannot starve the HTTP side
 
-constexpr Duration totals_period = 100ms;  // short, as a gateway is ended without a last word
+constexpr Duration totals_period = 100ms;  // short, as a gateway records nothing when it is ended
 
-// Once told to stop. The least lets it read what has already reached its connections, and the most
-// is within what its supervisor allows.
-constexpr Duration shortest_farewell = 20ms;
-constexpr Duration longest_farewell = 2s;
+// How long it runs on once told to stop. The shorter lets it read what has already reached its
+// connections, and the longer is within what its supervisor allows.
+constexpr Duration shortest_shutdown = 20ms;
+constexpr Duration longest_shutdown = 2s;
 
-class Shell : public Loop {
+class GatewayServer : public EventLoop {
  public:
-  Shell(const os::GatewayArgs& args, const os::ChildContext& context)
+  GatewayServer(const os::GatewayArgs& args, const os::ChildContext& context)
       : context_(context),
         self_(NodeId::gateway(args.index)),
         records_(context.ring(args.records)),
         port_({self_}, args.schedule.gateways.at(args.index), context.lab()),
-        gateway_(gateway_node_config_of(args.index, args.schedule, args.peers), incarnation_,
-                 os::these_formats(context.lab() != nullptr ? &context.lab()->controls({self_})
-                                                            : nullptr)),
+        gateway_(
+            gateway_node_config_of(args.index, args.schedule, args.peers, os::installed_laws()),
+            incarnation_,
+            os::these_formats(context.lab() != nullptr ? &context.lab()->controls({self_})
+                                                       : nullptr)),
         api_(gateway_, *this,
              {args.index, args.schedule, args.token, args.data_folder, context.demo(),
-              std::bind_front(&Shell::ask_gateway, this)}),
-        link_(io_, args.schedule.gateways, args.index, args.token,
-              std::bind_front(&Api::answer_gateway, &api_)),
+              std::bind_front(&GatewayServer::ask_gateway, this)}),
+        transport_(io_, args.schedule.gateways, args.index, args.token,
+                   std::bind_front(&Api::answer_gateway, &api_)),
         server_(
             io_, args.schedule.config.gateways.at(args.index).http_address,
             args.schedule.config.gateways.at(args.index).http_port,
             [this](const HttpRequest& request, const Respond& respond) {
               serve_call(request, respond);
-              act();
+              advance();
             },
             {}, args.certificate) {
     serve_modbus(args.schedule.config.gateways.at(args.index).modbus);
   }
 
   void run() {
-    on_beat();
+    poll();
     io_.run();
   }
 
   void post(std::function<void()> task) override {
     boost::asio::post(io_, [this, task = std::move(task)] {
       task();
-      act();
+      advance();
     });
   }
   [[nodiscard]] LocalTime now() const override { return local(os::true_now()); }
@@ -77,7 +80,8 @@ class Shell : public Loop {
  private:
   void serve_modbus(const ModbusConfig& config) {
     if (config.port == 0) return;
-    device_.emplace(gateway_.view(), std::bind_front(&Shell::serve_call, this), config.writes_as);
+    device_.emplace(gateway_.view(), std::bind_front(&GatewayServer::serve_call, this),
+                    config.writes_as);
     modbus_.emplace(
         io_, config.address, config.port,
         [this](const auto& request, const auto& from, LocalTime arrived, const auto& reply) {
@@ -85,14 +89,15 @@ class Shell : public Loop {
         });
   }
 
-  // An order may follow at once on a stop, the news of which must not be left for the next beat.
+  // An order may follow a stop at once, so read the report of that stop now and not at the next
+  // poll.
   void serve_call(const HttpRequest& request, const Respond& respond) {
     if (request.method == "POST") read_port();
     api_.handle(request, respond);
   }
 
   void read_port() {
-    for (int round = 0; round < inboxes_per_beat; ++round) {
+    for (int round = 0; round < inboxes_per_poll; ++round) {
       const std::span<const os::ReceivedDatagram> arrivals = port_.receive(inbox_);
       for (const os::ReceivedDatagram& arrival : arrivals) {
         gateway_.receive(arrival.bytes, local(arrival.at));
@@ -102,43 +107,44 @@ class Shell : public Loop {
   }
 
   void follow(os::GatewayArgs args) {
-    gateway_.relink(gateway_node_config_of(args.index, args.schedule, std::move(args.peers)));
+    gateway_.relink(gateway_node_config_of(args.index, args.schedule, std::move(args.peers),
+                                           os::installed_laws()));
     api_.follow(std::move(args.schedule));
   }
 
-  void on_beat() {
+  void poll() {
     if (context_.has_new_args()) follow(context_.args<os::GatewayArgs>());
     read_port();
     if (os::true_now() >= totals_recorded_ + totals_period) record_totals();
-    if (os::termination_requested()) wind_down();
-    const LocalTime wake = act();
-    timer_.expires_after(std::min(wake - now(), beat));
-    timer_.async_wait([this](boost::system::error_code) { on_beat(); });
+    if (os::termination_requested()) shut_down();
+    const LocalTime wake = advance();
+    timer_.expires_after(std::min(wake - now(), poll_period));
+    timer_.async_wait([this](boost::system::error_code) { poll(); });
   }
 
-  // All that it has confirmed is on disk, so it need not wait for threads that a disk may hold up.
-  void wind_down() {
+  // All that it has confirmed is on disk, so it need not wait for workers that a disk may hold up.
+  void shut_down() {
     if (!closed_at_) {
       closed_at_ = now();
       server_.close();
       if (modbus_) modbus_->close();
     }
     const bool is_idle = server_.is_idle() && (!modbus_ || modbus_->is_idle());
-    if (now() - *closed_at_ >= (is_idle ? shortest_farewell : longest_farewell)) {
+    if (now() - *closed_at_ >= (is_idle ? shortest_shutdown : longest_shutdown)) {
       std::_Exit(EXIT_SUCCESS);
     }
   }
 
   void ask_gateway(std::uint16_t gateway, std::string message,
                    std::function<void(const std::string&)> replied) {
-    link_.send(gateway, std::move(message),
-               [this, replied = std::move(replied)](const std::string& reply) {
-                 replied(reply);
-                 act();
-               });
+    transport_.send(gateway, std::move(message),
+                    [this, replied = std::move(replied)](const std::string& reply) {
+                      replied(reply);
+                      advance();
+                    });
   }
 
-  LocalTime act() {
+  LocalTime advance() {
     api_.advance();
     const LocalTime wake = gateway_.advance(now());
     while (const auto datagram = gateway_.transmit(now())) port_.send(*datagram);
@@ -164,7 +170,7 @@ class Shell : public Loop {
   os::Inbox inbox_;
   Gateway gateway_;
   Api api_;
-  GatewayLink link_;
+  TlsTransport transport_;
   HttpServer server_;
   std::optional<modbus::Device> device_;
   std::optional<modbus::Server> modbus_;
@@ -176,7 +182,7 @@ void serve(const os::ChildContext& context) {
   ::umask(S_IRWXG | S_IRWXO);  // its files hold the hashes of passwords
   os::catch_termination();
   const auto args = context.args<os::GatewayArgs>();
-  Shell{args, context}.run();
+  GatewayServer{args, context}.run();
 }
 
 }  // namespace tidal::gateway

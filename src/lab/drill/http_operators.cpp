@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "gateway/json/laws.hpp"
+#include "gateway/maintenance/fleet.hpp"
 #include "os/clocks.hpp"
 
 namespace tidal::lab {

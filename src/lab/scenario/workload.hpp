@@ -8,7 +8,7 @@
 #include <map>
 #include <vector>
 
-#include "gateway/core/submission.hpp"
+#include "gateway/link/submission.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace tidal::lab {

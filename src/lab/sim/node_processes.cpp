@@ -1,6 +1,6 @@
 #include "lab/sim/node_processes.hpp"
 
-#include "gateway/core/format_raise.hpp"
+#include "gateway/link/reconfigurer.hpp"
 #include "os/law_guard.hpp"
 
 namespace tidal::lab::sim {
@@ -164,7 +164,7 @@ void GatewayProcess::submit(const gateway::Submission& submission, Done done) {
 }
 
 void GatewayProcess::force_cold_start(TurbineId turbine, Version seen) {
-  if (gateway_->reform(turbine, seen, local_now())) interrupt();
+  if (gateway_->force_cold_start(turbine, seen, local_now())) interrupt();
 }
 
 void GatewayProcess::set_drained(const std::vector<NodeId>& replicas, bool drained) {
@@ -179,12 +179,12 @@ void GatewayProcess::reconfigure(const std::vector<gateway::Goal>& goals, Reconf
 
 void GatewayProcess::raise_format() {
   if (!gateway_->formats().speaks(newest_format)) return;
-  if (gateway::obstacle_to(newest_format, view(), local_now())) return;
+  if (gateway::find_obstacle(newest_format, view(), local_now())) return;
   reconfigure(gateway::goals_for(newest_format, view()));
 }
 
 void GatewayProcess::store(const gateway::KeyClaim& claim) {
-  keys_->hear(claims_on_disk_.emplace_back(claim), local_now());
+  keys_->observe(claims_on_disk_.emplace_back(claim), local_now());
 }
 
 bool GatewayProcess::has_stored(Hash key) const {
@@ -192,13 +192,13 @@ bool GatewayProcess::has_stored(Hash key) const {
 }
 
 gateway::GatewayNodeConfig GatewayProcess::node_config() const {
-  return gateway::gateway_node_config_of(id().unit, schedule(), site_key);
+  return gateway::gateway_node_config_of(id().unit, schedule(), site_key, os::installed_laws());
 }
 
 void GatewayProcess::boot(DiskFate /*disk*/) {
   gateway_.emplace(node_config(), incarnation(), installed());
   keys_.emplace(static_cast<std::uint8_t>(id().unit), env().schedule.gateways.size(), view());
-  for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->hear(claim, local_now());
+  for (const gateway::KeyClaim& claim : claims_on_disk_) keys_->observe(claim, local_now());
 }
 
 void GatewayProcess::halt() {

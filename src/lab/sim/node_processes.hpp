@@ -7,8 +7,8 @@
 
 #include "core/unit/replica.hpp"
 #include "core/unit/spare_monitor.hpp"
-#include "gateway/core/gateway.hpp"
-#include "gateway/core/key_book.hpp"
+#include "gateway/link/gateway.hpp"
+#include "gateway/link/key_table.hpp"
 #include "lab/sim/disk.hpp"
 #include "lab/sim/process.hpp"
 #include "plant/simulated_turbine.hpp"
@@ -101,7 +101,7 @@ class GatewayProcess final : public SimulatedProcess {
   void reconfigure(const std::vector<gateway::Goal>& goals, Reconfigured done = {});
   void raise_format();
   [[nodiscard]] const gateway::ArrayView& view() const { return gateway_->view(); }
-  gateway::KeyBook& keys() { return *keys_; }
+  gateway::KeyTable& keys() { return *keys_; }
   void store(const gateway::KeyClaim& claim);
   [[nodiscard]] bool has_stored(Hash key) const;
 
@@ -119,11 +119,11 @@ class GatewayProcess final : public SimulatedProcess {
   [[nodiscard]] gateway::GatewayNodeConfig node_config() const;
 
   std::optional<gateway::Gateway> gateway_;
-  std::optional<gateway::KeyBook> keys_;
+  std::optional<gateway::KeyTable> keys_;
   std::vector<gateway::KeyClaim> claims_on_disk_;
   std::vector<std::function<void()>> held_calls_;
   std::map<gateway::Ticket, Done> callers_;
-  std::map<gateway::ReconfigurationTicket, Reconfigured> engineers_;
+  std::map<gateway::Ticket, Reconfigured> engineers_;
 };
 
 // Stands in for the supervisor of a spare host: the production SpareMonitor, and the replicas that

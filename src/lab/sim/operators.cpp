@@ -36,7 +36,7 @@ void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission
   const auto labelled = asked.keys().labelled(submission, key, asked.local_now());
   if (!labelled) return done(gateway::unchecked(submission));
   asked.submit(*labelled, [&asked, key, done](gateway::Result result) {
-    asked.keys().allow_for_rivals(result, key);
+    asked.keys().allow_for_competing_claims(result, key);
     done(result);
   });
 }

@@ -6,8 +6,8 @@
 
 #include "fuzz/insider.hpp"
 #include "fuzz/target.hpp"
-#include "gateway/api/api.hpp"
 #include "gateway/manual_loop.hpp"
+#include "gateway/server/api.hpp"
 
 namespace tidal::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // Every Modbus frame gets one well-formed reply, whatever came before it, and asks nothing of a
 // turbine that an operator could not.
 #include "fuzz/target.hpp"
-#include "gateway/json/requests.hpp"
 #include "gateway/modbus/device.hpp"
+#include "gateway/orders/json.hpp"
 
 namespace tidal::fuzz {
 namespace {

@@ -54,7 +54,7 @@ bool is_alive(pid_t pid) {
 bool is_healthy(const gateway::Access& access) {
   const auto seen = gateway::Client{access}.summary();
   return seen && seen->commanded == seen->turbines &&
-         seen->whole_replicas == seen->turbines * replicas_per_unit;
+         seen->reintegrated_replicas == seen->turbines * replicas_per_unit;
 }
 
 bool becomes_healthy(const gateway::Access& access) {

@@ -14,7 +14,7 @@
 #include "config/toml_table.hpp"
 #include "core/schedule/array_config.hpp"
 #include "core/schedule/plan.hpp"
-#include "gateway/json/status.hpp"
+#include "gateway/monitoring/status.hpp"
 #include "os/law_guard.hpp"
 #include "os/sockets.hpp"
 #include "site/keys.hpp"
@@ -208,8 +208,8 @@ TEST_F(Host, ABackupOfBlockedUnitsDoesNotReplaceACompleteOne) {
   for (const int index : {0, 1}) hosts.emplace_back(share("--host", index));
   gateway::Client client{access_};
   ASSERT_TRUE(eventually([&] {
-    return gateway::held_version_from(client.get("/api/v1/turbines/0").body) &&
-           gateway::held_version_from(client.get("/api/v1/turbines/1").body) &&
+    return gateway::blocked_version_from(client.get("/api/v1/turbines/0").body) &&
+           gateway::blocked_version_from(client.get("/api/v1/turbines/1").body) &&
            client.get("/api/v1/status").body.find("hold") != std::string::npos;
   }));
   EXPECT_EQ(back_up(), 1);

@@ -1,0 +1,413 @@
+#include "gateway/accounts/routes.hpp"
+
+#include <fmt/format.h>
+
+#include "gateway/accounts/credentials.hpp"
+#include "gateway/http/fields.hpp"
+#include "site/secrets.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::size_t longest_body = 4'096;
+constexpr std::size_t longest_name = 32;
+constexpr std::size_t shortest_password = 12;
+constexpr std::size_t longest_password = 200;
+constexpr int usual_token_days = 365;
+constexpr int most_token_days = 3'650;
+constexpr std::size_t shortest_nonce = 32;
+
+std::optional<std::string> take_text(Fields& fields, const char* field) {
+  const std::optional<nlohmann::json> value = fields.take(field);
+  if (!value) return std::nullopt;
+  if (!value->is_string()) reject(field, "must be a string");
+  return value->get<std::string>();
+}
+
+void require_room(const PasswordHasher& passwords) {
+  if (!passwords.is_busy()) return;
+  throw HttpError(HttpStatus::too_many_requests, "many are logging in; try again shortly", 1s);
+}
+
+void require_no_wait(Duration wait) {
+  if (wait == Duration{}) return;
+  const auto seconds = std::chrono::ceil<std::chrono::seconds>(wait);
+  throw HttpError(HttpStatus::too_many_requests,
+                  fmt::format("too many attempts; try again in {} s", seconds.count()), seconds);
+}
+
+// Anonymous callers may send such a body, so it must be short.
+Fields account_fields(const Call& call) {
+  if (call.request.body.size() <= longest_body) return Fields{call.request.body};
+  throw HttpError(HttpStatus::content_too_large,
+                  fmt::format("this body may have {} bytes", longest_body));
+}
+
+bool is_account_name(std::string_view text) {
+  return !text.empty() && text.size() <= longest_name && text[0] >= 'a' && text[0] <= 'z' &&
+         text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789._-") == std::string::npos;
+}
+
+std::string take_name(Fields& fields) {
+  std::string name = take_text(fields, "name").value_or("");
+  if (is_account_name(name)) return name;
+  reject("name", fmt::format("must be a small letter, and up to {} more or digits or ._-",
+                             longest_name - 1));
+}
+
+std::string take_password(Fields& fields) {
+  std::optional<std::string> password = take_text(fields, "password");
+  if (!password) reject("password", "is missing");
+  return std::move(*password);
+}
+
+std::optional<std::string> take_new_password(Fields& fields, const char* field) {
+  std::optional<std::string> password = take_text(fields, field);
+  if (password && (password->size() < shortest_password || password->size() > longest_password)) {
+    reject(field, fmt::format("must have from {} to {} characters; a few words will do",
+                              shortest_password, longest_password));
+  }
+  return password;
+}
+
+std::optional<AccessRole> take_role(Fields& fields) {
+  const std::optional<std::string> name = take_text(fields, "role");
+  if (!name) return std::nullopt;
+  const AccessRole role = named(*name, AccessRole::none);
+  if (role == AccessRole::none) reject("role", "must be viewer, operator or engineer");
+  return role;
+}
+
+Json identity(const std::string& name, AccessRole role, const Credential* credential) {
+  Json answer{{"name", name}, {"role", name_of(role)}};
+  if (credential != nullptr) answer["expires_utc_ms"] = milliseconds_of(credential->expires);
+  return answer;
+}
+
+// A caller who had no answer will ask again, perhaps at a gateway that does not know of the first
+// token. So the secret is derived from the call itself, and a repeat makes the same token. Nobody
+// else can derive it, as no gateway stores the caller's own secret or the nonce.
+std::string take_token_secret(const Call& call, Fields& fields) {
+  const std::optional<Json> nonce = fields.take("nonce");
+  if (!nonce) return random_secret();
+  if (!nonce->is_string() || nonce->get<std::string>().size() < shortest_nonce) {
+    reject("nonce", fmt::format("must be {} or more random characters", shortest_nonce));
+  }
+  return digest_of(fmt::format("{}\n{}", call.header("Authorization"), call.request.body));
+}
+
+}  // namespace
+
+// A change to an account, a session or a token, from its entry in the audit trail to its answer. On
+// the way it may wait for a password's hash and for two disks, and it ends as refused or as done.
+class AccountChange {
+ public:
+  // Audits the event, and then calls `act`, which must end the change by one of the methods below.
+  static void begin(const Call& call, AuditEvent event,
+                    std::function<void(const AccountChange&)> act);
+
+  void refuse(HttpStatus status, const std::string& detail) const;
+  void finish(LedgerReceipt receipt, HttpStatus status, nlohmann::json answer = {}) const;
+
+  // Callbacks that finish the change once its entry is durable, and refuse it if a hash fails.
+  [[nodiscard]] Ledger::Settled when_settled(HttpStatus status = HttpStatus::ok) const;
+  [[nodiscard]] Worker::Failed when_failed() const;
+
+ private:
+  Respond respond_;
+  AuditLog::Conclude conclude_;
+};
+
+void AccountChange::begin(const Call& call, AuditEvent event,
+                          std::function<void(const AccountChange&)> act) {
+  call.audit(std::move(event),
+             [respond = call.respond, act = std::move(act)](const AuditLog::Conclude& conclude) {
+               AccountChange change;
+               change.respond_ = respond;
+               change.conclude_ = conclude;
+               act(change);
+             });
+}
+
+void AccountChange::refuse(HttpStatus status, const std::string& detail) const {
+  conclude_({AuditOutcome::refused, detail});
+  respond_(problem_response(status, detail));
+}
+
+// A change that is reported as saved has its entry in the audit trail saved as well.
+void AccountChange::finish(LedgerReceipt receipt, HttpStatus status, nlohmann::json answer) const {
+  const HttpResponse response =
+      json_response(with_receipt(std::move(answer), receipt).dump(), status);
+  if (receipt.saved) {
+    conclude_({.outcome = AuditOutcome::saved,
+               .on_saved = [respond = respond_, response] { respond(response); }});
+  } else {
+    conclude_({AuditOutcome::done, fmt::format("copies on disk: {}", receipt.copies)});
+    respond_(response);
+  }
+}
+
+Ledger::Settled AccountChange::when_settled(HttpStatus status) const {
+  return [change = *this, status](LedgerReceipt receipt) { change.finish(receipt, status); };
+}
+
+Worker::Failed AccountChange::when_failed() const {
+  return std::bind_front(&AccountChange::refuse, *this, HttpStatus::service_unavailable);
+}
+
+template <typename Member>
+void AccountRoutes::add(Router& router, std::string_view method, std::string path, AccessRole least,
+                        Member serve) {
+  router.add({method, std::move(path), least, [this, serve](const Call& call) {
+                require_current(credentials_);
+                (this->*serve)(call);
+              }});
+}
+
+AccountRoutes::AccountRoutes(Router& router, Credentials& credentials, PasswordHasher& passwords)
+    : credentials_(credentials), passwords_(passwords) {
+  router.add("POST", "/api/v1/session", AccessRole::none, &AccountRoutes::log_in, this);
+  router.add("GET", "/api/v1/session", AccessRole::view, &AccountRoutes::get_identity, this);
+  router.add("DELETE", "/api/v1/session", AccessRole::view, &AccountRoutes::log_out, this);
+  router.add("POST", "/api/v1/session/password", AccessRole::view, &AccountRoutes::change_password,
+             this);
+  add(router, "GET", "/api/v1/accounts", AccessRole::engineer, &AccountRoutes::get_accounts);
+  add(router, "POST", "/api/v1/accounts", AccessRole::engineer, &AccountRoutes::add_account);
+  add(router, "PATCH", "/api/v1/accounts/{name}", AccessRole::engineer,
+      &AccountRoutes::change_account);
+  add(router, "DELETE", "/api/v1/accounts/{name}", AccessRole::engineer,
+      &AccountRoutes::remove_account);
+  add(router, "GET", "/api/v1/tokens", AccessRole::view, &AccountRoutes::get_tokens);
+  add(router, "POST", "/api/v1/tokens", AccessRole::view, &AccountRoutes::add_token);
+  add(router, "DELETE", "/api/v1/tokens/{id}", AccessRole::view, &AccountRoutes::revoke_token);
+}
+
+void AccountRoutes::log_in(const Call& call) {
+  Fields fields = account_fields(call);
+  const std::string name = take_name(fields);
+  const std::string password = take_password(fields);
+  fields.expect_no_more();
+
+  const auto open = [this](const Account& account, const AccountChange& change) {
+    credentials_.open_session(
+        account, [=](const std::string& secret, const Credential& session, LedgerReceipt receipt) {
+          Json answer = identity(account.name, account.role, &session);
+          answer["token"] = secret;
+          change.finish(receipt, HttpStatus::created, answer);
+        });
+  };
+  verify_password(call, "login", {name, password, call.request.from, call.now},
+                  HttpStatus::unauthorized, open);
+}
+
+void AccountRoutes::get_identity(const Call& call) const {
+  const Caller& caller = call.caller;
+  call.respond(json_response(
+      identity(caller.name, caller.role, credentials_.credential(caller.credential)).dump()));
+}
+
+void AccountRoutes::log_out(const Call& call) {
+  AccountChange::begin(call, {.action = "logout"},
+                       [this, session = session_of(call)](const AccountChange& change) {
+                         credentials_.revoke(session, change.when_settled());
+                       });
+}
+
+void AccountRoutes::change_password(const Call& call) {
+  Fields fields = account_fields(call);
+  const std::string password = take_password(fields);
+  const std::optional<std::string> chosen = take_new_password(fields, "new_password");
+  fields.expect_no_more();
+  if (!chosen) reject("new_password", "is missing");
+
+  const auto set = [this, session = session_of(call).id](
+                       const Account& account, const AccountChange& change, const auto& hash) {
+    // While the password was being hashed, an engineer may have reset it or removed the account.
+    if (credentials_.credential(session) == nullptr) {
+      return change.refuse(HttpStatus::unauthorized, "the session has ended");
+    }
+    credentials_.change_account(account, {}, hash, session, change.when_settled());
+  };
+  // A wrong password gets 403 here, as 401 would say that the session is over.
+  verify_password(call, "password.change",
+                  {call.caller.name, password, call.request.from, call.now}, HttpStatus::forbidden,
+                  [this, chosen, set](const Account& account, const AccountChange& change) {
+                    passwords_.hash(*chosen, std::bind_front(set, account, change),
+                                    change.when_failed());
+                  });
+}
+
+void AccountRoutes::verify_password(const Call& call, const char* action,
+                                    const LoginAttempt& attempt, HttpStatus refusal,
+                                    Verified verified) {
+  require_current(credentials_);
+  require_no_wait(logins_.wait(attempt));
+  require_room(passwords_);
+  logins_.count(attempt);
+
+  const auto checked = [refusal, verified = std::move(verified)](const AccountChange& change,
+                                                                 const Account* account) {
+    if (account == nullptr) return change.refuse(refusal, "wrong name or password");
+    verified(*account, change);
+  };
+  // A name that is no account's may be a password typed into the wrong box, so it is not recorded.
+  const bool is_known = credentials_.account_named(attempt.name) != nullptr;
+  AccountChange::begin(call, {.action = action, .who = is_known ? attempt.name : "a stranger"},
+                       [this, attempt, checked](const AccountChange& change) {
+                         logins_.check(attempt, std::bind_front(checked, change),
+                                       change.when_failed());
+                       });
+}
+
+Credential AccountRoutes::session_of(const Call& call) const {
+  const Credential* credential = credentials_.credential(call.caller.credential);
+  if (credential != nullptr && credential->is_session()) return *credential;
+  throw HttpError(HttpStatus::conflict, "this is for those who have logged in, not for a token");
+}
+
+void AccountRoutes::get_accounts(const Call& call) const {
+  Json list = Json::array();
+  for (const Account* account : credentials_.accounts()) {
+    list.push_back({{"name", account->name},
+                    {"role", name_of(account->role)},
+                    {"made_utc_ms", milliseconds_of(account->made)}});
+  }
+  call.respond(json_response(Json{{"accounts", list}}.dump()));
+}
+
+void AccountRoutes::add_account(const Call& call) {
+  Fields fields = account_fields(call);
+  const std::string name = take_name(fields);
+  const std::optional<AccessRole> role = take_role(fields);
+  const std::optional<std::string> password = take_new_password(fields, "password");
+  fields.expect_no_more();
+  if (!role || !password) throw InputError("give a name, a role and a password");
+  require_room(passwords_);
+
+  const auto add = [=, this](const AccountChange& change, const std::string& hash) {
+    if (credentials_.account_named(name) != nullptr) {
+      return change.refuse(HttpStatus::conflict, "there is an account named " + name);
+    }
+    credentials_.add_account(name, *role, hash, change.when_settled(HttpStatus::created));
+  };
+  AccountChange::begin(
+      call, {.action = "account.add", .subject = name, .after = {{"role", name_of(*role)}}},
+      [=, this](const AccountChange& change) {
+        passwords_.hash(*password, std::bind_front(add, change), change.when_failed());
+      });
+}
+
+void AccountRoutes::change_account(const Call& call) {
+  const Account account = account_in(call);
+  Fields fields = account_fields(call);
+  const std::optional<AccessRole> role = take_role(fields);
+  const std::optional<std::string> password = take_new_password(fields, "password");
+  fields.expect_no_more();
+  if (!role && !password) throw InputError("give a role or a password");
+
+  AuditEvent event{.action = "account.change", .subject = account.name};
+  if (role) {
+    event.before["role"] = name_of(account.role);
+    event.after["role"] = name_of(*role);
+  }
+  if (password) {
+    require_room(passwords_);
+    event.after["password"] = "changed";
+  }
+  const auto set = [=, this](const AccountChange& change, const std::string& hash) {
+    credentials_.change_account(account, role, hash, "", change.when_settled());
+  };
+  AccountChange::begin(call, event, [=, this](const AccountChange& change) {
+    if (!password) return set(change, "");
+    passwords_.hash(*password, std::bind_front(set, change), change.when_failed());
+  });
+}
+
+void AccountRoutes::remove_account(const Call& call) {
+  const Account account = account_in(call);
+  AccountChange::begin(call,
+                       {.action = "account.remove",
+                        .subject = account.name,
+                        .before = {{"role", name_of(account.role)}}},
+                       [this, account](const AccountChange& change) {
+                         credentials_.remove_account(account, change.when_settled());
+                       });
+}
+
+void AccountRoutes::get_tokens(const Call& call) const {
+  Json list = Json::array();
+  for (const Credential* token : credentials_.tokens()) {
+    if (may_manage(call.caller, *token)) list.push_back(json_of(*token));
+  }
+  call.respond(json_response(Json{{"tokens", list}}.dump()));
+}
+
+void AccountRoutes::add_token(const Call& call) {
+  const Caller& caller = call.caller;
+  Fields fields = account_fields(call);
+  const std::string name = take_name(fields);
+  const AccessRole role = take_role(fields).value_or(caller.role);
+  const int days = fields.integer("days", 1, most_token_days).value_or(usual_token_days);
+  const std::string secret = take_token_secret(call, fields);
+  fields.expect_no_more();
+  // If a token could make another, a thief could keep access after the stolen one was revoked.
+  if (!caller.token_name.empty()) throw HttpError(HttpStatus::forbidden, "a token cannot make one");
+  if (role > caller.role) throw HttpError(HttpStatus::forbidden, "that role is above your own");
+  if (credentials_.was_revoked(secret)) {
+    throw HttpError(HttpStatus::conflict, "this token was made, and revoked; use another nonce");
+  }
+  require_no_wait(tokens_made_.wait(caller.name, call.now));
+  tokens_made_.take(caller.name, call.now);
+
+  const auto issued = [this](const AccountChange& change, const std::string& secret_text,
+                             const Credential& token, LedgerReceipt receipt) {
+    Json answer = json_of(token);
+    answer["token"] = secret_text;
+    change.finish(receipt, HttpStatus::created, answer);
+  };
+  AccountChange::begin(
+      call,
+      {.action = "token.add", .subject = name, .after = {{"role", name_of(role)}, {"days", days}}},
+      [=, this, owner = *credentials_.account_named(caller.name)](const AccountChange& change) {
+        credentials_.add_token(owner, name, role, days * 24h, secret,
+                               std::bind_front(issued, change));
+      });
+}
+
+void AccountRoutes::revoke_token(const Call& call) {
+  const Credential* token = credentials_.credential(call.path.at("id"));
+  if (token == nullptr || token->is_session() || !may_manage(call.caller, *token)) {
+    throw HttpError(HttpStatus::not_found, "you have no token with this id");
+  }
+  AccountChange::begin(
+      call, {.action = "token.revoke", .subject = token->name, .before = json_of(*token)},
+      [this, token = *token](const AccountChange& change) {
+        credentials_.revoke(token, change.when_settled());
+      });
+}
+
+Account AccountRoutes::account_in(const Call& call) const {
+  const std::string& name = call.path.at("name");
+  const Account* account = is_account_name(name) ? credentials_.account_named(name) : nullptr;
+  if (account == nullptr) throw HttpError(HttpStatus::not_found, "there is no such account");
+  return *account;
+}
+
+bool AccountRoutes::may_manage(const Caller& caller, const Credential& token) const {
+  return caller.role == AccessRole::engineer || caller.credential == token.id ||
+         (caller.token_name.empty() && caller.name == credentials_.owner_of(token).name);
+}
+
+Json AccountRoutes::json_of(const Credential& token) const {
+  const Account& owner = credentials_.owner_of(token);
+  return {{"id", token.id},
+          {"name", token.name},
+          {"owner", owner.name},
+          {"role", name_of(std::min(token.max_role, owner.role))},
+          {"made_utc_ms", milliseconds_of(token.made)},
+          {"expires_utc_ms", milliseconds_of(token.expires)}};
+}
+
+}  // namespace tidal::gateway

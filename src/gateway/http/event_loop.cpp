@@ -1,0 +1,39 @@
+#include "gateway/http/event_loop.hpp"
+
+namespace tidal::gateway {
+
+Worker::Worker(EventLoop& loop)
+    : loop_(loop), thread_([this](const std::stop_token& stop) { work(stop); }) {}
+
+void Worker::enqueue(Task task) {
+  ++*backlog_;
+  const std::scoped_lock lock{mutex_};
+  tasks_.push_back(std::move(task));
+  added_.notify_one();
+}
+
+void Worker::work(const std::stop_token& stop) {
+  std::unique_lock lock{mutex_};
+  while (added_.wait(lock, stop, [&] { return !tasks_.empty(); })) {
+    Task task = std::move(tasks_.front());
+    tasks_.pop_front();
+    lock.unlock();
+    Continuation continuation;
+    try {
+      continuation = task.job();
+    } catch (const std::exception& error) {
+      continuation = std::bind_front(task.failed, std::string{error.what()});
+    }
+    // The task goes back too, so that its captures are destroyed on the thread that made them.
+    loop_.post([owner = std::weak_ptr{backlog_}, continuation = std::move(continuation),
+                spent = std::exchange(task, {})] {
+      if (const auto backlog = owner.lock()) {
+        --*backlog;
+        continuation();
+      }
+    });
+    lock.lock();
+  }
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,85 @@
+// A gateway's threads. One event loop serves every socket and owns all state. It must never wait
+// for a disk or a long computation: those run on a Worker, whose results are posted back to the
+// loop.
+#pragma once
+
+#include <condition_variable>
+#include <cstdio>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include "core/base/time.hpp"
+
+namespace tidal::gateway {
+
+// A gateway has no synchronized clock. It only measures short spans, on the machine's own.
+inline LocalTime local(TrueTime time) { return LocalTime{time.time_since_epoch()}; }
+
+class EventLoop {
+ public:
+  virtual ~EventLoop() = default;
+
+  // Runs `task` on the loop, later and in order. Any thread may call this.
+  virtual void post(std::function<void()> task) = 0;
+
+  [[nodiscard]] virtual LocalTime now() const = 0;
+  [[nodiscard]] virtual UtcTime utc() const = 0;
+};
+
+// Reports a failed disk. The log may be on that same disk, where fmt::print would throw.
+inline void log_error(const std::string& text) {
+  (void)std::fprintf(stderr, "tidal-gateway: %s\n", text.c_str());
+}
+
+// A thread that runs slow jobs for the loop, one at a time and in order. Declare it after whatever
+// its jobs touch: its destructor finishes the queued jobs, without calling their callbacks.
+class Worker {
+ public:
+  using Failed = std::function<void(const std::string& why)>;
+
+  explicit Worker(EventLoop& loop);
+
+  // Runs `job` on the thread. Back on the loop, `done` gets its result or `failed` its exception.
+  template <typename Job, typename Done>
+  void run(Job job, Done done, Failed failed) {
+    enqueue({[job = std::move(job), done = std::move(done)]() mutable -> Continuation {
+               if constexpr (std::is_void_v<decltype(job())>) {
+                 job();
+                 return std::move(done);
+               } else {
+                 return [result = job(), done = std::move(done)]() mutable {
+                   done(std::move(result));
+                 };
+               }
+             },
+             std::move(failed)});
+  }
+
+  // Jobs whose callbacks have not run yet. Whoever adds jobs must bound this.
+  [[nodiscard]] std::size_t backlog() const { return *backlog_; }
+
+ private:
+  using Continuation = std::function<void()>;
+
+  struct Task {
+    std::function<Continuation()> job;
+    Failed failed;
+  };
+
+  void enqueue(Task task);
+  void work(const std::stop_token& stop);
+
+  EventLoop& loop_;
+  std::shared_ptr<std::size_t> backlog_ = std::make_shared<std::size_t>();  // used only on the loop
+  std::mutex mutex_;
+  std::condition_variable_any added_;
+  std::deque<Task> tasks_;
+  std::jthread thread_;
+};
+
+}  // namespace tidal::gateway

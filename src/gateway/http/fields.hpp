@@ -1,0 +1,111 @@
+// Reads JSON from other programs. A request's body is read strictly, because a misspelt field that
+// was ignored would be an order that seemed to be obeyed. Whatever is wrong with a body is an
+// InputError that names the field.
+#pragma once
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "core/base/errors.hpp"
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+
+inline constexpr std::int64_t largest_ordinal = std::int64_t{1} << 62;  // leaves room to add to it
+
+[[noreturn]] inline void reject(std::string_view field, std::string_view remedy) {
+  throw InputError(fmt::format("\"{:.40}\" {}", field, remedy));
+}
+
+// A JSON object whose fields are taken one by one, so that any left over can be rejected as
+// unknown.
+class Fields {
+ public:
+  using Json = nlohmann::json;
+
+  explicit Fields(std::string_view body) {
+    std::size_t keys = 0;
+    const auto monitoring = [&keys](int depth, Json::parse_event_t event, const Json&) {
+      if (depth > 2) throw InputError("the body is nested too deeply");
+      if (depth == 1 && event == Json::parse_event_t::key) ++keys;
+      return true;
+    };
+    object_ = Json::parse(body, monitoring, /*allow_exceptions=*/false);
+    // The parser takes a zero byte for the end of the text.
+    if (!object_.is_object() || body.find('\0') != std::string_view::npos) {
+      throw InputError("the body must be one JSON object");
+    }
+    if (keys != object_.size()) throw InputError("the body gives a field twice");
+  }
+
+  std::optional<Json> take(std::string_view name) {
+    known_.emplace_back(name);
+    const auto found = object_.find(name);
+    if (found == object_.end()) return std::nullopt;
+    std::optional<Json> value{std::in_place, std::move(*found)};
+    object_.erase(found);
+    return value;
+  }
+
+  template <typename Integer>
+  std::optional<Integer> integer(std::string_view name, Integer low, Integer high) {
+    const std::optional<Json> value = take(name);
+    if (!value) return std::nullopt;
+    if (!is_integer_within(*value, low, high)) {
+      reject(name, fmt::format("must be a whole number from {} to {}", low, high));
+    }
+    return value->get<Integer>();
+  }
+
+  template <typename Number>
+  std::optional<Number> ordinal(std::string_view name, std::int64_t low) {
+    const auto value = integer(name, low, largest_ordinal);
+    return value ? std::optional{Number{} + *value} : std::nullopt;
+  }
+
+  std::optional<bool> flag(std::string_view name) {
+    const std::optional<Json> value = take(name);
+    if (!value) return std::nullopt;
+    if (!value->is_boolean()) reject(name, "must be true or false");
+    return value->get<bool>();
+  }
+
+  void expect_no_more() const {
+    if (object_.empty()) return;
+    reject(object_.begin().key(), fmt::format("is unknown; use {}", fmt::join(known_, ", ")));
+  }
+
+  // No field takes a negative number.
+  static bool is_integer_within(const Json& value, std::uint64_t low, std::uint64_t high) {
+    return value.is_number_unsigned() && value.get<std::uint64_t>() >= low &&
+           value.get<std::uint64_t>() <= high;
+  }
+
+ private:
+  Json object_;
+  std::vector<std::string_view> known_;
+};
+
+// None unless the text is such a message. It may be cut short, or be something else altogether.
+template <typename Message>
+std::optional<Message> parsed(std::string_view text) try {
+  return nlohmann::json::parse(text).get<Message>();
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+// The enumerator with this name. An unknown name, as from a newer gateway, gives `otherwise`.
+template <typename Enum>
+Enum named(std::string_view name, Enum otherwise) {
+  for (int value = 0; value <= static_cast<int>(Enum::last); ++value) {
+    if (name_of(static_cast<Enum>(value)) == name) return static_cast<Enum>(value);
+  }
+  return otherwise;
+}
+
+}  // namespace tidal::gateway

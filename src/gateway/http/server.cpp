@@ -1,0 +1,225 @@
+#include "gateway/http/server.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/asio/as_tuple.hpp>
+#include <boost/asio/co_spawn.hpp>
+#include <boost/asio/detached.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl/ssl_stream.hpp>
+
+#include "core/base/errors.hpp"
+#include "gateway/http/event_loop.hpp"
+#include "os/tcp_arrival.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::beast::get_lowest_layer;
+using boost::beast::tcp_stream;
+using boost::system::error_code;
+
+constexpr auto without_throwing = asio::as_tuple(asio::use_awaitable);
+
+// Records when the bytes that it reads reached the socket.
+class StampedStream : public tcp_stream {
+ public:
+  explicit StampedStream(tcp::socket accepted)
+      : tcp_stream(std::move(accepted)), arrival_(descriptor()) {}
+
+  template <typename Buffers, typename Token>
+  auto async_read_some(const Buffers& buffers, Token&& token) {
+    const std::size_t most = arrival_.note_waiting_bytes(descriptor()) ? SIZE_MAX : 1;
+    const asio::mutable_buffer first = *asio::buffer_sequence_begin(buffers);
+    return tcp_stream::async_read_some(asio::buffer(first, most), std::forward<Token>(token));
+  }
+
+  void note_handshake() { arrival_.note_handshake(); }
+
+  LocalTime arrival_of_request(bool has_read_more) {
+    return local(arrival_.of_request(descriptor(), has_read_more));
+  }
+
+ private:
+  int descriptor() { return socket().native_handle(); }
+
+  os::TcpArrival arrival_;
+};
+
+using SecureStream = boost::beast::ssl_stream<StampedStream&>;
+
+// Whether it has read bytes from the socket that it has not handed on.
+bool holds_bytes(StampedStream& /*stream*/) { return false; }
+bool holds_bytes(SecureStream& stream) {
+  return SSL_has_pending(stream.native_handle()) != 0 ||
+         BIO_ctrl_pending(SSL_get_rbio(stream.native_handle())) > 0;
+}
+
+asio::ssl::context tls_context(const std::filesystem::path& certificate) try {
+  asio::ssl::context context{asio::ssl::context::tlsv13_server};
+  context.use_certificate_chain_file(certificate);
+  context.use_private_key_file(certificate, asio::ssl::context::pem);
+  return context;
+} catch (const boost::system::system_error& error) {
+  throw InputError(fmt::format("{} must hold a key and its certificate, as PEM: {}",
+                               certificate.string(), error.code().message()));
+}
+
+// The request was unreadable, and not because the client left or timed out.
+bool is_malformed(error_code error) {
+  return error.category() == make_error_code(http::error::bad_version).category() &&
+         error != http::error::end_of_stream && error != http::error::partial_message;
+}
+
+HttpResponse response_to_malformed(error_code error, const HttpLimits& limits) {
+  return error == http::error::body_limit
+             ? problem_response(HttpStatus::content_too_large,
+                                fmt::format("a body may have {} bytes", limits.body_bytes))
+             : problem_response(HttpStatus::bad_request,
+                                fmt::format("this is not HTTP/1.1: {}", error.message()));
+}
+
+HttpRequest request_of(http::request<http::string_body>& message, const std::string& from,
+                       LocalTime arrived) {
+  HttpRequest request{
+      message.method_string(), message.target(), {}, std::move(message.body()), from, {}, arrived};
+  for (const auto& field : message) {
+    request.headers.emplace_back(field.name_string(), field.value());
+  }
+  return request;
+}
+
+// Points into `response`. A stream has no length: it ends with the connection.
+http::response<http::span_body<const char>> message_of(const HttpResponse& response,
+                                                       bool keep_alive) {
+  http::response<http::span_body<const char>> message;
+  message.result(static_cast<unsigned>(response.status));
+  message.set(http::field::content_type, response.content_type);
+  for (const auto& [name, value] : response.headers) message.set(name, value);
+  if (response.status == HttpStatus::unauthorized) {
+    message.set(http::field::www_authenticate, "Bearer");
+  }
+  message.body() = {response.body->data(), response.body->size()};
+  message.keep_alive(keep_alive);
+  if (!response.events) message.prepare_payload();
+  return message;
+}
+
+template <typename Stream>
+asio::awaitable<void> relay(Subscription& events, Stream& stream, Duration timeout) {
+  // Without this the kernel would queue seconds of old frames for a slow reader.
+  using UnsentBytes = asio::detail::socket_option::integer<IPPROTO_TCP, TCP_NOTSENT_LOWAT>;
+  error_code error;
+  get_lowest_layer(stream).socket().set_option(UnsentBytes{16 * 1024}, error);
+
+  const auto wakeup = std::make_shared<asio::steady_timer>(stream.get_executor(),
+                                                           asio::steady_timer::time_point::max());
+  events.wake = [wakeup] { wakeup->cancel(); };
+  while (!events.ended && !error) {
+    if (const EventFrame frame = std::exchange(events.unsent, {})) {
+      get_lowest_layer(stream).expires_after(timeout);
+      error = std::get<0>(co_await async_write(stream, asio::buffer(*frame), without_throwing));
+    } else {
+      co_await wakeup->async_wait(without_throwing);
+    }
+  }
+}
+
+// Closing with input unread would reset the connection, and could take the last response with it.
+asio::awaitable<void> close_gracefully(tcp_stream& stream) {
+  error_code error;
+  stream.socket().shutdown(tcp::socket::shutdown_send, error);
+  stream.expires_after(1s);
+  std::array<char, 4096> unwanted{};
+  while (!error) {
+    error = std::get<0>(co_await stream.async_read_some(asio::buffer(unwanted), without_throwing));
+  }
+}
+
+asio::awaitable<void> close_gracefully(SecureStream& stream) {
+  stream.next_layer().expires_after(1s);
+  co_await stream.async_shutdown(without_throwing);
+  co_await close_gracefully(stream.next_layer());
+}
+
+}  // namespace
+
+HttpServer::HttpServer(asio::io_context& io, const std::string& address, std::uint16_t port,
+                       Handler handler, HttpLimits limits, const std::filesystem::path& certificate)
+    : acceptor_(listen_on(io, address, port)), handler_(std::move(handler)), limits_(limits) {
+  if (!certificate.empty()) tls_ = tls_context(certificate);
+  asio::co_spawn(io,
+                 limiter_.accept(acceptor_, limits.connections,
+                                 std::bind_front(&HttpServer::serve_connection, this)),
+                 asio::detached);
+}
+
+asio::awaitable<void> HttpServer::serve_connection(tcp::socket socket) {
+  StampedStream plain{std::move(socket)};
+  ConnectionLimiter::Registration registration{limiter_, plain.socket()};
+  if (!tls_) co_return co_await serve_requests(plain, registration);
+
+  SecureStream secure{plain, *tls_};
+  plain.expires_after(limits_.timeout);
+  const auto [error] =
+      co_await secure.async_handshake(asio::ssl::stream_base::server, without_throwing);
+  plain.note_handshake();
+  if (!error) co_await serve_requests(secure, registration);
+}
+
+template <typename Stream>
+asio::awaitable<void> HttpServer::serve_requests(Stream& stream,
+                                                 ConnectionLimiter::Registration& registration) {
+  boost::beast::flat_buffer buffer;
+  for (bool keep_alive = true; keep_alive;) {
+    http::request_parser<http::string_body> parser;
+    parser.body_limit(limits_.body_bytes);
+    get_lowest_layer(stream).expires_after(limits_.timeout);
+    const auto [error, read] = co_await http::async_read(stream, buffer, parser, without_throwing);
+    if (error && !is_malformed(error)) co_return;
+
+    ++unanswered_;
+    auto& message = parser.get();
+    HttpResponse response;
+    if (error) {
+      response = response_to_malformed(error, limits_);
+    } else {
+      const LocalTime arrived =
+          get_lowest_layer(stream).arrival_of_request(buffer.size() > 0 || holds_bytes(stream));
+      response = co_await answer(request_of(message, registration.address(), arrived));
+    }
+    registration.touch(response.caller);
+
+    // No route takes HEAD, and a client that sent one would mistake the error's body for the next
+    // response.
+    keep_alive = acceptor_.is_open() && !error && !response.events && message.keep_alive() &&
+                 message.method() != http::verb::head;
+    auto reply = message_of(response, keep_alive);
+    get_lowest_layer(stream).expires_after(limits_.timeout);
+    const auto [failure, written] = co_await http::async_write(stream, reply, without_throwing);
+    --unanswered_;
+    if (failure) co_return;
+    if (response.events) co_await relay(*response.events, stream, limits_.timeout);
+  }
+  co_await close_gracefully(stream);
+}
+
+asio::awaitable<HttpResponse> HttpServer::answer(HttpRequest request) {
+  HttpResponse response;
+  asio::steady_timer answered{acceptor_.get_executor(), asio::steady_timer::time_point::max()};
+  handler_(request, [&](HttpResponse given) {
+    response = std::move(given);
+    answered.cancel();
+  });
+  if (!response.body) co_await answered.async_wait(without_throwing);
+  co_return response;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,317 @@
+#include "gateway/link/array_view.hpp"
+
+#include <algorithm>
+
+#include "gateway/link/submission.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+// So three reports may be lost.
+constexpr std::int64_t stale_cycles = 4 * limits::report_period_cycles;
+
+// A silent unit's cycle is extrapolated by this gateway's clock, which after this long may be five
+// cycles out.
+constexpr std::int64_t longest_extrapolation_cycles = 6000;
+
+// How far decisions may lag the clock. Neither a takeover nor a report sent just before this
+// cycle's decision may look like an outage.
+constexpr std::int64_t lag_cycles = limits::watchdog_cycles;
+
+// A majority has decided a cycle close to the one on the sender's clock, so both are plausible.
+bool is_deciding(const Report& report) {
+  return report.role != Role::joining && report.decided + lag_cycles >= report.cycle &&
+         report.cycle + lag_cycles >= report.decided;
+}
+
+bool is_obeyed(const Sample& sample) {
+  const Cycle accepted = sample.feedback.accepted_cycle;
+  return !sample.feedback.latch.is_set() && accepted != Cycle{} &&
+         accepted + lag_cycles >= sample.cycle;
+}
+
+// The first state that applies.
+TurbineState state_of(const TurbineView& view) {
+  using enum TurbineState;
+  if (view.condition == Condition::stale) return unheard;
+  if (view.blocked_by != ColdStartBlock::none) return held;
+  if (view.condition == Condition::silent) return no_samples;
+  if (view.sample.feedback.latch.needs_restart()) return safe_stop;
+  if (view.sample.feedback.latch.is_set()) return riding_through;
+  if (!view.mode) return not_commanded;
+  if (!view.newest.setpoints.run) return view.mode == Mode::parked ? switched_off : stopping;
+  switch (*view.mode) {
+    case Mode::parked: return parked;
+    case Mode::starting: return starting;
+    case Mode::generating: return generating;
+    case Mode::stopping: break;
+  }
+  return stopping;
+}
+
+}  // namespace
+
+std::optional<ReplicaIndex> leader_of(const TurbineView& turbine) {
+  if (turbine.reintegrated_replicas == 0) return std::nullopt;
+  return turbine.leader;
+}
+
+std::int32_t power_limit_of(const TurbineView& turbine) {
+  const Setpoints& setpoints = turbine.newest.setpoints;
+  return setpoints.run ? setpoints.power_limit_w : 0;
+}
+
+// A unit may name a host that this gateway will only learn of from its next plan.
+UnitHosts replica_hosts_of(TurbineId turbine, const TurbineView& view, const Schedule& schedule) {
+  const Assignment& decided = view.configuration.assignment;
+  UnitHosts hosts = decided.hosts;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (decided.since == Cycle{} || hosts[index] >= schedule.config.hosts.size()) {
+      hosts[index] = schedule.initial_instance({turbine, index}).host;
+    }
+  }
+  return hosts;
+}
+
+ArrayView::ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings)
+    : numbers_{turbines}, units_(turbines), cycle_length_(cycle_length), ratings_(ratings) {}
+
+void ArrayView::follow(TurbineNumbers numbers) {
+  ensure(numbers.count >= numbers_.count, "a new plan has fewer turbine numbers");
+  numbers_ = std::move(numbers);
+  units_.resize(numbers_.count);
+  for (const TurbineId turbine : numbers_.retired) units_[turbine] = {};
+  ++setpoint_updates_;
+}
+
+void ArrayView::observe(NodeId replica, const Report& report, LocalTime arrived) {
+  UnitRecord& unit = units_[replica.unit];
+  update_majority(unit, report, arrived);
+  unit.replicas[replica.index] = ReceivedReport{report, arrived};
+  if (is_deciding(report) || (report.synchronized && !is_reporting_decisions(unit, arrived))) {
+    unit.cycle = report.cycle;
+    unit.cycle_reported = arrived;
+  }
+  update_sample(unit, report, arrived);
+  if (is_deciding(report)) update_decisions(unit, report, arrived);
+  observe(replica.unit, report.newest, arrived);
+}
+
+void ArrayView::update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const {
+  if (is_deciding(report)) {
+    unit.undecided_since.reset();
+    unit.is_undecided_after_silence = false;
+  } else if (!unit.undecided_since || !is_reporting(unit, arrived)) {
+    unit.undecided_since = arrived;
+    unit.is_undecided_after_silence = !is_reporting(unit, arrived);
+  }
+}
+
+// Cycle numbers restart if the plant loses its disk. So here and in update_decisions, a lower cycle
+// replaces a higher one once no replica has reported the higher for a while.
+void ArrayView::update_sample(UnitRecord& unit, const Report& report, LocalTime arrived) const {
+  if (report.sample.cycle <= unit.sample.cycle && arrived - unit.sample_taken < stale_after()) {
+    return;
+  }
+  unit.sample = report.sample;
+  unit.stops.observe(report.sample.feedback.latch, arrived);
+  const auto waited = std::clamp<std::int64_t>(report.cycle - report.sample.cycle, 0, stale_cycles);
+  unit.sample_taken = arrived - cycle_length_ * waited;
+  if (report.sample.cycle != Cycle{} && waited < stale_cycles) update_releases(unit, arrived);
+}
+
+// Ride-throughs from before this gateway's first sample may be of any age, so they are not counted.
+void ArrayView::update_releases(UnitRecord& unit, LocalTime arrived) {
+  const std::uint32_t count = unit.sample.feedback.released_stops;
+  const std::size_t added = growth(unit.released_stops.value_or(count), count);
+  unit.released_stops = count;
+  for (std::size_t left = std::min(added, frequent_stops_count); left > 0; --left) {
+    std::shift_left(unit.release_times.begin(), unit.release_times.end(), 1);
+    unit.release_times.back() = arrived;
+  }
+}
+
+void ArrayView::update_decisions(UnitRecord& unit, const Report& report, LocalTime arrived) const {
+  unit.mode = report.actuation.mode;
+  if (arrived - unit.generation_reported >= stale_after() &&
+      report.newest.version.generation < unit.newest.version.generation) {
+    unit.newest = {};
+  }
+  if (report.decided > unit.membership_decided ||
+      arrived - unit.membership_reported >= stale_after()) {
+    unit.membership = report.membership;
+    unit.configuration = report.configuration;
+    unit.law = report.law;
+    unit.law_fault = report.law_fault;
+    unit.restarts = report.restarts.value;
+    unit.membership_decided = report.decided;
+    unit.membership_reported = arrived;
+  }
+}
+
+void ArrayView::observe(TurbineId turbine, const VersionedSetpoints& versioned, LocalTime arrived) {
+  UnitRecord& unit = units_[turbine];
+  if (versioned.version.generation >= unit.newest.version.generation)
+    unit.generation_reported = arrived;
+  if (versioned.version <= unit.newest.version) return;
+  unit.newest = versioned;
+  ++setpoint_updates_;
+}
+
+TurbineView ArrayView::turbine(TurbineId turbine, LocalTime now) const {
+  if (numbers_.is_retired(turbine)) return {.state = TurbineState::retired};
+  const UnitRecord& unit = units_[turbine];
+  TurbineView view{.cycle = cycle_of(unit, now),
+                   .newest = unit.newest,
+                   .sample = unit.sample,
+                   .drain = unit.membership.drain,
+                   .leader = unit.membership.leader,
+                   .configuration = unit.configuration,
+                   .law = unit.law,
+                   .law_fault = unit.law_fault};
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& received = unit.replicas[index];
+    if (!received) continue;
+    view.age = std::clamp(now - received->arrived, 0ns, view.age.value_or(Duration::max()));
+    if (!is_fresh(received, now)) continue;
+    const Report& report = received->report;
+    view.reintegrated[index] = report.reintegrated && is_deciding(report);
+    if (view.reintegrated[index]) ++view.reintegrated_replicas;
+    view.healthy[index] = view.reintegrated[index] && !report.disk_failing;
+    view.configured[index] = view.reintegrated[index] && report.configuration_saved &&
+                             report.configuration == view.configuration;
+    view.blocked_by = std::max(view.blocked_by, report.blocked_by);
+    if (report.newest.version > view.best_available.version) view.best_available = report.newest;
+  }
+  // A joining replica that is cut off may still report a block that the others have overcome.
+  if (is_reporting_decisions(unit, now)) view.blocked_by = ColdStartBlock::none;
+  view.condition = condition_of(turbine, now);
+  // The law knows nothing of a safe stop, and keeps trying to start a braked rotor.
+  if (view.condition == Condition::commanded) view.mode = unit.mode;
+  view.state = state_of(view);
+  view.restarts = unit.restarts;
+  const std::optional<LocalTime>& oldest = unit.release_times.front();
+  view.stops_often = oldest && now - *oldest < frequent_stops_window;
+  if (view.is_measured()) view.age = std::max(now - unit.sample_taken, 0ns);
+  return view;
+}
+
+Condition ArrayView::condition_of(TurbineId turbine, LocalTime now) const {
+  const UnitRecord& unit = units_[turbine];
+  // The first replica to report may be a joiner with an old or empty disk. Give the others time.
+  const bool is_early = unit.is_undecided_after_silence && !is_known_to_lack_majority(turbine, now);
+  if (!is_reporting(unit, now) || is_early) return Condition::stale;
+
+  // The current cycle is only an estimate here, so check the sample's age by cycle and by local
+  // time.
+  const Sample& sample = unit.sample;
+  if (sample.cycle == Cycle{} || sample.cycle + stale_cycles < cycle_of(unit, now) ||
+      now - unit.sample_taken > stale_after()) {
+    return Condition::silent;
+  }
+  if (!is_reporting_decisions(unit, now)) return Condition::no_majority;
+  if (sample.feedback.latch.needs_restart()) return Condition::stopped;
+  return is_obeyed(sample) ? Condition::commanded : Condition::waiting;
+}
+
+Summary ArrayView::summary(LocalTime now) const {
+  Summary summary{.cycle = median_cycle(now),
+                  .cycle_length = cycle_length_,
+                  .turbines = turbines() - numbers_.retired.size(),
+                  .ratings = ratings_};
+  for (TurbineId id = 0; id < turbines(); ++id) {
+    const TurbineView view = turbine(id, now);
+    ++summary.turbines_by_state.at(static_cast<std::size_t>(view.state));
+    if (view.state == TurbineState::retired) continue;
+    ++summary.units_by_reintegrated_replicas.at(view.reintegrated_replicas);
+    summary.reintegrated_replicas += view.reintegrated_replicas;
+    if (view.drain.index) ++summary.drained_replicas;
+    if (view.stops_often) ++summary.stops_often;
+    if (!view.is_measured()) {
+      ++summary.stale;
+      continue;
+    }
+    if (view.condition == Condition::commanded) ++summary.commanded;
+    const ActuatorFeedback& feedback = view.sample.feedback;
+    if (feedback.latch.needs_restart()) ++summary.stopped;
+    summary.missed_cycles += feedback.missed_cycles;
+    summary.released_stops += feedback.released_stops;
+    summary.deputy_commands += feedback.deputy_commands;
+    summary.power_w += view.sample.sensors.power_w;
+    summary.power_limit_w += power_limit_of(view);
+  }
+  return summary;
+}
+
+bool ArrayView::is_fresh(const std::optional<ReceivedReport>& received, LocalTime now) const {
+  return received && now - received->arrived < stale_after();
+}
+
+bool ArrayView::is_refused_for_its_law(TurbineId turbine, ReplicaIndex index, LocalTime now) const {
+  const std::optional<ReceivedReport>& own = replica(turbine, index);
+  if (!own || own->report.role != Role::joining) return false;
+  const UnitRecord& unit = units_[turbine];
+  return is_reporting_decisions(unit, now) && !contains(own->report.build.laws, unit.law);
+}
+
+bool ArrayView::is_refused_for_its_format(TurbineId turbine, ReplicaIndex index,
+                                          LocalTime now) const {
+  const std::optional<ReceivedReport>& own = replica(turbine, index);
+  if (!own || own->report.role != Role::joining) return false;
+  const Formats speaks = own->report.build.formats;
+  return std::ranges::any_of(units_[turbine].replicas, [&](const auto& received) {
+    if (!is_fresh(received, now)) return false;
+    const Format format = received->report.configuration.format;
+    return format > speaks.newest || (received->report.reintegrated && format < speaks.oldest());
+  });
+}
+
+std::vector<Cycle> ArrayView::cycles(LocalTime now) const {
+  std::vector<Cycle> all;
+  const Cycle median = median_cycle(now);
+  for (const UnitRecord& unit : units_) {
+    const bool is_known = unit.cycle != Cycle{} &&
+                          now - unit.cycle_reported < cycle_length_ * longest_extrapolation_cycles;
+    all.push_back(is_known ? cycle_of(unit, now) : median);
+  }
+  return all;
+}
+
+std::vector<KnownStops> ArrayView::known_stops(std::span<const TurbineId> turbines,
+                                               LocalTime time) const {
+  std::vector<KnownStops> known;
+  for (const TurbineId turbine : turbines) known.push_back(known_stops(turbine, time));
+  return known;
+}
+
+bool ArrayView::is_known_to_lack_majority(TurbineId turbine, LocalTime now) const {
+  const UnitRecord& unit = units_[turbine];
+  return is_reporting(unit, now) && unit.undecided_since &&
+         now - *unit.undecided_since > stale_after();
+}
+
+Duration ArrayView::stale_after() const { return cycle_length_ * stale_cycles; }
+
+Cycle ArrayView::median_cycle(LocalTime now) const {
+  std::vector<Cycle> all;
+  for (const UnitRecord& unit : units_) all.push_back(cycle_of(unit, now));
+  return median_of(std::move(all));
+}
+
+bool ArrayView::is_reporting(const UnitRecord& unit, LocalTime now) const {
+  return std::ranges::any_of(unit.replicas,
+                             [&](const auto& received) { return is_fresh(received, now); });
+}
+
+bool ArrayView::is_reporting_decisions(const UnitRecord& unit, LocalTime now) const {
+  return std::ranges::any_of(unit.replicas, [&](const auto& received) {
+    return is_fresh(received, now) && is_deciding(received->report);
+  });
+}
+
+Cycle ArrayView::cycle_of(const UnitRecord& unit, LocalTime now) const {
+  if (unit.cycle == Cycle{}) return {};
+  return unit.cycle + std::max(now - unit.cycle_reported, 0ns) / cycle_length_;
+}
+
+}  // namespace tidal::gateway

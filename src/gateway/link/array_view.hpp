@@ -1,0 +1,284 @@
+// What a gateway knows about the array: the last report from each replica, and what follows from
+// those reports. Replicas report on a fixed period whether or not anyone is watching, so readers
+// cost a controller nothing.
+//
+// Any one replica may be behind, cut off, restarted or wrong about the time. So the newest
+// setpoints and the newest sample are stored apart from the reports that carried them, and do not
+// go back when that replica fails. Every query takes `now`, so that old data cannot be shown as
+// live.
+//
+// A turbine's state and the array's totals are computed here and nowhere else. The status, the
+// console, the command line, Modbus and the metrics only format them.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "core/base/time.hpp"
+#include "core/schedule/schedule.hpp"
+#include "core/wire/frames.hpp"
+#include "gateway/link/known_stops.hpp"
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+
+// A gateway's three clocks, read together. They map cycles to UTC to within about one cycle. The
+// wall clock can be stepped either way at any moment, so UTC is only for display: ordering and
+// timeouts use `local` within a gateway, and `cycle` between gateways.
+struct ClockReadings {
+  LocalTime local;  // never steps, but means nothing to another gateway or after a reboot
+  UtcTime utc;
+  Cycle cycle;  // the same at every gateway; zero until the first report
+  Duration cycle_length{};
+
+  // Valid back to the last time that the whole site was down, when cycles jumped ahead.
+  [[nodiscard]] UtcTime utc_of(Cycle other) const {
+    if (cycle == Cycle{}) return utc;
+    return utc + std::chrono::round<UtcTime::duration>(cycle_length * (other - cycle));
+  }
+};
+
+// Turbines are numbered from zero. A retired turbine keeps its number, and its entry in every list
+// that is indexed by turbine, so that no other turbine's number changes.
+struct TurbineNumbers {
+  TurbineId count = 0;             // including the retired ones
+  std::vector<TurbineId> retired;  // sorted
+
+  [[nodiscard]] bool is_retired(TurbineId turbine) const {
+    return std::ranges::binary_search(retired, turbine);
+  }
+
+  // What an operator means by "all".
+  [[nodiscard]] std::vector<TurbineId> in_service() const {
+    std::vector<TurbineId> turbines;
+    for (TurbineId turbine = 0; turbine < count; ++turbine) {
+      if (!is_retired(turbine)) turbines.push_back(turbine);
+    }
+    return turbines;
+  }
+};
+
+struct ReceivedReport {
+  Report report;
+  LocalTime arrived;
+};
+
+enum class Condition : std::uint8_t {
+  stale,        // no replica has reported lately, so nothing else in the view is current
+  silent,       // replicas report, but receive no samples, so the measurements are old
+  no_majority,  // none of the replicas that report is deciding cycles
+  stopped,      // a safe stop is latched, and waits for an operator's restart
+  waiting,      // the unit decides, but the actuator is not taking its commands
+  commanded,
+  last = commanded,
+};
+
+constexpr std::string_view name_of(Condition condition) {
+  return name_among(condition, "stale", "silent", "no_majority", "stopped", "waiting", "commanded");
+}
+
+// What a turbine is doing, in the one word that every screen shows. Modbus sends the numeric
+// values, so add new ones at the end. state_of() says which wins when several apply.
+enum class TurbineState : std::uint8_t {
+  unheard,
+  no_samples,
+  held,  // its unit's cold start is blocked until an engineer forces it
+  safe_stop,
+  not_commanded,
+  switched_off,  // at rest, by an operator's order
+  parked,        // at rest, until the flow is workable
+  starting,
+  generating,
+  stopping,
+  riding_through,  // in a safe stop that its unit may still release by itself
+  retired,         // permanently; only its history is left
+  last = retired,
+};
+
+constexpr std::string_view name_of(TurbineState state) {
+  return name_among(state, "unheard", "no_samples", "held", "safe_stop", "not_commanded",
+                    "switched_off", "parked", "starting", "generating", "stopping",
+                    "riding_through", "retired");
+}
+
+inline constexpr std::size_t turbine_states = static_cast<std::size_t>(TurbineState::last) + 1;
+
+// A turbine "stops often" if it has ridden through this many stops in this time. Even with the
+// longest ride-throughs it has by then used only about a third of its budget.
+inline constexpr std::size_t frequent_stops_count = 3;
+inline constexpr Duration frequent_stops_window = 10min;
+
+// How much one of a turbine's counters has grown. They reset when the turbine's interface restarts.
+constexpr std::uint32_t growth(std::uint32_t before, std::uint32_t after) {
+  return after < before ? after : after - before;
+}
+
+struct TurbineView {
+  Condition condition = Condition::stale;
+  TurbineState state = TurbineState::unheard;
+  Cycle cycle;  // estimated for now; zero if no synchronized replica has ever reported
+  std::optional<Duration> age;  // of the sample if that is current, or else of the last report
+  VersionedSetpoints newest;    // the newest that any replica has reported
+  Sample sample;                // the newest that any replica has reported
+  std::optional<Mode> mode;     // the control law's, while the actuator obeys it
+  std::uint8_t reintegrated_replicas = 0;
+  bool stops_often = false;  // as far as this gateway has observed
+  ColdStartBlock blocked_by = ColdStartBlock::none;
+  // The newest setpoints among the replicas that report now. A forced cold start would use these.
+  VersionedSetpoints best_available;
+  Drain drain;              // as last decided; it stays while the drained replica is down
+  ReplicaIndex leader = 0;  // as last decided
+  // By replica index. Each is according to the replica's own report, in a unit that is deciding.
+  std::array<bool, replicas_per_unit> reintegrated{};
+  std::array<bool, replicas_per_unit> healthy{};  // reintegrated, and its disk works
+  Configuration configuration;                    // as last decided
+  // Reintegrated, and has saved that configuration.
+  std::array<bool, replicas_per_unit> configured{};
+  Hash law{};  // the running law; zero until a replica has reported it
+  LawFault law_fault = LawFault::none;
+  std::optional<std::uint32_t> restarts;  // by operators, once its unit's format counts them
+
+  [[nodiscard]] bool is_measured() const {
+    return condition != Condition::stale && condition != Condition::silent;
+  }
+};
+
+// The leader that the unit has decided on. None while the unit is not deciding.
+std::optional<ReplicaIndex> leader_of(const TurbineView& turbine);
+
+// The most power that the turbine may produce: its setpoint, or zero if it is ordered to stop.
+std::int32_t power_limit_of(const TurbineView& turbine);
+
+// The hosts of a unit's replicas, by replica index. They differ from the plan while a spare stands
+// in for a dead host, and while the array grows, so the plan is used only until the unit has
+// reported its own decision.
+UnitHosts replica_hosts_of(TurbineId turbine, const TurbineView& view, const Schedule& schedule);
+
+struct Summary {
+  Cycle cycle;  // the median of the turbines'; zero if not yet known
+  Duration cycle_length{};
+  std::size_t turbines = 0;  // in service
+  std::size_t commanded = 0;
+  std::size_t stopped = 0;  // waiting for a restart, whether or not their units have a majority
+  std::size_t stale = 0;    // or silent
+  std::size_t reintegrated_replicas = 0;
+  std::size_t drained_replicas = 0;
+  // This sum and the next four leave out turbines that are stale or silent.
+  std::int64_t power_w = 0;
+  std::int64_t power_limit_w = 0;
+  std::uint64_t missed_cycles = 0;
+  std::uint64_t released_stops = 0;
+  std::uint64_t deputy_commands = 0;
+  std::size_t stops_often = 0;
+  std::array<std::size_t, turbine_states> turbines_by_state{};
+  std::array<std::size_t, replicas_per_unit + 1> units_by_reintegrated_replicas{};
+  Ratings ratings;
+
+  [[nodiscard]] std::size_t count(TurbineState state) const {
+    return turbines_by_state.at(static_cast<std::size_t>(state));
+  }
+};
+
+class ArrayView {
+ public:
+  ArrayView(TurbineId turbines, Duration cycle_length, const Ratings& ratings = {});
+
+  // Adopts a new plan's turbines, and forgets everything about the retired ones.
+  void follow(TurbineNumbers numbers);
+
+  void observe(NodeId replica, const Report& report, LocalTime arrived);
+  void observe(TurbineId turbine, const VersionedSetpoints& versioned, LocalTime arrived);
+  void observe(NodeId replica, SavedStop saved, LocalTime arrived) {
+    units_[replica.unit].stops.observe(replica.index, saved.stop, arrived);
+  }
+
+  // Grows whenever any turbine's newest setpoints change.
+  [[nodiscard]] std::uint64_t setpoint_updates() const { return setpoint_updates_; }
+
+  [[nodiscard]] TurbineView turbine(TurbineId turbine, LocalTime now) const;
+  [[nodiscard]] Summary summary(LocalTime now) const;
+  [[nodiscard]] ClockReadings clocks(LocalTime now, UtcTime utc) const {
+    return {now, utc, median_cycle(now), cycle_length_};
+  }
+  [[nodiscard]] const std::optional<ReceivedReport>& replica(TurbineId turbine,
+                                                             ReplicaIndex index) const {
+    return units_[turbine].replicas[index];
+  }
+  [[nodiscard]] bool is_fresh(const std::optional<ReceivedReport>& received, LocalTime now) const;
+
+  // Whether the replica cannot join because it lacks the control law that its unit runs.
+  [[nodiscard]] bool is_refused_for_its_law(TurbineId turbine, ReplicaIndex index,
+                                            LocalTime now) const;
+
+  // Whether the replica cannot join because it does not speak the format that its unit uses.
+  [[nodiscard]] bool is_refused_for_its_format(TurbineId turbine, ReplicaIndex index,
+                                               LocalTime now) const;
+
+  // Each turbine's cycle. An unknown one is given as the median, which is zero if all are unknown.
+  [[nodiscard]] std::vector<Cycle> cycles(LocalTime now) const;
+
+  // The stops that an order may undo if it arrived at `time`.
+  [[nodiscard]] KnownStops known_stops(TurbineId turbine, LocalTime time) const {
+    return units_[turbine].stops.known_by(time);
+  }
+  [[nodiscard]] std::vector<KnownStops> known_stops(std::span<const TurbineId> turbines,
+                                                    LocalTime time) const;
+
+  // True only once the gateway has listened for long enough that a working majority would have
+  // reported.
+  [[nodiscard]] bool is_known_to_lack_majority(TurbineId turbine, LocalTime now) const;
+
+  [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(units_.size()); }
+  [[nodiscard]] const TurbineNumbers& numbers() const { return numbers_; }
+  [[nodiscard]] const Ratings& ratings() const { return ratings_; }
+  [[nodiscard]] Duration cycle_length() const { return cycle_length_; }
+  [[nodiscard]] Duration stale_after() const;
+
+ private:
+  struct UnitRecord {
+    std::array<std::optional<ReceivedReport>, replicas_per_unit> replicas;
+    std::optional<LocalTime> undecided_since;  // every report since then has shown no decisions
+    bool is_undecided_after_silence = false;   // and no report came just before those
+    Cycle cycle;  // as last reported by a replica that is deciding, or else synchronized
+    LocalTime cycle_reported;
+    Mode mode{};
+    Membership membership;        // the newest decided
+    Configuration configuration;  // the newest decided
+    Hash law{};
+    LawFault law_fault{};
+    Cycle membership_decided;
+    LocalTime membership_reported;
+    VersionedSetpoints newest;
+    LocalTime generation_reported;  // when a replica last reported the generation of `newest`
+    Sample sample;
+    LocalTime sample_taken;
+    std::optional<std::uint32_t> released_stops;  // in the last sample that was current
+    // When the latest ride-throughs were reported, oldest first.
+    std::array<std::optional<LocalTime>, frequent_stops_count> release_times;
+    StopTimes stops;
+    std::optional<std::uint32_t> restarts;
+  };
+
+  void update_majority(UnitRecord& unit, const Report& report, LocalTime arrived) const;
+  void update_sample(UnitRecord& unit, const Report& report, LocalTime arrived) const;
+  static void update_releases(UnitRecord& unit, LocalTime arrived);
+  void update_decisions(UnitRecord& unit, const Report& report, LocalTime arrived) const;
+
+  [[nodiscard]] Condition condition_of(TurbineId turbine, LocalTime now) const;
+  [[nodiscard]] Cycle median_cycle(LocalTime now) const;
+  [[nodiscard]] bool is_reporting(const UnitRecord& unit, LocalTime now) const;
+  [[nodiscard]] bool is_reporting_decisions(const UnitRecord& unit, LocalTime now) const;
+  [[nodiscard]] Cycle cycle_of(const UnitRecord& unit, LocalTime now) const;
+
+  TurbineNumbers numbers_;
+  std::vector<UnitRecord> units_;  // never shrinks, as pending work may name any turbine
+  Duration cycle_length_;
+  Ratings ratings_;
+  std::uint64_t setpoint_updates_ = 0;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,152 @@
+#include "gateway/link/drainer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidal::gateway {
+namespace {
+
+// A successor that has only just come back takes the lead after a hundred cycles.
+constexpr std::int64_t drain_timeout_cycles = 200;
+constexpr std::int64_t undrain_timeout_cycles = 100;
+
+using Kind = DrainObstacle::Kind;
+using Orders = UnitOrders<DrainOrder>;
+
+bool is_deciding(const TurbineView& view) { return view.reintegrated_replicas > 0; }
+
+// What prevents switching off this replica's host, as far as its unit is concerned.
+std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> ordered_against,
+                                           const TurbineView& view) {
+  const auto& [drained, since] = view.drain;
+  if (!is_deciding(view)) return DrainObstacle{replica.unit, Kind::no_answer};
+  if (drained && drained != replica.index) {
+    return DrainObstacle{replica.unit, Kind::other_drained, *drained};
+  }
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (index != replica.index && !view.healthy[index]) {
+      return DrainObstacle{replica.unit, Kind::other_unhealthy, index};
+    }
+  }
+  if (!drained) {
+    const bool superseded = ordered_against && ordered_against != since;
+    return DrainObstacle{replica.unit, superseded ? Kind::superseded : Kind::no_answer};
+  }
+  if (view.leader == replica.index) return DrainObstacle{replica.unit, Kind::still_leading};
+  return std::nullopt;
+}
+
+// The replica's own host may be dead, so only the other two need to have reported.
+bool have_others_reported(NodeId replica, const ArrayView& array, LocalTime since) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& received = array.replica(replica.unit, index);
+    if (index != replica.index && (!received || received->arrived <= since)) return false;
+  }
+  return true;
+}
+
+// The other kinds may clear up with the next report, decision or handover.
+bool is_final(const DrainObstacle& obstacle) {
+  return obstacle.kind == Kind::other_drained || obstacle.kind == Kind::superseded;
+}
+
+// Turns the job into an undrain, to roll back whatever it has ordered. Like the two below, returns
+// whether the job is finished.
+bool refuse(DrainJob& job, std::vector<DrainObstacle> obstacles, LocalTime now) {
+  // Units that were only waiting for the outcome are not to blame.
+  const auto blamed = std::ranges::min(obstacles, {}, &DrainObstacle::kind).kind;
+  std::erase_if(obstacles, [&](const DrainObstacle& each) { return each.kind != blamed; });
+  job.result = {job.result.ticket, DrainOutcome::refused, std::move(obstacles)};
+  job.draining = false;
+  job.since = now;
+  return std::ranges::none_of(job.tasks,
+                              [](const auto& each) { return each.ordered_against.has_value(); });
+}
+
+bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
+  std::vector<DrainObstacle> obstacles;
+  bool looks_possible = true;
+  for (const auto& [replica, ordered_against] : job.tasks) {
+    const TurbineView view = array.turbine(replica.unit, now);
+    const auto obstacle = find_obstacle(replica, ordered_against, view);
+    if (!obstacle) continue;
+    obstacles.push_back(*obstacle);
+    looks_possible = looks_possible && is_deciding(view) && obstacle->kind != Kind::other_unhealthy;
+  }
+  if (obstacles.empty()) {
+    job.clear_since = job.clear_since.value_or(now);
+    return std::ranges::all_of(job.tasks, [&](const auto& each) {
+      return have_others_reported(each.replica, array, *job.clear_since);
+    });
+  }
+  job.clear_since.reset();
+
+  const bool overdue = now - job.since >= array.cycle_length() * drain_timeout_cycles;
+  if (overdue || std::ranges::any_of(obstacles, is_final)) {
+    return refuse(job, std::move(obstacles), now);
+  }
+
+  for (auto& [replica, ordered_against] : job.tasks) {
+    const Drain drain = array.turbine(replica.unit, now).drain;
+    if (!looks_possible || drain.index) continue;
+    ordered_against = drain.since;
+    orders.push_back({replica.unit, {replica.index, drain.since}});
+  }
+  return false;
+}
+
+bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& orders) {
+  std::vector<DrainObstacle> waiting;
+  for (const auto& [replica, ordered_against] : job.tasks) {
+    const TurbineView view = array.turbine(replica.unit, now);
+    // An order that is still in flight is voided by any other that is decided first.
+    const bool in_force = view.drain.index == replica.index || ordered_against == view.drain.since;
+    if (in_force) orders.push_back({replica.unit, {std::nullopt, view.drain.since}});
+    if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, Kind::no_answer});
+  }
+  if (waiting.empty()) return true;
+  if (now - job.since < array.cycle_length() * undrain_timeout_cycles) return false;
+  job.result = {job.result.ticket, DrainOutcome::unknown, std::move(waiting)};
+  return true;
+}
+
+}  // namespace
+
+bool DrainJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
+  return draining ? poll_drain(*this, array, now, orders) : poll_undrain(*this, array, now, orders);
+}
+
+Ticket Drainer::begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now) {
+  DrainJob job{.draining = draining, .since = now};
+  for (const NodeId replica : replicas) job.tasks.push_back({replica});
+  return add(std::move(job), now);
+}
+
+std::optional<TurbineId> unit_possibly_on(HostId host, const ArrayView& array,
+                                          const Schedule& schedule, LocalTime now) {
+  for (const TurbineId turbine : schedule.config.turbines_in_service()) {
+    const TurbineView view = array.turbine(turbine, now);
+    if (view.condition != Condition::stale && view.configuration != Configuration{}) continue;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const auto instances = schedule.instances_of({turbine, index});
+      if (instances.size() > 1 && std::ranges::count(instances, host, &Instance::host) > 0)
+        return turbine;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<NodeId> replicas_running_on(HostId host, const ArrayView& array,
+                                        const Schedule& schedule, LocalTime now) {
+  std::vector<NodeId> replicas;
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    const UnitHosts replica_hosts =
+        replica_hosts_of(turbine, array.turbine(turbine, now), schedule);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      if (replica_hosts[index] == host) replicas.push_back({turbine, index});
+    }
+  }
+  return replicas;
+}
+
+}  // namespace tidal::gateway

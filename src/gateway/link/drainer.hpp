@@ -1,0 +1,76 @@
+// Drains a host in all of its units, or in none.
+//
+// Each unit decides for itself whether it can spare a replica, so no race between gateways can
+// drain two of its three. A gateway only asks, and reads the decisions from the reports. If any
+// unit refuses, the drain is rolled back in the others.
+//
+// A drained replica still leads if no other can, and a dead one looks healthy until its last report
+// is stale. So a drain succeeds only once newer reports have confirmed that it is safe.
+#pragma once
+
+#include <vector>
+
+#include "gateway/link/job_list.hpp"
+
+namespace tidal::gateway {
+
+enum class DrainOutcome : std::uint8_t {
+  done,
+  refused,  // and nothing has changed
+  unknown,  // some units did not answer, so the host may be partly drained
+  last = unknown,
+};
+
+struct DrainObstacle {
+  // In order of blame: a refusal lists only the obstacles of the earliest kind found.
+  enum class Kind : std::uint8_t {
+    other_drained,    // replica `index` is drained
+    other_unhealthy,  // replica `index` is not reintegrated, or its disk is failing
+    superseded,       // another engineer's order came first
+    still_leading,    // no other replica has taken over the lead
+    no_answer,
+    last = no_answer,
+  };
+
+  TurbineId turbine = 0;
+  Kind kind = Kind::no_answer;
+  ReplicaIndex index = 0;
+};
+
+struct DrainResult {
+  Ticket ticket;
+  DrainOutcome outcome = DrainOutcome::done;
+  std::vector<DrainObstacle> obstacles;
+};
+
+struct DrainJob {
+  static constexpr std::int64_t poll_period_cycles = 3;
+
+  struct ReplicaTask {
+    NodeId replica;
+    std::optional<Cycle> ordered_against;  // the Drain::since that this job's order named
+  };
+
+  std::vector<ReplicaTask> tasks;
+  bool draining = false;  // or else undraining, as asked or after a refusal
+  LocalTime since;
+  std::optional<LocalTime> clear_since;  // no poll from then on has found an obstacle
+  DrainResult result;
+
+  bool poll(const ArrayView& array, LocalTime now, UnitOrders<DrainOrder>& orders);
+};
+
+class Drainer : public JobList<DrainJob, DrainOrder> {
+ public:
+  // Drains one host's replicas, or else undrains them, within about three hundred cycles.
+  Ticket begin(const std::vector<NodeId>& replicas, bool draining, LocalTime now);
+};
+
+// A unit that is not reporting, and so might have a replica on this host.
+std::optional<TurbineId> unit_possibly_on(HostId host, const ArrayView& array,
+                                          const Schedule& schedule, LocalTime now);
+
+std::vector<NodeId> replicas_running_on(HostId host, const ArrayView& array,
+                                        const Schedule& schedule, LocalTime now);
+
+}  // namespace tidal::gateway

@@ -1,0 +1,381 @@
+#include "gateway/link/gateway.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/unit/setpoint_state.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+constexpr std::int64_t resend_cycles = 3;
+// For a first report, which takes two report periods.
+constexpr std::int64_t first_report_wait_cycles = 100;
+constexpr std::int64_t least_wait_cycles = 15;  // for answers, however late a retry comes
+// Longer than a unit keeps the receipt of a prompt decision.
+constexpr std::int64_t most_wait_cycles = 90;
+
+// A safe stop may begin this long after its outage, and an answer may need a resend.
+constexpr std::int64_t ride_through_margin_cycles = limits::late_watchdog_cycles + resend_cycles;
+
+// An array-wide request leaves in batches, 320 turbines in each cycle. That gives the shell time to
+// read the socket in between, and lets a request for one turbine overtake it.
+constexpr std::size_t subrequests_per_batch = 16;
+constexpr int batches_per_cycle = 20;
+
+// The last quarter of a gateway's share is kept for requests that it cannot refuse for certain:
+// retries, and requests whose idempotency key has been claimed.
+std::size_t share_for_new(std::size_t share) { return share * 3 / 4; }
+
+// A stop that is being ridden through keeps its `since` if it latches. So a restart can name it
+// like any other stop, and releases it either way.
+Reason check_restart(Cycle named, const TurbineView& view, Cycle known) {
+  if (!view.is_measured()) return Reason::unheard;
+  const Latch& latch = view.sample.feedback.latch;
+  if (!latch.is_set()) return Reason::not_stopped;
+  const bool is_meant = latch.since == (named == the_latched_stop ? known : named);
+  return is_meant ? Reason::none : Reason::other_stop;
+}
+
+bool is_latched(const TurbineView& view) {
+  return view.is_measured() && view.sample.feedback.latch.needs_restart();
+}
+
+}  // namespace
+
+GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
+                                         std::vector<Peer> peers, Laws laws) {
+  return {.self = NodeId::gateway(index),
+          .schedule = schedule.timing_fingerprint,
+          .cycle_length = schedule.config.timing.cycle,
+          .turbines = schedule.config.turbines,
+          .peers = std::move(peers),
+          .gateways = schedule.gateways.size(),
+          .retired_turbines = schedule.config.retired_turbines,
+          .ratings = schedule.config.ratings,
+          .laws = laws};
+}
+
+GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
+                                         const SiteKey& site_key, Laws laws) {
+  return gateway_node_config_of(index, schedule,
+                                peers_of(NodeId::gateway(index), schedule, site_key), laws);
+}
+
+Gateway::Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats)
+    : endpoint_(node_config.self, incarnation, node_config.schedule, node_config.peers, {},
+                formats),
+      view_(node_config.turbines, node_config.cycle_length, node_config.ratings),
+      share_(limits::waiting_requests / std::max<std::size_t>(node_config.gateways, 2)),
+      ids_(Random{static_cast<std::uint64_t>(incarnation)}.stream(node_config.self.unit)),
+      laws_(node_config.laws) {
+  view_.follow({node_config.turbines, node_config.retired_turbines});
+}
+
+void Gateway::relink(const GatewayNodeConfig& node_config) {
+  endpoint_.relink(node_config.peers);
+  view_.follow({node_config.turbines, node_config.retired_turbines});
+}
+
+void Gateway::receive(Bytes bytes, LocalTime arrived) {
+  const Delivery* delivery = endpoint_.open(bytes, arrived);
+  if (delivery == nullptr || !delivery->from.is_replica()) return;
+  const auto observe_stop = [&](SavedStop saved) {
+    if (!delivery->overtaken) view_.observe(delivery->from, saved, arrived);
+  };
+  if (const auto* saved = std::get_if<SavedStop>(&delivery->message)) {
+    observe_stop(*saved);
+  } else if (const auto* report = std::get_if<Report>(&delivery->message)) {
+    view_.observe(delivery->from, *report, arrived);
+    observe_stop(report->saved_stop);
+    if (listener_) listener_(delivery->from, *report, delivery->stamp.time, arrived);
+  } else if (const auto* answer = std::get_if<Answer>(&delivery->message)) {
+    view_.observe(delivery->from.unit, answer->newest, arrived);
+    count(delivery->from, *answer, arrived);
+  }
+}
+
+Ticket Gateway::submit(Submission submission, LocalTime now) {
+  const std::optional<RequestLabel>& label = submission.label;
+  ensure(!submission.turbines.empty(), "a submission names no turbine");
+  ensure(!label || label->expiries.size() == submission.turbines.size(), "a label does not fit");
+  ensure(submission.seen.empty() || submission.seen.size() == submission.turbines.size(),
+         "the revisions seen do not fit");
+  last_ticket_ = last_ticket_ + 1;
+  PendingSubmission pending{.result = {.id = label ? label->id : new_id()},
+                            .submitted = now,
+                            .unfinished = submission.turbines.size()};
+  pending.result.change = submission.change;
+  pending.result.turbines.resize(pending.unfinished);
+
+  for (std::size_t position = 0; position < pending.unfinished; ++position) {
+    const SubrequestKey key{submission.turbines[position], last_ticket_};
+    const auto batch = static_cast<std::int64_t>(position / subrequests_per_batch);
+    const LocalTime due = now + cycles(batch) / batches_per_cycle;
+    const Subrequest subrequest{position, due, label ? label->expiries[position] : Cycle{}};
+    const bool is_new = subrequests_.emplace(key, subrequest).second;
+    ensure(is_new && key.first < view_.turbines(), "a submission names a turbine wrongly");
+    timers_.emplace(due, key);
+  }
+  pending.submission = std::move(submission);
+  submissions_.emplace(last_ticket_, std::move(pending));
+  return last_ticket_;
+}
+
+void Gateway::send_to_unit(TurbineId turbine, const auto& message) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    outbox_.push_back({NodeId::replica(turbine, index), message});
+  }
+}
+
+bool Gateway::force_cold_start(TurbineId turbine, Version seen, LocalTime now) {
+  const TurbineView view = view_.turbine(turbine, now);
+  if (view.blocked_by == ColdStartBlock::none || view.best_available.version != seen) return false;
+  send_to_unit(turbine, ForceColdStart{seen});
+  return true;
+}
+
+LocalTime Gateway::advance(LocalTime now) {
+  for (const auto& [turbine, order] : drainer_.advance(view_, now)) send_to_unit(turbine, order);
+  for (const auto& [turbine, order] : reconfigurer_.advance(view_, now))
+    send_to_unit(turbine, order);
+  const LocalTime latest =
+      std::min(drainer_.next_due().value_or(now + 1s), reconfigurer_.next_due().value_or(now + 1s));
+  for (std::size_t done = 0; !timers_.empty(); ++done) {
+    const auto [due, key] = *timers_.begin();
+    if (due > now || done == subrequests_per_batch) return std::max(std::min(due, latest), now);
+    const auto entry = subrequests_.find(key);
+    if (entry->second.request) {
+      send_request(entry, now);
+    } else {
+      begin(entry, now);
+    }
+  }
+  return latest;
+}
+
+std::optional<Datagram> Gateway::transmit(LocalTime now) {
+  if (auto challenge = endpoint_.next_challenge(now)) return challenge;
+  // Messages for a turbine that has just been retired are dropped, and their requests time out.
+  while (!outbox_.empty() && view_.numbers().is_retired(outbox_.front().to.unit))
+    outbox_.pop_front();
+  if (outbox_.empty()) return std::nullopt;
+  const Outgoing next = outbox_.front();
+  outbox_.pop_front();
+  return std::visit([&](const auto& message) { return endpoint_.seal(next.to, message, now); },
+                    next.message);
+}
+
+bool Gateway::is_reachable(Instance instance, LocalTime now) const {
+  const std::optional<LocalTime> received = endpoint_.last_heard(instance);
+  return received && now - *received < view_.stale_after();
+}
+
+std::vector<Finished> Gateway::take_finished() { return std::exchange(finished_, {}); }
+
+// A retry may be pending here alongside its first attempt, so one answer can count for several
+// subrequests.
+void Gateway::count(NodeId replica, const Answer& answer, LocalTime now) {
+  auto next = subrequests_.lower_bound({replica.unit, Ticket{}});
+  while (next != subrequests_.end() && next->first.first == replica.unit) {
+    const auto entry = next++;
+    Subrequest& subrequest = entry->second;
+    if (!subrequest.request || subrequest.request->id != answer.request) continue;
+    subrequest.tally.count(replica.index, answer);
+    if (subrequest.tally.is_final()) finish_or_reissue(entry, now);
+  }
+}
+
+// A stop must outlast an outage that is ridden through, or the turbine would run again. An expired
+// request never applies, so whoever made its id may issue it again. That takes a new id, or a late
+// answer to the old request would be counted for the new one.
+void Gateway::finish_or_reissue(Subrequests::iterator entry, LocalTime now) {
+  Subrequest& subrequest = entry->second;
+  const PendingSubmission& pending = submissions_.at(entry->first.second);
+  const TurbineResult result = subrequest.tally.result();
+  const bool is_own_stop = is_stop(pending.submission.change) && !pending.submission.label;
+  if (!is_own_stop || !result.has_expired() || now >= end_of_ride_through(pending)) {
+    return finish(entry, result);
+  }
+  subrequest = {.position = subrequest.position, .due = subrequest.due, .reissued_as = new_id()};
+  postpone(entry, now);
+}
+
+// By then, an outage that began before the submission is over, or has latched its stop.
+LocalTime Gateway::end_of_ride_through(const PendingSubmission& pending) const {
+  return pending.submitted + limits::longest_ride_through + cycles(ride_through_margin_cycles);
+}
+
+void Gateway::choose_start(PendingSubmission& pending, LocalTime now) const {
+  const Submission& submission = pending.submission;
+  pending.has_start = true;
+  if (submission.turbines.size() == 1 && submission.start == Cycle{}) return;
+  const std::vector<Cycle> cycles = view_.cycles(now);
+  pending.result.start = start_for(submission, cycles);
+  // A client's guess of the cycle may be a little ahead of this gateway's.
+  pending.starts_too_far =
+      pending.result.start > common_cycle(submission, cycles) + (furthest_start_cycles + 2);
+}
+
+void Gateway::begin(Subrequests::iterator entry, LocalTime now) {
+  const auto [turbine, ticket] = entry->first;
+  Subrequest& subrequest = entry->second;
+  PendingSubmission& pending = submissions_.at(ticket);
+  if (pending.submission.label && subrequest.expiry == skip_turbine) {
+    return finish(entry, {.outcome = RequestOutcome::refused, .reason = Reason::not_stopped});
+  }
+  const TurbineView view = view_.turbine(turbine, now);
+  // A gateway that has just started cannot choose a start cycle until it has had a report.
+  if (!pending.has_start && view.cycle != Cycle{}) choose_start(pending, now);
+  Reason reason = check(turbine, pending, subrequest, now);
+  if (reason == Reason::unheard && now < pending.submitted + cycles(first_report_wait_cycles)) {
+    subrequest.has_room = has_room(turbine, pending, subrequest);
+    if (subrequest.has_room) return postpone(entry, now + cycles(1));
+    reason = Reason::busy;
+  }
+  if (reason != Reason::none) {
+    // This gateway has sent nothing, but on a retry another may have.
+    const bool certain = is_first_attempt(pending.submission) || reason == Reason::out_of_range;
+    return finish(entry, {.outcome = certain ? RequestOutcome::refused : RequestOutcome::unknown,
+                          .reason = reason});
+  }
+
+  subrequest.has_room = true;
+  if (!pending.submission.label) subrequest.expiry = view.cycle + lifetime_cycles;
+  subrequest.request = request_for(pending, subrequest, view);
+  subrequest.request->known_stop = undoable_stops(pending, subrequest.position).saved;
+  // A replica with a slow disk can still answer for as long as it keeps the receipt.
+  const Cycle last_answer =
+      subrequest.expiry + limits::start_lead_cycles + limits::receipt_kept_cycles;
+  subrequest.deadline =
+      now + cycles(std::clamp(last_answer - view.cycle, least_wait_cycles, most_wait_cycles));
+  if (is_stop(pending.submission.change)) {
+    subrequest.deadline = std::max(subrequest.deadline, end_of_ride_through(pending));
+  }
+  send_request(entry, now);
+}
+
+// The stops that this request may undo. A retry may arrive long after its first attempt, so it may
+// undo only those in its label. An order to run that names the revision it saw needs no label for
+// that, since any later stop is a conflict.
+KnownStops Gateway::undoable_stops(const PendingSubmission& pending, std::size_t position) const {
+  const Submission& submission = pending.submission;
+  if (is_first_attempt(submission) || (submission.change.run && !submission.seen.empty())) {
+    return view_.known_stops(submission.turbines[position],
+                             submission.arrived.value_or(pending.submitted));
+  }
+  const std::vector<KnownStops>& known = submission.label->known_stops;
+  return position < known.size() ? known[position] : KnownStops{};
+}
+
+Request Gateway::request_for(const PendingSubmission& pending, const Subrequest& subrequest,
+                             const TurbineView& view) {
+  Request request{pending.result.id, subrequest.expiry, pending.submission.change};
+  if (subrequest.reissued_as != RequestId{}) request.id = subrequest.reissued_as;
+  // A unit whose clocks have jumped may be so far behind that the request would expire before the
+  // start cycle.
+  if (pending.result.start <= std::max(view.cycle + lifetime_cycles, request.expiry)) {
+    request.start = pending.result.start;
+  }
+  if (!pending.submission.seen.empty()) request.seen = pending.submission.seen[subrequest.position];
+  if (const auto& label = pending.submission.label; label && !label->checks.empty()) {
+    request.key = label->checks[subrequest.position];
+  }
+  if (request.change.release_stop) request.change.release_stop = view.sample.feedback.latch.since;
+  return request;
+}
+
+void Gateway::send_request(Subrequests::iterator entry, LocalTime now) {
+  const Subrequest& subrequest = entry->second;
+  if (now >= subrequest.deadline || !subrequest.request)
+    return finish(entry, subrequest.tally.result());
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (subrequest.tally.awaits(index)) {
+      outbox_.push_back({NodeId::replica(entry->first.first, index), *subrequest.request});
+    }
+  }
+  // Once its start cycle has come, a change for many turbines has been decided and waits only for
+  // disks. Their writes queue up, so resending often would not help.
+  const Cycle start = subrequest.request->start;
+  const bool has_started =
+      start != Cycle{} && view_.turbine(entry->first.first, now).cycle >= start;
+  postpone(entry, now + cycles(has_started ? limits::report_period_cycles : resend_cycles));
+}
+
+void Gateway::postpone(Subrequests::iterator entry, LocalTime until) {
+  timers_.erase({entry->second.due, entry->first});
+  entry->second.due = until;
+  timers_.emplace(until, entry->first);
+}
+
+void Gateway::finish(Subrequests::iterator entry, TurbineResult result) {
+  const auto [turbine, ticket] = entry->first;
+  const Subrequest& subrequest = entry->second;
+  PendingSubmission& pending = submissions_.at(ticket);
+  result.turbine = turbine;
+  result.expiry = subrequest.expiry;
+  result.reissued_as = subrequest.reissued_as;
+  // A retry may get the answer to an earlier attempt, which found another stop latched.
+  result.released_stop = pending.submission.change.release_stop.value_or(Cycle{});
+  if (subrequest.request && is_first_attempt(pending.submission)) {
+    result.released_stop = subrequest.request->change.release_stop.value_or(Cycle{});
+  }
+  pending.result.turbines[subrequest.position] = result;
+  timers_.erase({subrequest.due, entry->first});
+  subrequests_.erase(entry);
+  if (--pending.unfinished == 0) {
+    finished_.push_back({ticket, std::move(pending.result)});
+    submissions_.erase(ticket);
+  }
+}
+
+Reason Gateway::check(TurbineId turbine, const PendingSubmission& pending,
+                      const Subrequest& subrequest, LocalTime now) const {
+  const Submission& submission = pending.submission;
+  const Change& change = submission.change;
+  if (!is_valid(change, view_.ratings(), laws_)) return Reason::out_of_range;
+  if (view_.numbers().is_retired(turbine)) return Reason::retired;
+  const TurbineView view = view_.turbine(turbine, now);
+  // A retry is sent even without a majority, since the remaining replicas may know its outcome. So
+  // is a stop, while the turbine may still resume by itself.
+  if (is_first_attempt(submission) && view_.is_known_to_lack_majority(turbine, now) &&
+      (!is_stop(change) || is_latched(view))) {
+    return Reason::no_majority;
+  }
+  if (view.cycle == Cycle{}) return Reason::unheard;
+  if (subrequest.expiry > view.cycle + 2 * limits::request_lifetime_cycles) {
+    return Reason::expiry_too_far;
+  }
+  // Only a first attempt is refused for this: an earlier one may have applied before the law was
+  // switched.
+  if (change.tuning != Tuning{} && view.law != Hash{} && is_first_attempt(submission)) {
+    const InstalledLaw* law = find_law(laws_, view.law);
+    if (law == nullptr || !law->takes(change.tuning, change.tuned_for)) return Reason::other_law;
+  }
+  if (pending.starts_too_far) return Reason::start_too_far;
+  if (!has_room(turbine, pending, subrequest)) return Reason::busy;
+  if (!change.release_stop) return Reason::none;
+  return check_restart(*change.release_stop, view,
+                       undoable_stops(pending, subrequest.position).latched);
+}
+
+bool Gateway::has_room(TurbineId turbine, const PendingSubmission& pending,
+                       const Subrequest& subrequest) const {
+  const std::size_t most = is_first_attempt(pending.submission) ? share_for_new(share_) : share_;
+  return subrequest.has_room || is_stop(pending.submission.change) || waiting_at(turbine) < most;
+}
+
+bool Gateway::has_no_room_for(const Submission& submission) const {
+  return !is_stop(submission.change) &&
+         std::ranges::all_of(submission.turbines, [&](TurbineId turbine) {
+           return waiting_at(turbine) >= share_for_new(share_);
+         });
+}
+
+std::size_t Gateway::waiting_at(TurbineId turbine) const {
+  return std::count_if(subrequests_.lower_bound({turbine, Ticket{}}),
+                       subrequests_.upper_bound({turbine, last_ticket_}),
+                       [](const auto& entry) { return entry.second.has_room; });
+}
+
+}  // namespace tidal::gateway

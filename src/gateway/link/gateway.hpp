@@ -1,0 +1,164 @@
+// The gateway's link to the units: it sends operators' requests to the replicas, and collects their
+// answers and reports. It holds nothing that a turbine needs, so a gateway that dies only leaves
+// its own callers without an answer.
+//
+// Like a replica it touches no socket or clock, so the simulator runs it too. A shell loops:
+//
+//   gateway.receive(bytes, arrived)     for each datagram waiting
+//   gateway.submit(submission, now)     for each that has come
+//   wake = gateway.advance(now)
+//   send(*gateway.transmit(now))        until there is none
+//   hand back gateway.take_finished()
+//   sleep until wake, a datagram or a submission
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "core/base/random.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/link/drainer.hpp"
+#include "gateway/link/reconfigurer.hpp"
+#include "gateway/link/submission.hpp"
+
+namespace tidal::gateway {
+
+// All that a gateway needs to know of the schedule and the keys.
+struct GatewayNodeConfig {
+  NodeId self;
+  Hash schedule{};
+  Duration cycle_length{};
+  TurbineId turbines = 0;
+  std::vector<Peer> peers;
+  std::size_t gateways = 0;
+  std::vector<TurbineId> retired_turbines;
+  Ratings ratings;
+  Laws laws;
+};
+
+GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
+                                         std::vector<Peer> peers, Laws laws);
+GatewayNodeConfig gateway_node_config_of(std::uint16_t index, const Schedule& schedule,
+                                         const SiteKey& site_key, Laws laws);
+
+struct Finished {
+  Ticket ticket;
+  Result result;
+};
+
+class Gateway {
+ public:
+  // The incarnation is random and never zero. It also seeds the request ids that the gateway makes.
+  Gateway(const GatewayNodeConfig& node_config, Incarnation incarnation, Formats formats = {});
+
+  void receive(Bytes bytes, LocalTime arrived);
+
+  // Called with each report, after the view has been updated from it.
+  using ReportListener =
+      std::function<void(NodeId, const Report&, ArrayTime sent, LocalTime arrived)>;
+  void set_listener(ReportListener listener) { listener_ = std::move(listener); }
+
+  // Every submission finishes, at the latest after about two hundred cycles.
+  Ticket submit(Submission submission, LocalTime now);
+
+  // Whether every turbine that the submission names has too many requests waiting to take another.
+  [[nodiscard]] bool has_no_room_for(const Submission& submission) const;
+
+  // Sends an engineer's order to force a cold start, once. False unless the unit's cold start is
+  // blocked and `seen` is the newest version that its replicas report.
+  bool force_cold_start(TurbineId turbine, Version seen, LocalTime now);
+
+  // These take engineers' orders and give their results. `advance` carries the orders out.
+  Drainer& drainer() { return drainer_; }
+  Reconfigurer& reconfigurer() { return reconfigurer_; }
+
+  // Returns when to call again. Work is done in small batches, so that may be at once.
+  LocalTime advance(LocalTime now);
+  std::optional<Datagram> transmit(LocalTime now);
+  std::vector<Finished> take_finished();
+
+  [[nodiscard]] const ArrayView& view() const { return view_; }
+  // Whether a datagram has come from it lately. Candidates and spares' monitors send no reports, so
+  // this is all that a gateway knows of them.
+  [[nodiscard]] bool is_reachable(Instance instance, LocalTime now) const;
+  [[nodiscard]] bool speaks(Instance instance, Format format) const {
+    return endpoint_.speaks(instance, format);
+  }
+  [[nodiscard]] Formats formats() const { return endpoint_.formats(); }
+  [[nodiscard]] const Traffic& traffic() const { return endpoint_.traffic(); }
+
+  // Takes new keys, or a new plan's turbines and links.
+  void relink(const GatewayNodeConfig& node_config);
+
+ private:
+  struct PendingSubmission {
+    Submission submission;
+    Result result;
+    LocalTime submitted;
+    std::size_t unfinished = 0;
+    bool has_start = false;  // the common start cycle has been chosen
+    bool starts_too_far = false;
+  };
+
+  // One turbine's share of a submission.
+  struct Subrequest {
+    std::size_t position = 0;  // in the submission's turbines, and in its result
+    LocalTime due;
+    Cycle expiry;                    // zero until chosen, unless the client gave it
+    std::optional<Request> request;  // these two are set once it has been sent
+    LocalTime deadline;
+    AnswerTally tally;
+    RequestId reissued_as{};  // zero while it has the submission's id
+    bool has_room = false;    // it counts against this gateway's share of the unit's queue
+  };
+
+  using SubrequestKey = std::pair<TurbineId, Ticket>;
+  using Subrequests = std::map<SubrequestKey, Subrequest>;
+
+  struct Outgoing {
+    NodeId to;
+    std::variant<Request, ForceColdStart, DrainOrder, Reconfiguration> message;
+  };
+
+  void send_to_unit(TurbineId turbine, const auto& message);
+  void count(NodeId replica, const Answer& answer, LocalTime now);
+  void finish_or_reissue(Subrequests::iterator entry, LocalTime now);
+  [[nodiscard]] LocalTime end_of_ride_through(const PendingSubmission& pending) const;
+  RequestId new_id() { return RequestId{ids_.next() | 1U}; }
+  void choose_start(PendingSubmission& pending, LocalTime now) const;
+  void begin(Subrequests::iterator entry, LocalTime now);
+  [[nodiscard]] KnownStops undoable_stops(const PendingSubmission& pending,
+                                          std::size_t position) const;
+  static Request request_for(const PendingSubmission& pending, const Subrequest& subrequest,
+                             const TurbineView& view);
+  void send_request(Subrequests::iterator entry, LocalTime now);
+  void postpone(Subrequests::iterator entry, LocalTime until);
+  void finish(Subrequests::iterator entry, TurbineResult result);
+  // Why the submission must not be sent to this turbine, or Reason::none.
+  [[nodiscard]] Reason check(TurbineId turbine, const PendingSubmission& pending,
+                             const Subrequest& subrequest, LocalTime now) const;
+  [[nodiscard]] Duration cycles(std::int64_t count) const { return view_.cycle_length() * count; }
+  [[nodiscard]] bool has_room(TurbineId turbine, const PendingSubmission& pending,
+                              const Subrequest& subrequest) const;
+  [[nodiscard]] std::size_t waiting_at(TurbineId turbine) const;
+
+  Endpoint endpoint_;
+  ArrayView view_;
+  Drainer drainer_;
+  Reconfigurer reconfigurer_;
+  ReportListener listener_;
+  std::size_t share_;  // of a replica's queue of waiting requests
+  Random ids_;
+  Laws laws_;
+  Ticket last_ticket_;
+  std::map<Ticket, PendingSubmission> submissions_;
+  Subrequests subrequests_;
+  std::set<std::pair<LocalTime, SubrequestKey>> timers_;  // one entry for each subrequest
+  std::deque<Outgoing> outbox_;
+  std::vector<Finished> finished_;
+};
+
+}  // namespace tidal::gateway

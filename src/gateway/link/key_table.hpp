@@ -1,0 +1,125 @@
+// Makes an idempotency key apply at most once, for far longer than a unit keeps a receipt.
+//
+// The first gateway to see a key *claims* it: it fixes the request's label, and writes that to the
+// ledger before it sends anything. A gateway that sees the key again sends the same label, so the
+// units recognize a repeat, or find it expired. As a repeat may be under way elsewhere at any
+// moment, no attempt counts as a first attempt: only the claim and the units can refuse.
+//
+// Two gateways may claim a key at once. Each reads the others' claims after they have read its own,
+// so at least one sees the competing claim before it sends. If both claims are for the same
+// request, both may proceed, since they give it the same id. A gateway that sees a competing claim
+// for a different request sends nothing.
+//
+// A gateway that cannot reach the others proceeds *alone*, or the loss of one gateway would stop
+// them all. It cannot tell whether the others are dead or doing the same, but the unit can. The
+// unit records when it last took a key from a gateway that was alone, and takes none from another
+// gateway that has not read the ledger up to then. So two partitioned gateways never both apply a
+// key, and the second answers that the outcome is unknown.
+//
+// A repeat must not undo a stop that the first attempt could not have undone. Nobody can tell which
+// attempt was the first, so each writes an *arrival note* of the stops that were known when it
+// arrived, and the key may undo only the stops that are in every note. A gateway that is alone may
+// be missing a note: the first attempt may have been waiting at another gateway ever since the two
+// last exchanged ledgers. It therefore adds a note dated at that exchange.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "gateway/link/array_view.hpp"
+#include "gateway/link/submission.hpp"
+
+namespace tidal::gateway {
+
+inline constexpr Duration key_lifetime = 1h;
+
+struct KeyClaim {
+  Hash key{};
+  Hash body{};
+  std::uint8_t gateway = 0;
+  Cycle start;
+  std::vector<Cycle> expiries;          // these three are in the order of the submission's turbines
+  std::vector<Cycle> shared_until;      // see KeyCheck
+  std::vector<KnownStops> known_stops;  // only for an order to start
+
+  friend bool operator==(const KeyClaim&, const KeyClaim&) = default;
+};
+
+class KeyTable {
+ public:
+  KeyTable(std::uint8_t self, std::size_t gateways, const ArrayView& array)
+      : self_(self), gateways_(gateways), array_(array) {}
+
+  // Call often. This gateway has every claim that any other made before `caught_up_at`.
+  void advance(std::optional<LocalTime> caught_up_at, LocalTime now);
+
+  [[nodiscard]] bool is_claimed(Hash key) const { return find(key) != nullptr; }
+
+  // Whether the key is claimed for a different request, and as far as is known for that one only.
+  [[nodiscard]] bool is_misused(Hash key, Hash body) const;
+
+  // The key's claim, which is made if there is none. Null if the table is full, or if this gateway
+  // has not caught up since it started and so may be missing claims.
+  const KeyClaim* claim(Hash key, Hash body, const Submission& submission, LocalTime now);
+
+  // Call as soon as a request is read, since its claim may be made late or never. For an order to
+  // start, returns the arrival note to write to the ledger, if it adds anything. A note is a claim
+  // with only `known_stops`.
+  std::optional<KeyClaim> note_arrival(Hash key, const Submission& submission, LocalTime now);
+
+  // The intersection of the key's arrival notes. None if it was never an order to start.
+  [[nodiscard]] std::optional<KeyClaim> note_of(Hash key) const;
+
+  // Shared means that every gateway has the claim, and this one has any competing claim.
+  void mark_shared(Hash key);
+  [[nodiscard]] bool is_shared(Hash key) const;
+
+  // Takes a claim or an arrival note from the ledger.
+  void observe(const KeyClaim& claim, LocalTime now);
+
+  // The submission with its key's label, to be sent once the claim is on a disk. None if the key
+  // has no claim, or has claims for different requests.
+  [[nodiscard]] std::optional<Submission> labelled(Submission submission, Hash key, LocalTime now);
+
+  // Weakens the result where the same key, sent under another gateway's label, could contradict it:
+  // a refusal becomes unknown.
+  void allow_for_competing_claims(Result& result, Hash key) const;
+
+ private:
+  struct KeyEntry {
+    KeyClaim claim;
+    bool is_shared = false;
+    bool has_competitor = false;  // another gateway claimed the key too
+    bool has_conflict = false;    // and for a different request
+  };
+
+  // For each unit, a cycle that it had decided by the time `taken`.
+  struct DecidedCycles {
+    LocalTime taken;
+    std::vector<Cycle> decided;
+  };
+
+  [[nodiscard]] const KeyEntry* find(Hash key) const;
+  bool add_note(Hash key, const std::vector<KnownStops>& known, LocalTime now);
+  const KeyClaim& add(const KeyEntry& entry, LocalTime now);
+  [[nodiscard]] DecidedCycles decided_cycles(LocalTime now) const;
+
+  std::uint8_t self_;
+  std::size_t gateways_;
+  const ArrayView& array_;
+  std::optional<DecidedCycles> shared_;  // the newest taken before this gateway last caught up
+  std::optional<DecidedCycles> next_shared_;
+  std::map<Hash, KeyEntry> entries_;
+  std::deque<std::pair<LocalTime, Hash>> by_age_;
+  std::map<Hash, std::vector<KnownStops>> notes_;  // the intersection of each key's arrival notes
+  std::deque<std::pair<LocalTime, Hash>> notes_by_age_;
+  std::size_t bytes_ = 0;
+};
+
+// The id under which units know a request with an idempotency key.
+RequestId id_for(Hash key, Hash body);
+
+// The result for a key that can be neither claimed nor sent.
+Result unchecked(const Submission& submission);
+
+}  // namespace tidal::gateway

@@ -1,0 +1,153 @@
+#include "gateway/link/reconfigurer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/unit/reconfiguration.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Orders = UnitOrders<Reconfiguration>;
+
+constexpr std::int64_t timeout_cycles = 300;  // for each change
+
+// A unit has no replica to spare while one moves, so only about one host's worth of units change at
+// once. The same number of failures ends the job.
+constexpr std::size_t units_at_once = 32;
+
+// The next configuration to ask for, or the same one if the goal is reached. Replicas that would
+// have to swap hosts stay where they are.
+Configuration next_towards(const Goal& goal, Configuration next) {
+  UnitHosts& hosts = next.assignment.hosts;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<HostId> host = goal.hosts[index];
+    if (!host || std::ranges::count(hosts, *host) > 0) continue;
+    hosts[index] = *host;
+    return next;
+  }
+  if (goal.format.value_or(next.format) != next.format) {
+    next.format = goal.format.value_or(next.format);
+  } else {
+    next.law = goal.law.value_or(next.law);
+  }
+  return next;
+}
+
+bool is_reached(const Goal& goal, const TurbineView& view) {
+  const Configuration& now = view.configuration;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<HostId> host = goal.hosts[index];
+    if (host && (now.assignment.hosts[index] != *host || !view.configured[index])) return false;
+  }
+  return next_towards(goal, now) == now && std::ranges::count(view.configured, true) >= 2;
+}
+
+GoalFailure failure_of(const Goal& goal, const TurbineView& view) {
+  using enum GoalFailure::Kind;
+  if (view.reintegrated_replicas == 0) return {goal.turbine, no_answer};
+  const UnitHosts& hosts = view.configuration.assignment.hosts;
+  const Configuration next = next_towards(goal, view.configuration);
+  const std::optional<ReplicaIndex> moving = moved_replica(view.configuration, next);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (index == moving) continue;
+    if (moving && index == view.drain.index) return {goal.turbine, drained, hosts[index]};
+    if (!view.healthy[index]) return {goal.turbine, unhealthy, hosts[index]};
+  }
+  if (moving) return {goal.turbine, unreachable, next.assignment.hosts[*moving]};
+  return {goal.turbine, not_ready};
+}
+
+// Returns whether the task is finished.
+bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result,
+               const ArrayView& array, LocalTime now, Orders& orders) {
+  const TurbineId turbine = task.goal.turbine;
+  const TurbineView view = array.turbine(turbine, now);
+  const Configuration& current = view.configuration;
+  if (is_reached(task.goal, view)) {
+    result.reached.push_back(turbine);
+    return true;
+  }
+  // Asking again would let two engineers' jobs switch the law back and forth forever.
+  const bool has_law = task.goal.law == current.law;
+  if (std::exchange(task.had_law, has_law) && !has_law) {
+    result.failures.push_back({turbine, GoalFailure::Kind::superseded});
+    return true;
+  }
+  if (std::exchange(task.seen, current.since) < current.since) task.progress = now;
+  if (now - task.progress >= array.cycle_length() * timeout_cycles) {
+    result.failures.push_back(failure_of(task.goal, view));
+    return true;
+  }
+  const Configuration next = next_towards(task.goal, current);
+  if (view.reintegrated_replicas > 0 && next != current) orders.push_back({turbine, {next}});
+  return false;
+}
+
+}  // namespace
+
+std::vector<Goal> goals_for_law(std::span<const TurbineId> turbines, Hash law) {
+  std::vector<Goal> goals;
+  for (const TurbineId turbine : turbines) goals.push_back({.turbine = turbine, .law = law});
+  return goals;
+}
+
+std::optional<NodeId> find_obstacle(Format format, const ArrayView& array, LocalTime now) {
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const std::optional<ReceivedReport>& received = array.replica(turbine, index);
+      if (!received || !array.is_fresh(received, now) ||
+          !received->report.build.formats.speaks(format)) {
+        return NodeId::replica(turbine, index);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Goal> goals_for(Format format, const ArrayView& array) {
+  std::vector<Goal> goals;
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    goals.push_back({.turbine = turbine, .format = format});
+  }
+  return goals;
+}
+
+// A replica with a previous host gets a goal even once it has moved, since that host's keys are
+// withdrawn when the goal is reached.
+std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& array,
+                                const Schedule& schedule, LocalTime now) {
+  std::vector<Goal> goals;
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    const TurbineView view = array.turbine(turbine, now);
+    const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
+    const bool is_known = view.configuration != Configuration{};
+    Goal goal{turbine};
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const ReplicaPlan& plan = schedule.units[turbine].replicas[index];
+      const bool is_meant = !host || host == plan.host || host == replica_hosts[index];
+      const bool is_settled = is_known && replica_hosts[index] == plan.host && !plan.previous;
+      if (is_meant && !is_settled) goal.hosts[index] = plan.host;
+    }
+    if (goal.hosts != Goal{}.hosts) goals.push_back(goal);
+  }
+  return goals;
+}
+
+bool ReconfigurationJob::poll(const ArrayView& array, LocalTime now, Orders& orders) {
+  const auto is_finished = [&](UnitTask& task) {
+    return poll_unit(task, result, array, now, orders);
+  };
+  std::erase_if(tasks, is_finished);
+  for (; !waiting.empty() && tasks.size() < units_at_once; waiting.pop_back()) {
+    UnitTask task{.goal = waiting.back(), .progress = now};
+    if (result.failures.size() >= units_at_once) {
+      result.untried.push_back(task.goal.turbine);
+    } else if (!is_finished(task)) {
+      tasks.push_back(task);
+    }
+  }
+  return tasks.empty() && waiting.empty();
+}
+
+}  // namespace tidal::gateway

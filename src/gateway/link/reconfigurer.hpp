@@ -1,0 +1,85 @@
+// Brings units to the hosts, law or format that an engineer wants, one change at a time.
+//
+// Each unit decides for itself (core/unit/reconfiguration.hpp). A gateway only asks, and
+// reads the outcome from the reports. A goal gives the end state and not the steps, so an
+// interrupted job is finished by giving it again, to any gateway.
+#pragma once
+
+#include <vector>
+
+#include "gateway/link/job_list.hpp"
+
+namespace tidal::gateway {
+
+// What is left out stays as it is.
+struct Goal {
+  TurbineId turbine = 0;
+  std::array<std::optional<HostId>, replicas_per_unit> hosts;  // by replica index
+  std::optional<Hash> law;
+  std::optional<Format> format;
+};
+
+std::vector<Goal> goals_for_law(std::span<const TurbineId> turbines, Hash law);
+
+// Raising the format is the last step of an upgrade. Each unit decides for itself whether it can
+// take a newer format. But a raise that reached only some units would rule out a rollback and gain
+// nothing, so a gateway first looks for a replica that is not reporting or does not speak the
+// format.
+std::optional<NodeId> find_obstacle(Format format, const ArrayView& array, LocalTime now);
+
+std::vector<Goal> goals_for(Format format, const ArrayView& array);
+
+// Goals that move replicas to their planned hosts. Given a host, only for the replicas that it runs
+// or should run.
+std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& array,
+                                const Schedule& schedule, LocalTime now);
+
+// Why a unit did not reach its goal. An order that is still in flight may yet take it there.
+struct GoalFailure {
+  enum class Kind : std::uint8_t {
+    no_answer,    // the unit is not deciding
+    unhealthy,    // the replica on `host` is needed, and is not reintegrated or has a failing disk
+    drained,      // no other replica may move while `host` is drained
+    unreachable,  // the replicas receive nothing from a candidate on `host`
+    not_ready,    // a replica lacks the law or the format
+    superseded,   // the unit had the law, and another engineer's order has replaced it
+    last = superseded,
+  };
+
+  TurbineId turbine = 0;
+  Kind kind = Kind::no_answer;
+  std::optional<HostId> host;
+};
+
+struct ReconfigurationResult {
+  Ticket ticket;
+  std::vector<TurbineId> reached;  // and saved on two disks
+  std::vector<GoalFailure> failures;
+  std::vector<TurbineId> untried;  // left alone, because too many had failed
+};
+
+struct ReconfigurationJob {
+  static constexpr std::int64_t poll_period_cycles = 5;
+
+  struct UnitTask {
+    Goal goal;
+    Cycle seen;          // the unit's Configuration::since at the last poll
+    LocalTime progress;  // when that last changed
+    bool had_law = false;
+  };
+
+  std::vector<Goal> waiting;  // the last is next
+  std::vector<UnitTask> tasks;
+  ReconfigurationResult result;
+
+  bool poll(const ArrayView& array, LocalTime now, UnitOrders<Reconfiguration>& orders);
+};
+
+class Reconfigurer : public JobList<ReconfigurationJob, Reconfiguration> {
+ public:
+  Ticket begin(const std::vector<Goal>& goals, LocalTime now) {
+    return add({.waiting = {goals.rbegin(), goals.rend()}}, now);
+  }
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,177 @@
+// What an operator asks of one or many turbines, and what became of it. There are three outcomes,
+// and two of them are promises:
+//
+//   saved     two disks hold it, and it is in force from the cycle named
+//   refused   it was not applied and never will be
+//   unknown   anything else; the turbine's status tells what is in force
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "core/base/time.hpp"
+#include "gateway/link/known_stops.hpp"
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+
+// A little less than replicas accept, because outside the unit the cycle is only an estimate.
+inline constexpr std::int64_t lifetime_cycles = limits::request_lifetime_cycles - 5;
+
+// A unit may be this far behind the others before their common start is moved earlier for it.
+inline constexpr std::int64_t in_step_cycles = 10;
+
+inline constexpr std::int64_t furthest_start_cycles = lifetime_cycles - in_step_cycles;
+
+// As Change::release_stop: whichever stop the gateway sees latched at each turbine.
+inline constexpr Cycle the_latched_stop{};
+
+// As an expiry in a label: the restart found this turbine running, so every gateway must skip it.
+inline constexpr Cycle skip_turbine{};
+
+// What makes a retry, through any gateway, apply at most once. A unit remembers an id only until
+// shortly after its expiry, so the same id with a later expiry could apply twice. A retry must
+// therefore repeat both.
+struct RequestLabel {
+  RequestId id{};
+  // One for each turbine, in order: a unit that was cut off may be far from the others' cycle.
+  std::vector<Cycle> expiries;
+  // No other gateway has had it, so this one may refuse it without sending it.
+  bool first_attempt = false;
+  std::vector<KeyCheck> checks;  // one for each turbine, if the request has an idempotency key
+  // Empty, or for each turbine the stops that were known before the first attempt. A retry undoes
+  // no other stop.
+  std::vector<KnownStops> known_stops;
+};
+
+struct Submission {
+  std::vector<TurbineId> turbines;  // at least one, none twice, all in the array
+  Change change;
+  std::optional<RequestLabel> label;  // if none, the gateway makes one
+  std::vector<Revision> seen;         // empty, or Request::seen for each turbine
+  Cycle start;                        // if zero, the gateway takes it from `start_for`
+  // A lower bound on when this attempt arrived. By default, when it is submitted.
+  std::optional<LocalTime> arrived;
+};
+
+enum class Reason : std::uint8_t {
+  none,
+  out_of_range,
+  expiry_too_far,
+  busy,
+  unheard,
+  no_majority,
+  not_stopped,
+  other_stop,
+  expired,
+  one_disk,
+  disk_failed,
+  forgotten,
+  no_answer,
+  no_gateway,
+  not_allowed,
+  conflict,
+  start_too_far,
+  key_unchecked,
+  other_law,
+  stopped_since,
+  retired,
+  last = retired,
+};
+
+struct TurbineResult {
+  TurbineId turbine = 0;
+  RequestOutcome outcome = RequestOutcome::unknown;
+  Reason reason = Reason::none;  // unless saved
+  Revision revision;             // these two if saved
+  Cycle start;
+  Cycle released_stop;              // the stop that a restart named
+  Cycle expiry;                     // zero if the gateway was to choose it, and sent nothing
+  std::optional<Setpoints> before;  // if saved, and a replica that answered saw the decision
+  std::optional<VersionedSetpoints> current;  // on a conflict
+  // The new id of a stop that expired here; the other fields describe that attempt.
+  RequestId reissued_as{};
+
+  [[nodiscard]] bool has_expired() const {
+    return outcome == RequestOutcome::refused && reason == Reason::expired;
+  }
+
+  // A restart found the turbine running. That is reported as refused, but is not a failure.
+  [[nodiscard]] bool is_skipped() const {
+    return outcome == RequestOutcome::refused && reason == Reason::not_stopped;
+  }
+};
+
+struct Result {
+  RequestId id{};
+  std::vector<TurbineResult> turbines;  // in the order submitted
+  Cycle start;                          // the common start cycle, if there was one
+  Change change;                        // as it was asked for
+
+  [[nodiscard]] bool is_late(const TurbineResult& one) const {
+    return start != Cycle{} && one.start > start;
+  }
+
+  [[nodiscard]] std::size_t count(RequestOutcome outcome) const;
+  [[nodiscard]] std::size_t count(Reason reason) const;
+
+  // Saved everywhere, except that a restart may skip turbines that were running.
+  [[nodiscard]] bool succeeded() const;
+};
+
+// Whether no other gateway can have been given this submission.
+inline bool is_first_attempt(const Submission& submission) {
+  return !submission.label || submission.label->first_attempt;
+}
+
+// The result of a submission that was sent to none of its turbines.
+Result unsent(const Submission& submission, RequestOutcome outcome, Reason reason);
+
+std::vector<TurbineId> every_turbine(std::size_t turbines);
+
+// The expiries for a label, given the current cycle of every turbine in the array.
+std::vector<Cycle> expiries_for(std::span<const TurbineId> turbines, std::span<const Cycle> cycles);
+
+// The median cycle of a submission's turbines. Zero if no cycle is known.
+Cycle common_cycle(const Submission& submission, std::span<const Cycle> cycles);
+
+// The cycle from which a submission is to be in force at all its turbines: the one that it names,
+// or else the first that leaves time to reach them all with one resend. For a stop, and by default
+// for a single turbine, it is zero, which means as soon as possible.
+Cycle start_for(const Submission& submission, std::span<const Cycle> cycles);
+
+// The median of those that are not zero, or else zero.
+Cycle median_of(std::vector<Cycle> cycles);
+
+// Limits power to `percent`, from 0 to 100, of rated.
+Change curtailment(double percent, const Ratings& ratings);
+
+std::string_view name_of(Reason reason);
+std::string_view explain(Reason reason);
+
+// The answers of one unit's replicas to one request, and the outcome that they prove.
+class AnswerTally {
+ public:
+  void count(ReplicaIndex index, const Answer& answer) { answers_[index] = answer; }
+
+  // Whether asking this replica again could still help.
+  [[nodiscard]] bool awaits(ReplicaIndex index) const;
+
+  // Whether further answers cannot improve on `result`.
+  [[nodiscard]] bool is_final() const;
+
+  // What may be promised from the answers so far. The turbine is left for the caller to fill in.
+  [[nodiscard]] TurbineResult result() const;
+
+ private:
+  [[nodiscard]] const Answer* on_two_disks() const;
+  [[nodiscard]] VersionedSetpoints newest() const;
+  [[nodiscard]] int count_of(Outcome outcome) const;
+
+  std::array<std::optional<Answer>, replicas_per_unit> answers_;
+};
+
+}  // namespace tidal::gateway

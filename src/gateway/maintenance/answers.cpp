@@ -1,0 +1,146 @@
+#include "gateway/maintenance/answers.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::string_view name_of(DrainObstacle::Kind kind) {
+  return name_among(kind, "other_drained", "other_not_whole", "overtaken", "still_leading",
+                    "no_answer");
+}
+
+std::string explain(const DrainObstacle& obstacle, HostId other) {
+  using enum DrainObstacle::Kind;
+  const std::string alone =
+      fmt::format("turbine {} would be left with one replica", obstacle.turbine);
+  switch (obstacle.kind) {
+    case other_drained:
+      return fmt::format("{}, as host {} is drained; undrain that first", alone, other);
+    case other_unhealthy:
+      return fmt::format(
+          "{}, as the one on host {} is not reintegrated or has a failing disk; fix that first",
+          alone, other);
+    case superseded:
+      return fmt::format("another engineer's order reached turbine {} first; look again",
+                         obstacle.turbine);
+    case still_leading:
+      return fmt::format("no other replica of turbine {} is steady enough to lead",
+                         obstacle.turbine);
+    case no_answer: break;
+  }
+  return fmt::format("the unit of turbine {} does not answer; try again when it does",
+                     obstacle.turbine);
+}
+
+std::string_view state_after(bool draining, bool holds_replicas) {
+  if (!holds_replicas)
+    return draining ? "holds no replica, and may be stopped" : "holds no replica";
+  return draining ? "is drained, and may be stopped" : "is back in service";
+}
+
+constexpr std::string_view name_of(GoalFailure::Kind kind) {
+  return name_among(kind, "no_answer", "not_whole", "drained", "not_heard", "not_ready",
+                    "overtaken");
+}
+
+std::string explain(const GoalFailure& failure, const GoalWording& words) {
+  using enum GoalFailure::Kind;
+  const HostId host = failure.host.value_or(no_host);
+  switch (failure.kind) {
+    case no_answer: return "its unit is not deciding; try again when it is";
+    case unhealthy:
+      return fmt::format(
+          "its replica on host {} is not reintegrated or has a failing disk; fix that first", host);
+    case drained: return fmt::format("host {} is drained; undrain that first", host);
+    case unreachable:
+      return fmt::format("its unit cannot reach host {}; start that host, or fix its link", host);
+    case superseded: return "another engineer has switched its law meanwhile; look again";
+    case not_ready: break;
+  }
+  return words.not_ready;
+}
+
+}  // namespace
+
+MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draining,
+                             std::span<const UnitHosts> replica_hosts) {
+  if (result.outcome == DrainOutcome::done) {
+    const auto holds_one = [&](const UnitHosts& hosts) {
+      return std::ranges::count(hosts, host) > 0;
+    };
+    std::string detail = fmt::format(
+        "host {} {}", host, state_after(draining, std::ranges::any_of(replica_hosts, holds_one)));
+    const Json json{{"host", host}, {"outcome", "done"}, {"detail", detail}};
+    return {HttpStatus::ok, std::move(detail), json.dump()};
+  }
+
+  const auto host_in = [&](const DrainObstacle& obstacle) {
+    return replica_hosts[obstacle.turbine][obstacle.index];
+  };
+  const bool refused = result.outcome == DrainOutcome::refused;
+  MaintenanceAnswer answer{refused ? HttpStatus::conflict : HttpStatus::gateway_timeout};
+  const DrainObstacle& first = result.obstacles.front();
+  answer.detail = fmt::format("host {} {}: {}", host,
+                              refused ? "must not be stopped" : "may be drained in part",
+                              explain(first, host_in(first)));
+
+  Json json = problem(answer.status, answer.detail);
+  json.update({{"host", host}, {"outcome", refused ? "refused" : "unknown"}});
+  for (const DrainObstacle& obstacle : result.obstacles) {
+    Json& entry = json["obstacles"].emplace_back(
+        Json{{"turbine", obstacle.turbine}, {"reason", name_of(obstacle.kind)}});
+    if (obstacle.kind <= DrainObstacle::Kind::other_unhealthy) entry["host"] = host_in(obstacle);
+  }
+  answer.json = json.dump();
+  return answer;
+}
+
+MaintenanceAnswer answer_for(const ReconfigurationResult& result, const GoalWording& words) {
+  const std::size_t asked = result.reached.size() + result.failures.size() + result.untried.size();
+  MaintenanceAnswer answer{.detail = asked == 0 ? "nothing needs to change"
+                                                : fmt::format("{} of {} turbines {}",
+                                                              result.reached.size(), asked,
+                                                              words.reached)};
+  Json json{{"detail", answer.detail}};
+  if (!result.failures.empty()) {
+    const GoalFailure& first = result.failures.front();
+    answer.status = HttpStatus::conflict;
+    answer.detail += fmt::format("; not turbine {}, as {}", first.turbine, explain(first, words));
+    json = problem(answer.status, answer.detail);
+  }
+  json.update(
+      {{"reached", result.reached}, {"setbacks", Json::array()}, {"untried", result.untried}});
+  for (const GoalFailure& failure : result.failures) {
+    Json& entry = json["setbacks"].emplace_back(Json{{"turbine", failure.turbine},
+                                                     {"reason", name_of(failure.kind)},
+                                                     {"detail", explain(failure, words)}});
+    if (failure.host) entry["host"] = *failure.host;
+  }
+  answer.json = json.dump();
+  return answer;
+}
+
+std::string reconfiguration_page(std::string_view json) {
+  std::string page = detail_of(json) + '\n';
+  const Json answer = Json::parse(json, nullptr, /*allow_exceptions=*/false);
+  if (!answer.contains("setbacks") || answer["setbacks"].size() < 2) return page;
+  std::map<std::string, std::vector<TurbineId>> turbines;  // by cause
+  for (const Json& failure : answer["setbacks"]) {
+    turbines[failure.at("detail")].push_back(failure.at("turbine"));
+  }
+  for (const auto& [detail, numbers] : turbines) {
+    page += fmt::format("  turbine {}: {}\n", fmt::join(numbers, ", "), detail);
+  }
+  const std::size_t untried = answer.at("untried").size();
+  return untried == 0 ? page : page + fmt::format("  {} more were not tried\n", untried);
+}
+
+}  // namespace tidal::gateway

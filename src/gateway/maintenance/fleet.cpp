@@ -1,0 +1,156 @@
+#include "gateway/maintenance/fleet.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "core/schedule/ratings.hpp"
+#include "gateway/http/fields.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/orders/setpoints.hpp"
+#include "os/law_guard.hpp"
+#include "os/this_build.hpp"
+
+namespace tidal {
+
+NLOHMANN_JSON_SERIALIZE_ENUM(HostRole, {{HostRole::active, name_of(HostRole::active)},
+                                        {HostRole::spare, name_of(HostRole::spare)},
+                                        {HostRole::retired, name_of(HostRole::retired)}})
+
+}  // namespace tidal
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+LawFacts& facts_for(std::vector<LawFacts>& laws, Hash fingerprint) {
+  const std::string text = text_of(fingerprint);
+  const auto found = std::ranges::find(laws, text, &LawFacts::fingerprint);
+  return found != laws.end() ? *found : laws.emplace_back(LawFacts{law_name(fingerprint), text});
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BuildFacts, name, format, laws)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostFacts, host, replicas, whole, drained, leading,
+                                   planned_leading, role, lost, standing_in_for, replaced_by,
+                                   builds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FormatFacts, format, units)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycle_us, builds, hosts,
+                                   laws, formats, turbine_formats)
+
+std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
+                   const std::set<HostId>& replaced_by) {
+  if (!replaced_by.empty()) return fmt::format("replaced by host {}", fmt::join(replaced_by, ", "));
+  if (!standing_in_for.empty())
+    return fmt::format("spare, standing in for host {}", fmt::join(standing_in_for, ", "));
+  if (role == HostRole::active) return "";
+  return role == HostRole::spare ? "spare, idle" : "retired";
+}
+
+BuildFacts facts_of(const Build& build) { return nlohmann::json::parse(os::to_json(build)); }
+
+std::string to_json(const Fleet& fleet) { return nlohmann::json(fleet).dump(); }
+std::optional<Fleet> fleet_from(std::string_view json) { return parsed<Fleet>(json); }
+std::optional<BuildFacts> build_from(std::string_view json) { return parsed<BuildFacts>(json); }
+
+Fleet fleet_of(const Snapshot& snapshot, const Schedule& schedule, std::uint16_t gateway) {
+  Fleet fleet{.gateway = gateway,
+              .gateway_build = facts_of(os::this_build()),
+              .schedule = text_of(schedule.fingerprint),
+              .cycle_us = snapshot.clocks.cycle_length / 1us};
+  for (const Build& build : snapshot.healthy_builds) fleet.builds.push_back(facts_of(build));
+  for (const TurbineView& turbine : snapshot.turbines) {
+    if (turbine.law != Hash{} && turbine.law_fault != LawFault::missing)
+      fleet.laws.insert(text_of(turbine.law));
+  }
+  std::map<Format, int> units;
+  for (const TurbineView& turbine : snapshot.turbines) {
+    if (turbine.state != TurbineState::retired) ++units[turbine.configuration.format];
+  }
+  units.erase(0);  // those that have not reported a decision
+  for (const auto& [format, count] : units) fleet.formats.push_back({format, count});
+  fleet.turbine_formats = snapshot.turbine_formats;
+  for (const HostSnapshot& host : snapshot.hosts) {
+    HostFacts facts{.host = static_cast<HostId>(fleet.hosts.size()),
+                    .replicas = static_cast<int>(host.replicas.size()),
+                    .whole = host.healthy_replicas,
+                    .drained = host.drained_replicas,
+                    .leading = host.leaders,
+                    .planned_leading = host.planned_leaders,
+                    .role = host.role,
+                    .lost = host.state == HostHealth::lost,
+                    .standing_in_for = host.standing_in_for,
+                    .replaced_by = host.replaced_by};
+    for (const Build& build : host.builds) facts.builds.insert(os::name_of(build));
+    fleet.hosts.push_back(std::move(facts));
+  }
+  return fleet;
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LawFacts, name, fingerprint, running, faulty, held_by)
+
+const LawFacts& LawsInService::most_used() const {
+  return *std::ranges::max_element(laws, {},
+                                   [](const LawFacts& law) { return law.running.size(); });
+}
+
+LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config, LocalTime now) {
+  LawsInService service{{}, array.numbers().in_service().size(), config.timing, config.ratings};
+  for (const InstalledLaw& law : os::installed_laws()) facts_for(service.laws, law.fingerprint);
+  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+    const TurbineView view = array.turbine(turbine, now);
+    if (view.condition == Condition::stale || view.law == Hash{}) continue;
+    LawFacts& facts = facts_for(service.laws, view.law);
+    facts.running.push_back(turbine);
+    if (view.law_fault != LawFault::none) facts.faulty.push_back(turbine);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const std::optional<ReceivedReport>& received = array.replica(turbine, index);
+      if (!received || !array.is_fresh(received, now)) continue;
+      for (const Hash law : received->report.build.laws) ++facts_for(service.laws, law).held_by;
+    }
+  }
+  return service;
+}
+
+std::string to_json(const LawsInService& service) {
+  Json body{{"laws", service.laws},
+            {"turbines", service.turbines},
+            {"cycle_us", service.timing.cycle / 1us},
+            {"slot_us", service.timing.slot / 1us}};
+  for_each_rating(service.ratings,
+                  [&](auto key, auto value, auto... /*range*/) { body["ratings"][key] = value; });
+  return body.dump();
+}
+
+LawsInService laws_from(std::string_view json) try {
+  const Json body = Json::parse(json);
+  LawsInService service{
+      body.at("laws"),
+      body.at("turbines"),
+      {body.at("cycle_us").get<int>() * 1us, body.at("slot_us").get<int>() * 1us}};
+  for_each_rating(service.ratings, [&](auto key, auto& value, auto... /*range*/) {
+    body.at("ratings").at(key).get_to(value);
+  });
+  return service;
+} catch (const Json::exception&) {
+  throw InputError("that is no Tidal gateway; check its URL");
+}
+
+LawSwitch parse_law_switch(std::string_view body, const TurbineNumbers& turbines) {
+  Fields fields{body};
+  LawSwitch order{take_turbines(fields, turbines)};
+  const Json name = fields.take("law").value_or(Json{});
+  fields.expect_no_more();
+  if (!name.is_string()) reject("law", "must be a name from /api/v1/laws");
+  order.law = os::installed_law(name.get<std::string>()).name;
+  return order;
+}
+
+std::string to_json(const LawSwitch& order) {
+  return Json{{"turbines", order.turbines}, {"law", order.law}}.dump();
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,109 @@
+// The array as a maintainer sees it: by host, by build and by control law. Gateways serve this, and
+// the commands that drain hosts and upgrade them read it, also from gateways of the previous build.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/schedule/schedule.hpp"
+#include "core/wire/build.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/monitoring/snapshot.hpp"
+#include "gateway/orders/setpoints.hpp"
+
+namespace tidal::gateway {
+
+// A Build, as the HTTP interface shows it.
+struct BuildFacts {
+  std::string name;
+  Format format = 0;           // the newest that it speaks
+  std::set<std::string> laws;  // their fingerprints
+};
+
+// The numbers count the host's replicas. In this file the members' names are the JSON keys.
+struct HostFacts {
+  HostId host = 0;
+  int replicas = 0;
+  int whole = 0;  // reintegrated, and with a working disk
+  int drained = 0;
+  int leading = 0;
+  int planned_leading = 0;
+  HostRole role = HostRole::active;
+  bool lost = false;
+  std::set<HostId> standing_in_for;
+  std::set<HostId> replaced_by;
+  std::set<std::string> builds;  // of the replicas that report
+
+  [[nodiscard]] bool is_whole() const { return whole == replicas && !lost; }
+
+  // The host is dead, and no unit has a replica on it.
+  [[nodiscard]] bool is_absent() const { return replicas == 0 && lost; }
+};
+
+// Like "spare, standing in for host 7". Empty for a host that is in its planned use.
+std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
+                   const std::set<HostId>& replaced_by);
+
+struct FormatFacts {
+  Format format = 0;
+  int units = 0;  // that use it
+};
+
+struct Fleet {
+  std::uint16_t gateway = 0;  // the one that answered
+  BuildFacts gateway_build;
+  std::string schedule;  // its fingerprint
+  std::int64_t cycle_us = 0;
+  // Of reintegrated replicas, which a new build must be compatible with.
+  std::vector<BuildFacts> builds;
+  std::vector<HostFacts> hosts;
+  std::set<std::string> laws;        // the fingerprints of those that units run
+  std::vector<FormatFacts> formats;  // oldest first
+  std::set<Format> turbine_formats;  // the newest that each turbine's interface speaks
+};
+
+BuildFacts facts_of(const Build& build);
+
+std::string to_json(const Fleet& fleet);
+std::optional<Fleet> fleet_from(std::string_view json);
+std::optional<BuildFacts> build_from(std::string_view json);
+
+// As this process, gateway number `gateway`, sees it.
+Fleet fleet_of(const Snapshot& snapshot, const Schedule& schedule, std::uint16_t gateway);
+
+inline constexpr const char* laws_path = "/api/v1/laws";
+inline constexpr const char* law_switch_path = "/api/v1/laws/switch";
+
+struct LawFacts {
+  std::string name;
+  std::string fingerprint;
+  std::vector<TurbineId> running;
+  std::vector<TurbineId> faulty;  // those of them whose units have found the law faulty
+  std::size_t held_by = 0;        // how many reporting replicas have it installed
+};
+
+struct LawsInService {
+  std::vector<LawFacts> laws;  // the gateway's own, and any other that a turbine runs
+  std::size_t turbines = 0;    // in service
+  Timing timing;               // only its cycle and slot
+  Ratings ratings;
+
+  [[nodiscard]] const LawFacts& most_used() const;
+};
+
+LawsInService laws_in_service(const ArrayView& array, const ArrayConfig& config, LocalTime now);
+std::string to_json(const LawsInService& service);
+LawsInService laws_from(std::string_view json);  // throws InputError
+
+struct LawSwitch {
+  std::vector<TurbineId> turbines;
+  std::string law;
+};
+
+// Throws InputError, also for a law that this build lacks.
+LawSwitch parse_law_switch(std::string_view body, const TurbineNumbers& turbines);
+std::string to_json(const LawSwitch& order);
+
+}  // namespace tidal::gateway

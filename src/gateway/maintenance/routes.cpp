@@ -1,0 +1,206 @@
+#include "gateway/maintenance/routes.hpp"
+
+#include <fmt/format.h>
+
+#include "gateway/http/fields.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/link/reconfigurer.hpp"
+#include "gateway/maintenance/answers.hpp"
+#include "gateway/maintenance/fleet.hpp"
+#include "gateway/orders/routes.hpp"
+#include "gateway/orders/setpoints.hpp"
+#include "os/law_guard.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+// Every open call costs work until it ends, and an engineer needs only one at a time.
+constexpr std::size_t most_open_calls = 16;
+
+// A unit that failed may be part of the way there, and the last order may still reach it.
+AuditOutcome outcome_of(const ReconfigurationResult& result) {
+  return result.failures.empty() ? AuditOutcome::saved : AuditOutcome::unknown;
+}
+
+AuditOutcome outcome_of(const DrainResult& result) {
+  if (result.outcome == DrainOutcome::done) return AuditOutcome::done;
+  return result.outcome == DrainOutcome::refused ? AuditOutcome::refused : AuditOutcome::unknown;
+}
+
+std::optional<std::string> reason_to_refuse(Format format, const Gateway& gateway,
+                                            const Schedule& schedule, LocalTime now) {
+  const Format own = gateway.formats().newest;
+  if (format < own) return fmt::format("this gateway raises units only to its own format, {}", own);
+  if (format > own) {
+    return fmt::format("this gateway does not speak format {}; finish the upgrade first", format);
+  }
+  for (const Location& spare : schedule.spares) {
+    const Instance monitor = schedule.planned(NodeId::monitor(spare.host));
+    if (gateway.is_reachable(monitor, now) && !gateway.speaks(monitor, format)) {
+      return fmt::format("host {}, a spare, does not speak format {}; upgrade it first", spare.host,
+                         format);
+    }
+  }
+  const ArrayView& array = gateway.view();
+  const std::optional<NodeId> replica = find_obstacle(format, array, now);
+  if (!replica) return std::nullopt;
+  const bool is_reporting = array.is_fresh(array.replica(replica->unit, replica->index), now);
+  return fmt::format(
+      "replica {} of turbine {} {}; see `tidal hosts`", replica->index, replica->unit,
+      is_reporting ? fmt::format("does not speak format {}", format) : "is not reporting");
+}
+
+Format lowest_format(const ArrayView& array, LocalTime now) {
+  Format lowest = newest_format;
+  for (const TurbineId turbine : array.numbers().in_service()) {
+    lowest = std::min(lowest, array.turbine(turbine, now).configuration.format);
+  }
+  return lowest;
+}
+
+}  // namespace
+
+MaintenanceRoutes::MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
+                                     const Monitoring& monitoring, std::uint16_t own_index)
+    : gateway_(gateway), loop_(loop), monitoring_(monitoring), own_index_(own_index) {
+  using Self = MaintenanceRoutes;
+  router.add("GET", "/api/v1/hosts", AccessRole::view, &Self::get_hosts, this);
+  router.add({"POST", "/api/v1/hosts/{host}/drain", AccessRole::engineer,
+              std::bind_front(&Self::set_drained, this, true)});
+  router.add({"POST", "/api/v1/hosts/{host}/undrain", AccessRole::engineer,
+              std::bind_front(&Self::set_drained, this, false)});
+  router.add("POST", "/api/v1/places/move", AccessRole::engineer, &Self::move_replicas, this);
+  router.add("GET", laws_path, AccessRole::view, &Self::get_laws, this);
+  router.add("POST", law_switch_path, AccessRole::engineer, &Self::switch_law, this);
+  router.add("POST", "/api/v1/format", AccessRole::engineer, &Self::raise_format, this);
+}
+
+void MaintenanceRoutes::advance() {
+  for (const ReconfigurationResult& result : gateway_.reconfigurer().take_finished()) {
+    reconfigurations_.extract(result.ticket).mapped()(result);
+  }
+  for (const DrainResult& result : gateway_.drainer().take_finished()) {
+    drains_.extract(result.ticket).mapped()(result);
+  }
+}
+
+void MaintenanceRoutes::get_hosts(const Call& call) {
+  call.respond(
+      json_response(to_json(fleet_of(monitoring_.snapshot(), monitoring_.schedule(), own_index_))));
+}
+
+void MaintenanceRoutes::set_drained(bool draining, const Call& call) {
+  const auto host =
+      static_cast<HostId>(call.index("host", monitoring_.schedule().config.hosts.size()));
+  if (!call.request.body.empty()) Fields{call.request.body}.expect_no_more();
+  if (drains_.size() >= most_open_calls) {
+    throw HttpError(HttpStatus::too_many_requests,
+                    "too many drains are under way; take one host at a time");
+  }
+  if (const auto turbine = unit_possibly_on(host, array_, monitoring_.schedule(), call.now)) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    fmt::format("host {} may hold a replica of turbine {}, whose unit does not "
+                                "answer; try again when it does",
+                                host, *turbine));
+  }
+  const HostSnapshot before = monitoring_.snapshot().hosts[host];
+  call.audit({.action = draining ? "host.drain" : "host.undrain",
+              .subject = fmt::format("host {}", host),
+              .before = {{"drained_replicas", before.drained_replicas}},
+              .after = {{"drained_replicas", draining ? before.replicas.size() : 0}}},
+             std::bind_front(&MaintenanceRoutes::begin_drain, this, host, draining, call.respond));
+}
+
+void MaintenanceRoutes::begin_drain(HostId host, bool draining, const Respond& respond,
+                                    const AuditLog::Conclude& conclude) {
+  const LocalTime now = loop_.now();
+  const Ticket ticket = gateway_.drainer().begin(
+      replicas_running_on(host, array_, monitoring_.schedule(), now), draining, now);
+  drains_[ticket] = [this, host, draining, respond, conclude](const DrainResult& result) {
+    const MaintenanceAnswer answer =
+        answer_for(result, host, draining, monitoring_.snapshot().replica_hosts);
+    conclude({outcome_of(result), answer.detail});
+    respond(json_response(answer.json, answer.status));
+  };
+}
+
+void MaintenanceRoutes::move_replicas(const Call& call) {
+  const Schedule& schedule = monitoring_.schedule();
+  Fields fields{call.request.body};
+  const auto host =
+      fields.integer<HostId>("host", 0, static_cast<HostId>(schedule.config.hosts.size() - 1));
+  fields.expect_no_more();
+  const std::vector<Goal> goals = goals_of_plan(host, array_, schedule, call.now);
+
+  std::map<std::string, int> before;
+  std::map<std::string, int> after;
+  for (const Goal& goal : goals) {
+    const UnitHosts replica_hosts =
+        replica_hosts_of(goal.turbine, array_.turbine(goal.turbine, call.now), schedule);
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      const std::optional<HostId> wanted = goal.hosts[index];
+      if (!wanted) continue;
+      ++before[fmt::format("on_host_{}", replica_hosts[index])];
+      ++after[fmt::format("on_host_{}", *wanted)];
+    }
+  }
+  reconfigure(call, goals,
+              {.action = "places.move",
+               .subject = host ? fmt::format("host {}", *host) : "all hosts",
+               .before = before,
+               .after = after},
+              {.reached = "have their replicas where the plan wants them"});
+}
+
+void MaintenanceRoutes::get_laws(const Call& call) const {
+  call.respond(
+      json_response(to_json(laws_in_service(array_, monitoring_.schedule().config, call.now))));
+}
+
+void MaintenanceRoutes::switch_law(const Call& call) {
+  const LawSwitch order = parse_law_switch(call.request.body, array_.numbers());
+  nlohmann::json before;
+  for (const TurbineId turbine : order.turbines) {
+    const Hash law = array_.turbine(turbine, call.now).law;
+    before.push_back(law == Hash{} ? nlohmann::json{} : nlohmann::json{{"law", law_name(law)}});
+  }
+  reconfigure(call, goals_for_law(order.turbines, os::installed_law(order.law).fingerprint),
+              {.action = "law", .before = shortened(before), .after = {{"law", order.law}}},
+              {"run " + order.law, "one of its replicas lacks that law; finish the upgrade first"});
+}
+
+void MaintenanceRoutes::raise_format(const Call& call) {
+  Fields fields{call.request.body};
+  const auto format = fields.integer<Format>("format", first_format, UINT8_MAX);
+  fields.expect_no_more();
+  if (!format) reject("format", "is missing; give that of the new build");
+  const LocalTime now = loop_.now();
+  if (const auto reason = reason_to_refuse(*format, gateway_, monitoring_.schedule(), now)) {
+    throw HttpError(HttpStatus::conflict, "nothing was changed, as " + *reason);
+  }
+  reconfigure(call, goals_for(*format, array_),
+              {.action = "format.raise",
+               .subject = "array",
+               .before = {{"format", lowest_format(array_, now)}},
+               .after = {{"format", *format}}},
+              {fmt::format("are in format {}", *format)});
+}
+
+void MaintenanceRoutes::reconfigure(const Call& call, const std::vector<Goal>& goals,
+                                    AuditEvent event, const GoalWording& words) {
+  if (reconfigurations_.size() >= most_open_calls) {
+    throw HttpError(HttpStatus::too_many_requests,
+                    "too many changes are under way; wait until they end");
+  }
+  for (const Goal& goal : goals) event.turbines.push_back(goal.turbine);
+  call.audit(std::move(event), [=, this, respond = call.respond](const auto& conclude) {
+    const Ticket ticket = gateway_.reconfigurer().begin(goals, loop_.now());
+    reconfigurations_[ticket] = [words, respond, conclude](const auto& result) {
+      const MaintenanceAnswer answer = answer_for(result, words);
+      conclude({outcome_of(result), answer.detail});
+      respond(json_response(answer.json, answer.status));
+    };
+  });
+}
+
+}  // namespace tidal::gateway

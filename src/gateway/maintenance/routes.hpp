@@ -1,0 +1,45 @@
+// The routes by which engineers change the array while it runs: they drain hosts, move replicas,
+// switch the control law and raise the format. Each change is audited, runs as a job in the link,
+// and is answered when that job has ended.
+#pragma once
+
+#include "gateway/http/router.hpp"
+#include "gateway/link/gateway.hpp"
+#include "gateway/maintenance/answers.hpp"
+#include "gateway/monitoring/monitoring.hpp"
+
+namespace tidal::gateway {
+
+class MaintenanceRoutes {
+ public:
+  MaintenanceRoutes(Router& router, Gateway& gateway, const EventLoop& loop,
+                    const Monitoring& monitoring, std::uint16_t own_index);
+
+  // Answers the calls whose jobs have ended.
+  void advance();
+
+ private:
+  void get_hosts(const Call& call);
+  void set_drained(bool draining, const Call& call);
+  void begin_drain(HostId host, bool draining, const Respond& respond,
+                   const AuditLog::Conclude& conclude);
+
+  void move_replicas(const Call& call);
+  void get_laws(const Call& call) const;
+  void switch_law(const Call& call);
+  void raise_format(const Call& call);
+
+  // The event's turbines are filled in from the goals.
+  void reconfigure(const Call& call, const std::vector<Goal>& goals, AuditEvent event,
+                   const GoalWording& words);
+
+  Gateway& gateway_;
+  const ArrayView& array_ = gateway_.view();
+  const EventLoop& loop_;
+  const Monitoring& monitoring_;
+  std::uint16_t own_index_;
+  std::map<Ticket, std::function<void(const DrainResult&)>> drains_;
+  std::map<Ticket, std::function<void(const ReconfigurationResult&)>> reconfigurations_;
+};
+
+}  // namespace tidal::gateway

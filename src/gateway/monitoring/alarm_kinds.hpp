@@ -1,0 +1,105 @@
+// Every kind of alarm. Following ISA-18.2, each has a priority and an action for the operator, and
+// an on-delay, so that a fault which clears by itself disturbs nobody.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <string_view>
+
+#include "core/base/time.hpp"
+
+namespace tidal::gateway {
+
+enum class AlarmKind : std::uint8_t {
+  safe_stop,
+  unit_held,
+  not_commanded,
+  turbine_silent,
+  turbine_unheard,
+  replica_down,
+  plant_lost,
+  host_lost,
+  zone_lost,
+  disk_failing,
+  clock_unsure,
+  gateway_lost,
+  gateway_cut_off,
+  history_failing,
+  host_records_lost,
+  plant_records_lost,
+  frequent_stops,
+  host_replaced,
+  spare_lost,
+};
+
+enum class Priority : std::uint8_t { high, medium, low, last = low };
+enum class Subject : std::uint8_t { turbine, plant, host, zone, gateway, array, last = array };
+
+struct AlarmTraits {
+  AlarmKind kind;
+  std::string_view name;
+  Subject subject;
+  Priority priority;
+  Duration on_delay;
+  std::string_view description;
+  std::string_view advice;
+};
+
+// How long all must be well before an alarm clears, so that a flapping host stays one alarm.
+inline constexpr Duration alarm_off_delay = 5s;
+
+inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
+    {AlarmKind::safe_stop, "safe_stop", Subject::turbine, Priority::high, 0s, "safe stop",
+     "Look at the recording, fix the cause, and restart."},
+    {AlarmKind::unit_held, "unit_held", Subject::turbine, Priority::high, 3s,
+     "cold start blocked, as saved setpoints may be missing",
+     "Bring back the missing replica, or have an engineer force a cold start."},
+    {AlarmKind::not_commanded, "not_commanded", Subject::turbine, Priority::high, 5s,
+     "not commanded", "Check the unit's hosts, and their links to each other and to the turbine."},
+    {AlarmKind::turbine_silent, "turbine_silent", Subject::turbine, Priority::high, 1s,
+     "no samples", "Check the turbine's interface and its link."},
+    {AlarmKind::turbine_unheard, "turbine_unheard", Subject::turbine, Priority::high, 1s,
+     "no replica reports", "Check the unit's hosts. Another gateway may still reach them."},
+    {AlarmKind::replica_down, "replica_down", Subject::turbine, Priority::low, 3s,
+     "a replica is down", "See its host's log. One more failure stops the turbine."},
+    {AlarmKind::plant_lost, "plant_lost", Subject::plant, Priority::high, 1s,
+     "no samples from any turbine", "Check the plant's machine and its link."},
+    {AlarmKind::host_lost, "host_lost", Subject::host, Priority::medium, 1s, "lost",
+     "Restore or replace the host. Its turbines run on two replicas, unless a spare stands in."},
+    {AlarmKind::zone_lost, "zone_lost", Subject::zone, Priority::high, 1s, "every host lost",
+     "Check the zone's power and switch. Losing any other host now stops turbines."},
+    {AlarmKind::disk_failing, "disk_failing", Subject::host, Priority::medium, 1s,
+     "cannot save setpoints", "Free or replace the host's disk."},
+    {AlarmKind::clock_unsure, "clock_unsure", Subject::host, Priority::medium, 3s,
+     "cannot keep the array's time", "Check the host's clock, load and links."},
+    {AlarmKind::gateway_lost, "gateway_lost", Subject::gateway, Priority::medium, 3s,
+     "disconnected from another gateway", "Restore the gateway or its link. No turbine needs it."},
+    {AlarmKind::gateway_cut_off, "gateway_cut_off", Subject::gateway, Priority::high, 1s,
+     "cut off from the array", "Use another gateway. If all are cut off, check the hosts."},
+    {AlarmKind::history_failing, "history_failing", Subject::gateway, Priority::low, 3s,
+     "cannot record history", "Free or replace the gateway's disk. Control is not affected."},
+    {AlarmKind::host_records_lost, "host_records_lost", Subject::host, Priority::low, 1s,
+     "losing records", "Free or replace the host's disk. Control is not affected."},
+    {AlarmKind::plant_records_lost, "plant_records_lost", Subject::plant, Priority::low, 1s,
+     "losing its log of commands", "Free or replace the plant's disk. Control is not affected."},
+    {AlarmKind::frequent_stops, "frequent_stops", Subject::array, Priority::medium, 0s,
+     "turbines keep riding through stops",
+     "Find what stalls their hosts or links. If it goes on, the stops will "
+     "latch."},
+    {AlarmKind::host_replaced, "host_replaced", Subject::host, Priority::low, 0s,
+     "replaced by a spare",
+     "Repair the host, and move its replicas back. Until then that spare is not free for another."},
+    {AlarmKind::spare_lost, "spare_lost", Subject::host, Priority::low, 10s,
+     "an idle spare is lost",
+     "Restore the spare. No turbine needs it now, but it could not stand in for a dead host."},
+});
+
+constexpr const AlarmTraits& traits_of(AlarmKind kind) {
+  return alarm_traits.at(static_cast<std::size_t>(kind));
+}
+
+static_assert(std::ranges::all_of(alarm_traits, [](const AlarmTraits& it) {
+  return &traits_of(it.kind) == &it;
+}));
+
+}  // namespace tidal::gateway

@@ -1,0 +1,201 @@
+#include "gateway/monitoring/alarm_list.hpp"
+
+#include <fmt/ranges.h>
+
+#include <boost/algorithm/string.hpp>
+
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* ledger_kind = "alarm";
+constexpr Duration events_kept = 90 * 24h;
+constexpr std::size_t events_per_entry = 50;
+
+std::string_view name_of(Priority priority) {
+  return name_among(priority, "high", "medium", "low");
+}
+
+std::string_view name_of(Subject subject) {
+  return name_among(subject, "Turbine", "Plant", "Host", "Zone", "Gateway", "Array");
+}
+
+std::string_view state_of(const Alarm& alarm) {
+  if (alarm.is_acknowledged()) return alarm.is_active() ? "acknowledged" : "cleared";
+  return alarm.is_active() ? "unacknowledged" : "returned";
+}
+
+// The latest of its occurrences' events of this kind, if each has one.
+const AlarmEvent* last_event(const Alarm& alarm, std::optional<AlarmEvent> Occurrence::*which) {
+  const AlarmEvent* last = nullptr;
+  for (const Occurrence& one : alarm.occurrences) {
+    const std::optional<AlarmEvent>& event = one.*which;
+    if (!event) return nullptr;
+    if (last == nullptr || event->utc > last->utc) last = &*event;
+  }
+  return last;
+}
+
+}  // namespace
+
+Json AlarmList::describe(const Alarm& alarm, const ClockReadings& now) const {
+  const AlarmTraits& traits = alarm.traits();
+  const std::vector<Zone> zones = zones_of(config_);
+  std::set<int> turbines;
+  std::set<int> hosts;
+  std::vector<std::string> stops;
+  for (const Occurrence& one : alarm.occurrences) {
+    const auto& [kind, subject, stop] = one.raised().point;
+    if (traits.subject == Subject::turbine) turbines.insert(subject);
+    if (traits.subject == Subject::host) hosts.insert(subject);
+    if (traits.subject == Subject::zone && subject < zones.size()) {
+      hosts.insert(zones[subject].hosts.begin(), zones[subject].hosts.end());
+    }
+    if (kind == AlarmKind::safe_stop) stops.push_back(fmt::format("{}-{}", subject, stop.value));
+  }
+  Json json{{"id", alarm.id},
+            {"kind", traits.name},
+            {"priority", name_of(traits.priority)},
+            {"state", state_of(alarm)},
+            {"active", alarm.is_active()},
+            {"message", message_of(alarm)},
+            {"advice", traits.advice},
+            {"turbines", turbines},
+            {"hosts", hosts},
+            {"stops", stops},
+            {"raised_cycle", alarm.raised().cycle.value},
+            {"raised_utc_ms", milliseconds_of(alarm.raised().utc)}};
+  if (const AlarmEvent* event = last_event(alarm, &Occurrence::cleared)) {
+    json["returned_utc_ms"] = milliseconds_of(event->utc);
+  }
+  if (const AlarmEvent* event = last_event(alarm, &Occurrence::acknowledged)) {
+    json["acknowledged"] = {{"by", event->by}, {"utc_ms", milliseconds_of(event->utc)}};
+  }
+  if (const AlarmEvent* event = table_.shelf_of(alarm, now)) {
+    json["shelved"] = {{"by", event->by},
+                       {"reason", event->note},
+                       {"until_utc_ms", milliseconds_of(now.utc_of(event->until))}};
+  }
+  return json;
+}
+
+Json AlarmList::counts(const ClockReadings& now) const {
+  const std::vector<const Alarm*> current = select(AlarmQuery::Show::current, now);
+  Json json{{"unacknowledged", std::ranges::count(current, false, &Alarm::is_acknowledged)},
+            {"shelved", select(AlarmQuery::Show::shelved, now).size()},
+            {"version", table_.version(now)}};
+  for (const Priority priority : {Priority::high, Priority::medium, Priority::low}) {
+    json[name_of(priority)] = std::ranges::count(
+        current, priority, [](const Alarm* it) { return it->traits().priority; });
+  }
+  return json;
+}
+
+Json AlarmList::list(const AlarmQuery& query, const ClockReadings& now) const {
+  std::vector<std::string> wanted;
+  boost::split(wanted, boost::to_lower_copy(query.search), boost::is_space());
+  const auto matches = [&](const Alarm& alarm) {
+    const std::string words = words_of(alarm, now);
+    return std::ranges::all_of(wanted, [&](const std::string& word) {
+      // A number must match in full, so that turbine 1 is not found in 12.
+      const bool is_number = !word.empty() && boost::all(word, boost::is_digit());
+      return words.find(is_number ? ' ' + word + ' ' : word) != std::string::npos;
+    });
+  };
+  Json json{{"alarms", Json::array()}, {"counts", counts(now)}, {"more", false}};
+  for (const Alarm* alarm : select(query.show, now)) {
+    if (!query.search.empty() && !matches(*alarm)) continue;
+    if (json["alarms"].size() == query.limit) {
+      json["more"] = true;
+      break;
+    }
+    json["alarms"].push_back(describe(*alarm, now));
+  }
+  return json;
+}
+
+std::string AlarmList::name_of_subject(const AlarmPoint& point) const {
+  const std::vector<Zone> zones = zones_of(config_);
+  const bool is_zone = point.kind == AlarmKind::zone_lost && point.subject < zones.size();
+  return is_zone ? zones[point.subject].name : std::to_string(point.subject);
+}
+
+std::string AlarmList::message_of(const Alarm& alarm) const {
+  const AlarmTraits& traits = alarm.traits();
+  const std::string noun{name_of(traits.subject)};
+  if (traits.subject == Subject::array) return fmt::format("{}: {}", noun, traits.description);
+  std::set<std::uint16_t> subjects;
+  std::set<std::string> causes;
+  for (const Occurrence& one : alarm.occurrences) {
+    subjects.insert(one.raised().point.subject);
+    const std::string& cause = one.raised().note;
+    if (!cause.empty()) causes.insert(boost::replace_all_copy(cause, "_", " "));
+  }
+  const std::string who = subjects.size() == 1
+                              ? fmt::format("{} {}", noun, name_of_subject(alarm.raised().point))
+                              : fmt::format("{} {}s", subjects.size(), boost::to_lower_copy(noun));
+  const std::string why = causes.empty() ? "" : fmt::format(" ({})", fmt::join(causes, ", "));
+  return fmt::format("{}: {}{}", who, traits.description, why);
+}
+
+// All that a search may find it by, in lower case.
+std::string AlarmList::words_of(const Alarm& alarm, const ClockReadings& now) const {
+  std::string words = fmt::format(" {} {} {} {} ", alarm.id, name_of(alarm.traits().priority),
+                                  state_of(alarm), message_of(alarm));
+  for (const Occurrence& one : alarm.occurrences) {
+    words += name_of_subject(one.raised().point) + ' ';
+    if (one.acknowledged) words += one.acknowledged->by + ' ';
+  }
+  if (const AlarmEvent* event = table_.shelf_of(alarm, now))
+    words += event->by + ' ' + event->note + ' ';
+  return boost::to_lower_copy(words);
+}
+
+std::vector<const Alarm*> AlarmList::select(AlarmQuery::Show show, const ClockReadings& now) const {
+  using enum AlarmQuery::Show;
+  std::vector<const Alarm*> chosen;
+  for (const Alarm& alarm : table_.alarms()) {
+    const bool is_shelved = table_.shelf_of(alarm, now) != nullptr;
+    if (show == all || (is_shelved ? show == shelved : show == current && !alarm.is_over())) {
+      chosen.push_back(&alarm);
+    }
+  }
+  std::ranges::reverse(chosen);
+  if (show == all) return chosen;
+  std::ranges::stable_sort(chosen, {}, [](const Alarm* alarm) {
+    return std::tuple{alarm->is_acknowledged(), alarm->traits().priority, !alarm->is_active()};
+  });
+  return chosen;
+}
+
+SharedAlarms::SharedAlarms(Ledger& ledger, const ArrayConfig& config)
+    : ledger_(ledger), list_(table_, config) {
+  ledger.subscribe(ledger_kind, [this](const LedgerEntry& entry) {
+    for (const Json& json : entry.body) {
+      if (const auto event = alarm_event_from(json)) table_.add(*event);
+    }
+  });
+}
+
+Json SharedAlarms::counts(const ClockReadings& now) {
+  if (is_catching_up()) return nullptr;
+  refresh();
+  return list_.counts(now);
+}
+
+// Entries are saved in order, so the last one's receipt covers all.
+void SharedAlarms::write(std::span<const AlarmEvent> events, const Ledger::Settled& settled) {
+  while (!events.empty()) {
+    Json body = Json::array();
+    for (; !events.empty() && body.size() < events_per_entry; events = events.subspan(1)) {
+      body.push_back(to_json(events.front()));
+    }
+    ledger_.append(ledger_kind, body, events_kept, events.empty() ? settled : nullptr);
+  }
+  table_.refresh();
+}
+
+}  // namespace tidal::gateway

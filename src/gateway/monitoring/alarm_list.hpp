@@ -1,0 +1,65 @@
+// The alarms as operators read them: in words, counted, sorted and searched.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "gateway/monitoring/alarm_rules.hpp"
+#include "gateway/monitoring/alarm_table.hpp"
+#include "gateway/store/ledger.hpp"
+
+namespace tidal::gateway {
+
+struct AlarmQuery {
+  enum class Show : std::uint8_t { current, shelved, all };
+
+  Show show = Show::current;
+  std::string search;
+  std::size_t limit = 0;
+};
+
+class AlarmList {
+ public:
+  AlarmList(const AlarmTable& table, const ArrayConfig& config) : table_(table), config_(config) {}
+
+  [[nodiscard]] nlohmann::json describe(const Alarm& alarm, const ClockReadings& now) const;
+  [[nodiscard]] nlohmann::json counts(const ClockReadings& now) const;
+  [[nodiscard]] nlohmann::json list(const AlarmQuery& query, const ClockReadings& now) const;
+
+ private:
+  [[nodiscard]] std::string name_of_subject(const AlarmPoint& point) const;
+  [[nodiscard]] std::string message_of(const Alarm& alarm) const;
+  [[nodiscard]] std::string words_of(const Alarm& alarm, const ClockReadings& now) const;
+  [[nodiscard]] std::vector<const Alarm*> select(AlarmQuery::Show show,
+                                                 const ClockReadings& now) const;
+
+  const AlarmTable& table_;
+  const ArrayConfig& config_;
+};
+
+// The alarm table, kept in the ledger: an alarm raised while a gateway was down is there when it
+// returns, and what an operator does through one gateway shows at all of them.
+class SharedAlarms {
+ public:
+  SharedAlarms(Ledger& ledger, const ArrayConfig& config);
+
+  // Applies all events that the ledger has delivered.
+  void refresh() { table_.refresh(); }
+
+  void write(std::span<const AlarmEvent> events, const Ledger::Settled& settled = {});
+
+  // Meanwhile the table may have an alarm's raise, and not yet its clear.
+  [[nodiscard]] bool is_catching_up() const { return ledger_.status().is_catching_up(); }
+
+  // Those of AlarmList, brought up to date. Null while catching up, as they may be old.
+  nlohmann::json counts(const ClockReadings& now);
+
+  [[nodiscard]] const AlarmTable& table() const { return table_; }
+  [[nodiscard]] const AlarmList& list() const { return list_; }
+
+ private:
+  Ledger& ledger_;
+  AlarmTable table_;
+  AlarmList list_;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,197 @@
+#include "gateway/monitoring/alarm_table.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+namespace tidal::gateway {
+namespace {
+
+// So many occurrences of one kind, within so many cycles of the first, are shown as one alarm.
+constexpr std::int64_t flood_cycles = 200;
+
+constexpr std::size_t least_flood = 3;
+
+AlarmPoint without_stop(const AlarmPoint& point) { return {point.kind, point.subject}; }
+
+std::string id_of(const AlarmEvent& raise) {
+  return fmt::format("{}-{}-{}", traits_of(raise.point.kind).name, raise.point.subject,
+                     raise.cycle.value);
+}
+
+// The second test ends a shelving that would otherwise last for years if cycles restart from zero.
+bool is_in_force(const AlarmEvent& shelving, const ClockReadings& now) {
+  const std::int64_t left = shelving.until - now.cycle;
+  return left > 0 && left <= (longest_shelving + 1s) / now.cycle_length;
+}
+
+void apply(const AlarmEvent& event, Occurrence& open) {
+  if (event.action == AlarmEvent::Action::raise) {
+    open.raises.push_back(event);
+    open.raised_by.insert(event.gateway);
+  } else if (event.action == AlarmEvent::Action::clear) {
+    open.raised_by.erase(event.gateway);
+    if (open.raised_by.empty()) open.cleared = event;
+  } else if (!open.acknowledged && open.raises.back().cycle == event.cycle) {
+    open.acknowledged = event;
+  }
+}
+
+void read_point(const std::set<AlarmEvent>& events, std::vector<Occurrence>& into) {
+  Occurrence* last = nullptr;
+  for (const AlarmEvent& event : events) {
+    if (last == nullptr || last->cleared) {
+      if (event.action != AlarmEvent::Action::raise) continue;
+      if (last != nullptr) last->is_latest = false;
+      last = &into.emplace_back();
+    }
+    apply(event, *last);
+  }
+}
+
+std::vector<Alarm> gather_floods(std::vector<Occurrence> oldest_first) {
+  std::vector<Alarm> groups;
+  std::map<AlarmKind, std::size_t> newest_group;
+  for (Occurrence& occurrence : oldest_first) {
+    const AlarmEvent& raised = occurrence.raised();
+    const auto [entry, is_first] = newest_group.try_emplace(raised.point.kind);
+    if (is_first || raised.cycle - groups[entry->second].raised().cycle > flood_cycles) {
+      entry->second = groups.size();
+      groups.emplace_back();
+    }
+    groups[entry->second].occurrences.push_back(std::move(occurrence));
+  }
+  std::vector<Alarm> alarms;
+  for (Alarm& group : groups) {
+    if (const std::size_t size = group.occurrences.size(); size >= least_flood) {
+      group.id = fmt::format("{}-x{}", id_of(group.raised()), size);
+      alarms.push_back(std::move(group));
+    } else {
+      for (const Occurrence& one : group.occurrences) {
+        alarms.push_back({id_of(one.raised()), {one}});
+      }
+    }
+  }
+  return alarms;
+}
+
+}  // namespace
+
+nlohmann::json to_json(const AlarmEvent& event) {
+  const auto& [kind, subject, stop] = event.point;
+  return {traits_of(kind).name,
+          subject,
+          stop.value,
+          event.cycle.value,
+          event.action,
+          event.gateway,
+          milliseconds_of(event.utc),
+          event.until.value,
+          event.by,
+          event.note};
+}
+
+std::optional<AlarmEvent> alarm_event_from(const nlohmann::json& json) try {
+  const auto* traits =
+      std::ranges::find(alarm_traits, json.at(0).get<std::string>(), &AlarmTraits::name);
+  if (traits == alarm_traits.end() || json.at(4) > AlarmEvent::Action::last) return std::nullopt;
+  return AlarmEvent{.point = {traits->kind, json.at(1), {json.at(2)}},
+                    .cycle = {json.at(3)},
+                    .action = json.at(4),
+                    .gateway = json.at(5),
+                    .utc = UtcTime{1ms * json.at(6).get<std::int64_t>()},
+                    .until = {json.at(7)},
+                    .by = json.at(8),
+                    .note = json.at(9)};
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+bool Alarm::is_active() const {
+  return !std::ranges::all_of(occurrences, [](const auto& one) { return one.cleared.has_value(); });
+}
+
+bool Alarm::is_acknowledged() const {
+  return std::ranges::all_of(occurrences,
+                             [](const auto& one) { return one.acknowledged.has_value(); });
+}
+
+void AlarmTable::add(const AlarmEvent& event) {
+  if (event.action == AlarmEvent::Action::shelve) {
+    AlarmEvent shelving = event;
+    shelving.point = without_stop(event.point);
+    AlarmEvent& latest = shelves_.try_emplace(shelving.point, shelving).first->second;
+    latest = std::max(latest, shelving);
+  } else {
+    events_[event.point].insert(event);
+  }
+  has_changed_ = true;
+}
+
+void AlarmTable::refresh() {
+  if (!std::exchange(has_changed_, false)) return;
+  ++changes_;
+  std::vector<Occurrence> occurrences;
+  for (const auto& [point, events] : events_) read_point(events, occurrences);
+  std::ranges::stable_sort(occurrences, {}, [](const auto& one) { return one.raised().cycle; });
+  forget_oldest(occurrences);
+  active_.clear();
+  for (const Occurrence& one : occurrences) {
+    if (!one.cleared) active_.emplace(one.raised().point, one);
+  }
+  alarms_ = gather_floods(std::move(occurrences));
+}
+
+void AlarmTable::forget_oldest(std::vector<Occurrence>& occurrences) {
+  std::size_t count = occurrences.size();
+  std::erase_if(occurrences, [&](const Occurrence& one) {
+    if (count <= most_occurrences || !one.cleared) return false;
+    const auto point = events_.find(one.raised().point);
+    std::set<AlarmEvent>& events = point->second;
+    events.erase(events.begin(), one.is_latest ? events.end() : events.upper_bound(*one.cleared));
+    if (events.empty()) events_.erase(point);
+    --count;
+    return true;
+  });
+}
+
+std::optional<Alarm> AlarmTable::find(std::string_view id) const {
+  for (const Alarm& alarm : alarms_) {
+    if (alarm.id == id) return alarm;
+    if (!id.starts_with(alarm.traits().name)) continue;
+    for (const Occurrence& one : alarm.occurrences) {
+      if (std::ranges::count(one.raises, id, id_of) > 0) return Alarm{id_of(one.raised()), {one}};
+    }
+  }
+  return std::nullopt;
+}
+
+Cycle AlarmTable::next_cycle(const AlarmPoint& point, Cycle now) const {
+  const auto found = events_.find(point);
+  return found == events_.end() ? now : std::max(now, found->second.rbegin()->cycle + 1);
+}
+
+Cycle AlarmTable::next_shelving_cycle(const AlarmPoint& point, Cycle now) const {
+  const auto found = shelves_.find(without_stop(point));
+  return found == shelves_.end() ? now : std::max(now, found->second.cycle + 1);
+}
+
+const AlarmEvent* AlarmTable::shelf_of(const Alarm& alarm, const ClockReadings& now) const {
+  const AlarmEvent* shelving = nullptr;
+  for (const Occurrence& one : alarm.occurrences) {
+    const auto found = shelves_.find(without_stop(one.raised().point));
+    if (found == shelves_.end() || !is_in_force(found->second, now)) return nullptr;
+    if (one.is_latest || !alarm.is_over()) shelving = &found->second;
+  }
+  return shelving;
+}
+
+std::uint64_t AlarmTable::version(const ClockReadings& now) const {
+  const auto has_run_out = [&](const auto& shelf) { return !is_in_force(shelf.second, now); };
+  // A shelving expires without a new event, so the number of expired ones is part of the version.
+  return changes_ << 20U | static_cast<std::uint64_t>(std::ranges::count_if(shelves_, has_run_out));
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,255 @@
+#include "gateway/monitoring/events.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "gateway/orders/setpoints.hpp"
+#include "record/names.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr std::int64_t events_kept = 250'000;  // of each kind, so that none crowds out another
+constexpr std::int64_t events_shown = 500;
+
+// Stops and black box entries are forgotten this often, so that any which a failing disk dropped
+// are recorded again.
+constexpr Duration dedup_period = 1min;
+
+constexpr std::array event_kinds{"leader",       "missed", "setpoint", "restart",
+                                 "ride_through", "deputy", "moved"};
+
+// An entry is stored as a JSON list of these, not as a frame, whose format may change.
+constexpr std::array columns{"cycle",
+                             "outcome",
+                             "flow_mm_s",
+                             "speed_urad_s",
+                             "pitch_mdeg",
+                             "torque_nm",
+                             "power_w",
+                             "replicas_heard",
+                             "epoch",
+                             "leader",
+                             "command_pitch_mdeg",
+                             "command_torque_nm",
+                             "command_brake"};
+
+std::string_view outcome_of(const BlackBoxEntry& entry) {
+  if (entry.command) return entry.command->from_deputy ? "deputy" : "commanded";
+  return entry.latch.is_set() && entry.latch.since < entry.cycle ? "stopped" : "missed";
+}
+
+Json values_of(const BlackBoxEntry& entry) {
+  std::vector<int> senders;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (entry.hears[index]) senders.push_back(index);
+  }
+  const Sensors& sensors = entry.sensors;
+  Json values{entry.cycle.value,  outcome_of(entry), sensors.flow_mm_s, sensors.rotor_speed_urad_s,
+              sensors.pitch_mdeg, sensors.torque_nm, sensors.power_w,   senders};
+  if (const auto& command = entry.command) {
+    const Actuation& actuation = command->actuation;
+    values.insert(values.end(), {command->epoch.value, owner_of(command->epoch),
+                                 actuation.pitch_mdeg, actuation.torque_nm, actuation.brake});
+  }
+  return values;
+}
+
+std::string cell_of(const Json& value) {
+  if (value.is_string()) return value;
+  if (value.is_boolean()) return value == true ? "1" : "0";
+  if (value.is_array()) return fmt::to_string(fmt::join(value.get<std::vector<int>>(), " "));
+  return value.dump();
+}
+
+Readings readings_of(auto... values) { return {static_cast<float>(values)...}; }
+
+Readings readings_of(const Snapshot& snapshot) {
+  if (!snapshot.flow_mm_s) return no_readings;
+  return readings_of(*snapshot.flow_mm_s, 0, 0, snapshot.summary.power_w,
+                     snapshot.summary.power_limit_w, snapshot.summary.commanded);
+}
+
+Readings readings_of(const TurbineView& turbine) {
+  if (!turbine.is_measured()) return no_readings;
+  const Sensors& sensors = turbine.sample.sensors;
+  return readings_of(sensors.flow_mm_s, sensors.rotor_speed_urad_s, sensors.pitch_mdeg,
+                     sensors.power_w, power_limit_of(turbine), 0);
+}
+
+// The count starts again with the turbine's interface.
+std::uint32_t missed_between(const ActuatorFeedback& before, const ActuatorFeedback& after) {
+  if (after.last_missed <= before.last_missed) return 0;
+  const bool has_restarted = after.missed_cycles <= before.missed_cycles;
+  return after.missed_cycles - (has_restarted ? 0 : before.missed_cycles);
+}
+
+}  // namespace
+
+void record_event(Database& database, const TurbineEvent& event, HistoryTime at) {
+  database.execute("INSERT OR IGNORE INTO events VALUES (?, ?, ?, ?, ?)", event.kind, at.count(),
+                   event.turbine, event.cycle.value, event.details.dump());
+}
+
+void prune_events(Database& database) {
+  for (const char* kind : event_kinds) {
+    database.execute(
+        "DELETE FROM events WHERE kind = ?1 AND at <= "
+        "(SELECT at FROM events WHERE kind = ?1 ORDER BY at DESC LIMIT 1 OFFSET ?2)",
+        kind, events_kept);
+  }
+}
+
+Json read_events(Database& database, const EventQuery& query, const Timeline& timeline,
+                 const ClockReadings& now) {
+  std::vector<Json> found;
+  const auto add = [&](const char* kind, std::string_view table) {
+    for (const auto& [at, cycle, details] :
+         database.query<std::int64_t, std::uint64_t, std::string>(
+             fmt::format("SELECT at, cycle, details FROM {} WHERE kind = ? AND turbine = ? AND "
+                         "at BETWEEN ? AND ? ORDER BY at DESC LIMIT ?",
+                         table),
+             kind, query.turbine, query.from.count(), query.to.count(), events_shown)) {
+      Json event{
+          {"kind", kind}, {"cycle", cycle}, {"utc_ms", timeline.utc_ms(HistoryTime{at}, now)}};
+      event.update(Json::parse(details));
+      found.push_back(std::move(event));
+    }
+  };
+  for (const char* kind : event_kinds) add(kind, "events");
+  add("stop",
+      "(SELECT 'stop' AS kind, at, turbine, since AS cycle, json_object('cause', cause) AS details "
+      "FROM stops)");
+  std::ranges::stable_sort(found, {},
+                           [](const Json& it) { return it["utc_ms"].get<std::int64_t>(); });
+  return found;
+}
+
+void record_stop(Database& database, TurbineId turbine, const Latch& latch, HistoryTime at) {
+  database.execute("INSERT OR IGNORE INTO stops VALUES (?, ?, ?, ?)", turbine, latch.since.value,
+                   name_of(latch.cause), at.count());
+}
+
+void record_black_box_entry(Database& database, TurbineId turbine, const BlackBoxEntry& entry) {
+  database.execute("INSERT OR IGNORE INTO moments VALUES (?, ?, ?)", turbine, entry.cycle.value,
+                   values_of(entry).dump());
+}
+
+Json read_recording(Database& database, TurbineId turbine, Cycle since) {
+  Json cycles = Json::array();
+  for (const auto& [text] : database.query<std::string>(
+           "SELECT list FROM moments WHERE turbine = ? AND cycle BETWEEN ? AND ? ORDER BY cycle",
+           turbine, (since - limits::recorded_cycles).value,
+           (since + limits::recorded_cycles).value)) {
+    const Json values = Json::parse(text);
+    Json& entry = cycles.emplace_back();
+    for (std::size_t position = 0; position < std::min(values.size(), columns.size()); ++position) {
+      entry[columns.at(position)] = values[position];
+    }
+  }
+  return cycles;
+}
+
+std::string recording_csv(const Json& cycles) {
+  std::string text = fmt::format("{}\n", fmt::join(columns, ","));
+  for (const Json& entry : cycles) {
+    for (const char* column : columns) text += cell_of(entry.value(column, Json(""))) + ',';
+    text.back() = '\n';
+  }
+  return text;
+}
+
+void EventExtractor::observe(TurbineId turbine, const Report& report) {
+  // A replica that is cut off from its turbine goes on reporting its last sample.
+  if (report.cycle - report.sample.cycle > 2 * limits::report_period_cycles) return;
+  observe_latch(turbine, report.sample.feedback.latch);
+  for (const BlackBoxEntry& entry : report.recorded) {
+    observe_latch(turbine, entry.latch);
+    if (entries_seen_.emplace(turbine, entry.cycle).second) {
+      batch_.black_box.emplace_back(turbine, entry);
+    }
+  }
+}
+
+void EventExtractor::observe_latch(TurbineId turbine, const Latch& latch) {
+  if (latch.needs_restart() && stops_seen_.emplace(turbine, latch.since).second) {
+    batch_.stops.emplace_back(turbine, latch);
+  }
+}
+
+HistoryBatch EventExtractor::take(const Snapshot& snapshot) {
+  batch_.clocks = snapshot.clocks;
+  batch_.readings.push_back(readings_of(snapshot));
+  last_measured_.resize(snapshot.turbines.size());
+  for (TurbineId id = 0; id < static_cast<TurbineId>(snapshot.turbines.size()); ++id) {
+    const TurbineView& turbine = snapshot.turbines[id];
+    batch_.readings.push_back(readings_of(turbine));
+    if (!turbine.is_measured() || turbine.sample.feedback.accepted_cycle == Cycle{}) continue;
+    // A ride-through is recorded once it is over, so that its missed cycles are one event.
+    if (turbine.sample.feedback.latch.recoverable) continue;
+    if (last_measured_[id].is_measured()) {
+      compare(id, last_measured_[id], turbine);
+      compare(id, last_measured_[id].configuration, turbine.configuration);
+    }
+    last_measured_[id] = turbine;
+  }
+  if (snapshot.clocks.local >= forget_at_) {
+    forget_at_ = snapshot.clocks.local + dedup_period;
+    stops_seen_.clear();
+    entries_seen_.clear();
+  }
+  return std::exchange(batch_, {});
+}
+
+void EventExtractor::compare(TurbineId id, const TurbineView& before, const TurbineView& after) {
+  const ActuatorFeedback& was = before.sample.feedback;
+  const ActuatorFeedback& is = after.sample.feedback;
+  const auto add_event = [&](std::string_view kind, Cycle cycle, nlohmann::json details) {
+    batch_.events.push_back({id, kind, cycle, std::move(details)});
+  };
+  if (is.fence > was.fence) {
+    add_event("leader", prepared_in(is.fence),
+              {{"replica", owner_of(is.fence)}, {"epoch", is.fence.value}});
+  }
+  if (const std::uint32_t missed = missed_between(was, is); missed > 0) {
+    add_event("missed", is.last_missed, {{"count", missed}});
+  }
+  if (const std::uint32_t released = growth(was.released_stops, is.released_stops); released > 0) {
+    add_event("ride_through", is.last_missed, {{"count", released}});
+  }
+  if (const std::uint32_t alone = growth(was.deputy_commands, is.deputy_commands); alone > 0) {
+    add_event("deputy", after.sample.cycle, {{"count", alone}});
+  }
+  // A trip during a stop changes the latch too, but only a restart lets a command through.
+  if (was.latch.needs_restart() && is.latch != was.latch &&
+      is.accepted_cycle > was.accepted_cycle) {
+    add_event("restart", after.sample.cycle, nlohmann::json::object());
+  }
+  const VersionedSetpoints& newest = after.newest;
+  if (newest.version.revision != before.newest.version.revision) {
+    nlohmann::json details{{"revision", newest.version.revision.value}};
+    for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
+      details[name] = newest.setpoints.*in_setpoints;
+    });
+    add_event("setpoint", newest.start, std::move(details));
+  }
+}
+
+void EventExtractor::compare(TurbineId id, const Configuration& before,
+                             const Configuration& after) {
+  const auto& [since, hosts] = after.assignment;
+  if (before == Configuration{} || since <= before.assignment.since) return;
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const HostId from = before.assignment.hosts[index];
+    if (hosts[index] == from) continue;
+    batch_.events.push_back(
+        {id, "moved", since, {{"replica", index}, {"from_host", from}, {"host", hosts[index]}}});
+  }
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,86 @@
+// What history records besides trends: each turbine's events, its safe stops, and the black box
+// recording of the cycles around each stop.
+//
+// Snapshots come only ten times a second, so events are never guessed from how they look: missed
+// cycles are the actuator's own count, and an epoch encodes the cycle in which its leader took
+// over.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "core/wire/frames.hpp"
+#include "gateway/monitoring/snapshot.hpp"
+#include "gateway/monitoring/timeline.hpp"
+#include "gateway/monitoring/trends.hpp"
+
+namespace tidal::gateway {
+
+// A change of leader or of setpoints, missed cycles, a deputy's commands, a stop that was ridden
+// through, a restart, or a replica that moved to another host.
+struct TurbineEvent {
+  TurbineId turbine = 0;
+  std::string_view kind;  // as in spec/openapi.json
+  Cycle cycle;
+  nlohmann::json details;
+};
+
+// Idempotent.
+void record_event(Database& database, const TurbineEvent& event, HistoryTime at);
+
+void prune_events(Database& database);
+
+struct EventQuery {
+  TurbineId turbine = 0;
+  HistoryTime from{};
+  HistoryTime to{};
+};
+
+// The latest of each kind, and the turbine's safe stops among them, oldest first.
+nlohmann::ordered_json read_events(Database& database, const EventQuery& query,
+                                   const Timeline& timeline, const ClockReadings& now);
+
+// After a safe stop, a turbine sends what it measured and was commanded in the cycles around the
+// stop, one BlackBoxEntry at a time. Both of these are idempotent.
+void record_stop(Database& database, TurbineId turbine, const Latch& latch, HistoryTime at);
+void record_black_box_entry(Database& database, TurbineId turbine, const BlackBoxEntry& entry);
+
+// The list of cycles in /api/v1/stops/{stop}.
+nlohmann::ordered_json read_recording(Database& database, TurbineId turbine, Cycle since);
+
+// That list, with a header line.
+std::string recording_csv(const nlohmann::ordered_json& cycles);
+
+// All that is to be recorded of one snapshot.
+struct HistoryBatch {
+  ClockReadings clocks;
+  std::vector<Readings> readings;  // the array's, and then each turbine's
+  std::vector<TurbineEvent> events;
+  std::vector<std::pair<TurbineId, Latch>> stops;  // that needed a restart, however briefly
+  std::vector<std::pair<TurbineId, BlackBoxEntry>> black_box;
+};
+
+class EventExtractor {
+ public:
+  void observe(TurbineId turbine, const Report& report);
+
+  // All since the last call.
+  HistoryBatch take(const Snapshot& snapshot);
+
+ private:
+  void observe_latch(TurbineId turbine, const Latch& latch);
+  void compare(TurbineId id, const TurbineView& before, const TurbineView& after);
+  void compare(TurbineId id, const Configuration& before, const Configuration& after);
+
+  HistoryBatch batch_;
+  std::vector<TurbineView> last_measured_;
+
+  // Turbines repeat these for as long as they are stopped.
+  std::set<std::pair<TurbineId, Cycle>> stops_seen_;
+  std::set<std::pair<TurbineId, Cycle>> entries_seen_;
+  LocalTime forget_at_;
+};
+
+}  // namespace tidal::gateway

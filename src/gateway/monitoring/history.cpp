@@ -1,0 +1,189 @@
+#include "gateway/monitoring/history.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "gateway/http/event_loop.hpp"
+#include "gateway/monitoring/events.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = History::Json;
+using std::chrono::floor;
+
+// Events are found by time, not by turbine, so that writing them touches few pages.
+constexpr std::array<std::string_view, 1> migrations{R"(
+  CREATE TABLE trends (step INT, at INT, first INT, means BLOB, PRIMARY KEY (step, at, first));
+  CREATE TABLE events (kind TEXT, at INT, turbine INT, cycle INT, details TEXT,
+                       PRIMARY KEY (kind, at, turbine)) WITHOUT ROWID;
+  CREATE TABLE stops (turbine INT, since INT, cause TEXT, at INT, PRIMARY KEY (turbine, since));
+  CREATE TABLE moments (turbine INT, cycle INT, list TEXT, PRIMARY KEY (turbine, cycle));
+  CREATE TABLE anchors (cycle INT, at INT);
+  CREATE TABLE last_seen (at INT, utc INT))"};
+
+constexpr std::int64_t stops_kept = 4'000;
+constexpr std::int64_t stops_shown = 1'000;
+constexpr std::int64_t anchors_kept = 100'000;
+constexpr Duration pruning_period = 1min;
+
+// The newest second may not be written yet, and must not pass for a gap.
+constexpr HistoryTime writing_lag = 300ms;
+
+void prune(Database& database) {
+  prune_trends(database);
+  prune_events(database);
+  const auto keep_newest = [&](const char* table, std::int64_t rows) {
+    database.execute(
+        fmt::format("DELETE FROM {0} WHERE rowid <= (SELECT max(rowid) FROM {0}) - ?", table),
+        rows);
+  };
+  keep_newest("stops", stops_kept);
+  keep_newest("moments", stops_kept * (2 * limits::recorded_cycles + 1));
+  keep_newest("anchors", anchors_kept);
+}
+
+Json column_of(const Trend& trend, Quantity quantity) {
+  Json column = Json::array();
+  for (const Readings& means : trend.means) {
+    column.push_back(
+        is_gap(means) ? Json{} : Json(std::llround(means.at(static_cast<std::size_t>(quantity)))));
+  }
+  return column;
+}
+
+}  // namespace
+
+History::OpenFile::OpenFile(const std::filesystem::path& file, const ClockReadings& now)
+    : database(Database::open_or_replace(file, migrations)), timeline(database, now) {}
+
+History::OpenFile& History::open(const ClockReadings& now) {
+  return open_ ? *open_ : open_.emplace(file_, now);
+}
+
+bool History::record(HistoryBatch batch) try {
+  const Timeline& timeline = open(batch.clocks).timeline;
+  const auto second_of = [&](const HistoryBatch& it) {
+    return floor<Seconds>(timeline.present(it.clocks));
+  };
+  std::vector<HistoryBatch> complete;
+  if (!unwritten_.empty() && second_of(unwritten_.back()) != second_of(batch)) {
+    complete = std::exchange(unwritten_, {});
+  }
+  unwritten_.push_back(std::move(batch));
+  if (complete.empty()) return false;
+  write(std::move(complete));
+  return true;
+} catch (const DiskError& error) {
+  if (error.is_damage()) open_.reset();  // the next opening renames it
+  throw;
+}
+
+void History::write(std::vector<HistoryBatch> batches) {
+  const ClockReadings now = batches.back().clocks;
+  Database& database = open(now).database;
+  Timeline& timeline = open(now).timeline;
+  database.transaction([&] {
+    timeline.record(now);
+    std::vector<std::vector<Readings>> snapshots;
+    for (HistoryBatch& batch : batches) {
+      snapshots.push_back(std::move(batch.readings));
+      for (const TurbineEvent& event : batch.events) {
+        record_event(database, event, timeline.of(event.cycle, now));
+      }
+      for (const auto& [turbine, latch] : batch.stops) {
+        record_stop(database, turbine, latch, timeline.of(latch.since, now));
+      }
+      for (const auto& [turbine, entry] : batch.black_box) {
+        record_black_box_entry(database, turbine, entry);
+      }
+    }
+    record_second(database, floor<Seconds>(timeline.present(now)), snapshots);
+    if (now.local < prune_at_) return;
+    prune_at_ = now.local + pruning_period;
+    prune(database);
+  });
+}
+
+Json History::history(const HistoryQuery& query, const ClockReadings& now) {
+  auto& [database, timeline] = open(now);
+  const HistoryTime from = timeline.of(query.from, now);
+  const HistoryTime to = timeline.of(query.to, now);
+  const HistoryTime written = timeline.present(now) - writing_lag;
+  const Trend trend = read_trend(database, {.series = query.turbine ? *query.turbine + 1U : 0U,
+                                            .from = floor<Seconds>(from),
+                                            .to = floor<Seconds>(std::min(to, written)),
+                                            .now = floor<Seconds>(written),
+                                            .most_points = query.most_points});
+  Json json{{"step_ms", HistoryTime{trend.step}.count()},
+            {"utc_ms", Json::array()},
+            {"flow_mm_s", column_of(trend, Quantity::flow)},
+            {"power_w", column_of(trend, Quantity::power)},
+            {"power_limit_w", column_of(trend, Quantity::power_limit)}};
+  for (std::int64_t point = 0; point < std::ssize(trend.means); ++point) {
+    json["utc_ms"].push_back(timeline.utc_ms(trend.first + trend.step * point, now));
+  }
+  if (!query.turbine) {
+    json["commanded"] = column_of(trend, Quantity::commanded);
+    return json;
+  }
+  json["turbine"] = *query.turbine;
+  json["speed_urad_s"] = column_of(trend, Quantity::speed);
+  json["pitch_mdeg"] = column_of(trend, Quantity::pitch);
+  json["events"] = read_events(database, {*query.turbine, from, to}, timeline, now);
+  return json;
+}
+
+Json History::stops(std::optional<TurbineId> turbine, const ClockReadings& now) {
+  return {{"stops", select_stops(turbine, std::nullopt, now)}};
+}
+
+Json History::stop(TurbineId turbine, Cycle since, const ClockReadings& now) {
+  const Json found = select_stops(turbine, since.value, now);
+  if (found.empty()) return nullptr;
+  Json json = found.front();
+  json["cycle_us"] = now.cycle_length / 1us;
+  json["cycles"] = read_recording(open(now).database, turbine, since);
+  return json;
+}
+
+Json History::select_stops(std::optional<TurbineId> turbine, std::optional<std::uint64_t> since,
+                           const ClockReadings& now) {
+  auto& [database, timeline] = open(now);
+  Json list = Json::array();
+  for (const auto& [id, cycle, cause, at] :
+       database.query<TurbineId, std::uint64_t, std::string, std::int64_t>(
+           "SELECT * FROM stops WHERE turbine = coalesce(?, turbine) AND "
+           "since = coalesce(?, since) ORDER BY at DESC LIMIT ?",
+           turbine, since, stops_shown)) {
+    list.push_back({{"id", fmt::format("{}-{}", id, cycle)},
+                    {"turbine", id},
+                    {"since", cycle},
+                    {"cause", cause},
+                    {"utc_ms", timeline.utc_ms(HistoryTime{at}, now)}});
+  }
+  return list;
+}
+
+Json History::time_of(Cycle cycle, const ClockReadings& now) {
+  const Timeline& timeline = open(now).timeline;
+  return {{"cycle", cycle.value}, {"utc_ms", timeline.utc_ms(timeline.of(cycle, now), now)}};
+}
+
+void Historian::record(HistoryBatch batch) {
+  if (worker_.backlog() >= most_jobs) {
+    is_failing_ = true;
+    return;
+  }
+  auto write = [this, batch = std::move(batch)]() mutable {
+    return history_.record(std::move(batch));
+  };
+  worker_.run(
+      std::move(write), [this](bool has_written) { is_failing_ = is_failing_ && !has_written; },
+      [this](const std::string& why) {
+        if (!std::exchange(is_failing_, true)) log_error("history is failing: " + why);
+      });
+}
+
+}  // namespace tidal::gateway

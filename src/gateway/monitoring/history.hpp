@@ -1,0 +1,85 @@
+// One gateway's history, in a database of its own, so that no trouble with it reaches the ledger.
+// It commits once a second, but syncs only when SQLite checkpoints: controllers may be saving
+// setpoints on the same disk, and history lost in a power cut simply shows as a gap.
+//
+// Every call to History may wait for the disk, and throws if that fails. The next call tries again.
+#pragma once
+
+#include <filesystem>
+
+#include "gateway/http/event_loop.hpp"
+#include "gateway/monitoring/events.hpp"
+#include "gateway/monitoring/timeline.hpp"
+
+namespace tidal::gateway {
+
+struct HistoryQuery {
+  std::optional<TurbineId> turbine;  // or else the array
+  UtcTime from;
+  UtcTime to;
+  std::int64_t most_points = 0;
+};
+
+class History {
+ public:
+  using Json = nlohmann::ordered_json;
+
+  explicit History(std::filesystem::path file) : file_(std::move(file)) {}
+
+  // Returns whether it wrote anything. Batches are buffered until their second is over.
+  bool record(HistoryBatch batch);
+
+  // As spec/openapi.json describes them. `stop` is null if there is none.
+  Json history(const HistoryQuery& query, const ClockReadings& now);
+  Json stops(std::optional<TurbineId> turbine, const ClockReadings& now);
+  Json stop(TurbineId turbine, Cycle since, const ClockReadings& now);
+  Json time_of(Cycle cycle, const ClockReadings& now);
+
+ private:
+  struct OpenFile {
+    OpenFile(const std::filesystem::path& file, const ClockReadings& now);
+
+    Database database;
+    Timeline timeline;
+  };
+
+  OpenFile& open(const ClockReadings& now);
+  void write(std::vector<HistoryBatch> batches);
+  Json select_stops(std::optional<TurbineId> turbine, std::optional<std::uint64_t> since,
+                    const ClockReadings& now);
+
+  std::filesystem::path file_;
+  std::optional<OpenFile> open_;
+  std::vector<HistoryBatch> unwritten_;  // all of one second
+  LocalTime prune_at_;
+};
+
+// Runs History on a thread of its own, so that a slow, full or broken disk costs history and
+// nothing else.
+class Historian {
+ public:
+  // With no folder, history is kept in memory.
+  Historian(EventLoop& loop, const std::filesystem::path& folder)
+      : history_(folder.empty() ? folder : folder / "history.db"), worker_(loop) {}
+
+  void record(HistoryBatch batch);
+  [[nodiscard]] bool is_failing() const { return is_failing_; }
+
+  // Readers may fill only half of the queue, so that they cannot cause a gap in the record.
+  [[nodiscard]] bool has_room_to_read() const { return worker_.backlog() < most_jobs / 2; }
+
+  // Like Worker::run, for a job that takes the History.
+  void read(auto job, auto done, Worker::Failed failed) {
+    worker_.run([this, job = std::move(job)] { return job(history_); }, std::move(done),
+                std::move(failed));
+  }
+
+ private:
+  static constexpr std::size_t most_jobs = 200;
+
+  bool is_failing_ = false;
+  History history_;
+  Worker worker_;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,219 @@
+#include "gateway/monitoring/metrics.hpp"
+
+#include <algorithm>
+#include <functional>
+#include <nlohmann/json.hpp>
+
+#include "gateway/http/call.hpp"
+#include "gateway/http/fields.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+bool is_order(const HttpRequest& request) {
+  constexpr auto paths = std::to_array<std::string_view>(
+      {"/api/v1/setpoints", "/api/v1/curtail", "/api/v1/restart", "/api/v1/parameters"});
+  return request.method == "POST" && std::ranges::count(paths, path_of(request.target)) > 0;
+}
+
+// An order with any other status never reached a turbine, and timing it would flatter the figures.
+bool is_outcome(HttpStatus status) {
+  return status == HttpStatus::ok || status == HttpStatus::conflict ||
+         status == HttpStatus::gateway_timeout;
+}
+
+void add_turbines(Exposition& out, std::span<const TurbineView> turbines) {
+  const auto each = [&](std::string_view name, std::string_view help, auto figure) {
+    out.metric(name, help);
+    for (std::size_t id = 0; id < turbines.size(); ++id) {
+      if (turbines[id].is_measured()) out.value("turbine", id, figure(turbines[id].sample));
+    }
+  };
+  each("turbine_missed_cycles_total", "Cycles with no command, as the actuator counts them.",
+       [](const Sample& it) { return it.feedback.missed_cycles; });
+  each("turbine_safe_stop", "Whether a safe stop is latched, and needs a restart.",
+       [](const Sample& it) { return it.feedback.latch.needs_restart(); });
+  each("turbine_released_stops_total", "Safe stops that were ridden through.",
+       [](const Sample& it) { return it.feedback.released_stops; });
+  each("turbine_deputy_commands_total", "Commands obeyed with only one replica behind them.",
+       [](const Sample& it) { return it.feedback.deputy_commands; });
+  each("turbine_power_watts", "Electrical power.",
+       [](const Sample& it) { return it.sensors.power_w; });
+
+  out.metric("turbines", "Turbines in each condition.");
+  for (int number = 0; number <= static_cast<int>(Condition::last); ++number) {
+    const auto condition = static_cast<Condition>(number);
+    out.value("condition", name_of(condition),
+              std::ranges::count_if(turbines, [&](const TurbineView& it) {
+                return it.condition == condition && it.state != TurbineState::retired;
+              }));
+  }
+  out.metric("turbines_losing_records", "Turbines whose log of commands has a recent hole.")
+      .value(std::ranges::count_if(turbines, [](const TurbineView& it) {
+        return it.is_measured() && it.sample.feedback.losing_records;
+      }));
+}
+
+void add_totals(Exposition& out, const Summary& summary) {
+  out.metric("turbine_states", "Turbines in each state.");
+  for (std::size_t number = 0; number < turbine_states; ++number) {
+    const auto state = static_cast<TurbineState>(number);
+    out.value("state", name_of(state), summary.count(state));
+  }
+  out.metric("units", "Turbines, by how many of their replicas report that they are reintegrated.");
+  for (int reintegrated = 0; reintegrated <= replicas_per_unit; ++reintegrated) {
+    out.value("whole_replicas", reintegrated,
+              summary.units_by_reintegrated_replicas.at(reintegrated));
+  }
+  out.metric("cycle_seconds", "The length of a cycle.").value(in_s(summary.cycle_length));
+  out.metric("whole_replicas", "Replicas that are full members of a deciding unit.")
+      .value(summary.reintegrated_replicas);
+  out.metric("power_watts", "Power of the turbines with current measurements.")
+      .value(summary.power_w);
+  out.metric("power_limit_watts", "The sum of their limits; one that is ordered to stop has zero.")
+      .value(summary.power_limit_w);
+}
+
+void add_hosts(Exposition& out, std::span<const HostSnapshot> hosts) {
+  const auto each = [&](std::string_view name, std::string_view help, auto figure) {
+    out.metric(name, help);
+    for (std::size_t id = 0; id < hosts.size(); ++id) {
+      if (hosts[id].state != HostHealth::unknown) {
+        out.value("host", id, std::invoke(figure, hosts[id]));
+      }
+    }
+  };
+  each("host_up", "Whether any of its replicas is at work or, if it has none, it is reachable.",
+       [](const HostSnapshot& it) { return it.state != HostHealth::lost; });
+  each("host_replicas", "Replicas that it should run.",
+       [](const HostSnapshot& it) { return it.replicas.size(); });
+  each("host_whole_replicas", "Those that are reintegrated.", &HostSnapshot::reintegrated_replicas);
+  each("host_drained_replicas", "Those that are drained, for maintenance.",
+       &HostSnapshot::drained_replicas);
+  each("host_leaders", "Those that lead.", &HostSnapshot::leaders);
+  each("host_unsure_clocks", "Those that are silent because their clocks are unsynchronized.",
+       &HostSnapshot::unsynchronized_clocks);
+  each("host_failing_disks", "Those that cannot save setpoints.", &HostSnapshot::failing_disks);
+  each("host_losing_records", "Whether its records have a recent hole.",
+       &HostSnapshot::is_losing_records);
+  each("host_replaced_replicas", "Its planned replicas that run on a spare.",
+       &HostSnapshot::replaced_replicas);
+  out.metric("idle_spares", "Spares that are reachable, and free to stand in for a dead host.")
+      .value(std::ranges::count_if(hosts, [](const HostSnapshot& it) {
+        return it.is_idle_spare() && it.state == HostHealth::up;
+      }));
+  out.metric("host_clock_error_seconds",
+             "The widest bound on the error of its synchronized clocks.");
+  for (std::size_t id = 0; id < hosts.size(); ++id) {
+    if (const auto bound = hosts[id].clock_bound) out.value("host", id, in_s(*bound));
+  }
+}
+
+void add_alarms(Exposition& out, const nlohmann::json& counts) {
+  if (counts.is_null()) return;
+  out.metric("alarms", "Alarms that are active or unacknowledged, and not shelved.");
+  for (const char* priority : {"high", "medium", "low"}) {
+    out.value("priority", priority, counts.at(priority).get<int>());
+  }
+  out.metric("alarms_unacknowledged", "Those that nobody has acknowledged.")
+      .value(counts.at("unacknowledged").get<int>());
+  out.metric("alarms_shelved", "Alarms on the shelf.").value(counts.at("shelved").get<int>());
+}
+
+void add_requests(Exposition& out, const OutcomeCounts& outcomes) {
+  out.metric("gateway_requests_total", "Requests answered, once for each turbine named.");
+  for (std::size_t outcome = 0; outcome < outcomes.size(); ++outcome) {
+    out.value("outcome", name_of(static_cast<RequestOutcome>(outcome)), outcomes.at(outcome));
+  }
+}
+
+void add_traffic(Exposition& out, const Traffic& traffic) {
+  out.metric("gateway_sent_datagrams_total", "Datagrams sent to replicas.").value(traffic.sent);
+  out.metric("gateway_received_datagrams_total", "Datagrams read, by what became of them.");
+  out.value("verdict", "delivered", traffic.delivered);
+  out.value("verdict", "malformed", traffic.malformed);
+  out.value("verdict", "forged", traffic.forged);
+  out.value("verdict", "other_schedule", traffic.other_schedule);
+  out.value("verdict", "stale", traffic.stale);
+}
+
+void add_ledgers(Exposition& out, Ledgers& ledgers) {
+  const std::uint16_t gateways = ledgers.accounts().gateways();
+  out.metric("gateways", "Gateways in the config.").value(gateways);
+  out.metric("ledger_copies", "Gateways that a new entry would reach, this one included.");
+  for (const auto& [name, ledger] : ledgers.all()) {
+    int copies = 0;
+    for (std::uint16_t index = 0; index < gateways; ++index) {
+      copies += ledger.is_connected(index) ? 1 : 0;
+    }
+    out.value("ledger", name, copies);
+  }
+  out.metric("ledger_current", "Whether this gateway knows that it has caught up with the others.");
+  for (const auto& [name, ledger] : ledgers.all()) {
+    out.value("ledger", name, ledger.status().is_complete());
+  }
+  out.metric("ledger_disk_failing", "Whether this gateway's disk refuses entries.");
+  for (const auto& [name, ledger] : ledgers.all()) {
+    out.value("ledger", name, ledger.persister().is_failing());
+  }
+}
+
+}  // namespace
+
+Respond CallCounts::counting(const HttpRequest& request, Respond respond) {
+  return [this, timed = is_order(request), asked = loop_.now(),
+          respond = std::move(respond)](HttpResponse response) {
+    ++answers_[response.status];
+    if (timed && is_outcome(response.status)) {
+      const Duration waited = loop_.now() - asked;
+      ++orders_;
+      orders_waited_ += waited;
+      for (std::size_t bucket = 0; bucket < latency_bounds.size(); ++bucket) {
+        if (waited <= latency_bounds.at(bucket)) ++orders_within_.at(bucket);
+      }
+    }
+    respond(std::move(response));
+  };
+}
+
+void CallCounts::add_to(Exposition& out) const {
+  out.metric("http_responses_total", "Answers, by their status.");
+  for (const auto& [status, count] : answers_) {
+    out.value("code", static_cast<unsigned>(status), count);
+  }
+  out.metric("order_duration_seconds",
+             "From an order's arrival, by HTTP or Modbus, to its outcome.", "histogram");
+  for (std::size_t bucket = 0; bucket < latency_bounds.size(); ++bucket) {
+    out.line(fmt::format("_bucket{{le=\"{}\"}}", in_s(latency_bounds.at(bucket))),
+             orders_within_.at(bucket));
+  }
+  out.line("_bucket{le=\"+Inf\"}", orders_);
+  out.line("_sum", in_s(orders_waited_));
+  out.line("_count", orders_);
+}
+
+void add_snapshot_metrics(Exposition& out, const Snapshot& snapshot) {
+  add_turbines(out, snapshot.turbines);
+  add_totals(out, snapshot.summary);
+  add_hosts(out, snapshot.hosts);
+}
+
+void add_metrics_route(Router& router, Monitoring& monitoring, const OutcomeCounts& outcomes,
+                       const Traffic& traffic, Ledgers& ledgers, const CallCounts& calls) {
+  const auto get_metrics = [&](const Call& call) {
+    const Snapshot snapshot = monitoring.snapshot();
+    Exposition out;
+    add_snapshot_metrics(out, snapshot);
+    out.metric("clock_error_limit_seconds", "The error beyond which a node falls silent.")
+        .value(in_s(monitoring.schedule().config.timing.clock_bound));
+    add_alarms(out, monitoring.alarms().counts(snapshot.clocks));
+    add_requests(out, outcomes);
+    add_traffic(out, traffic);
+    add_ledgers(out, ledgers);
+    calls.add_to(out);
+    call.respond(text_response("text/plain; version=0.0.4", std::move(out).text()));
+  };
+  router.add({"GET", "/metrics", AccessRole::view, get_metrics});
+}
+
+}  // namespace tidal::gateway

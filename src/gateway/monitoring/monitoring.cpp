@@ -1,0 +1,64 @@
+#include "gateway/monitoring/monitoring.hpp"
+
+#include "gateway/monitoring/status.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+constexpr Duration snapshot_period = 100ms;
+
+}  // namespace
+
+Monitoring::Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger,
+                       const MonitoringSetup& setup)
+    : gateway_(gateway),
+      loop_(loop),
+      ledger_(ledger),
+      index_(setup.index),
+      schedule_(setup.schedule),
+      cluster_(schedule_),
+      alarms_(ledger, schedule_.config),
+      debouncer_(schedule_, alarms_.table()),
+      historian_(loop, setup.folder) {
+  gateway.set_listener(std::bind_front(&Monitoring::on_report, this));
+}
+
+void Monitoring::advance() {
+  const LocalTime now = loop_.now();
+  if (now < snapshot_due_) return;
+  snapshot_due_ = now + snapshot_period - now.time_since_epoch() % snapshot_period;
+
+  const Snapshot seen = snapshot();
+  HistoryBatch batch = extractor_.take(seen);
+  alarms_.refresh();
+  for (const auto& [turbine, latch] : batch.stops) debouncer_.observe_stop(turbine, latch);
+  alarms_.write(debouncer_.review(seen, gateway_states(), historian_.is_failing()));
+  historian_.record(std::move(batch));
+  if (stream_.readers() == 0) return;
+  const std::string counts = alarms_.counts(seen.clocks).dump();
+  stream_.publish(event_frame("frame", frame_json(seen, counts)));
+}
+
+void Monitoring::on_report(NodeId replica, const Report& report, ArrayTime sent,
+                           LocalTime arrived) {
+  if (report.synchronized) cluster_.observe_time(replica, sent, arrived);
+  extractor_.observe(replica.unit, report);
+}
+
+std::string Monitoring::cluster_json() const { return cluster_.json(snapshot(), gateway_states()); }
+
+Snapshot Monitoring::snapshot() const {
+  const LocalTime now = loop_.now();
+  return take_snapshot(gateway_.view(), schedule_, now, loop_.utc(),
+                       [&](Instance instance) { return gateway_.is_reachable(instance, now); });
+}
+
+GatewayStates Monitoring::gateway_states() const {
+  GatewayStates gateways{index_};
+  for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {
+    gateways.is_up.push_back(ledger_.is_connected(static_cast<std::uint16_t>(index)));
+  }
+  return gateways;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,57 @@
+// Ten times a second this takes a snapshot of the array, and hands it to the alarms, the history
+// and the live stream. All of it comes from reports that replicas send anyway.
+#pragma once
+
+#include "gateway/http/messages.hpp"
+#include "gateway/link/gateway.hpp"
+#include "gateway/monitoring/alarm_list.hpp"
+#include "gateway/monitoring/alarm_rules.hpp"
+#include "gateway/monitoring/history.hpp"
+
+namespace tidal::gateway {
+
+class Monitoring {
+ public:
+  struct MonitoringSetup {
+    std::uint16_t index = 0;  // of this gateway
+    const Schedule& schedule;
+    const std::filesystem::path& folder;  // for history; if empty, that is kept in memory
+  };
+
+  // The ledger holds the alarms, and tells which gateways are connected.
+  Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger, const MonitoringSetup& setup);
+
+  // Does nothing until a snapshot is due.
+  void advance();
+
+  // Each of these is computed afresh.
+  [[nodiscard]] ClockReadings clocks() const {
+    return gateway_.view().clocks(loop_.now(), loop_.utc());
+  }
+  [[nodiscard]] Snapshot snapshot() const;
+  [[nodiscard]] std::string cluster_json() const;
+
+  [[nodiscard]] const Schedule& schedule() const { return schedule_; }
+  [[nodiscard]] SharedAlarms& alarms() { return alarms_; }
+  [[nodiscard]] Historian& historian() { return historian_; }
+  [[nodiscard]] Broadcast& stream() { return stream_; }
+
+ private:
+  void on_report(NodeId replica, const Report& report, ArrayTime sent, LocalTime arrived);
+  [[nodiscard]] GatewayStates gateway_states() const;
+
+  const Gateway& gateway_;
+  EventLoop& loop_;
+  const Ledger& ledger_;
+  std::uint16_t index_;
+  const Schedule& schedule_;
+  LocalTime snapshot_due_;
+  Broadcast stream_;
+  ClusterView cluster_;
+  SharedAlarms alarms_;
+  AlarmDebouncer debouncer_;
+  EventExtractor extractor_;
+  Historian historian_;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,267 @@
+#include "gateway/monitoring/routes.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "config/describe.hpp"
+#include "gateway/http/fields.hpp"
+#include "gateway/link/submission.hpp"
+#include "gateway/monitoring/events.hpp"
+#include "gateway/monitoring/status.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr Duration status_lifetime = 50ms;  // half a report period
+constexpr std::size_t longest_text = 200;
+constexpr std::int64_t longest_span_s = 10LL * 366 * 86'400;
+constexpr std::int64_t latest_utc_ms = 10'000'000'000'000;
+
+AlarmQuery::Show parse_show(const std::string& word) {
+  if (word == "current") return AlarmQuery::Show::current;
+  if (word == "shelved") return AlarmQuery::Show::shelved;
+  if (word == "all") return AlarmQuery::Show::all;
+  throw InputError("show must be current, shelved or all");
+}
+
+// An id like 7-51234 is a turbine, and the cycle in which it stopped.
+std::optional<std::pair<TurbineId, Cycle>> parse_stop(std::string_view id) {
+  const char* end = id.data() + id.size();
+  std::pair<TurbineId, Cycle> stop;
+  const auto first = std::from_chars(id.data(), end, stop.first);
+  if (first.ec != std::errc{} || first.ptr == end || *first.ptr != '-') return std::nullopt;
+  const auto second = std::from_chars(first.ptr + 1, end, stop.second.value);
+  return second.ec == std::errc{} && second.ptr == end ? std::optional{stop} : std::nullopt;
+}
+
+HttpResponse no_such_stop() {
+  return problem_response(HttpStatus::not_found,
+                          "this gateway has recorded no such stop; /api/v1/stops lists those that "
+                          "it has, and another gateway may have more");
+}
+
+}  // namespace
+
+MonitoringRoutes::MonitoringRoutes(Router& router, const ArrayView& array, Monitoring& monitoring)
+    : array_(array), monitoring_(monitoring) {
+  router.add("GET", "/api/v1/cycles", AccessRole::view, &MonitoringRoutes::get_cycles, this);
+  router.add("GET", "/api/v1/summary", AccessRole::view, &MonitoringRoutes::get_summary, this);
+  router.add("GET", "/api/v1/status", AccessRole::view, &MonitoringRoutes::get_status, this);
+  router.add("GET", "/api/v1/turbines/{turbine}", AccessRole::view, &MonitoringRoutes::get_turbine,
+             this);
+  router.add("GET", "/api/v1/cluster", AccessRole::view, &MonitoringRoutes::get_cluster, this);
+  router.add("GET", "/api/v1/stream", AccessRole::view, &MonitoringRoutes::get_stream, this);
+  router.add({"GET", "/api/v1/schedule", AccessRole::view,
+              [this](const Call& call) { call.respond(schedule_); }});
+  describe_schedule();
+
+  router.add("GET", "/api/v1/alarms", AccessRole::view, &MonitoringRoutes::get_alarms, this);
+  router.add("POST", "/api/v1/alarms/{alarm}/acknowledge", AccessRole::operate,
+             &MonitoringRoutes::post_acknowledge, this);
+  router.add("POST", "/api/v1/alarms/{alarm}/shelve", AccessRole::operate,
+             &MonitoringRoutes::post_shelve, this);
+
+  router.add("GET", "/api/v1/history", AccessRole::view, &MonitoringRoutes::get_history, this);
+  router.add("GET", "/api/v1/turbines/{turbine}/history", AccessRole::view,
+             &MonitoringRoutes::get_history, this);
+  router.add("GET", "/api/v1/stops", AccessRole::view, &MonitoringRoutes::get_stops, this);
+  router.add("GET", "/api/v1/stops/{stop}", AccessRole::view, &MonitoringRoutes::get_stop, this);
+  router.add("GET", "/api/v1/time", AccessRole::view, &MonitoringRoutes::get_time, this);
+}
+
+void MonitoringRoutes::describe_schedule() {
+  schedule_ = json_response(describe_in_json(monitoring_.schedule()));
+}
+
+void MonitoringRoutes::get_cycles(const Call& call) const {
+  const Cycles cycles{array_.cycle_length(), array_.cycles(call.now),
+                      array_.known_stops(every_turbine(array_.turbines()), call.now)};
+  call.respond(json_response(to_json(cycles)));
+}
+
+void MonitoringRoutes::get_summary(const Call& call) const {
+  call.respond(json_response(to_json(array_.summary(call.now))));
+}
+
+void MonitoringRoutes::get_status(const Call& call) {
+  const std::uint64_t updates = array_.setpoint_updates();
+  if (!status_.body || call.now - status_written_ >= status_lifetime ||
+      updates != status_updates_) {
+    status_updates_ = updates;
+    status_ = json_response(array_json(array_, call.now));
+    status_written_ = call.now;
+  }
+  call.respond(status_);
+}
+
+void MonitoringRoutes::get_turbine(const Call& call) const {
+  const auto turbine = static_cast<TurbineId>(call.index("turbine", array_.turbines()));
+  call.respond(json_response(turbine_json(array_, turbine, monitoring_.schedule(), call.now)));
+}
+
+void MonitoringRoutes::get_cluster(const Call& call) const {
+  call.respond(json_response(monitoring_.cluster_json()));
+}
+
+void MonitoringRoutes::get_stream(const Call& call) {
+  call.respond(stream_response(monitoring_.stream()));
+}
+
+void MonitoringRoutes::get_alarms(const Call& call) {
+  const AlarmQuery query{parse_show(call.text("show").value_or("current")),
+                         call.text("search").value_or(""),
+                         static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(200))};
+  if (query.search.size() > longest_text) throw InputError("search for 200 bytes at most");
+  refresh_alarms_or_refuse();
+  call.respond(json_response(alarms_.list().list(query, monitoring_.clocks()).dump()));
+}
+
+void MonitoringRoutes::post_acknowledge(const Call& call) {
+  if (!call.request.body.empty()) Fields{call.request.body}.expect_no_more();
+  const Alarm alarm = alarm_named_in(call);
+  const UtcTime now = monitoring_.clocks().utc;
+  std::vector<AlarmEvent> events;
+  for (const Occurrence& one : alarm.occurrences) {
+    // A repeat is written too: the first may not have reached a second disk.
+    events.push_back(one.acknowledged.value_or(AlarmEvent{.point = one.raised().point,
+                                                          .cycle = one.raised().cycle,
+                                                          .action = AlarmEvent::Action::acknowledge,
+                                                          .utc = now,
+                                                          .by = call.caller.name}));
+  }
+  change_alarm(call, alarm, {.action = "alarm.acknowledge", .after = {{"acknowledged", true}}},
+               std::move(events));
+}
+
+void MonitoringRoutes::post_shelve(const Call& call) {
+  Fields fields{call.request.body};
+  const auto seconds = fields.integer<std::int64_t>("for_s", 0, longest_shelving / 1s);
+  const Json reason = fields.take("reason").value_or("");
+  fields.expect_no_more();
+  if (!seconds) reject("for_s", "is needed; zero takes the alarm off the shelf");
+  if (!reason.is_string() || reason.get<std::string>().size() > longest_text) {
+    reject("reason", "must be text of 200 bytes at most");
+  }
+  const Alarm alarm = alarm_named_in(call);
+  const ClockReadings now = monitoring_.clocks();
+  if (now.cycle == Cycle{}) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway has had no report from the array, so it cannot time a shelving");
+  }
+  std::vector<AlarmEvent> events;
+  for (const Occurrence& one : alarm.occurrences) {
+    events.push_back(
+        {.point = one.raised().point,
+         .cycle = alarms_.table().next_shelving_cycle(one.raised().point, now.cycle),
+         .action = AlarmEvent::Action::shelve,
+         .utc = now.utc,
+         .until = *seconds == 0 ? Cycle{} : now.cycle + 1s * *seconds / now.cycle_length,
+         .by = call.caller.name,
+         .note = reason});
+  }
+  change_alarm(call, alarm,
+               {.action = "alarm.shelve", .after = {{"for_s", *seconds}, {"reason", reason}}},
+               std::move(events));
+}
+
+// A gateway that has had no answer from the others does serve, as its own alarms are better than
+// none.
+void MonitoringRoutes::refresh_alarms_or_refuse() {
+  if (alarms_.is_catching_up()) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway is catching up on the alarms; try another, or again shortly", 1s);
+  }
+  alarms_.refresh();
+}
+
+Alarm MonitoringRoutes::alarm_named_in(const Call& call) {
+  refresh_alarms_or_refuse();
+  if (auto alarm = alarms_.table().find(call.path.at("alarm"))) return std::move(*alarm);
+  throw HttpError(HttpStatus::not_found,
+                  "there is no such alarm, or more have joined it; list the alarms again");
+}
+
+void MonitoringRoutes::change_alarm(const Call& call, const Alarm& alarm, AuditEvent event,
+                                    std::vector<AlarmEvent> events) {
+  const Json before = alarms_.list().describe(alarm, monitoring_.clocks());
+  event.subject = "alarm " + alarm.id;
+  event.turbines = before["turbines"].get<std::vector<TurbineId>>();
+  event.before = {{"state", before["state"]}, {"shelved", before.contains("shelved")}};
+  call.audit(std::move(event), [this, alarm, events = std::move(events),
+                                respond = call.respond](const AuditLog::Conclude& conclude) {
+    alarms_.write(events, [this, alarm, respond, conclude](LedgerReceipt receipt) {
+      conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
+      const Json after = alarms_.list().describe(alarms_.table().find(alarm.id).value_or(alarm),
+                                                 monitoring_.clocks());
+      respond(json_response(with_receipt(after, receipt).dump()));
+    });
+  });
+}
+
+void MonitoringRoutes::get_history(const Call& call) {
+  const ClockReadings now = monitoring_.clocks();
+  const auto instant = [&](std::string_view name, UtcTime otherwise) {
+    return UtcTime{1ms * call.number(name, 0, latest_utc_ms).value_or(milliseconds_of(otherwise))};
+  };
+  HistoryQuery query{.to = instant("to_utc_ms", now.utc),
+                     .most_points = call.number("points", 1, 5'000).value_or(600)};
+  query.from = instant("from_utc_ms",
+                       query.to - 1s * call.number("last_s", 1, longest_span_s).value_or(600));
+  if (query.from >= query.to) throw InputError("from_utc_ms must be before to_utc_ms");
+  if (call.path.contains("turbine")) {
+    query.turbine = static_cast<TurbineId>(call.index("turbine", turbines()));
+  }
+  answer_from_history(call, [query, now](History& history) {
+    return json_response(history.history(query, now).dump());
+  });
+}
+
+void MonitoringRoutes::get_stops(const Call& call) {
+  const std::optional<TurbineId> turbine{call.number("turbine", 0, turbines() - 1)};
+  answer_from_history(call, [turbine, now = monitoring_.clocks()](History& history) {
+    return json_response(history.stops(turbine, now).dump());
+  });
+}
+
+void MonitoringRoutes::get_stop(const Call& call) {
+  const std::string format = call.text("format").value_or("json");
+  if (format != "json" && format != "csv") throw InputError("format must be json or csv");
+  const auto id = parse_stop(call.path.at("stop"));
+  if (!id) return call.respond(no_such_stop());
+  answer_from_history(call, [id = *id, format, now = monitoring_.clocks()](History& history) {
+    const History::Json stop = history.stop(id.first, id.second, now);
+    if (stop.is_null()) return no_such_stop();
+    if (format == "json") return json_response(stop.dump());
+    return text_response("text/csv", recording_csv(stop["cycles"]));
+  });
+}
+
+void MonitoringRoutes::get_time(const Call& call) {
+  const ClockReadings now = monitoring_.clocks();
+  if (now.cycle == Cycle{}) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway has had no report from the array yet");
+  }
+  const std::int64_t present = now.cycle - Cycle{};
+  const Cycle cycle =
+      Cycle{} + call.number("cycle", 0, horizon / now.cycle_length).value_or(present);
+  answer_from_history(call, [cycle, now](History& history) {
+    return json_response(history.time_of(cycle, now).dump());
+  });
+}
+
+void MonitoringRoutes::answer_from_history(const Call& call,
+                                           std::function<HttpResponse(History&)> read) {
+  if (!historian_.has_room_to_read()) {
+    throw HttpError(HttpStatus::service_unavailable, "history is busy; try another gateway");
+  }
+  historian_.read(std::move(read), call.respond, [respond = call.respond](const std::string& why) {
+    respond(problem_response(HttpStatus::service_unavailable,
+                             fmt::format("cannot read history ({}); try another gateway", why)));
+  });
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,54 @@
+// The routes that show the array: as it is now, its alarms, and its history. None of them sends
+// anything to a controller.
+#pragma once
+
+#include "gateway/http/router.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/monitoring/monitoring.hpp"
+
+namespace tidal::gateway {
+
+class MonitoringRoutes {
+ public:
+  MonitoringRoutes(Router& router, const ArrayView& array, Monitoring& monitoring);
+
+  // Call this when the schedule has changed.
+  void describe_schedule();
+
+ private:
+  void get_cycles(const Call& call) const;
+  void get_summary(const Call& call) const;
+  void get_status(const Call& call);
+  void get_turbine(const Call& call) const;
+  void get_cluster(const Call& call) const;
+  void get_stream(const Call& call);
+
+  void get_alarms(const Call& call);
+  void post_acknowledge(const Call& call);
+  void post_shelve(const Call& call);
+  void refresh_alarms_or_refuse();
+  Alarm alarm_named_in(const Call& call);
+  void change_alarm(const Call& call, const Alarm& alarm, AuditEvent event,
+                    std::vector<AlarmEvent> events);
+
+  void get_history(const Call& call);
+  void get_stops(const Call& call);
+  void get_stop(const Call& call);
+  void get_time(const Call& call);
+  void answer_from_history(const Call& call, std::function<HttpResponse(History&)> read);
+  [[nodiscard]] TurbineId turbines() const { return monitoring_.schedule().config.turbines; }
+
+  const ArrayView& array_;
+  Monitoring& monitoring_;
+  SharedAlarms& alarms_ = monitoring_.alarms();
+  Historian& historian_ = monitoring_.historian();
+
+  HttpResponse schedule_;
+
+  // The last answer to /status, which all readers share until it is old or a setpoint changes.
+  HttpResponse status_;
+  LocalTime status_written_;
+  std::uint64_t status_updates_ = 0;  // ArrayView::setpoint_updates at that time
+};
+
+}  // namespace tidal::gateway

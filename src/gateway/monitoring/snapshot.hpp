@@ -1,0 +1,102 @@
+// The whole array at one instant, computed once for the alarms, the history, the stream and the
+// metrics.
+//
+// Silence proves little, since it may be this gateway that is cut off. So a replica counts as down
+// only on the evidence of its own unit, and without such evidence its health is unknown. A host
+// with no replicas has no unit to give evidence, and counts as lost if this gateway receives from
+// other hosts but not from it.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "core/schedule/schedule.hpp"
+#include "gateway/link/array_view.hpp"
+
+namespace tidal::gateway {
+
+enum class ReplicaHealth : std::uint8_t {
+  unknown,         // no replica of its unit reports
+  down,            // its unit goes on without it, or reports while it does not
+  unsynchronized,  // its unit goes on without it, and it reports that its clock is the reason
+  waiting,         // it reports, but its unit decides nothing
+  serving,
+};
+
+enum class HostHealth : std::uint8_t { up, degraded, lost, unknown, last = unknown };
+
+struct HostSnapshot {
+  HostRole role = HostRole::active;
+  std::vector<TurbineId> turbines;      // whose units have a replica on it
+  std::vector<ReplicaHealth> replicas;  // in the same order
+  std::set<HostId> standing_in_for;     // as a spare
+  std::set<HostId> replaced_by;         // the spares that run replicas which the plan gives to it
+  int replaced_replicas = 0;            // how many those are
+  int reintegrated_replicas = 0;
+  int healthy_replicas = 0;  // reintegrated, and with a working disk
+  int drained_replicas = 0;
+  int planned_leaders = 0;  // that the schedule wants to lead
+  int leaders = 0;          // that their units have decided on
+  int unsynchronized_clocks = 0;
+  int failing_disks = 0;
+  bool is_losing_records = false;
+  std::optional<Duration> clock_bound;  // the widest among its synchronized replicas
+  std::set<Build> builds;               // of the replicas that report
+  HostHealth state = HostHealth::unknown;
+
+  [[nodiscard]] bool is_idle_spare() const { return role == HostRole::spare && replicas.empty(); }
+};
+
+struct Snapshot {
+  ClockReadings clocks;
+  Summary summary;
+  std::vector<TurbineView> turbines;
+  std::vector<std::array<ReplicaHealth, replicas_per_unit>> health;  // by turbine
+  std::vector<UnitHosts> replica_hosts;                              // by turbine
+  std::vector<HostSnapshot> hosts;
+  std::set<Build> healthy_builds;         // of all healthy replicas
+  std::set<Format> turbine_formats;       // the newest that each turbine's interface speaks
+  std::optional<std::int64_t> flow_mm_s;  // the mean over the turbines that are measured
+};
+
+// As Gateway::is_reachable.
+using IsReachable = std::function<bool(Instance)>;
+
+Snapshot take_snapshot(
+    const ArrayView& array, const Schedule& schedule, LocalTime now, UtcTime utc,
+    const IsReachable& is_reachable = [](Instance) { return false; });
+
+// The gateways, as one of them sees them.
+struct GatewayStates {
+  std::uint16_t self = 0;
+  std::vector<bool> is_up;
+};
+
+// The machines behind the turbines, as JSON: which hosts serve, how much redundancy is left, and
+// how far apart the clocks are.
+class ClusterView {
+ public:
+  explicit ClusterView(const Schedule& schedule);
+
+  // From a synchronized replica. The gateway's own clock is not synchronized, but it is one
+  // reference for all of them, so the reports' timestamps show the skew at no extra cost in
+  // datagrams.
+  void observe_time(NodeId replica, ArrayTime sent, LocalTime arrived);
+
+  [[nodiscard]] std::string json(const Snapshot& snapshot, const GatewayStates& gateways) const;
+
+ private:
+  struct ClockReading {
+    Duration offset{};
+    LocalTime arrived = LocalTime::min();
+  };
+
+  const Schedule& schedule_;
+  std::vector<std::array<ClockReading, replicas_per_unit>> readings_;  // by turbine
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,298 @@
+#include "gateway/monitoring/status.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <functional>
+#include <iterator>
+#include <nlohmann/json.hpp>
+
+#include "gateway/http/fields.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/orders/setpoints.hpp"
+#include "os/this_build.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using View = const TurbineView&;
+
+// The whole array is written many times a second on the thread that answers setpoints, so it is
+// formatted directly, without a JSON tree. It holds only numbers and fixed names, so nothing needs
+// escaping.
+template <typename... Values>
+void put(std::string& text, fmt::format_string<Values...> format, Values&&... values) {
+  fmt::format_to(std::back_inserter(text), format, std::forward<Values>(values)...);
+}
+
+void put_setpoints(std::string& text, const VersionedSetpoints& versioned) {
+  const Version& version = versioned.version;
+  put(text, R"(,"formation":{},"revision":{})", version.generation.value, version.revision.value);
+  for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
+    put(text, R"(,"{}":{})", name, versioned.setpoints.*in_setpoints);
+  });
+}
+
+void put_measurements(std::string& text, const Sample& sample) {
+  const Sensors& sensors = sample.sensors;
+  put(text, R"(,"flow_mm_s":{},"speed_urad_s":{},"pitch_mdeg":{},"power_w":{})", sensors.flow_mm_s,
+      sensors.rotor_speed_urad_s, sensors.pitch_mdeg, sensors.power_w);
+  const ActuatorFeedback& feedback = sample.feedback;
+  put(text, R"(,"missed_cycles":{},"released_stops":{},"deputy_commands":{})",
+      feedback.missed_cycles, feedback.released_stops, feedback.deputy_commands);
+  if (const Latch& latch = feedback.latch; latch.needs_restart()) {
+    put(text, R"(,"stop":{{"since":{},"cause":"{}"}})", latch.since.value, name_of(latch.cause));
+  }
+}
+
+// Leaves the object open.
+void put_turbine(std::string& text, TurbineId turbine, const TurbineView& view) {
+  put(text, R"({{"turbine":{},"state":"{}","condition":"{}","whole_replicas":{})", turbine,
+      name_of(view.state), name_of(view.condition), view.reintegrated_replicas);
+  if (view.cycle != Cycle{}) put(text, R"(,"cycle":{})", view.cycle.value);
+  if (!view.age) return;
+  put(text, R"(,"age_ms":{})", *view.age / 1ms);
+  if (view.condition == Condition::stale) return;
+
+  put_setpoints(text, view.newest);
+  if (const Format format = view.configuration.format) put(text, R"(,"format":{})", format);
+  if (view.is_measured()) put_measurements(text, view.sample);
+  if (view.law != Hash{}) put(text, R"(,"law":"{}")", law_name(view.law));
+  if (view.law_fault != LawFault::none) put(text, R"(,"law_fault":"{}")", name_of(view.law_fault));
+  if (view.restarts) put(text, R"(,"restarts":{})", *view.restarts);
+  if (view.stops_often) text += R"(,"stops_often":true)";
+  if (view.mode) put(text, R"(,"mode":"{}")", name_of(*view.mode));
+  if (view.blocked_by != ColdStartBlock::none) {
+    put(text, R"(,"hold":{{"reason":"{}")", name_of(view.blocked_by));
+    put_setpoints(text, view.best_available);
+    text += '}';
+  }
+}
+
+void put_report(std::string& text, const Report& report) {
+  put(text, R"(,"role":"{}","whole":{},"hold":"{}","epoch":{},"decided_cycle":{},"hash":"{:016x}")",
+      name_of(report.role), report.reintegrated, name_of(report.blocked_by), report.epoch.value,
+      report.decided.value, static_cast<std::uint64_t>(report.hash));
+  put(text, R"(,"clock_sure":{},"clock_bound_us":{},"disk_failing":{})", report.synchronized,
+      report.clock_error / 1us, report.disk_failing);
+  put(text, R"(,"build":"{}")", os::name_of(report.build));
+  put_setpoints(text, report.newest);
+}
+
+bool always(View /*turbine*/) { return true; }
+bool is_reporting(View turbine) { return turbine.condition != Condition::stale; }
+bool is_measured(View turbine) { return turbine.is_measured(); }
+
+std::string column(const Snapshot& snapshot, std::string_view name, auto is_known, auto value_of) {
+  std::string text = fmt::format(R"("{}":[)", name);
+  for (View turbine : snapshot.turbines) {
+    if (!is_known(turbine)) {
+      text += "null,";
+    } else if constexpr (std::is_enum_v<decltype(value_of(turbine))>) {
+      fmt::format_to(std::back_inserter(text), R"("{}",)", name_of(value_of(turbine)));
+    } else {
+      fmt::format_to(std::back_inserter(text), "{},", value_of(turbine));
+    }
+  }
+  text.back() = ']';
+  return text;
+}
+
+std::vector<std::string> columns_of(const Snapshot& snapshot) {
+  const auto sensor = [&](std::string_view name, auto field) {
+    return column(snapshot, name, is_measured, [=](View it) { return it.sample.sensors.*field; });
+  };
+  const auto version = [&](std::string_view name, auto field) {
+    return column(snapshot, name, is_reporting,
+                  [=](View it) { return (it.newest.version.*field).value; });
+  };
+  std::vector columns{
+      column(snapshot, "state", always, [](View it) { return it.state; }),
+      column(snapshot, "condition", always, [](View it) { return it.condition; }),
+      column(snapshot, "age_ms", std::mem_fn(&TurbineView::age),
+             [](View it) { return it.age.value_or(0ns) / 1ms; }),
+      column(snapshot, "whole_replicas", always, [](View it) { return it.reintegrated_replicas; }),
+      column(snapshot, "leader", leader_of, [](View it) { return leader_of(it).value_or(0); }),
+      column(snapshot, "mode", std::mem_fn(&TurbineView::mode),
+             [](View it) { return it.mode.value_or(Mode{}); }),
+      sensor("flow_mm_s", &Sensors::flow_mm_s),
+      sensor("speed_urad_s", &Sensors::rotor_speed_urad_s),
+      sensor("pitch_mdeg", &Sensors::pitch_mdeg),
+      sensor("power_w", &Sensors::power_w),
+      version("formation", &Version::generation),
+      version("revision", &Version::revision),
+  };
+  for_each_setpoint([&](const char* name, auto in_setpoints, auto... /*rest*/) {
+    columns.push_back(column(snapshot, name, is_reporting,
+                             [=](View it) { return it.newest.setpoints.*in_setpoints; }));
+  });
+  return columns;
+}
+
+}  // namespace
+
+std::string to_json(const Cycles& cycles) {
+  std::string text = fmt::format(R"({{"cycle_us":{},"cycles":[)", cycles.length / 1us);
+  for (const Cycle cycle : cycles.by_turbine) put(text, "{},", cycle.value);
+  text.back() = ']';
+  return text + R"(,"known_stops":)" + known_stops_json(cycles.known_stops).dump() + '}';
+}
+
+std::string to_json(const Summary& summary) {
+  std::string text = fmt::format(
+      R"({{"cycle":{},"cycle_us":{},"turbines":{},"commanded":{},"stopped":{},"stale":{},)"
+      R"("whole_replicas":{},"drained_replicas":{},"power_w":{},"power_limit_w":{},)",
+      summary.cycle.value, summary.cycle_length / 1us, summary.turbines, summary.commanded,
+      summary.stopped, summary.stale, summary.reintegrated_replicas, summary.drained_replicas,
+      summary.power_w, summary.power_limit_w);
+  put(text, R"("ratings":{{"power_w":{},"speed_urad_s":{},"lowest_speed_urad_s":{}}},)",
+      summary.ratings.power_w, summary.ratings.speed_urad_s, summary.ratings.lowest_speed_urad_s);
+  put(text,
+      R"("missed_cycles":{},"released_stops":{},"deputy_commands":{},"stops_often":{},"states":{{)",
+      summary.missed_cycles, summary.released_stops, summary.deputy_commands, summary.stops_often);
+  for (std::size_t number = 0; number < turbine_states; ++number) {
+    const auto state = static_cast<TurbineState>(number);
+    put(text, R"("{}":{},)", name_of(state), summary.count(state));
+  }
+  text.back() = '}';
+  return text + '}';
+}
+
+std::string array_json(const ArrayView& array, LocalTime now) {
+  std::string text = fmt::format(R"({{"summary":{},"turbines":[)", to_json(array.summary(now)));
+  for (TurbineId turbine = 0; turbine < array.turbines(); ++turbine) {
+    text += turbine == 0 ? "\n" : ",\n";
+    put_turbine(text, turbine, array.turbine(turbine, now));
+    text += '}';
+  }
+  text += "]}";
+  return text;
+}
+
+std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
+                         LocalTime now) {
+  std::string text;
+  const TurbineView view = array.turbine(turbine, now);
+  put_turbine(text, turbine, view);
+  const UnitHosts replica_hosts = replica_hosts_of(turbine, view, schedule);
+  text += R"(,"replicas":[)";
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    const std::optional<ReceivedReport>& received = array.replica(turbine, index);
+    const bool is_fresh = array.is_fresh(received, now);
+    put(text, R"({}{{"replica":{},"host":{},"stale":{})", index == 0 ? "" : ",", index,
+        replica_hosts[index], !is_fresh);
+    put(text, R"(,"planned_host":{})", schedule.planned({turbine, index}).host);
+    put(text, R"(,"drained":{})", view.drain.index == index);
+    if (received) put(text, R"(,"age_ms":{})", std::max(now - received->arrived, 0ns) / 1ms);
+    if (received && is_fresh) put_report(text, received->report);
+    if (is_fresh && array.is_refused_for_its_law(turbine, index, now)) {
+      text += R"(,"refused":"other_law")";
+    } else if (is_fresh && array.is_refused_for_its_format(turbine, index, now)) {
+      text += R"(,"refused":"other_format")";
+    }
+    text += '}';
+  }
+  text += "]}";
+  return text;
+}
+
+std::optional<Cycles> cycles_from(std::string_view json) try {
+  const auto body = nlohmann::json::parse(json);
+  Cycles cycles{body.at("cycle_us").get<std::int32_t>() * 1us};
+  for (const auto& cycle : body.at("cycles")) cycles.by_turbine.push_back({cycle});
+  cycles.known_stops = known_stops_from(body.value("known_stops", nlohmann::json::array()));
+  if (cycles.length <= 0ns || cycles.by_turbine.empty()) return std::nullopt;
+  return cycles;
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
+// `tidal upgrade` reads this from the gateways of an older build, which may know fewer fields.
+std::optional<Summary> summary_from(std::string_view json) try {
+  const auto body = nlohmann::json::parse(json);
+  Summary summary{.cycle = {body.at("cycle")},
+                  .cycle_length = body.at("cycle_us").get<std::int32_t>() * 1us,
+                  .turbines = body.at("turbines"),
+                  .commanded = body.at("commanded"),
+                  .stopped = body.at("stopped"),
+                  .stale = body.at("stale"),
+                  .reintegrated_replicas = body.at("whole_replicas"),
+                  .drained_replicas = body.at("drained_replicas"),
+                  .power_w = body.at("power_w"),
+                  .power_limit_w = body.value("power_limit_w", std::int64_t{0}),
+                  .missed_cycles = body.value("missed_cycles", std::uint64_t{0}),
+                  .released_stops = body.value("released_stops", std::uint64_t{0}),
+                  .deputy_commands = body.value("deputy_commands", std::uint64_t{0}),
+                  .stops_often = body.value("stops_often", std::size_t{0})};
+  if (const auto rated = body.find("ratings"); rated != body.end()) {
+    summary.ratings = {rated->at("power_w"), rated->at("speed_urad_s"),
+                       rated->at("lowest_speed_urad_s")};
+  }
+  const auto states = body.value("states", nlohmann::json::object());
+  for (std::size_t number = 0; number < turbine_states; ++number) {
+    summary.turbines_by_state.at(number) =
+        states.value(name_of(static_cast<TurbineState>(number)), std::size_t{0});
+  }
+  return summary;
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+std::optional<TurbineNumbers> numbers_from(std::string_view array_json) try {
+  const auto body = nlohmann::json::parse(array_json);
+  TurbineNumbers numbers;
+  for (const auto& turbine : body.at("turbines")) {
+    if (turbine.at("state") == name_of(TurbineState::retired))
+      numbers.retired.push_back(numbers.count);
+    ++numbers.count;
+  }
+  return numbers;
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+std::vector<Latch> latches_from(std::string_view array_json) try {
+  const auto body = nlohmann::json::parse(array_json);
+  std::vector<Latch> latches;
+  for (const auto& turbine : body.at("turbines")) {
+    Latch& latch = latches.emplace_back();
+    if (const auto stop = turbine.find("stop"); stop != turbine.end()) {
+      latch = {{stop->at("since")}, named(stop->value("cause", ""), StopCause::none)};
+    }
+  }
+  return latches;
+} catch (const nlohmann::json::exception&) {
+  return {};
+}
+
+std::optional<Version> blocked_version_from(std::string_view turbine_json) try {
+  const auto hold = nlohmann::json::parse(turbine_json).at("hold");
+  return Version{{hold.at("formation")}, {hold.at("revision")}};
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_json) {
+  std::vector<std::string> stops;
+  std::vector<std::size_t> held;
+  std::vector<std::size_t> stops_often;
+  for (std::size_t id = 0; id < snapshot.turbines.size(); ++id) {
+    View turbine = snapshot.turbines[id];
+    const Latch& latch = turbine.sample.feedback.latch;
+    if (turbine.is_measured() && latch.needs_restart()) {
+      stops.push_back(fmt::format(R"({{"turbine":{},"since":{},"cause":"{}"}})", id,
+                                  latch.since.value, name_of(latch.cause)));
+    }
+    if (turbine.blocked_by != ColdStartBlock::none) held.push_back(id);
+    if (turbine.stops_often) stops_often.push_back(id);
+  }
+  return fmt::format(R"({{"utc_ms":{},"summary":{},"power_limit_w":{},"flow_mm_s":{},"alarms":{},)"
+                     R"("stops":[{}],"held":[{}],"stops_often":[{}],"turbines":{{{}}}}})",
+                     milliseconds_of(snapshot.clocks.utc), to_json(snapshot.summary),
+                     snapshot.summary.power_limit_w,
+                     snapshot.flow_mm_s ? std::to_string(*snapshot.flow_mm_s) : "null",
+                     alarm_counts_json, fmt::join(stops, ","), fmt::join(held, ","),
+                     fmt::join(stops_often, ","), fmt::join(columns_of(snapshot), ","));
+}
+
+}  // namespace tidal::gateway

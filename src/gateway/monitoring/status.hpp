@@ -1,0 +1,44 @@
+// The gateway's view of the array as JSON. Values that are not current are left out rather than
+// flagged, so that a reader who ignores `condition` and `age_ms` still cannot show an old
+// measurement as live.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "core/schedule/schedule.hpp"
+#include "gateway/link/array_view.hpp"
+#include "gateway/monitoring/snapshot.hpp"
+
+namespace tidal::gateway {
+
+// All that a client needs to make a label.
+struct Cycles {
+  Duration length{};
+  std::vector<Cycle> by_turbine;
+  std::vector<KnownStops> known_stops;  // by turbine; empty from an older build
+};
+
+std::string to_json(const Cycles& cycles);
+std::string to_json(const Summary& summary);
+
+// The summary, and a line for each turbine.
+std::string array_json(const ArrayView& array, LocalTime now);
+
+// The turbine's line, and what each of its replicas reports.
+std::string turbine_json(const ArrayView& array, TurbineId turbine, const Schedule& schedule,
+                         LocalTime now);
+
+// What clients read back from these. Each gives nothing if the text does not have it.
+std::optional<Cycles> cycles_from(std::string_view json);
+std::optional<Summary> summary_from(std::string_view json);
+std::optional<TurbineNumbers> numbers_from(std::string_view array_json);
+std::vector<Latch> latches_from(std::string_view array_json);
+std::optional<Version> blocked_version_from(std::string_view turbine_json);
+
+// One frame of the live stream: the whole array in columns, which take a fifth of the bytes of
+// /api/v1/status. A value that is not current is null.
+std::string frame_json(const Snapshot& snapshot, std::string_view alarm_counts_json);
+
+}  // namespace tidal::gateway

@@ -1,0 +1,282 @@
+#include "gateway/orders/json.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <charconv>
+#include <functional>
+#include <map>
+#include <nlohmann/json.hpp>
+
+#include "gateway/http/fields.hpp"
+#include "gateway/orders/setpoints.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+using OrderedJson = nlohmann::ordered_json;
+
+constexpr std::size_t id_digits = 16;
+
+// Reads either one number for all turbines, or a list with one for each.
+template <typename Number>
+std::vector<Number> one_for_each(std::string_view name, const Json& given, std::size_t count,
+                                 std::uint64_t least) {
+  std::vector<Number> numbers;
+  for (std::size_t position = 0; position < count; ++position) {
+    const Json& item = given.is_array() && given.size() == count ? given[position] : given;
+    if (!Fields::is_integer_within(item, least, largest_ordinal)) {
+      reject(name, "must be a whole number, or a list with one for each turbine");
+    }
+    numbers.push_back({item.get<std::uint64_t>()});
+  }
+  return numbers;
+}
+
+std::optional<RequestLabel> take_label(Fields& fields, std::size_t count) {
+  const std::optional<Json> text = fields.take("id");
+  const std::optional<Json> expiry = fields.take("expires_cycle");
+  const auto first_attempt = fields.flag("first_attempt");
+  const std::optional<Json> known = fields.take("known_stops");
+  if (!text && !expiry && !first_attempt && !known) return std::nullopt;
+
+  const auto id =
+      text && text->is_string() ? request_id_from(text->get<std::string>()) : std::nullopt;
+  if (!id) reject("id", "must be 16 random hexadecimal digits, given along with expires_cycle");
+  if (!expiry) {
+    reject("expires_cycle",
+           fmt::format("must come with an id, or a retry could apply twice; add {} to the "
+                       "turbine's cycle, and keep both the same in every retry",
+                       lifetime_cycles));
+  }
+  RequestLabel label{*id, one_for_each<Cycle>("expires_cycle", *expiry, count, 1),
+                     first_attempt.value_or(false)};
+  if (known) label.known_stops = known_stops_from(*known);
+  if (known && label.known_stops.size() != count) {
+    reject("known_stops", "must have one entry for each turbine");
+  }
+  return label;
+}
+
+Submission complete(Fields& fields, const Change& change, const TurbineNumbers& turbines) {
+  Submission submission{take_turbines(fields, turbines), change};
+  const std::size_t count = submission.turbines.size();
+  submission.label = take_label(fields, count);
+  if (const std::optional<Json> seen = fields.take("if_revision")) {
+    submission.seen = one_for_each<Revision>("if_revision", *seen, count, 0);
+  }
+  submission.start = fields.ordinal<Cycle>("start_cycle", 1).value_or(Cycle{});
+  fields.expect_no_more();
+  return submission;
+}
+
+OrderedJson entry_of(const TurbineResult& one, const Result& result) {
+  OrderedJson entry{{"turbine", one.turbine}, {"outcome", name_of(one.outcome)}};
+  if (one.outcome == RequestOutcome::saved) {
+    entry["revision"] = one.revision.value;
+    entry["start_cycle"] = one.start.value;
+  } else {
+    entry["reason"] = name_of(one.reason);
+  }
+  if (result.is_late(one)) entry["late"] = true;
+  if (one.before) entry["previous"] = values_json(*one.before, result.change);
+  if (one.current) {
+    entry["current"] = values_json(one.current->setpoints, result.change);
+    entry["current"]["revision"] = one.current->version.revision.value;
+  }
+  if (one.released_stop != Cycle{}) entry["stop"] = one.released_stop.value;
+  // The new expiry is nested, so that a client which ignores reissues cannot pair it with the old
+  // id.
+  if (one.reissued_as != RequestId{}) entry["reissued"] = {{"id", to_text(one.reissued_as)}};
+  OrderedJson& request = entry.contains("reissued") ? entry["reissued"] : entry;
+  if (one.expiry != Cycle{}) request["expires_cycle"] = one.expiry.value;
+  return entry;
+}
+
+TurbineResult from_entry(const OrderedJson& entry) {
+  constexpr std::uint64_t none = 0;
+  TurbineResult one{.turbine = entry.at("turbine").get<TurbineId>(),
+                    .outcome = named(entry.value("outcome", ""), RequestOutcome::unknown),
+                    .reason = named(entry.value("reason", ""), Reason::none),
+                    .revision = {entry.value("revision", none)},
+                    .start = {entry.value("start_cycle", none)},
+                    .released_stop = {entry.value("stop", none)},
+                    .expiry = {entry.value("expires_cycle", none)}};
+  if (const auto reissued = entry.find("reissued"); reissued != entry.end()) {
+    one.reissued_as = request_id_from(reissued->at("id").get<std::string>()).value_or(RequestId{});
+    one.expiry = {reissued->value("expires_cycle", none)};
+  }
+  if (entry.contains("previous")) one.before = values_from(entry["previous"]);
+  if (const auto current = entry.find("current"); current != entry.end()) {
+    one.current = {{.revision = {current->at("revision")}}, values_from(*current)};
+  }
+  return one;
+}
+
+}  // namespace
+
+std::vector<TurbineId> take_turbines(Fields& fields, const TurbineNumbers& turbines) {
+  const Json list = fields.take("turbines").value_or(Json{});
+  if (list == "all") return turbines.in_service();
+  if (!list.is_array() || list.empty()) reject("turbines", "must be \"all\" or a list of numbers");
+
+  std::vector<TurbineId> chosen;
+  std::vector<bool> is_chosen(turbines.count);
+  for (const Json& item : list) {
+    if (!Fields::is_integer_within(item, 0, turbines.count - 1U)) {
+      reject("turbines", fmt::format("may hold only numbers from 0 to {}", turbines.count - 1));
+    }
+    const auto turbine = item.get<TurbineId>();
+    if (is_chosen[turbine]) reject("turbines", fmt::format("names {} twice", turbine));
+    is_chosen[turbine] = true;
+    chosen.push_back(turbine);
+  }
+  return chosen;
+}
+
+Submission parse_setpoints(std::string_view body, const TurbineNumbers& turbines,
+                           const Ratings& ratings) {
+  Fields fields{body};
+  Change change;
+  std::vector<std::string_view> names;
+  const auto take = [&](const char* name, auto /*in_setpoints*/, auto in_change, auto... range) {
+    names.emplace_back(name);
+    if constexpr (sizeof...(range) == 0) {
+      change.*in_change = fields.flag(name);
+    } else {
+      change.*in_change = fields.integer(name, range...);
+    }
+  };
+  for_each_setpoint(take, ratings);
+  Submission submission = complete(fields, change, turbines);
+  if (change == Change{}) {
+    throw InputError(fmt::format("give {} or {}", fmt::join(names.begin(), names.end() - 1, ", "),
+                                 names.back()));
+  }
+  return submission;
+}
+
+Submission parse_curtailment(std::string_view body, const TurbineNumbers& turbines,
+                             const Ratings& ratings) {
+  Fields fields{body};
+  const Json given = fields.take("percent").value_or(Json{});
+  const double percent = given.is_number() ? given.get<double>() : -1;
+  if (percent < 0 || percent > 100) reject("percent", "must be a number from 0 to 100");
+  return complete(fields, curtailment(percent, ratings), turbines);
+}
+
+Submission parse_restart(std::string_view body, const TurbineNumbers& turbines) {
+  Fields fields{body};
+  const Cycle stop = fields.ordinal<Cycle>("stop", 1).value_or(the_latched_stop);
+  return complete(fields, {.release_stop = stop}, turbines);
+}
+
+Submission parse_parameters(std::string_view body, const TurbineNumbers& turbines) {
+  Fields fields{body};
+  const Change tuning = tuning_from(fields.take("parameters").value_or(Json{}));
+  return complete(fields, tuning, turbines);
+}
+
+Version parse_forced_cold_start(std::string_view body) {
+  Fields fields{body};
+  const auto generation = fields.ordinal<Cycle>("formation", 0);
+  const auto revision = fields.ordinal<Revision>("revision", 0);
+  fields.expect_no_more();
+  if (!generation || !revision) {
+    throw InputError("give the formation and revision from the turbine's `hold`");
+  }
+  return {*generation, *revision};
+}
+
+std::string_view action_of(const Change& change) {
+  if (change.release_stop) return "restart";
+  return change.tuning != Tuning{} ? "parameters" : "setpoints";
+}
+
+std::string to_json(const Submission& submission) {
+  const Change& change = submission.change;
+  Json body = values_json(change);
+  body["turbines"] = submission.turbines;
+  for (const Revision seen : submission.seen) body["if_revision"].push_back(seen.value);
+  if (submission.start != Cycle{}) body["start_cycle"] = submission.start.value;
+  if (change.release_stop && *change.release_stop != the_latched_stop) {
+    body["stop"] = change.release_stop->value;
+  }
+  if (const std::optional<RequestLabel>& label = submission.label) {
+    body["id"] = to_text(label->id);
+    for (const Cycle expiry : label->expiries) body["expires_cycle"].push_back(expiry.value);
+    body["first_attempt"] = label->first_attempt;
+    if (!label->known_stops.empty()) body["known_stops"] = known_stops_json(label->known_stops);
+  }
+  return body.dump();
+}
+
+std::string to_json(Version seen) {
+  return Json{{"formation", seen.generation.value}, {"revision", seen.revision.value}}.dump();
+}
+
+std::string to_text(RequestId id) {
+  return fmt::format("{:0{}x}", static_cast<std::uint64_t>(id), id_digits);
+}
+
+std::optional<RequestId> request_id_from(std::string_view text) {
+  std::uint64_t bits = 0;
+  const char* end = text.data() + text.size();
+  const bool is_all_hex = std::from_chars(text.data(), end, bits, 16).ptr == end;
+  if (text.size() != id_digits || !is_all_hex || bits == 0) return std::nullopt;
+  return RequestId{bits};
+}
+
+HttpStatus status_of(const Result& result) {
+  if (result.succeeded()) return HttpStatus::ok;
+  const bool all_busy = result.count(Reason::busy) == result.turbines.size();
+  if (result.count(RequestOutcome::unknown) > 0) {
+    return all_busy ? HttpStatus::service_unavailable : HttpStatus::gateway_timeout;
+  }
+  return all_busy ? HttpStatus::too_many_requests : HttpStatus::conflict;
+}
+
+std::string to_json(const Result& result) {
+  OrderedJson body =
+      result.succeeded() ? OrderedJson::object() : problem(status_of(result), describe(result));
+  body["id"] = to_text(result.id);
+  if (result.start != Cycle{}) body["start_cycle"] = result.start.value;
+  OrderedJson& entries = body["results"] = OrderedJson::array();
+  for (const TurbineResult& one : result.turbines) entries.push_back(entry_of(one, result));
+  return body.dump();
+}
+
+std::optional<Result> result_from(std::string_view json) try {
+  const OrderedJson body = OrderedJson::parse(json);
+  Result result{.id = request_id_from(body.at("id").get<std::string>()).value_or(RequestId{}),
+                .start = {body.value("start_cycle", std::uint64_t{0})}};
+  for (const OrderedJson& entry : body.at("results")) result.turbines.push_back(from_entry(entry));
+  return result;
+} catch (const OrderedJson::exception&) {
+  return std::nullopt;
+}
+
+std::string describe(const Result& result) {
+  std::map<std::pair<RequestOutcome, Reason>, std::size_t> counts;
+  for (const TurbineResult& one : result.turbines) {
+    if (!one.is_skipped()) ++counts[{one.outcome, one.reason}];
+  }
+  std::vector<std::string> parts;
+  for (const auto& [kind, count] : counts) {
+    const auto [outcome, reason] = kind;
+    parts.push_back(fmt::format("{} {}{}{}", count, name_of(outcome),
+                                reason == Reason::none ? "" : ": ", explain(reason)));
+  }
+  const auto running = std::ranges::count_if(result.turbines, &TurbineResult::is_skipped);
+  if (running > 0) parts.push_back(fmt::format("{} needed no restart", running));
+  const auto late =
+      std::ranges::count_if(result.turbines, std::bind_front(&Result::is_late, &result));
+  if (late > 0) {
+    parts.push_back(fmt::format("{} started later than cycle {}", late, result.start.value));
+  }
+  return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,155 @@
+#include "gateway/orders/routes.hpp"
+
+#include "core/unit/setpoint_state.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/orders/setpoints.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+AuditOutcome outcome_of(const Result& result) {
+  if (result.count(RequestOutcome::unknown) > 0) return AuditOutcome::unknown;
+  if (result.succeeded()) return AuditOutcome::saved;
+  return result.count(RequestOutcome::saved) > 0 ? AuditOutcome::partial : AuditOutcome::refused;
+}
+
+}  // namespace
+
+Json shortened(const Json& list) {
+  const bool alike = std::ranges::all_of(list, [&](const Json& each) { return each == list[0]; });
+  return alike ? list[0] : list;
+}
+
+AuditEvent audit_event_of(const std::string& action, const Submission& submission,
+                          const ArrayView& array, LocalTime now) {
+  Json before;
+  for (const TurbineId turbine : submission.turbines) {
+    const TurbineView view = array.turbine(turbine, now);
+    const bool is_known = view.condition != Condition::stale;
+    before.push_back(is_known ? values_json(view.newest.setpoints, submission.change) : Json{});
+  }
+  return {.action = action,
+          .turbines = submission.turbines,
+          .before = shortened(before),
+          .after = values_json(submission.change),
+          .is_stop = is_stop(submission.change)};
+}
+
+AuditResult audit_result_of(const Result& result) {
+  AuditResult audit_result{.outcome = outcome_of(result),
+                           .detail = "request " + to_text(result.id) + ": " + describe(result)};
+  std::vector<TurbineId> saved;
+  Json before;
+  for (const TurbineResult& one : result.turbines) {
+    before.push_back(one.before ? values_json(*one.before, result.change) : Json{});
+    if (one.outcome != RequestOutcome::saved) continue;
+    saved.push_back(one.turbine);
+    if (audit_result.cycle == Cycle{} || one.start < audit_result.cycle)
+      audit_result.cycle = one.start;
+  }
+  if (!saved.empty() && saved.size() < result.turbines.size()) {
+    audit_result.detail += "; saved at " + Json(saved).dump();
+  }
+  audit_result.before = shortened(before);
+  // A list of nulls replaces the event's guess, whereas a bare null would leave the guess in place.
+  if (!saved.empty() && audit_result.before.is_null()) audit_result.before = before;
+  return audit_result;
+}
+
+OrderRoutes::OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledger& ledger,
+                         KeyTable keys)
+    : gateway_(gateway),
+      dispatcher_(gateway, loop),
+      idempotency_(loop, ledger, std::move(keys), dispatcher_) {
+  const auto add_order = [&](const std::string& action, AccessRole least, auto parse) {
+    router.add({"POST", "/api/v1/" + action, least, [=, this](const Call& call) {
+                  post_order(action, parse(call.request.body, gateway_.view().numbers()), call);
+                }});
+  };
+  const auto rated = [this](auto parse) {
+    return [=, this](std::string_view body, const TurbineNumbers& turbines) {
+      return parse(body, turbines, gateway_.view().ratings());
+    };
+  };
+  add_order("setpoints", AccessRole::operate, rated(parse_setpoints));
+  add_order("curtail", AccessRole::operate, rated(parse_curtailment));
+  add_order("restart", AccessRole::operate, parse_restart);
+  add_order("parameters", AccessRole::engineer, parse_parameters);
+  router.add({"GET", "/api/v1/parameters", AccessRole::view, [this](const Call& call) {
+                call.respond(json_response(law_json(gateway_.view(), call.now)));
+              }});
+  router.add("POST", "/api/v1/turbines/{turbine}/reform", AccessRole::engineer,
+             &OrderRoutes::post_forced_cold_start, this);
+}
+
+void OrderRoutes::advance() {
+  idempotency_.advance();
+  dispatcher_.advance();
+}
+
+void OrderRoutes::post_order(const std::string& action, Submission submission, const Call& call) {
+  submission.arrived = call.request.arrived.value_or(call.now);
+  const std::optional<KeyedCall> keyed = keyed_call_of(call, submission);
+  if (keyed) idempotency_.note_arrival(*keyed, submission);
+  // This comes before the audit trail, which records only a few such refusals a second, and before
+  // the key is claimed, which would fix an expiry that a later attempt could not meet.
+  const bool is_new = keyed ? !idempotency_.is_claimed(*keyed) : is_first_attempt(submission);
+  if (is_new && gateway_.has_no_room_for(submission)) {
+    const RequestOutcome outcome = keyed ? RequestOutcome::unknown : RequestOutcome::refused;
+    const Result busy = unsent(submission, outcome, Reason::busy);
+    const auto done = [this, respond = call.respond](const Result& it) { answer(respond, it); };
+    return keyed ? idempotency_.reject_unclaimed(*keyed, busy, done) : done(busy);
+  }
+  call.audit(audit_event_of(action, submission, gateway_.view(), call.now),
+             std::bind_front(&OrderRoutes::carry_out, this, submission, keyed, call.respond));
+}
+
+void OrderRoutes::carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
+                            const Respond& respond, const AuditLog::Conclude& conclude) {
+  const auto done = [this, respond, conclude](const Result& result) {
+    answer(respond, result);
+    conclude(audit_result_of(result));
+  };
+  if (!keyed) return dispatcher_.submit(submission, done);
+
+  if (idempotency_.is_misused(*keyed)) {
+    const char* why =
+        "this Idempotency-Key was used for another request, or for all turbines when "
+        "those were others; see what is in force before you use a new key";
+    respond(problem_response(HttpStatus::unprocessable_content, why));
+    conclude({AuditOutcome::refused, why});
+  } else if (const std::optional<HttpResponse> earlier = idempotency_.earlier_answer(*keyed)) {
+    respond(*earlier);
+    conclude({AuditOutcome::done, "a repeat of request " +
+                                      to_text(id_for(keyed->key, keyed->body)) +
+                                      ": answered as before, and not applied again"});
+  } else {
+    idempotency_.submit(*keyed, submission, done);
+  }
+}
+
+void OrderRoutes::answer(const Respond& respond, const Result& result) {
+  for (const TurbineResult& one : result.turbines) {
+    ++outcomes_.at(static_cast<std::size_t>(one.outcome));
+  }
+  HttpResponse response = json_response(to_json(result), status_of(result));
+  // One second is the least that the header can say. By then, all that waits now is decided or
+  // expired.
+  if (result.count(Reason::busy) > 0) response.headers.emplace_back("Retry-After", "1");
+  respond(std::move(response));
+}
+
+void OrderRoutes::post_forced_cold_start(const Call& call) {
+  const auto turbine = static_cast<TurbineId>(call.index("turbine", gateway_.view().turbines()));
+  const Version seen = parse_forced_cold_start(call.request.body);
+  call.respond(
+      gateway_.force_cold_start(turbine, seen, call.now)
+          ? json_response(to_json(seen), HttpStatus::accepted)
+          : problem_response(HttpStatus::conflict,
+                             "the turbine's `hold` does not show this formation and revision; "
+                             "look at it again"));
+}
+
+}  // namespace tidal::gateway

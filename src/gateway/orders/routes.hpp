@@ -1,0 +1,48 @@
+// The routes that change what turbines do. Each order is parsed, audited, checked against its
+// idempotency key, and submitted to the link.
+#pragma once
+
+#include <array>
+
+#include "gateway/http/router.hpp"
+#include "gateway/orders/idempotency.hpp"
+
+namespace tidal::gateway {
+
+// One value if all are equal, or else the list, which is in the order of the event's turbines.
+nlohmann::json shortened(const nlohmann::json& list);
+
+// An order as the audit trail records it. The previous values come from the gateway's view, until
+// the units' answers give the true ones.
+AuditEvent audit_event_of(const std::string& action, const Submission& submission,
+                          const ArrayView& array, LocalTime now);
+
+AuditResult audit_result_of(const Result& result);
+
+// By RequestOutcome, once for each turbine of each submission.
+using OutcomeCounts = std::array<std::uint64_t, static_cast<std::size_t>(RequestOutcome::last) + 1>;
+
+class OrderRoutes {
+ public:
+  // The ledger is for idempotency keys alone.
+  OrderRoutes(Router& router, Gateway& gateway, EventLoop& loop, Ledger& ledger, KeyTable keys);
+
+  // Answers the calls whose submissions the link has finished.
+  void advance();
+
+  [[nodiscard]] const OutcomeCounts& outcomes() const { return outcomes_; }
+
+ private:
+  void post_order(const std::string& action, Submission submission, const Call& call);
+  void carry_out(const Submission& submission, const std::optional<KeyedCall>& keyed,
+                 const Respond& respond, const AuditLog::Conclude& conclude);
+  void answer(const Respond& respond, const Result& result);
+  void post_forced_cold_start(const Call& call);
+
+  Gateway& gateway_;
+  Dispatcher dispatcher_;
+  Idempotency idempotency_;
+  OutcomeCounts outcomes_{};
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,84 @@
+#include "gateway/server/api.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "site/machines.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+#include "page.inc"
+
+constexpr char description[] =  // NOLINT(*-avoid-c-arrays): the length comes with the text
+#include "openapi.json.inc"
+    ;
+
+LedgerSetup ledger_setup(const ApiSetup& api) {
+  if (!api.transport) return {};
+  return {.gateway = api.index,
+          .gateways = static_cast<std::uint16_t>(api.schedule.gateways.size()),
+          .transport = api.transport};
+}
+
+// The console is one page, built from console/, that holds its script, style and font. Its policy
+// lets it run only that script, load nothing, be framed nowhere, and call only the site's gateways.
+HttpResponse console_response(const ArrayConfig& config) {
+  HttpResponse response =
+      text_response("text/html; charset=utf-8", {std::begin(page), std::end(page)});
+  const std::string policy = fmt::format(
+      "default-src 'none'; script-src {}; style-src {}; font-src data:; img-src data:; "
+      "connect-src 'self' {}; base-uri 'none'; form-action 'none'; frame-ancestors 'none'",
+      script_hash, style_hash, fmt::join(gateway_urls(config), " "));
+  response.headers = {{"Content-Security-Policy", policy}};
+  return response;
+}
+
+}  // namespace
+
+Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
+    : setup_(std::move(setup)),
+      ledgers_(loop, setup_.folder, ledger_setup(setup_)),
+      trail_(loop, ledgers_.audit(), setup_.index,
+             [&] { return gateway.view().clocks(loop.now(), loop.utc()).cycle; }),
+      credentials_(loop, ledgers_.accounts(), setup_.token),
+      passwords_(loop, setup_.hash_cost),
+      monitoring_(gateway, loop, ledgers_.accounts(),
+                  {setup_.index, setup_.schedule, setup_.folder}),
+      calls_(loop),
+      router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
+      account_routes_(router_, credentials_, passwords_),
+      ledger_routes_(router_, ledgers_, setup_.schedule.config.gateways, setup_.index),
+      order_routes_(router_, gateway, loop, ledgers_.keys(),
+                    {static_cast<std::uint8_t>(setup_.index), setup_.schedule.gateways.size(),
+                     gateway.view()}),
+      monitoring_routes_(router_, gateway.view(), monitoring_),
+      maintenance_routes_(router_, gateway, loop, monitoring_, setup_.index),
+      demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo) {
+  add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(), ledgers_,
+                    calls_);
+  router_.add_fixed("/", AccessRole::none, console_response(setup_.schedule.config));
+  router_.add_fixed("/healthz", AccessRole::none, json_response(R"({"status":"ok"})"));
+  router_.add_fixed("/openapi.json", AccessRole::none, json_response(description));
+}
+
+// Every part holds a reference to the schedule in `setup_`.
+void Api::follow(Schedule schedule) {
+  setup_.schedule = std::move(schedule);
+  monitoring_routes_.describe_schedule();
+}
+
+// From the audit trail to the orders, these are in the order that a setpoint passes them, so that
+// it need not wait for a turn of the loop at each step.
+void Api::advance() {
+  ledgers_.accounts().advance();
+  ledgers_.audit().advance();
+  trail_.advance();
+  ledgers_.keys().advance();
+  order_routes_.advance();
+  maintenance_routes_.advance();
+  router_.advance();
+  monitoring_.advance();
+}
+
+}  // namespace tidal::gateway

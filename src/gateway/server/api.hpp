@@ -1,0 +1,64 @@
+// Wires the gateway's subjects into the HTTP interface of spec/openapi.json. It touches no socket,
+// so tests drive it directly.
+#pragma once
+
+#include <filesystem>
+
+#include "gateway/accounts/routes.hpp"
+#include "gateway/maintenance/routes.hpp"
+#include "gateway/monitoring/metrics.hpp"
+#include "gateway/monitoring/routes.hpp"
+#include "gateway/orders/routes.hpp"
+#include "gateway/server/demo_routes.hpp"
+#include "gateway/store/audit_trail.hpp"
+#include "gateway/store/routes.hpp"
+
+namespace tidal::gateway {
+
+struct ApiSetup {
+  std::uint16_t index = 0;  // of this gateway
+  Schedule schedule;
+  std::string token;
+  std::filesystem::path folder;  // for its databases; if empty, they are kept in memory
+  const os::DemoMailbox* demo = nullptr;
+  PeerTransport transport;  // to the other gateways' `answer_gateway`; empty if there are none
+  HashCost hash_cost = HashCost::full;
+};
+
+class Api {
+ public:
+  Api(Gateway& gateway, EventLoop& loop, ApiSetup setup);
+
+  void handle(const HttpRequest& request, const Respond& respond) {
+    router_.handle(request, calls_.counting(request, respond));
+  }
+
+  std::string answer_gateway(std::string_view message) { return ledgers_.answer(message); }
+
+  // Takes a new plan for the same gateways. Call it together with Gateway::relink.
+  void follow(Schedule schedule);
+
+  // Call this before and after the link advances, and about every millisecond.
+  void advance();
+
+  [[nodiscard]] std::span<const Route> routes() const { return router_.routes(); }
+
+ private:
+  ApiSetup setup_;
+  Ledgers ledgers_;
+  AuditTrail trail_;
+  Credentials credentials_;
+  PasswordHasher passwords_;
+  Monitoring monitoring_;
+  CallCounts calls_;
+
+  Router router_;
+  AccountRoutes account_routes_;
+  LedgerRoutes ledger_routes_;
+  OrderRoutes order_routes_;
+  MonitoringRoutes monitoring_routes_;
+  MaintenanceRoutes maintenance_routes_;
+  DemoRoutes demo_routes_;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,32 @@
+// Carries the ledgers' messages between gateways, and their replies. It is TLS 1.3 under a
+// pre-shared key derived from the site token, so it needs no certificates, and is the same on
+// loopback as anywhere else.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <memory>
+
+#include "core/schedule/schedule.hpp"
+#include "gateway/store/replication.hpp"
+
+namespace tidal::gateway {
+
+class TlsTransport {
+ public:
+  using Answer = std::function<std::string(std::string_view message)>;
+
+  // Listens on its own address of `gateways`, by TCP. Throws InputError if it cannot.
+  TlsTransport(boost::asio::io_context& io, std::vector<Address> gateways, std::uint16_t own_index,
+               std::string_view site_token, Answer answer);
+  ~TlsTransport();
+
+  // A PeerTransport.
+  void send(std::uint16_t gateway, std::string message,
+            std::function<void(const std::string&)> replied);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace tidal::gateway

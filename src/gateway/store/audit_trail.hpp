@@ -1,0 +1,69 @@
+// The audit trail: who changed what, from what, to what, at which cycle, and with what result.
+//
+// An action is logged before it is done, and its result afterwards. So a gateway that dies in
+// between leaves an entry that says `begun`, and never a change without an entry. Waiting for a
+// disk would put a sync in front of every setpoint, so it is enough that another gateway has the
+// entry in memory.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "core/base/ids.hpp"
+#include "gateway/http/call.hpp"
+#include "gateway/store/ledger.hpp"
+#include "gateway/store/ledger_file.hpp"
+
+namespace tidal::gateway {
+
+class AuditTrail : public AuditLog {
+ public:
+  // The trail has a ledger of its own, so that accounts never wait behind years of its entries.
+  AuditTrail(EventLoop& loop, Ledger& ledger, std::uint16_t gateway, std::function<Cycle()> cycle);
+
+  // An act runs within a few milliseconds, whatever the disk does.
+  void perform(const AuditEvent& event, const Act& act) override;
+  void record(const AuditEvent& event, const AuditResult& result) override;
+
+  // Call this after Ledger::advance.
+  void advance();
+
+ private:
+  struct PendingAct {
+    Ledger::EntryRef ref;
+    LocalTime deadline;
+    Act act;
+  };
+
+  [[nodiscard]] nlohmann::json body_of(const AuditEvent& event, const AuditResult& result) const;
+  [[nodiscard]] nlohmann::json body_of(const AuditResult& result) const;
+  void act_on_first();
+
+  EventLoop& loop_;
+  Ledger& ledger_;
+  std::uint16_t gateway_;
+  std::function<Cycle()> cycle_;
+  std::deque<PendingAct> pending_;
+};
+
+// Empty fields match anything.
+struct AuditQuery {
+  std::map<std::string, std::string> exactly;  // by the entry's field
+  std::optional<std::int64_t> turbine;
+  std::string text;
+  std::int64_t from_utc_ms = 0;
+  std::int64_t until_utc_ms = INT64_MAX;
+  LedgerFile::Position before;
+  std::size_t limit = 100;
+};
+
+struct AuditPage {
+  nlohmann::json entries = nlohmann::json::array();  // newest first
+  std::optional<LedgerFile::Position> next;
+};
+
+// The trail may hold gigabytes, and the thread that reads it also writes it. So a search reads a
+// bounded part of the file, and a page may be short and still have a next.
+AuditPage search_trail(LedgerFile& file, const AuditQuery& query);
+
+}  // namespace tidal::gateway

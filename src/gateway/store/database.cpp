@@ -1,0 +1,147 @@
+#include "gateway/store/database.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sqlite3.h>
+#include <unistd.h>
+
+#include "core/base/overloaded.hpp"
+
+namespace tidal::gateway {
+
+void Database::Closer::operator()(sqlite3* connection) const { sqlite3_close_v2(connection); }
+void Database::Closer::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
+
+Database::Database(const std::filesystem::path& file, std::span<const std::string_view> migrations)
+    : file_(file) {
+  sqlite3* connection = nullptr;
+  const int opened = sqlite3_open(file.empty() ? ":memory:" : file.c_str(), &connection);
+  connection_.reset(connection);
+  check(opened);
+  sqlite3_busy_timeout(connection, 5'000);
+  run_script("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL");
+  run_script("PRAGMA journal_size_limit = 16000000");  // the log grows while a long read lasts
+
+  const auto [version] = query<std::size_t>("PRAGMA user_version").at(0);
+  for (std::size_t step = version; step < migrations.size(); ++step) {
+    transaction([&] {
+      run_script(fmt::format("{}; PRAGMA user_version = {}", migrations[step], step + 1));
+    });
+  }
+}
+
+Database Database::open_or_replace(const std::filesystem::path& file,
+                                   std::span<const std::string_view> migrations) {
+  try {
+    Database database{file, migrations};
+    if (database.is_intact()) return database;
+  } catch (const DiskError& error) {
+    if (!error.is_damage()) throw;
+  }
+  set_aside(file);
+  return {file, migrations};
+}
+
+void Database::set_aside(const std::filesystem::path& file) {
+  for (const char* suffix : {"", "-wal", "-shm"}) {
+    std::error_code absent;
+    std::filesystem::rename(file.string() + suffix, file.string() + ".damaged" + suffix, absent);
+  }
+}
+
+bool Database::is_intact() {
+  return std::get<0>(query<std::string>("PRAGMA integrity_check(1)").at(0)) == "ok";
+}
+
+void Database::transaction(const std::function<void()>& work) {
+  execute("BEGIN IMMEDIATE");
+  try {
+    work();
+    execute("COMMIT");
+  } catch (...) {
+    sqlite3_exec(connection_.get(), "ROLLBACK", nullptr, nullptr, nullptr);
+    throw;
+  }
+}
+
+// Syncing the write-ahead log is enough, since SQLite syncs whatever it moves out of there. Closing
+// a descriptor drops the process's locks on that file, but SQLite holds none on the log.
+void Database::sync() {
+  if (file_.empty()) return;
+  const int log = ::open((file_.string() + "-wal").c_str(), O_RDONLY | O_CLOEXEC);
+  const bool synced = log >= 0 && ::fdatasync(log) == 0;
+  const std::string why = std::generic_category().message(errno);
+  if (log >= 0) ::close(log);
+  if (!synced) throw DiskError(fmt::format("{}: {}", file_.string(), why), false);
+}
+
+void Database::read(sqlite3_stmt* row, int column, std::string& cell) {
+  const auto* text = static_cast<const char*>(sqlite3_column_blob(row, column));
+  cell.assign(text, text + sqlite3_column_bytes(row, column));
+}
+
+void Database::read(sqlite3_stmt* row, int column, Blob& cell) {
+  const auto* bytes = static_cast<const std::byte*>(sqlite3_column_blob(row, column));
+  cell.assign(bytes, bytes + sqlite3_column_bytes(row, column));
+}
+
+std::int64_t Database::integer_at(sqlite3_stmt* row, int column) {
+  return sqlite3_column_int64(row, column);
+}
+
+bool Database::is_null_at(sqlite3_stmt* row, int column) {
+  return sqlite3_column_type(row, column) == SQLITE_NULL;
+}
+
+void Database::run(std::string_view sql, std::initializer_list<Binding> bindings,
+                   const std::function<void(sqlite3_stmt*)>& on_row) {
+  const std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_reset)> in_use{compiled(sql),
+                                                                       sqlite3_reset};
+  sqlite3_stmt* statement = in_use.get();
+  int position = 0;
+  // To SQLite a null pointer is NULL, and an empty string or blob may have one.
+  const auto start_of = [](const auto& range) {
+    return range.empty() ? "" : static_cast<const char*>(static_cast<const void*>(range.data()));
+  };
+  const auto bind =
+      Overloaded{[&](std::nullptr_t) { return sqlite3_bind_null(statement, position); },
+                 [&](std::int64_t value) { return sqlite3_bind_int64(statement, position, value); },
+                 [&](std::string_view text) {
+                   return sqlite3_bind_text64(statement, position, start_of(text), text.size(),
+                                              SQLITE_STATIC, SQLITE_UTF8);
+                 },
+                 [&](std::span<const std::byte> bytes) {
+                   return sqlite3_bind_blob64(statement, position, start_of(bytes), bytes.size(),
+                                              SQLITE_STATIC);
+                 }};
+  for (const Binding& value : bindings) {
+    ++position;
+    check(std::visit(bind, value));
+  }
+  int code = SQLITE_ROW;
+  while ((code = sqlite3_step(statement)) == SQLITE_ROW) on_row(statement);
+  if (code != SQLITE_DONE) check(code);
+}
+
+sqlite3_stmt* Database::compiled(std::string_view sql) {
+  if (const auto known = statements_.find(sql); known != statements_.end()) {
+    return known->second.get();
+  }
+  sqlite3_stmt* statement = nullptr;
+  check(sqlite3_prepare_v2(connection_.get(), sql.data(), static_cast<int>(sql.size()), &statement,
+                           nullptr));
+  statements_[std::string{sql}].reset(statement);
+  return statement;
+}
+
+void Database::run_script(const std::string& sql) {
+  check(sqlite3_exec(connection_.get(), sql.c_str(), nullptr, nullptr, nullptr));
+}
+
+void Database::check(int code) const {
+  if (code == SQLITE_OK) return;
+  throw DiskError(fmt::format("{}: {}", file_.string(), sqlite3_errmsg(connection_.get())),
+                  code == SQLITE_CORRUPT || code == SQLITE_NOTADB);
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,190 @@
+#include "gateway/store/ledger.hpp"
+
+#include "gateway/http/fields.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+bool has(const VersionVector& versions, Ledger::EntryRef ref) {
+  return versions.includes(ref.stamp.log, ref.number);
+}
+
+}  // namespace
+
+nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt) {
+  const char* shortfall = receipt.copies > 0 ? "one_copy" : "memory_only";
+  answer["outcome"] = receipt.saved ? "saved" : shortfall;
+  answer["copies"] = receipt.copies;
+  return answer;
+}
+
+Ledger::Ledger(EventLoop& loop, LedgerSetup setup)
+    : loop_(loop),
+      setup_(std::move(setup)),
+      persister_(loop, setup_.file, setup_.retention, std::bind_front(&Ledger::on_opened, this)) {}
+
+std::vector<LedgerPeer> Ledger::make_peers() {
+  const LedgerPeer::LocalSide local{setup_.gateway, loop_, setup_.transport, own_log_, persister_};
+  std::vector<LedgerPeer> peers;
+  for (std::uint16_t gateway = 0; gateway < setup_.gateways; ++gateway) {
+    if (gateway != setup_.gateway) peers.emplace_back(gateway, local);
+  }
+  return peers;
+}
+
+void Ledger::subscribe(std::string kind, Apply apply) {
+  subscribers_.emplace(std::move(kind), std::move(apply));
+  persister_.want_segments();
+}
+
+// Ticks keep up with the wall clock, so that of two concurrent entries the later usually wins.
+Ledger::EntryRef Ledger::append(std::string kind, const nlohmann::json& body, Duration keep,
+                                Settled settled, Duration timeout) {
+  const UtcTime at = loop_.utc();
+  const std::int64_t tick =
+      std::max(last_tick_ + 1, std::chrono::microseconds{at.time_since_epoch()}.count());
+  const EntryRef ref = write({{tick}, at}, std::move(kind), body, keep);
+  if (settled) waiters_.push_back({ref, loop_.now() + timeout, std::move(settled)});
+  return ref;
+}
+
+void Ledger::append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body,
+                           Duration keep, Settled settled) {
+  const EntryRef ref = write(earlier, std::move(kind), body, keep);
+  if (settled) waiters_.push_back({ref, loop_.now() + usual_timeout, std::move(settled)});
+}
+
+Ledger::EntryRef Ledger::write(EntryRef ref, std::string kind, const nlohmann::json& body,
+                               Duration keep) {
+  const UtcTime expires = ref.at + std::chrono::ceil<UtcTime::duration>(keep);
+  LogSegment segment =
+      own_log_.add({.tick = ref.stamp.tick,
+                    .utc_ms = milliseconds_of(ref.at),
+                    .expires_utc_ms = milliseconds_of(expires),
+                    .kind = std::move(kind),
+                    .body = body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)});
+  ref.stamp.log = segment.log;  // a linked entry may be in a later log than the first
+  ref.number = segment.through;
+  take(std::move(segment));
+  return ref;
+}
+
+bool Ledger::take(LogSegment segment) {
+  if (!is_plausible(segment)) return false;
+  const std::int64_t had = held_.of(segment.log);
+  if (!held_.extend(segment)) return segment.through <= had;
+  std::erase_if(segment.rows, [&](const LedgerRow& row) { return row.number <= had; });
+  persister_.add(segment);  // first, as applying an entry may append another
+  for (const LedgerRow& row : segment.rows) apply(segment.log, row);
+  return true;
+}
+
+// An entry that this build cannot read is still kept and passed on: a newer build wrote it.
+void Ledger::apply(LogId log, const LedgerRow& row) try {
+  last_tick_ = std::max(last_tick_, row.tick);
+  const auto apply = subscribers_.find(row.kind);
+  if (apply == subscribers_.end()) return;
+  apply->second({{row.tick, log},
+                 UtcTime{UtcTime::duration{row.utc_ms}},
+                 row.kind,
+                 nlohmann::json::parse(row.body)});
+} catch (const nlohmann::json::exception&) {
+}
+
+void Ledger::on_opened(const LedgerPersister::FileContents& contents) {
+  // If the file has lost entries of our log, no more can follow them, so start a new log.
+  if (!contents.versions.includes(own_log_.id(), own_log_.last_number())) {
+    orphans_.push_back(std::exchange(own_log_, LocalLog{}).all_cached());
+  }
+  held_ = contents.versions;
+  last_tick_ = std::max(last_tick_, contents.last_tick);
+  status_.on_file_opened();
+  for (const LogSegment& segment : contents.segments) {
+    for (const LedgerRow& row : segment.rows) apply(segment.log, row);
+  }
+}
+
+void Ledger::advance() {
+  status_.detect_pause();
+  std::erase_if(orphans_, [&](const LogSegment& orphan) {
+    return held_.includes(orphan.log, orphan.after) && take(orphan);
+  });
+  persister_.advance(/*urgent=*/std::ranges::none_of(peers_, &LedgerPeer::is_connected));
+  if (status_.is_ready()) {
+    for (LedgerPeer& peer : peers_) peer.advance(/*awaits_sync=*/!waiters_.empty());
+    status_.update(held_);
+  }
+  settle();
+}
+
+std::string Ledger::answer(std::string_view message) {
+  std::optional<LedgerPush> push = parsed<LedgerPush>(message);
+  if (!push || !status_.is_ready()) return {};
+  const auto sender = std::ranges::find(peers_, push->from, &LedgerPeer::gateway);
+  if (sender == peers_.end()) return {};
+  sender->on_push();
+
+  LedgerProgress progress{.is_current = status_.is_current(), .is_behind = persister_.is_behind()};
+  for (LogSegment& segment : push->segments) {
+    const LogId log = segment.log;
+    take(std::move(segment));
+    progress.held.by_log[log] = held_.of(log);
+    progress.synced.by_log[log] = persister_.synced().of(log);
+  }
+  if (push->is_anti_entropy) {
+    progress.held = held_;
+    progress.synced = persister_.synced();
+  }
+  return nlohmann::json(progress).dump();
+}
+
+void Ledger::start_anti_entropy() {
+  for (LedgerPeer& peer : peers_) peer.start_anti_entropy();
+}
+
+void Ledger::settle() {
+  for (Waiter& waiter : std::exchange(waiters_, {})) {
+    const LedgerReceipt receipt = receipt_for(waiter.ref);
+    if (loop_.now() < waiter.deadline && is_worth_waiting(waiter.ref, receipt)) {
+      waiters_.push_back(std::move(waiter));
+    } else {
+      waiter.settled(receipt);
+    }
+  }
+}
+
+LedgerReceipt Ledger::receipt_for(EntryRef ref) const {
+  LedgerReceipt receipt{.copies = has(persister_.synced(), ref) ? 1 : 0, .everywhere = true};
+  for (const LedgerPeer& peer : peers_) {
+    receipt.copies += has(peer.progress().synced, ref) ? 1 : 0;
+    receipt.everywhere &= has(peer.progress().held, ref);
+  }
+  receipt.saved = receipt.copies >= std::min<int>(2, setup_.gateways);
+  return receipt;
+}
+
+// Whether a connected gateway has yet to get the entry, or a disk that is needed may still sync it.
+bool Ledger::is_worth_waiting(EntryRef ref, LedgerReceipt receipt) const {
+  const auto is_lacking_from = [&](VersionVector LedgerProgress::*versions) {
+    return std::ranges::any_of(peers_, [&](const LedgerPeer& peer) {
+      return peer.is_connected() && !has(peer.progress().*versions, ref);
+    });
+  };
+  const bool own_disk_may_sync = !has(persister_.synced(), ref) && !persister_.is_failing();
+  return is_lacking_from(&LedgerProgress::held) ||
+         (!receipt.saved && (own_disk_may_sync || is_lacking_from(&LedgerProgress::synced)));
+}
+
+bool Ledger::survives_crash(EntryRef ref) const {
+  return has(persister_.synced(), ref) || std::ranges::any_of(peers_, [&](const LedgerPeer& peer) {
+           return has(peer.progress().held, ref);
+         });
+}
+
+bool Ledger::is_connected(std::uint16_t gateway) const {
+  return std::ranges::none_of(peers_, [&](const LedgerPeer& peer) {
+    return peer.gateway() == gateway && !peer.is_connected();
+  });
+}
+
+}  // namespace tidal::gateway

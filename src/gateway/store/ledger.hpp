@@ -1,0 +1,134 @@
+// A replicated log of what gateways must remember together: accounts, revocations,
+// acknowledgements, the audit trail. Any gateway appends entries, and every gateway eventually
+// holds them all, each in its own order. There is no consensus, because two gateways have no
+// majority and either must work alone. So whoever builds a state from entries must get the same
+// state from any order, and despite repeats.
+//
+// An entry is numbered by the LocalLog, saved by the LedgerPersister, and pushed to each
+// LedgerPeer. The ReplicationStatus says whether this copy may be missing any.
+#pragma once
+
+#include "gateway/store/replication.hpp"
+
+namespace tidal::gateway {
+
+// A Lamport timestamp. It orders all entries alike at every gateway, each after all that its writer
+// had seen. Where two entries conflict, let the one with the higher stamp win.
+struct LamportStamp {
+  std::int64_t tick = 0;
+  LogId log = 0;  // breaks ties
+
+  friend constexpr auto operator<=>(LamportStamp, LamportStamp) = default;
+};
+
+struct LedgerEntry {
+  LamportStamp stamp;
+  UtcTime at;
+  std::string kind;
+  nlohmann::json body;
+};
+
+// How durable an entry is.
+struct LedgerReceipt {
+  int copies = 0;           // gateways with it on their disks
+  bool saved = false;       // two have it, or the site's only gateway
+  bool everywhere = false;  // every gateway has applied it
+};
+
+// Adds "outcome" ("saved", "one_copy" or "memory_only") and "copies" to an answer.
+nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt);
+
+// Entries expire by wall clocks, which can be years wrong. What must not be lost is kept this long.
+inline constexpr Duration forever = horizon;
+
+struct LedgerSetup {
+  std::filesystem::path file;  // if empty, it is kept in memory
+  Retention retention;
+  std::uint16_t gateway = 0;
+  std::uint16_t gateways = 1;
+  PeerTransport transport;
+};
+
+class Ledger {
+ public:
+  using Apply = std::function<void(const LedgerEntry&)>;
+  using Settled = std::function<void(LedgerReceipt)>;
+
+  static constexpr Duration usual_timeout = 2 * peer_timeout;
+
+  // Refers to an entry that this gateway wrote.
+  struct EntryRef {
+    LamportStamp stamp;
+    UtcTime at;
+    std::int64_t number = 0;
+  };
+
+  explicit Ledger(EventLoop& loop, LedgerSetup setup = {});
+
+  // `apply` gets every entry of this kind: from the disk, from other gateways and from `append`.
+  // Call this before the first `advance`.
+  void subscribe(std::string kind, Apply apply);
+
+  // Applies the entry at once, and keeps it for as long as `keep`. `settled` is called later: when
+  // the entry is saved and every connected gateway has it, when that has become impossible, or
+  // after `timeout`. The entry stays in the ledger in every case.
+  EntryRef append(std::string kind, const nlohmann::json& body, Duration keep, Settled settled = {},
+                  Duration timeout = usual_timeout);
+
+  // An entry with the stamp and time of an earlier one, so that the file has them side by side.
+  void append_linked(EntryRef earlier, std::string kind, const nlohmann::json& body, Duration keep,
+                     Settled settled);
+
+  // Entries from another gateway or a backup. False if earlier ones are missing.
+  bool take(LogSegment segment);
+
+  // Call this about every millisecond, and after appending.
+  void advance();
+
+  // The reply to another gateway's message; empty if there can be none.
+  std::string answer(std::string_view message);
+
+  // Asks every other gateway what it holds, and so brings ReplicationStatus::caught_up_at up to
+  // date.
+  void start_anti_entropy();
+
+  // This gateway counts as connected to itself.
+  [[nodiscard]] bool is_connected(std::uint16_t gateway) const;
+
+  // Whether the entry is on this gateway's disk, or at another gateway.
+  [[nodiscard]] bool survives_crash(EntryRef ref) const;
+
+  [[nodiscard]] std::uint16_t gateways() const { return setup_.gateways; }
+  [[nodiscard]] ReplicationStatus& status() { return status_; }
+  [[nodiscard]] LedgerPersister& persister() { return persister_; }
+
+ private:
+  struct Waiter {
+    EntryRef ref;
+    LocalTime deadline;
+    Settled settled;
+  };
+
+  std::vector<LedgerPeer> make_peers();
+  EntryRef write(EntryRef ref, std::string kind, const nlohmann::json& body, Duration keep);
+  void apply(LogId log, const LedgerRow& row);
+  void on_opened(const LedgerPersister::FileContents& contents);
+  void settle();
+  [[nodiscard]] LedgerReceipt receipt_for(EntryRef ref) const;
+  [[nodiscard]] bool is_worth_waiting(EntryRef ref, LedgerReceipt receipt) const;
+
+  EventLoop& loop_;
+  LedgerSetup setup_;
+  std::map<std::string, Apply> subscribers_;
+  LocalLog own_log_;
+  std::int64_t last_tick_ = 0;
+  VersionVector held_;
+  // The ends of our earlier logs, until the entries before them are back.
+  std::vector<LogSegment> orphans_;
+  std::vector<Waiter> waiters_;
+  LedgerPersister persister_;
+  std::vector<LedgerPeer> peers_ = make_peers();
+  ReplicationStatus status_{loop_, peers_, persister_};
+};
+
+}  // namespace tidal::gateway

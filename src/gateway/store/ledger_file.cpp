@@ -1,0 +1,145 @@
+#include "gateway/store/ledger_file.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+
+#include "core/base/hash.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using std::int64_t;
+
+constexpr int rows_per_read = 200;
+constexpr int rows_per_prune = 2'000;
+
+constexpr std::array<std::string_view, 1> migrations{R"(
+  CREATE TABLE marks (life INTEGER PRIMARY KEY, through INTEGER, seal INTEGER);
+  CREATE TABLE entries (life INTEGER, number INTEGER, tick INTEGER, utc_ms INTEGER,
+                        expires_utc_ms INTEGER, kind TEXT, body TEXT, seal INTEGER,
+                        UNIQUE (life, number));
+  CREATE INDEX entries_in_order ON entries (tick, life, number, utc_ms);
+  CREATE INDEX entries_by_expiry ON entries (expires_utc_ms))"};
+
+Hash checksum_of(LogId log, int64_t through) { return hash_of(std::array{log, through}); }
+
+Hash checksum_of(LogId log, const LedgerRow& row) {
+  const std::string text = fmt::format("{} {} {} {} {} {} {}", log, row.number, row.tick,
+                                       row.utc_ms, row.expires_utc_ms, row.kind, row.body);
+  return hash_bytes(std::as_bytes(std::span{text}));
+}
+
+void require_intact(bool is_intact) {
+  if (!is_intact) throw DiskError("a ledger's file has been changed since it was written", true);
+}
+
+}  // namespace
+
+LedgerFile::LedgerFile(const std::filesystem::path& file) : database_(file, migrations) {}
+
+VersionVector LedgerFile::versions() {
+  VersionVector versions;
+  for (const auto& [log, through, checksum] :
+       database_.query<LogId, int64_t, Hash>("SELECT life, through, seal FROM marks")) {
+    require_intact(checksum == checksum_of(log, through));
+    versions.by_log[log] = through;
+  }
+  return versions;
+}
+
+int64_t LedgerFile::last_tick() {
+  const auto newest = select("TRUE ORDER BY tick DESC LIMIT 1");
+  return newest.empty() ? 0 : newest.front().first.tick;
+}
+
+void LedgerFile::write(const std::vector<LogSegment>& segments) {
+  database_.transaction([&] {
+    VersionVector reached = versions();
+    for (const LogSegment& segment : segments) {
+      if (!reached.extend(segment)) continue;
+      const LogId log = segment.log;
+      for (const LedgerRow& row : segment.rows) {
+        database_.execute("INSERT OR IGNORE INTO entries VALUES (?, ?, ?, ?, ?, ?, ?, ?)", log,
+                          row.number, row.tick, row.utc_ms, row.expires_utc_ms, row.kind, row.body,
+                          checksum_of(log, row));
+      }
+      database_.execute("REPLACE INTO marks VALUES (?, ?, ?)", log, segment.through,
+                        checksum_of(log, segment.through));
+    }
+  });
+  database_.sync();
+}
+
+template <typename... Values>
+std::vector<std::pair<LedgerFile::Position, LedgerRow>> LedgerFile::select(
+    std::string_view where, const Values&... values) {
+  std::vector<std::pair<Position, LedgerRow>> rows;
+  for (auto& [log, number, tick, utc_ms, expires_utc_ms, kind, body, checksum] :
+       database_.query<LogId, int64_t, int64_t, int64_t, int64_t, std::string, std::string, Hash>(
+           fmt::format("SELECT * FROM entries WHERE {}", where), values...)) {
+    LedgerRow row{number, tick, utc_ms, expires_utc_ms, std::move(kind), std::move(body)};
+    require_intact(checksum == checksum_of(log, row));
+    rows.emplace_back(Position{tick, log}, std::move(row));
+  }
+  return rows;
+}
+
+LogSegment LedgerFile::read(LogId log, int64_t after) {
+  LogSegment segment{log, after, std::max(after, versions().of(log))};
+  std::size_t bytes = 0;
+  for (auto& [position, row] :
+       select("life = ? AND number > ? ORDER BY number LIMIT ?", log, after, rows_per_read)) {
+    bytes += bytes_of(row);
+    segment.rows.push_back(std::move(row));
+    if (bytes > segment_bytes || segment.rows.size() == rows_per_read) {
+      segment.through = segment.rows.back().number;
+      break;
+    }
+  }
+  return segment;
+}
+
+void LedgerFile::read_all(const std::function<void(LogSegment)>& take) {
+  require_intact(database_.is_intact());
+  for (const auto& [log, through] : versions().by_log) {
+    for (int64_t after = 0; after < through;) {
+      LogSegment segment = read(log, after);
+      after = segment.through;
+      take(std::move(segment));
+    }
+  }
+}
+
+std::vector<LedgerFile::RowGroup> LedgerFile::read_before(Position end, int64_t until_utc_ms) {
+  auto rows = select(
+      "(tick, life) < (?, ?) AND utc_ms <= ? "
+      "ORDER BY tick DESC, life DESC, number DESC LIMIT ?",
+      end.tick, end.log, until_utc_ms, rows_per_read);
+  std::vector<RowGroup> groups;
+  for (auto& [position, row] : rows) {
+    if (groups.empty() || groups.back().position != position) groups.push_back({position});
+    groups.back().rows.insert(groups.back().rows.begin(), std::move(row));
+    // It may be incomplete.
+  }
+  if (rows.size() == rows_per_read && groups.size() > 1) groups.pop_back();
+  return groups;
+}
+
+void LedgerFile::prune(int64_t utc_ms, int64_t most_bytes) {
+  database_.execute(
+      "DELETE FROM entries WHERE rowid IN "
+      "(SELECT rowid FROM entries WHERE expires_utc_ms < ? LIMIT ?)",
+      utc_ms, rows_per_prune);
+  const auto [bytes] = database_
+                           .query<int64_t>(
+                               "SELECT (page_count - freelist_count) * page_size FROM "
+                               "pragma_page_count, pragma_freelist_count, pragma_page_size")
+                           .at(0);
+  if (bytes <= most_bytes) return;
+  database_.execute(
+      "DELETE FROM entries WHERE rowid IN (SELECT rowid FROM entries ORDER BY tick LIMIT ?)",
+      rows_per_prune);
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,56 @@
+// One gateway's copy of a ledger, in SQLite. Every row has a checksum, because SQLite does not
+// notice a changed byte, and that byte might undo a revocation. Every call waits for the disk, and
+// may throw DiskError.
+#pragma once
+
+#include "gateway/store/database.hpp"
+#include "gateway/store/log.hpp"
+
+namespace tidal::gateway {
+
+class LedgerFile {
+ public:
+  // Where an entry stands in order of time. Unlike a wall clock, ticks never go back.
+  struct Position {
+    std::int64_t tick = INT64_MAX;
+    LogId log = INT64_MAX;
+
+    friend bool operator==(Position, Position) = default;
+  };
+
+  // An entry, and any that are linked to it.
+  struct RowGroup {
+    Position position;
+    std::vector<LedgerRow> rows;
+  };
+
+  explicit LedgerFile(const std::filesystem::path& file);
+
+  VersionVector versions();
+  std::int64_t last_tick();
+
+  // Returns once they are synced. A segment that would leave a gap is skipped.
+  void write(const std::vector<LogSegment>& segments);
+
+  // The next segment of a log; it is empty if there are no more entries.
+  LogSegment read(LogId log, std::int64_t after);
+
+  // Checks the whole file as well.
+  void read_all(const std::function<void(LogSegment)>& take);
+
+  // Some of the entries that come before `end` and are dated no later than `until_utc_ms`, newest
+  // first. Empty only if there are no more.
+  std::vector<RowGroup> read_before(Position end, std::int64_t until_utc_ms);
+
+  // Drops some of the expired entries, and of the oldest if the file holds more than `most_bytes`.
+  void prune(std::int64_t utc_ms, std::int64_t most_bytes);
+
+ private:
+  template <typename... Values>
+  std::vector<std::pair<Position, LedgerRow>> select(std::string_view where,
+                                                     const Values&... values);
+
+  Database database_;
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,178 @@
+#include "gateway/store/persister.hpp"
+
+#include <fmt/format.h>
+
+#include "gateway/http/event_loop.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+// Writes are batched, because controllers may share the disk, and operators wait for their syncs.
+constexpr Duration write_period = 20ms;
+constexpr Duration retry_period = 1s;
+constexpr Duration prune_period = 1s;
+constexpr Duration scrub_period = 24h;
+constexpr Duration rescrub_period = 10s;
+constexpr Duration hung_after = 5s;
+constexpr std::size_t most_unwritten_bytes = std::size_t{64} << 20U;
+
+}  // namespace
+
+LedgerPersister::LedgerPersister(EventLoop& loop, std::filesystem::path file, Retention retention,
+                                 Opened opened)
+    : loop_(loop),
+      path_(std::move(file)),
+      retention_(retention),
+      opened_(std::move(opened)),
+      started_(loop.now()),
+      started_utc_(loop.utc()),
+      next_write_(started_),
+      next_prune_(started_),
+      worker_(loop),
+      scrubber_(loop) {}
+
+void LedgerPersister::add(LogSegment segment) {
+  for (const LedgerRow& row : segment.rows) unwritten_bytes_ += bytes_of(row);
+  unwritten_.push_back(std::move(segment));
+  if (unwritten_bytes_ <= most_unwritten_bytes) return;
+  for (const LogSegment& lost : std::exchange(unwritten_, {})) dropped_ += lost.rows.size();
+  unwritten_bytes_ = 0;
+  needs_opening_ = true;
+}
+
+void LedgerPersister::advance(bool urgent) {
+  const LocalTime now = loop_.now();
+  if (working_since_) return;
+  const bool is_due = now >= next_write_ || (!has_failed_ && (urgent || !reads_.empty()));
+  if (is_due && needs_opening_) return open();
+  if (now >= next_scrub_) scrub();
+  if (is_due && !unwritten_.empty()) {
+    write();
+  } else if (is_due && now >= next_prune_) {
+    prune();
+  }
+  for (const auto& start : std::exchange(reads_, {})) start();
+}
+
+bool LedgerPersister::holds(const VersionVector& versions) const {
+  return health_ == FileHealth::intact && !needs_opening_ && synced_.dominates(versions);
+}
+
+bool LedgerPersister::is_failing() const {
+  return has_failed_ || (working_since_ && loop_.now() - *working_since_ > hung_after);
+}
+
+bool LedgerPersister::is_behind() const { return unwritten_bytes_ > most_unwritten_bytes / 4; }
+
+void LedgerPersister::open() {
+  working_since_ = loop_.now();
+  ++openings_;
+  next_scrub_ = LocalTime::max();
+  const auto load = [this, found = std::exchange(health_, FileHealth::unknown)] {
+    if (found == FileHealth::damaged) set_aside();
+    try {
+      file_.emplace(path_);
+      FileContents contents{file_->versions(), file_->last_tick()};
+      if (wants_segments_) {
+        file_->read_all(
+            [&](LogSegment segment) { contents.segments.push_back(std::move(segment)); });
+      }
+      return contents;
+    } catch (const DiskError& error) {
+      if (!error.is_damage()) throw;
+      set_aside();
+      file_.emplace(path_);
+      return FileContents{};
+    }
+  };
+  const auto loaded = [this](FileContents contents) {
+    working_since_.reset();
+    needs_opening_ = has_failed_ = false;
+    next_scrub_ = loop_.now();
+    synced_ = contents.versions;
+    for (const LogSegment& segment : unwritten_) contents.versions.extend(segment);
+    opened_(contents);
+  };
+  worker_.run(load, loaded, std::bind_front(&LedgerPersister::fail, this));
+}
+
+void LedgerPersister::write() {
+  working_since_ = loop_.now();
+  next_write_ = loop_.now() + write_period;
+  const auto batch = std::make_shared<std::vector<LogSegment>>(std::exchange(unwritten_, {}));
+  const std::size_t bytes = std::exchange(unwritten_bytes_, 0);
+  const auto written = [this, batch] {
+    working_since_.reset();
+    has_failed_ = false;
+    for (const LogSegment& segment : *batch) synced_.extend(segment);
+    if (loop_.now() >= next_prune_) prune();
+  };
+  const auto failed = [this, batch, bytes](const std::string& why) {
+    unwritten_.insert(unwritten_.begin(), batch->begin(), batch->end());
+    unwritten_bytes_ += bytes;
+    fail(why);
+    prune();  // which may make room
+  };
+  worker_.run([this, batch] { on_file([&](LedgerFile& file) { file.write(*batch); }); }, written,
+              failed);
+}
+
+// A wall clock that is stepped forward must not make years of entries expire.
+void LedgerPersister::prune() {
+  next_prune_ = loop_.now() + prune_period;
+  const auto uptime = std::chrono::floor<UtcTime::duration>(loop_.now() - started_);
+  const UtcTime now =
+      uptime < retention_.grace ? UtcTime{} : std::min(loop_.utc(), started_utc_ + uptime);
+  const auto job = [this, now](LedgerFile& file) {
+    file.prune(now.time_since_epoch().count(), retention_.most_bytes);
+  };
+  worker_.run([this, job] { on_file(job); }, [] {}, [](const std::string&) {});
+}
+
+void LedgerPersister::scrub() {
+  next_scrub_ = loop_.now() + scrub_period;
+  const auto set_health = [this, opening = openings_](FileHealth health) {
+    if (opening != openings_) return;
+    health_ = health;
+    if (health == FileHealth::damaged) needs_opening_ = true;
+    if (health == FileHealth::unknown) next_scrub_ = loop_.now() + rescrub_period;
+  };
+  const auto failed = [set_health](const std::string& why) {
+    log_error(why);
+    set_health(FileHealth::unknown);
+  };
+  using Connection = std::shared_ptr<LedgerFile>;
+  const auto scan = [](Connection& connection) {
+    try {
+      std::exchange(connection, {})->read_all([](const LogSegment&) {});
+      return FileHealth::intact;
+    } catch (const DiskError& error) {
+      if (!error.is_damage()) throw;
+      return FileHealth::damaged;
+    }
+  };
+  // The worker opens the connection, so that this cannot happen while it is renaming a damaged
+  // file.
+  const auto connect = [this](LedgerFile&) { return std::make_shared<LedgerFile>(path_); };
+  worker_.run([this, connect] { return on_file(connect); },
+              [=, this](Connection connection) {
+                scrubber_.run(std::bind_front(scan, std::move(connection)), set_health, failed);
+              },
+              failed);
+}
+
+void LedgerPersister::fail(const std::string& why) {
+  working_since_.reset();
+  next_write_ = loop_.now() + retry_period;
+  if (!std::exchange(has_failed_, true)) log_error(why);
+}
+
+void LedgerPersister::set_aside() {
+  log_error(fmt::format("{0} is damaged; it is kept as {0}.damaged, and a new one is started",
+                        path_.string()));
+  file_.reset();
+  Database::set_aside(path_);
+  needs_opening_ = true;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,111 @@
+// Writes a ledger to its file without making the event loop wait. All entries that gather between
+// two syncs form one commit. A failing disk is retried, and a damaged file is renamed and a new one
+// started. The file is scrubbed at each opening and once a day: damage in a copy that nobody reads
+// would otherwise show only on the day that the other copy is lost.
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "gateway/http/event_loop.hpp"
+#include "gateway/store/ledger_file.hpp"
+
+namespace tidal::gateway {
+
+struct Retention {
+  std::int64_t most_bytes = INT64_MAX;
+  // Nothing expires for this long after a start, when the wall clock may be wrong.
+  Duration grace{};
+};
+
+class LedgerPersister {
+ public:
+  struct FileContents {
+    VersionVector versions;
+    std::int64_t last_tick = 0;
+    std::vector<LogSegment> segments;
+  };
+
+  // Called with the file's contents each time that it has been opened: at the start, after damage,
+  // and after entries had to be dropped. The versions include entries still waiting to be written.
+  using Opened = std::function<void(const FileContents&)>;
+
+  LedgerPersister(EventLoop& loop, std::filesystem::path file, Retention retention, Opened opened);
+
+  // `opened` gets the entries themselves only if this is called before the first `advance`.
+  void want_segments() { wants_segments_ = true; }
+
+  void add(LogSegment segment);
+
+  // Starts whatever work is due. If `urgent`, it does not wait for more entries to gather.
+  void advance(bool urgent);
+
+  // Runs `job` on the file, off the loop, after writing what has been added.
+  template <typename Job, typename Done>
+  void read(Job job, Done done, const Worker::Failed& failed) {
+    reads_.emplace_back(
+        [=, this] { worker_.run([this, job] { return on_file(job); }, done, failed); });
+    advance(/*urgent=*/true);
+  }
+
+  [[nodiscard]] const VersionVector& synced() const { return synced_; }
+  // Whether all these entries are synced, to a file that has been scrubbed and found intact.
+  [[nodiscard]] bool holds(const VersionVector& versions) const;
+  [[nodiscard]] bool is_failing() const;
+  [[nodiscard]] bool is_behind() const;  // so peers should send it only new entries
+  [[nodiscard]] std::size_t backlog() const { return reads_.size() + worker_.backlog(); }
+
+  // How many entries were dropped unwritten since this was last asked.
+  std::size_t take_dropped() { return std::exchange(dropped_, 0); }
+
+ private:
+  void open();
+  void write();
+  void prune();
+  void scrub();
+  void fail(const std::string& why);
+
+  // On the worker's thread.
+  template <typename Job>
+  auto on_file(const Job& job) {
+    try {
+      if (!file_) throw DiskError(path_.string() + " is not open", false);
+      return job(*file_);
+    } catch (const DiskError& error) {
+      if (error.is_damage()) set_aside();
+      throw;
+    }
+  }
+  void set_aside();
+
+  EventLoop& loop_;
+  std::filesystem::path path_;
+  Retention retention_;
+  Opened opened_;
+  bool wants_segments_ = false;
+  LocalTime started_;
+  UtcTime started_utc_;
+
+  VersionVector synced_;
+  std::vector<LogSegment> unwritten_;
+  std::size_t unwritten_bytes_ = 0;
+  std::size_t dropped_ = 0;
+  // These wait until `unwritten_` has gone to the worker.
+  std::vector<std::function<void()>> reads_;
+  std::optional<LocalTime> working_since_;
+  LocalTime next_write_;
+  LocalTime next_prune_;
+  bool has_failed_ = false;
+
+  enum class FileHealth : std::uint8_t { unknown, intact, damaged };
+  FileHealth health_ = FileHealth::unknown;
+  int openings_ = 0;  // so that the result of scrubbing an earlier file is ignored
+  LocalTime next_scrub_ = LocalTime::max();
+
+  std::atomic<bool> needs_opening_ = true;
+  std::optional<LedgerFile> file_;  // used only on the worker's thread
+  Worker worker_;
+  Worker scrubber_;  // has its own connection, as scrubbing a long file takes minutes
+};
+
+}  // namespace tidal::gateway

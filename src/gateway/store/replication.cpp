@@ -1,0 +1,175 @@
+#include "gateway/store/replication.hpp"
+
+#include "gateway/http/fields.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+constexpr Duration anti_entropy_period = 250ms;
+constexpr Duration poll_period = 2ms;
+
+// No peer times out on a gateway that has paused for less than this.
+constexpr Duration noticeable_pause = peer_timeout / 2;
+
+}  // namespace
+
+// Older builds use these keys.
+void to_json(nlohmann::json& json, const LedgerPush& push) {
+  json = {{"from", push.from}, {"is_survey", push.is_anti_entropy}, {"stretches", push.segments}};
+}
+
+void from_json(const nlohmann::json& json, LedgerPush& push) {
+  push = {json.at("from"), json.at("is_survey"), json.at("stretches")};
+}
+
+void LedgerPeer::advance(bool awaits_sync) {
+  if (is_awaiting_reply_) return;
+  const LocalTime now = local_.loop.now();
+  const bool is_anti_entropy = now >= next_round_ || backlog_;
+  if (!is_anti_entropy && !is_connected_) return;
+  LedgerPush push{local_.gateway, is_anti_entropy, {newest_entries()}};
+  const bool polls = awaits_sync && now - poll_period >= asked_;
+  if (!is_anti_entropy && !polls && push.segments.front().rows.empty()) return;
+
+  if (backlog_) push.segments.push_back(*std::exchange(backlog_, {}));
+  if (is_anti_entropy) next_round_ = now + anti_entropy_period;
+  is_awaiting_reply_ = true;
+  asked_ = now;
+  local_.transport(gateway_, nlohmann::json(push).dump(),
+                   std::bind_front(&LedgerPeer::on_reply, this, is_anti_entropy));
+}
+
+void LedgerPeer::on_push() {
+  if (!std::exchange(is_connected_, true)) start_anti_entropy();
+}
+
+void LedgerPeer::mark_stale() {
+  was_disconnected_ = true;
+  start_anti_entropy();
+}
+
+bool LedgerPeer::catch_up(const VersionVector& held, LocalTime stale_since) {
+  if (!versions_ || !held.dominates(versions_->held)) return false;
+  caught_up_at_ = versions_->asked;
+  versions_.reset();
+  return caught_up_at_ >= stale_since && std::exchange(was_disconnected_, false);
+}
+
+void LedgerPeer::on_reply(bool was_anti_entropy, const std::string& reply) {
+  std::optional<LedgerProgress> progress = parsed<LedgerProgress>(reply);
+  is_awaiting_reply_ = false;
+  is_connected_ = progress.has_value();
+  if (was_anti_entropy) last_round_ = asked_;
+  if (!progress) {
+    was_disconnected_ = true;
+  } else if (was_anti_entropy) {
+    progress_ = std::move(*progress);
+    versions_ = {asked_, progress_.held};
+    if (!progress_.is_behind) read_backlog();
+  } else {
+    // The reply covers only the logs that were pushed, so keep what we knew of the others.
+    progress->held.by_log.merge(progress_.held.by_log);
+    progress->synced.by_log.merge(progress_.synced.by_log);
+    progress_ = std::move(*progress);
+  }
+}
+
+// Reads from our file the next segment that the peer lacks and that the local log cannot supply.
+void LedgerPeer::read_backlog() {
+  const auto& versions = local_.persister.synced().by_log;
+  const auto lacking = std::ranges::find_if(versions, [&](const auto& version) {
+    return !progress_.held.includes(version.first, version.second) &&
+           (version.first != local_.own_log.id() || newest_entries().rows.empty());
+  });
+  if (lacking == versions.end() || std::exchange(is_backlog_being_read_, true)) return;
+  const LogId log = lacking->first;
+  const std::int64_t after = progress_.held.of(log);
+  const auto keep = [this](LogSegment segment) {
+    is_backlog_being_read_ = false;
+    backlog_ = std::move(segment);
+  };
+  local_.persister.read([log, after](LedgerFile& file) { return file.read(log, after); }, keep,
+                        [this](const std::string&) { is_backlog_being_read_ = false; });
+}
+
+// A disconnected peer is sent no entries until it answers.
+LogSegment LedgerPeer::newest_entries() const {
+  const LogId log = local_.own_log.id();
+  const std::int64_t held = progress_.held.of(log);
+  return is_connected_ ? local_.own_log.after(held) : LogSegment{log, held, held};
+}
+
+ReplicationStatus::ReplicationStatus(const EventLoop& loop, std::span<LedgerPeer> peers,
+                                     const LedgerPersister& persister)
+    : loop_(loop),
+      peers_(peers),
+      persister_(persister),
+      stale_since_(loop.now()),
+      last_turn_(loop.now()) {}
+
+void ReplicationStatus::on_file_opened() {
+  state_ = Freshness::unproven;
+  has_opened_ = true;
+  held_on_catching_up_ = {};
+  mark_stale();
+}
+
+void ReplicationStatus::detect_pause() {
+  if (was_paused()) {
+    if (state_ == Freshness::current) state_ = Freshness::paused;
+    mark_stale();
+  }
+  last_turn_ = loop_.now();
+}
+
+void ReplicationStatus::update(const VersionVector& held) {
+  for (LedgerPeer& peer : peers_) {
+    if (peer.catch_up(held, stale_since_)) held_on_catching_up_ = held;
+  }
+  if (has_caught_up()) state_ = Freshness::current;
+}
+
+bool ReplicationStatus::is_complete() const {
+  return is_current() && std::ranges::none_of(peers_, &LedgerPeer::may_bring_more) &&
+         persister_.holds(held_on_catching_up_);
+}
+
+bool ReplicationStatus::is_catching_up() const {
+  const auto is_awaited = [&](const LedgerPeer& peer) {
+    return !peer.has_nothing_more(stale_since_) || peer.may_bring_more();
+  };
+  return !is_current() && (!is_ready() || was_paused() || std::ranges::any_of(peers_, is_awaited));
+}
+
+std::optional<LocalTime> ReplicationStatus::caught_up_at() const {
+  std::optional<LocalTime> earliest = has_opened_ ? std::optional{loop_.now()} : std::nullopt;
+  for (const LedgerPeer& peer : peers_) earliest = std::min(earliest, peer.caught_up_at());
+  return earliest;
+}
+
+void ReplicationStatus::mark_stale() {
+  stale_since_ = loop_.now();
+  for (LedgerPeer& peer : peers_) peer.mark_stale();
+}
+
+bool ReplicationStatus::was_paused() const {
+  return !peers_.empty() && loop_.now() - last_turn_ > noticeable_pause;
+}
+
+// We must have asked every peer, and hold all that those who answered held. We can do without a
+// peer that did not answer only if we, or a peer that did answer, have been current all along.
+bool ReplicationStatus::has_caught_up() const {
+  if (peers_.empty()) return has_opened_;
+  const auto has_nothing_more = [&](const auto& peer) {
+    return peer.has_nothing_more(stale_since_);
+  };
+  const auto answered = [&](const auto& peer) { return peer.caught_up_at() >= stale_since_; };
+  const auto answered_as_current = [&](const auto& peer) {
+    return answered(peer) && peer.progress().is_current;
+  };
+  return std::ranges::all_of(peers_, has_nothing_more) &&
+         (std::ranges::all_of(peers_, answered) || state_ != Freshness::unproven ||
+          std::ranges::any_of(peers_, answered_as_current));
+}
+
+}  // namespace tidal::gateway

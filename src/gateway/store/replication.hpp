@@ -1,0 +1,176 @@
+// How a ledger is replicated between gateways. Each gateway pushes to each peer the entries that
+// the peer lacks, one push at a time, and the peer replies with how far it has come.
+//
+// Most pushes carry only the sender's newest entries. A few times a second, one is an
+// *anti-entropy* round, to which the peer replies with its whole version vector. That tells the
+// sender which older entries to send from its file, and which it must itself receive before it has
+// caught up.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "core/base/time.hpp"
+#include "gateway/store/log.hpp"
+#include "gateway/store/persister.hpp"
+
+namespace tidal::gateway {
+
+// Carries a message to another gateway's Ledger::answer: over TLS on a site, and by hand in a test.
+// Calls back later, within `peer_timeout`, with the reply or an empty string.
+using PeerTransport = std::function<void(std::uint16_t gateway, std::string message,
+                                         std::function<void(const std::string&)> replied)>;
+
+inline constexpr Duration peer_timeout = 1s;
+
+struct LedgerPush {
+  std::uint16_t from = 0;
+  bool is_anti_entropy = false;  // the reply must have the whole version vectors
+  std::vector<LogSegment> segments;
+};
+
+struct LedgerProgress {
+  VersionVector held;
+  VersionVector synced;
+  bool is_current = false;
+  bool is_behind = false;  // its disk is behind, so it wants no old entries for now
+};
+
+void to_json(nlohmann::json& json, const LedgerPush& push);
+void from_json(const nlohmann::json& json, LedgerPush& push);
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LedgerProgress, held, synced, is_current, is_behind)
+
+class LedgerPeer {
+ public:
+  // This gateway's side of the exchange.
+  struct LocalSide {
+    std::uint16_t gateway;
+    const EventLoop& loop;
+    const PeerTransport& transport;
+    const LocalLog& own_log;
+    LedgerPersister& persister;
+  };
+
+  LedgerPeer(std::uint16_t gateway, LocalSide local) : gateway_(gateway), local_(local) {}
+
+  // Sends a push if one is due. While an entry waits for the peer's disk, even an empty push is
+  // due.
+  void advance(bool awaits_sync);
+
+  void start_anti_entropy() { next_round_ = local_.loop.now(); }
+
+  // The peer has pushed to us, so it is up.
+  void on_push();
+
+  // The peer may have gained entries without our knowing.
+  void mark_stale();
+
+  // Call this with all that we hold. True if we have just caught up after being disconnected.
+  bool catch_up(const VersionVector& held, LocalTime stale_since);
+
+  [[nodiscard]] std::uint16_t gateway() const { return gateway_; }
+  [[nodiscard]] bool is_connected() const { return is_connected_; }
+  [[nodiscard]] const LedgerProgress& progress() const { return progress_; }
+
+  // We hold all that the peer held at this time.
+  [[nodiscard]] std::optional<LocalTime> caught_up_at() const { return caught_up_at_; }
+
+  // An anti-entropy round has ended since then and, if the peer answered it, we hold all that it
+  // had.
+  [[nodiscard]] bool has_nothing_more(LocalTime since) const {
+    return last_round_ >= since && !versions_;
+  }
+
+  // The peer is connected again, and we have yet to catch up with it.
+  [[nodiscard]] bool may_bring_more() const { return is_connected_ && was_disconnected_; }
+
+ private:
+  // What the peer held at some moment after `asked`.
+  struct PeerVersions {
+    LocalTime asked;
+    VersionVector held;
+  };
+
+  void on_reply(bool was_anti_entropy, const std::string& reply);
+  void read_backlog();
+  [[nodiscard]] LogSegment newest_entries() const;
+
+  std::uint16_t gateway_;
+  LocalSide local_;
+  bool is_connected_ = false;
+  bool was_disconnected_ = true;  // and we have not caught up with it since
+  LedgerProgress progress_;
+
+  bool is_awaiting_reply_ = false;
+  LocalTime asked_ = LocalTime::min();  // when the last push was sent
+
+  LocalTime next_round_ = LocalTime::min();
+  // When the last finished round was sent, answered or not.
+  LocalTime last_round_ = LocalTime::min();
+  std::optional<PeerVersions> versions_;  // the peer's last reply to a round, until we hold as much
+  std::optional<LocalTime> caught_up_at_;
+
+  bool is_backlog_being_read_ = false;
+  std::optional<LogSegment> backlog_;  // from the file, for the next push
+};
+
+// How far this gateway's copy of a ledger can be relied on.
+//
+// A gateway cannot tell an outdated disk from a good one, and while it was paused the others may
+// have gone on without it. The entry that it lacks might be a revocation. So after opening its
+// file, and after a pause, it treats its copy as stale until it has reached these two levels again:
+//
+//   current    it has caught up with the others, and may answer from memory
+//   complete   all of that is also on a disk that was found intact, so it counts as a copy
+class ReplicationStatus {
+ public:
+  ReplicationStatus(const EventLoop& loop, std::span<LedgerPeer> peers,
+                    const LedgerPersister& persister);
+
+  // The file has been opened or reopened, and may lack any entry.
+  void on_file_opened();
+
+  // Call these in each turn of the loop: one before the pushes, and one after.
+  void detect_pause();
+  void update(const VersionVector& held);
+
+  // An engineer has ordered this copy to be trusted.
+  void assume_current() { state_ = Freshness::current; }
+
+  // The file has been read, or has failed, so this gateway can tell others what it holds.
+  [[nodiscard]] bool is_ready() const { return has_opened_ || persister_.is_failing(); }
+
+  [[nodiscard]] bool is_current() const { return state_ == Freshness::current && !was_paused(); }
+  [[nodiscard]] bool is_complete() const;
+
+  // The copy is not current, and has yet to ask the others or to receive what they have. A gateway
+  // that has asked and had no answer is neither current nor catching up.
+  [[nodiscard]] bool is_catching_up() const;
+
+  // We hold all that any other gateway had written by then.
+  [[nodiscard]] std::optional<LocalTime> caught_up_at() const;
+
+ private:
+  enum class Freshness : std::uint8_t {
+    unproven,  // it has not been current with this file
+    paused,    // it was current and has lost nothing since, but the process was paused
+    current,
+  };
+
+  void mark_stale();
+  [[nodiscard]] bool was_paused() const;
+  [[nodiscard]] bool has_caught_up() const;
+
+  const EventLoop& loop_;
+  std::span<LedgerPeer> peers_;
+  const LedgerPersister& persister_;
+  Freshness state_ = Freshness::unproven;
+  bool has_opened_ = false;
+  LocalTime stale_since_;  // replies to rounds from before this prove nothing
+  LocalTime last_turn_;
+  VersionVector held_on_catching_up_;
+};
+
+}  // namespace tidal::gateway

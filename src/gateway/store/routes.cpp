@@ -1,0 +1,204 @@
+#include "gateway/store/routes.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "core/schedule/array_config.hpp"
+#include "gateway/http/fields.hpp"
+#include "gateway/link/key_table.hpp"
+#include "gateway/store/audit_trail.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+using Position = LedgerFile::Position;
+
+constexpr std::string_view accounts_name = "accounts";
+constexpr std::string_view audit_name = "audit";
+constexpr std::string_view keys_name = "idempotency";
+
+// A gateway whose wall clock is far ahead refuses every token, so somebody will have fixed it in a
+// week.
+constexpr Retention accounts_retention{.grace = 7 * 24h};
+
+constexpr Retention keys_retention{.grace = key_lifetime};
+
+// Reads wait in the same queue as writes, which they must not hold up for long.
+constexpr std::size_t longest_queue = 8;
+
+constexpr Retention audit_retention{.most_bytes = std::int64_t{8} << 30U};
+
+// The ledgers share one transport, so a message begins with the name of its ledger.
+LedgerSetup setup_of(std::string_view name, Retention retention,
+                     const std::filesystem::path& folder, LedgerSetup setup) {
+  setup.retention = retention;
+  if (!folder.empty()) setup.file = (folder / name) += ".db";
+  setup.transport = [name, shared = setup.transport](auto gateway, std::string message,
+                                                     auto replied) {
+    shared(gateway, std::move(message.insert(0, name)), std::move(replied));
+  };
+  return setup;
+}
+
+HttpError catching_up() {
+  return {HttpStatus::service_unavailable,
+          "this gateway's copy may lack entries until it has caught up and checked its disk; try "
+          "another, or if none is left see `tidal account trust --help`",
+          1s};
+}
+
+HttpError disk_is_busy() {
+  return {HttpStatus::too_many_requests, "the disk is busy; try again shortly", 1s};
+}
+
+void require_site_token(const Call& call) {
+  if (call.caller.credential.empty()) return;
+  throw HttpError(HttpStatus::forbidden, "this needs the site token, in place of any login");
+}
+
+// `job` reads the JSON to answer with. Completeness is checked twice, because the file may be found
+// damaged and replaced while the job waits for its turn.
+template <typename Job>
+void answer_from_file(Ledger& ledger, const Call& call, Job job) {
+  if (!ledger.status().is_complete()) throw catching_up();
+  if (ledger.persister().backlog() >= longest_queue) throw disk_is_busy();
+  ledger.persister().read(
+      [job](LedgerFile& file) { return json_response(job(file).dump()); },
+      [&ledger, respond = call.respond](const HttpResponse& response) {
+        respond(ledger.status().is_complete() ? response : catching_up().response());
+      },
+      [respond = call.respond](const std::string& why) {
+        respond(problem_response(HttpStatus::service_unavailable, why + "; try another gateway"));
+      });
+}
+
+AuditQuery query_in(const Call& call) {
+  AuditQuery query{.turbine = call.number("turbine"),
+                   .text = call.text("text").value_or(""),
+                   .from_utc_ms = call.number("from_utc_ms").value_or(0),
+                   .until_utc_ms = call.number("until_utc_ms").value_or(INT64_MAX)};
+  query.limit = call.number("limit", 1, 1'000).value_or(query.limit);
+  for (const char* field : {"who", "action", "outcome"}) {
+    if (const auto value = call.text(field)) query.exactly[field] = *value;
+  }
+  if (const auto before = call.text("before")) {
+    Position& position = query.before;
+    char dot = 0;
+    if (!(std::istringstream{*before} >> position.tick >> dot >> position.log)) {
+      throw InputError("before must be the `next` of an earlier page");
+    }
+  }
+  return query;
+}
+
+}  // namespace
+
+Ledgers::Ledgers(EventLoop& loop, const std::filesystem::path& folder, const LedgerSetup& common)
+    : accounts_(loop, setup_of(accounts_name, accounts_retention, folder, common)),
+      audit_(loop, setup_of(audit_name, audit_retention, folder, common)),
+      keys_(loop, setup_of(keys_name, keys_retention, folder, common)) {}
+
+std::array<Ledgers::Named, 3> Ledgers::all() {
+  return {{{accounts_name, accounts_}, {audit_name, audit_}, {keys_name, keys_}}};
+}
+
+std::string Ledgers::answer(std::string_view message) {
+  for (const auto& [name, ledger] : all()) {
+    if (message.starts_with(name)) return ledger.answer(message.substr(name.size()));
+  }
+  return {};
+}
+
+LedgerRoutes::LedgerRoutes(Router& router, Ledgers& ledgers,
+                           std::span<const GatewayConfig> gateways, std::uint16_t own_index)
+    : ledgers_(ledgers), gateways_(gateways.begin(), gateways.end()), own_index_(own_index) {
+  router.add("GET", "/api/v1/gateways", AccessRole::none, &LedgerRoutes::get_gateways, this);
+  router.add("POST", "/api/v1/trust", AccessRole::engineer, &LedgerRoutes::trust_disk, this);
+  router.add("GET", "/api/v1/audit", AccessRole::view, &LedgerRoutes::get_audit, this);
+  router.add("GET", "/api/v1/ledgers/{ledger}", AccessRole::engineer, &LedgerRoutes::get_segment,
+             this);
+  router.add("POST", "/api/v1/ledgers/{ledger}", AccessRole::engineer, &LedgerRoutes::post_segment,
+             this);
+}
+
+void LedgerRoutes::get_gateways(const Call& call) {
+  const auto holds_for_all = [this](const auto& test) {
+    return std::ranges::all_of(ledgers_.all(), test,
+                               [](Ledgers::Named one) -> Ledger& { return one.ledger; });
+  };
+  Json list;
+  for (std::uint16_t index = 0; index < static_cast<std::uint16_t>(gateways_.size()); ++index) {
+    const bool is_connected = holds_for_all([&](Ledger& it) { return it.is_connected(index); });
+    list.push_back({{"url", url_of(gateways_[index])},
+                    {"this", index == own_index_},
+                    {"in_touch", is_connected}});
+  }
+  const bool is_complete = holds_for_all([](Ledger& it) { return it.status().is_complete(); });
+  const bool disk_works = holds_for_all([](Ledger& it) { return !it.persister().is_failing(); });
+  call.respond(json_response(Json{{"gateways", list},
+                                  {"ledger", is_complete ? "current" : "catching_up"},
+                                  {"disk", disk_works ? "ok" : "failing"}}
+                                 .dump()));
+}
+
+void LedgerRoutes::trust_disk(const Call& call) {
+  require_site_token(call);
+  const auto untrusted = std::make_shared<std::size_t>(ledgers_.all().size());
+  for (const Ledgers::Named& one : ledgers_.all()) {
+    const auto trust = [&ledger = one.ledger, untrusted, respond = call.respond](const auto&...) {
+      ledger.status().assume_current();
+      if (--*untrusted == 0) respond(json_response(R"({"ledger":"current"})"));
+    };
+    // An empty read waits until the file has been opened, which would otherwise undo the trust.
+    one.ledger.persister().read([](LedgerFile&) {}, trust, trust);
+  }
+}
+
+void LedgerRoutes::get_audit(const Call& call) {
+  if (ledgers_.audit().persister().is_failing()) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway's disk is failing, and lacks the newest entries; try another");
+  }
+  answer_from_file(ledgers_.audit(), call, [query = query_in(call)](LedgerFile& file) {
+    AuditPage page = search_trail(file, query);
+    Json answer{{"entries", std::move(page.entries)}};
+    if (const auto& next = page.next) {
+      answer["next"] = fmt::format("{}.{}", next->tick, next->log);
+    }
+    return answer;
+  });
+}
+
+void LedgerRoutes::get_segment(const Call& call) {
+  answer_from_file(
+      ledger_in(call), call,
+      [log = call.number("life"), after = call.number("after").value_or(0)](LedgerFile& file) {
+        return log ? Json(file.read(*log, after)) : Json(file.versions());
+      });
+}
+
+void LedgerRoutes::post_segment(const Call& call) {
+  Ledger& ledger = ledger_in(call);
+  std::optional<LogSegment> segment = parsed<LogSegment>(call.request.body);
+  if (!segment || !is_plausible(*segment)) {
+    throw InputError("the body must be what a GET with `life` gave");
+  }
+  if (ledger.persister().is_behind()) throw disk_is_busy();
+  if (!ledger.take(std::move(*segment))) {
+    throw HttpError(HttpStatus::conflict, "earlier entries of this log are missing");
+  }
+  call.respond(json_response("{}"));
+}
+
+// Reading one shows every password's hash, and writing one can forge anything.
+Ledger& LedgerRoutes::ledger_in(const Call& call) {
+  require_site_token(call);
+  const std::string& name = call.path.at("ledger");
+  if (name == "accounts") return ledgers_.accounts();
+  if (name == "audit") return ledgers_.audit();
+  throw HttpError(HttpStatus::not_found, "the ledgers are accounts and audit");
+}
+
+}  // namespace tidal::gateway

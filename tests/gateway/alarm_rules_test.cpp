@@ -1,0 +1,221 @@
+// Two gateways that watch 400 scripted turbines, and share their alarm events.
+#include <gmock/gmock.h>
+
+#include "core/schedule/array_config.hpp"
+#include "core/schedule/plan.hpp"
+#include "gateway/monitoring/alarm_list.hpp"
+#include "gateway/monitoring/alarm_rules.hpp"
+#include "gateway/monitoring/status.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const Schedule& full_schedule() {
+  static const Schedule planned = [] {
+    ArrayConfig config = loopback_config(400, 40);
+    for (std::size_t host = 0; host < config.hosts.size(); ++host) {
+      config.hosts[host].zone = std::array{"north", "mid", "south"}.at(host % 3);
+    }
+    return plan(config);
+  }();
+  return planned;
+}
+
+class Alarms : public testing::Test {
+ protected:
+  struct Post {
+    explicit Post(const AlarmTable& table) : debouncer(full_schedule(), table) {}
+
+    ArrayView view{400, 10ms};
+    AlarmDebouncer debouncer;
+    bool is_up = true;
+    std::set<HostId> deaf_to;
+  };
+
+  void SetUp() override { run(1s); }
+
+  [[nodiscard]] Cycle cycle() const { return Cycle{1000} + now.time_since_epoch() / 10ms; }
+  [[nodiscard]] HostId host_of(NodeId id) const {
+    return schedule.units[id.unit].replicas[id.index].host;
+  }
+  [[nodiscard]] bool is_alive(NodeId id) const {
+    return !dead_hosts.contains(host_of(id)) && !dead_replicas.contains(id);
+  }
+  [[nodiscard]] Snapshot snapshot() const {
+    return take_snapshot(posts[0].view, schedule, now, {});
+  }
+
+  [[nodiscard]] Report report_of(TurbineId turbine) const {
+    Report report{.cycle = cycle(), .role = Role::following, .synchronized = true};
+    int alive = 0;
+    for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+      report.membership.members[index].present = is_alive({turbine, index});
+      alive += is_alive({turbine, index}) ? 1 : 0;
+      if (host_of({turbine, index}) == drained) report.membership.drain.index = index;
+    }
+    report.sample.cycle = report.sample.feedback.accepted_cycle = plant_died.value_or(cycle());
+    report.sample.feedback.latch = latches[turbine];
+    report.sample.feedback.released_stops = released[turbine];
+    report.reintegrated = alive >= 2 && !plant_died;
+    if (report.reintegrated) report.decided = cycle();
+    return report;
+  }
+
+  void survey_from(Post& post, std::uint16_t index) {
+    for (TurbineId turbine = 0; turbine < 400; ++turbine) {
+      const Report report = report_of(turbine);
+      for (NodeId id{turbine}; id.is_replica(); ++id.index) {
+        if (!is_alive(id) || post.deaf_to.contains(host_of(id))) continue;
+        post.view.observe(id, report, now);
+        if (latches[turbine].is_set()) post.debouncer.observe_stop(turbine, latches[turbine]);
+      }
+    }
+    const GatewayStates gateways{index, {posts[0].is_up, posts[1].is_up}};
+    for (const AlarmEvent& event :
+         post.debouncer.review(take_snapshot(post.view, schedule, now, {}), gateways, false)) {
+      table.add(event);
+    }
+    table.refresh();
+  }
+
+  void run(Duration span) {
+    for (const LocalTime end = now + span; now < end; now += 100ms) {
+      for (std::uint16_t index = 0; index < 2; ++index) {
+        if (posts.at(index).is_up) survey_from(posts.at(index), index);
+      }
+    }
+  }
+
+  std::vector<std::string> shown(std::string search = "") {
+    const Json json = AlarmList{table, schedule.config}.list(
+        {AlarmQuery::Show::current, std::move(search), 1000}, snapshot().clocks);
+    std::vector<std::string> lines;
+    for (const Json& alarm : json["alarms"]) {
+      lines.push_back(alarm.value("message", "") + ", " + alarm.value("state", ""));
+    }
+    return lines;
+  }
+
+  const Schedule& schedule = full_schedule();
+  LocalTime now;
+  AlarmTable table;
+  std::array<Post, 2> posts{Post{table}, Post{table}};
+  std::set<HostId> dead_hosts;
+  std::set<NodeId> dead_replicas;
+  std::optional<HostId> drained;
+  std::optional<Cycle> plant_died;
+  std::vector<Latch> latches{400};
+  std::array<std::uint32_t, 400> released{};
+};
+
+TEST_F(Alarms, ALostHostIsOneAlarmThatStaysUntilAcknowledged) {
+  dead_hosts = {7};
+  run(10s);
+  EXPECT_THAT(shown(), ElementsAre("Host 7: lost, unacknowledged"));
+  const Json cluster = Json::parse(ClusterView{schedule}.json(snapshot(), {0, {true, true}}));
+  EXPECT_EQ(cluster["hosts"][7]["state"], "lost");
+  EXPECT_EQ(cluster["units_by_whole_replicas"][2], cluster["hosts"][7]["replicas"]);
+  dead_hosts = {};
+  run(6s);
+  EXPECT_THAT(shown(), ElementsAre("Host 7: lost, returned"));
+}
+
+TEST_F(Alarms, ABriefStallIsNoneAndAFlappingHostIsOne) {
+  const auto flap = [&](Duration down) {
+    for (int times = 0; times < 4; ++times) {
+      dead_hosts = {7};
+      run(down);
+      dead_hosts = {};
+      run(2s);
+    }
+  };
+  flap(500ms);
+  EXPECT_THAT(shown(), IsEmpty());
+  flap(2s);
+  EXPECT_THAT(shown(), ElementsAre("Host 7: lost, unacknowledged"));
+}
+
+TEST_F(Alarms, ADrainedHostMayBeDown) {
+  drained = 7;
+  dead_hosts = {7};
+  run(5s);
+  EXPECT_THAT(shown(), IsEmpty());
+}
+
+TEST_F(Alarms, ALostZoneIsOneAlarm) {
+  for (HostId host = 2; host < 40; host += 3) dead_hosts.insert(host);
+  run(10s);
+  EXPECT_THAT(shown(), ElementsAre("Zone south: every host lost, unacknowledged"));
+}
+
+TEST_F(Alarms, ALostPlantIsOneAlarm) {
+  plant_died = cycle();
+  run(10s);
+  EXPECT_THAT(shown(), ElementsAre("Plant 0: no samples from any turbine, unacknowledged"));
+}
+
+TEST_F(Alarms, AGatewayThatIsCutOffBlamesOnlyItself) {
+  posts[1].deaf_to = {7};
+  run(5s);
+  EXPECT_THAT(shown(), IsEmpty());
+  for (HostId host = 0; host < 40; ++host) posts[1].deaf_to.insert(host);
+  run(10s);
+  EXPECT_THAT(shown(), ElementsAre("Gateway 1: cut off from the array, unacknowledged"));
+}
+
+TEST_F(Alarms, WhatALostGatewayRaisedIsClearedByAnother) {
+  dead_hosts = {7};
+  run(2s);
+  posts[1].is_up = false;
+  dead_hosts = {};
+  run(6s);
+  EXPECT_THAT(shown("host"), ElementsAre("Host 7: lost, returned"));
+  EXPECT_THAT(shown("GATEWAY 1"), ElementsAre(testing::StartsWith("Gateway 1: disconnected")));
+}
+
+TEST_F(Alarms, EachStopIsAnAlarmButAllAtOnceAreOne) {
+  dead_replicas = {{12, 0}};
+  latches[1] = {cycle(), StopCause::overspeed};
+  run(4s);
+  latches.assign(400, {cycle(), StopCause::watchdog});
+  run(1s);
+  EXPECT_THAT(shown(), ElementsAre("400 turbines: safe stop (watchdog), unacknowledged",
+                                   "Turbine 1: safe stop (overspeed), returned",
+                                   "Turbine 12: a replica is down, unacknowledged"));
+  EXPECT_THAT(shown("replica 1"), IsEmpty());
+  EXPECT_EQ(shown("stop 399").size(), 1U);
+}
+
+TEST_F(Alarms, FrequentStopsAreOneAlarmHoweverTheyAreSpread) {
+  released.fill(2);
+  run(10s);
+  EXPECT_THAT(shown(), IsEmpty());
+  for (std::size_t turbine = 0; turbine < 5; ++turbine) {
+    ++released.at(turbine);
+    run(3s);
+  }
+  EXPECT_THAT(shown(), ElementsAre("Array: turbines keep riding through stops, unacknowledged"));
+  EXPECT_EQ(Json::parse(frame_json(snapshot(), "0"))["stops_often"], Json({0, 1, 2, 3, 4}));
+  now += 10min;
+  run(6s);
+  EXPECT_THAT(shown(), ElementsAre("Array: turbines keep riding through stops, returned"));
+}
+
+TEST_F(Alarms, AFrameShowsNoValueThatIsHalfASecondOld) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) dead_replicas.insert({5, index});
+  run(400ms);
+  const Json frame =
+      Json::parse(frame_json(take_snapshot(posts[0].view, schedule, now - 100ms, {}), "0"));
+  const Json& columns = frame["turbines"];
+  EXPECT_EQ(columns["condition"][5], "stale");
+  EXPECT_EQ(columns["power_w"][5], nullptr);
+  EXPECT_EQ(columns["power_w"][6], 0);
+  EXPECT_EQ(frame["power_limit_w"], 399 * reference_model.power_w);
+}
+
+}  // namespace
+}  // namespace tidal::gateway

@@ -1,0 +1,94 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "gateway/monitoring/alarm_table.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::ElementsAre;
+using enum AlarmEvent::Action;
+
+AlarmEvent event(AlarmEvent::Action action, std::uint64_t cycle, std::uint16_t gateway = 0,
+                 HostId host = 7) {
+  return {{AlarmKind::host_lost, host}, {cycle}, action, gateway};
+}
+
+AlarmTable table_of(const std::vector<AlarmEvent>& events) {
+  AlarmTable table;
+  for (const AlarmEvent& each : events) table.add(alarm_event_from(to_json(each)).value());
+  table.refresh();
+  return table;
+}
+
+std::vector<std::string> lines_of(const AlarmTable& table) {
+  std::vector<std::string> lines;
+  for (const Alarm& alarm : table.alarms()) {
+    lines.push_back(alarm.id + (alarm.is_active() ? " active" : "") +
+                    (alarm.is_acknowledged() ? " acknowledged" : ""));
+  }
+  return lines;
+}
+
+TEST(AlarmTable, MakesTheSameAlarmsOfEventsInAnyOrder) {
+  std::vector events{event(raise, 1000, 0), event(raise, 1007, 1), event(acknowledge, 1007),
+                     event(clear, 2000, 0), event(clear, 2003, 1), event(raise, 3000, 1),
+                     event(raise, 3004, 0), event(clear, 4000, 1), event(raise, 1000, 0)};
+  for (unsigned seed = 0; seed < 200; ++seed) {
+    std::ranges::shuffle(events, std::mt19937{seed});
+    ASSERT_THAT(lines_of(table_of(events)),
+                ElementsAre("host_lost-7-1000 acknowledged", "host_lost-7-3000 active"));
+  }
+}
+
+TEST(AlarmTable, KnowsAnAlarmByTheIdThatAnyGatewayFirstGaveIt) {
+  const AlarmTable table = table_of({event(raise, 1000, 0), event(raise, 1007, 1)});
+  EXPECT_EQ(table.find("host_lost-7-1007").value().id, "host_lost-7-1000");
+  EXPECT_FALSE(table.find("host_lost-7-1003"));
+}
+
+TEST(AlarmTable, AnAcknowledgementThatOvertakesItsRaiseTouchesNoOther) {
+  EXPECT_THAT(lines_of(table_of({event(raise, 1000), event(acknowledge, 3000)})),
+              ElementsAre("host_lost-7-1000 active"));
+}
+
+TEST(AlarmTable, AFloodThatHasGrownNoLongerAnswersToItsOldId) {
+  std::vector events{event(raise, 1000, 0, 1), event(raise, 1001, 0, 2), event(raise, 1050, 0, 3),
+                     event(raise, 5000, 0, 4)};
+  EXPECT_THAT(lines_of(table_of(events)),
+              ElementsAre("host_lost-1-1000-x3 active", "host_lost-4-5000 active"));
+  events.push_back(event(raise, 1100, 0, 5));
+  EXPECT_FALSE(table_of(events).find("host_lost-1-1000-x3"));
+  EXPECT_EQ(table_of(events).find("host_lost-1-1000").value().occurrences.size(), 1U);
+}
+
+TEST(AlarmTable, AShelfHoldsRecurrencesAndRunsOutByCyclesWhateverTheWallClockSays) {
+  AlarmEvent shelving = event(shelve, 10'000'100);
+  shelving.until = {10'005'000};
+  const AlarmTable table = table_of(
+      {event(raise, 10'000'000), shelving, event(clear, 10'001'000), event(raise, 10'002'000)});
+  const auto is_shelved = [&](std::uint64_t cycle, std::chrono::hours wall) {
+    return table.shelf_of(table.alarms().back(), {{}, UtcTime{wall}, {cycle}, 10ms}) != nullptr;
+  };
+  EXPECT_TRUE(is_shelved(10'004'999, 1'000'000h));
+  EXPECT_FALSE(is_shelved(10'005'000, 0h));
+  EXPECT_FALSE(is_shelved(5, 0h)) << "the cycles have started again";
+  EXPECT_NE(table.version({.cycle = {10'004'999}, .cycle_length = 10ms}),
+            table.version({.cycle = {10'005'000}, .cycle_length = 10ms}));
+}
+
+TEST(AlarmTable, ForgetsTheOldestButNeverOneThatIsActive) {
+  std::vector events{event(raise, 1, 0, 1)};
+  for (std::uint64_t count = 1; count <= AlarmTable::most_occurrences + 50; ++count) {
+    events.insert(events.end(), {event(raise, count * 1000), event(clear, count * 1000 + 1)});
+  }
+  const AlarmTable table = table_of(events);
+  ASSERT_EQ(table.alarms().size(), AlarmTable::most_occurrences);
+  EXPECT_EQ(table.alarms()[0].id, "host_lost-1-1");
+  EXPECT_EQ(table.alarms()[1].id, "host_lost-7-52000");
+}
+
+}  // namespace
+}  // namespace tidal::gateway

@@ -1,0 +1,138 @@
+// The audit trail through disks that come back empty, old or damaged.
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+// It takes many more offers to copy than the accounts do.
+class ALongTrail : public Site {
+ protected:
+  static constexpr std::size_t batch = 900;
+
+  ALongTrail() {
+    add_entries_at(0);
+    EXPECT_TRUE(until([&] { return entries_at(1) == batch; }));
+  }
+
+  void add_entries_at(int gateway) {
+    std::shared_ptr<Answered> last;
+    for (std::size_t entry = 0; entry < batch; ++entry) {
+      last = ask(gateway, {"POST", "/api/v1/trust", {{"Authorization", "Bearer secret"}}});
+      if (entry % 10 == 0) pass(1ms);
+    }
+    EXPECT_TRUE(until([&] { return last->status == 200; }));
+  }
+
+  // Nothing if it does not answer for the trail.
+  std::optional<std::size_t> entries_at(int gateway) {
+    std::size_t entries = 0;
+    for (std::string before;;) {
+      const Answered page = call(gateway, "GET", "audit?action=trust&limit=1000" + before);
+      if (page.status != 200) return std::nullopt;
+      entries += page.body["entries"].size();
+      if (!page.body.contains("next")) return entries;
+      before = "&before=" + page.body.value("next", "");
+    }
+  }
+
+  std::size_t entries_first_shown_at(int gateway) {
+    std::optional<std::size_t> entries;
+    EXPECT_TRUE(until([&] { return (entries = entries_at(gateway)).has_value(); }));
+    return entries.value_or(0);
+  }
+
+  void expect_all_kept_without_the_disk_of(int gateway) {
+    kill(0);
+    kill(1);
+    fs::remove_all(folder(gateway));
+    start(0, /*waits=*/false);
+    start(1, /*waits=*/false);
+    EXPECT_EQ(entries_first_shown_at(0), batch);
+    EXPECT_EQ(entries_first_shown_at(1), batch);
+  }
+
+  // Only a seal shows this.
+  void change_a_row() {
+    Database{file, {}}.execute("UPDATE entries SET body = '{}' WHERE rowid = 100");
+  }
+
+  // And only SQLite's own check shows this.
+  void drop_a_row_from_an_index() {
+    const std::string index =
+        "CREATE INDEX entries_in_order ON entries (tick, life, number, utc_ms)";
+    Database database{file, {}};
+    database.execute("DROP INDEX entries_in_order");
+    database.execute(index + " WHERE number != 100");
+    database.execute("PRAGMA writable_schema = ON");
+    database.execute("UPDATE sqlite_schema SET sql = ? WHERE name = 'entries_in_order'", index);
+  }
+
+  const fs::path file = folder(1) / "audit.db";
+  const fs::path damaged_file = folder(1) / "audit.db.damaged";
+};
+
+TEST_F(ALongTrail, IsOnAnEmptiedDiskAgainBeforeItsGatewaySaysCurrent) {
+  kill(0);
+  fs::remove_all(folder(0));
+  start(0);
+  expect_all_kept_without_the_disk_of(1);
+}
+
+TEST_F(ALongTrail, IsNotShownInPartWhileItIsCopied) {
+  kill(1);
+  fs::remove_all(folder(1));
+  start(1, /*waits=*/false);
+  EXPECT_EQ(entries_first_shown_at(1), batch);
+}
+
+TEST_F(ALongTrail, IsNotShownInPartByAGatewayThatHasReconnected) {
+  cut(0, 1);
+  pass(1500ms);
+  add_entries_at(0);
+  ASSERT_EQ(entries_first_shown_at(0), 2 * batch);
+  heal();
+  ASSERT_TRUE(until([&] {
+    return ask(1, {"GET", "/api/v1/gateways"})->body["gateways"][0]["in_touch"] == true;
+  }));
+  EXPECT_EQ(entries_first_shown_at(1), 2 * batch);
+}
+
+TEST_F(ALongTrail, HasAChangedRowRepairedBeforeItsGatewaySaysCurrent) {
+  kill(1);
+  change_a_row();
+  start(1);
+  EXPECT_TRUE(exists(damaged_file));
+  expect_all_kept_without_the_disk_of(0);
+}
+
+TEST_F(ALongTrail, IsNotShownThroughADamagedIndex) {
+  kill(1);
+  drop_a_row_from_an_index();
+  start(1, /*waits=*/false);
+  EXPECT_EQ(entries_first_shown_at(1), batch);
+  EXPECT_TRUE(exists(damaged_file));
+}
+
+TEST_F(ALongTrail, IsRepairedWithinADayThoughNobodyReadsIt) {
+  change_a_row();
+  leap(24h);
+  ASSERT_TRUE(until([&] { return exists(damaged_file); }));
+  ASSERT_TRUE(until([&] { return is_current(1); }));
+  expect_all_kept_without_the_disk_of(0);
+}
+
+TEST_F(ALongTrail, KeepsWhatAGatewayWroteAloneBeforeItFoundTheDamage) {
+  kill(0);
+  kill(1);
+  change_a_row();
+  start(1, /*waits=*/false);
+  call(1, "POST", "curtail", {}, "wrong");
+  ASSERT_TRUE(until([&] { return exists(damaged_file); }));
+  start(0);
+  EXPECT_TRUE(until([&] { return trail(0, "action=curtail").size() == 1; }));
+}
+
+}  // namespace
+}  // namespace tidal::gateway

@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "gateway/monitoring/history.hpp"
+#include "os/full_disk.hpp"
+#include "os/scratch_folder.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = History::Json;
+using testing::Each;
+using testing::ElementsAre;
+
+class TheHistory : public testing::Test {
+ protected:
+  void pass(std::chrono::seconds span) {
+    now.local += span;
+    now.utc += span;
+    now.cycle = now.cycle + span / now.cycle_length;
+  }
+
+  // Turbine 40 makes this much power, and no other reports.
+  void record(std::chrono::seconds span, float power_w) {
+    for (; span > 0s; span -= 1s) {
+      HistoryBatch batch{now, std::vector(42, no_readings), std::exchange(events, {})};
+      batch.readings.back() = {0, 0, 0, power_w};
+      pass(1s);
+      history->record(batch);
+    }
+  }
+
+  void restart() {
+    history.emplace(file);
+    now.local = {};
+  }
+
+  // Up to the last second that has been written.
+  Json last(std::chrono::seconds span, std::int64_t points = 600) {
+    return history->history({40, now.utc - 1s - span, now.utc - 1s, points}, now);
+  }
+
+  ScratchFolder folder;
+  std::filesystem::path file = folder / "history.db";
+  std::optional<History> history{file};
+  ClockReadings now{{}, UtcTime{1'800'000'000s}, {1000}, 10ms};
+  std::vector<TurbineEvent> events;
+};
+
+TEST_F(TheHistory, SurvivesARestartAndShowsItAsAGap) {
+  record(3s, 100);
+  pass(2s);
+  restart();
+  record(3s, 200);
+  EXPECT_THAT(last(7s)["power_w"], ElementsAre(100, 100, nullptr, nullptr, nullptr, 200, 200));
+  EXPECT_EQ(last(7s)["utc_ms"][0], 1'800'000'000'000);
+  EXPECT_THAT(history->history({39, now.utc - 9s, now.utc, 9}, now)["power_w"], Each(nullptr));
+}
+
+TEST_F(TheHistory, KeepsTheOldOnlyCoarsely) {
+  record(5min, 100);
+  pass(5min);
+  record(130min + 2s, 200);
+  const Json old = history->history({40, UtcTime{1'800'000'000s}, now.utc, 5000}, now);
+  EXPECT_EQ(old["step_ms"], 10'000);
+  EXPECT_EQ(old["power_w"][29], 100);
+  EXPECT_EQ(old["power_w"][30], nullptr);
+  EXPECT_EQ(old["power_w"][60], 200);
+  const Json coarse = last(140min, 28)["power_w"];
+  EXPECT_THAT((std::array{coarse[0], coarse[1], coarse[27]}), ElementsAre(100, nullptr, 200));
+
+  const auto [seconds] =
+      Database{file, {}}.query<int>("SELECT count(*) FROM trends WHERE step = 1 AND first = 0")[0];
+  EXPECT_NEAR(seconds, 7200, 60);
+}
+
+TEST_F(TheHistory, IsNeitherReorderedNorDeletedByAStepOfTheWallClock) {
+  const Cycle first = now.cycle;
+  events = {{40, "missed", first, {{"count", 1}}}};
+  record(70s, 100);
+  for (const auto step : {24h * 3650, -24h * 7300}) {
+    now.utc += step;
+    record(70s, step > 0h ? 200 : 300);
+  }
+  const Json answer = last(209s);
+  std::vector<Json> expected(70, 100);
+  expected.resize(140, 200);
+  expected.resize(209, 300);
+  EXPECT_EQ(answer["power_w"], Json(expected));
+  EXPECT_EQ(answer["utc_ms"][0], milliseconds_of(now.utc - 210s));
+  EXPECT_EQ(answer["events"].at(0)["utc_ms"], answer["utc_ms"][0]);
+  EXPECT_EQ(history->time_of(first, now)["utc_ms"], answer["utc_ms"][0]);
+}
+
+TEST_F(TheHistory, IsNotOverwrittenIfTheWallClockWentBackWhileTheGatewayWasDown) {
+  record(3s, 100);
+  now.utc -= 1h;
+  restart();
+  record(3s, 200);
+  EXPECT_THAT(last(5s)["power_w"], ElementsAre(100, 100, nullptr, 200, 200));
+}
+
+TEST_F(TheHistory, DatesCyclesFromBeforeABlackout) {
+  record(5s, 100);
+  const ClockReadings before = now;
+  record(5s, 100);
+  now.cycle = now.cycle + 360'000;
+  record(5s, 100);
+  EXPECT_EQ(history->time_of(before.cycle, now)["utc_ms"], milliseconds_of(before.utc));
+}
+
+TEST_F(TheHistory, GoesOnOnceAFullDiskHasRoom) {
+  record(3s, 100);
+  std::optional<FullDisk> full_disk{std::in_place};
+  EXPECT_THROW(record(1s, 100), DiskError);
+  full_disk.reset();
+  record(2s, 200);
+  EXPECT_THAT(last(5s)["power_w"], ElementsAre(100, 100, nullptr, 100, 200));
+}
+
+TEST_F(TheHistory, BeginsAgainOnADamagedFile) {
+  std::ofstream{file} << std::string(10'000, 'x');
+  record(3s, 100);
+  EXPECT_THAT(last(2s)["power_w"], ElementsAre(100, 100));
+}
+
+}  // namespace
+}  // namespace tidal::gateway

@@ -1,0 +1,284 @@
+#include <gmock/gmock.h>
+
+#include "apps/cli/status_pages.hpp"
+#include "gateway/manual_loop.hpp"
+#include "gateway/openapi_check.hpp"
+#include "gateway/orders/json.hpp"
+#include "gateway/scripted_array.hpp"
+#include "gateway/server/api.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class MonitoringApi : public testing::Test, protected ScriptedArray {
+ protected:
+  explicit MonitoringApi(HostId spares = 0) : ScriptedArray(2, spares) {}
+
+  // With turbine 1 stopped.
+  void SetUp() override {
+    for (TurbineId turbine = 0; turbine < 2; ++turbine) {
+      for_unit(turbine, [&](Replica& one) {
+        one.report.membership.members.fill({.present = true});
+        if (turbine == 1) one.report.sample.feedback.latch = {cycle(), StopCause::overspeed};
+      });
+    }
+    pass(3s);
+    ASSERT_TRUE(loop.turn_until([&] { return call("GET", "accounts").status == HttpStatus::ok; }));
+  }
+
+  void pass(Duration span) {
+    for (; span > 0ms; span -= 1ms) {
+      api.advance();
+      run(1ms);
+      loop.turn();
+    }
+  }
+
+  // Virtual time would outrun the history's worker, which then drops snapshots.
+  void pass_recorded(Duration span) {
+    for (; span > 0s; span -= 1s) {
+      pass(1s);
+      ASSERT_TRUE(loop.turn_until([&] { return call("GET", "stops").status == HttpStatus::ok; }));
+    }
+  }
+
+  // Time stands still while a worker has the call. Every answer is checked against
+  // spec/openapi.json.
+  HttpResponse call(const std::string& method, const std::string& path,
+                    const std::string& body = "") {
+    std::optional<HttpResponse> response;
+    api.handle({method, "/api/v1/" + path, {{"Authorization", "Bearer " + token}}, body},
+               [&](HttpResponse given) { response = std::move(given); });
+    pass(20ms);
+    EXPECT_TRUE(loop.turn_until([&] {
+      api.advance();
+      return response.has_value();
+    }));
+    if (response.value().content_type.ends_with("json")) {
+      const auto status = static_cast<unsigned>(response->status);
+      EXPECT_THAT(schema_violations(method, "/api/v1/" + path, status, *response->body), IsEmpty());
+    }
+    return *response;
+  }
+
+  Json get(const std::string& path) { return Json::parse(*call("GET", path).body); }
+
+  void log_in_as(const std::string& role) {
+    Json account{{"name", role}, {"password", "a long enough password"}, {"role", role}};
+    ASSERT_EQ(call("POST", "accounts", account.dump()).status, HttpStatus::created);
+    account.erase("role");
+    token = Json::parse(*call("POST", "session", account.dump()).body).at("token");
+  }
+
+  ManualLoop loop{now};
+  Api api{gateway, loop, {.schedule = schedule, .token = "secret", .hash_cost = HashCost::least}};
+  std::string token = "secret";
+  const std::string alarm = "alarms/safe_stop-1-1000";
+};
+
+TEST_F(MonitoringApi, FollowsNewTurbinesWithoutARestart) {
+  pass(450ms);  // so that one second of history has snapshots of both sizes
+  take_stage({.new_turbines = 1});
+  api.follow(schedule);
+  pass_recorded(3s);
+  EXPECT_EQ(get("summary")["turbines"], 3);
+  EXPECT_EQ(get("turbines/2")["condition"], "commanded");
+  EXPECT_EQ(get("schedule")["units"].size(), 3);
+  EXPECT_EQ(get("cluster")["hosts"][0]["replicas"], 3);
+  EXPECT_THAT(get("turbines/2/history?last_s=3")["power_w"], testing::Contains(0));
+}
+
+TEST_F(MonitoringApi, CountsARetiredTurbineNowhereAndClearsItsAlarms) {
+  api.handle({"POST",
+              "/api/v1/curtail",
+              {{"Authorization", "Bearer " + token}},
+              R"({"turbines":[1],"percent":5})"},
+             [](const HttpResponse&) {});
+  ASSERT_TRUE(loop.turn_until([&] {
+    pass(1ms);
+    return !replica(1, 0).requests.empty();  // and it is asked again, as it does not answer
+  }));
+  take_stage({.retired_turbines = {1}});
+  api.follow(schedule);
+  pass_recorded(15s);
+  const Json status = get("status");
+  EXPECT_EQ(status["turbines"][1]["state"], "retired");
+  EXPECT_THAT(status["summary"].dump(), testing::HasSubstr(R"("stale":0)"));
+  EXPECT_EQ(status["summary"]["turbines"], 1);
+  const Json alarms = get("alarms")["alarms"];
+  ASSERT_EQ(alarms.size(), 1);
+  EXPECT_EQ(alarms[0]["state"], "returned");
+  EXPECT_EQ(get("stops?turbine=1")["stops"].size(), 1);
+
+  const Json refused =
+      Json::parse(*call("POST", "curtail", R"({"turbines":[1],"percent":5})").body);
+  EXPECT_EQ(refused["results"][0]["reason"], "retired");
+  EXPECT_EQ(parse_curtailment(R"({"turbines":"all","percent":5})", gateway.view().numbers(),
+                              reference_model)
+                .turbines,
+            std::vector<TurbineId>{0});
+}
+
+TEST_F(MonitoringApi, WritesEachFrameOnceForAllWatchersAndSendsReplicasNothing) {
+  const std::uint64_t sent = gateway.traffic().sent;
+  const auto one = call("GET", "stream").events;
+  const auto other = call("GET", "stream").events;
+  pass(1ms);  // a call ends in a millisecond whose frame may have been written already
+  int frames = 0;
+  one->wake = [&] { ++frames; };
+  pass(1s);
+  EXPECT_EQ(frames, 10);
+  EXPECT_EQ(one->unsent, other->unsent);
+  EXPECT_EQ(gateway.traffic().sent, sent);
+
+  const Json frame = Json::parse(one->unsent->substr(one->unsent->find('{')));
+  EXPECT_THAT(schema_violations("GET", "/api/v1/stream", 200, frame.dump()), IsEmpty());
+  EXPECT_EQ(frame["alarms"]["high"], 1);
+  EXPECT_EQ(frame["stops"][0]["cause"], "overspeed");
+}
+
+TEST_F(MonitoringApi, AnswersAsDescribed) {
+  for_unit(1, [&](Replica& one) { one.report.newest = {{{900}, {5}}, {}, cycle() + 3}; });
+  const Cycle start = cycle() + 3;
+  pass(2s);
+  call("POST", alarm + "/acknowledge");
+  call("POST", alarm + "/shelve", R"({"for_s": 60})");
+  for (const char* path :
+       {"alarms?show=all", "cluster", "schedule", "history", "stops", "stops/1-1000", "time"}) {
+    EXPECT_EQ(call("GET", path).status, HttpStatus::ok) << path;
+  }
+  const Json history = get("turbines/1/history");
+  EXPECT_EQ(history["events"].at(1)["cycle"], start.value);
+}
+
+TEST_F(MonitoringApi, RefusesBadCallsAndChangesNothing) {
+  for (const char* path :
+       {"alarms?show=some", "alarms?limit=0", "history?points=x", "time?cycle=-1",
+        "history?from_utc_ms=2&to_utc_ms=1", "stops/1-1000?format=xml"}) {
+    EXPECT_EQ(call("GET", path).status, HttpStatus::bad_request) << path;
+  }
+  for (const char* path : {"turbines/2/history", "stops/1-1001", "stops/1", "stops/1-1000x"}) {
+    EXPECT_EQ(call("GET", path).status, HttpStatus::not_found) << path;
+  }
+  for (const char* body : {"", "{}", R"({"for_s": 86401})", R"({"for_s": 1, "reason": 7})"}) {
+    EXPECT_EQ(call("POST", alarm + "/shelve", body).status, HttpStatus::bad_request) << body;
+  }
+  EXPECT_EQ(call("GET", "history?from_utc_ms=0&to_utc_ms=9999999999999").status, HttpStatus::ok);
+  EXPECT_EQ(call("POST", alarm + "0/acknowledge").status, HttpStatus::not_found);
+  log_in_as("viewer");
+  EXPECT_EQ(call("POST", alarm + "/acknowledge").status, HttpStatus::forbidden);
+  EXPECT_EQ(get("alarms")["alarms"].at(0)["state"], "unacknowledged");
+}
+
+TEST_F(MonitoringApi, StepsOfTheWallClockEndNoSessionAndNoShelving) {
+  log_in_as("operator");
+  call("POST", alarm + "/shelve", R"({"for_s": 10})");
+  for (const auto step : {24h * 400, -24h * 800}) {
+    loop.step_wall_clock(step);
+    pass(3s);
+    EXPECT_EQ(get("alarms")["counts"]["shelved"], 1);
+    const std::int64_t expected = milliseconds_of(loop.utc());
+    EXPECT_NEAR(get("time").value("utc_ms", 0.0), static_cast<double>(expected), 20);
+    EXPECT_THAT(get("history?last_s=6")["power_w"], testing::Each(0));
+  }
+  pass(4s);
+  EXPECT_EQ(get("alarms")["counts"]["unacknowledged"], 1);
+
+  now += 25h;
+  pass(3s);
+  EXPECT_EQ(call("GET", "alarms").status, HttpStatus::unauthorized);
+}
+
+// Host 3 is the spare.
+class MonitoringOfASpare : public MonitoringApi {
+ protected:
+  MonitoringOfASpare() : MonitoringApi(1) { configure_as_planned(); }
+
+  void replace_host_1() {
+    for (const NodeId place : schedule.replicas_on(1)) move(place, 3);
+    pass_recorded(1s);
+  }
+
+  std::vector<std::string> active_host_alarms() {
+    std::vector<std::string> messages;
+    const Json alarms = get("alarms")["alarms"];
+    for (const Json& each : alarms) {
+      if (each["active"] == true && !each["hosts"].empty()) messages.push_back(each["message"]);
+    }
+    return messages;
+  }
+
+  const ReplicaIndex index = schedule.replicas_on(1).at(0).index;  // in turbine 0
+};
+
+TEST_F(MonitoringOfASpare, ShowsItIdleAndNoticesItsDeath) {
+  EXPECT_EQ(get("cluster")["hosts"][3]["state"], "up");
+  EXPECT_THAT(cluster_page(get("cluster").dump()), HasSubstr("spare, idle"));
+  replica(3, NodeId::monitor(3).index).reports = false;
+  pass(20s);
+  EXPECT_EQ(get("hosts")["hosts"][3]["lost"], true);
+  EXPECT_THAT(active_host_alarms(), ElementsAre("Host 3: an idle spare is lost"));
+}
+
+TEST_F(MonitoringOfASpare, DoesNotBlameItWhenThisGatewayIsCutOff) {
+  replica(3, NodeId::monitor(3).index).reports = false;
+  for (TurbineId id = 0; id < 2; ++id) for_unit(id, [](Replica& each) { each.reports = false; });
+  pass(1s);
+  EXPECT_EQ(get("cluster")["hosts"][3]["state"], "unknown");
+}
+
+TEST_F(MonitoringOfASpare, ShowsItsTakeoverEverywhereUntilTheReplicasAreMovedBack) {
+  pass_recorded(10s);
+  replace_host_1();
+  const Json hosts = get("cluster")["hosts"];
+  EXPECT_EQ(hosts[3]["turbines"], Json({0, 1}));
+  EXPECT_EQ(hosts[3]["standing_in_for"], Json({1}));
+  EXPECT_EQ(hosts[1]["replicas"], 0);
+  EXPECT_EQ(hosts[1]["replaced_by"], Json({3}));
+  EXPECT_EQ(get("turbines/0")["replicas"][index]["host"], 3);
+  EXPECT_THAT(active_host_alarms(), ElementsAre("Host 1: replaced by a spare"));
+
+  for (const NodeId place : schedule.replicas_on(1)) move(place, 1);
+  pass_recorded(6s);
+  EXPECT_THAT(active_host_alarms(), IsEmpty());
+  const std::string history = history_page(get("turbines/0/history?last_s=60").dump());
+  EXPECT_THAT(history, HasSubstr("moved from host 1 to host 3"));
+  EXPECT_THAT(history, HasSubstr("moved from host 3 to host 1"));
+}
+
+TEST_F(MonitoringOfASpare, KeepsAReplacedHostLostUntilItSendsAgain) {
+  replace_host_1();
+  const auto evaluation_if_reporting = [&](bool is_reporting) {
+    const Snapshot snapshot =
+        take_snapshot(gateway.view(), schedule, now, {}, [&](Instance) { return is_reporting; });
+    return AlarmRules{schedule, snapshot, {}, false}.evaluate({AlarmKind::host_lost, 1});
+  };
+  EXPECT_EQ(evaluation_if_reporting(false), Evaluation::abnormal);
+  EXPECT_EQ(evaluation_if_reporting(true), Evaluation::normal);
+}
+
+TEST_F(MonitoringOfASpare, DrainsTheReplicasThatAHostRunsAndNotThoseOfThePlan) {
+  replace_host_1();
+  EXPECT_THAT(*call("POST", "hosts/1/drain").body, HasSubstr("holds no replica"));
+  EXPECT_THAT(replica(0, 0).drain_orders, IsEmpty());
+
+  api.handle({"POST", "/api/v1/hosts/3/drain", {{"Authorization", "Bearer " + token}}},
+             [](const HttpResponse&) {});
+  pass(100ms);
+  EXPECT_EQ(replica(0, 0).drain_orders.at(0).index, index);
+}
+
+TEST_F(MonitoringOfASpare, DoesNotCallItFreeToStopWhileAUnitIsSilent) {
+  EXPECT_EQ(call("POST", "hosts/3/drain").status, HttpStatus::ok);
+  for_unit(1, [](Replica& each) { each.reports = false; });
+  pass(1s);
+  EXPECT_EQ(call("POST", "hosts/3/drain").status, HttpStatus::service_unavailable);
+}
+
+}  // namespace
+}  // namespace tidal::gateway
