@@ -1,21 +1,27 @@
 # Journal
 
 One entry for each decision: the problem, what we tried, the numbers, and where we guessed wrong.
-The entries use the terms that [the architecture](../docs/architecture.md) introduces. Their figures are of the code as it was then, and [docs/performance.md](../docs/performance.md) has the current ones. *The skeleton* is a bare program with Tidal's processes, wake-ups and datagrams and nothing else, which shows the best that a machine can do.
+
+The entries use the terms that [the architecture](../docs/architecture.md) introduces. They were reworded when the code
+took its present names, so an old commit may have another word for the same thing. Their figures are of the code as it
+was then, and [docs/performance.md](../docs/performance.md) has the current ones.
+
+P1 to P7 are [the promises](../docs/promises.md). *The skeleton* is a bare program with Tidal's processes, wake-ups and
+datagrams and nothing else, which shows the best that a machine can do.
 
 **The protocol**
 - [prior-art](prior-art.md): what we took from TTP/C, FlexRay and TTEthernet, and what we left
 - [agreement](agreement.md): consensus without a log or elections, among replicas that forget
 - [deputies](deputies.md): one replica commanding alone, within what the majority has already agreed
-- [three-wakes](three-wakes.md): a leader that sleeps through the votes in calm, and why leaders kept changing on slow links
-- [last-gap](last-gap.md): a leader that fails between proposal and command; two cures, both built
+- [three-wakes](three-wakes.md): a leader that does not wake for the votes in steady state, and why leaders kept changing on slow links
+- [backup-command](backup-command.md): a leader that fails between proposal and command; two fixes, both built
 - [who-computes-first](who-computes-first.md): whether the leader should compute first, or all three at once
 - [takeover-under-load](takeover-under-load.md): why 400 takeovers at once stopped turbines
 - [time](time.md): two tiers of clocks, and no master
 - [corrupt-state](corrupt-state.md): one flipped bit stopped a turbine; a checksum, and a limit on epochs
 - [links](links.md): forged and replayed frames
 - [keys](keys.md): a keyring for each machine, changed while running
-- [leaders-home](leaders-home.md): telling a leader that was late once from a host that keeps stalling
+- [preferred-leader](preferred-leader.md): telling a leader that was late once from a host that keeps stalling
 - [maintenance](maintenance.md): draining a host, replacing it, and telling builds apart
 - [formats](formats.md): changing frames, stores and records while the array runs
 - [placement](placement.md): which replica runs where
@@ -31,7 +37,7 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [busy-turbines](busy-turbines.md): 1,000 requests a second at one turbine, and refusing the rest at once
 - [stops-and-starts](stops-and-starts.md): why an order to run must name the stop that it lifts
 - [acknowledgement](acknowledgement.md): three reasons why an operator waited
-- [watching](watching.md): alarms that no one gateway owns, and recording a stop that no replica saw
+- [monitoring](monitoring.md): alarms that no one gateway owns, and recording a stop that no replica saw
 - [ledger](ledger.md): accounts and an audit trail on two gateways, with no majority
 - [console](console.md): a page that never shows old data as current
 - [modbus](modbus.md): a library that blocks, on a thread that may not
@@ -43,8 +49,8 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 
 **The evidence**
 - [baseline](baseline.md): the first version that did the main job
-- [checker](checker.md): what the judge of a run believes, and what it excuses
-- [planted-bugs](planted-bugs.md): showing that the judge can fail
+- [checker](checker.md): what `tidal check` believes, and what it excuses
+- [planted-bugs](planted-bugs.md): showing that the checker can fail
 - [simulator](simulator.md): faults in virtual time, the bugs that they found, and what limits its speed
 - [model-check](model-check.md): models of the protocol, and the flaws that they found
 - [fuzzing](fuzzing.md): hostile input, and the same bits from every compiler
@@ -52,14 +58,14 @@ The entries use the terms that [the architecture](../docs/architecture.md) intro
 - [degraded-links](degraded-links.md): why lossy links stopped turbines only in a drill; and noisy hosts from a seed
 - [mended-bugs](mended-bugs.md): every bug put back, to see its test fail
 - [eased-tests](eased-tests.md): tests that had been weakened to pass, and what became of each
-- [rare-branches](rare-branches.md): ambushes for what random faults never reach
-- [simulated-moves](simulated-moves.md): faults and promises when a seat changes hosts
+- [rare-branches](rare-branches.md): directed scenarios for what random faults never reach
+- [simulated-moves](simulated-moves.md): faults and promises when a replica changes hosts
 - [overload](overload.md): safety when every process is late
 - [audit](audit.md): the promises, checked from outside
-- [auditing-upkeep](auditing-upkeep.md): upgrades, keys, backups and doors, checked from outside
-- [stale-looks](stale-looks.md): when a drained host may be stopped, and screens that disagreed
+- [auditing-maintenance](auditing-maintenance.md): upgrades, keys, backups and access control, checked from outside
+- [stale-status](stale-status.md): when a drained host may be stopped, and screens that disagreed
 - [showing-ride-through](showing-ride-through.md): what operators see of a short stop, and when it alarms
-- [showing-spares](showing-spares.md): noticing a host that holds no replica, and a drain that believed the plan
+- [showing-spares](showing-spares.md): monitoring a host that runs no replica, and a drain that trusted the plan
 - [turbine-interface](turbine-interface.md): a turbine written from the document alone
 - [separate-machines](separate-machines.md): a real network, real power cuts, and why 10 ms fails there
 - [benchmark](benchmark.md): the machine's floor, and etcd

@@ -1,7 +1,7 @@
 # Changing a format while the array runs
 
-Frames, stores and records each had a version, and any change to one stopped all 400 turbines. Now
-there is [one number](../src/core/base/format.hpp). A build speaks its own format and the one before.
+Frames, stores and records each had a version, and any change to one stopped all 400 turbines. Now there is
+[one number](../src/core/base/format.hpp). A build speaks its own format and the one before.
 
 ## How to say what is new
 
@@ -19,25 +19,25 @@ there is [one number](../src/core/base/format.hpp). A build speaks its own forma
 | every other link | the newest that both ends speak | it holds no state, so it needs no decision |
 | records, and the plant's memory | the older, unless that would lose something | their writers do not know the units' formats, and new fields are empty until the raise |
 
-A link learns its peer's formats from the frame that it echoes. A frame is delivered only to the life
-that it echoes, so it is never in a format meant for the build before a rollback. The rolled-back node
-must still greet the sender of a frame that it cannot read, since a gateway only ever answers.
+A link learns its peer's formats from the frame that it echoes. A frame is delivered only to the incarnation that it
+echoes, so it is never in a format meant for the build before a rollback. The rolled-back node must still send a
+challenge to the sender of a frame that it cannot read, since a gateway only ever answers.
 
 ## Wrong guesses
 
-- We meant files to be read just one format back. But a plant whose memory gained no field would go on
-  writing format 8, and format 10 would refuse it. So files are read back to the first format.
-- At first a build that is too old was only to be refused admission. But a cold start waits for an offer
-  from every replica that it hears, so the unit would have waited for ever, even for an engineer. Such a
-  replica now counts as missing.
-- Turbines need not speak the new format for a raise, so nothing made anyone upgrade them, and the build
-  after would have cut them off. Replicas now report their turbine's format, and `tidal upgrade` checks it.
+- We meant files to be read just one format back. But a plant whose memory gained no field would go on writing format 8,
+  and format 10 would refuse it. So files are read back to the first format.
+- At first a build that is too old was only to be refused admission. But a cold start waits for a promise from every
+  replica that it hears, so the unit would have waited for ever, even for an engineer. Such a replica now counts as
+  missing.
+- Turbines need not speak the new format for a raise, so nothing made anyone upgrade them, and the build after would
+  have cut them off. Replicas now report their turbine's format, and `tidal upgrade` checks it.
 
 ## The proof
 
-Format 9 counts the latched stops that operators have lifted, in the saved state, the reports and the
-records. The commit before it, compiled by itself, was the old build. It has the same digests of format 8
-as the new one. Both were from before spares, growth and several laws were merged.
+Format 9 counts the latched stops that operators have lifted, in the saved state, the reports and the records. The
+commit before it, compiled by itself, was the old build. It has the same digests of format 8 as the new one. Both were
+from before spares, growth and several laws were merged.
 
     bench/maintenance/rehearse.py OLD NEW
 
@@ -49,14 +49,14 @@ as the new one. Both were from before spares, growth and several laws were merge
 | Stops; promises broken | 0; 0 | 0; 0 |
 | Turbine-cycles missed | 0 of 17,112 | 255 of 6,524,400 |
 
-**The run at 400 failed** its rule that no turbine misses a cycle while one of its hosts is worked on: 36 did.
-253 of the 255 misses came within five cycles of each other in the first upgrade, as the witness saw cores
-of the plant and the hosts stall for 5 to 9 ms. The other two also met a stall, and none fell in the raise. We did not
-run it again. An earlier small run failed in the script: it replaced a host before the last upgrade, and
-then took that upgrade's restarts for a second death. The replacement now comes last.
+**The run at 400 failed** its rule that no turbine misses a cycle while one of its hosts is worked on: 36 did. 253 of
+the 255 misses came within five cycles of each other in the first upgrade, as the stall detector saw cores of the plant
+and the hosts stall for 5 to 9 ms. The other two also met a stall, and none fell in the raise. We did not run it again.
+An earlier small run failed in the script: it replaced a host before the last upgrade, and then took that upgrade's
+restarts for a second death. The replacement now comes last.
 
-In the simulator, [new-format.toml](../scenarios/new-format.toml) does the same at 400 turbines with no
-drains, and missed 0 of 639,200 turbine-cycles.
+In the simulator, [new-format.toml](../scenarios/new-format.toml) does the same at 400 turbines with no drains, and
+missed 0 of 639,200 turbine-cycles.
 
 ## Not covered
 

@@ -1,6 +1,6 @@
 // A founding state has a cycle but no command. Should a replica ever found the unit in a cycle that
 // it has just seen decided, it must not send that blank as the cycle's command. A design since
-// dropped led to this (journal/last-gap.md); now it takes forged frames.
+// dropped led to this (journal/backup-command.md); now it takes forged frames.
 #include <gtest/gtest.h>
 
 #include "fuzz/insider.hpp"
