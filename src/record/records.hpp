@@ -4,7 +4,7 @@
 #include <variant>
 
 #include "core/actuator/log_entries.hpp"
-#include "core/unit/log_entries.hpp"
+#include "core/unit/output.hpp"
 #include "core/wire/endpoint.hpp"
 
 namespace tidal {

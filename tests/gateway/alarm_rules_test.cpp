@@ -55,7 +55,7 @@ class Alarms : public testing::Test {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       report.membership.members[index].present = is_alive({turbine, index});
       alive += is_alive({turbine, index}) ? 1 : 0;
-      if (host_of({turbine, index}) == drained) report.membership.drain.index = index;
+      if (host_of({turbine, index}) == drained) report.membership.drain.replica = index;
     }
     report.sample.cycle = report.sample.feedback.accepted_cycle = plant_died.value_or(cycle());
     report.sample.feedback.latch = latches[turbine];

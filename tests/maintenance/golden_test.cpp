@@ -98,7 +98,7 @@ Inputs random_inputs(const GroundState& state, Random& random) {
   for (bool& present : inputs.present) present = !random.chance(0.002);
   if (random.chance(0.002)) inputs.admission = {any_replica(), Incarnation{random.next()}};
   if (random.chance(0.005)) inputs.drain = DrainOrder{};
-  if (inputs.drain && !state.membership.drain.index) inputs.drain->index = any_replica();
+  if (inputs.drain && !state.membership.drain.replica) inputs.drain->replica = any_replica();
   while (!inputs.requests.full() && random.chance(0.5)) {
     inputs.requests.push_back(random_request(state, random));
   }

@@ -313,7 +313,7 @@ void expect_held_when_two_disks_roll_back(std::string_view events) {
   EXPECT_EQ(unit.requests.at(0).outcome, RequestOutcome::saved);
   EXPECT_LE(unit.decisions.back().at,
             std::ranges::find(unit.faults, DiskFate::stale, &Fault::disk)->at);
-  EXPECT_GT(run.branches.at(static_cast<std::size_t>(Branch::held_for_lost_setpoints)), 0);
+  EXPECT_GT(run.branches.at(static_cast<std::size_t>(Branch::blocked_by_lost_setpoints)), 0);
 }
 
 TEST(Regression, SetpointsSavedDuringAStopAreGuardedAgainstTwoLostDisks) {

@@ -28,21 +28,21 @@ class Unit : public testing::Test {
   static constexpr ReplicaIndex c = 2;
   static constexpr Cycle now{2};
 
-  // Founded by `a`, with cycle 1 decided by all.
+  // Cold-started by `a`, with cycle 1 decided by all.
   Unit() {
-    for (Agreement& replica : replicas) replica.hear_sample(Cycle{0});
+    for (Agreement& replica : replicas) replica.on_sample(Cycle{0});
     const Prepare prepare = replicas[a].prepare(now, epoch_floor(now), true).value();
-    ColdStart cold_start;
+    ColdStartTally cold_start;
     for (const ReplicaIndex index : {a, b, c}) {
       if (index != a) replicas[index].promise(prepare);
-      cold_start.add(index, lives[index], {});
+      cold_start.add(index, incarnations[index], {});
     }
-    replicas[a].found(cold_start.state(a, {}));
+    replicas[a].initialize(cold_start.initial_state(a, {}));
     decide(a, propose(a, 1), {b, c});
   }
 
-  static Agreement blank(ReplicaIndex index, Incarnation life) {
-    return {index, life, {summing, 10ms}};
+  static Agreement blank(ReplicaIndex index, Incarnation incarnation) {
+    return {index, incarnation, {summing, 10ms}};
   }
 
   Proposal propose(ReplicaIndex leader, std::uint64_t cycle,
@@ -60,25 +60,26 @@ class Unit : public testing::Test {
     }
   }
 
-  Promise promise(ReplicaIndex claimant, ReplicaIndex granter) {
+  Promise promise(ReplicaIndex proposer, ReplicaIndex acceptor) {
     const Prepare prepare =
-        replicas[claimant].prepare(now, replicas[granter].promised() + 1, false).value();
-    EXPECT_TRUE(replicas[granter].promise(prepare));
-    return replicas[granter].last_promise();
+        replicas[proposer].prepare(now, replicas[acceptor].promised() + 1, false).value();
+    EXPECT_TRUE(replicas[acceptor].promise(prepare));
+    return replicas[acceptor].last_promise();
   }
 
-  bool take_over(ReplicaIndex claimant, ReplicaIndex granter) {
-    return replicas[claimant].count(granter, lives[granter], promise(claimant, granter));
+  bool take_over(ReplicaIndex proposer, ReplicaIndex acceptor) {
+    return replicas[proposer].count(acceptor, incarnations[acceptor], promise(proposer, acceptor));
   }
 
   Admission restart(ReplicaIndex index) {
-    lives[index] = Incarnation{static_cast<std::uint64_t>(lives[index]) + 100};
-    replicas[index] = blank(index, lives[index]);
-    return {index, lives[index]};
+    incarnations[index] = Incarnation{static_cast<std::uint64_t>(incarnations[index]) + 100};
+    replicas[index] = blank(index, incarnations[index]);
+    return {index, incarnations[index]};
   }
 
-  std::array<Incarnation, 3> lives{Incarnation{1}, Incarnation{2}, Incarnation{3}};
-  std::array<Agreement, 3> replicas{blank(a, lives[a]), blank(b, lives[b]), blank(c, lives[c])};
+  std::array<Incarnation, 3> incarnations{Incarnation{1}, Incarnation{2}, Incarnation{3}};
+  std::array<Agreement, 3> replicas{blank(a, incarnations[a]), blank(b, incarnations[b]),
+                                    blank(c, incarnations[c])};
 };
 
 TEST_F(Unit, ALeaderKnowsItsValueDecidedOnlyFromAMatchingVote) {
@@ -89,8 +90,8 @@ TEST_F(Unit, ALeaderKnowsItsValueDecidedOnlyFromAMatchingVote) {
   EXPECT_TRUE(replicas[a].is_decided());
 }
 
-// Its offer lacked that value, and the unit may be founded from the offers alone.
-TEST_F(Unit, ALeaderThatHasMadeAnOfferCountsNoLateVote) {
+// Its promise lacked that value, and a cold start may go by the promises alone.
+TEST_F(Unit, ALeaderThatHasMadeAColdStartPromiseCountsNoLateVote) {
   const Proposal proposal = propose(a, 2);
   ASSERT_EQ(replicas[b].consider(proposal), Acceptance::accepted);
   ASSERT_TRUE(replicas[a].promise(replicas[c].prepare(now, proposal.epoch + 1, true).value()));
@@ -108,14 +109,14 @@ TEST_F(Unit, NobodyElseLearnsFromAVote) {
 TEST_F(Unit, APromiseBarsTheLateProposal) {
   const Proposal late = propose(a, 2);
   promise(b, c);
-  EXPECT_EQ(replicas[c].consider(late), Acceptance::outranked);
+  EXPECT_EQ(replicas[c].consider(late), Acceptance::superseded);
 }
 
-TEST_F(Unit, AClaimAloneBindsNobodyAndIsDroppedForTheLateProposal) {
+TEST_F(Unit, APrepareAloneBindsNobodyAndIsDroppedForTheLateProposal) {
   const Proposal late = propose(a, 2);
-  const Promise granted = promise(b, c);
+  const Promise promised = promise(b, c);
   EXPECT_EQ(replicas[b].consider(late), Acceptance::accepted);
-  EXPECT_FALSE(replicas[b].count(c, lives[c], granted));
+  EXPECT_FALSE(replicas[b].count(c, incarnations[c], promised));
 }
 
 TEST_F(Unit, ASuccessorBuildsOnAValueThatItNeverSaw) {
@@ -146,17 +147,17 @@ TEST_F(Unit, ADeposedLeadersLaterCyclesLoseToTheHigherEpoch) {
   EXPECT_EQ(replicas[a].accepted().hash, decided.hash);
 }
 
-TEST_F(Unit, ANewcomerPromisesNothingAndVotesOnlyOnceItsAdmissionIsDecided) {
+TEST_F(Unit, AJoinerPromisesNothingAndVotesOnlyOnceItsAdmissionIsDecided) {
   const Admission admission = restart(c);
   EXPECT_FALSE(replicas[c].promise(Prepare{.epoch = {100}}));
-  EXPECT_EQ(replicas[c].consider(propose(a, 2, admission)), Acceptance::not_named);
+  EXPECT_EQ(replicas[c].consider(propose(a, 2, admission)), Acceptance::not_admitted);
   const Proposal on_undecided = propose(a, 3);
-  EXPECT_EQ(replicas[c].consider(on_undecided), Acceptance::not_named);
+  EXPECT_EQ(replicas[c].consider(on_undecided), Acceptance::not_admitted);
   decide(a, on_undecided, {b});
   EXPECT_EQ(replicas[c].consider(propose(a, 4)), Acceptance::accepted);
 }
 
-TEST_F(Unit, AFollowerThatDecidedAnAdmissionCanLeadOnWithTheNewcomerAlone) {
+TEST_F(Unit, AFollowerThatDecidedAnAdmissionCanLeadOnWithTheJoinerAlone) {
   const Proposal last_words = propose(a, 2, restart(c));
   ASSERT_EQ(replicas[b].consider(last_words), Acceptance::accepted);
   ASSERT_TRUE(take_over(b, c));
@@ -164,40 +165,40 @@ TEST_F(Unit, AFollowerThatDecidedAnAdmissionCanLeadOnWithTheNewcomerAlone) {
   EXPECT_EQ(replicas[c].accepted().state.parent, last_words.hash);
 }
 
-TEST_F(Unit, ALeaderThatDecidedAnAdmissionCanLeadOnThoughTheNewcomerIsLate) {
+TEST_F(Unit, ALeaderThatDecidedAnAdmissionCanLeadOnThoughTheJoinerIsLate) {
   decide(a, propose(a, 2, restart(c)), {b});
   propose(a, 3);
   decide(a, propose(a, 4), {c});
 }
 
 // Else `a` and the new `c` would be a majority that knows nothing of what `b` and the old one did.
-TEST_F(Unit, NobodyVouchesForANewcomerWhoseAdmissionIsUndecided) {
+TEST_F(Unit, NobodyAttestsToAJoinerWhoseAdmissionIsUndecided) {
   propose(a, 2, restart(c));
   const Prepare prepare = replicas[a].prepare(now, {}, false).value();
   EXPECT_FALSE(replicas[c].promise(prepare));
-  EXPECT_FALSE(replicas[a].count(c, lives[c], Promise{.epoch = prepare.epoch}));
+  EXPECT_FALSE(replicas[a].count(c, incarnations[c], Promise{.epoch = prepare.epoch}));
 }
 
 // Were it counted, `b` could lead on while `a` and the new `c` went on deciding without it.
-TEST_F(Unit, APromiseFromAnEarlierLifeIsVoid) {
-  const Incarnation earlier = lives[c];
+TEST_F(Unit, APromiseFromAnEarlierIncarnationIsVoid) {
+  const Incarnation earlier = incarnations[c];
   Promise delayed = promise(b, c);
   decide(a, propose(a, 2, restart(c)), {b});
   delayed.epoch = replicas[b].prepare(now, delayed.epoch, false).value().epoch;
   EXPECT_FALSE(replicas[b].count(c, earlier, delayed));
 }
 
-// Found by the model checker: `b` went on to lead the old formation, above the new one.
-TEST_F(Unit, ANewcomerHelpsFoundOnlyAboveAllThatItsEarlierLifePromised) {
+// Found by the model checker: `b` went on to lead the old generation, above the new one.
+TEST_F(Unit, AJoinerJoinsAColdStartOnlyAboveAllThatItsEarlierIncarnationPromised) {
   const Promise in_flight = promise(b, c);
   restart(c);
-  const auto offers_to = [&](Epoch epoch) { return replicas[c].promise({epoch, now, true}); };
-  EXPECT_FALSE(offers_to(Epoch{1000}));
-  replicas[c].hear_sample(now);
-  EXPECT_FALSE(offers_to(in_flight.epoch - 1));
+  const auto promises = [&](Epoch epoch) { return replicas[c].promise({epoch, now, true}); };
+  EXPECT_FALSE(promises(Epoch{1000}));
+  replicas[c].on_sample(now);
+  EXPECT_FALSE(promises(in_flight.epoch - 1));
   EXPECT_FALSE(replicas[c].prepare(now, {}, true));
   EXPECT_FALSE(replicas[b].prepare(now, epoch_floor(now + 2), false));
-  EXPECT_TRUE(offers_to(epoch_floor(now + 2)));
+  EXPECT_TRUE(promises(epoch_floor(now + 2)));
 }
 
 TEST_F(Unit, AMemberThatWasReplacedLearnsSo) {
@@ -254,14 +255,14 @@ TEST_F(Unit, AnAdoptedValueDoesNotMoveTheHorizon) {
   EXPECT_FALSE(replicas[b].predict(sample_of(5), 3));
 }
 
-TEST_F(Unit, NobodyPredictsFromNothingOrFromAFormationWithNoDecision) {
+TEST_F(Unit, NobodyPredictsFromNothingOrFromAGenerationWithNoDecision) {
   restart(c);
   EXPECT_FALSE(replicas[c].predict(sample_of(2), 3));
 
   replicas[a].prepare(now, {}, true).value();
-  ColdStart cold_start;
-  for (const ReplicaIndex index : {a, b, c}) cold_start.add(index, lives[index], {});
-  replicas[a].found(cold_start.state(a, {}));
+  ColdStartTally cold_start;
+  for (const ReplicaIndex index : {a, b, c}) cold_start.add(index, incarnations[index], {});
+  replicas[a].initialize(cold_start.initial_state(a, {}));
   EXPECT_FALSE(replicas[a].predict(sample_of(2), 3));
   Agreement initiator = replicas[a];
   initiator.propose(Inputs{.sample = {Cycle{2}}});
@@ -299,25 +300,25 @@ TEST_F(Unit, AVoteOfAnotherEpochOrForAnotherValueMovesNoHorizon) {
   EXPECT_EQ(replicas[a].decided_cycle(), Cycle{1});
 }
 
-TEST_F(Unit, AProposalOfAnEarlierCycleLeavesAClaimOpenAndIsBuiltOn) {
+TEST_F(Unit, AProposalOfAnEarlierCycleLeavesAPrepareOpenAndIsBuiltOn) {
   const Proposal late = propose(a, 2);
   const Prepare prepare = replicas[b].prepare(Cycle{3}, {}, false).value();
   ASSERT_TRUE(replicas[c].promise(prepare));
   ASSERT_EQ(replicas[b].consider(late), Acceptance::accepted);
-  ASSERT_TRUE(replicas[b].count(c, lives[c], replicas[c].last_promise()));
+  ASSERT_TRUE(replicas[b].count(c, incarnations[c], replicas[c].last_promise()));
   EXPECT_EQ(hash_of(propose(b, 3).base), late.hash);
 }
 
-TEST_F(Unit, AnOfferCoversTheHorizonOfEveryLife) {
+TEST_F(Unit, AColdStartPromiseCoversTheHorizonOfEveryIncarnation) {
   decide(a, propose(a, 10), {b});
-  EXPECT_EQ(replicas[b].end_of_horizon(0), Cycle{10});
-  EXPECT_EQ(replicas[b].end_of_horizon(3), Cycle{13});
+  EXPECT_EQ(replicas[b].horizon_end(0), Cycle{10});
+  EXPECT_EQ(replicas[b].horizon_end(3), Cycle{13});
   propose(a, 11);  // a follower may have decided it
-  EXPECT_EQ(replicas[a].end_of_horizon(3), Cycle{14});
+  EXPECT_EQ(replicas[a].horizon_end(3), Cycle{14});
   restart(b);
-  replicas[b].hear_sample(Cycle{11});
-  replicas[b].hear_sample(Cycle{12});
-  EXPECT_EQ(replicas[b].end_of_horizon(3), Cycle{14});
+  replicas[b].on_sample(Cycle{11});
+  replicas[b].on_sample(Cycle{12});
+  EXPECT_EQ(replicas[b].horizon_end(3), Cycle{14});
 }
 
 // Any difference in what it has been told, or in the order, shows in its command.
@@ -407,8 +408,8 @@ TEST(ATrip, StaysInTheStateUntilASampleShowsItLatched) {
   EXPECT_EQ(trip_after(StopCause::overspeed), Trip::none);
 }
 
-TEST(ColdStart, TakesTheNewestFormationThenTheNewestRevision) {
-  ColdStart cold_start;
+TEST(ColdStartTally, TakesTheNewestGenerationThenTheNewestRevision) {
+  ColdStartTally cold_start;
   cold_start.add(0, Incarnation{1}, {.latest = {900}, .setpoint_state = {.version = {{10}, {9}}}});
   cold_start.add(1, Incarnation{2}, {.latest = {950}, .setpoint_state = {.version = {{500}, {7}}}});
   EXPECT_EQ(cold_start.blocked_by({}), ColdStartBlock::replica_missing);
@@ -417,7 +418,7 @@ TEST(ColdStart, TakesTheNewestFormationThenTheNewestRevision) {
   EXPECT_EQ(cold_start.blocked_by({{10}, {9}}), ColdStartBlock::none);
   EXPECT_EQ(cold_start.blocked_by({{500}, {9}}), ColdStartBlock::setpoints_lost);
   EXPECT_EQ(cold_start.blocked_by({{600}, {8}}), ColdStartBlock::setpoints_lost);
-  EXPECT_EQ(cold_start.state(0, {}).setpoint_state.version, (Version{{950}, {8}}));
+  EXPECT_EQ(cold_start.initial_state(0, {}).setpoint_state.version, (Version{{950}, {8}}));
 }
 
 }  // namespace

@@ -5,14 +5,14 @@
 namespace tidal {
 namespace {
 
-// Seat 0 has just heard both others vote in cycle 100.
-class ARoster : public testing::Test {
+// Replica 0 has just heard both others vote in cycle 100.
+class AFailureDetector : public testing::Test {
  protected:
-  ARoster() {
+  AFailureDetector() {
     detector.count_silence(last);
     for (const ReplicaIndex index : {ReplicaIndex{1}, ReplicaIndex{2}}) {
-      detector.heard(index, last);
-      detector.heard_taking_part(index, last, true);
+      detector.on_frame(index, last);
+      detector.on_participation(index, last, true);
     }
   }
 
@@ -20,22 +20,22 @@ class ARoster : public testing::Test {
   FailureDetector detector{0};
 };
 
-TEST_F(ARoster, CountsNoCycleTwiceWhenItsClockGoesBack) {
+TEST_F(AFailureDetector, CountsNoCycleTwiceWhenItsClockGoesBack) {
   for (const int cycles : {1, 9, 2, 10, 3}) detector.count_silence(last + cycles);
   EXPECT_EQ(detector.silent_cycles(1), 3);
   detector.count_silence(last - 50);
   EXPECT_EQ(detector.silent_cycles(1), 0);
 }
 
-TEST_F(ARoster, MissesAReplicaThatFellSilentWhileNoCycleWasDecided) {
+TEST_F(AFailureDetector, MissesAReplicaThatFellSilentWhileNoCycleWasDecided) {
   for (int cycles = 1; cycles <= 20; ++cycles) {
-    detector.heard(1, last + cycles);
+    detector.on_frame(1, last + cycles);
     detector.count_silence(last + cycles);
   }
   EXPECT_EQ(detector.present(last, last + 21), (std::array{true, true, false}));
 }
 
-TEST_F(ARoster, MissesNobodyForTheTimeThatItSleptThrough) {
+TEST_F(AFailureDetector, MissesNobodyForTheTimeThatItSleptThrough) {
   detector.count_silence(last + 20);
   EXPECT_EQ(detector.present(last, last + 21), (std::array{true, true, true}));
 }

@@ -19,7 +19,7 @@ class Leadership : public testing::Test {
 
   bool order(std::optional<ReplicaIndex> index, Cycle seen,
              std::array<bool, 3> sound = {true, true, true}) {
-    if (!may_obey(membership, {index, seen}, sound)) return false;
+    if (!may_drain(membership, {index, seen}, sound)) return false;
     cycle = cycle + 1;
     membership = next_membership(membership, {.sample = {cycle},
                                               .proposer = membership.leader,
@@ -29,14 +29,14 @@ class Leadership : public testing::Test {
   }
   bool order(std::optional<ReplicaIndex> index) { return order(index, membership.drain.since); }
 
-  // Seat 1 takes over, and leads for this many cycles before it hands back.
+  // Replica 1 takes over, and leads for this many cycles before it hands back.
   int cycles_until_handed_back() {
     int cycles = 0;
     for (step(1); membership.leader == 1; step(1)) ++cycles;
     return cycles;
   }
 
-  // Likewise, but the home seat has stalled for long enough to be marked absent.
+  // Likewise, but the preferred leader has stalled for long enough to be marked absent.
   int cycles_until_handed_back_after_a_stall() {
     step(1);
     step(1, {false, true, true});
@@ -47,20 +47,20 @@ class Leadership : public testing::Test {
   Membership membership;
 };
 
-TEST_F(Leadership, GoesHomeTwiceAsSlowlyAfterEachFailureThere) {
+TEST_F(Leadership, ReturnsToThePreferredLeaderTwiceAsSlowlyAfterEachFailureThere) {
   EXPECT_EQ(cycles_until_handed_back_after_a_stall(), 200);
   EXPECT_EQ(cycles_until_handed_back_after_a_stall(), 400);
   EXPECT_EQ(cycles_until_handed_back_after_a_stall(), 800);
 }
 
-TEST_F(Leadership, GoesHomeAtOnceToAHostThatIsOnlyLateNowAndThen) {
+TEST_F(Leadership, ReturnsAtOnceToAHostThatIsOnlyLateNowAndThen) {
   for (int each = 0; each < 1'000; ++each) {
     ASSERT_EQ(cycles_until_handed_back(), 10);
     lead_for(300);
   }
 }
 
-TEST_F(Leadership, GoesHomeEverMoreSlowlyToAHostThatIsAlwaysLate) {
+TEST_F(Leadership, ReturnsEverMoreSlowlyToAHostThatIsAlwaysLate) {
   for (const int cycles : {10, 10, 10, 10, 10, 200, 400, 800, 1'600}) {
     EXPECT_EQ(cycles_until_handed_back(), cycles);
   }
@@ -82,7 +82,7 @@ TEST_F(Leadership, SoonStaysAwayFromAHostThatStallsTwiceAMinute) {
   }
 }
 
-TEST_F(Leadership, NeverGoesHomeToAHostThatKeepsStalling) {
+TEST_F(Leadership, NeverReturnsToAHostThatKeepsStalling) {
   for (int each = 0; each < 10'000; ++each) {
     step(1, {each % 100 != 0, true, true});
     ASSERT_EQ(membership.leader, 1);
@@ -91,30 +91,30 @@ TEST_F(Leadership, NeverGoesHomeToAHostThatKeepsStalling) {
 
 TEST_F(Leadership, PassesOverAnAbsentSuccessor) {
   step(0);
-  EXPECT_EQ(place_in_line(membership, 1), 1);
+  EXPECT_EQ(succession_rank(membership, 1), 1);
   step(0, {true, false, true});
-  EXPECT_EQ(place_in_line(membership, 0), 0);
-  EXPECT_EQ(place_in_line(membership, 2), 1);
-  EXPECT_EQ(place_in_line(membership, 1), 2);
+  EXPECT_EQ(succession_rank(membership, 0), 0);
+  EXPECT_EQ(succession_rank(membership, 2), 1);
+  EXPECT_EQ(succession_rank(membership, 1), 2);
 }
 
 TEST_F(Leadership, TriesTheThirdReplicaBeforeOneThatWasJustDeposed) {
   step(1);
-  EXPECT_EQ(place_in_line(membership, 2), 1);
+  EXPECT_EQ(succession_rank(membership, 2), 1);
 }
 
 TEST_F(Leadership, LeavesADrainedReplicaAtOnceAndReturnsWhenTheDrainEnds) {
   lead_for(200);
   ASSERT_TRUE(order(preferred_leader));
   EXPECT_EQ(membership.leader, 1);
-  EXPECT_EQ(place_in_line(membership, preferred_leader), 2);
+  EXPECT_EQ(succession_rank(membership, preferred_leader), 2);
   lead_for(1'000);
   EXPECT_EQ(membership.leader, 1);
   ASSERT_TRUE(order(std::nullopt));
   EXPECT_EQ(membership.leader, preferred_leader);
 }
 
-TEST_F(Leadership, StaysWithADrainedReplicaOnlyWhileNoOtherIsSteady) {
+TEST_F(Leadership, StaysWithADrainedReplicaOnlyWhileNoOtherIsStable) {
   lead_for(200);
   ASSERT_TRUE(order(preferred_leader));
   step(preferred_leader, {true, false, false});
@@ -124,7 +124,7 @@ TEST_F(Leadership, StaysWithADrainedReplicaOnlyWhileNoOtherIsSteady) {
   EXPECT_EQ(membership.leader, 2);
 }
 
-TEST_F(Leadership, ComesHomeToAReplacedHostWithoutItsPredecessorsStrikes) {
+TEST_F(Leadership, ReturnsToAReplacedHostWithoutItsPredecessorsPenalties) {
   for (int failures = 0; failures < 5; ++failures) cycles_until_handed_back_after_a_stall();
   ASSERT_TRUE(order(preferred_leader));
   lead_for(10, {false, true, true});
@@ -135,7 +135,7 @@ TEST_F(Leadership, ComesHomeToAReplacedHostWithoutItsPredecessorsStrikes) {
 
 using Draining = Leadership;
 
-TEST_F(Draining, NeedsTheOtherTwoSoundButNotTheReplicaItself) {
+TEST_F(Draining, NeedsTheOtherTwoHealthyButNotTheReplicaItself) {
   EXPECT_FALSE(order(1, {}, {true, true, false}));
   EXPECT_FALSE(order(turbine_node_index));
   EXPECT_TRUE(order(1, {}, {true, false, true}));

@@ -31,7 +31,7 @@ bool carries(const Rig::Frame& frame) {
 
 bool delivers(Rig::Frame& /*frame*/) { return true; }
 
-// Stopped just after a sample has left, with leadership at home.
+// Stopped just after a sample has left, with replica 0 leading.
 Rig running_unit(int horizon_cycles = 0, Laws laws = Rig::shipped_laws()) {
   Rig rig{{}, horizon_cycles, laws};
   rig.run(6s, delivers);
@@ -98,17 +98,17 @@ TEST_P(AtEitherHorizon, NoWayOfCuttingOneReplicaOffCostsACycle) {
 TEST(Replica, OneDeafFollowerDeposesNobody) {
   Rig rig = running_unit();
   const Epoch epoch = rig.last_obeyed().epoch;
-  int claims = 0;
+  int prepares = 0;
   cycles_missed(rig, 10, [&](Rig::Frame& frame) {
-    claims += carries<Prepare>(frame) ? 1 : 0;
+    prepares += carries<Prepare>(frame) ? 1 : 0;
     return frame.to.index != 1 || frame.from.is_turbine();
   });
-  EXPECT_GT(claims, 0);
+  EXPECT_GT(prepares, 0);
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
 }
 
-// A calm unit repeats itself every eight cycles. This is one copy of it from each.
-std::vector<Rig> at_each_calm_phase(int horizon_cycles = 0) {
+// A steady unit repeats itself every eight cycles. This is one copy of it from each.
+std::vector<Rig> at_each_steady_phase(int horizon_cycles = 0) {
   std::vector<Rig> rigs{running_unit(horizon_cycles)};
   while (std::ssize(rigs) < limits::steady_copy_period_cycles) {
     rigs.push_back(rigs.back());
@@ -117,7 +117,7 @@ std::vector<Rig> at_each_calm_phase(int horizon_cycles = 0) {
   return rigs;
 }
 
-TEST_P(AtEitherHorizon, ACalmUnitSendsFramesWithoutNewsOnlyNowAndThen) {
+TEST_P(AtEitherHorizon, ASteadyUnitSendsFramesWithoutNewsOnlyNowAndThen) {
   Rig rig = running_unit(GetParam());
   using Row = std::array<int, turbine_node_index + 1>;
   std::array<Row, turbine_node_index + 1> frames{};
@@ -134,8 +134,8 @@ TEST_P(AtEitherHorizon, ACalmUnitSendsFramesWithoutNewsOnlyNowAndThen) {
   EXPECT_EQ(std::adjacent_find(copiers.begin(), copiers.end()), copiers.end());
 }
 
-// Until a proposal is not calm. The cut follows a sample at once, so its first cycle counts as 0.
-int calm_cycles_after_cut(Rig rig, ReplicaIndex from, ReplicaIndex to) {
+// Until a proposal is not steady. The cut follows a sample at once, so its first cycle counts as 0.
+int steady_cycles_after_cut(Rig rig, ReplicaIndex from, ReplicaIndex to) {
   const Cycle first = rig.last_obeyed().cycle + 1;
   std::int64_t steady = 40;
   const auto network = [&](Rig::Frame& frame) {
@@ -149,15 +149,15 @@ int calm_cycles_after_cut(Rig rig, ReplicaIndex from, ReplicaIndex to) {
   return static_cast<int>(steady);
 }
 
-// Nobody acts on a cut between the followers, so it leaves the unit calm for all 40 cycles.
-TEST(Replica, EachOneWayCutEndsTheCalmWithinFiveCycles) {
+// Nobody acts on a cut between the followers, so it leaves the unit steady for all 40 cycles.
+TEST(Replica, EachOneWayCutEndsTheSteadyStateWithinFiveCycles) {
   using Row = std::array<int, turbine_node_index + 1>;
   std::array<Row, turbine_node_index + 1> slowest{};
-  for (const Rig& healthy : at_each_calm_phase()) {
+  for (const Rig& healthy : at_each_steady_phase()) {
     for (ReplicaIndex from = 0; from <= turbine_node_index; ++from) {
       for (ReplicaIndex to = 0; to <= turbine_node_index; ++to) {
         if (from == to) continue;
-        slowest[from][to] = std::max(slowest[from][to], calm_cycles_after_cut(healthy, from, to));
+        slowest[from][to] = std::max(slowest[from][to], steady_cycles_after_cut(healthy, from, to));
       }
     }
   }
@@ -165,8 +165,8 @@ TEST(Replica, EachOneWayCutEndsTheCalmWithinFiveCycles) {
             (std::array{Row{0, 1, 1, 2}, Row{4, 0, 40, 2}, Row{4, 40, 0, 2}, Row{1, 2, 2, 0}}));
 }
 
-TEST_P(AtEitherHorizon, NoWayOfCuttingTheLeaderOffCostsACycleInAnyPhaseOfTheCalm) {
-  for (const Rig& healthy : at_each_calm_phase(GetParam())) {
+TEST_P(AtEitherHorizon, NoWayOfCuttingTheLeaderOffCostsACycleInAnyPhaseOfTheSteadyState) {
+  for (const Rig& healthy : at_each_steady_phase(GetParam())) {
     for (unsigned cuts = 0; cuts < 64; ++cuts) {
       Rig rig = healthy;
       EXPECT_EQ(cycles_missed(rig, 30, cutting(leader, cuts)), 0) << cuts;
@@ -182,8 +182,8 @@ ClockState clock_state_in(const Rig::Frame& frame) {
 }
 
 // Three cycles are counted from the node's next frame, since it may have just sent one.
-TEST(Replica, AnyNodeOfACalmUnitNoticesAJumpOfItsClockWithinThreeCycles) {
-  for (const Rig& healthy : at_each_calm_phase()) {
+TEST(Replica, AnyNodeOfASteadyUnitNoticesAJumpOfItsClockWithinThreeCycles) {
+  for (const Rig& healthy : at_each_steady_phase()) {
     for (ReplicaIndex victim = 0; victim <= turbine_node_index; ++victim) {
       for (const Duration jump : {600us, -600us, 3'000us, -3'000us, 14'000us}) {
         Rig rig = healthy;
@@ -221,7 +221,7 @@ TEST(Replica, ANewLeaderFindsTheOtherFollowerPresentWhoseverTurnItWas) {
   }
 }
 
-TEST(Replica, ALeaderThatIsCutOffFromANewcomerMakesWayForOneThatIsNot) {
+TEST(Replica, ALeaderThatIsCutOffFromAJoinerMakesWayForOneThatIsNot) {
   Rig rig = running_unit();
   const auto cut = [](Rig::Frame& frame) {
     return frame.to.is_gateway() ||
@@ -233,7 +233,7 @@ TEST(Replica, ALeaderThatIsCutOffFromANewcomerMakesWayForOneThatIsNot) {
   EXPECT_EQ(cycles_missed(rig, 10, delivers), 0);
 }
 
-TEST(Replica, ANewcomerThatNeverJoinsSoonStopsMovingTheLead) {
+TEST(Replica, AJoinerThatNeverJoinsSoonStopsMovingTheLead) {
   Rig rig = running_unit();
   std::set<Epoch> reigns;
   const auto hears_no_proposal = [&](Rig::Frame& frame) {
@@ -247,7 +247,7 @@ TEST(Replica, ANewcomerThatNeverJoinsSoonStopsMovingTheLead) {
   EXPECT_LE(reigns.size(), 3);
 }
 
-TEST(Replica, ANewcomerWithAnotherLawIsNotAdmittedAndDisturbsNobody) {
+TEST(Replica, AJoinerWithAnotherLawIsNotAdmittedAndDisturbsNobody) {
   Rig rig = running_unit();
   const Epoch epoch = rig.last_obeyed().epoch;
   rig.restart(2, true, Rig::shipped_laws().last(1));
@@ -261,9 +261,9 @@ TEST(Replica, ANewcomerWithAnotherLawIsNotAdmittedAndDisturbsNobody) {
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
 }
 
-// Seen in a drill, on a core that was 5 ms behind: the leader proposed, then granted the claim that
-// had been waiting, and so made its follower refuse the one proposal that there was time for.
-TEST(Replica, ALateLeaderAnswersAClaimWithItsProposal) {
+// Seen in a drill, on a core that was 5 ms behind: the leader proposed, then promised the Prepare
+// that had been waiting, and so made its follower refuse the one proposal that there was time for.
+TEST(Replica, ALateLeaderAnswersAPrepareWithItsProposal) {
   Rig rig = running_unit();
   rig.stall(2, 1h);
   rig.stall(leader, 5500us);
@@ -315,7 +315,7 @@ TEST_P(AtEitherHorizon, NoStallOfOneReplicaAtAnyMomentCostsACycle) {
   }
 }
 
-TEST(Replica, ALeaderWakesOnceInCalmAndTwiceForAWhileAfterTrouble) {
+TEST(Replica, ALeaderWakesOnceInTheSteadyStateAndTwiceForAWhileAfterTrouble) {
   Rig rig = running_unit();
   const auto wakes_in = [&](int cycles) {
     const std::array before{rig.wakes(0), rig.wakes(1), rig.wakes(2)};
@@ -338,7 +338,7 @@ TEST(Replica, ALeaderThatHasMissedAVoteRepeatsALostProposal) {
   EXPECT_EQ(rig.last_obeyed().epoch, epoch);
 }
 
-// A clock that has only a slow or one-way link to go by is sure for about 20 cycles.
+// A clock that has only a slow or one-way link to go by stays synchronized for about 20 cycles.
 constexpr int cycles_on_old_readings = 15;
 
 TEST(Replica, ALeaderThatHasMissedAVoteRepeatsALostCommand) {
@@ -352,7 +352,7 @@ TEST(Replica, ALeaderThatHasMissedAVoteRepeatsALostCommand) {
 }
 
 // The price of the leader's sleep: it cannot repeat a proposal in the very cycle of a death.
-TEST(Replica, ADeathAndALostProposalInOneCalmCycleCostThatCycleOnly) {
+TEST(Replica, ADeathAndALostProposalInOneSteadyCycleCostThatCycleOnly) {
   Rig rig = running_unit();
   rig.stall(2, 1h);
   EXPECT_EQ(cycles_missed(rig, 5, losing_the_next_proposal_to(1)), 1);

@@ -1,4 +1,4 @@
-// A turbine that gets more requests than its book has receipts for.
+// A turbine that gets more requests than its replicated state has receipts for.
 #include <gtest/gtest.h>
 
 #include <map>
@@ -75,7 +75,7 @@ TEST_F(Log, KnowsTheRevisionAndStartOfEachRequestForAsLongAsItMayBeAskedAbout) {
   }
 }
 
-TEST_F(Log, HasNoGapIfTheBookStillHasAllThatItMissed) {
+TEST_F(Log, HasNoGapIfTheStateStillHasAllThatItMissed) {
   follow(20);
   miss(2);
   follow(1);
@@ -98,7 +98,7 @@ TEST_F(Log, RulesOutOnlyWhatIsTooNewToLieInItsGap) {
 }
 
 // As a new leader's is, when it adopts a later value from a promise.
-TEST_F(Log, RulesOutNoRepeatInABookThatIsAnyWayAheadOfIt) {
+TEST_F(Log, RulesOutNoRepeatInAStateThatIsAnyWayAheadOfIt) {
   follow(20);
   for (int cycles = 1; cycles < 60; ++cycles) {
     miss(1);
@@ -107,7 +107,7 @@ TEST_F(Log, RulesOutNoRepeatInABookThatIsAnyWayAheadOfIt) {
   }
 }
 
-TEST_F(Log, ForgetsWhatANewFormationHasLostThoughItsNumbersAreUsedAgain) {
+TEST_F(Log, ForgetsWhatANewGenerationHasLostThoughItsNumbersAreUsedAgain) {
   follow(20);
   const SetpointState on_disk = setpoint_state;
   follow(1);
@@ -253,7 +253,7 @@ TEST(ABusyUnit, AppliesNoRepeatThroughPausesTakeoversAndColdStarts) {
   }
 }
 
-TEST(ABusyUnit, TakesAStopAtOnceThoughEveryDeskIsFull) {
+TEST(ABusyUnit, TakesAStopAtOnceThoughEveryQueueIsFull) {
   BusyUnit busy;
   busy.run(10, 100);
   for (std::size_t number = 0; number < limits::waiting_requests; ++number) {

@@ -64,17 +64,17 @@ TEST(SetpointState, DropsItsOldestReceiptsToTakeMoreAndSoTakesAStopWhenFull) {
   EXPECT_EQ(setpoint_state.dropped_start, Cycle{50});
 }
 
-class Desk : public testing::Test {
+class Queue : public testing::Test {
  protected:
-  Desk() { requests.receive(request, NodeId::gateway(0), Cycle{1000}); }
+  Queue() { requests.receive(request, NodeId::gateway(0), Cycle{1000}); }
 
   std::optional<Outcome> outcome_at(std::uint64_t cycle) {
-    persister.keep(setpoint_state, Cycle{cycle});
+    persister.persist(setpoint_state, Cycle{cycle});
     Outbox outbox;
     requests.answer(persister, outbox);
-    const Outbox::Letter* letter = outbox.next();
-    if (letter == nullptr) return std::nullopt;
-    return std::get<Answer>(letter->message).outcome;
+    const Outbox::Entry* entry = outbox.next();
+    if (entry == nullptr) return std::nullopt;
+    return std::get<Answer>(entry->message).outcome;
   }
 
   const Request request = limit(1, 1000, 1020);
@@ -83,7 +83,7 @@ class Desk : public testing::Test {
   RequestQueue requests;
 };
 
-TEST_F(Desk, SaysOnDiskOnlyAfterTheSync) {
+TEST_F(Queue, SaysOnDiskOnlyAfterTheSync) {
   assign_revision(setpoint_state, request, Cycle{1001});
   EXPECT_EQ(outcome_at(1001), std::nullopt);
   ASSERT_NE(persister.next_save(), nullptr);
@@ -92,9 +92,9 @@ TEST_F(Desk, SaysOnDiskOnlyAfterTheSync) {
   EXPECT_EQ(outcome_at(1026), Outcome::on_disk);
 }
 
-TEST_F(Desk, TellsTheNewestSetpointsThoughTheyAreNotYetInForce) {
+TEST_F(Queue, TellsTheNewestSetpointsThoughTheyAreNotYetInForce) {
   assign_revision(setpoint_state, request, Cycle{1001});
-  persister.keep(setpoint_state, Cycle{1001});
+  persister.persist(setpoint_state, Cycle{1001});
   persister.next_save();
   persister.save_finished(true);
   Outbox outbox;
@@ -104,13 +104,13 @@ TEST_F(Desk, TellsTheNewestSetpointsThoughTheyAreNotYetInForce) {
   EXPECT_EQ(newest.setpoints.power_limit_w, 1000);
 }
 
-TEST_F(Desk, DoesNotTrustABookThatItOnlyRead) {
+TEST_F(Queue, DoesNotTrustAStateThatItOnlyRead) {
   assign_revision(setpoint_state, request, Cycle{1001});
   persister = SetpointPersister{setpoint_state};
   EXPECT_EQ(outcome_at(1002), std::nullopt);
 }
 
-TEST_F(Desk, OwnsUpToAFailedSaveAndTriesAgainLater) {
+TEST_F(Queue, ReportsAFailedSaveAndTriesAgainLater) {
   assign_revision(setpoint_state, request, Cycle{1001});
   outcome_at(1001);
   persister.next_save();
@@ -121,30 +121,30 @@ TEST_F(Desk, OwnsUpToAFailedSaveAndTriesAgainLater) {
   EXPECT_NE(persister.next_save(), nullptr);
 }
 
-TEST_F(Desk, RefusesOnlyOnceTheExpiryIsPast) {
+TEST_F(Queue, RefusesOnlyOnceTheExpiryIsPast) {
   EXPECT_EQ(outcome_at(1020), std::nullopt);
   EXPECT_EQ(outcome_at(1021), Outcome::expired);
 }
 
-TEST_F(Desk, CannotRefuseOnceAReceiptMightHaveBeenDropped) {
+TEST_F(Queue, CannotRefuseOnceAReceiptMightHaveBeenDropped) {
   assign_revision(setpoint_state, limit(2, 1000, 970),
                   Cycle{970});  // the first cycle in which it could be taken
   advance_to(setpoint_state, Cycle{1054});
   EXPECT_EQ(outcome_at(1054), Outcome::forgotten);
 }
 
-TEST_F(Desk, StillRefusesIfTheDroppedReceiptsAreTooOldToBeItsOwn) {
+TEST_F(Queue, StillRefusesIfTheDroppedReceiptsAreTooOldToBeItsOwn) {
   assign_revision(setpoint_state, limit(2, 1000, 969), Cycle{969});
   advance_to(setpoint_state, Cycle{1054});
   EXPECT_EQ(outcome_at(1054), Outcome::expired);
 }
 
-TEST_F(Desk, CannotRefuseWhatAnEarlierFormationMightHaveApplied) {
+TEST_F(Queue, CannotRefuseWhatAnEarlierGenerationMightHaveApplied) {
   setpoint_state.version.generation = {1010};
   EXPECT_EQ(outcome_at(1021), Outcome::forgotten);
 }
 
-// The book is full of receipts and pending orders, and more of the longest requests wait than fit.
+// The state is full of receipts and pending orders, and more of the longest requests wait than fit.
 TEST(AProposal, FitsADatagramWithTheLongestRequestsAndAfterAnyGap) {
   using namespace fuzz;
   for (int gap = 0; gap < 4; ++gap) {

@@ -8,17 +8,18 @@
 
 namespace tidal {
 
-void Agreement::hear_sample(Cycle cycle) {
+void Agreement::on_sample(Cycle cycle) {
   if (!first_sample_) first_sample_ = cycle;
 }
 
 Acceptance Agreement::consider(const Proposal& proposal) {
-  if (proposal.epoch < promised_ || !outranks_accepted(proposal.epoch, cycle_of(proposal))) {
-    return Acceptance::outranked;
+  if (proposal.epoch < promised_ || !is_later_than_accepted(proposal.epoch, cycle_of(proposal))) {
+    return Acceptance::superseded;
   }
 
-  // In step with the leader, a follower computes from its own state; after a gap, from the copy.
-  Value value{proposal.epoch, proposal.base, hash_of(proposal.base)};
+  // A follower that is up to date steps its own state. After a gap it steps the leader's copy,
+  // which is all the catching up that it needs.
+  AcceptedValue value{proposal.epoch, proposal.base, hash_of(proposal.base)};
   if (proposal.inputs) {
     const bool in_step = accepted_ && accepted_->hash == value.hash;
     value.state =
@@ -27,24 +28,25 @@ Acceptance Agreement::consider(const Proposal& proposal) {
   }
   if (value.hash != proposal.hash) return Acceptance::mismatched;
 
-  const bool named_before = names(proposal.base.membership, index_, incarnation_);
-  if (is_member() && proposal.members_are_committed && !named_before) return Acceptance::evicted;
-  const bool admitted = named_before && (is_member() || proposal.members_are_committed);
-  if (!admitted || !names(value.state.membership, index_, incarnation_)) {
-    return Acceptance::not_named;
+  // A joiner may accept only a value that builds on its decided admission.
+  const bool in_base = includes(proposal.base.membership, index_, incarnation_);
+  if (is_member() && proposal.members_are_committed && !in_base) return Acceptance::evicted;
+  const bool admitted = in_base && (is_member() || proposal.members_are_committed);
+  if (!admitted || !includes(value.state.membership, index_, incarnation_)) {
+    return Acceptance::not_admitted;
   }
 
-  bind_to(proposal.epoch);
+  raise_promise(proposal.epoch);
   if (prepare_ && (prepare_->cold_start || prepare_->cycle <= value.state.cycle)) prepare_.reset();
   accepted_ = value;
-  know_decided();
+  mark_decided();
   return Acceptance::accepted;
 }
 
 bool Agreement::promise(const Prepare& prepare) {
   if (prepare.epoch <= promised_ || !may_take_part(prepare)) return false;
-  bind_to(prepare.epoch);
-  if (prepare.cold_start) offered_ = prepare.epoch;
+  raise_promise(prepare.epoch);
+  if (prepare.cold_start) cold_start_promised_ = prepare.epoch;
   return true;
 }
 
@@ -66,15 +68,18 @@ bool Agreement::count(ReplicaIndex from, Incarnation incarnation, const Promise&
   if (!prepare_ || prepare_->cold_start || prepare_->epoch != promise.epoch || !accepted_)
     return false;
 
+  // A joiner's promise has no value, and counts only if its admission is known to be decided. Any
+  // promise counts only if both replicas are members of the value that the leader would build on.
   const std::optional<GroundState>& theirs = promise.accepted;
   if (!theirs && !has_committed_members()) return false;
-  const bool theirs_is_later = theirs && outranks_accepted(promise.accepted_epoch, theirs->cycle);
+  const bool theirs_is_later =
+      theirs && is_later_than_accepted(promise.accepted_epoch, theirs->cycle);
   const Membership& membership = (theirs_is_later ? *theirs : accepted_->state).membership;
-  if (!names(membership, from, incarnation) || !names(membership, index_, incarnation_))
+  if (!includes(membership, from, incarnation) || !includes(membership, index_, incarnation_))
     return false;
 
   if (theirs_is_later) {
-    accepted_ = Value{promise.accepted_epoch, *theirs, hash_of(*theirs)};
+    accepted_ = AcceptedValue{promise.accepted_epoch, *theirs, hash_of(*theirs)};
     decided_ = false;
   }
   take_lead();
@@ -83,20 +88,21 @@ bool Agreement::count(ReplicaIndex from, Incarnation incarnation, const Promise&
 
 bool Agreement::is_left_behind(const Promise& promise) const {
   return promise.accepted && promise.accepted_epoch > accepted().epoch &&
-         !names(promise.accepted->membership, index_, incarnation_);
+         !includes(promise.accepted->membership, index_, incarnation_);
 }
 
-void Agreement::found(const GroundState& initial_state) {
+void Agreement::initialize(const GroundState& initial_state) {
   take_lead();
-  accepted_ = Value{promised_, initial_state, hash_of(initial_state)};
+  accepted_ = AcceptedValue{promised_, initial_state, hash_of(initial_state)};
   decided_ = false;
   decided_cycle_ = {};
   admitted_ = incarnations_of(initial_state.membership);
 }
 
-// Others adopt an undecided value, and build on it, with no way to check it. So its state and its
-// hash come from separate steps: if a bit flips during either, this replica is no longer intact.
-// But a law that is erratic would evict each leader in turn, so that is left to the followers.
+// A successor may adopt an undecided value and build on it, with no way to check it. So the leader
+// steps twice, and takes the state from one step and the hash from the other: if a bit flips during
+// either, `is_intact` fails. A law that is not deterministic would fail that way at each leader in
+// turn, so that case is left for the followers to find (DivergenceDetector).
 Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
   ensure(leading_ && accepted_, "only a leader proposes");
   Proposal proposal{promised_, has_committed_members(), false, accepted_->state, inputs};
@@ -105,7 +111,7 @@ Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
     const GroundState again = machine_.step(proposal.base, accepted_->hash, *inputs);
     const bool differs =
         again.law != accepted_->state.law || again.actuation != accepted_->state.actuation;
-    if (differs && machine_.is_erratic(proposal.base, *inputs)) accepted_->state = again;
+    if (differs && machine_.is_nondeterministic(proposal.base, *inputs)) accepted_->state = again;
     accepted_->hash = hash_of(again);
   }
   accepted_->epoch = promised_;
@@ -115,16 +121,16 @@ Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
 }
 
 // An epoch has one value a cycle, each built on the last. So a vote that comes after the next
-// proposal has left still shows that a forebear of the accepted value was decided.
+// proposal has left still shows that an ancestor of the accepted value was decided.
 void Agreement::count(const Vote& vote) {
   if (!accepted_ || owner_of(vote.epoch) != index_ || vote.epoch != accepted_->epoch) return;
-  // An offer leaves out what is undecided, so that must not be acknowledged after it.
-  if (vote.epoch < offered_) return;
-  if (vote.hash == accepted_->hash) know_decided();
+  // A ColdStartPromise carries only decided setpoints, so no more may be decided after it.
+  if (vote.epoch < cold_start_promised_) return;
+  if (vote.hash == accepted_->hash) mark_decided();
   if (vote.cycle < accepted_->state.cycle) decided_cycle_ = std::max(decided_cycle_, vote.cycle);
 }
 
-// The turbine has seen this replica's signature in a follower's hands, which names the value.
+// A follower has relayed the leader's signed command to the turbine, so it has accepted the value.
 void Agreement::count(const Relayed& relayed) {
   if (!accepted_ || relayed.cycle != accepted_->state.cycle) return;
   count(Vote{.epoch = relayed.epoch, .cycle = relayed.cycle, .hash = accepted_->hash});
@@ -143,12 +149,12 @@ std::optional<GroundState> Agreement::predict(const Sample& sample, int horizon_
   return hash_of(first) == hash_of(second) ? std::optional{first} : std::nullopt;
 }
 
-// An earlier life accepted nothing for a cycle that began after this life's first sample.
-Cycle Agreement::end_of_horizon(int horizon_cycles) const {
-  const Cycle earlier_lives = first_sample_.value_or(Cycle{}) + horizon_cycles;
-  if (!accepted_) return earlier_lives;
+// An earlier incarnation accepted nothing for a cycle that began after this one's first sample.
+Cycle Agreement::horizon_end(int horizon_cycles) const {
+  const Cycle earlier_incarnations = first_sample_.value_or(Cycle{}) + horizon_cycles;
+  if (!accepted_) return earlier_incarnations;
   const GroundState& state = accepted_->state;
-  return std::max(earlier_lives, state.cycle + (is_initial(state) ? 0 : horizon_cycles));
+  return std::max(earlier_incarnations, state.cycle + (is_initial(state) ? 0 : horizon_cycles));
 }
 
 bool Agreement::has_committed_members() const {
@@ -159,7 +165,7 @@ bool Agreement::is_intact() const {
   return !accepted_ || hash_of(accepted_->state) == accepted_->hash;
 }
 
-const Value& Agreement::accepted() const {
+const AcceptedValue& Agreement::accepted() const {
   if (!accepted_) broken_invariant("only a member has a value");
   return *accepted_;
 }
@@ -171,33 +177,35 @@ void Agreement::flip_state_bit(std::size_t bit) {
   words[bit / 64 % words.size()] ^= std::uint64_t{1} << (bit % 64);
 }
 
-bool Agreement::outranks_accepted(Epoch epoch, Cycle cycle) const {
+bool Agreement::is_later_than_accepted(Epoch epoch, Cycle cycle) const {
   return !accepted_ ||
          std::pair{epoch, cycle} > std::pair{accepted_->epoch, accepted_->state.cycle};
 }
 
+// A joiner may answer a Prepare only if that attests to its admission. It may join a cold start
+// only in an epoch that its earlier incarnations cannot have reached.
 bool Agreement::may_take_part(const Prepare& prepare) const {
   if (is_member()) return true;
   if (!prepare.cold_start) return prepare.admitted[index_] == incarnation_;
   return first_sample_ && prepare.epoch >= epoch_ceiling(*first_sample_);
 }
 
-void Agreement::know_decided() {
+void Agreement::mark_decided() {
   decided_ = true;
   decided_cycle_ = accepted().state.cycle;
   admitted_ = incarnations_of(accepted().state.membership);
 }
 
-void Agreement::bind_to(Epoch epoch) {
+void Agreement::raise_promise(Epoch epoch) {
   promised_ = epoch;
   leading_ = false;
   if (prepare_ && prepare_->epoch <= epoch) prepare_.reset();
 }
 
-// A claimant makes its own promise only now. Until then it may still vote for a late leader.
+// A proposer promises its own epoch only now. Until then it may still vote for a late leader.
 void Agreement::take_lead() {
-  if (!prepare_) broken_invariant("the lead is taken only on a claim");
-  bind_to(prepare_->epoch);
+  if (!prepare_) broken_invariant("the lead is taken only after a Prepare");
+  raise_promise(prepare_->epoch);
   leading_ = true;
 }
 

@@ -1,28 +1,37 @@
-// The rules that keep a unit's three replicas on one history. Nothing here knows the time: it is
-// safe whenever its methods are called, and core/unit/round.hpp only chooses good moments. The
-// model in spec/ checks it.
+// The consensus protocol that keeps a unit's three replicas on one history. Nothing here knows the
+// time: it is safe whenever its methods are called, and the replica's roles only choose good
+// moments. The Spin model in spec/ checks it.
 //
-// It is Paxos on a single register that holds the whole ground state, with values ordered by
-// (epoch, cycle). A leader accepts its own value before proposing it, so one follower's acceptance
-// is a majority, and decides it. Each value is a step from the last one that its leader accepted.
-// A new leader starts from the later of its own last value and that of a member who has promised
-// its epoch; that pair meets every majority, so every later value descends from every decided one.
+// It is Paxos (Lamport, "Paxos Made Simple") on a single register that holds the entire ground
+// state. An epoch is Paxos's ballot number, a quorum is any two replicas, and values are ordered by
+// (epoch, cycle).
 //
-// Promises and values are kept in memory only. A replica that restarts has forgotten them, so it is
-// a new incarnation, and counts for nothing until a decided state names it. Only the other two can
-// have decided that state, so each holds all that it forgot; and a promise from its earlier life is
-// void, because the state that a leader would build on no longer names that life. From then on
-// either of the two can vouch for it, in a proposal or a claim, so the other may fail at once.
+//   Phase 1, once for each leader:  prepare -> promise -> count(Promise)
+//   Phase 2, in every cycle:        propose -> consider -> count(Vote)
 //
-// When two have forgotten, nobody can admit them. The unit is then founded anew from the setpoints
-// that were saved, by a claim that all three must promise. That ends the old formation for good,
-// provided the claim outranks whatever the forgotten lives promised. It does, because no epoch is
-// claimed two cycles ahead of the turbine, and a new life helps found only in epochs beyond that.
+// A leader accepts its own value before proposing it, so one follower's acceptance completes a
+// quorum and decides the value. Each value is one step of the state machine from the last that its
+// leader accepted. A new leader starts from the later of its own accepted value and the one in the
+// promise that elected it. Those two replicas are a quorum, which intersects every other, so every
+// later value descends from every decided one.
+//
+// Unlike in Paxos, promises and accepted values are not written to disk. A replica that restarts
+// has forgotten them, so it is a new *incarnation*, and counts for nothing until a decided state
+// includes it in the membership. Only the other two can have decided that state, so each of them
+// holds all that it forgot. A promise from its earlier incarnation is void, because the state that
+// a leader would build on no longer includes that one. Once the admission is decided, either of the
+// two can attest to it, in a Proposal or a Prepare, so the other may fail at once.
+//
+// When two replicas have restarted, nobody can admit them. The unit then cold-starts from its saved
+// setpoints (cold_start.hpp), with a Prepare that all three must promise. That ends the old
+// generation for good, provided that its epoch is above any that the earlier incarnations promised.
+// It is, because no epoch is prepared two cycles ahead of the turbine, and a new incarnation joins
+// a cold start only in epochs beyond that.
 //
 // A member's accepted value descends from every value that it knows was decided. So for a few
-// cycles after the last of those, it can work out alone the command that the majority will reach
-// (core/unit/state_machine.hpp), and act as a deputy. That changes nothing here. A new formation
-// starts its law afresh, so it begins only after the last cycle in which the old one can have a
+// cycles after the last of those, it can work out alone the command that any quorum will reach
+// (state_machine.hpp), and act as a *deputy*. That changes no state here. A new generation starts
+// its control law afresh, so it begins only after the last cycle in which the old one can have a
 // deputy.
 #pragma once
 
@@ -34,7 +43,7 @@
 
 namespace tidal {
 
-struct Value {
+struct AcceptedValue {
   Epoch epoch;
   GroundState state;
   Hash hash{};
@@ -42,10 +51,10 @@ struct Value {
 
 enum class Acceptance : std::uint8_t {
   accepted,
-  outranked,   // it has promised or accepted something later
-  mismatched,  // it computes a different hash
-  not_named,   // it has not been admitted yet
-  evicted,     // it was a member, and the unit has gone on without this incarnation
+  superseded,    // it has promised or accepted something later
+  mismatched,    // its own step gives a different hash
+  not_admitted,  // it is still joining
+  evicted,       // it was a member, and the unit has gone on without this incarnation
 };
 
 class Agreement {
@@ -54,33 +63,34 @@ class Agreement {
       : index_(index), incarnation_(incarnation), machine_(machine) {}
 
   // For each sample that was addressed to this incarnation.
-  void hear_sample(Cycle cycle);
+  void on_sample(Cycle cycle);
 
-  // ---- As a follower ----
+  // ---- As an acceptor ----
 
+  // Repeats the leader's step, and accepts the value if it may. The value is then decided.
   Acceptance consider(const Proposal& proposal);
 
-  // Whether it now is bound to the claim's epoch, and should answer with a Promise or an
-  // ColdStartPromise.
+  // Whether it has now promised that epoch, and should answer with a Promise or ColdStartPromise.
   bool promise(const Prepare& prepare);
   [[nodiscard]] Promise last_promise() const;
 
-  // ---- On the way to leading ----
+  // ---- As a proposer, in phase 1 ----
 
-  // `sampled` is the cycle of a sample. There is no claim if its epoch would be too far ahead.
+  // `sampled` is the cycle of a sample. There is no Prepare if its epoch would be too far ahead of
+  // it.
   std::optional<Prepare> prepare(Cycle sampled, Epoch at_least, bool cold_start);
   void withdraw_prepare() { prepare_.reset(); }
 
   // Whether this made it the leader.
   bool count(ReplicaIndex from, Incarnation incarnation, const Promise& promise);
 
-  // Whether the unit has formed anew without this life, which should then start over.
+  // Whether the unit has cold-started without this incarnation, which must then join anew.
   [[nodiscard]] bool is_left_behind(const Promise& promise) const;
 
-  // Takes the lead from a founding state, made of the offers that its claim has drawn.
-  void found(const GroundState& initial_state);
+  // Takes the lead in a cold start, with the state that was built from its promises.
+  void initialize(const GroundState& initial_state);
 
-  // ---- As the leader ----
+  // ---- As the leader, in phase 2 ----
 
   // Without inputs, proposes the accepted value again under this epoch.
   Proposal propose(const std::optional<Inputs>& inputs);
@@ -94,32 +104,38 @@ class Agreement {
   // none beyond the horizon, or if computing it twice gives two results.
   [[nodiscard]] std::optional<GroundState> predict(const Sample& sample, int horizon_cycles) const;
 
-  // No life of this replica has a decision that lets anyone be deputy in a later cycle.
-  [[nodiscard]] Cycle end_of_horizon(int horizon_cycles) const;
+  // No incarnation of this replica has helped to decide a value that allows a deputy after this.
+  [[nodiscard]] Cycle horizon_end(int horizon_cycles) const;
 
   // ---- State ----
 
   [[nodiscard]] const StateMachine& machine() const { return machine_; }
   [[nodiscard]] bool is_member() const { return accepted_.has_value(); }
   [[nodiscard]] bool is_leading() const { return leading_; }
-  [[nodiscard]] bool is_decided() const { return decided_; }
   [[nodiscard]] Cycle decided_cycle() const { return decided_cycle_; }
+
+  // These four are about the accepted value.
+  [[nodiscard]] bool is_decided() const { return decided_; }
+  // It is decided, or is a cold start's initial state, which needs no vote.
   [[nodiscard]] bool is_committed() const { return decided_ || is_initial(accepted().state); }
+  // Its members are those of a committed value, so it has no admission that is still undecided.
   [[nodiscard]] bool has_committed_members() const;
+  // It still matches its hash.
   [[nodiscard]] bool is_intact() const;
+
   [[nodiscard]] Epoch promised() const { return promised_; }
   [[nodiscard]] const std::optional<Prepare>& open_prepare() const { return prepare_; }
-  [[nodiscard]] const Value& accepted() const;
+  [[nodiscard]] const AcceptedValue& accepted() const;
 
   // Forgets everything, as a restart would.
   void reincarnate(Incarnation incarnation) { *this = Agreement{index_, incarnation, machine_}; }
   void flip_state_bit(std::size_t bit);
 
  private:
-  [[nodiscard]] bool outranks_accepted(Epoch epoch, Cycle cycle) const;
+  [[nodiscard]] bool is_later_than_accepted(Epoch epoch, Cycle cycle) const;
   [[nodiscard]] bool may_take_part(const Prepare& prepare) const;
-  void know_decided();
-  void bind_to(Epoch epoch);
+  void mark_decided();
+  void raise_promise(Epoch epoch);
   void take_lead();
 
   ReplicaIndex index_;
@@ -128,11 +144,11 @@ class Agreement {
 
   std::optional<Cycle> first_sample_;
   Epoch promised_;
-  Epoch offered_;  // the last founding claim that it promised
-  std::optional<Value> accepted_;
+  Epoch cold_start_promised_;  // the last cold start that it promised
+  std::optional<AcceptedValue> accepted_;
   bool decided_ = false;     // of the accepted value, as far as this replica knows
   Cycle decided_cycle_;      // the last that it knows of; the accepted value may have gone further
-  Incarnations admitted_{};  // by the last value that it knew decided, or by its own founding
+  Incarnations admitted_{};  // the members of the last value that it knew to be committed
   std::optional<Prepare> prepare_;
   bool leading_ = false;  // under `promised_`
 };

@@ -2,50 +2,183 @@
 
 #include <algorithm>
 
+#include "core/unit/reconfiguration.hpp"
+
 namespace tidal {
 
-void ColdStart::add(ReplicaIndex index, Incarnation incarnation, const ColdStartPromise& offer) {
-  if (offers() == 0) best_ = offer.setpoint_state;
-  incarnations_[index] = incarnation;
-  latest_ = std::max({latest_, offer.latest, offer.setpoint_state.version.generation + 1,
-                      offer.setpoint_state.configuration.since});
-  if (DiskState{offer.setpoint_state}.version() > DiskState{best_}.version())
-    best_ = offer.setpoint_state;
-  if (offer.drain.since > drain_.since) drain_ = offer.drain;
-  oldest_common_ = std::max(oldest_common_, offer.formats.oldest());
-  newest_common_ = std::min(newest_common_, offer.formats.newest);
+void ColdStartTally::add(ReplicaIndex from, Incarnation incarnation,
+                         const ColdStartPromise& promise) {
+  const SetpointState& saved = promise.setpoint_state;
+  if (promises() == 0 || DiskState{saved}.version() > DiskState{best_}.version()) best_ = saved;
+  incarnations_[from] = incarnation;
+  latest_ =
+      std::max({latest_, promise.latest, saved.version.generation + 1, saved.configuration.since});
+  if (promise.drain.since > drain_.since) drain_ = promise.drain;
+  oldest_common_ = std::max(oldest_common_, promise.formats.oldest());
+  newest_common_ = std::min(newest_common_, promise.formats.newest);
 }
 
-Format ColdStart::format() const {
+int ColdStartTally::promises() const {
+  return replicas_per_unit - static_cast<int>(std::ranges::count(incarnations_, Incarnation{}));
+}
+
+Format ColdStartTally::format() const {
   const Format saved = best_.configuration.format;
-  const bool is_new = saved == 0 && offers() == replicas_per_unit;
+  const bool is_new = saved == 0 && promises() == replicas_per_unit;
   return is_new ? newest_common_ : std::max(saved, oldest_common_);
 }
 
-int ColdStart::offers() const {
-  const auto missing = std::count(incarnations_.begin(), incarnations_.end(), Incarnation{});
-  return replicas_per_unit - static_cast<int>(missing);
-}
-
-ColdStartBlock ColdStart::blocked_by(Version durable) const {
-  if (offers() < replicas_per_unit) return ColdStartBlock::replica_missing;
+ColdStartBlock ColdStartTally::blocked_by(Version durable) const {
+  if (promises() < replicas_per_unit) return ColdStartBlock::replica_missing;
   return best_.version < durable ? ColdStartBlock::setpoints_lost : ColdStartBlock::none;
 }
 
-GroundState ColdStart::state(ReplicaIndex initiator, const Configuration& configuration,
-                             const UnitHosts& offerers) const {
+GroundState ColdStartTally::initial_state(ReplicaIndex leader, const Configuration& configuration,
+                                          const UnitHosts& senders) const {
   GroundState state{.cycle = latest_, .law = {configuration.law}, .setpoint_state = best_};
   state.setpoint_state.version.generation = latest_;
   state.setpoint_state.configuration = configuration;
-  state.membership.leader = initiator;
-  state.membership.drain = {drain_.index, latest_};
+  state.membership.leader = leader;
+  state.membership.drain = {drain_.replica, latest_};
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const bool stays = configuration.assignment.hosts[index] == offerers[index];
-    const Incarnation life = stays ? incarnations_[index] : Incarnation{};
-    state.membership.members[index] = {
-        .incarnation = life, .present = life != Incarnation{}, .steady_since = latest_};
+    const bool stays = configuration.assignment.hosts[index] == senders[index];
+    const Incarnation incarnation = stays ? incarnations_[index] : Incarnation{};
+    state.membership.members[index] = {.incarnation = incarnation,
+                                       .present = incarnation != Incarnation{},
+                                       .stable_since = latest_};
   }
   return state;
+}
+
+ColdStartPromise cold_start_promise(const ReplicaContext& replica, const Learner& learner,
+                                    Epoch epoch) {
+  const Cycle horizon_end = replica.agreement.horizon_end(replica.timetable.timing.horizon_cycles);
+  return {.epoch = epoch,
+          .latest = std::max({replica.sample.cycle, replica.persister.cycle(), horizon_end}),
+          .setpoint_state = replica.persister.state(),
+          .drain = learner.last_decided().membership.drain,
+          .assigned = replica.persister.assignment().since,
+          .formats = replica.build.formats};
+}
+
+bool ColdStart::is_needed(const ReplicaContext& replica) const {
+  const int joining =
+      replica.detector.joining(replica.cycle()) + (replica.agreement.is_member() ? 0 : 1);
+  if (is_forced(replica.cycle())) return joining >= 1;
+  return joining >= 2 && replica.hears_both_peers();
+}
+
+ColdStartBlock ColdStart::blocked_by(const ReplicaContext& replica) const {
+  const Cycle now = replica.cycle();
+  if (replica.persister.cycle() + limits::watchdog_cycles > now) return ColdStartBlock::none;
+  const bool someone_restarted =
+      !replica.agreement.is_member() || replica.detector.joining(now) > 0;
+  if (someone_restarted && !replica.hears_both_peers()) return ColdStartBlock::replica_missing;
+  return setpoints_lost_ ? ColdStartBlock::setpoints_lost : ColdStartBlock::none;
+}
+
+// With no membership to give an order of succession, the replicas go by their indices.
+std::optional<Slot> ColdStart::slot(const ReplicaContext& replica) const {
+  constexpr std::array by_index{Slot::first_takeover, Slot::second_takeover, Slot::third_takeover};
+  const bool may_prepare =
+      !replica.round.prepared_in && !is_leaving_ && replica.persister.has_saved_assignment();
+  return may_prepare ? std::optional{by_index[replica.self.index]} : std::nullopt;
+}
+
+void ColdStart::on_promise(ReplicaContext& replica, const Delivery& frame,
+                           const ColdStartPromise& promise, Cycle now) {
+  // Even a promise that is too late to count can show that the engineer did not see the newest.
+  if (forced_ && promise.setpoint_state.version > forced_->seen) forced_.reset();
+  const std::optional<Prepare>& prepare = replica.agreement.open_prepare();
+  if (!prepare || !prepare->cold_start || prepare->epoch != promise.epoch) return;
+  if (promise.assigned != replica.persister.assignment().since) return;
+  tally_.add(frame.from.index, frame.incarnation, promise);
+  replica.detector.on_participation(frame.from.index, now, true);
+}
+
+bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
+                                const Endpoint& endpoint) {
+  Agreement& agreement = replica.agreement;
+  const std::optional<Prepare>& prepare = agreement.open_prepare();
+  if (!prepare || !prepare->cold_start) return false;
+  const ReplicaIndex self = replica.self.index;
+  tally_.add(self, endpoint.incarnation(), cold_start_promise(replica, learner, prepare->epoch));
+  if (tally_.promises() < std::max(2, 1 + replica.detector.audible(replica.cycle()))) return false;
+
+  // A disk may record a move that was never announced, which the new generation carries on. If the
+  // schedule no longer has that host, the newest setpoints may have gone with it.
+  const Assignment& current = replica.persister.assignment();
+  Configuration configuration = tally_.best_configuration();
+  const bool was_moving = configuration.assignment.since > current.since;
+  const bool lost_a_host =
+      was_moving && !replica.is_scheduled(configuration.assignment.hosts, endpoint);
+  if (!was_moving || lost_a_host) configuration.assignment = current;
+  configuration.since = std::max(configuration.since, configuration.assignment.since);
+  configuration.law = law_of(replica, configuration);
+  configuration.format = tally_.format();
+
+  const ColdStartBlock block = lost_a_host ? ColdStartBlock::setpoints_lost
+                                           : tally_.blocked_by(replica.sample.feedback.durable);
+  setpoints_lost_ = block == ColdStartBlock::setpoints_lost;
+  const bool is_blocked = block != ColdStartBlock::none;
+  const bool forced = is_blocked && is_forced(replica.cycle()) && forced_->seen == tally_.best();
+  if (is_blocked && !forced) {
+    if (setpoints_lost_) replica.count(Branch::blocked_by_lost_setpoints);
+    agreement.withdraw_prepare();
+    return false;
+  }
+  is_leaving_ = configuration.assignment.hosts[self] != replica.topology.host;
+  if (is_leaving_) {
+    agreement.withdraw_prepare();
+    return false;
+  }
+
+  agreement.initialize(tally_.initial_state(self, configuration, current.hosts));
+  const AcceptedValue& initial = agreement.accepted();
+  replica.log.push_back(ColdStarted{initial.hash, initial.state.cycle, tally_.best(), forced});
+  replica.log.push_back(Configured{initial.hash, configuration});
+  replica.count(forced ? Branch::forced_cold_start : Branch::cold_started);
+  return true;
+}
+
+namespace {
+
+// Whether the proposer would cold-start without a replica that this one can hear.
+bool leaves_out_a_live_replica(const ReplicaContext& replica, const Prepare& prepare) {
+  return prepare.cycle == replica.cycle() && prepare.cold_start && !prepare.hears_both &&
+         replica.hears_both_peers();
+}
+
+}  // namespace
+
+// A replica that hears both others first tries to cold-start from all three disks itself. It gives
+// way in the end, since the third replica may be unable to take part.
+bool ColdStart::may_promise(const ReplicaContext& replica, const Prepare& prepare) const {
+  constexpr int own_attempts = 10;
+  if (leaves_out_a_live_replica(replica, prepare) && declined_cycles_ < own_attempts) return false;
+  return replica.persister.has_saved_assignment();
+}
+
+void ColdStart::end_cycle(const ReplicaContext& replica, const std::optional<Prepare>& pending) {
+  if (pending && leaves_out_a_live_replica(replica, *pending)) ++declined_cycles_;
+  if (replica.is_decided() || !replica.hears_both_peers()) declined_cycles_ = 0;
+}
+
+void ColdStart::on_force(const ReplicaContext& replica, const ForceColdStart& order, Cycle now) {
+  constexpr std::int64_t valid_cycles = 100;
+  if (blocked_by(replica) != ColdStartBlock::none) forced_ = Forced{order.seen, now + valid_cycles};
+}
+
+void ColdStart::on_decision() {
+  setpoints_lost_ = is_leaving_ = false;
+  forced_.reset();
+}
+
+// An attempt under way has counted promises from hosts that may no longer be the unit's.
+void ColdStart::on_new_assignment(ReplicaContext& replica) {
+  is_leaving_ = false;
+  const std::optional<Prepare>& prepare = replica.agreement.open_prepare();
+  if (prepare && prepare->cold_start) replica.agreement.withdraw_prepare();
 }
 
 }  // namespace tidal

@@ -1,5 +1,8 @@
-// What one replica has lately heard from the other two. It is only a suspicion until a leader puts
-// it into a cycle's inputs and the unit decides them.
+// What one replica suspects of the other two, from the frames that it has lately had from them.
+//
+// The detector is unreliable, in Chandra and Toueg's sense, and safety does not rest on it. Its
+// view counts only once a leader has made it an input of a step, and the unit has decided that
+// step. The result is the membership (membership.hpp), which all replicas agree on.
 #pragma once
 
 #include <algorithm>
@@ -15,97 +18,106 @@ class FailureDetector {
  public:
   explicit FailureDetector(ReplicaIndex self) : self_(self) {}
 
-  void heard(ReplicaIndex index, Cycle now) {
-    peers_[index].heard = now;
-    peers_[index].silent_cycles = 0;
-  }
-  // The seat has moved, and nothing that its last holder said is true of the next.
-  void forget(ReplicaIndex index) { peers_[index] = {}; }
+  // ---- Evidence ----
 
-  // Call once a cycle. Time that this replica has slept through says little about the others.
-  // A clock that goes back takes its cycles off again, or they would be counted twice.
-  void count_silence(Cycle now) {
-    const std::int64_t step = std::min(now - counted_, longest_step);
-    counted_ = now;
-    for (Peer& peer : peers_) peer.silent_cycles = std::max(peer.silent_cycles, -step) + step;
+  void on_frame(ReplicaIndex from, Cycle now) {
+    peers_[from].heard = now;
+    peers_[from].silent_cycles = 0;
   }
-  [[nodiscard]] std::int64_t silent_cycles(ReplicaIndex index) const {
-    return peers_[index].silent_cycles;
+  void on_join_request(ReplicaIndex from, Incarnation incarnation, bool synchronized, Cycle now) {
+    peers_[from].joining_as = incarnation;
+    peers_[from].asked_to_join = now;
+    if (synchronized) peers_[from].ready_to_join = now;
   }
+  // For a peer that proposes a cold start, or whose promise is void. After a forced cold start it
+  // may be a member of another generation than this replica, and neither would ever ask to join. So
+  // it counts as joining, and the unit can cold-start again.
+  void on_outsider(ReplicaIndex from, Cycle now) { peers_[from].ready_to_join = now; }
 
-  void heard_joining(ReplicaIndex index, Incarnation incarnation, bool synchronized, Cycle now) {
-    peers_[index].applicant = incarnation;
-    peers_[index].applied_at = now;
-    if (synchronized) peers_[index].joining_at = now;
+  void on_participation(ReplicaIndex from, Cycle cycle, bool can_lead) {
+    PeerState& peer = peers_[from];
+    peer.asked_to_join = peer.ready_to_join = {};
+    if (can_lead) peer.active = std::max(peer.active, cycle);
   }
-  // After an override, it and this replica may be members of different formations. Neither would
-  // ever say that it is joining, so a void promise counts as saying so, and the unit can form anew.
-  // So does a claim to found it.
-  void heard_stranded(ReplicaIndex index, Cycle now) { peers_[index].joining_at = now; }
-  void heard_taking_part(ReplicaIndex index, Cycle cycle, bool fit_to_lead) {
-    peers_[index].applied_at = peers_[index].joining_at = {};
-    if (fit_to_lead) peers_[index].fit = std::max(peers_[index].fit, cycle);
-  }
-  void heard_vote(ReplicaIndex index, const Vote& vote) {
-    Peer& peer = peers_[index];
-    heard_taking_part(index, vote.cycle, vote.fit_to_lead);
+  void on_vote(ReplicaIndex from, const Vote& vote) {
+    PeerState& peer = peers_[from];
+    on_participation(from, vote.cycle, vote.can_lead);
     peer.saved = vote.saved;
     peer.wanted = vote.wanted;
     peer.voted = vote.cycle;
-    if (vote.reintegrated && vote.fit_to_lead) peer.reintegrated = vote.cycle;
+    if (vote.healthy && vote.can_lead) peer.healthy = vote.cycle;
   }
-  // In a calm unit, one that took part and has said nothing else is still fit and whole.
+  // In the steady state, a peer that took part and sent no vote is still active and healthy.
   void assume_unchanged(ReplicaIndex index, Cycle cycle) {
-    Peer& peer = peers_[index];
-    if (peer.voted < cycle) peer.fit = peer.reintegrated = cycle;
-  }
-  [[nodiscard]] bool have_both_voted_since(Cycle cycle) const {
-    return count([&](const Peer& peer) { return peer.voted >= cycle; }) == 2;
+    PeerState& peer = peers_[index];
+    if (peer.voted < cycle) peer.active = peer.healthy = cycle;
   }
 
-  // Who took part in the cycle `last` or the one before: one lost frame makes nobody absent.
-  // If that is long ago, as after an outage of the plant, it must not have fallen silent since.
+  // Call once a cycle. Time that this replica has slept through says little about its peers, so a
+  // long step is cut short. If the clock goes back, so does the count, or cycles would count twice.
+  void count_silence(Cycle now) {
+    const std::int64_t step = std::min(now - counted_, longest_step_cycles);
+    counted_ = now;
+    for (PeerState& peer : peers_) peer.silent_cycles = std::max(peer.silent_cycles, -step) + step;
+  }
+
+  // The replica has moved to another host, and nothing that the old one said still holds.
+  void forget(ReplicaIndex index) { peers_[index] = {}; }
+
+  // ---- Conclusions ----
+
+  // Who took part in the cycle `last` or the one before, so that one lost frame makes nobody
+  // absent. If `last` is long ago, as after an outage of the plant, it must not have fallen silent
+  // since.
   [[nodiscard]] std::array<bool, replicas_per_unit> present(Cycle last, Cycle now) const {
     std::array<bool, replicas_per_unit> present{};
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      const Peer& peer = peers_[index];
-      const bool is_gone = std::min(now - peer.fit, peer.silent_cycles) > longest_step;
-      present[index] = index == self_ || (last - peer.fit <= 1 && !is_gone);
+      const PeerState& peer = peers_[index];
+      const bool is_gone = std::min(now - peer.active, peer.silent_cycles) > longest_step_cycles;
+      present[index] = index == self_ || (last - peer.active <= 1 && !is_gone);
     }
     return present;
   }
 
-  // Who voted as a whole replica in the cycle `last`.
-  [[nodiscard]] std::array<bool, replicas_per_unit> reintegrated(Cycle last,
-                                                                 bool self_is_whole) const {
-    std::array<bool, replicas_per_unit> reintegrated{};
+  // Who voted in the cycle `last`, reintegrated and with a working disk.
+  [[nodiscard]] std::array<bool, replicas_per_unit> healthy(Cycle last,
+                                                            bool self_is_healthy) const {
+    std::array<bool, replicas_per_unit> healthy{};
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      reintegrated[index] = index == self_ ? self_is_whole : peers_[index].reintegrated == last;
+      healthy[index] = index == self_ ? self_is_healthy : peers_[index].healthy == last;
     }
-    return reintegrated;
+    return healthy;
   }
 
-  // It need not be sure of its clock yet. The sooner it is admitted, the sooner the unit can spare
-  // another replica, and it will not vote until it is sure.
-  [[nodiscard]] std::optional<Admission> applicant(const Membership& membership, Cycle now) const {
+  // A peer to admit. It need not be synchronized yet, since it will not vote until it is, and the
+  // sooner it is admitted, the sooner the unit can tolerate another failure.
+  [[nodiscard]] std::optional<Admission> joiner(const Membership& membership, Cycle now) const {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      const Peer& peer = peers_[index];
-      if (is_recent(peer.applied_at, now) && !names(membership, index, peer.applicant)) {
-        return Admission{index, peer.applicant};
+      const PeerState& peer = peers_[index];
+      if (is_recent(peer.asked_to_join, now) && !includes(membership, index, peer.joining_as)) {
+        return Admission{index, peer.joining_as};
       }
     }
     return std::nullopt;
   }
 
-  // How many could take part now, if they were members.
+  // How many peers are not members, and could take part now if they were.
   [[nodiscard]] int joining(Cycle now) const {
-    return count([&](const Peer& peer) { return is_recent(peer.joining_at, now); });
+    return count([&](const PeerState& peer) { return is_recent(peer.ready_to_join, now); });
   }
   [[nodiscard]] int audible(Cycle now) const {
-    return count([&](const Peer& peer) { return is_recent(peer.heard, now); });
+    return count([&](const PeerState& peer) { return is_recent(peer.heard, now); });
+  }
+  [[nodiscard]] bool have_both_voted_since(Cycle cycle) const {
+    return count([&](const PeerState& peer) { return peer.voted >= cycle; }) == 2;
+  }
+  [[nodiscard]] std::int64_t silent_cycles(ReplicaIndex index) const {
+    return peers_[index].silent_cycles;
   }
 
-  // The newest version that two disks are known to have reached.
+  // ---- What the peers' last votes said ----
+
+  // The newest version that two of the three disks are known to have reached.
   [[nodiscard]] Version durable(Version own) const {
     std::array<Version, replicas_per_unit> saved{};
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
@@ -114,28 +126,28 @@ class FailureDetector {
     std::sort(saved.begin(), saved.end());
     return saved[1];
   }
-
-  // What a peer's last vote said.
   [[nodiscard]] const DiskVersion& saved_by(ReplicaIndex index) const {
     return peers_[index].saved;
   }
   [[nodiscard]] bool wants(ReplicaIndex index, const Configuration& configuration,
                            Cycle last) const {
-    const Peer& peer = peers_[index];
-    return peer.voted == last && peer.reintegrated == last && peer.wanted == configuration;
+    const PeerState& peer = peers_[index];
+    return peer.voted == last && peer.healthy == last && peer.wanted == configuration;
   }
 
  private:
-  static constexpr std::int64_t longest_step = 10;  // of a silence, in cycles
+  static constexpr std::int64_t longest_step_cycles = 10;
 
-  struct Peer {
+  struct PeerState {
+    // The last cycle in which each of these was true of the peer.
     Cycle heard;
     Cycle voted;
-    Cycle fit;
-    Cycle reintegrated;
-    Cycle applied_at;
-    Cycle joining_at;  // applied with a sure clock, or promised in vain
-    Incarnation applicant{};
+    Cycle active;  // it took part, and could have led
+    Cycle healthy;
+    Cycle asked_to_join;
+    Cycle ready_to_join;  // it asked with a synchronized clock, or showed itself an outsider
+
+    Incarnation joining_as{};
     DiskVersion saved;
     std::optional<Configuration> wanted;
     std::int64_t silent_cycles = 0;
@@ -146,12 +158,56 @@ class FailureDetector {
   }
 
   [[nodiscard]] int count(auto&& matches) const {
-    return static_cast<int>(std::count_if(peers_.begin(), peers_.end(), matches));
+    return static_cast<int>(std::ranges::count_if(peers_, matches));
   }
 
   ReplicaIndex self_;
   Cycle counted_;
-  std::array<Peer, replicas_per_unit> peers_{};  // its own seat is never heard
+  std::array<PeerState, replicas_per_unit> peers_{};  // by index; its own entry stays unheard
+};
+
+// Tells a control law that is not deterministic from one replica that miscomputes.
+//
+// Either shows as a proposal whose hash comes out differently at a follower. But one faulty replica
+// disagrees with the other two, who agree with each other. So the law is blamed only when all three
+// pairs have lately disagreed: the leader has refused one peer's proposal, and the other peer
+// reports that it has refused proposals from both of them. The leader makes that an input, the step
+// leaves the law out, and the unit can agree again.
+class DivergenceDetector {
+ public:
+  explicit DivergenceDetector(ReplicaIndex self)
+      : next_(static_cast<ReplicaIndex>((self + 1) % replicas_per_unit)),
+        other_(static_cast<ReplicaIndex>((self + 2) % replicas_per_unit)) {}
+
+  void on_mismatch(ReplicaIndex proposer, Cycle now) {
+    refused_until_[proposer] = now + memory_cycles;
+  }
+  void on_peer_disagreeing_with_both(ReplicaIndex peer, Cycle now) {
+    reported_until_[peer] = now + memory_cycles;
+  }
+  // The evidence is void once the law that it was about has been stopped or replaced.
+  void on_decision(const LawState& law) {
+    if (law.fault != LawFault::none || law.fingerprint != law_)
+      refused_until_ = reported_until_ = {};
+    law_ = law.fingerprint;
+  }
+
+  [[nodiscard]] bool disagrees_with_both(Cycle now) const {
+    return now < refused_until_[next_] && now < refused_until_[other_];
+  }
+  [[nodiscard]] bool blames_law(Cycle now) const {
+    return (now < refused_until_[next_] && now < reported_until_[other_]) ||
+           (now < refused_until_[other_] && now < reported_until_[next_]);
+  }
+
+ private:
+  static constexpr std::int64_t memory_cycles = 20;
+
+  ReplicaIndex next_;
+  ReplicaIndex other_;
+  Hash law_{};
+  std::array<Cycle, replicas_per_unit> refused_until_{};
+  std::array<Cycle, replicas_per_unit> reported_until_{};
 };
 
 }  // namespace tidal

@@ -6,70 +6,70 @@
 namespace tidal {
 namespace {
 
-// A replica must be steady this long before it is handed the lead, and twice as long for each
-// strike, so a host that keeps stalling is soon left alone.
+// A replica is handed the lead only after a probation in which it was always present. Each penalty
+// doubles the probation, so a host that keeps stalling is soon no longer asked to lead.
 constexpr std::int64_t probation_cycles = 100;
-constexpr std::uint8_t most_strikes = 10;
+constexpr std::uint8_t most_penalties = 10;
 
-// But the best of hosts is now and then late for one proposal, and its successor is no better. So a
-// few lapses are excused, once there has been time to see that no absence follows.
+// But even a good host is late for one proposal now and then, and its successor is no better. So
+// the first few times that a leader is deposed are excused, unless it then goes absent.
 constexpr std::int64_t excused_probation_cycles = 10;
-constexpr std::uint8_t excusable_lapses = 5;
+constexpr std::uint8_t excusable_depositions = 5;
 
-// Both wear off by leading well, or every host would in the end have the most.
-constexpr std::uint64_t cycles_per_forgiven_lapse = 200;
-constexpr std::uint64_t cycles_per_forgiven_strike = 6'000;
+// Both counts decay while the replica leads, or every host would in the end have the most.
+constexpr std::uint64_t deposition_decay_cycles = 200;
+constexpr std::uint64_t penalty_decay_cycles = 6'000;
 
-void strike(Member& member) {
+void penalize(Member& member) {
   member.excused = false;
-  if (member.strikes < most_strikes) ++member.strikes;
+  if (member.penalties < most_penalties) ++member.penalties;
 }
 
 void depose(Member& member, Cycle cycle) {
-  member.steady_since = cycle;
-  if (member.lapses >= excusable_lapses) return strike(member);
-  ++member.lapses;
+  member.stable_since = cycle;
+  if (member.depositions >= excusable_depositions) return penalize(member);
+  ++member.depositions;
   member.excused = true;
 }
 
 void credit(Member& leader, Cycle cycle) {
   leader.excused = false;
-  if (leader.lapses > 0 && cycle.value % cycles_per_forgiven_lapse == 0) --leader.lapses;
-  if (leader.strikes > 0 && cycle.value % cycles_per_forgiven_strike == 0) --leader.strikes;
+  if (leader.depositions > 0 && cycle.value % deposition_decay_cycles == 0) --leader.depositions;
+  if (leader.penalties > 0 && cycle.value % penalty_decay_cycles == 0) --leader.penalties;
 }
 
 std::int64_t probation_of(const Member& member) {
   if (member.excused) return excused_probation_cycles;
-  return probation_cycles << std::min(member.strikes, most_strikes);
+  return probation_cycles << std::min(member.penalties, most_penalties);
 }
 
-bool has_been_steady(const Member& member, std::int64_t cycles, Cycle now) {
-  return member.present && now - member.steady_since >= cycles;
+bool has_been_stable(const Member& member, std::int64_t cycles, Cycle now) {
+  return member.present && now - member.stable_since >= cycles;
 }
 
-// The host may be a new machine when its drain ends, so its past is forgiven.
-void obey(Membership& membership, const DrainOrder& order, Cycle cycle) {
+// The host may be a new machine when its drain ends, so its counts are cleared.
+void apply_drain(Membership& membership, const DrainOrder& order, Cycle cycle) {
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     Member& member = membership.members[index];
-    if (membership.drain.index == index) member.strikes = member.lapses = 0;
+    if (membership.drain.replica == index) member.penalties = member.depositions = 0;
   }
-  membership.drain = {order.index, cycle};
+  membership.drain = {order.replica, cycle};
 }
 
-// Whom the leader hands over to, which is mostly itself.
+// Who leads the next cycle. It is the same replica, but for a planned handover.
 ReplicaIndex next_leader(const Membership& membership, Cycle cycle) {
-  const Member& home = membership.members[preferred_leader];
-  if (membership.drain.index != preferred_leader &&
-      has_been_steady(home, probation_of(home), cycle)) {
+  const Member& preferred = membership.members[preferred_leader];
+  if (membership.drain.replica != preferred_leader &&
+      has_been_stable(preferred, probation_of(preferred), cycle)) {
     return preferred_leader;
   }
-  if (membership.drain.index != membership.leader) return membership.leader;
+  if (membership.drain.replica != membership.leader) return membership.leader;
 
-  // This host may be switched off, so even a successor with strikes is the better choice.
-  for (int place = 1; place < replicas_per_unit; ++place) {
+  // This host may be switched off, so even a successor with penalties is the better choice.
+  for (int rank = 1; rank < replicas_per_unit; ++rank) {
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      const bool steady = has_been_steady(membership.members[index], probation_cycles, cycle);
-      if (steady && place_in_line(membership, index) == place) return index;
+      const bool stable = has_been_stable(membership.members[index], probation_cycles, cycle);
+      if (stable && succession_rank(membership, index) == rank) return index;
     }
   }
   return membership.leader;
@@ -77,15 +77,15 @@ ReplicaIndex next_leader(const Membership& membership, Cycle cycle) {
 
 }  // namespace
 
-bool may_obey(const Membership& membership, const DrainOrder& order,
-              const std::array<bool, replicas_per_unit>& sound) {
+bool may_drain(const Membership& membership, const DrainOrder& order,
+               const std::array<bool, replicas_per_unit>& healthy) {
   if (order.seen != membership.drain.since) return false;
-  if (!order.index) return true;
+  if (!order.replica) return true;
   int left = 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (index != order.index && sound[index]) ++left;
+    if (index != order.replica && healthy[index]) ++left;
   }
-  return *order.index < replicas_per_unit && !membership.drain.index && left == 2;
+  return *order.replica < replicas_per_unit && !membership.drain.replica && left == 2;
 }
 
 Membership next_membership(Membership membership, const Inputs& inputs) {
@@ -95,44 +95,44 @@ Membership next_membership(Membership membership, const Inputs& inputs) {
 
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     Member& member = members[index];
-    const bool admitted = inputs.admission && inputs.admission->index == index;
+    const bool admitted = inputs.admission && inputs.admission->replica == index;
     if (admitted) member.incarnation = inputs.admission->incarnation;
     member.present = inputs.present[index] && !admitted;
-    if (!member.present) member.steady_since = inputs.sample.cycle;
-    if (!member.present && member.excused) strike(member);
+    if (!member.present) member.stable_since = inputs.sample.cycle;
+    if (!member.present && member.excused) penalize(member);
   }
 
-  if (inputs.drain) obey(membership, *inputs.drain, inputs.sample.cycle);
+  if (inputs.drain) apply_drain(membership, *inputs.drain, inputs.sample.cycle);
   membership.leader = inputs.proposer;
   membership.leader = next_leader(membership, inputs.sample.cycle);
   return membership;
 }
 
-// It serves its probation anew, or the lead would come straight back to the home seat.
-void step_aside(Membership& membership, ReplicaIndex index, Cycle cycle) {
-  membership.members[index].steady_since = cycle;
+// Its probation starts again, or a preferred leader would get the lead straight back.
+void hand_over_lead(Membership& membership, ReplicaIndex index, Cycle cycle) {
+  membership.members[index].stable_since = cycle;
   if (membership.leader != index) return;
   const auto next = static_cast<ReplicaIndex>((index + 1) % replicas_per_unit);
   const auto last = static_cast<ReplicaIndex>((index + 2) % replicas_per_unit);
-  membership.leader = place_in_line(membership, next) == 1 ? next : last;
+  membership.leader = succession_rank(membership, next) == 1 ? next : last;
 }
 
-// A drain was of the host that is leaving.
+// A drain of this replica ends, since it was meant for the host that the replica is leaving.
 void vacate(Membership& membership, ReplicaIndex index, ReplicaIndex proposer, Cycle cycle) {
-  membership.members[index] = {.steady_since = cycle};
+  membership.members[index] = {.stable_since = cycle};
   if (membership.leader == index) membership.leader = proposer;
-  if (membership.drain.index == index) membership.drain = {std::nullopt, cycle};
+  if (membership.drain.replica == index) membership.drain = {std::nullopt, cycle};
 }
 
-int place_in_line(const Membership& membership, ReplicaIndex index) {
-  const auto merit = [&](ReplicaIndex each) {
+int succession_rank(const Membership& membership, ReplicaIndex index) {
+  const auto sort_key = [&](ReplicaIndex each) {
     const Member& member = membership.members[each];
-    return std::tuple{each != membership.leader, !member.present, each == membership.drain.index,
-                      member.strikes + member.lapses, each};
+    return std::tuple{each != membership.leader, !member.present, each == membership.drain.replica,
+                      member.penalties + member.depositions, each};
   };
   int ahead = 0;
   for (ReplicaIndex other = 0; other < replicas_per_unit; ++other) {
-    if (merit(other) < merit(index)) ++ahead;
+    if (sort_key(other) < sort_key(index)) ++ahead;
   }
   return ahead;
 }

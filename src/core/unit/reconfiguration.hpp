@@ -1,18 +1,19 @@
-// How a running unit changes its control law, its format, or the host of one seat.
+// How a running unit changes its control law, its format, or the host of one replica.
 //
 // Each replica says in its vote which next Configuration it is ready for. When all that stay in the
-// unit name the same one, the leader makes it an input, and it is decided like any other. An
-// engineer's order can make a replica want one, and so can a long silence when a spare stands by.
+// unit name the same one, the leader makes it an input of a step, and it is decided like any other.
+// A replica comes to want a change on an engineer's order, or when a peer has long been silent and
+// a spare host has a *candidate* for it: a process that runs, but is not yet assigned the replica.
 //
-// To move a seat, the step leaves it vacant. For the agreement that is a restart of its holder,
-// which only the other two can decide (core/unit/agreement.hpp). What is new is that the old
-// holder's disk stays behind, and may still be offered at a cold start. Acknowledged setpoints must
-// survive one lost disk, whichever of the two hosts is then asked. So the move goes in this order:
+// To move a replica, the step removes its incarnation from the membership. For the agreement that
+// is the same as a restart, which only the other two can decide (agreement.hpp). The difference is
+// that the old host's disk stays behind, and may still take part in a cold start. Acknowledged
+// setpoints must survive one lost disk, whichever of the two hosts is then asked. So the order is:
 //
-//   1. Both others save the step, and with it all that the old holder has helped to acknowledge.
-//   2. Only then is the Assignment announced, and all links turn to the new host.
-//   3. Both others save that Assignment, so no cold start can listen to the old host again.
-//   4. Only then is the new host's process admitted, like any that has restarted.
+//   1. Both other replicas save the step, and with it all that the old host helped to acknowledge.
+//   2. Only then is the new Assignment announced, and every node's link turns to the new host.
+//   3. Both save that Assignment, so that no cold start can listen to the old host again.
+//   4. Only then is the new host's process admitted, like any replica that has restarted.
 //
 // A cold start that finds a move half done carries it on, so an Assignment is never taken back.
 // The model in spec/ loses a setpoint if any of these steps is left out.
@@ -20,17 +21,47 @@
 
 #include <optional>
 
-#include "core/wire/ground_state.hpp"
+#include "core/unit/context.hpp"
 
 namespace tidal {
 
-// The first seat whose host differs.
-std::optional<ReplicaIndex> moved_replica(const Configuration& from, const Configuration& to);
+inline constexpr int candidate_heartbeat_period_cycles = 10;
 
-// Whether `to` was made from this very configuration, and alters one thing.
-bool is_one_change(const Configuration& from, const Configuration& to);
+// Which change this replica is ready for, and whether the others are too.
+class ReconfigurationPolicy {
+ public:
+  void on_order(const Reconfiguration& order, Cycle now);
 
-// A proposer whose own seat is to move only hands over the lead.
-void reconfigure(GroundState& state, const Configuration& wanted, ReplicaIndex proposer);
+  // Call at the close of each cycle.
+  void choose(const ReplicaContext& replica, const Endpoint& endpoint, LocalTime now);
+  [[nodiscard]] const std::optional<Configuration>& wanted() const { return wanted_; }
+
+  // For the leader: the change to propose, if there is one.
+  [[nodiscard]] std::optional<Configuration> agreed_change(const ReplicaContext& replica) const;
+
+ private:
+  struct Ordered {
+    Configuration wanted;
+    Cycle until;
+  };
+
+  std::optional<Ordered> ordered_;
+  std::optional<Configuration> wanted_;
+};
+
+// Whether a move has just completed step 1.
+bool is_move_on_two_disks(const ReplicaContext& replica);
+
+// Whether the accepted value has a move that has not completed step 3.
+bool is_moving(const ReplicaContext& replica);
+
+// Whether no move stands in the way of admitting a new incarnation of this replica.
+bool may_admit(const ReplicaContext& replica, ReplicaIndex joiner);
+
+// A unit that has never run starts with the first law of its build.
+Hash law_of(const ReplicaContext& replica, const Configuration& configuration);
+
+// Whether a build with these laws would compute the same steps as this replica does.
+bool has_compatible_laws(const ReplicaContext& replica, const LawFingerprints& laws);
 
 }  // namespace tidal

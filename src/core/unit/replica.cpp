@@ -4,156 +4,465 @@
 #include <utility>
 
 #include "core/base/hash.hpp"
-#include "core/unit/setpoint_state.hpp"
+#include "core/base/overloaded.hpp"
+#include "core/base/random.hpp"
 
 namespace tidal {
+
+// ---- One cycle ----
+
+// A wake may come late, or several slots late, so every step asks whether its slot has been
+// reached.
+Wake Replica::advance(LocalTime now) {
+  if (!is_assigned_) return stand_by(now);
+  keep_time(now);
+  check_integrity();
+  learn(leader_.proposal());  // a vote for it may have arrived
+
+  const Round& round = context_.round;
+  const ArrayTime time = clock_.estimate(now);
+  const auto reached = [&](Slot slot) { return time >= round.start_of(slot); };
+
+  if (context_.is_synchronized() && !round.closed) {
+    follow(reached(Slot::vote) ? round.cycle() : round.cycle() - 1);
+    if (reached(Slot::proposal)) {
+      leader_.check_health(context_);
+      if (cold_start_.try_to_complete(context_, learner_, endpoint_)) leader_.begin(context_);
+      lead();
+      take_over(time);
+    }
+    if (reached(Slot::vote)) Deputy::command(context_);
+  }
+  deputy_.request_safe_stop(context_);
+
+  if (round.closed) {
+    answer_requests();
+  } else if (is_done(time) || reached(Slot::close) || context_.clock_state == ClockState::cold) {
+    close(now);
+  }
+  return next_wake(time);
+}
+
+// Corrects the clock once a cycle, and begins a new round.
+void Replica::keep_time(LocalTime now) {
+  const Timetable& timetable = context_.timetable;
+  Round& round = context_.round;
+  clock_.keep_above_floor(now);
+  if (timetable.cycle_at(clock_.estimate(now)) != round.cycle()) {
+    clock_.correct(now);
+    round = Round{timetable, timetable.cycle_at(clock_.estimate(now))};
+    context_.agreement.withdraw_prepare();
+    requests_.discard_stale(round.cycle());
+  }
+  round.wants_readings = clock_.wants_readings(now);
+  if (context_.has_sample()) round.sample_arrived(clock_.estimate(sample_arrived_));
+
+  const bool was_synchronized = context_.is_synchronized();
+  context_.clock_state = clock_.state(now);
+  if (context_.is_synchronized() != was_synchronized) {
+    context_.log_event(was_synchronized ? EventKind::unsynchronized : EventKind::synchronized);
+  }
+}
+
+// A state that fails its hash, or an epoch from the future, can only come from corrupt memory.
+void Replica::check_integrity() {
+  const Agreement& agreement = context_.agreement;
+  const Epoch accepted = agreement.is_member() ? agreement.accepted().epoch : Epoch{};
+  const Epoch highest = std::max({agreement.promised(), accepted, context_.highest_epoch});
+  const bool has_bad_epoch = context_.is_synchronized() && !is_plausible(highest, context_.cycle());
+  if (agreement.is_intact() && !has_bad_epoch) return;
+  context_.log_event(EventKind::corrupt);
+  context_.count(Branch::found_state_corrupt);
+  reincarnate();
+}
+
+// Accepts a proposal for a cycle up to `latest`, if there is one, and votes for it.
+void Replica::follow(Cycle latest) {
+  const Proposal* proposal = follower_.take_proposal(context_.cycle(), latest);
+  if (proposal == nullptr) return;
+  const Acceptance acceptance = follower_.consider(context_);
+  if (acceptance == Acceptance::evicted) reincarnate();
+  if (acceptance == Acceptance::mismatched) {
+    divergence_.on_mismatch(owner_of(proposal->epoch), context_.cycle());
+  }
+  if (acceptance != Acceptance::accepted) return;
+
+  learn(*proposal);
+  leader_.on_following();
+  const Cycle accepted = context_.agreement.accepted().state.cycle;
+  follower_.vote(context_, endpoint_,
+                 {.is_healthy = learner_.is_healthy(context_),
+                  .wanted = reconfiguration_.wanted(),
+                  .forwarded = requests_.to_forward(context_.persister, accepted)});
+}
+
+void Replica::lead() {
+  const Leader::Duty duty = Leader::duty(context_);
+  if (duty == Leader::Duty::none) return;
+  const bool is_new = duty == Leader::Duty::propose_next_value;
+  leader_.propose(context_, endpoint_, is_new ? std::optional{gather_inputs()} : std::nullopt,
+                  !requests_.is_empty());
+  takeover_.discard_prepare();  // the proposal answers it sooner than a promise would
+}
+
+// A step changes the members, the drain or the configuration, and requests fill the room left.
+Inputs Replica::gather_inputs() const {
+  const GroundState& base = context_.agreement.accepted().state;
+  const bool is_healthy = learner_.is_healthy(context_);
+  Inputs inputs = leader_.sample_and_membership(context_, is_healthy);
+  inputs.law_diverged = divergence_.blames_law(context_.cycle());
+  if (is_healthy && !inputs.admission && !inputs.drain) {
+    inputs.reconfiguration = reconfiguration_.agreed_change(context_);
+  }
+  if (requests_.is_empty()) return inputs;
+  const Encoded<Message> so_far{Proposal{.base = base, .inputs = inputs}};
+  const std::size_t room_bytes = limits::datagram_bytes - envelope_bytes - so_far.bytes().size();
+  inputs.requests =
+      requests_.due(base.setpoint_state, context_.persister.log(), context_.cycle(), room_bytes);
+  return inputs;
+}
+
+// Answers another replica's Prepare, or sends its own, if the cycle is still undecided.
+void Replica::take_over(ArrayTime time) {
+  const std::optional<Prepare>& prepare = takeover_.pending_prepare();
+  if (prepare && leader_.repeat_proposal(context_, *prepare)) takeover_.discard_prepare();
+
+  const std::optional<ArrayTime> due = takeover_.promise_time(context_, cold_start_);
+  if (due && time >= *due) takeover_.promise(context_, learner_, time);
+
+  const std::optional<Slot> slot = Takeover::slot(context_, cold_start_, leader_.has_stood_down());
+  if (slot && time >= context_.round.time_of(*slot)) {
+    Takeover::prepare(context_, cold_start_, *slot);
+  }
+}
+
+void Replica::learn(const Proposal& proposal) {
+  if (!learner_.learn(context_, proposal)) return;
+  cold_start_.on_decision();
+  divergence_.on_decision(context_.agreement.accepted().state.law);
+}
+
+// A leader in the steady state does not wait for votes. See Leader::propose.
+bool Replica::is_done(ArrayTime time) const {
+  const Round& round = context_.round;
+  if (!round.proposed) return context_.is_decided();
+  return context_.is_decided() ? time >= round.start_of(Slot::repeat) : leader_.proposal().steady;
+}
+
+// All that is not urgent is done now, so that the replica need not wake for it.
+void Replica::close(LocalTime now) {
+  context_.round.closed = true;
+  leader_.repeat_command(context_);
+  takeover_.answer_non_member(context_);
+  context_.detector.count_silence(context_.cycle());
+  if (is_move_on_two_disks(context_)) {
+    endpoint_.adopt(context_.self.unit, context_.configuration().assignment);
+    follow_assignment();
+  }
+  reconfiguration_.choose(context_, endpoint_, now);
+  cold_start_.end_cycle(context_, takeover_.pending_prepare());
+
+  const bool expects_decision = context_.round.proposed && leader_.proposal().steady;
+  Reporter::send_heartbeats(context_, divergence_, context_.is_decided() || expects_decision);
+  answer_requests();
+  if (Reporter::is_report_due(context_)) {
+    reporter_.send_reports(context_, learner_, cold_start_.blocked_by(context_),
+                           clock_.error_bound(now));
+  }
+  Reporter::send_time_frames(context_, learner_);
+}
+
+// A client that hears that its stop is saved may at once ask any gateway to lift it. So every
+// gateway is told of the stop before the answer goes out.
+void Replica::answer_requests() {
+  SetpointPersister& persister = context_.persister;
+  if (persister.take_newly_saved_stop()) {
+    context_.outbox.post(context_.topology.gateways, persister.saved_stop());
+  }
+  has_more_answers_ = context_.is_decided() && context_.agreement.is_member() &&
+                      requests_.answer(persister, context_.outbox);
+}
+
+// In a healthy unit each replica wakes once a cycle, by the timer. It wakes on datagrams only while
+// the cycle is undecided, and polls only while an answer waits for the disk.
+Wake Replica::next_wake(ArrayTime time) const {
+  const Round& round = context_.round;
+  const bool leads = context_.agreement.is_leading() || leader_.is_designated(context_);
+  const Slot own_slot = leads ? Slot::proposal : Slot::vote;
+  if (round.closed) {
+    constexpr int slots_between_polls = 2;
+    const ArrayTime poll = time + context_.timetable.timing.slot * slots_between_polls;
+    const bool awaits_disk = !requests_.is_empty() && context_.persister.is_behind() &&
+                             !context_.persister.is_failing() && !awaits_disk_turn();
+    const bool polls = awaits_disk && poll <= round.start_of(Slot::close);
+    return {clock_.when(polls ? poll : context_.timetable.start_of(round.cycle() + 1, own_slot))};
+  }
+
+  const bool awaits_promise = round.prepared_in && !round.proposed;
+  const ArrayTime idle_until = round.start_of(round.proposed ? Slot::repeat : own_slot);
+  if (time < idle_until && !awaits_promise) return {clock_.when(idle_until)};
+
+  ArrayTime next = round.start_of(Slot::close);
+  const auto consider = [&](std::optional<ArrayTime> at) {
+    if (at && *at > time) next = std::min(next, *at);
+  };
+  consider(round.start_of(Slot::vote));
+  consider(takeover_.promise_time(context_, cold_start_));
+  if (const auto slot = Takeover::slot(context_, cold_start_, leader_.has_stood_down())) {
+    consider(round.time_of(*slot));
+  }
+  return {.at = clock_.when(next), .on_datagram = true};
+}
+
+// A change to the entire array is decided by every unit in the same cycle. Replicas that share a
+// disk save it in turns, a cycle apart, or any other setpoint would queue behind all of them.
+bool Replica::awaits_disk_turn() const {
+  const std::optional<Cycle> start = requests_.earliest_named_start();
+  return start && learner_.is_reintegrated() &&
+         context_.cycle() + limits::start_lead_cycles < *start + disk_turn_;
+}
+
+void Replica::save_finished(bool synced) {
+  if (!synced && !context_.persister.is_failing()) context_.log_event(EventKind::disk_failed);
+  context_.persister.save_finished(synced);
+}
+
+// ---- Receiving ----
+
 namespace {
 
-constexpr int slots_between_looks_at_disk = 2;
-constexpr int calm_cycles_to_sleep = 50;  // see journal/three-wakes.md
-
-// Array time cannot be earlier than anything on the disk, should the turbine have forgotten it.
-ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
-  const SetpointState setpoint_state = start.disk.value_or(DiskState{}).setpoint_state;
-  const Cycle latest = std::max({setpoint_state.version.generation, setpoint_state.newest_start,
-                                 setpoint_state.configuration.since});
-  return timetable.start_of(timetable.sanitized(latest)) +
-         std::max(start.now.time_since_epoch(), 0ns);
+// The highest epoch that a message names, if any.
+Epoch epoch_in(const Message& message) {
+  const Overloaded epoch_of{
+      [](const Heartbeat& heartbeat) { return heartbeat.promised; },
+      [](const Promise& promise) { return std::max(promise.epoch, promise.accepted_epoch); },
+      [](const auto& other) {
+        if constexpr (requires { other.epoch; }) return other.epoch;
+        return Epoch{};
+      }};
+  return std::visit(epoch_of, message);
 }
 
-Command command_of(Epoch epoch, const GroundState& state, Version durable) {
-  return {.cycle = state.cycle,
-          .epoch = epoch,
-          .actuation = state.actuation,
-          .revision = state.setpoint_state.revision_in_force(),
-          .generation = state.setpoint_state.version.generation,
-          .durable = durable,
-          .released_stop = state.setpoint_state.in_force.released_stop};
+}  // namespace
+
+void Replica::receive(Bytes bytes, LocalTime arrived) {
+  const Delivery* frame = endpoint_.open(bytes, arrived);
+  if (endpoint_.assignment(context_.self.unit) != assignment()) follow_assignment();
+  if (frame == nullptr || !is_assigned_) return;
+  clock_.observe(*frame, arrived);
+
+  const Cycle now = context_.timetable.cycle_at(clock_.estimate(arrived));
+  if (frame->from.is_gateway()) {
+    on_gateway_frame(*frame, now);
+  } else if (frame->from.is_turbine()) {
+    const auto* sample = std::get_if<Sample>(&frame->message);
+    if (sample != nullptr) on_sample(*frame, *sample, arrived);
+  } else if (frame->from.is_replica() && frame->from.unit == context_.self.unit) {
+    on_peer_frame(*frame, now);
+  }
 }
 
-// What an unsure replica may still send: time, and word of its own trouble or the turbine's.
-bool needs_sure_clock(const Message& message) {
+void Replica::on_sample(const Delivery& frame, const Sample& sample, LocalTime arrived) {
+  if (sample.cycle <= context_.sample.cycle) return;
+  context_.sample = sample;
+  sample_arrived_ = arrived;
+  context_.agreement.on_sample(sample.cycle);
+  context_.observe(sample.feedback.fence);
+  reporter_.on_sample(sample, frame.formats.newest);
+
+  const Relayed& relayed = sample.feedback.relayed;
+  leader_.on_relayed(context_, relayed);
+  // A peer that relayed the last cycle's command was synchronized then, or it would have been
+  // silent.
+  for (const ReplicaIndex peer : context_.peers) {
+    if (relayed.cycle + 1 != sample.cycle || !relayed.by[peer]) continue;
+    clock_.assume_synchronized({context_.self.unit, peer},
+                               arrived - context_.timetable.timing.cycle);
+  }
+}
+
+void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
+  // A build that is too old for this unit can take no part, so it counts as missing.
+  const Format format = context_.configuration().format;
+  if (frame.formats.newest < format) return;
+  if (!is_plausible(epoch_in(frame.message), now)) {
+    return context_.count(Branch::refused_impossible_epoch);
+  }
+  const ReplicaIndex from = frame.from.index;
+  context_.detector.on_frame(from, now);
+  const Overloaded dispatch{
+      [&](const Proposal& proposal) { follower_.on_proposal(context_, from, proposal); },
+      [&](const Vote& vote) {
+        leader_.on_vote(context_, from, vote);
+        if (vote.forwarded) requests_.receive(*vote.forwarded, frame.from, now, vote.cycle);
+      },
+      [&](const Prepare& prepare) { takeover_.on_prepare(context_, frame, prepare, now); },
+      [&](const Promise& promise) {
+        const Takeover::Result result = Takeover::on_promise(context_, frame, promise);
+        if (result == Takeover::Result::elected) leader_.begin(context_);
+        if (result == Takeover::Result::evicted) reincarnate();
+      },
+      [&](const ColdStartPromise& promise) {
+        cold_start_.on_promise(context_, frame, promise, now);
+      },
+      [&](const Heartbeat& heartbeat) {
+        context_.observe(heartbeat.promised);
+        if (heartbeat.disagrees_with_both) divergence_.on_peer_disagreeing_with_both(from, now);
+        const bool is_too_new = context_.agreement.is_member() && !frame.formats.speaks(format);
+        if (heartbeat.joining && has_compatible_laws(context_, heartbeat.laws) && !is_too_new) {
+          const bool synchronized = frame.stamp.state == ClockState::synchronized;
+          context_.detector.on_join_request(from, frame.incarnation, synchronized, now);
+        }
+      },
+      [](const auto& /*only its time stamps matter*/) {},
+  };
+  std::visit(dispatch, frame.message);
+}
+
+void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
+  const Overloaded dispatch{
+      [&](const Request& request) {
+        const StateMachine& machine = context_.agreement.machine();
+        if (is_valid(request.change, machine.ratings, machine.laws)) {
+          requests_.receive(request, frame.from, now);
+        }
+      },
+      [&](const DrainOrder& order) { leader_.on_drain_order(order); },
+      [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },
+      [&](const ForceColdStart& order) { cold_start_.on_force(context_, order, now); },
+      [](const auto& /*only its time stamps matter*/) {},
+  };
+  std::visit(dispatch, frame.message);
+}
+
+// Allows for a peer that is one cycle ahead of this replica.
+bool Replica::is_plausible(Epoch epoch, Cycle now) const {
+  return epoch < epoch_ceiling(std::max(now, context_.sample.cycle) + 1);
+}
+
+// ---- Sending ----
+
+namespace {
+
+// A replica that is not synchronized may still send its time, and reports of trouble.
+bool needs_synchronized_clock(const Message& message) {
   return !std::holds_alternative<TimeOnly>(message) &&
          !std::holds_alternative<Heartbeat>(message) &&
          !std::holds_alternative<SafeStop>(message) && !std::holds_alternative<Report>(message) &&
          !std::holds_alternative<MissingReplicas>(message);
 }
 
+// The oldest format in which a message may go to another replica of the unit. A value that is not
+// yet decided may be a format ahead, and must arrive with all its fields.
+Format least_format(const Message& message, Format decided) {
+  const auto at_least = [&](const GroundState& state) {
+    return std::max(decided, state.setpoint_state.configuration.format);
+  };
+  if (const auto* proposal = std::get_if<Proposal>(&message)) return at_least(proposal->base);
+  const auto* promise = std::get_if<Promise>(&message);
+  return promise != nullptr && promise->accepted ? at_least(*promise->accepted) : decided;
+}
+
 }  // namespace
-
-Replica::Replica(const NodeConfig& node_config, const ReplicaStart& start)
-    : self_(node_config.self),
-      build_(start.build),
-      timetable_(node_config.timetable),
-      disk_turn_(start.disk_turn),
-      host_(node_config.host),
-      clock_(node_config, start.now, first_guess(timetable_, start), ArrayTime{}, start.sync),
-      round_(timetable_, Cycle{}),
-      detector_(self_.index),
-      agreement_(self_.index, start.incarnation,
-                 {start.laws, timetable_.timing.cycle, node_config.ratings, start.guard}),
-      persister_(start.disk ? start.disk->setpoint_state
-                            : SetpointState{.in_force = {unlimited(node_config.ratings)}}),
-      divergence_(self_.index),
-      endpoint_(self_, start.incarnation, node_config.schedule, node_config.peers,
-                node_config.address, start.build.formats) {
-  note(EventKind::started);
-  build_.laws = fingerprints_of(start.laws);
-  adopt_plan(node_config);
-  is_assigned_ = initially_assigned_;
-  if (start.disk && is_plan_for(start.disk->assignment.hosts)) {
-    endpoint_.adopt(self_.unit, start.disk->assignment);
-  }
-  follow_assignment();
-}
-
-Wake Replica::advance(LocalTime now) {
-  if (!is_assigned_) return stand_by(now);
-  keep_time(now);
-  const ArrayTime time = clock_.estimate(now);
-  const auto reached = [&](Slot slot) { return time >= round_.start_of(slot); };
-
-  const bool synchronized = clock_state_ == ClockState::synchronized;
-  if (!agreement_.is_intact() || (synchronized && holds_impossible_epoch())) {
-    note(EventKind::corrupt);
-    count(Branch::found_state_corrupt);
-    rejoin();
-  }
-  learn(own_proposal_);
-
-  if (synchronized && !round_.closed) {
-    follow(reached(Slot::vote) ? cycle() : cycle() - 1);
-    if (reached(Slot::proposal)) seek_decision(time);
-    if (reached(Slot::vote)) stand_in();
-  }
-  ask_for_safe_stop();
-
-  if (round_.closed) {
-    answer_requests();
-  } else if (is_done(time) || reached(Slot::close) || clock_state_ == ClockState::cold) {
-    close(now);
-  }
-  return next_wake(time);
-}
-
-bool Replica::holds_impossible_epoch() const {
-  const Epoch accepted = agreement_.is_member() ? agreement_.accepted().epoch : Epoch{};
-  return !is_possible(std::max({agreement_.promised(), accepted, highest_epoch_}), cycle());
-}
-
-void Replica::seek_decision(ArrayTime time) {
-  review_leadership();
-  try_founding();
-  lead();
-  repeat_proposal();
-  if (const auto due = grant_time(); due && time >= *due) grant_claim(time);
-  if (const auto slot = turn(); slot && time >= round_.time_of(*slot)) prepare(*slot);
-}
-
-bool Replica::is_done(ArrayTime time) const {
-  if (!round_.proposed) return is_decided();
-  return is_decided() ? time >= round_.start_of(Slot::repeat) : own_proposal_.steady;
-}
-
-// Either follower can finish the cycle, so the leader saves itself a wake and learns of the
-// decision from the next sample. It stays up if frames have lately been lost or late, since it can
-// then repeat its proposal and the command. It also stays up to answer operators sooner.
-bool Replica::leaves_cycle_to_followers() const {
-  return calm_cycles_ >= calm_cycles_to_sleep && membership().leader == self_.index &&
-         requests_.is_empty() && !round_.wants_readings;
-}
 
 std::optional<Datagram> Replica::transmit(LocalTime now) {
   const Stamp stamp = clock_.stamp(now);
-  if (has_more_answers_ && outbox_.next() == nullptr) answer_requests();
-  while (Outbox::Letter* letter = outbox_.next()) {
-    const NodeId to = letter->to.front();
-    letter->to.pop_front();
-    if (stamp.state == ClockState::synchronized || !needs_sure_clock(letter->message)) {
-      return endpoint_.seal(to, letter->message, now, stamp, format_for(to, letter->message));
+  if (has_more_answers_ && context_.outbox.next() == nullptr) answer_requests();
+  while (Outbox::Entry* entry = context_.outbox.next()) {
+    const NodeId to = entry->to.front();
+    entry->to.pop_front();
+    if (stamp.state != ClockState::synchronized && needs_synchronized_clock(entry->message)) {
+      context_.count(Branch::withheld_unsynchronized);
+      continue;
     }
-    count(Branch::withheld_while_unsure);
+    std::optional<Format> format;
+    if (to.is_replica() && to.unit == context_.self.unit) {
+      format = least_format(entry->message, context_.configuration().format);
+    }
+    return endpoint_.seal(to, entry->message, now, stamp, format);
   }
   return endpoint_.next_challenge(now, stamp);
 }
 
-// A value that is not yet known to be decided may be a format ahead, and must arrive whole.
-std::optional<Format> Replica::format_for(NodeId to, const Message& message) const {
-  if (!to.is_replica() || to.unit != self_.unit) return std::nullopt;
-  const auto at_least = [&](const SetpointState& setpoint_state) {
-    return std::max(format(), setpoint_state.configuration.format);
-  };
-  if (const auto* proposal = std::get_if<Proposal>(&message))
-    return at_least(proposal->base.setpoint_state);
-  const auto* promise = std::get_if<Promise>(&message);
-  return promise != nullptr && promise->accepted ? at_least(promise->accepted->setpoint_state)
-                                                 : format();
+// ---- Starting, restarting and moving ----
+
+namespace {
+
+// Array time cannot be earlier than anything on the disk, even if the turbine has forgotten it.
+ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
+  const SetpointState saved = start.disk.value_or(DiskState{}).setpoint_state;
+  const Cycle latest =
+      std::max({saved.version.generation, saved.newest_start, saved.configuration.since});
+  return timetable.start_of(timetable.sanitized(latest)) +
+         std::max(start.now.time_since_epoch(), 0ns);
 }
 
-void Replica::save_finished(bool synced) {
-  if (!synced && !persister_.is_failing()) note(EventKind::disk_failed);
-  persister_.save_finished(synced);
+}  // namespace
+
+Replica::Replica(const NodeConfig& config, const ReplicaStart& start)
+    : endpoint_(config.self, start.incarnation, config.schedule, config.peers, config.address,
+                start.build.formats),
+      divergence_(config.self.index),
+      disk_turn_(start.disk_turn),
+      is_assigned_(config.initially_assigned),
+      clock_(config, start.now, first_guess(config.timetable, start), ArrayTime{}, start.sync),
+      context_(config, start) {
+  context_.log_event(EventKind::started);
+  if (start.disk && context_.is_scheduled(start.disk->assignment.hosts, endpoint_)) {
+    endpoint_.adopt(config.self.unit, start.disk->assignment);
+  }
+  follow_assignment();
 }
+
+// Gives up its membership as a restart would, but keeps its clock and the last decided setpoints.
+void Replica::reincarnate() {
+  const auto next = Incarnation{Random{static_cast<std::uint64_t>(endpoint_.incarnation())}.next()};
+  endpoint_.reincarnate(next);
+  context_.agreement.reincarnate(next);
+  context_.highest_epoch = context_.sample.feedback.fence;
+  learner_.on_reincarnation();
+  leader_.on_reincarnation();
+  follower_.discard_proposal();
+  takeover_.discard_prepare();
+}
+
+// Queued messages may be for peers that the new schedule lacks, so the shell sends them first.
+void Replica::relink(const NodeConfig& config) {
+  endpoint_.relink(config.peers);
+  clock_.relink(config.peers);
+  context_.topology = Topology{config};
+  follow_assignment();
+}
+
+// Takes over the endpoint's view of which host runs each replica of the unit.
+void Replica::follow_assignment() {
+  const Assignment before = assignment();
+  const Assignment after = endpoint_.assignment(context_.self.unit);
+  context_.persister.persist(after);
+  if (after != before) {
+    cold_start_.on_new_assignment(context_);
+    const std::optional<Prepare>& prepare = takeover_.pending_prepare();
+    if (prepare && prepare->cold_start) takeover_.discard_prepare();
+  }
+  for (const ReplicaIndex peer : context_.peers) {
+    if (before.hosts[peer] != after.hosts[peer]) context_.detector.forget(peer);
+  }
+  const Topology& topology = context_.topology;
+  const bool is_here = after.since == Cycle{} ? topology.initially_assigned
+                                              : after.hosts[context_.self.index] == topology.host;
+  if (std::exchange(is_assigned_, is_here) == is_here) return;
+  context_.log_event(is_here ? EventKind::assigned_here : EventKind::assigned_elsewhere);
+  if (context_.agreement.is_member()) reincarnate();
+}
+
+// A candidate keeps to no slots. It only lets its unit and the gateways know that it is there.
+Wake Replica::stand_by(LocalTime now) {
+  if (context_.clock_state != ClockState::cold) keep_time(now);
+  reporter_.announce_candidate(context_);
+  return {now + context_.timetable.timing.cycle};
+}
+
+// ---- Detecting and injecting corruption ----
 
 Hash Replica::checksum() {
   std::uint64_t sum = 0;
@@ -163,326 +472,32 @@ Hash Replica::checksum() {
 
 // Each region is as likely as any other, so that the small ones are hit too.
 void Replica::flip_state_bit(std::size_t bit, bool anywhere) {
-  if (!anywhere) return agreement_.flip_state_bit(bit);
+  if (!anywhere) return context_.agreement.flip_state_bit(bit);
   const Regions all = regions();
   const Region region = all[bit % all.size()];
-  const std::size_t place = bit / all.size();
-  region[place / 8 % region.size()] ^= std::byte{1} << (place % 8);
+  const std::size_t offset = bit / all.size();
+  region[offset / 8 % region.size()] ^= std::byte{1} << (offset % 8);
 }
 
-// Left out are buffers that each wake fills anew, and what is only shown to people.
-// A flag that is read here may be the very one whose bit has flipped.
+// Leaves out buffers that are not in use, and what is only shown to people.
+// A flag that is read here may be the one whose bit has flipped.
 __attribute__((no_sanitize("bool"))) Regions Replica::regions() {
   Regions regions;
-  add_region(regions, self_, gateways_);
-  add_region(regions, clock_, clock_state_);
-  add_region(regions, round_);
-  add_region(regions, detector_);
-  add_region(regions, agreement_);
-  add_region(regions, last_decided_, last_decided_.law_fault);
-  add_region(regions, to_be_whole_, drain_order_);
-  if (proposal_) add_region(regions, proposal_);
-  if (round_.proposed && !round_.closed) add_region(regions, own_proposal_);
-  if (agreement_.open_prepare()) add_region(regions, cold_start_);
-  persister_.add_regions(regions);
+  add_region(regions, learner_, clock_);
+  context_.add_regions(regions);
+  leader_.add_regions(regions, context_.round.proposed && !context_.round.closed);
+  follower_.add_regions(regions);
+  cold_start_.add_regions(regions, context_.agreement.open_prepare().has_value());
+  reporter_.add_regions(regions);
   requests_.add_regions(regions);
   endpoint_.add_regions(regions);
   return regions;
 }
 
 bool Replica::is_leading() const {
-  return agreement_.is_leading() ||
-         (is_due_to_lead() && highest_epoch_ <= agreement_.accepted().epoch);
-}
-
-// The membership names it, though after a handover it has yet to claim its epoch.
-bool Replica::is_due_to_lead() const {
-  return agreement_.is_member() && membership().leader == self_.index && !stood_down_;
-}
-
-void Replica::keep_time(LocalTime now) {
-  clock_.keep_above_floor(now);
-  if (timetable_.cycle_at(clock_.estimate(now)) != cycle()) {
-    clock_.correct(now);
-    round_ = Round{timetable_, timetable_.cycle_at(clock_.estimate(now))};
-    agreement_.withdraw_prepare();
-    requests_.discard_stale(cycle());
-  }
-  round_.wants_readings = clock_.wants_readings(now);
-  if (has_sample()) round_.sample_arrived(clock_.estimate(sample_arrived_));
-
-  const bool was_synchronized = clock_state_ == ClockState::synchronized;
-  clock_state_ = clock_.state(now);
-  const bool synchronized = clock_state_ == ClockState::synchronized;
-  if (synchronized != was_synchronized)
-    note(synchronized ? EventKind::synchronized : EventKind::unsynchronized);
-}
-
-// Accepts a proposal of a cycle up to `latest`. One whose cycle is over can serve no turbine, but
-// it is still decided, and so moves the horizon.
-void Replica::follow(Cycle latest) {
-  if (!proposal_ || cycle_of(*proposal_) > latest) return;
-  if (cycle() - cycle_of(*proposal_) > limits::start_lead_cycles) return proposal_.reset();
-  const Acceptance acceptance = agreement_.consider(*proposal_);
-  const ReplicaIndex proposer = owner_of(proposal_->epoch);
-  const Version durable = proposal_->durable;
-  const Tag signature = proposal_->signature;
-  const bool steady = proposal_->steady;
-  if (acceptance == Acceptance::accepted) learn(*proposal_);
-  proposal_.reset();
-  switch (acceptance) {
-    case Acceptance::accepted: break;
-    case Acceptance::not_named: return;
-    case Acceptance::outranked: return count(Branch::refused_outranked);
-    case Acceptance::mismatched:
-      round_.miscomputed = proposer;
-      divergence_.refused_proposal_of(proposer, cycle());
-      return count(Branch::refused_mismatch);
-    case Acceptance::evicted: count(Branch::evicted); return rejoin();
-  }
-  stood_down_ = false;
-  drain_order_.reset();
-
-  const Value& value = agreement_.accepted();
-  const Command command = command_of(value.epoch, value.state, durable);
-  tell(turbine_node_index, MajorityCommand{command, proposer, signature});
-  if (value.state.cycle < cycle()) count(Branch::accepted_late);
-  vote_for(value, command, steady);
-}
-
-// Datagrams are most of what a controller costs. A calm leader hears of this vote from the turbine,
-// and the other follower needs it only to be ready for a takeover. So a vote that says nothing new
-// goes to each only now and then, and the followers take turns.
-void Replica::vote_for(const Value& value, const Command& command, bool steady) {
-  Vote vote{.epoch = value.epoch,
-            .cycle = value.state.cycle,
-            .hash = value.hash,
-            .hears_joiner = detector_.joining(cycle()) > 0 && !is_moving(value.state),
-            .fit_to_lead = has_sample() && sample_.feedback.hears[self_.index],
-            .reintegrated = is_sound(),
-            .saved = persister_.on_disk(),
-            .wanted = wanted_,
-            .overlooked = requests_.overlooked(persister_, value.state.cycle)};
-  if (vote.overlooked) count(Branch::forwarded_request);
-  const bool saved_more = std::exchange(voted_saved_, vote.saved) != vote.saved;
-  const bool is_news = !steady || saved_more || vote.cycle != cycle() || !vote.fit_to_lead ||
-                       !vote.reintegrated || vote.hears_joiner || vote.overlooked || vote.wanted ||
-                       round_.wants_readings;
-  if (!steady) vote.signature = sign(command);
-
-  const ReplicaIndex leader = owner_of(value.epoch);
-  const bool is_second = (self_.index + 1) % replicas_per_unit == leader;
-  for (const NodeId other : other_replicas_) {
-    const auto period =
-        static_cast<std::uint64_t>(other.index == leader ? limits::steady_vote_period_cycles
-                                                         : limits::steady_copy_period_cycles);
-    if (is_news || cycle().value % period == (is_second ? period / 2 : 0)) tell(other.index, vote);
-    round_.spoke_to[other.index] = true;
-    if (steady && other.index != leader) detector_.assume_unchanged(other.index, vote.cycle - 1);
-  }
-}
-
-void Replica::lead() {
-  if (!agreement_.is_leading() || !has_sample() || is_decided()) return;
-  const Value& value = agreement_.accepted();
-
-  if (value.state.cycle < cycle()) {
-    if (!agreement_.is_committed()) count(Branch::built_on_undecided);
-    propose(gather_inputs());
-    if (membership().leader != self_.index) agreement_.resign();  // a planned handover
-  } else if (value.state.cycle == cycle() && value.epoch != agreement_.promised() &&
-             !is_initial(value.state)) {
-    // The last leader got this far. Its value may have been decided, so it stands.
-    count(Branch::proposed_again);
-    propose(std::nullopt);
-  }
-}
-
-// The proposal carries the signature of the command that it leads to. Once any follower has
-// accepted it, the turbine gets that command whatever becomes of this replica.
-void Replica::propose(const std::optional<Inputs>& inputs) {
-  own_proposal_ = agreement_.propose(inputs);
-  prepare_.reset();  // a late proposal is a quicker answer to it than a promise
-  // Its hash may still be right. The followers would then accept it, and second a wrong signature.
-  if (!agreement_.is_intact()) return;
-  own_proposal_.steady = leaves_cycle_to_followers();
-  own_proposal_.durable = detector_.durable(persister_.saved());
-  const Command command = own_command();
-  own_proposal_.signature = sign(command);
-  drain_order_.reset();  // obeyed or not; its gateway repeats it for as long as it wants it
-  round_.proposed = true;
-  if (inputs) note_step(own_proposal_.base);
-  tell_replicas(own_proposal_);
-  const bool is_needed = !own_proposal_.steady || timetable_.timing.horizon_cycles > 0 ||
-                         cycle().value % limits::steady_command_period_cycles == 0;
-  if (is_needed) command_alone(command);
-  round_.spoke_to[turbine_node_index] = true;
-}
-
-// A replica that has no decision for this cycle works out the command alone, if the horizon allows.
-// The turbine obeys it only should no majority reach it in time.
-void Replica::stand_in() {
-  if (is_decided() || round_.commanded_alone || !has_sample() || sample_.feedback.latch.is_set())
-    return;
-  const auto state = agreement_.predict(sample_, timetable_.timing.horizon_cycles);
-  if (!state) return;
-  count(Branch::stood_in);
-  command_alone(command_of(agreement_.accepted().epoch, *state, {}));
-}
-
-void Replica::command_alone(const Command& command) {
-  round_.commanded_alone = true;
-  tell(turbine_node_index, SoloCommand{command, agreement_.decided_cycle()});
-}
-
-Inputs Replica::gather_inputs() const {
-  const GroundState& base = agreement_.accepted().state;
-  Inputs inputs{.sample = sample_.input(),
-                .earlier = sample_.earlier,
-                .proposer = self_.index,
-                .present = detector_.present(base.cycle, cycle()),
-                .law_diverged = divergence_.blames_law(cycle())};
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    if (is_vacant(base.membership.members[index])) inputs.present[index] = false;
-  }
-  inputs.earlier.erase_if([&](const PlantInput& each) { return each.cycle <= base.cycle; });
-  // One change of members at a time, each decided before the next.
-  if (agreement_.has_committed_members())
-    inputs.admission = detector_.applicant(base.membership, cycle());
-  if (inputs.admission && !may_fill(inputs.admission->index, base)) inputs.admission.reset();
-  if (drain_order_ &&
-      may_obey(base.membership, *drain_order_, detector_.reintegrated(base.cycle, is_sound()))) {
-    inputs.drain = drain_order_;
-  }
-  if (!inputs.admission && !inputs.drain) inputs.reconfiguration = agreed_change(base);
-  if (requests_.is_empty()) return inputs;
-  const std::size_t used =
-      Encoded<Message>{Proposal{.base = base, .inputs = inputs}}.bytes().size();
-  inputs.requests = requests_.due(base.setpoint_state, persister_.log(), cycle(),
-                                  limits::datagram_bytes - envelope_bytes - used);
-  return inputs;
-}
-
-void Replica::note_step(const GroundState& base) {
-  const auto& [epoch, state, hash] = agreement_.accepted();
-  const SetpointState& setpoint_state = state.setpoint_state;
-  notes_.push_back(Stepped{state.cycle, state.parent, hash, setpoint_state.revision_in_force(),
-                           setpoint_state.in_force.setpoints});
-  const bool was_tried = state.law != base.law || setpoint_state.in_force.released_stop !=
-                                                      base.setpoint_state.in_force.released_stop;
-  if (state.law.fault != LawFault::none && was_tried) {
-    notes_.push_back(LawFailed{hash, state.law.fault});
-  }
-  for (std::int64_t back = setpoint_state.version.revision - base.setpoint_state.version.revision;
-       back > 0; --back) {
-    const Receipt& receipt = *(setpoint_state.receipts.end() - back);
-    notes_.push_back(RevisionAssigned{hash, receipt.request,
-                                      setpoint_state.version.revision + (1 - back),
-                                      setpoint_state.start_of(receipt)});
-  }
-  if (setpoint_state.configuration != base.setpoint_state.configuration) {
-    notes_.push_back(Configured{hash, setpoint_state.configuration});
-  }
-  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const bool present = state.membership.members[index].present;
-    if (present != base.membership.members[index].present) {
-      note(present ? EventKind::present : EventKind::absent, index);
-    }
-    const bool drained = state.membership.drain.index == index;
-    if (drained != (base.membership.drain.index == index)) {
-      note(drained ? EventKind::drained : EventKind::undrained, index);
-    }
-  }
-}
-
-// Takes in the accepted value once it is known to be decided. `proposal` probably led to it.
-void Replica::learn(const Proposal& proposal) {
-  if (!agreement_.is_decided()) return;
-  const auto& [epoch, state, hash] = agreement_.accepted();
-  if (state.cycle <= persister_.cycle()) return;
-  static constexpr Requests unknown;
-  const bool has_inputs = proposal.hash == hash && proposal.inputs;
-  persister_.keep(state.setpoint_state, state.cycle,
-                  has_inputs ? proposal.inputs->requests : unknown);
-  setpoints_lost_ = is_leaving_ = false;
-  consent_.reset();
-
-  if (!to_be_whole_) {
-    to_be_whole_ = state.setpoint_state.version;
-    notes_.push_back(Event{state.cycle, EventKind::admitted, self_.index});
-  }
-  const bool reintegrated =
-      state.membership.members[self_.index].present && persister_.saved() >= *to_be_whole_;
-  if (reintegrated && !last_decided_.reintegrated) note(EventKind::reintegrated);
-  if (state.law.fault != LawFault::none || state.law.fingerprint != last_decided_.law)
-    divergence_.forget();
-  last_decided_ = {.reintegrated = reintegrated,
-                   .decided = state.cycle,
-                   .epoch = epoch,
-                   .hash = hash,
-                   .membership = state.membership,
-                   .actuation = state.actuation,
-                   .law = state.law.fingerprint,
-                   .law_fault = state.law.fault};
-  const SetpointState& setpoint_state = state.setpoint_state;
-  notes_.push_back(Decided{state.cycle,
-                           epoch,
-                           hash,
-                           setpoint_state.revision_in_force(),
-                           reintegrated,
-                           {setpoint_state.counted_restarts()}});
-}
-
-Command Replica::own_command() const {
-  const Value& value = agreement_.accepted();
-  return command_of(value.epoch, value.state, own_proposal_.durable);
-}
-
-// A leader that has stayed up for a vote passes it on, in case the voter's own frame was lost.
-void Replica::repeat_command() {
-  if (!round_.proposed || own_proposal_.steady || !agreement_.is_member() || !endorsement_) return;
-  const Value& value = agreement_.accepted();
-  if (value.epoch != own_proposal_.epoch) return;
-  if (endorsement_->epoch != value.epoch || endorsement_->hash != value.hash) return;
-  tell(turbine_node_index,
-       MajorityCommand{own_command(), endorsement_->index, endorsement_->signature});
-}
-
-// A lone replica cannot tell two deaths from being cut off, but the turbine's echo can. This
-// answers a sample, and yields to any command, so it needs neither an epoch nor a sure clock.
-void Replica::ask_for_safe_stop() {
-  const ActuatorFeedback& feedback = sample_.feedback;
-  const bool starving = feedback.empty_cycles >= limits::tolerated_empty_cycles ||
-                        feedback.cycles_without_majority >= limits::start_lead_cycles;
-  const bool alone = agreement_.is_member() && persister_.cycle() + 1 < sample_.cycle;
-  if (!starving || !alone || safe_stop_cycle_ == sample_.cycle) return;
-  safe_stop_cycle_ = sample_.cycle;
-  count(Branch::asked_for_safe_stop);
-  tell(turbine_node_index, SafeStop{sample_.cycle, agreement_.accepted().epoch});
-}
-
-// While all is well each replica wakes once a cycle, and only by the timer.
-// Only an answer that waits for the disk is worth more wakes.
-Wake Replica::next_wake(ArrayTime time) const {
-  const Slot first = agreement_.is_leading() || is_due_to_lead() ? Slot::proposal : Slot::vote;
-  if (round_.closed) {
-    const ArrayTime look = time + timetable_.timing.slot * slots_between_looks_at_disk;
-    const bool looks = awaits_disk() && look <= round_.start_of(Slot::close);
-    return {clock_.when(looks ? look : timetable_.start_of(cycle() + 1, first))};
-  }
-
-  const bool awaits_answer = round_.prepared_in && !round_.proposed;
-  const ArrayTime quiet_until = round_.start_of(round_.proposed ? Slot::repeat : first);
-  if (time < quiet_until && !awaits_answer) return {clock_.when(quiet_until)};
-
-  ArrayTime next = round_.start_of(Slot::close);
-  const auto consider = [&](std::optional<ArrayTime> at) {
-    if (at && *at > time) next = std::min(next, *at);
-  };
-  consider(round_.start_of(Slot::vote));
-  consider(grant_time());
-  if (const auto slot = turn()) consider(round_.time_of(*slot));
-  return {clock_.when(next), true};
+  const Agreement& agreement = context_.agreement;
+  return agreement.is_leading() ||
+         (leader_.is_designated(context_) && context_.highest_epoch <= agreement.accepted().epoch);
 }
 
 }  // namespace tidal

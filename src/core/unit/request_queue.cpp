@@ -11,22 +11,21 @@ namespace {
 constexpr int answers_per_call = 8;  // the outbox has no room for more
 
 std::optional<Outcome> refusal_of(const Request& request, const SetpointPersister& persister) {
-  const SetpointState& setpoint_state = persister.setpoint_state();
-  if (may_repeat_a_key(setpoint_state, request)) return Outcome::unchecked;
+  const SetpointState& state = persister.state();
+  if (may_repeat_a_key(state, request)) return Outcome::unchecked;
   if (!is_within_reach(request, persister.cycle())) return std::nullopt;
-  const bool certain =
-      postdates_generation(setpoint_state, request) && persister.log().covers(request);
-  // Were the other revision lost in a power cut, the conflict would go with it.
-  const std::optional<Revision> other = conflict_of(setpoint_state, request);
+  const bool certain = postdates_generation(state, request) && persister.log().covers(request);
+  // The other revision must be saved: if a power cut lost it, the conflict would be gone too.
+  const std::optional<Revision> other = conflict_of(state, request);
   if (certain && other && persister.has_saved(*other)) return Outcome::conflict;
   if (persister.cycle() <= request.expiry) return std::nullopt;
   if (!certain) return Outcome::forgotten;
   // Not before its expiry: another gateway may have sent it too, and have known of the stop.
-  return would_undo_a_stop(setpoint_state, request) ? Outcome::stopped_since : Outcome::expired;
+  return would_undo_a_stop(state, request) ? Outcome::stopped_since : Outcome::expired;
 }
 
 std::optional<Answer> answer_to(const Request& request, const SetpointPersister& persister) {
-  const VersionedSetpoints newest = persister.setpoint_state().newest_setpoints();
+  const VersionedSetpoints newest = persister.state().newest_setpoints();
   if (const auto assigned = persister.log().revision_of(request)) {
     const auto [revision, start] = *assigned;
     const bool saved = persister.has_saved(revision);
@@ -46,16 +45,16 @@ Urgency urgency_of(const Request& request) {
   return request.start != Cycle{} ? Urgency::timed : Urgency::plain;
 }
 
-bool has_all_receipts_after(const SetpointState& setpoint_state, Cycle decided) {
-  return setpoint_state.version.generation < decided &&
-         setpoint_state.dropped_start <= decided + limits::start_lead_cycles;
+bool has_all_receipts_after(const SetpointState& state, Cycle decided) {
+  return state.version.generation < decided &&
+         state.dropped_start <= decided + limits::start_lead_cycles;
 }
 
-bool may_be_taken(const auto& waiting, const SetpointState& setpoint_state, const RevisionLog& log,
+bool may_be_taken(const auto& waiting, const SetpointState& state, const RevisionLog& log,
                   Cycle cycle) {
-  return is_due(setpoint_state, waiting.request, cycle) &&
-         (has_all_receipts_after(setpoint_state, waiting.checked_through) ||
-          log.rules_out(waiting.request, setpoint_state));
+  return is_due(state, waiting.request, cycle) &&
+         (has_all_receipts_after(state, waiting.checked_through) ||
+          log.rules_out(waiting.request, state));
 }
 
 }  // namespace
@@ -76,20 +75,19 @@ void RequestQueue::receive(const Request& request, NodeId from, Cycle now, Cycle
   }
 }
 
-// Receipts must not leave the book before they are decided, or every replica's log would have a
+// Receipts must not leave the state before they are decided, or every replica's log would have a
 // gap. So a leader that hears no vote soon takes nothing but stops.
-Requests RequestQueue::due(const SetpointState& setpoint_state, const RevisionLog& log, Cycle cycle,
+Requests RequestQueue::due(const SetpointState& state, const RevisionLog& log, Cycle cycle,
                            std::size_t room_bytes) const {
-  const bool same_formation = setpoint_state.version.generation == log.version().generation;
+  const bool same_generation = state.version.generation == log.version().generation;
   const std::int64_t undecided =
-      same_formation ? setpoint_state.version.revision - log.version().revision : 0;
+      same_generation ? state.version.revision - log.version().revision : 0;
   Requests chosen;
   for (const Urgency urgency : {Urgency::stop, Urgency::timed, Urgency::plain}) {
     for (const Waiting& each : waiting_) {
-      const bool crowded = std::cmp_greater_equal(undecided + std::ssize(chosen), limits::receipts);
-      if (chosen.full() || (crowded && urgency != Urgency::stop)) return chosen;
-      if (urgency_of(each.request) != urgency || !may_be_taken(each, setpoint_state, log, cycle))
-        continue;
+      const bool is_full = std::cmp_greater_equal(undecided + std::ssize(chosen), limits::receipts);
+      if (chosen.full() || (is_full && urgency != Urgency::stop)) return chosen;
+      if (urgency_of(each.request) != urgency || !may_be_taken(each, state, log, cycle)) continue;
       const std::size_t bytes = Encoded{each.request}.bytes().size();
       if (bytes > room_bytes) return chosen;
       room_bytes -= bytes;
@@ -99,14 +97,13 @@ Requests RequestQueue::due(const SetpointState& setpoint_state, const RevisionLo
   return chosen;
 }
 
-std::optional<Request> RequestQueue::overlooked(const SetpointPersister& persister,
+std::optional<Request> RequestQueue::to_forward(const SetpointPersister& persister,
                                                 Cycle cycle) const {
   if (persister.cycle() != cycle) return std::nullopt;
   std::optional<Request> chosen;
   for (const Waiting& each : waiting_) {
     if (chosen && (is_stop(chosen->change) || !is_stop(each.request.change))) continue;
-    if (each.since < cycle &&
-        may_be_taken(each, persister.setpoint_state(), persister.log(), cycle + 1)) {
+    if (each.since < cycle && may_be_taken(each, persister.state(), persister.log(), cycle + 1)) {
       chosen = each.request;
     }
   }
@@ -136,9 +133,10 @@ bool RequestQueue::answer(const SetpointPersister& persister, Outbox& outbox) {
 }
 
 void RequestQueue::discard_stale(Cycle now) {
-  constexpr std::int64_t patience = limits::request_lifetime_cycles + limits::receipt_grace_cycles;
+  constexpr std::int64_t lifetime_cycles =
+      limits::request_lifetime_cycles + limits::receipt_grace_cycles;
   std::erase_if(waiting_, [&](const Waiting& each) {
-    return now < each.since || each.since + patience < now;
+    return now < each.since || each.since + lifetime_cycles < now;
   });
 }
 

@@ -1,11 +1,11 @@
 // One replica's own record of the latest decided revisions: the request that each came from, and
-// the setpoints that it left.
+// the setpoints that resulted.
 //
 // A proposal has room for few receipts, and a busy turbine needs hundreds. But a decided receipt
-// never changes, so it need not travel again. Each replica copies the new ones out of every decided
-// book. One that has been away while some came and went has a gap. Nobody fills it: that replica
-// cannot vouch for a request that is old enough to lie in the gap, and newer ones never can.
-// As leader it takes such a request only from a follower that has ruled it out.
+// never changes, so it need not be sent again: each replica copies the new ones out of every
+// decided state. A replica that was away while some receipts came and went has a gap in its log,
+// which is never filled. It cannot tell whether a request that is old enough to lie in the gap is a
+// repeat. As leader it takes such a request only from a follower that has ruled that out.
 #pragma once
 
 #include <optional>
@@ -18,22 +18,22 @@ namespace tidal {
 
 class RevisionLog {
  public:
-  explicit RevisionLog(const SetpointState& setpoint_state);
+  explicit RevisionLog(const SetpointState& state);
 
-  // `requests` are the inputs of the step that made this decided book, if they are at hand.
-  void extend(const SetpointState& setpoint_state, const Requests& requests);
+  // `requests` are the inputs of the step that made this decided state, if they are at hand.
+  void extend(const SetpointState& state, const Requests& requests);
   void forget_old(Cycle now);
 
   [[nodiscard]] std::optional<AssignedRevision> revision_of(const Request& request) const;
 
   // Whether it has every revision that the request can have become, so far as they are decided.
   [[nodiscard]] bool covers(const Request& request) const {
-    return starts_after(request, lost_start_);
+    return starts_after(request, dropped_start_);
   }
 
-  // Whether the request is none of the revisions whose receipts `setpoint_state` has dropped. The
-  // book must descend from the last one that the log was given.
-  [[nodiscard]] bool rules_out(const Request& request, const SetpointState& setpoint_state) const;
+  // Whether the request is none of the revisions whose receipts `state` has dropped. The
+  // state must descend from the last one that the log was given.
+  [[nodiscard]] bool rules_out(const Request& request, const SetpointState& state) const;
 
   // As that revision left them, if this replica saw it.
   [[nodiscard]] std::optional<Setpoints> setpoints_of(Revision revision) const;
@@ -49,14 +49,14 @@ class RevisionLog {
     std::optional<Setpoints> setpoints;
   };
 
-  void start_over(const SetpointState& setpoint_state);
+  void start_over(const SetpointState& state);
   void drop_oldest(std::size_t count);
-  [[nodiscard]] Revision last_lost() const { return version_.revision - std::ssize(entries_); }
+  [[nodiscard]] Revision last_dropped() const { return version_.revision - std::ssize(entries_); }
 
-  Version version_;                          // of the newest entry
-  Cycle lost_start_;                         // of the revision just before the oldest entry
-  std::optional<Setpoints> lost_setpoints_;  // likewise
-  std::vector<Entry> entries_;  // reserved, so that a quiet turbine pays for none of the room
+  Version version_;                             // of the newest entry
+  Cycle dropped_start_;                         // of the revision just before the oldest entry
+  std::optional<Setpoints> dropped_setpoints_;  // likewise
+  std::vector<Entry> entries_;  // reserved, so that a quiet turbine touches none of the memory
 };
 
 }  // namespace tidal

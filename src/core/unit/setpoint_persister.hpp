@@ -1,4 +1,5 @@
-// Keeps the disk up with the decided setpoints, one write at a time, and never waits for it.
+// Tracks which decided setpoints are on this replica's disk, and says what to write next. There is
+// one write at a time, and the cycle never waits for it.
 #pragma once
 
 #include <algorithm>
@@ -14,26 +15,26 @@ namespace tidal {
 class SetpointPersister {
  public:
   // What was read may never have been synced, so it counts as saved only once it is saved again.
-  explicit SetpointPersister(const SetpointState& disk) : state_{disk}, log_(setpoint_state()) {}
+  explicit SetpointPersister(const SetpointState& disk) : disk_state_{disk}, log_(state()) {}
 
-  // Only decided books: an undecided one could outrank, on disk, what was acknowledged instead.
-  void keep(const SetpointState& decided, Cycle cycle, const Requests& requests = {}) {
-    state_.setpoint_state = decided;
+  // Only decided states. On disk an undecided one could outrank what was acknowledged in its place.
+  void persist(const SetpointState& decided, Cycle cycle, const Requests& requests = {}) {
+    disk_state_.setpoint_state = decided;
     cycle_ = cycle;
     log_.extend(decided, requests);
     log_.forget_old(cycle);
   }
-  void keep(const Assignment& assignment) { state_.assignment = assignment; }
+  void persist(const Assignment& assignment) { disk_state_.assignment = assignment; }
 
-  // `now` spaces the attempts of a replica that decides nothing.
+  // `now` lets a replica retry a failed write even while it decides nothing.
   const DiskState* next_save(Cycle now = {}) {
     now_ = std::max(now, cycle_);
     const bool just_failed =
-        failed_ == state_.version() && std::abs(now_ - failed_in_) < retry_cycles;
-    if (saving_ || saved_ == state_.version() || just_failed) return nullptr;
-    saving_ = state_.version();
-    saving_stop_ = setpoint_state().last_stop;
-    return &state_;
+        failed_ == disk_state_.version() && std::abs(now_ - failed_in_) < retry_cycles;
+    if (saving_ || saved_ == disk_state_.version() || just_failed) return nullptr;
+    saving_ = disk_state_.version();
+    saving_stop_ = state().last_stop;
+    return &disk_state_;
   }
 
   void save_finished(bool synced) {
@@ -46,21 +47,25 @@ class SetpointPersister {
     saving_.reset();
   }
 
-  // The newest book known to be decided, and when; until the first, the one from the disk.
-  [[nodiscard]] const SetpointState& setpoint_state() const { return state_.setpoint_state; }
+  // The newest state that is known to be decided, and its cycle. At first it is the disk's.
+  [[nodiscard]] const SetpointState& state() const { return disk_state_.setpoint_state; }
   [[nodiscard]] Cycle cycle() const { return cycle_; }
+  [[nodiscard]] const Assignment& assignment() const { return disk_state_.assignment; }
   [[nodiscard]] const RevisionLog& log() const { return log_; }
 
   [[nodiscard]] SavedStop saved_stop() const { return saved_stop_; }
 
   // True once for each stop that reaches the disk.
-  bool take_news_of_stop() {
-    return std::exchange(told_stop_, saved_stop_.stop) != saved_stop_.stop;
+  bool take_newly_saved_stop() {
+    return std::exchange(announced_stop_, saved_stop_.stop) != saved_stop_.stop;
   }
 
   [[nodiscard]] Version saved() const { return saved_.setpoints; }
   [[nodiscard]] const DiskVersion& on_disk() const { return saved_; }
-  [[nodiscard]] bool is_behind() const { return saved() != setpoint_state().version; }
+  [[nodiscard]] bool is_behind() const { return saved() != state().version; }
+  [[nodiscard]] bool has_saved_assignment() const {
+    return saved_.assignment == assignment().since;
+  }
   [[nodiscard]] bool is_failing() const { return failed_.has_value(); }
   [[nodiscard]] bool has_saved(Revision revision) const { return covers(saved(), revision); }
   [[nodiscard]] bool failed_to_save(Revision revision) const {
@@ -68,7 +73,7 @@ class SetpointPersister {
   }
 
   void add_regions(Regions& regions) {
-    add_region(regions, state_, failed_in_);
+    add_region(regions, disk_state_, failed_in_);
     log_.add_regions(regions);
   }
 
@@ -76,18 +81,17 @@ class SetpointPersister {
   static constexpr std::int64_t retry_cycles = 10;
 
   [[nodiscard]] bool covers(Version version, Revision revision) const {
-    return version.generation == setpoint_state().version.generation &&
-           version.revision >= revision;
+    return version.generation == state().version.generation && version.revision >= revision;
   }
 
-  DiskState state_;
+  DiskState disk_state_;
   Cycle cycle_;
   DiskVersion saved_;
   std::optional<DiskVersion> saving_;
   std::optional<DiskVersion> failed_;
   StopId saving_stop_{};
   SavedStop saved_stop_;
-  StopId told_stop_{};
+  StopId announced_stop_{};
   Cycle now_;
   Cycle failed_in_;
   RevisionLog log_;

@@ -13,29 +13,29 @@ void for_each_named(auto& last_set, const Change& change, auto visit) {
   if (change.tuning != Tuning{}) visit(last_set.tuning);
 }
 
-// Another gateway, working alone, may have used its key in an earlier formation, whose note of that
-// could be lost.
-bool key_may_predate_formation(const SetpointState& setpoint_state, const Request& request) {
-  return request.key && request.key->shared_until < setpoint_state.version.generation;
+// Another gateway, cut off from the rest, may have used its key in an earlier generation, and the
+// record of that may have been lost with the disks.
+bool key_may_predate_generation(const SetpointState& state, const Request& request) {
+  return request.key && request.key->shared_until < state.version.generation;
 }
 
-// An earlier formation may have refused it for a conflict with a revision that is now lost.
-bool may_have_conflicted(const SetpointState& setpoint_state, const Request& request) {
+// An earlier generation may have refused it for a conflict with a revision that is now lost.
+bool may_have_conflicted(const SetpointState& state, const Request& request) {
   return request.seen && !is_stop(request.change) &&
-         (is_within_reach(request, setpoint_state.version.generation) ||
-          key_may_predate_formation(setpoint_state, request));
+         (is_within_reach(request, state.version.generation) ||
+          key_may_predate_generation(state, request));
 }
 
-void drop_oldest_receipt(SetpointState& setpoint_state) {
-  setpoint_state.dropped_start = setpoint_state.start_of(setpoint_state.receipts.front());
-  setpoint_state.receipts.pop_front();
+void drop_oldest_receipt(SetpointState& state) {
+  state.dropped_start = state.start_of(state.receipts.front());
+  state.receipts.pop_front();
 }
 
 // Never zero. Two stops of one cycle share a name, and reach each disk together.
 StopId stop_decided_in(Cycle cycle) { return static_cast<StopId>(cycle.value % UINT32_MAX + 1); }
 
-void note_lone_work(IsolatedUse& lone, std::uint8_t gateway, Cycle cycle) {
-  lone = {gateway, cycle, lone.latest_but_for(gateway)};
+void record_isolated_use(IsolatedUse& use, std::uint8_t gateway, Cycle cycle) {
+  use = {gateway, cycle, use.latest_but_for(gateway)};
 }
 
 }  // namespace
@@ -49,8 +49,8 @@ Orders with(Orders orders, const Change& change) {
     setpoints.tuning = setpoints.tuning_for(change.tuned_for);
     setpoints.tuned_for = change.tuned_for;
   }
-  for (std::size_t place = 0; place < change.tuning.size(); ++place) {
-    if (change.tuning[place] != 0) setpoints.tuning[place] = change.tuning[place];
+  for (std::size_t index = 0; index < change.tuning.size(); ++index) {
+    if (change.tuning[index] != 0) setpoints.tuning[index] = change.tuning[index];
   }
   orders.released_stop = change.release_stop.value_or(orders.released_stop);
   return orders;
@@ -74,91 +74,87 @@ bool is_stop(const Change& change) { return !change.run.value_or(true); }
 
 bool is_start(const Change& change) { return change.run.value_or(change.release_stop.has_value()); }
 
-bool would_undo_a_stop(const SetpointState& setpoint_state, const Request& request) {
-  return is_start(request.change) && setpoint_state.last_stop != StopId{} &&
-         request.known_stop != setpoint_state.last_stop;
+bool would_undo_a_stop(const SetpointState& state, const Request& request) {
+  return is_start(request.change) && state.last_stop != StopId{} &&
+         request.known_stop != state.last_stop;
 }
 
-std::optional<Revision> conflict_of(const SetpointState& setpoint_state, const Request& request) {
+std::optional<Revision> conflict_of(const SetpointState& state, const Request& request) {
   if (!request.seen || is_stop(request.change)) return std::nullopt;
   Revision newest;
-  for_each_named(setpoint_state.last_set, request.change,
+  for_each_named(state.last_set, request.change,
                  [&](Revision set) { newest = std::max(newest, set); });
   return newest > *request.seen ? std::optional{newest} : std::nullopt;
 }
 
-bool may_repeat_a_key(const SetpointState& setpoint_state, const Request& request) {
+bool may_repeat_a_key(const SetpointState& state, const Request& request) {
   return request.key && !is_stop(request.change) &&
-         setpoint_state.isolated_use.latest_but_for(request.key->gateway) >
-             request.key->shared_until;
+         state.isolated_use.latest_but_for(request.key->gateway) > request.key->shared_until;
 }
 
 bool is_within_reach(const Request& request, Cycle cycle) {
   return request.expiry <= cycle + limits::request_lifetime_cycles;
 }
 
-bool is_due(const SetpointState& setpoint_state, const Request& request, Cycle cycle) {
+bool is_due(const SetpointState& state, const Request& request, Cycle cycle) {
   const bool is_early = cycle + limits::start_lead_cycles < request.start;
   return cycle <= request.expiry && is_within_reach(request, cycle) &&
-         !revision_of(setpoint_state, request.id) && (!is_early || is_stop(request.change)) &&
-         !conflict_of(setpoint_state, request) && !may_have_conflicted(setpoint_state, request) &&
-         !may_repeat_a_key(setpoint_state, request) && !would_undo_a_stop(setpoint_state, request);
+         !revision_of(state, request.id) && (!is_early || is_stop(request.change)) &&
+         !conflict_of(state, request) && !may_have_conflicted(state, request) &&
+         !may_repeat_a_key(state, request) && !would_undo_a_stop(state, request);
 }
 
 bool starts_after(const Request& request, Cycle start) {
   return request.expiry - start > limits::request_lifetime_cycles - limits::start_lead_cycles;
 }
 
-bool postdates_generation(const SetpointState& setpoint_state, const Request& request) {
-  return !key_may_predate_formation(setpoint_state, request) &&
-         starts_after(request, setpoint_state.version.generation + limits::start_lead_cycles);
+bool postdates_generation(const SetpointState& state, const Request& request) {
+  return !key_may_predate_generation(state, request) &&
+         starts_after(request, state.version.generation + limits::start_lead_cycles);
 }
 
-void advance_to(SetpointState& setpoint_state, Cycle cycle) {
-  for (; !setpoint_state.pending.empty() && setpoint_state.pending.front().start <= cycle;
-       setpoint_state.pending.pop_front()) {
-    setpoint_state.in_force = setpoint_state.pending.front().orders;
+void advance_to(SetpointState& state, Cycle cycle) {
+  for (; !state.pending.empty() && state.pending.front().start <= cycle;
+       state.pending.pop_front()) {
+    state.in_force = state.pending.front().orders;
   }
-  while (!setpoint_state.receipts.empty() &&
-         cycle - setpoint_state.start_of(setpoint_state.receipts.front()) >
-             limits::receipt_kept_cycles) {
-    drop_oldest_receipt(setpoint_state);
+  while (!state.receipts.empty() &&
+         cycle - state.start_of(state.receipts.front()) > limits::receipt_kept_cycles) {
+    drop_oldest_receipt(state);
   }
 }
 
-void assign_revision(SetpointState& setpoint_state, const Request& request, Cycle cycle) {
-  if (!is_due(setpoint_state, request, cycle)) return;
+void assign_revision(SetpointState& state, const Request& request, Cycle cycle) {
+  if (!is_due(state, request, cycle)) return;
   const Cycle start = cycle + limits::start_lead_cycles;
-  if (setpoint_state.pending.empty() || setpoint_state.pending.back().start != start) {
-    if (setpoint_state.pending.full()) return;
-    setpoint_state.pending.push_back({setpoint_state.newest(), start});
+  if (state.pending.empty() || state.pending.back().start != start) {
+    if (state.pending.full()) return;
+    state.pending.push_back({state.newest(), start});
   }
-  PendingOrders& pending = *(setpoint_state.pending.end() - 1);
+  PendingOrders& pending = *(state.pending.end() - 1);
   const Cycle released_before = pending.orders.released_stop;
   pending.orders = with(pending.orders, request.change);
-  if (setpoint_state.counted_restarts() && pending.orders.released_stop != released_before)
-    ++setpoint_state.restarts.value;
+  if (state.counted_restarts() && pending.orders.released_stop != released_before)
+    ++state.restarts.value;
   ++pending.revisions;
 
-  if (setpoint_state.receipts.full()) drop_oldest_receipt(setpoint_state);
-  setpoint_state.newest_start = start;
-  setpoint_state.receipts.push_back({request.id, static_cast<std::uint8_t>(start.value)});
-  setpoint_state.version.revision = setpoint_state.version.revision + 1;
-  for_each_named(setpoint_state.last_set, request.change,
-                 [&](Revision& set) { set = setpoint_state.version.revision; });
-  if (is_stop(request.change)) setpoint_state.last_stop = stop_decided_in(cycle);
+  if (state.receipts.full()) drop_oldest_receipt(state);
+  state.newest_start = start;
+  state.receipts.push_back({request.id, static_cast<std::uint8_t>(start.value)});
+  state.version.revision = state.version.revision + 1;
+  for_each_named(state.last_set, request.change,
+                 [&](Revision& set) { set = state.version.revision; });
+  if (is_stop(request.change)) state.last_stop = stop_decided_in(cycle);
   if (request.key && request.key->alone)
-    note_lone_work(setpoint_state.isolated_use, request.key->gateway, cycle);
+    record_isolated_use(state.isolated_use, request.key->gateway, cycle);
 }
 
-std::optional<AssignedRevision> revision_of(const SetpointState& setpoint_state,
-                                            RequestId request) {
-  const auto* found = std::find_if(setpoint_state.receipts.begin(), setpoint_state.receipts.end(),
+std::optional<AssignedRevision> revision_of(const SetpointState& state, RequestId request) {
+  const auto* found = std::find_if(state.receipts.begin(), state.receipts.end(),
                                    [&](const Receipt& each) { return each.request == request; });
-  if (found == setpoint_state.receipts.end()) return std::nullopt;
-  return AssignedRevision{
-      setpoint_state.version.revision + (found + 1 - setpoint_state.receipts.end()),
-      setpoint_state.start_of(*found)};
+  if (found == state.receipts.end()) return std::nullopt;
+  return AssignedRevision{state.version.revision + (found + 1 - state.receipts.end()),
+                          state.start_of(*found)};
 }
 
 }  // namespace tidal

@@ -1,19 +1,18 @@
-// How requests become revisions.
+// How operators' requests become revisions of a turbine's setpoints, each exactly once.
 //
 // A request is taken only in the last request_lifetime_cycles before its expiry, and its receipt is
-// kept until after that. So a repeat always finds either its receipt or its expiry passed, and
-// applies once however many gateways send it. The book has room for only the newest receipts. For
-// a busy turbine the leader must find the rest in its own log (core/unit/revision_log.hpp), and
-// proposes no request that it cannot rule out.
+// kept until after that. So a repeat always finds either its receipt or its expiry passed, however
+// many gateways send it. The replicated state has room for only the newest receipts. For a busy
+// turbine the leader looks up the rest in its own log (revision_log.hpp), and proposes no request
+// that it cannot rule out as a repeat.
 //
-// Every revision starts start_lead_cycles after its decision. A request for a later cycle is not
-// taken until then, so it waits outside the book and nothing can queue behind it.
+// Every revision takes effect start_lead_cycles after its decision. A request for a later cycle is
+// not taken until then, so it waits outside the state, and nothing can queue behind it.
 //
-// Requests overtake each other on the way here, so their order says nothing of which was sent
-// first. One that would start the turbine must therefore name the newest stop, which its gateway
-// does only if that stop was saved before the request arrived (gateway/link/known_stops.hpp). A
-// stop is named after its cycle, because lost disks can take revisions back, and cycles never go
-// back.
+// Requests can overtake each other, so their order of arrival does not show which was sent first. A
+// request that would start the turbine must therefore name the newest stop, which its gateway does
+// only if that stop was saved before the request reached it. A stop is named after its cycle and
+// not its revision, because lost disks can take revision numbers back, and cycles never go back.
 #pragma once
 
 #include <optional>
@@ -24,45 +23,47 @@ namespace tidal {
 
 Orders with(Orders orders, const Change& change);
 bool is_within(const Ratings& ratings, const Change& change);
-// Replicas may hold different laws, so a step must not ask this.
+// This depends on the laws in the build, which may differ between replicas, so no step may call it.
 bool is_valid(const Change& change, const Ratings& ratings, Laws laws);
 bool is_stop(const Change& change);
 bool is_start(const Change& change);  // an order to run, or a restart
 
 // Whether it would start the turbine without knowing of the newest stop.
-bool would_undo_a_stop(const SetpointState& setpoint_state, const Request& request);
+bool would_undo_a_stop(const SetpointState& state, const Request& request);
 
-// The newest revision to set a value that the request would overwrite unseen, if there is one.
-// Revisions only grow, so a conflict is for ever, and needs no receipt to refuse a repeat alike.
-// Lost disks can take revisions back, so a formation takes no such request that is older than it.
-std::optional<Revision> conflict_of(const SetpointState& setpoint_state, const Request& request);
+// For a conditional request: the newest revision that has set one of its values since the revision
+// that it saw. Revisions only grow, so a repeat meets the same conflict, and needs no receipt. Lost
+// disks can take revisions back, so a generation takes no conditional request that is older than
+// it.
+std::optional<Revision> conflict_of(const SetpointState& state, const Request& request);
 
-// Whether another gateway may have served its idempotency key unbeknown to its own. Also for ever.
-bool may_repeat_a_key(const SetpointState& setpoint_state, const Request& request);
+// Whether another gateway may have served its idempotency key without its own gateway knowing. Once
+// true, this also stays true.
+bool may_repeat_a_key(const SetpointState& state, const Request& request);
 
 // Whether its expiry is near enough, or past. Until then a request is neither taken nor refused.
 bool is_within_reach(const Request& request, Cycle cycle);
 
-// Whether the request is new to this book, its time has come, and nothing stands against it.
-bool is_due(const SetpointState& setpoint_state, const Request& request, Cycle cycle);
+// Whether the request has no receipt, its time has come, and none of the checks above refuses it.
+bool is_due(const SetpointState& state, const Request& request, Cycle cycle);
 
 // Whether the request, if it was ever taken, starts later than this. It goes by the expiry.
 bool starts_after(const Request& request, Cycle start);
 
-// Whether no earlier formation can have taken it.
-bool postdates_generation(const SetpointState& setpoint_state, const Request& request);
+// Whether no earlier generation can have taken it.
+bool postdates_generation(const SetpointState& state, const Request& request);
 
 // Puts in force what starts by `cycle`, and drops the receipts that nobody may ask about any more.
-void advance_to(SetpointState& setpoint_state, Cycle cycle);
+void advance_to(SetpointState& state, Cycle cycle);
 
 // Makes the request the next revision, if it is due.
-void assign_revision(SetpointState& setpoint_state, const Request& request, Cycle cycle);
+void assign_revision(SetpointState& state, const Request& request, Cycle cycle);
 
 struct AssignedRevision {
   Revision revision;
   Cycle start;
 };
 
-std::optional<AssignedRevision> revision_of(const SetpointState& setpoint_state, RequestId request);
+std::optional<AssignedRevision> revision_of(const SetpointState& state, RequestId request);
 
 }  // namespace tidal

@@ -5,14 +5,15 @@
 namespace tidal {
 namespace {
 
-constexpr std::int64_t look_period_cycles = 5;
+constexpr std::int64_t period_cycles = 5;
 constexpr std::int64_t report_lifetime_cycles = 4 * limits::report_period_cycles;
 constexpr Duration delay_per_spare = 400ms;
 
-// A candidate outlasts the reports that called for it, since those cease when its seat is given.
+// A candidate must outlast the reports that it was started for, since those end once it is
+// assigned.
 constexpr Duration candidacy = 2s;
 
-// Any more are likelier a fault of the network or the power, which no spare can cure.
+// More than this are more likely a fault of the network or the power, which no spare can cure.
 constexpr std::ptrdiff_t most_dead_hosts = 2;
 
 }  // namespace
@@ -28,24 +29,24 @@ MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
           .peers = peers_of(NodeId::monitor(spare), schedule, keyring)};
 }
 
-SpareMonitor::SpareMonitor(const MonitorNodeConfig& node_config, Incarnation incarnation,
+SpareMonitor::SpareMonitor(const MonitorNodeConfig& config, Incarnation incarnation,
                            std::span<const NodeId> on_disk, LocalTime now, Formats formats)
-    : endpoint_(NodeId::monitor(node_config.host), incarnation, node_config.schedule, {}, {},
-                formats),
+    : endpoint_(NodeId::monitor(config.host), incarnation, config.schedule, {}, {}, formats),
       unheard_(on_disk.begin(), on_disk.end()) {
-  relink(node_config);
-  for (const NodeId place : on_disk) candidates_[place] = now + candidacy;
+  relink(config);
+  for (const NodeId replica : on_disk) candidates_[replica] = now + candidacy;
 }
 
-void SpareMonitor::relink(const MonitorNodeConfig& node_config) {
-  node_config_ = node_config;
-  endpoint_.relink(node_config.peers);
-  seats_.clear();
+void SpareMonitor::relink(const MonitorNodeConfig& config) {
+  config_ = config;
+  endpoint_.relink(config.peers);
+  initial_instances_.clear();
   gateways_.clear();
   heartbeats_.clear();
-  for (const Peer& peer : node_config.peers) {
+  for (const Peer& peer : config.peers) {
     if (peer.id.is_gateway()) gateways_.push_back(peer.id);
-    if (peer.id.is_replica() && peer.initially_assigned) seats_.push_back(peer.instance());
+    if (peer.id.is_replica() && peer.initially_assigned)
+      initial_instances_.push_back(peer.instance());
   }
 }
 
@@ -59,37 +60,38 @@ void SpareMonitor::receive(Bytes bytes, LocalTime arrived) {
 
 LocalTime SpareMonitor::advance(LocalTime now) {
   std::erase_if(reports_, [&](const auto& each) {
-    return abs(now - each.second.arrived) > report_lifetime_cycles * node_config_.cycle_length;
+    return abs(now - each.second.arrived) > report_lifetime_cycles * config_.cycle_length;
   });
-  // A replica that has not been heard yet may have a disk which says that it holds its seat.
-  std::erase_if(unheard_, [&](NodeId place) {
-    return endpoint_.last_heard({place, node_config_.host});
+  // A replica that has not been heard yet may have a disk which says that it is assigned here.
+  std::erase_if(unheard_, [&](NodeId replica) {
+    return endpoint_.last_heard({replica, config_.host});
   });
   std::erase_if(candidates_, [&](const auto& each) {
     return each.second < now && !unheard_.contains(each.first);
   });
 
-  const std::map<HostId, HostState> hosts = survey();
+  const std::map<HostId, HostEvidence> hosts = assess_hosts();
   if (const std::optional<HostId> dead = choose(hosts)) {
     replacing_ = dead;
-    for (const NodeId place : hosts.at(*dead).overdue) candidates_[place] = now + candidacy;
+    for (const NodeId replica : hosts.at(*dead).overdue) candidates_[replica] = now + candidacy;
   }
 
-  places_.clear();
-  for (const auto& [place, initial_instance] : seats_) {
-    if (holder_of(place) != node_config_.host && !candidates_.contains(place)) continue;
-    // A unit's seats share one port here. The one that it holds comes first.
-    const UnitHosts& holders = endpoint_.assignment(place.unit).hosts;
-    const bool holds_another = holders[place.index] != node_config_.host &&
-                               std::ranges::count(holders, node_config_.host) > 0;
-    const bool runs_another = !places_.empty() && places_.rbegin()->unit == place.unit;
-    if (holds_another || runs_another) continue;
-    places_.insert(place);
-    replacing_ = replacing_.value_or(initial_instance);
+  replicas_.clear();
+  for (const auto& [replica, first] : initial_instances_) {
+    if (host_of(replica) != config_.host && !candidates_.contains(replica)) continue;
+    // A unit has only one port here, so only one of its replicas can run. One that is assigned
+    // wins.
+    const UnitHosts& assigned = endpoint_.assignment(replica.unit).hosts;
+    const bool is_assigned_another =
+        assigned[replica.index] != config_.host && std::ranges::count(assigned, config_.host) > 0;
+    const bool runs_another = !replicas_.empty() && replicas_.rbegin()->unit == replica.unit;
+    if (is_assigned_another || runs_another) continue;
+    replicas_.insert(replica);
+    replacing_ = replacing_.value_or(first);
   }
-  if (places_.empty()) replacing_.reset();
+  if (replicas_.empty()) replacing_.reset();
   heartbeats_ = gateways_;
-  return now + look_period_cycles * node_config_.cycle_length;
+  return now + period_cycles * config_.cycle_length;
 }
 
 std::optional<Datagram> SpareMonitor::transmit(LocalTime now) {
@@ -100,44 +102,45 @@ std::optional<Datagram> SpareMonitor::transmit(LocalTime now) {
   return endpoint_.seal(gateway, TimeOnly{}, now);
 }
 
-HostId SpareMonitor::holder_of(NodeId place) const {
-  return endpoint_.assignment(place.unit).hosts[place.index];
+HostId SpareMonitor::host_of(NodeId replica) const {
+  return endpoint_.assignment(replica.unit).hosts[replica.index];
 }
 
-std::map<HostId, SpareMonitor::HostState> SpareMonitor::survey() const {
-  std::map<HostId, HostState> hosts;
+std::map<HostId, SpareMonitor::HostEvidence> SpareMonitor::assess_hosts() const {
+  std::map<HostId, HostEvidence> hosts;
   if (reports_.empty()) return hosts;
-  for (const Instance& index : seats_) assess(index.node, hosts[holder_of(index.node)]);
-  hosts.erase(node_config_.host);
+  for (const Instance& each : initial_instances_) assess(each.node, hosts[host_of(each.node)]);
+  hosts.erase(config_.host);
   return hosts;
 }
 
-void SpareMonitor::assess(NodeId place, HostState& state) const {
+void SpareMonitor::assess(NodeId replica, HostEvidence& state) const {
   int silent_to = 0;
   int overdue_for = 0;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const auto report = reports_.find({place.unit, index});
+    const auto report = reports_.find({replica.unit, index});
     if (report == reports_.end()) continue;
     const MissingReplicas& missing = report->second.missing;
-    const std::uint32_t silence = missing.silent_cycles[place.index];
+    const std::uint32_t silence = missing.silent_cycles[replica.index];
     if (silence >= limits::missing_after_cycles) ++silent_to;
-    if (silence * node_config_.cycle_length >= node_config_.spare_after) ++overdue_for;
-    state.drained = state.drained || missing.drained == place.index;
+    if (silence * config_.cycle_length >= config_.spare_after) ++overdue_for;
+    state.drained = state.drained || missing.drained == replica.index;
   }
-  ++state.places;
-  if (silent_to > 0) ++state.silent_places;
-  if (overdue_for == 2) state.overdue.push_back(place);
+  ++state.replicas;
+  if (silent_to > 0) ++state.silent_replicas;
+  if (overdue_for == 2) state.overdue.push_back(replica);
 }
 
-// A spare has room for one host's places. It is quicker to count a host among the dead than to
-// replace it, since the more hosts fail, the fewer survivors there are to report them.
-std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostState>& hosts) const {
+// A spare has room for one host's replicas. A quarter of them silent makes a host count as dead,
+// but it takes half to replace it: the more hosts fail, the fewer survivors there are to report
+// them.
+std::optional<HostId> SpareMonitor::choose(const std::map<HostId, HostEvidence>& hosts) const {
   const auto looks_dead = [](const auto& each) {
-    return 4 * each.second.silent_places >= each.second.places;
+    return 4 * each.second.silent_replicas >= each.second.replicas;
   };
   if (std::ranges::count_if(hosts, looks_dead) > most_dead_hosts) return std::nullopt;
   for (const auto& [host, state] : hosts) {
-    const bool is_dead = 2 * state.silent_places >= state.places && !state.overdue.empty();
+    const bool is_dead = 2 * state.silent_replicas >= state.replicas && !state.overdue.empty();
     if (is_dead && !state.drained && replacing_.value_or(host) == host) return host;
   }
   return std::nullopt;

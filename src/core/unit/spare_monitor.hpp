@@ -1,12 +1,14 @@
 // Runs on each spare host, and says which replicas that host should run.
 //
-// It decides nothing. It only starts candidates, and the two survivors of each unit then give them
-// the seat or do not (core/unit/reconfiguration.hpp). But a unit sees only its own three seats, and
-// it takes the reports of many to tell a dead host from a dead process or a broken network.
+// It decides nothing. It only starts candidates, and the two survivors of each unit then assign the
+// replica to one or do not (reconfiguration.hpp). It is needed because a unit sees only its own
+// three replicas, and it takes the reports of many units to tell a dead host from a dead process or
+// a broken network.
 //
-// It remembers nothing across a restart, as the replicas keep telling it who holds their seats.
-// It sends the gateways a heartbeat, since nobody else would miss an idle spare.
-// A shell drives it as it would a gateway: receive, advance, transmit, and then look at `places`.
+// It remembers nothing across a restart, since every frame from a replica shows its unit's
+// assignment. It sends the gateways a heartbeat, because nobody else would notice that an idle
+// spare had died. A shell drives it with `receive`, `advance` and `transmit`, and then runs what
+// `replicas` lists.
 #pragma once
 
 #include <map>
@@ -30,46 +32,47 @@ MonitorNodeConfig monitor_node_config_of(HostId spare, const Schedule& schedule,
 
 class SpareMonitor {
  public:
-  // `on_disk` are the places that it ran before a restart. They run until they know better.
-  SpareMonitor(const MonitorNodeConfig& node_config, Incarnation incarnation,
+  // `on_disk` are the replicas that this host ran before a restart. They run again until they learn
+  // that they are assigned elsewhere.
+  SpareMonitor(const MonitorNodeConfig& config, Incarnation incarnation,
                std::span<const NodeId> on_disk, LocalTime now, Formats formats = {});
 
   void receive(Bytes bytes, LocalTime arrived);
   LocalTime advance(LocalTime now);
   std::optional<Datagram> transmit(LocalTime now);
-  void relink(const MonitorNodeConfig& node_config);
+  void relink(const MonitorNodeConfig& config);
 
-  // Those that this host holds, and those for which it is a candidate.
-  [[nodiscard]] const std::set<NodeId>& places() const { return places_; }
+  // Those that are assigned to this host, and those for which it is a candidate.
+  [[nodiscard]] const std::set<NodeId>& replicas() const { return replicas_; }
 
  private:
-  struct Heard {
+  struct Received {
     MissingReplicas missing;
     LocalTime arrived;
   };
 
-  struct HostState {
-    int places = 0;
-    int silent_places = 0;
+  struct HostEvidence {
+    int replicas = 0;
+    int silent_replicas = 0;
     bool drained = false;
     std::vector<NodeId> overdue;  // silent to both survivors for long enough
   };
 
-  [[nodiscard]] HostId holder_of(NodeId place) const;
-  [[nodiscard]] std::map<HostId, HostState> survey() const;
-  void assess(NodeId place, HostState& state) const;
-  [[nodiscard]] std::optional<HostId> choose(const std::map<HostId, HostState>& hosts) const;
+  [[nodiscard]] HostId host_of(NodeId replica) const;
+  [[nodiscard]] std::map<HostId, HostEvidence> assess_hosts() const;
+  void assess(NodeId replica, HostEvidence& state) const;
+  [[nodiscard]] std::optional<HostId> choose(const std::map<HostId, HostEvidence>& hosts) const;
 
-  MonitorNodeConfig node_config_;
+  MonitorNodeConfig config_;
   Endpoint endpoint_;
-  std::vector<Instance> seats_;  // each with its first holder
+  std::vector<Instance> initial_instances_;  // each replica on the host that first had it
   std::vector<NodeId> gateways_;
-  std::vector<NodeId> heartbeats_;          // those of them to which one is due
-  std::map<NodeId, Heard> reports_;         // by sender, and only fresh ones
+  std::vector<NodeId> heartbeats_;          // the gateways that are due one
+  std::map<NodeId, Received> reports_;      // by sender, and only fresh ones
   std::map<NodeId, LocalTime> candidates_;  // until when
   std::set<NodeId> unheard_;                // of those on disk
   std::optional<HostId> replacing_;
-  std::set<NodeId> places_;
+  std::set<NodeId> replicas_;
 };
 
 }  // namespace tidal

@@ -5,10 +5,39 @@
 
 #include "core/base/hash.hpp"
 #include "core/unit/membership.hpp"
-#include "core/unit/reconfiguration.hpp"
 #include "core/unit/setpoint_state.hpp"
 
 namespace tidal {
+namespace {
+
+// A leader whose own replica is to move only hands over the lead. Its successor proposes the move.
+void reconfigure(GroundState& state, const Configuration& wanted, ReplicaIndex proposer) {
+  Configuration& configuration = state.setpoint_state.configuration;
+  const std::optional<ReplicaIndex> moved = moved_replica(configuration, wanted);
+  if (moved == proposer) return hand_over_lead(state.membership, proposer, state.cycle);
+  configuration = wanted;
+  configuration.since = state.cycle;
+  if (!moved) return;
+  configuration.assignment.since = state.cycle;
+  vacate(state.membership, *moved, proposer, state.cycle);
+}
+
+}  // namespace
+
+std::optional<ReplicaIndex> moved_replica(const Configuration& from, const Configuration& to) {
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (from.assignment.hosts[index] != to.assignment.hosts[index]) return index;
+  }
+  return std::nullopt;
+}
+
+bool is_one_change(const Configuration& from, const Configuration& to) {
+  int changes = (from.law != to.law ? 1 : 0) + (from.format != to.format ? 1 : 0);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    if (from.assignment.hosts[index] != to.assignment.hosts[index]) ++changes;
+  }
+  return changes == 1 && from.since == to.since && from.assignment.since == to.assignment.since;
+}
 
 GroundState StateMachine::step(const GroundState& base, Hash base_hash,
                                const Inputs& inputs) const {
@@ -36,7 +65,7 @@ GroundState StateMachine::control(GroundState state, const EarlierSamples& earli
   return state;
 }
 
-bool StateMachine::is_erratic(const GroundState& base, const Inputs& inputs) const {
+bool StateMachine::is_nondeterministic(const GroundState& base, const Inputs& inputs) const {
   const auto result = [&] { return hash_of(control(base, inputs.earlier, inputs.sample)); };
   const std::array results{result(), result(), result(), result()};
   return results[0] != results[1] && results[2] != results[3];

@@ -14,7 +14,7 @@ namespace tidal {
 
 // ---- Between any two nodes ----
 
-// Answers a frame from a stranger, so that its next one can prove itself fresh.
+// Answers a frame that cannot be shown to be fresh, so that its sender's next one can be.
 struct Challenge {};
 
 // Carries only the header's time stamps.
@@ -33,15 +33,15 @@ struct Latch {
   friend bool operator==(const Latch&, const Latch&) = default;
 };
 
-// Which followers took the leader's command to the turbine in time. Each had accepted its value, so
-// this is as good as their votes.
+// Which followers relayed the leader's command to the turbine in time. Each had accepted the value,
+// so this is as good as their votes.
 struct Relayed {
   Cycle cycle;
   Epoch epoch;
   std::array<bool, replicas_per_unit> by{};
 };
 
-// What the actuator has seen. It is how a unit learns that its commands go nowhere.
+// What the actuator has seen. It is how a unit learns that its commands are not getting through.
 struct ActuatorFeedback {
   Cycle accepted_cycle;
   Epoch fence;  // commands of a lower epoch are rejected
@@ -50,9 +50,9 @@ struct ActuatorFeedback {
   std::uint8_t cycles_without_majority = 0;
   Relayed relayed;  // in the last cycle that had a majority
   Latch latch;
-  Version durable;                              // the newest that any command has named
+  Version durable;                              // the newest that any command has called durable
   std::array<bool, replicas_per_unit> hears{};  // whose frames arrived in the last two cycles
-  bool losing_records = false;                  // its log of commands has a recent hole
+  bool losing_records = false;                  // its log of commands has a recent gap
   // These three count from the turbine's start. Cycles that it slept through are missed too.
   std::uint32_t missed_cycles = 0;
   std::uint32_t deputy_commands = 0;
@@ -92,7 +92,7 @@ struct Command {
   Actuation actuation;
   Revision revision;    // of the setpoints in force
   Cycle generation;     // if it changes, the unit has lost the law's memory
-  Version durable;      // the newest known to be on two disks: evidence, should disks be lost
+  Version durable;      // the newest known to be on two disks; a cold start checks against it
   Cycle released_stop;  // the stop that an operator has released, if any
 };
 
@@ -112,7 +112,7 @@ struct SoloCommand {
   Cycle decided;  // the last cycle that the sender knows was decided
 };
 
-// Honoured at the end of its cycle, if no command was accepted in it.
+// Obeyed at the end of its cycle, if no command was accepted in it.
 struct SafeStop {
   Cycle cycle;
   Epoch epoch;  // the sender's last, for the log only
@@ -120,11 +120,11 @@ struct SafeStop {
 
 // ---- Between the replicas of a unit; core/unit/agreement.hpp has the argument ----
 
+// Paxos's phase 2a: "accept the state that this step gives".
 struct Proposal {
   Epoch epoch;
-  bool members_are_committed =
-      false;            // those of `base` are decided, so a newcomer among them is in
-  bool steady = false;  // all has long been well, so only news need be told; see Replica::vote_for
+  bool members_are_committed = false;  // those of `base` are decided, so a joiner among them is in
+  bool steady = false;                 // the unit is in its steady state; see core/unit/leader.hpp
   GroundState base;
   std::optional<Inputs> inputs;  // none if `base` is this cycle's value, proposed again
   Hash hash{};                   // of the state that results
@@ -133,55 +133,57 @@ struct Proposal {
   Tag signature{};
 };
 
+// Phase 2b: "accepted". It also carries the sender's status, for the failure detector.
 struct Vote {
   Epoch epoch;
   Cycle cycle;
   Hash hash{};      // as the voter computed it
   Tag signature{};  // on the command, for the leader to make a MajorityCommand
   bool hears_joiner = false;
-  bool fit_to_lead = false;   // it and the turbine hear each other
-  bool reintegrated = false;  // as in a Report, and its disk works
+  bool can_lead = false;  // the voter and the turbine hear each other
+  bool healthy = false;   // it is reintegrated, and its disk works
   DiskVersion saved;
   std::optional<Configuration> wanted;  // which it is ready to adopt
-  std::optional<Request> overlooked;    // one that seems not to have reached the leader
+  std::optional<Request> forwarded;     // one that seems not to have reached the leader
 };
 
-// "This cycle has no leader; let me." It binds nobody, not even its sender.
+// Phase 1a: "this cycle has no leader; promise me this epoch". Sending it binds nobody.
 struct Prepare {
   Epoch epoch;
   Cycle cycle;
-  bool cold_start = false;  // asks for offers, not promises
-  Incarnations admitted{};  // as the sender knows was decided; a newcomer among them may promise
-  bool hears_both = false;  // if not, a founding would leave a replica out
+  bool cold_start = false;  // asks for a ColdStartPromise
+  Incarnations admitted{};  // the sender attests that these are members, so a joiner may promise
+  bool hears_both = false;  // if not, a cold start would leave a replica out
   Epoch promised;           // the sender can still accept a proposal of this epoch or a higher one
 };
 
-// The sender will accept nothing below `epoch`, and this is the last value that it did accept.
+// Phase 1b: the sender will accept nothing below `epoch`, and this is the last value that it
+// accepted.
 struct Promise {
   Epoch epoch;
   Epoch accepted_epoch;
-  std::optional<GroundState> accepted;  // a newcomer has none
+  std::optional<GroundState> accepted;  // a joiner has none
 };
 
-// A promise to a founding claim, with the newest setpoints that the sender knows were decided.
+// The same for a cold start, with the newest setpoints that the sender knows were decided.
 struct ColdStartPromise {
   Epoch epoch;
-  Cycle latest;  // no life of the sender has voted in a later cycle, or can be deputy in one
+  Cycle latest;  // no incarnation of the sender has voted in a later cycle, or can be deputy in one
   SetpointState setpoint_state;
   Drain drain;     // as it last knew
-  Cycle assigned;  // the Assignment::since that it goes by
+  Cycle assigned;  // the `since` of the Assignment that it follows
   Formats formats;
 };
 
-// What a replica says in a cycle in which it has nothing else to say.
+// Sent in a cycle in which a replica has nothing else to send, or which it has not seen decided.
 struct Heartbeat {
   Epoch promised;
-  bool joining = false;              // it is no member
-  LawFingerprints laws;              // a newcomer that lacks its unit's law is not admitted
-  bool disagrees_with_both = false;  // see core/unit/divergence.hpp
+  bool joining = false;              // it is no member, and asks to be admitted
+  LawFingerprints laws;              // a joiner that lacks its unit's law is not admitted
+  bool disagrees_with_both = false;  // see DivergenceDetector
 };
 
-// ---- Between replicas and gateways; a gateway sends Request, ForceColdStart or an order ----
+// ---- Between replicas and gateways; a gateway sends a Request or an engineer's order ----
 
 enum class Outcome : std::uint8_t {
   on_disk,  // decided, and on the sender's disk. Two of these that match make an acknowledgement
@@ -189,8 +191,8 @@ enum class Outcome : std::uint8_t {
   expired,        // never applied, and never will be
   forgotten,      // too old for the sender to tell
   conflict,       // overtaken by a revision that is on the sender's disk. Two make a refusal
-  unchecked,      // not taken, since a gateway that was alone may have served the same key
-  stopped_since,  // expired, and a stop that it did not know of stands in its way
+  unchecked,      // not taken, since an isolated gateway may have served the same key
+  stopped_since,  // expired, and would have undone a stop that it did not know of
   last = stopped_since,
 };
 
@@ -200,7 +202,7 @@ struct Answer {
   Revision revision;  // these two only if it was decided
   Cycle start;
   VersionedSetpoints newest;        // so that a gateway never shows less than it has acknowledged
-  std::optional<Setpoints> before;  // as the revision found them, if the sender saw that
+  std::optional<Setpoints> before;  // just before the revision, if the sender knows them
 };
 
 // The newest operator's stop on the sender's disk. It goes to every gateway as soon as it is there,
@@ -211,7 +213,7 @@ struct SavedStop {
 
 enum class Role : std::uint8_t { joining, following, leading, last = leading };
 
-// Why a unit that has lost its majority does not form again by itself.
+// Why a unit that has lost its majority does not cold-start by itself.
 enum class ColdStartBlock : std::uint8_t {
   none,
   replica_missing,  // the absent disk may hold newer setpoints
@@ -219,13 +221,14 @@ enum class ColdStartBlock : std::uint8_t {
   last = setpoints_lost,
 };
 
-// An engineer's word to form despite a hold, from exactly these setpoints. Good for 100 cycles.
+// An engineer's order to cold-start a blocked unit, from exactly these setpoints. Valid for 100
+// cycles.
 struct ForceColdStart {
   Version seen;
 };
 
 // `wanted.since` names the configuration that its sender saw. So like a DrainOrder it does nothing
-// if it is late, repeated or beaten by another. Good for 30 cycles.
+// if it is late, repeated or overtaken by another. Valid for 30 cycles.
 struct Reconfiguration {
   Configuration wanted;
 };
@@ -236,7 +239,7 @@ struct Report {
   Role role = Role::joining;
   ColdStartBlock blocked_by = ColdStartBlock::none;
   bool synchronized = false;
-  bool reintegrated = false;  // a present member whose disk has caught up
+  bool reintegrated = false;  // see core/unit/learner.hpp
   bool disk_failing = false;
   bool losing_records = false;  // its host cannot keep them
   Duration clock_error{};
@@ -251,7 +254,7 @@ struct Report {
   Actuation actuation;
   Hash law{};  // that is running
   LawFault law_fault = LawFault::none;
-  VersionedSetpoints newest;  // in force or about to be; what the sender would offer to form from
+  VersionedSetpoints newest;  // in force or about to be; what the sender would cold-start from
   SavedStop saved_stop;
   Configuration configuration;
   bool configuration_saved = false;
@@ -263,7 +266,7 @@ struct Report {
 // ---- From replicas to spare hosts; see core/unit/spare_monitor.hpp ----
 
 struct MissingReplicas {
-  std::array<std::uint32_t, replicas_per_unit> silent_cycles{};  // for the sender, by seat
+  std::array<std::uint32_t, replicas_per_unit> silent_cycles{};  // as the sender counts, by index
   std::optional<ReplicaIndex> drained;
 };
 

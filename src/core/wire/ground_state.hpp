@@ -1,6 +1,7 @@
-// Everything that a unit replicates. It is bounded and fits one datagram, so catching up is hearing
-// one frame, and there is no log to ship or truncate. core/unit/state_machine.hpp says how it
-// moves.
+// Everything that a unit replicates. Kopetz calls this the ground state: all that a node needs to
+// be reintegrated at the boundary between two cycles. It is bounded and fits one datagram, so a
+// replica catches up from one frame, and there is no log to ship or truncate.
+// core/unit/state_machine.hpp says how it changes.
 #pragma once
 
 #include <array>
@@ -34,11 +35,12 @@ struct Change {
   friend bool operator==(const Change&, const Change&) = default;
 };
 
-// Goes with a request that has an idempotency key; gateway/link/key_table.hpp has the argument.
+// Goes with a request that has an idempotency key, so that a key applies once even if the gateways
+// are cut off from each other.
 struct KeyCheck {
   std::uint8_t gateway = 0;
-  bool alone = false;  // it could not tell all the others of this key
-  Cycle shared_until;  // it knows of every key that another gateway had used by then
+  bool alone = false;  // the gateway was isolated: it could not tell all the others of this key
+  Cycle shared_until;  // it knows of every key that another gateway had used by this cycle
 };
 
 // Applies at most once however often it is sent, and never after its expiry.
@@ -49,12 +51,12 @@ struct Request {
   Cycle start;                   // it is in force no earlier; zero for as soon as may be
   std::optional<Revision> seen;  // it is refused if a value that it names has been set since
   std::optional<KeyCheck> key;
-  StopId known_stop{};  // saved before the request reached a gateway. It can undo no other
+  StopId known_stop{};  // saved before the request reached a gateway; the only one it can undo
 };
 
 // Orders the saved copies of one unit's setpoints.
 struct Version {
-  Cycle generation;  // the cycle in which the unit last formed from its disks
+  Cycle generation;  // the cycle in which the unit last cold-started
   Revision revision;
 
   friend constexpr auto operator<=>(const Version&, const Version&) = default;
@@ -96,7 +98,7 @@ struct LastSet {
   Revision tuning;
 };
 
-// When requests were last taken from gateways that were `alone`.
+// When keyed requests were last taken from isolated gateways.
 struct IsolatedUse {
   std::uint8_t gateway = 0;  // the latest such
   Cycle latest;
@@ -107,9 +109,9 @@ struct IsolatedUse {
   }
 };
 
-// Which hosts hold a unit's seats.
+// Which host runs each replica of a unit.
 struct Assignment {
-  Cycle since;  // when a seat last moved. While it is zero, the plan says who holds them
+  Cycle since;  // when a replica last moved. While it is zero, the schedule's hosts apply
   UnitHosts hosts{};
 
   friend bool operator==(const Assignment&, const Assignment&) = default;
@@ -165,7 +167,7 @@ struct SetpointState {
 // All that a replica saves.
 struct DiskState {
   SetpointState setpoint_state;
-  Assignment assignment;  // that its links go by. The book's is ahead of it while a seat moves
+  Assignment assignment;  // as announced. During a move, the one in `setpoint_state` is ahead
 
   [[nodiscard]] DiskVersion version() const {
     return {setpoint_state.version, setpoint_state.configuration.since, assignment.since};
@@ -173,29 +175,29 @@ struct DiskState {
 };
 
 struct Member {
-  Incarnation incarnation{};  // the one life of this seat that may vote
-  bool present = false;       // absence costs a replica its turn to lead, never its vote
-  std::uint8_t lapses = 0;    // how often it has lately been deposed
-  std::uint8_t strikes = 0;   // how often that was not excused
-  bool excused = false;       // for the last time, unless it now goes absent
-  Cycle steady_since;
+  Incarnation incarnation{};     // the only one of this replica that may vote
+  bool present = false;          // it took part in one of the last two cycles
+  std::uint8_t depositions = 0;  // how often it has lately lost the lead to a takeover
+  std::uint8_t penalties = 0;    // how often that was not excused; see core/unit/membership.cpp
+  bool excused = false;          // the last time was, unless it now goes absent
+  Cycle stable_since;            // present and not deposed
 };
 
 // The one replica that engineers may take out of service. It votes as before, but leads only if
 // nobody else can.
 struct Drain {
-  std::optional<ReplicaIndex> index;
+  std::optional<ReplicaIndex> replica;
   Cycle since;  // when this was last decided
 };
 
-// Counts only against the Drain that its sender saw, so one that is late, repeated or beaten by
+// Counts only against the Drain that its sender saw, so one that is late, repeated or overtaken by
 // another engineer's does nothing.
 struct DrainOrder {
-  std::optional<ReplicaIndex> index;  // none to end the drain
+  std::optional<ReplicaIndex> replica;  // none to end the drain
   Cycle seen;
 };
 
-using Incarnations = std::array<Incarnation, replicas_per_unit>;  // by seat
+using Incarnations = std::array<Incarnation, replicas_per_unit>;  // by index
 
 struct Membership {
   std::array<Member, replicas_per_unit> members;
@@ -215,7 +217,7 @@ struct LawState {
 
 struct GroundState {
   Cycle cycle;
-  Hash parent{};  // of the state before, so that one hash vouches for the whole history
+  Hash parent{};  // of the state before, so that one hash covers the entire history
   Membership membership;
   LawState law;
   Actuation actuation;  // this cycle's
@@ -228,7 +230,7 @@ inline Hash hash_of(const GroundState& state) {
 }
 
 struct Admission {
-  ReplicaIndex index = 0;
+  ReplicaIndex replica = 0;
   Incarnation incarnation{};
 };
 
@@ -269,7 +271,7 @@ struct Inputs {
   std::optional<DrainOrder> drain;
   std::optional<Configuration> reconfiguration;
   Requests requests;
-  bool law_diverged = false;  // see core/unit/divergence.hpp
+  bool law_diverged = false;  // see DivergenceDetector
 };
 
 }  // namespace tidal

@@ -88,7 +88,7 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
 
   for (auto& [replica, ordered_against] : job.tasks) {
     const Drain drain = array.turbine(replica.unit, now).drain;
-    if (!looks_possible || drain.index) continue;
+    if (!looks_possible || drain.replica) continue;
     ordered_against = drain.since;
     orders.push_back({replica.unit, {replica.index, drain.since}});
   }
@@ -100,7 +100,8 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
   for (const auto& [replica, ordered_against] : job.tasks) {
     const TurbineView view = array.turbine(replica.unit, now);
     // An order that is still in flight is voided by any other that is decided first.
-    const bool in_force = view.drain.index == replica.index || ordered_against == view.drain.since;
+    const bool in_force =
+        view.drain.replica == replica.index || ordered_against == view.drain.since;
     if (in_force) orders.push_back({replica.unit, {std::nullopt, view.drain.since}});
     if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, Kind::no_answer});
   }

@@ -51,7 +51,7 @@ GoalFailure failure_of(const Goal& goal, const TurbineView& view) {
   const std::optional<ReplicaIndex> moving = moved_replica(view.configuration, next);
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (index == moving) continue;
-    if (moving && index == view.drain.index) return {goal.turbine, drained, hosts[index]};
+    if (moving && index == view.drain.replica) return {goal.turbine, drained, hosts[index]};
     if (!view.healthy[index]) return {goal.turbine, unhealthy, hosts[index]};
   }
   if (moving) return {goal.turbine, unreachable, next.assignment.hosts[*moving]};

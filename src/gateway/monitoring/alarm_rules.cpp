@@ -112,7 +112,7 @@ Evaluation AlarmRules::on_turbine(AlarmKind kind, TurbineId id) const {
 Evaluation AlarmRules::on_replicas_of(TurbineId id) const {
   Evaluation evaluation = Evaluation::normal;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-    const bool is_drained = snapshot_.turbines[id].drain.index == index;
+    const bool is_drained = snapshot_.turbines[id].drain.replica == index;
     if (snapshot_.health[id][index] != ReplicaHealth::down || is_drained) continue;
     const HostSnapshot& host = snapshot_.hosts[snapshot_.replica_hosts[id][index]];
     if (host.state != HostHealth::lost) return Evaluation::abnormal;

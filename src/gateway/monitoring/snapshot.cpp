@@ -41,7 +41,7 @@ ReplicaHealth health_of(ReplicaIndex index, const Reports& reports) {
 void count_replica(HostSnapshot& host, ReplicaIndex index, const TurbineView& turbine) {
   if (turbine.reintegrated[index]) ++host.reintegrated_replicas;
   if (turbine.healthy[index]) ++host.healthy_replicas;
-  if (turbine.drain.index == index) ++host.drained_replicas;
+  if (turbine.drain.replica == index) ++host.drained_replicas;
   if (preferred_leader == index) ++host.planned_leaders;
   if (leader_of(turbine) == index) ++host.leaders;
 }

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "core/schedule/schedule.hpp"
-#include "core/unit/branches.hpp"
+#include "core/unit/output.hpp"
 #include "core/wire/ground_state.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/sim/event_queue.hpp"

@@ -240,7 +240,7 @@ MonitorNodeConfig MonitorProcess::node_config() const {
 
 Wake MonitorProcess::advance(LocalTime now) {
   const LocalTime due = monitor_->advance(now);
-  run_only(monitor_->places());
+  run_only(monitor_->replicas());
   return {due};
 }
 

@@ -63,10 +63,10 @@ void SpareMonitorThread::poll_once() {
   while (const auto challenge = monitor_->transmit(local(os::true_now()))) port_.send(*challenge);
   if (local(os::true_now()) < next_advance_) return;
   next_advance_ = monitor_->advance(local(os::true_now()));
-  if (running_ == monitor_->places()) return;
+  if (running_ == monitor_->replicas()) return;
   running_.reset();
-  setup_.run_replicas(monitor_->places());
-  running_ = monitor_->places();
+  setup_.run_replicas(monitor_->replicas());
+  running_ = monitor_->replicas();
   is_failing_ = false;
 }
 

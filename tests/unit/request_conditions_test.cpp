@@ -1,4 +1,4 @@
-// What a request may ask beyond its values, and how a full book bears up.
+// A request's conditions (revision, start cycle, idempotency key, last stop), also in a full state.
 #include <gtest/gtest.h>
 
 #include "core/control/shipped_laws.hpp"
@@ -13,7 +13,7 @@ constexpr Change power{.power_limit_w = 1000};
 constexpr Change speed{.speed_limit_urad_s = 900'000};
 constexpr Change stop{.run = false};
 
-class Terms : public testing::Test {
+class RequestConditions : public testing::Test {
  protected:
   // As from a gateway that has heard of every stop so far.
   Request request(const Change& change) {
@@ -29,14 +29,14 @@ class Terms : public testing::Test {
     return conditional;
   }
 
-  // One cycle, with these requests newly at the desk.
+  // One cycle, with these requests newly in the queue.
   void step(std::initializer_list<Request> arrivals = {}) {
     for (const Request& each : arrivals) queue.receive(each, NodeId::gateway(0), cycle);
     cycle = cycle + 1;
     const auto due = queue.due(setpoint_state, persister.log(), cycle, limits::datagram_bytes);
     advance_to(setpoint_state, cycle);
     for (const Request& each : due) assign_revision(setpoint_state, each, cycle);
-    persister.keep(setpoint_state, cycle, due);
+    persister.persist(setpoint_state, cycle, due);
   }
 
   void save() {
@@ -46,9 +46,8 @@ class Terms : public testing::Test {
   std::optional<Answer> answer_to(const Request& asked) {
     Outbox outbox;
     queue.answer(persister, outbox);
-    for (Outbox::Letter* letter = nullptr; (letter = outbox.next()) != nullptr;
-         letter->to.clear()) {
-      const auto& answer = std::get<Answer>(letter->message);
+    for (Outbox::Entry* entry = nullptr; (entry = outbox.next()) != nullptr; entry->to.clear()) {
+      const auto& answer = std::get<Answer>(entry->message);
       if (answer.request == asked.id) return answer;
     }
     return std::nullopt;
@@ -65,7 +64,7 @@ class Terms : public testing::Test {
   RequestQueue queue;
 };
 
-TEST_F(Terms, OfTwoEditsOfOneValueInOneCycleTheSecondIsAConflict) {
+TEST_F(RequestConditions, OfTwoEditsOfOneValueInOneCycleTheSecondIsAConflict) {
   const Request second = if_unchanged({.power_limit_w = 2000}, 0);
   step({if_unchanged(power, 0), second});
   EXPECT_EQ(setpoint_state.newest().setpoints.power_limit_w, 1000);
@@ -76,13 +75,13 @@ TEST_F(Terms, OfTwoEditsOfOneValueInOneCycleTheSecondIsAConflict) {
   EXPECT_EQ(answer.newest.setpoints.power_limit_w, 1000);
 }
 
-TEST_F(Terms, AnEditOfAnotherValueIsNoConflict) {
+TEST_F(RequestConditions, AnEditOfAnotherValueIsNoConflict) {
   step({if_unchanged(power, 0), if_unchanged(speed, 0)});
   step({if_unchanged({.tuning = {200}}, 0), if_unchanged(power, 1)});
   EXPECT_EQ(setpoint_state.version.revision, Revision{4});
 }
 
-TEST_F(Terms, AConflictStandsThoughTheValueGoesBack) {
+TEST_F(RequestConditions, AConflictStandsThoughTheValueGoesBack) {
   const Request stale = if_unchanged(power, 0);
   step({request({.power_limit_w = 5}), stale});
   step({request({.power_limit_w = reference_model.power_w})});
@@ -90,7 +89,7 @@ TEST_F(Terms, AConflictStandsThoughTheValueGoesBack) {
   EXPECT_EQ(start_of(stale), Cycle{});
 }
 
-TEST_F(Terms, AConflictStandsThoughTheUnitFormsAgainWithoutTheOtherChange) {
+TEST_F(RequestConditions, AConflictStandsThoughTheUnitColdStartsWithoutTheOtherChange) {
   const Request stale = if_unchanged(power, 0);
   step({request({.power_limit_w = 5}), stale});
   save();
@@ -100,7 +99,7 @@ TEST_F(Terms, AConflictStandsThoughTheUnitFormsAgainWithoutTheOtherChange) {
   EXPECT_EQ(start_of(stale), Cycle{});
 }
 
-TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
+TEST_F(RequestConditions, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitColdStarted) {
   setpoint_state = {.version = {.generation = cycle}};
   cycle = cycle + 2 * limits::request_lifetime_cycles;
   Request informed = if_unchanged(power, 0);
@@ -114,7 +113,7 @@ TEST_F(Terms, NoKeyIsRefusedThatAnotherGatewayMayHaveUsedBeforeTheUnitFormed) {
   EXPECT_FALSE(answer_to(uninformed));
 }
 
-TEST_F(Terms, NoKeyIsTakenThatMayHaveMetAConflictBeforeTheUnitFormed) {
+TEST_F(RequestConditions, NoKeyIsTakenThatMayHaveMetAConflictBeforeTheUnitColdStarted) {
   setpoint_state = {.version = {.generation = cycle}};
   cycle = cycle + 2 * limits::request_lifetime_cycles;
   Request conditional = if_unchanged(power, 0);
@@ -125,7 +124,7 @@ TEST_F(Terms, NoKeyIsTakenThatMayHaveMetAConflictBeforeTheUnitFormed) {
   EXPECT_NE(start_of(plain), Cycle{});
 }
 
-TEST_F(Terms, NoConflictIsDeclaredBeforeARequestCouldBeTaken) {
+TEST_F(RequestConditions, NoConflictIsDeclaredBeforeARequestCouldBeTaken) {
   Request early = if_unchanged(power, 0);
   early.expiry = cycle + 2 * limits::request_lifetime_cycles;
   step({request({.power_limit_w = 5}), early});
@@ -133,7 +132,7 @@ TEST_F(Terms, NoConflictIsDeclaredBeforeARequestCouldBeTaken) {
   EXPECT_FALSE(answer_to(early));
 }
 
-TEST_F(Terms, ARetryIsNoConflictWithItselfAndStillLearnsWhatWasBefore) {
+TEST_F(RequestConditions, ARetryIsNoConflictWithItselfAndStillLearnsWhatWasBefore) {
   const Request edit = if_unchanged({.power_limit_w = 7}, 1);
   step({request(power), edit});
   save();
@@ -145,7 +144,7 @@ TEST_F(Terms, ARetryIsNoConflictWithItselfAndStillLearnsWhatWasBefore) {
   EXPECT_EQ(answer.before.value().power_limit_w, 1000);
 }
 
-TEST_F(Terms, ATimedChangeStartsAtItsCycleAndHoldsUpNothing) {
+TEST_F(RequestConditions, ATimedChangeStartsAtItsCycleAndHoldsUpNothing) {
   Request timed = request(power);
   timed.start = cycle + 20;
   const Request plain = request(speed);
@@ -155,14 +154,14 @@ TEST_F(Terms, ATimedChangeStartsAtItsCycleAndHoldsUpNothing) {
   EXPECT_EQ(start_of(timed), timed.start);
 }
 
-TEST_F(Terms, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
+TEST_F(RequestConditions, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
   Request timed = request(power);
   timed.start = cycle + 2;
   step({timed});
   EXPECT_EQ(start_of(timed), cycle + limits::start_lead_cycles);
 }
 
-TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
+TEST_F(RequestConditions, AStopPassesAConflictAStartCycleAFullQueueAndAFullState) {
   int stops = 0;
   for (int round = 0; round < 200; ++round) {
     for (int count = 0; count < 4; ++count) queue.receive(request({.run = true}), {}, cycle);
@@ -180,7 +179,7 @@ TEST_F(Terms, AStopPassesAConflictAStartCycleAFullDeskAndAFullBook) {
   EXPECT_GT(stops, 1) << "a turbine that never runs again proves nothing";
 }
 
-TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPassed) {
+TEST_F(RequestConditions, AStopIsNotUndoneByAnOrderToRunThatItPassed) {
   Request timed = request({.run = true});
   timed.start = cycle + 20;
   const Request queued = request({.run = true});
@@ -191,7 +190,7 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPassed) {
   EXPECT_EQ(answer_to(timed).value().outcome, Outcome::stopped_since);
 }
 
-TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullDesk) {
+TEST_F(RequestConditions, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullQueue) {
   Request timed = request({.run = true});
   timed.start = cycle + 26;
   step({timed});
@@ -208,7 +207,7 @@ TEST_F(Terms, AStopIsNotUndoneByAnOrderToRunThatItPushedOutOfAFullDesk) {
   EXPECT_FALSE(setpoint_state.newest().setpoints.run);
 }
 
-TEST_F(Terms, ASecondStopOutdatesOrdersAndRestartsThatKnewOnlyTheFirst) {
+TEST_F(RequestConditions, ASecondStopOutdatesOrdersAndRestartsThatKnewOnlyTheFirst) {
   step({request(stop)});
   const Request run = request({.run = true});
   const Request restart = request({.release_stop = Cycle{900}});
@@ -217,7 +216,7 @@ TEST_F(Terms, ASecondStopOutdatesOrdersAndRestartsThatKnewOnlyTheFirst) {
   EXPECT_EQ(setpoint_state.version.revision, Revision{2});
 }
 
-TEST_F(Terms, AStopThatWasLostWithItsDisksIsNotTakenForALaterOneOfTheSameRevision) {
+TEST_F(RequestConditions, AStopThatWasLostWithItsDisksIsNotTakenForALaterOneOfTheSameRevision) {
   step({request(stop)});
   const Request run = request({.run = true});
   setpoint_state = {.version = {.generation = cycle}};
@@ -226,14 +225,14 @@ TEST_F(Terms, AStopThatWasLostWithItsDisksIsNotTakenForALaterOneOfTheSameRevisio
   EXPECT_FALSE(setpoint_state.newest().setpoints.run);
 }
 
-TEST_F(Terms, AnOrderToRunIsNotRefusedWhileABetterInformedAttemptCouldBeTaken) {
+TEST_F(RequestConditions, AnOrderToRunIsNotRefusedWhileABetterInformedAttemptCouldBeTaken) {
   const Request run = request({.run = true});
   step({request(stop), run});
   for (save(); cycle <= run.expiry; step()) ASSERT_FALSE(answer_to(run));
   EXPECT_EQ(answer_to(run).value().outcome, Outcome::stopped_since);
 }
 
-TEST_F(Terms, ARepeatOfAStopDoesNotCancelALaterOrderToRun) {
+TEST_F(RequestConditions, ARepeatOfAStopDoesNotCancelALaterOrderToRun) {
   const Request earlier = request(stop);
   step({earlier});
   save();
@@ -243,7 +242,7 @@ TEST_F(Terms, ARepeatOfAStopDoesNotCancelALaterOrderToRun) {
 }
 
 // As the hottest turbine is asked, when a cycle is 25 ms.
-TEST_F(Terms, ARequestInEveryCycleNeverWaitsForRoom) {
+TEST_F(RequestConditions, ARequestInEveryCycleNeverWaitsForRoom) {
   for (int count = 0; count < 600; ++count) {
     const Request next = request(power);
     step({next});
@@ -252,7 +251,7 @@ TEST_F(Terms, ARequestInEveryCycleNeverWaitsForRoom) {
   }
 }
 
-TEST_F(Terms, ACrowdedBookStillAppliesEachRequestOnce) {
+TEST_F(RequestConditions, AFullStateStillAppliesEachRequestOnce) {
   std::vector<Request> all;
   for (int count = 0; count < 300; ++count) {
     cycle = cycle + 1;
@@ -262,12 +261,12 @@ TEST_F(Terms, ACrowdedBookStillAppliesEachRequestOnce) {
       if (persister.log().rules_out(each, setpoint_state))
         assign_revision(setpoint_state, each, cycle);
     }
-    persister.keep(setpoint_state, cycle);
+    persister.persist(setpoint_state, cycle);
   }
   EXPECT_EQ(setpoint_state.version.revision.value, all.size());
 }
 
-TEST_F(Terms, AKeyIsNotTakenFromAGatewayThatMissedAnothersLoneWork) {
+TEST_F(RequestConditions, AKeyIsNotTakenFromAGatewayThatMissedAnothersIsolatedUse) {
   const auto keyed = [&](std::uint8_t gateway, Cycle shared_until) {
     Request alone = request(power);
     alone.key = {gateway, true, shared_until};
@@ -293,7 +292,7 @@ TEST(AChange, IsInvalidIfNoLawTakesItsParameters) {
   EXPECT_FALSE(is_taken({0, 0, 0, 0, 0, 0, 0, 200}, pitch_and_brake.family()));
 }
 
-TEST_F(Terms, SavedParametersAreNotHandedToALawThatMeansOthers) {
+TEST_F(RequestConditions, SavedParametersAreNotHandedToALawThatMeansOthers) {
   step({request({.power_limit_w = 5, .tuning = {200}, .tuned_for = LawFamily{1}})});
   EXPECT_EQ(setpoint_state.newest().setpoints.tuning_for(LawFamily{1}), Tuning{200});
   EXPECT_EQ(setpoint_state.newest().setpoints.tuning_for(LawFamily{2}), Tuning{});

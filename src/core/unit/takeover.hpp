@@ -1,0 +1,58 @@
+// How a new leader is chosen within the cycle in which the old one fails: phase 1 of Paxos, on a
+// static schedule.
+//
+// There are no random timeouts. While a cycle is undecided, each replica has a slot in which it may
+// send a Prepare, in an order of succession that the membership fixes. A Prepare's epoch counts the
+// cycle and the slot, so a later one always outranks an earlier one, and proposers never duel. With
+// one Promise the sender has a quorum, and proposes at once.
+//
+// A replica promises only while it has no value for the cycle itself. So one follower that cannot
+// hear the leader deposes nobody.
+//
+// This file decides when to prepare and promise. Whether that is safe is up to agreement.hpp.
+#pragma once
+
+#include <optional>
+
+#include "core/unit/cold_start.hpp"
+#include "core/unit/context.hpp"
+
+namespace tidal {
+
+class Takeover {
+ public:
+  enum class Result : std::uint8_t {
+    ignored,
+    elected,  // this replica now leads
+    evicted,  // the unit has cold-started without this incarnation
+  };
+
+  // ---- As the proposer ----
+
+  // The slot in which this replica is to send a Prepare, if it has reason to.
+  [[nodiscard]] static std::optional<Slot> slot(const ReplicaContext& replica,
+                                                const ColdStart& cold_start, bool has_stood_down);
+  static void prepare(ReplicaContext& replica, ColdStart& cold_start, Slot slot);
+  static Result on_promise(ReplicaContext& replica, const Delivery& frame, const Promise& promise);
+
+  // ---- As an acceptor ----
+
+  // Keeps only the newest.
+  void on_prepare(ReplicaContext& replica, const Delivery& frame, const Prepare& prepare,
+                  Cycle now);
+  [[nodiscard]] const std::optional<Prepare>& pending_prepare() const { return prepare_; }
+  void discard_prepare() { prepare_.reset(); }
+
+  // When the pending Prepare is to be answered, if at all.
+  [[nodiscard]] std::optional<ArrayTime> promise_time(const ReplicaContext& replica,
+                                                      const ColdStart& cold_start) const;
+  void promise(ReplicaContext& replica, const Learner& learner, ArrayTime time);
+  void answer_non_member(ReplicaContext& replica);
+
+ private:
+  std::optional<Prepare> prepare_;
+  std::optional<ReplicaIndex>
+      non_member_;  // has sent a Prepare, though it is not in the membership
+};
+
+}  // namespace tidal
