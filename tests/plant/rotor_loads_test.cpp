@@ -1,5 +1,5 @@
 // What ride-through and the overspeed trip do to the rotor: the shipped law steers the simulated
-// machine through the real actuator. journal/ride-through.md has the figures that these print.
+// turbine through the real actuator. journal/ride-through.md has the figures that these print.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
