@@ -121,7 +121,7 @@ class Rebalancer {
   [[nodiscard]] const Placement& placement() const { return placement_; }
 
  private:
-  struct ReplicaMove {
+  struct TrialMove {
     NodeId replica;
     HostId from = 0;
     HostId to = 0;
@@ -139,18 +139,18 @@ class Rebalancer {
     keep_if_no_worse({{replica, from, to}, {other, to, from}});
   }
 
-  bool keep_if_no_worse(std::initializer_list<ReplicaMove> moves) {
+  bool keep_if_no_worse(std::initializer_list<TrialMove> moves) {
     if (is_clearly_worse(moves)) return false;
     const PlacementCost before = cost();
-    for (const ReplicaMove& move : moves) put(move.replica, move.to);
-    const auto is_allowed = [&](const ReplicaMove& move) {
+    for (const TrialMove& move : moves) put(move.replica, move.to);
+    const auto is_allowed = [&](const TrialMove& move) {
       return is_separate_zone(move.replica, move.to);
     };
     if (cost() > before || !std::ranges::all_of(moves, is_allowed)) {
-      for (const ReplicaMove& move : moves) put(move.replica, move.from);
+      for (const TrialMove& move : moves) put(move.replica, move.from);
       return false;
     }
-    for (const ReplicaMove& move : moves) {
+    for (const TrialMove& move : moves) {
       std::erase(replicas_on_[move.from], move.replica);
       replicas_on_[move.to].push_back(move.replica);
     }
@@ -158,7 +158,7 @@ class Rebalancer {
   }
 
   // A cheap test that rejects most tries without computing their cost. An exchange changes no load.
-  [[nodiscard]] bool is_clearly_worse(std::initializer_list<ReplicaMove> moves) const {
+  [[nodiscard]] bool is_clearly_worse(std::initializer_list<TrialMove> moves) const {
     if (moves.size() == 1) {
       const int difference = meter_.load(moves.begin()->from) - meter_.load(moves.begin()->to);
       if (difference != 1) return difference < 1;
