@@ -104,7 +104,7 @@ TEST_F(ADrain, IsRefusedUnsentWhileAnotherReplicasDiskFails) {
   const DrainResult result = result_after(3s).value();
   EXPECT_EQ(result.outcome, DrainOutcome::refused);
   ASSERT_EQ(result.obstacles.size(), 1);
-  EXPECT_EQ(result.obstacles[0].kind, DrainObstacle::Kind::other_unhealthy);
+  EXPECT_EQ(result.obstacles[0].kind, ObstacleKind::other_unhealthy);
   EXPECT_TRUE(replica(0, 0).drain_orders.empty());
 }
 

@@ -11,7 +11,6 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-using Kind = GoalFailure::Kind;
 
 constexpr Duration timeout = 3s;
 
@@ -76,7 +75,7 @@ TEST_F(AReconfiguration, GivesUpALawThatAnotherOrderHasReplaced) {
   ASSERT_FALSE(result_after(500ms));
   configuration.law = Hash{8};
   configure(0, configuration);
-  EXPECT_EQ(result_after(200ms).value().failures.at(0).kind, Kind::superseded);
+  EXPECT_EQ(result_after(200ms).value().failures.at(0).kind, FailureKind::superseded);
 }
 
 TEST_F(AReconfiguration, IsReachedOnlyOnceTwoDisksHaveIt) {
@@ -94,7 +93,7 @@ TEST_F(AReconfiguration, OfAHostIsReachedOnlyOnceTheMovedReplicaIsReintegrated) 
   move({0, 0}, spare);
   replica(0, 0).report.reintegrated = false;
   const GoalFailure found = result_after(timeout + 300ms).value().failures.at(0);
-  EXPECT_EQ(found.kind, Kind::unhealthy);
+  EXPECT_EQ(found.kind, FailureKind::unhealthy);
   EXPECT_EQ(found.host, spare);
 }
 
@@ -108,7 +107,7 @@ TEST_F(AReconfiguration, BlamesTheNewHostAndNotTheDeadOne) {
   replica(0, 0).reports = false;
   begin({move_of_seat_0});
   const GoalFailure found = failure();
-  EXPECT_EQ(found.kind, Kind::unreachable);
+  EXPECT_EQ(found.kind, FailureKind::unreachable);
   EXPECT_EQ(found.host, spare);
 }
 
@@ -116,7 +115,7 @@ TEST_F(AReconfiguration, NamesAHostThatMustStayAndIsNotReintegrated) {
   replica(0, 2).report.disk_failing = true;
   begin({move_of_seat_0});
   const GoalFailure found = failure();
-  EXPECT_EQ(found.kind, Kind::unhealthy);
+  EXPECT_EQ(found.kind, FailureKind::unhealthy);
   EXPECT_EQ(found.host, planned(2));
 }
 
@@ -124,7 +123,7 @@ TEST_F(AReconfiguration, NamesAHostThatMustStayAndIsDrained) {
   for_unit(0, [&](Replica& each) { each.report.membership.drain = {1, cycle()}; });
   begin({move_of_seat_0});
   const GoalFailure found = failure();
-  EXPECT_EQ(found.kind, Kind::drained);
+  EXPECT_EQ(found.kind, FailureKind::drained);
   EXPECT_EQ(found.host, planned(1));
 }
 

@@ -10,7 +10,6 @@ namespace {
 constexpr std::int64_t drain_timeout_cycles = 200;
 constexpr std::int64_t undrain_timeout_cycles = 100;
 
-using Kind = DrainObstacle::Kind;
 using Orders = UnitOrders<DrainOrder>;
 
 bool is_deciding(const TurbineView& view) { return view.reintegrated_replicas > 0; }
@@ -19,20 +18,21 @@ bool is_deciding(const TurbineView& view) { return view.reintegrated_replicas > 
 std::optional<DrainObstacle> find_obstacle(NodeId replica, std::optional<Cycle> ordered_against,
                                            const TurbineView& view) {
   const auto& [drained, since] = view.drain;
-  if (!is_deciding(view)) return DrainObstacle{replica.unit, Kind::no_answer};
+  if (!is_deciding(view)) return DrainObstacle{replica.unit, ObstacleKind::no_answer};
   if (drained && drained != replica.index) {
-    return DrainObstacle{replica.unit, Kind::other_drained, *drained};
+    return DrainObstacle{replica.unit, ObstacleKind::other_drained, *drained};
   }
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     if (index != replica.index && !view.healthy[index]) {
-      return DrainObstacle{replica.unit, Kind::other_unhealthy, index};
+      return DrainObstacle{replica.unit, ObstacleKind::other_unhealthy, index};
     }
   }
   if (!drained) {
     const bool superseded = ordered_against && ordered_against != since;
-    return DrainObstacle{replica.unit, superseded ? Kind::superseded : Kind::no_answer};
+    return DrainObstacle{replica.unit,
+                         superseded ? ObstacleKind::superseded : ObstacleKind::no_answer};
   }
-  if (view.leader == replica.index) return DrainObstacle{replica.unit, Kind::still_leading};
+  if (view.leader == replica.index) return DrainObstacle{replica.unit, ObstacleKind::still_leading};
   return std::nullopt;
 }
 
@@ -47,7 +47,7 @@ bool have_others_reported(NodeId replica, const ArrayView& array, LocalTime sinc
 
 // The other kinds may clear up with the next report, decision or handover.
 bool is_final(const DrainObstacle& obstacle) {
-  return obstacle.kind == Kind::other_drained || obstacle.kind == Kind::superseded;
+  return obstacle.kind == ObstacleKind::other_drained || obstacle.kind == ObstacleKind::superseded;
 }
 
 // Turns the job into an undrain, to roll back whatever it has ordered. Like the two below, returns
@@ -71,7 +71,8 @@ bool poll_drain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& or
     const auto obstacle = find_obstacle(replica, ordered_against, view);
     if (!obstacle) continue;
     obstacles.push_back(*obstacle);
-    looks_possible = looks_possible && is_deciding(view) && obstacle->kind != Kind::other_unhealthy;
+    looks_possible =
+        looks_possible && is_deciding(view) && obstacle->kind != ObstacleKind::other_unhealthy;
   }
   if (obstacles.empty()) {
     job.clear_since = job.clear_since.value_or(now);
@@ -103,7 +104,7 @@ bool poll_undrain(DrainJob& job, const ArrayView& array, LocalTime now, Orders& 
     const bool in_force =
         view.drain.replica == replica.index || ordered_against == view.drain.since;
     if (in_force) orders.push_back({replica.unit, {std::nullopt, view.drain.since}});
-    if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, Kind::no_answer});
+    if (in_force || !is_deciding(view)) waiting.push_back({replica.unit, ObstacleKind::no_answer});
   }
   if (waiting.empty()) return true;
   if (now - job.since < array.cycle_length() * undrain_timeout_cycles) return false;

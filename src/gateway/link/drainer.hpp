@@ -21,19 +21,19 @@ enum class DrainOutcome : std::uint8_t {
   last = unknown,
 };
 
-struct DrainObstacle {
-  // In order of blame: a refusal lists only the obstacles of the earliest kind found.
-  enum class Kind : std::uint8_t {
-    other_drained,    // replica `index` is drained
-    other_unhealthy,  // replica `index` is not reintegrated, or its disk is failing
-    superseded,       // another engineer's order came first
-    still_leading,    // no other replica has taken over the lead
-    no_answer,
-    last = no_answer,
-  };
+// In order of blame: a refusal lists only the obstacles of the earliest kind found.
+enum class ObstacleKind : std::uint8_t {
+  other_drained,    // the obstacle's replica is drained
+  other_unhealthy,  // the obstacle's replica is not reintegrated, or its disk is failing
+  superseded,       // another engineer's order came first
+  still_leading,    // no other replica has taken over the lead
+  no_answer,
+  last = no_answer,
+};
 
+struct DrainObstacle {
   TurbineId turbine = 0;
-  Kind kind = Kind::no_answer;
+  ObstacleKind kind = ObstacleKind::no_answer;
   ReplicaIndex index = 0;
 };
 

@@ -44,7 +44,7 @@ bool is_reached(const Goal& goal, const TurbineView& view) {
 }
 
 GoalFailure failure_of(const Goal& goal, const TurbineView& view) {
-  using enum GoalFailure::Kind;
+  using enum FailureKind;
   if (view.reintegrated_replicas == 0) return {goal.turbine, no_answer};
   const UnitHosts& hosts = view.configuration.assignment.hosts;
   const Configuration next = next_towards(goal, view.configuration);
@@ -71,7 +71,7 @@ bool poll_unit(ReconfigurationJob::UnitTask& task, ReconfigurationResult& result
   // Asking again would let two engineers' jobs switch the law back and forth forever.
   const bool has_law = task.goal.law == current.law;
   if (std::exchange(task.had_law, has_law) && !has_law) {
-    result.failures.push_back({turbine, GoalFailure::Kind::superseded});
+    result.failures.push_back({turbine, FailureKind::superseded});
     return true;
   }
   if (std::exchange(task.seen, current.since) < current.since) task.progress = now;

@@ -34,20 +34,21 @@ std::vector<Goal> goals_for(Format format, const ArrayView& array);
 std::vector<Goal> goals_of_plan(std::optional<HostId> host, const ArrayView& array,
                                 const Schedule& schedule, LocalTime now);
 
+// `host` is that of the GoalFailure.
+enum class FailureKind : std::uint8_t {
+  no_answer,    // the unit is not deciding
+  unhealthy,    // the replica on `host` is needed, and is not reintegrated or has a failing disk
+  drained,      // no other replica may move while `host` is drained
+  unreachable,  // the replicas receive nothing from a candidate on `host`
+  not_ready,    // a replica lacks the law or the format
+  superseded,   // the unit had the law, and another engineer's order has replaced it
+  last = superseded,
+};
+
 // Why a unit did not reach its goal. An order that is still in flight may yet take it there.
 struct GoalFailure {
-  enum class Kind : std::uint8_t {
-    no_answer,    // the unit is not deciding
-    unhealthy,    // the replica on `host` is needed, and is not reintegrated or has a failing disk
-    drained,      // no other replica may move while `host` is drained
-    unreachable,  // the replicas receive nothing from a candidate on `host`
-    not_ready,    // a replica lacks the law or the format
-    superseded,   // the unit had the law, and another engineer's order has replaced it
-    last = superseded,
-  };
-
   TurbineId turbine = 0;
-  Kind kind = Kind::no_answer;
+  FailureKind kind = FailureKind::no_answer;
   std::optional<HostId> host;
 };
 

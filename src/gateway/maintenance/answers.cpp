@@ -12,13 +12,13 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr std::string_view name_of(DrainObstacle::Kind kind) {
+constexpr std::string_view name_of(ObstacleKind kind) {
   return name_among(kind, "other_drained", "other_not_whole", "overtaken", "still_leading",
                     "no_answer");
 }
 
 std::string explain(const DrainObstacle& obstacle, HostId other) {
-  using enum DrainObstacle::Kind;
+  using enum ObstacleKind;
   const std::string alone =
       fmt::format("turbine {} would be left with one replica", obstacle.turbine);
   switch (obstacle.kind) {
@@ -46,13 +46,13 @@ std::string_view state_after(bool draining, bool holds_replicas) {
   return draining ? "is drained, and may be stopped" : "is back in service";
 }
 
-constexpr std::string_view name_of(GoalFailure::Kind kind) {
+constexpr std::string_view name_of(FailureKind kind) {
   return name_among(kind, "no_answer", "not_whole", "drained", "not_heard", "not_ready",
                     "overtaken");
 }
 
 std::string explain(const GoalFailure& failure, const GoalWording& words) {
-  using enum GoalFailure::Kind;
+  using enum FailureKind;
   const HostId host = failure.host.value_or(no_host);
   switch (failure.kind) {
     case no_answer: return "its unit is not deciding; try again when it is";
@@ -97,7 +97,7 @@ MaintenanceAnswer answer_for(const DrainResult& result, HostId host, bool draini
   for (const DrainObstacle& obstacle : result.obstacles) {
     Json& entry = json["obstacles"].emplace_back(
         Json{{"turbine", obstacle.turbine}, {"reason", name_of(obstacle.kind)}});
-    if (obstacle.kind <= DrainObstacle::Kind::other_unhealthy) entry["host"] = host_in(obstacle);
+    if (obstacle.kind <= ObstacleKind::other_unhealthy) entry["host"] = host_in(obstacle);
   }
   answer.json = json.dump();
   return answer;

@@ -247,7 +247,7 @@ void MonitoringRoutes::get_time(const Call& call) {
   }
   const std::int64_t present = now.cycle - Cycle{};
   const Cycle cycle =
-      Cycle{} + call.number("cycle", 0, horizon / now.cycle_length).value_or(present);
+      Cycle{} + call.number("cycle", 0, max_duration / now.cycle_length).value_or(present);
   answer_from_history(call, [cycle, now](History& history) {
     return json_response(history.time_of(cycle, now).dump());
   });

@@ -39,7 +39,7 @@ struct LedgerReceipt {
 nlohmann::json with_receipt(nlohmann::json answer, LedgerReceipt receipt);
 
 // Entries expire by wall clocks, which can be years wrong. What must not be lost is kept this long.
-inline constexpr Duration forever = horizon;
+inline constexpr Duration forever = max_duration;
 
 struct LedgerSetup {
   std::filesystem::path file;  // if empty, it is kept in memory
