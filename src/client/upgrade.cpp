@@ -118,7 +118,7 @@ class RollingUpgrade {
   }
 
   [[nodiscard]] bool is_current(const HostFacts& host) const {
-    return host.is_healthy() &&
+    return host.is_reintegrated() &&
            (host.replicas == 0 || host.builds == std::set{target_.controller.name});
   }
 
@@ -134,9 +134,9 @@ class RollingUpgrade {
     std::vector<HostFacts> hosts = fetch_fleet(client_).hosts;
     await_steady(client_, transient_timeout, [&](const Fleet& fleet) {
       for (HostFacts& host : hosts) {
-        if (!host.is_healthy()) host = fleet.hosts.at(host.host);
+        if (!host.is_reintegrated()) host = fleet.hosts.at(host.host);
       }
-      return std::ranges::all_of(hosts, &HostFacts::is_healthy);
+      return std::ranges::all_of(hosts, &HostFacts::is_reintegrated);
     });
     std::vector<HostId> degraded;
     std::vector<HostId> healthy;
@@ -148,7 +148,7 @@ class RollingUpgrade {
             "skipped",
             fmt::format("host {} is lost, and holds no replica; give it {} before it starts again",
                         host.host, target_.controller.name));
-      } else if (!host.is_healthy() || host.drained > 0) {
+      } else if (!host.is_reintegrated() || host.drained > 0) {
         degraded.push_back(host.host);
       } else if (options_.even_if_current || !is_current(host) || is_standing_by(host)) {
         healthy.push_back(host.host);
@@ -203,7 +203,7 @@ class RollingUpgrade {
     const bool serves = await_steady(client, options_.timeout, [&](const Fleet& fleet) {
       return fleet.gateway_build.name == target_.gateway.name &&
              std::ranges::all_of(fleet.hosts, [](const HostFacts& host) {
-               return host.is_healthy() || host.is_absent();
+               return host.is_reintegrated() || host.is_absent();
              });
     });
     if (!serves) {

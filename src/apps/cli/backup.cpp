@@ -75,8 +75,8 @@ struct BackupCounts {
   std::set<TurbineId> left_out;
   std::size_t entries = 0;
 
-  void count(const gateway::LogSegment& stretch) {
-    entries += stretch.rows.size();
+  void count(const gateway::LogSegment& segment) {
+    entries += segment.rows.size();
     if (::isatty(STDERR_FILENO) == 1) fmt::print(stderr, "{} entries\r", entries);
   }
 
@@ -172,24 +172,24 @@ void restore_values(gateway::Client& client, const Json& wanted, BackupCounts& c
 
 void copy_ledger(gateway::Client& client, const char* ledger, const LineSink& put,
                  BackupCounts& counts) {
-  const gateway::VersionVector marks = send_with_retries(client, "GET", ledger_path(ledger));
-  for (const auto& [life, last] : marks.by_log) {
+  const gateway::VersionVector versions = send_with_retries(client, "GET", ledger_path(ledger));
+  for (const auto& [log, last] : versions.by_log) {
     for (std::int64_t after = 0; after < last;) {
-      const gateway::LogSegment stretch = send_with_retries(
-          client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), life, after));
-      if (stretch.through <= after) throw std::runtime_error("a gateway was lost; try again");
-      put({{"ledger", ledger}, {"stretch", stretch}});
-      counts.count(stretch);
-      after = stretch.through;
+      const gateway::LogSegment segment = send_with_retries(
+          client, "GET", fmt::format("{}?life={}&after={}", ledger_path(ledger), log, after));
+      if (segment.through <= after) throw std::runtime_error("a gateway was lost; try again");
+      put({{"ledger", ledger}, {"stretch", segment}});
+      counts.count(segment);
+      after = segment.through;
     }
   }
 }
 
 void wait_until_on_disk(gateway::Client& client, const std::string& ledger,
-                        const gateway::VersionVector& marks) {
+                        const gateway::VersionVector& versions) {
   for (int retries = 0; !send_with_retries(client, "GET", ledger_path(ledger))
                              .get<gateway::VersionVector>()
-                             .dominates(marks);) {
+                             .dominates(versions);) {
     if (++retries > backup_retries)
       throw std::runtime_error("the gateway's disk has not taken them");
     std::this_thread::sleep_for(backup_retry_period);
@@ -237,13 +237,13 @@ bool restore(const BackupFlags& flags) {
       restore_values(client, line["turbines"], counts);
     } else if (flags.ledgers && line.contains("ledger")) {
       const std::string ledger = line["ledger"];
-      const gateway::LogSegment stretch = line.at("stretch");
+      const gateway::LogSegment segment = line.at("stretch");
       send_with_retries(client, "POST", ledger_path(ledger), line["stretch"].dump());
-      restored[ledger].extend(stretch);
-      counts.count(stretch);
+      restored[ledger].extend(segment);
+      counts.count(segment);
     }
   });
-  for (const auto& [ledger, marks] : restored) wait_until_on_disk(client, ledger, marks);
+  for (const auto& [ledger, versions] : restored) wait_until_on_disk(client, ledger, versions);
   return counts.print("Restored", flags.gateway.json());
 }
 

@@ -359,13 +359,13 @@ void sweep_both_faults(std::uint64_t seed, int horizon_cycles, bool json) {
   std::string text;
   bool passed = true;
   const auto sweep = [&](const char* key, const char* title, const lab::Verb& fault) {
-    const auto strikes = sim::sweep_leader_fault(fault, seed, horizon_cycles);
-    text += fmt::format("{}: {}", title, summarize(strikes));
-    for (const sim::SweepPoint& strike : strikes) {
-      costs[key].push_back({{"phase_us", strike.phase / 1us},
-                            {"missed", strike.missed},
-                            {"passed", strike.kept_promises}});
-      passed = passed && strike.kept_promises;
+    const auto points = sim::sweep_leader_fault(fault, seed, horizon_cycles);
+    text += fmt::format("{}: {}", title, summarize(points));
+    for (const sim::SweepPoint& point : points) {
+      costs[key].push_back({{"phase_us", point.phase / 1us},
+                            {"missed", point.missed},
+                            {"passed", point.kept_promises}});
+      passed = passed && point.kept_promises;
     }
   };
   sweep("kill", "Killed", lab::verb::Kill{});

@@ -94,7 +94,7 @@ bool await_reintegrated(const OneHostFlags& flags) {
   const bool is_done = await_steady(client, flags.timeout, [&](const gateway::Fleet& fleet) {
     const std::string state = describe(fleet.hosts.at(host));
     if (std::exchange(printed, state) != state) fmt::print(stderr, "host {}: {}\n", host, state);
-    return fleet.hosts.at(host).is_healthy();
+    return fleet.hosts.at(host).is_reintegrated();
   });
   if (flags.gateway.json()) {
     fmt::print("{}\n", nlohmann::json{{"host", host}, {"reintegrated", is_done}}.dump());

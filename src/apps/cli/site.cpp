@@ -58,22 +58,23 @@ void add_plan_command(CLI::App& app) {
 
 struct InitFlags {
   std::string site;
-  NewSite sketch;
+  NewSite new_site;
   bool json = false;
 };
 
-void add_sketch_flags(CLI::App& command, NewSite& sketch) {
-  auto* turbines = command.add_option("--turbines", sketch.turbines, "For a new site: how many")
+void add_new_site_flags(CLI::App& command, NewSite& new_site) {
+  auto* turbines = command.add_option("--turbines", new_site.turbines, "For a new site: how many")
                        ->check(count_of_turbines());
   const auto add_machines = [&](const char* flag, std::vector<std::string>& to, const char* help) {
     return command.add_option(flag, to, help)->type_name("ADDRESS")->needs(turbines);
   };
-  turbines->needs(add_machines("--hosts", sketch.hosts, "Three or more; ADDRESS:ZONE gives zones"));
-  turbines->needs(add_machines("--plants", sketch.plants, "Where the turbines are simulated"));
-  add_machines("--spares", sketch.spares, "Up to four more hosts, to take over from dead ones");
-  add_machines("--gateways", sketch.gateways,
+  turbines->needs(
+      add_machines("--hosts", new_site.hosts, "Three or more; ADDRESS:ZONE gives zones"));
+  turbines->needs(add_machines("--plants", new_site.plants, "Where the turbines are simulated"));
+  add_machines("--spares", new_site.spares, "Up to four more hosts, to take over from dead ones");
+  add_machines("--gateways", new_site.gateways,
                "Up to four; they serve operators on these addresses");
-  command.add_option("--data", sketch.data, "Where each machine saves setpoints and records")
+  command.add_option("--data", new_site.data, "Where each machine saves setpoints and records")
       ->type_name("DIR")
       ->capture_default_str()
       ->needs(turbines);
@@ -99,15 +100,15 @@ void add_init_command(CLI::App& app) {
   auto flags = std::make_shared<InitFlags>();
   auto* command = app.add_subcommand("init", "Write a site's config and keys, and each machine's");
   command->add_option("site", flags->site, "The site's folder")->type_name("DIR")->required();
-  add_sketch_flags(*command, flags->sketch);
+  add_new_site_flags(*command, flags->new_site);
   command->add_flag("--json", flags->json, "Print JSON");
   command->footer(
       "Example: tidal init site --turbines 12 --hosts 10.0.1.{1..6} --plants 10.0.9.1 --gateways "
       "10.0.8.{1,2}\n\n"
       "After editing DIR/array.toml, run it again with only DIR. It replaces no key.");
   command->callback([flags] {
-    const bool is_new = flags->sketch.turbines > 0;
-    print_site(init_site(flags->site, is_new ? std::optional{flags->sketch} : std::nullopt),
+    const bool is_new = flags->new_site.turbines > 0;
+    print_site(init_site(flags->site, is_new ? std::optional{flags->new_site} : std::nullopt),
                *flags);
   });
 }

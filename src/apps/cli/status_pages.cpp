@@ -129,17 +129,17 @@ std::string replica_row(const Json& replica) {
 }
 
 std::string advice_on_blocked_start(const Json& turbine) {
-  const Json& hold = turbine.at("hold");
-  std::string text = hold.at("reason") == "replica_missing"
+  const Json& block = turbine.at("hold");
+  std::string text = block.at("reason") == "replica_missing"
                          ? "A replica is missing, and its disk may hold newer setpoints.\n"
                          : "The turbine has seen saved setpoints that no disk now holds.\n";
   text += fmt::format(
-      "The newest available: {} kW, {} rad/s, {}.\n", scaled(hold, "power_limit_w", 1e3, 0),
-      scaled(hold, "speed_limit_urad_s", 1e6, 3), hold.at("run") == true ? "run" : "stop");
+      "The newest available: {} kW, {} rad/s, {}.\n", scaled(block, "power_limit_w", 1e3, 0),
+      scaled(block, "speed_limit_urad_s", 1e6, 3), block.at("run") == true ? "run" : "stop");
   return text + fmt::format(
                     "To start from these:\n  tidal force-cold-start --turbine {} --generation {} "
                     "--revision {}\n",
-                    plain(turbine, "turbine"), plain(hold, "formation"), plain(hold, "revision"));
+                    plain(turbine, "turbine"), plain(block, "formation"), plain(block, "revision"));
 }
 
 std::string event_text(const Json& event) {

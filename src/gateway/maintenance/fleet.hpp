@@ -36,7 +36,7 @@ struct HostFacts {
   std::set<HostId> replaced_by;
   std::set<std::string> builds;  // of the replicas that report
 
-  [[nodiscard]] bool is_healthy() const { return whole == replicas && !lost; }
+  [[nodiscard]] bool is_reintegrated() const { return whole == replicas && !lost; }
 
   // The host is dead, and no unit has a replica on it.
   [[nodiscard]] bool is_absent() const { return replicas == 0 && lost; }
