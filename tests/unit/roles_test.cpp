@@ -146,7 +146,7 @@ TEST_F(Roles, TheSuccessorsTakeOverInTurnAndOnePromiseElects) {
   EXPECT_EQ(Takeover::slot(replicas[2], cold_start, false), std::nullopt) << "it has yielded";
 
   EXPECT_EQ(Takeover::on_promise(replicas[1], frame_from(2), sent_by<Promise>(2).value()),
-            Takeover::Result::elected);
+            Takeover::PromiseEffect::elected);
 }
 
 TEST_F(Roles, AColdStartIsNeededOnlyWhenTwoReplicasAreJoiningAndAllThreeAreThere) {

@@ -29,7 +29,7 @@ namespace tidal {
 class Learner {
  public:
   // What gateways are shown of a decided value.
-  struct Summary {
+  struct DecidedSummary {
     Cycle cycle;
     Epoch epoch;
     Hash hash{};
@@ -48,7 +48,7 @@ class Learner {
     is_reintegrated_ = false;
   }
 
-  [[nodiscard]] const Summary& last_decided() const { return last_decided_; }
+  [[nodiscard]] const DecidedSummary& last_decided() const { return last_decided_; }
   [[nodiscard]] bool is_reintegrated() const { return is_reintegrated_; }
 
   // Reintegrated, and its disk works.
@@ -57,7 +57,7 @@ class Learner {
   }
 
  private:
-  Summary last_decided_;
+  DecidedSummary last_decided_;
   std::optional<Version> admitted_at_;  // the setpoints' version when this incarnation was admitted
   bool is_reintegrated_ = false;
 };

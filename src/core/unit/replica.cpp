@@ -298,9 +298,9 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
       },
       [&](const Prepare& prepare) { takeover_.on_prepare(context_, frame, prepare, now); },
       [&](const Promise& promise) {
-        const Takeover::Result result = Takeover::on_promise(context_, frame, promise);
-        if (result == Takeover::Result::elected) leader_.begin(context_);
-        if (result == Takeover::Result::evicted) reincarnate();
+        const Takeover::PromiseEffect result = Takeover::on_promise(context_, frame, promise);
+        if (result == Takeover::PromiseEffect::elected) leader_.begin(context_);
+        if (result == Takeover::PromiseEffect::evicted) reincarnate();
       },
       [&](const ColdStartPromise& promise) {
         cold_start_.on_promise(context_, frame, promise, now);

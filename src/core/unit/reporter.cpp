@@ -54,7 +54,7 @@ void Reporter::send_reports(ReplicaContext& replica, const Learner& learner,
                             ColdStartBlock blocked_by, Duration clock_error) {
   const Agreement& agreement = replica.agreement;
   const SetpointPersister& persister = replica.persister;
-  const Learner::Summary& decided = learner.last_decided();
+  const Learner::DecidedSummary& decided = learner.last_decided();
   const bool is_current = replica.cycle() - decided.cycle <= limits::tolerated_empty_cycles;
   const Report report{
       .cycle = replica.reported_cycle(),

@@ -40,29 +40,29 @@ void Takeover::prepare(ReplicaContext& replica, ColdStart& cold_start, Slot slot
   replica.broadcast(*prepare);
 }
 
-Takeover::Result Takeover::on_promise(ReplicaContext& replica, const Delivery& frame,
-                                      const Promise& promise) {
+Takeover::PromiseEffect Takeover::on_promise(ReplicaContext& replica, const Delivery& frame,
+                                             const Promise& promise) {
   Agreement& agreement = replica.agreement;
   const bool is_malformed =
       promise.accepted && promise.accepted->membership.leader >= replicas_per_unit;
-  if (is_malformed || !agreement.is_member()) return Result::ignored;
+  if (is_malformed || !agreement.is_member()) return PromiseEffect::ignored;
   if (agreement.is_left_behind(promise)) {
     replica.count(Branch::evicted);
-    return Result::evicted;
+    return PromiseEffect::evicted;
   }
   const std::optional<Prepare> prepare = agreement.open_prepare();
-  if (!prepare || prepare->epoch != promise.epoch) return Result::ignored;
+  if (!prepare || prepare->epoch != promise.epoch) return PromiseEffect::ignored;
 
   // This promise would make the replica adopt the very value that it has just found wrong. It waits
   // for the third replica's promise instead.
   const ReplicaIndex from = frame.from.index;
-  if (replica.round.miscomputed == from) return Result::ignored;
+  if (replica.round.miscomputed == from) return PromiseEffect::ignored;
 
   const Hash before = agreement.accepted().hash;
   if (!agreement.count(from, frame.incarnation, promise)) {
     replica.detector.on_outsider(from, replica.cycle());
     replica.count(Branch::voided_promise);
-    return Result::ignored;
+    return PromiseEffect::ignored;
   }
   if (!promise.accepted) replica.count(Branch::promised_by_joiner);
   if (agreement.accepted().hash != before) replica.count(Branch::adopted_later_value);
@@ -71,7 +71,7 @@ Takeover::Result Takeover::on_promise(ReplicaContext& replica, const Delivery& f
                 : slot == Slot::second_takeover ? Branch::took_over_in_second_slot
                 : slot == Slot::third_takeover  ? Branch::took_over_in_third_slot
                                                 : Branch::took_over);
-  return Result::elected;
+  return PromiseEffect::elected;
 }
 
 void Takeover::on_prepare(ReplicaContext& replica, const Delivery& frame, const Prepare& prepare,

@@ -21,7 +21,7 @@ namespace tidal {
 
 class Takeover {
  public:
-  enum class Result : std::uint8_t {
+  enum class PromiseEffect : std::uint8_t {
     ignored,
     elected,  // this replica now leads
     evicted,  // the unit has cold-started without this incarnation
@@ -33,7 +33,8 @@ class Takeover {
   [[nodiscard]] static std::optional<Slot> slot(const ReplicaContext& replica,
                                                 const ColdStart& cold_start, bool has_stood_down);
   static void prepare(ReplicaContext& replica, ColdStart& cold_start, Slot slot);
-  static Result on_promise(ReplicaContext& replica, const Delivery& frame, const Promise& promise);
+  static PromiseEffect on_promise(ReplicaContext& replica, const Delivery& frame,
+                                  const Promise& promise);
 
   // ---- As an acceptor ----
 
