@@ -14,9 +14,9 @@ namespace tidal::lab {
 namespace {
 
 void wrap_numbers(std::vector<Selector>& selectors, const ArraySize& array) {
-  using Kind = Selector::Kind;
+  using NodeKind = Selector::NodeKind;
   for (Selector& selector : selectors) {
-    if (selector.kind == Kind::zone) continue;
+    if (selector.kind == NodeKind::zone) continue;
     selector.number %= static_cast<std::uint16_t>(population(selector.kind, array));
   }
 }
@@ -94,7 +94,7 @@ std::vector<ArrayConfig> stage_configs(const Scenario& scenario) {
       stage.new_hosts = more_loopback_hosts(before, grow->new_hosts);
     }
     for (const Selector& retired : event.target) {
-      const bool is_host = retired.kind == Selector::Kind::host;
+      const bool is_host = retired.kind == Selector::NodeKind::host;
       (is_host ? stage.retired_hosts : stage.retired_turbines).push_back(retired.number);
     }
     configs.push_back(with_stage(before, stage));

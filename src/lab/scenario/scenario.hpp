@@ -223,7 +223,7 @@ enum class RandomStream : std::uint8_t {
   operators,
   sea,
   variety,
-  ledger,
+  key_replication,
   stalls,
   races,
   laws

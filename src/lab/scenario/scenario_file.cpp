@@ -318,25 +318,26 @@ class ScenarioWriter {
 
 // Advice for the user, if the verb cannot be applied to what the selector names.
 std::optional<std::string_view> advice_for(const Verb& verb, const Selector& selector) {
-  using Kind = Selector::Kind;
+  using NodeKind = Selector::NodeKind;
   const auto* pause = std::get_if<verb::Pause>(&verb);
   const TargetScope scope =
       pause != nullptr && pause->before_send ? TargetScope::replicas : traits_of(verb).scope;
-  const bool is_gateway = selector.kind == Kind::gateway;
-  const bool is_turbine = selector.kind == Kind::turbine;
+  const bool is_gateway = selector.kind == NodeKind::gateway;
+  const bool is_turbine = selector.kind == NodeKind::turbine;
   if (scope == TargetScope::replicas &&
-      (is_gateway || is_turbine || selector.kind == Kind::plant)) {
+      (is_gateway || is_turbine || selector.kind == NodeKind::plant)) {
     return "name replicas, such as leader:0, unit:0 or host:0";
   }
   if (scope == TargetScope::processes && is_turbine && selector.pick != Selector::Pick::all) {
     return "one turbine is no process, so name the plant, or unit:N for its controllers";
   }
-  if (scope == TargetScope::hosts && selector.kind != Kind::host && selector.kind != Kind::spare &&
-      selector.kind != Kind::hosts_of) {
+  if (scope == TargetScope::hosts && selector.kind != NodeKind::host &&
+      selector.kind != NodeKind::spare && selector.kind != NodeKind::hosts_of) {
     return "name hosts, such as host:0 or hosts-of:0:2";
   }
   const bool is_numbered = selector.pick == Selector::Pick::numbered;
-  if (scope == TargetScope::plan && !(is_numbered && (is_turbine || selector.kind == Kind::host))) {
+  if (scope == TargetScope::plan &&
+      !(is_numbered && (is_turbine || selector.kind == NodeKind::host))) {
     return "name turbines and hosts by number, such as turbine:0 or host:0";
   }
   if (scope == TargetScope::turbines && is_gateway) {

@@ -6,10 +6,10 @@
 namespace tidal::lab {
 namespace {
 
-using Kind = Selector::Kind;
+using NodeKind = Selector::NodeKind;
 using Pick = Selector::Pick;
 
-bool share_numbers(Kind a, Kind b) {
+bool share_numbers(NodeKind a, NodeKind b) {
   return a == b || (is_numbered_by_turbine(a) && is_numbered_by_turbine(b));
 }
 
@@ -28,7 +28,8 @@ Instances Selection::resolve(std::span<const Selector> selectors) {
   drawn_for_earlier_lists_ = drawn_.size();
   for (const Selector& selector : selectors) {
     // A host that the list names by number is excluded from the draws.
-    if (selector.pick == Pick::numbered && selector.kind == Kind::host) drawn_.push_back(selector);
+    if (selector.pick == Pick::numbered && selector.kind == NodeKind::host)
+      drawn_.push_back(selector);
   }
   for (const Selector& selector : selectors) {
     for (const std::uint16_t number : numbers_for(selector)) add(selector, number);
@@ -37,7 +38,7 @@ Instances Selection::resolve(std::span<const Selector> selectors) {
 }
 
 std::vector<std::uint16_t> Selection::numbers_for(const Selector& selector) {
-  switch (selector.kind == Kind::plant ? Pick::all : selector.pick) {
+  switch (selector.kind == NodeKind::plant ? Pick::all : selector.pick) {
     case Pick::numbered: return {selector.number};
     case Pick::any: return {draw(selector.kind)};
     case Pick::acknowledged: return {acknowledged_};
@@ -46,7 +47,7 @@ std::vector<std::uint16_t> Selection::numbers_for(const Selector& selector) {
   return all_of(selector.kind);
 }
 
-std::vector<std::uint16_t> Selection::all_of(Kind kind) const {
+std::vector<std::uint16_t> Selection::all_of(NodeKind kind) const {
   const ArrayConfig& config = schedule_.config;
   const auto up_to = [](std::size_t count) {
     std::vector<std::uint16_t> numbers(count);
@@ -54,10 +55,10 @@ std::vector<std::uint16_t> Selection::all_of(Kind kind) const {
     return numbers;
   };
   switch (kind) {
-    case Kind::host: return up_to(config.hosts.size());
-    case Kind::spare: return up_to(array_.spares);
-    case Kind::zone: return up_to(array_.zones);
-    case Kind::gateway: return up_to(array_.gateways);
+    case NodeKind::host: return up_to(config.hosts.size());
+    case NodeKind::spare: return up_to(array_.spares);
+    case NodeKind::zone: return up_to(array_.zones);
+    case NodeKind::gateway: return up_to(array_.gateways);
     default: return config.turbines_in_service();
   }
 }
@@ -71,12 +72,13 @@ bool Selection::is_out_of_use(HostId host) const {
          });
 }
 
-std::uint16_t Selection::draw(Kind kind) {
+std::uint16_t Selection::draw(NodeKind kind) {
   for (const Selector& earlier : std::span{drawn_}.first(drawn_for_earlier_lists_)) {
     if (earlier.kind != kind && share_numbers(earlier.kind, kind)) return earlier.number;
   }
   std::vector<std::uint16_t> left = all_of(kind);
-  if (kind == Kind::host) std::erase_if(left, [this](HostId host) { return is_out_of_use(host); });
+  if (kind == NodeKind::host)
+    std::erase_if(left, [this](HostId host) { return is_out_of_use(host); });
   for (const Selector& earlier : drawn_) {
     if (share_numbers(earlier.kind, kind) && left.size() > 1) std::erase(left, earlier.number);
   }
@@ -87,31 +89,31 @@ std::uint16_t Selection::draw(Kind kind) {
 void Selection::add(const Selector& selector, std::uint16_t number) {
   const auto leader = [&] { return executor_.leader_of(number).value_or(0); };
   switch (selector.kind) {
-    case Kind::host: return add_host(number);
-    case Kind::spare: return add_host(array_.hosts + number);
-    case Kind::zone:
-      for (const HostId host : all_of(Kind::host)) {
+    case NodeKind::host: return add_host(number);
+    case NodeKind::spare: return add_host(array_.hosts + number);
+    case NodeKind::zone:
+      for (const HostId host : all_of(NodeKind::host)) {
         if (host % array_.zones == number) add_host(host);
       }
       return;
-    case Kind::plant:
-    case Kind::turbine: return selected_.push_back({NodeId::turbine(number)});
-    case Kind::leader: return selected_.push_back(instance_of(number, leader()));
-    case Kind::follower:
+    case NodeKind::plant:
+    case NodeKind::turbine: return selected_.push_back({NodeId::turbine(number)});
+    case NodeKind::leader: return selected_.push_back(instance_of(number, leader()));
+    case NodeKind::follower:
       return selected_.push_back(instance_of(number, leader() + 1 + random_.below(2)));
-    case Kind::unit:
+    case NodeKind::unit:
       for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
         selected_.push_back(instance_of(number, index));
       }
       return;
-    case Kind::hosts_of: {
+    case NodeKind::hosts_of: {
       const std::uint64_t first = random_.below(replicas_per_unit);
       for (std::uint64_t nth = first; nth < first + selector.count; ++nth) {
         add_host(instance_of(number, nth).host);
       }
       return;
     }
-    case Kind::gateway: return selected_.push_back({NodeId::gateway(number)});
+    case NodeKind::gateway: return selected_.push_back({NodeId::gateway(number)});
   }
 }
 

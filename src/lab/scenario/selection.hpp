@@ -24,8 +24,8 @@ class Selection {
 
  private:
   std::vector<std::uint16_t> numbers_for(const Selector& selector);
-  [[nodiscard]] std::vector<std::uint16_t> all_of(Selector::Kind kind) const;
-  std::uint16_t draw(Selector::Kind kind);
+  [[nodiscard]] std::vector<std::uint16_t> all_of(Selector::NodeKind kind) const;
+  std::uint16_t draw(Selector::NodeKind kind);
   [[nodiscard]] bool is_out_of_use(HostId host) const;
   void add(const Selector& selector, std::uint16_t number);
   Instance instance_of(TurbineId turbine, std::uint64_t nth_replica);

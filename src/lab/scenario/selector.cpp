@@ -12,7 +12,7 @@
 namespace tidal::lab {
 namespace {
 
-using Kind = Selector::Kind;
+using NodeKind = Selector::NodeKind;
 using Pick = Selector::Pick;
 
 constexpr std::array<std::string_view, 10> kind_names{"host",     "zone", "turbine",  "leader",
@@ -42,27 +42,29 @@ Enum to_enum(std::span<const std::string_view> names, std::string_view word) {
 
 }  // namespace
 
-bool is_numbered_by_turbine(Kind kind) { return kind >= Kind::turbine && kind <= Kind::hosts_of; }
+bool is_numbered_by_turbine(NodeKind kind) {
+  return kind >= NodeKind::turbine && kind <= NodeKind::hosts_of;
+}
 
-std::size_t population(Kind kind, const ArraySize& array) {
+std::size_t population(NodeKind kind, const ArraySize& array) {
   switch (kind) {
-    case Kind::host: return array.hosts + array.spares;
-    case Kind::spare: return array.spares;
-    case Kind::zone: return array.zones;
-    case Kind::gateway: return array.gateways;
+    case NodeKind::host: return array.hosts + array.spares;
+    case NodeKind::spare: return array.spares;
+    case NodeKind::zone: return array.zones;
+    case NodeKind::gateway: return array.gateways;
     default: return array.turbines;
   }
 }
 
 Selector parse_selector(std::string_view text, const ArraySize& array) {
   std::string_view rest = text;
-  Selector selector{.kind = to_enum<Kind>(kind_names, take_word(rest))};
+  Selector selector{.kind = to_enum<NodeKind>(kind_names, take_word(rest))};
   const std::string_view which = take_word(rest);
   selector.pick = to_enum<Pick>(pick_names, which);
   selector.number = to_number(which);
   selector.count = to_number(rest);
 
-  const bool count_fits = selector.kind != Kind::hosts_of ||
+  const bool count_fits = selector.kind != NodeKind::hosts_of ||
                           (selector.count >= 1 && selector.count <= replicas_per_unit);
   const bool pick_fits =
       selector.pick != Pick::acknowledged || is_numbered_by_turbine(selector.kind);
@@ -78,7 +80,7 @@ Selector parse_selector(std::string_view text, const ArraySize& array) {
   if (choices == 0) {
     throw InputError{fmt::format(
         "\"{}\" needs {} to [array]", text,
-        selector.kind == Kind::zone ? "zones: add zones = 3" : "spares: add spares = 1")};
+        selector.kind == NodeKind::zone ? "zones: add zones = 3" : "spares: add spares = 1")};
   }
   if (selector.number >= choices) {
     throw InputError{
@@ -89,11 +91,11 @@ Selector parse_selector(std::string_view text, const ArraySize& array) {
 
 std::string to_string(const Selector& selector) {
   std::string text{kind_names.at(static_cast<std::size_t>(selector.kind))};
-  if (selector.kind == Kind::plant) return text;
+  if (selector.kind == NodeKind::plant) return text;
   text += selector.pick == Pick::numbered
               ? fmt::format(":{}", selector.number)
               : fmt::format(":{}", pick_names.at(static_cast<std::size_t>(selector.pick)));
-  if (selector.kind == Kind::hosts_of) text += fmt::format(":{}", selector.count);
+  if (selector.kind == NodeKind::hosts_of) text += fmt::format(":{}", selector.count);
   return text;
 }
 

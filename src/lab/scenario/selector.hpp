@@ -20,7 +20,7 @@ struct ArraySize {
 };
 
 struct Selector {
-  enum class Kind : std::uint8_t {
+  enum class NodeKind : std::uint8_t {
     host,      // all that runs there
     zone,      // the replicas of its hosts
     turbine,   // the plant's end of a unit
@@ -39,7 +39,7 @@ struct Selector {
     acknowledged,  // the turbine whose acknowledgement fired the event
   };
 
-  Kind kind = Kind::host;
+  NodeKind kind = NodeKind::host;
   Pick pick = Pick::numbered;
   std::uint16_t number = 0;
   std::uint16_t count = 0;  // only for hosts_of
@@ -47,10 +47,10 @@ struct Selector {
   friend bool operator==(const Selector&, const Selector&) = default;
 };
 
-bool is_numbered_by_turbine(Selector::Kind kind);
+bool is_numbered_by_turbine(Selector::NodeKind kind);
 
 // How many of this kind the array has.
-std::size_t population(Selector::Kind kind, const ArraySize& array);
+std::size_t population(Selector::NodeKind kind, const ArraySize& array);
 
 // Throws InputError for bad syntax, or for a node that the array lacks.
 Selector parse_selector(std::string_view text, const ArraySize& array);

@@ -72,7 +72,7 @@ void draw_hand_backs(Scenario& scenario, ScenarioRng& rng, Duration span) {
 void aim_at_spares(Scenario& scenario, ScenarioRng& rng) {
   for (ScenarioEvent& event : scenario.events) {
     if (event.target != selectors({"host:any"}) || !rng.chance(0.3)) continue;
-    event.target.front().kind = Selector::Kind::spare;
+    event.target.front().kind = Selector::NodeKind::spare;
   }
 }
 
@@ -85,7 +85,7 @@ ScenarioEvent draw_stage(const Scenario& scenario, ScenarioRng& rng, Duration at
     return {at, verb::Retire{}, host(rng.one_of(hosts))};
   }
   if (!turbines.empty() && rng.chance(0.3)) {
-    return {at, verb::Retire{}, {{Selector::Kind::turbine, {}, rng.one_of(turbines)}}};
+    return {at, verb::Retire{}, {{Selector::NodeKind::turbine, {}, rng.one_of(turbines)}}};
   }
   return {at, verb::Grow{rng.one_of<TurbineId>({0, 1, 2}), rng.one_of<HostId>({1, 1, 2, 3})}};
 }

@@ -154,7 +154,7 @@ bool hits_one_per_unit(const Targets& targets) {
   const std::vector<Targets> tolerated = one_per_unit();
   const bool is_one_host =
       targets.size() == 1 && targets[0].pick != Selector::Pick::all &&
-      (targets[0].kind == Selector::Kind::host || targets[0].kind == Selector::Kind::spare);
+      (targets[0].kind == Selector::NodeKind::host || targets[0].kind == Selector::NodeKind::spare);
   return is_one_host || std::find(tolerated.begin(), tolerated.end(), targets) != tolerated.end();
 }
 

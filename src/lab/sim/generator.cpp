@@ -152,14 +152,14 @@ Scenario with_an_upgrade(Scenario scenario, ScenarioRng& rng) {
   scenario.name += ", upgraded";
   scenario.array.older_build = true;
   Targets machines;
-  const auto add = [&](Selector::Kind kind) {
+  const auto add = [&](Selector::NodeKind kind) {
     const auto count = static_cast<std::uint16_t>(population(kind, scenario.array));
     for (std::uint16_t number = 0; number < count; ++number) {
       machines.push_back({.kind = kind, .number = number});
     }
   };
-  add(Selector::Kind::host);
-  add(Selector::Kind::gateway);
+  add(Selector::NodeKind::host);
+  add(Selector::NodeKind::gateway);
   if (rng.chance(0.2)) machines.push_back(selectors({"plant"}).front());
 
   Duration all_installed{};

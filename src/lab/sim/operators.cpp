@@ -44,7 +44,9 @@ void send(GatewayProcess& asked, Hash key, const gateway::Submission& submission
 }  // namespace
 
 KeyReplication::KeyReplication(Environment& env, std::deque<GatewayProcess>& gateways)
-    : env_(env), gateways_(gateways), random_(random_for(env.scenario, RandomStream::ledger)) {
+    : env_(env),
+      gateways_(gateways),
+      random_(random_for(env.scenario, RandomStream::key_replication)) {
   env.queue.every(exchange_period, [this] {
     if (random_.chance(linked_ ? chance_of_break : chance_of_repair)) linked_ = !linked_;
     exchange();
