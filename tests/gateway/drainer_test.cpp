@@ -40,7 +40,7 @@ class ADrain : public testing::Test, protected ScriptedArray {
 TEST_F(ADrain, IsDoneOnlyWhenNoUnitIsLedFromTheHost) {
   begin();
   run(50ms);
-  EXPECT_EQ(replica(1, 0).drain_orders.back().index, own(1));
+  EXPECT_EQ(replica(1, 0).drain_orders.back().replica, own(1));
   decide(0, own(0), other(0));
   decide(1, own(1), own(1));
   EXPECT_FALSE(result_after(500ms));
@@ -84,8 +84,8 @@ TEST_F(ADrain, ThatLosesOneUnitGivesBackTheOthersAndNamesTheWinner) {
   decide(0, own(0), other(0));
   decide(1, other(1), own(1));
   EXPECT_FALSE(result_after(200ms));
-  EXPECT_EQ(replica(0, 0).drain_orders.back().index, std::nullopt);
-  EXPECT_EQ(replica(1, 0).drain_orders.back().index, own(1));
+  EXPECT_EQ(replica(0, 0).drain_orders.back().replica, std::nullopt);
+  EXPECT_EQ(replica(1, 0).drain_orders.back().replica, own(1));
   decide(0, {}, other(0));
 
   const MaintenanceAnswer answer =

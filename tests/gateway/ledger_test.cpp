@@ -454,8 +454,16 @@ TEST(ALedger, StartsANewLogAfterDroppingWhatItsDiskWouldNotTake) {
   EXPECT_TRUE(until([&] { return ledger.survives_crash(ref); }));
 }
 
-}  // namespace
+TEST(LedgerMessages, KeepTheKeysThatOlderBuildsAndBackupsUse) {
+  const auto push = nlohmann::json::parse(R"({"from": 1, "is_survey": true, "stretches": [
+      {"life": 7, "after": 2, "through": 3, "rows": [
+          {"number": 3, "tick": 4, "utc_ms": 5, "expires_utc_ms": 6, "kind": "k", "body": "{}"}]}]})");
+  const auto progress = nlohmann::json::parse(R"({"held": {"by_life": [[7, 3]]},
+      "synced": {"by_life": []}, "is_current": true, "is_behind": false})");
+  EXPECT_EQ(nlohmann::json(push.get<LedgerPush>()), push);
+  EXPECT_EQ(nlohmann::json(progress.get<LedgerProgress>()), progress);
+}
 
-// One ledger and its file, with no gateway around them.
+}  // namespace
 
 }  // namespace tidal::gateway

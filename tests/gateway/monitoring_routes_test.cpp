@@ -270,7 +270,7 @@ TEST_F(MonitoringOfASpare, DrainsTheReplicasThatAHostRunsAndNotThoseOfThePlan) {
   api.handle({"POST", "/api/v1/hosts/3/drain", {{"Authorization", "Bearer " + token}}},
              [](const HttpResponse&) {});
   pass(100ms);
-  EXPECT_EQ(replica(0, 0).drain_orders.at(0).index, index);
+  EXPECT_EQ(replica(0, 0).drain_orders.at(0).replica, index);
 }
 
 TEST_F(MonitoringOfASpare, DoesNotCallItFreeToStopWhileAUnitIsSilent) {
