@@ -285,6 +285,7 @@ def main():
     parser.add_argument("--tidal", type=Path, default=ROOT / "build/tidal")
     parser.add_argument("--horizon", type=int, default=0)
     flags = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the site is always stopped
     with tempfile.TemporaryDirectory() as folder:
         site = ExampleSite(
             flags.tidal.resolve(), Path(folder), flags.horizon, int(flags.steps == "spare")

@@ -42,7 +42,7 @@ ROW_CHECKS += [control.majority_behind_each, control.deputies, control.releases]
 ARRAY = "[array]\nturbines = 4\nhosts = 3\n"
 EVENT = ARRAY + "[[event]]\nat_s = 1\n"
 PAUSE = EVENT + 'do = "pause"\n'
-# Each with a word that its message must contain.
+# Invalid scenarios, each with a word that its error message must contain.
 BAD_SCENARIOS = [
     ("", "array"),
     ("[array", "bad.toml"),

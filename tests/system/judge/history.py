@@ -175,7 +175,7 @@ def add_request(turbines, clock, request):
             continue
         cycle = clock.cycle(number, sent)
         gots = [answer.got for answer in answers[number]]
-        last = max(gots) if request.get("key") else gots[0]  # any repeat of a key may be the one
+        last = max(gots) if request.get("key") else gots[0]  # any attempt may have applied it
         expiry = body["expires_cycle"][place] if "id" in body else last + LONGEST_LIFETIME_CYCLES
         seen, knew = body.get("if_revision"), clock.cycle(number, request.get("knew"))
         entry = Request(name, request["change"], cycle, expiry, answers[number], seen, knew)

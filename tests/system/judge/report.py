@@ -79,7 +79,10 @@ def recomputed(folder, report, scenario, turbines):
         figures["released_stops"] = sum(stop.is_short for stop in stops)
         figures["latched_stops"] = len(stops) - figures["released_stops"]
     verbs = {event["do"] for event in scenario.get("event", [])}
-    if requests and not verbs & {"curtail", "restart_turbine"}:  # whose rows look like setpoints
+    if requests and not verbs & {
+        "curtail",
+        "restart_turbine",
+    }:  # their rows would count as setpoints
         waits = sorted(int(row["answered_us"]) - int(row["sent_us"]) for row in requests)
         figures["setpoint_ack_ms_p99"] = waits[math.ceil(0.99 * len(waits)) - 1] / 1000
     window = range(report["first_cycle"], report["last_cycle"] + 1)

@@ -10,7 +10,7 @@ from judge.control import SLACK, accepted
 DEFAULTS = {"power_limit_w": 500_000, "speed_limit_urad_s": 1_204_000, "run": True}
 PARAMETERS = {"integral_gain_per_s": 250}
 LEAD_CYCLES = 3  # a revision is shown from its decision, this long before it is in force
-CACHE_CYCLES = 5  # the status of the whole array may be 50 ms old
+CACHE_CYCLES = 5  # the status of the entire array may be 50 ms old
 STALE_CYCLES = 40
 GRACE_CYCLES = 4  # a turbine is still shown as commanded after missing this many
 START_DELAY_LIMIT = 15  # cycles from a request's expiry to its latest start

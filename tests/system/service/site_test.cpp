@@ -48,8 +48,8 @@ class FakePeers {
       os::sleep_until(os::true_now() + 5ms);
       for (os::UdpSocket& socket : sockets_) {
         for (const os::ReceivedDatagram& arrival : socket.receive(inbox)) {
-          const auto call = decode<Signed<ProbeRequest>>(arrival.bytes).value();
-          socket.send(call.body.reply_to, Encoded{answer_to(call)}.bytes());
+          const auto probe = decode<Signed<ProbeRequest>>(arrival.bytes).value();
+          socket.send(probe.body.reply_to, Encoded{answer_to(probe)}.bytes());
         }
       }
     }
@@ -208,8 +208,8 @@ TEST_F(Site, AForgerWhoOutnumbersItsPeersStopsNoHost) {
   ASSERT_TRUE(prints(peer, "Running"));
   FakePeers forger{plan(config_), {{2}, {0}, {0}}};
   RunningTidal victim{host(0)};
-  forger.answer_three_probes([](const Signed<ProbeRequest>& call) {
-    return Signed<ProbeReply>{{.nonce = call.body.nonce}, call.tag};
+  forger.answer_three_probes([](const Signed<ProbeRequest>& probe) {
+    return Signed<ProbeReply>{{.nonce = probe.body.nonce}, probe.tag};
   });
   EXPECT_THAT(victim.output(), HasSubstr("Carrying on"));
   EXPECT_EQ(victim.end_with(SIGTERM), 0) << victim.output();
@@ -228,9 +228,9 @@ TEST_F(Site, AHostAmongPeersOfAnotherKindOfBuildSaysSo) {
   const Keyring keys = SiteKeys::read(folder_ / "site" / "site.key").keyring_for(others, schedule);
   FakePeers peers{schedule, others};
   RunningTidal other_build{host(0)};
-  peers.answer_three_probes([&](const Signed<ProbeRequest>& call) {
-    return Signed<ProbeReply>::with(*keys.find(call.body.to, call.body.from),
-                                    {.nonce = call.body.nonce,
+  peers.answer_three_probes([&](const Signed<ProbeRequest>& probe) {
+    return Signed<ProbeReply>::with(*keys.find(probe.body.to, probe.body.from),
+                                    {.nonce = probe.body.nonce,
                                      .plan = PlanVersion::of(schedule),
                                      .formats = {newest_format + 2}});
   });
@@ -299,9 +299,9 @@ TEST_F(Site, TheDoctorOfAGatewayAdvisesDeputiesForAnArrayThatStalls) {
 TEST_F(Site, ProbesCountAsLostOnlyBetweenTwoThatWereAnswered) {
   const Schedule schedule = plan(config_);
   const SiteKeys keys = SiteKeys::generate();
-  const Share caller{.hosts = {0}};
+  const Share prober{.hosts = {0}};
   auto probe_results = std::async(std::launch::async, [&] {
-    return probe_peers(schedule, caller, keys.keyring_for(caller, schedule), 2s);
+    return probe_peers(schedule, prober, keys.keyring_for(prober, schedule), 2s);
   });
   const Share peers{.hosts = {1, 2}};
   for (const Share& running : {peers, Share{.hosts = {2}}}) {
@@ -309,10 +309,10 @@ TEST_F(Site, ProbesCountAsLostOnlyBetweenTwoThatWereAnswered) {
     const ProbeResponder responder{schedule, running, keys.keyring_for(running, schedule)};
     os::sleep_until(os::true_now() + 300ms);
   }
-  const std::vector<ProbeResult> heard = probe_results.get();
-  EXPECT_EQ(heard.at(0).status, PeerStatus::agrees);
-  EXPECT_EQ(heard.at(0).lost_probes, 0U) << "host 1 began late and ended early";
-  EXPECT_GT(heard.at(1).lost_probes, 0U) << "host 2 came back";
+  const std::vector<ProbeResult> results = probe_results.get();
+  EXPECT_EQ(results.at(0).status, PeerStatus::agrees);
+  EXPECT_EQ(results.at(0).lost_probes, 0U) << "host 1 began late and ended early";
+  EXPECT_GT(results.at(1).lost_probes, 0U) << "host 2 came back";
 }
 
 TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade) {
@@ -342,19 +342,19 @@ TEST_F(Site, AProcessThatIsStartedAgainIsOfItsSupervisorsBuildEvenAfterAnUpgrade
 }
 
 // The results of host 0's probes of all other hosts, when those run `theirs`.
-std::set<PeerStatus> stances_between(const ArrayConfig& ours, const SiteKeys& our_keys,
-                                     const ArrayConfig& theirs, const SiteKeys& their_keys) {
-  const Share caller{.hosts = {0}};
+std::set<PeerStatus> statuses_between(const ArrayConfig& ours, const SiteKeys& our_keys,
+                                      const ArrayConfig& theirs, const SiteKeys& their_keys) {
+  const Share prober{.hosts = {0}};
   Share others{Share::entire(theirs).hosts};
   std::erase(others.hosts, 0);
   const ProbeResponder responder{plan(theirs), others,
                                  their_keys.keyring_for(others, plan(theirs))};
-  std::set<PeerStatus> stances;
-  for (const ProbeResult& hearing :
-       probe_peers(plan(ours), caller, our_keys.keyring_for(caller, plan(ours)), 400ms)) {
-    if (hearing.status != PeerStatus::silent) stances.insert(hearing.status);
+  std::set<PeerStatus> statuses;
+  for (const ProbeResult& result :
+       probe_peers(plan(ours), prober, our_keys.keyring_for(prober, plan(ours)), 400ms)) {
+    if (result.status != PeerStatus::silent) statuses.insert(result.status);
   }
-  return stances;
+  return statuses;
 }
 
 TEST(PeerProbe, TellsOtherKeysFromAnotherPlanAndTakesOneThatIsAStepAway) {
@@ -368,13 +368,13 @@ TEST(PeerProbe, TellsOtherKeysFromAnotherPlanAndTakesOneThatIsAStepAway) {
   another.turbines = 13;
   const SiteKeys keys = SiteKeys::generate();
 
-  EXPECT_EQ(stances_between(first, keys, first, SiteKeys::generate()), std::set{other_keys});
-  EXPECT_THAT(stances_between(first, keys, another, keys),
+  EXPECT_EQ(statuses_between(first, keys, first, SiteKeys::generate()), std::set{other_keys});
+  EXPECT_THAT(statuses_between(first, keys, another, keys),
               testing::AllOf(testing::Contains(other_schedule),
                              testing::Each(AnyOf(other_schedule, other_links))));
   for (const ArrayConfig& neighbour : {first, finished}) {
-    EXPECT_EQ(stances_between(begun, keys, neighbour, keys), std::set{agrees});
-    EXPECT_EQ(stances_between(neighbour, keys, begun, keys), std::set{agrees});
+    EXPECT_EQ(statuses_between(begun, keys, neighbour, keys), std::set{agrees});
+    EXPECT_EQ(statuses_between(neighbour, keys, begun, keys), std::set{agrees});
   }
 }
 
