@@ -1,5 +1,5 @@
-# Changes every link's key while the array runs. If it fails, mend the machine that it names and run
-# it again: it takes no step before every machine has taken the last.
+# Changes every link's key while the array runs. If it fails, fix the machine that it names and run
+# it again: no step of the rotation begins until every machine has finished the previous one.
 #
 #   ansible-playbook -i SITE/inventory.yml rotate-keys.yml
 ---

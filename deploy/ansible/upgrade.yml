@@ -50,7 +50,7 @@
       loop: "{{ restarted }}"
       become: true
 
-    - name: Wait until the host is whole, and let it lead again
+    - name: Wait until the host's replicas are reintegrated, and let it lead again
       ansible.builtin.command: tidal {{ item.0 }} {{ item.1 }} --dir {{ site | quote }}
       loop: "{{ ['wait', 'undrain'] | product(host_numbers) }}"
       delegate_to: localhost

@@ -1,7 +1,8 @@
-# Alerts for Prometheus; alerts_test.yml holds each of them.
+# Alerts for Prometheus. alerts_test.yml tests each of them.
 #
-# Every gateway reports the whole array, and one that is cut off reports it lost. So what any gateway
-# has evidence of counts (max), and what follows from silence counts only if all of them say so (min).
+# Every gateway reports on the entire array, and one that is cut off reports everything as down. So
+# a condition that a gateway observes counts if any gateway reports it (max). One that is inferred
+# from silence counts only if all of them do (min).
 groups:
   - name: tidal-control
     rules:
@@ -10,7 +11,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Turbine {{ $labels.turbine }} has stopped safely"
-          action: "See why with `tidal stops`, mend the cause, and `tidal restart`."
+          action: "See why with `tidal stops`, fix the cause, and `tidal restart`."
 
       - alert: TidalTurbinesUncommanded
         expr: >-
@@ -18,7 +19,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} turbines are not commanded, or not heard of"
+          summary: "{{ $value }} turbines are not commanded, or not reported on"
           action: "`tidal status` names them. Check their hosts and links."
 
       - alert: TidalMissingCycles
@@ -59,7 +60,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "A spare has taken the places of host {{ $labels.host }}"
+          summary: "A spare has taken over the replicas of host {{ $labels.host }}"
           action: "Repair the host, and run `tidal hand-back`. Until then that spare is not free."
 
       - alert: TidalSpareDown
@@ -68,8 +69,8 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Host {{ $labels.host }} holds no replica, and is not heard"
-          action: "Restore it. It could not take another host's places."
+          summary: "Host {{ $labels.host }} holds no replica, and does not respond"
+          action: "Restore it. It could not take over another host's replicas."
 
       - alert: TidalRedundancyLow
         expr: min by (job) (sum by (job, instance) (tidal_units{whole_replicas!="3"})) > 0
@@ -87,7 +88,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "Host {{ $labels.host }} can hardly keep the array's time"
+          summary: "Host {{ $labels.host }} is close to losing clock synchronization"
           action: "Check its load and links with `tidal doctor`."
 
       - alert: TidalDiskFailing

@@ -1,6 +1,6 @@
 # promtool test rules alerts_test.yml
 #
-# Each case says which alerts fire, so it also holds that no other does.
+# Each case lists all the alerts that fire, so it also checks that no other does.
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 

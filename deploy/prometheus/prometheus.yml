@@ -1,4 +1,4 @@
-# Scrape every gateway. Any one sees the whole array, and the rules weigh them against each other.
+# Scrape every gateway. Each one sees the entire array, and the alert rules compare their views.
 global:
   scrape_interval: 10s
   evaluation_interval: 10s

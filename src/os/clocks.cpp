@@ -32,7 +32,8 @@ LocalTime Oscillator::read(TrueTime time) const {
 }
 
 TrueTime Oscillator::when(LocalTime time) const {
-  // Each round leaves only what wander and rounding add, a few parts in ten thousand of the last.
+  // Iterates on the error. Each round leaves only the part that wander and rounding cause, which is
+  // a few ten-thousandths of the previous error.
   const double rate = 1 + crystal_.drift_ppm * 1e-6;
   TrueTime guess = anchor_;
   for (Duration miss = time - read(guess); abs(miss) > 2ns; miss = time - read(guess)) {

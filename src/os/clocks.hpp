@@ -1,4 +1,8 @@
-// The machine's monotonic clock. Every process on the machine reads the same one.
+// The two clocks of a shell. True time is the machine's monotonic clock, which every process on the
+// machine shares. If nodes read it directly they would have one perfect clock, and synchronizing
+// them would prove nothing. So each node reads its local time through a simulated oscillator, which
+// has its own offset and drift. On a real site, whose machines' clocks differ anyway, both are
+// zero.
 #pragma once
 
 #include <ctime>
@@ -12,9 +16,9 @@ TrueTime true_now();
 // Returns early if a signal is handled.
 void sleep_until(TrueTime time);
 
-// The same, but on to the next multiple of `tick`, so that the sleepers on a core share one timer
-// interrupt. This is the timer slack that the kernel denies to real-time threads. A time that has
-// passed sets no timer at all.
+// Sleeps until the first multiple of `tick` at or after `time`, so that the sleepers on a core
+// share one timer interrupt. This stands in for timer slack, which the kernel denies to real-time
+// threads. Returns at once if `time` has passed.
 void sleep_until_tick(TrueTime time, Duration tick);
 
 constexpr timespec to_timespec(Duration span) {
@@ -23,15 +27,11 @@ constexpr timespec to_timespec(Duration span) {
 
 constexpr Duration to_duration(timespec span) { return span.tv_sec * 1s + span.tv_nsec * 1ns; }
 
-// Nodes on one machine would share one perfect clock, and synchronizing them would prove nothing.
-// So each reads time only through an oscillator of its own, which starts anywhere and runs fast or
-// slow. It is pure arithmetic, the same in real processes and in the simulator.
-
-// How one oscillator is wrong.
+// The errors of one oscillator.
 struct Crystal {
-  Duration offset{};  // what it reads at its origin
+  Duration offset{};  // the reading at the origin
   double drift_ppm = 0;
-  // On top of the drift, the rate sweeps evenly between plus and minus this and back.
+  // In addition to the drift, the rate sweeps linearly between plus and minus this value.
   double wander_ppm = 0;
   Duration wander_period = 20s;
   double wander_phase = 0;  // in periods; at 0 the rate is at its lowest
@@ -43,7 +43,7 @@ class Oscillator {
 
   [[nodiscard]] LocalTime read(TrueTime time) const;
 
-  // The first instant at which it reads `time` or later.
+  // The first instant at which the reading is `time` or later.
   [[nodiscard]] TrueTime when(LocalTime time) const;
 
   void step(Duration by) { anchor_reading_ += by; }
@@ -57,7 +57,7 @@ class Oscillator {
   Crystal crystal_;
   TrueTime origin_;
   TrueTime anchor_;           // when the drift last changed
-  LocalTime anchor_reading_;  // apart from wander
+  LocalTime anchor_reading_;  // excluding wander
 };
 
 }  // namespace tidal::os

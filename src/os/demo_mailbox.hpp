@@ -1,7 +1,7 @@
-// How the gateways of a demo array ask its supervisor for a fault: one word of shared memory.
+// How the gateways of a demo array ask its supervisor to inject a fault: one word of shared memory.
 //
-// Only `tidal up` creates one. No flag or config file leads here, so a site's gateway has nothing
-// to write to. The word holds one fault, so two gateways cannot start two at once.
+// Only `tidal up` creates this mailbox. No flag or config file enables it, so a site's gateway
+// cannot inject faults. The word holds one fault, so two gateways cannot start two at once.
 #pragma once
 
 #include <atomic>
@@ -26,11 +26,11 @@ struct DemoFault {
   static constexpr std::uint32_t longest_ms = 30'000;
 
   DemoFaultKind kind = DemoFaultKind::kill_leader;
-  ReplicaIndex leader = 0;   // of the turbine
+  ReplicaIndex leader = 0;   // of the target turbine
   std::uint16_t target = 0;  // a turbine, or the host that stalls
   std::uint32_t for_ms = 0;
 
-  // Whether it kills this replica of its turbine: the leader, and perhaps the next one too.
+  // Whether the fault kills this replica of its turbine: the leader, and perhaps the next one too.
   [[nodiscard]] bool kills(ReplicaIndex index) const {
     if (kind == DemoFaultKind::stall_host) return false;
     return index == leader ||
@@ -43,7 +43,7 @@ class DemoMailbox {
   DemoMailbox() : memory_(sizeof(Word)) {}
   explicit DemoMailbox(Descriptor inherited) : memory_(std::move(inherited)) {}
 
-  // False if another is in_progress.
+  // Returns false if another fault is in progress.
   [[nodiscard]] bool begin(DemoFault fault) const {
     std::uint64_t none = 0;
     return word().compare_exchange_strong(none, std::bit_cast<std::uint64_t>(fault));

@@ -9,7 +9,7 @@
 namespace tidal::os {
 namespace {
 
-// No frame begins like this, and random garbage is too unlikely to.
+// No frame begins with these bytes, and random garbage practically never does.
 constexpr std::array<char, 8> delay_marker{'d', 'e', 'l', 'a', 'y', 'e', 'd', ':'};
 
 struct DelayPrefix {
@@ -33,6 +33,17 @@ std::vector<T> reserved(std::size_t capacity) {
   std::vector<T> items;
   items.reserve(capacity);
   return items;
+}
+
+static_assert(std::atomic<Duration>::is_always_lock_free);
+static_assert(std::atomic<SensorFault>::is_always_lock_free);
+static_assert(std::atomic<LinkRoute>::is_always_lock_free);
+
+template <typename T>
+std::span<T> take(std::span<std::byte>& memory, std::size_t count) {
+  const std::span<T> part{reinterpret_cast<T*>(memory.data()), count};
+  memory = memory.subspan(part.size_bytes());
+  return part;
 }
 
 }  // namespace
@@ -75,7 +86,7 @@ std::span<const ReceivedDatagram> DelayQueue::receive(UdpSocket& socket, Inbox& 
     if (is_healthy) return arrivals;
     for (const ReceivedDatagram& arrival : arrivals) hold(arrival);
 
-    // Nothing may overtake a datagram that is still in the socket and was due before it.
+    // A datagram still in the socket may be due earlier, and must not be overtaken.
     socket_has_more = arrivals.size() == Inbox::capacity;
     const TrueTime read_until = socket_has_more ? arrivals.back().at : true_now();
     for (; !released_.full() && next_due() <= read_until; held_.pop()) {
@@ -99,24 +110,9 @@ void DelayQueue::hold(const ReceivedDatagram& arrival) {
   unused_.pop_back();
 }
 
-namespace {
-
-static_assert(std::atomic<Duration>::is_always_lock_free);
-static_assert(std::atomic<SensorFault>::is_always_lock_free);
-static_assert(std::atomic<LinkRoute>::is_always_lock_free);
-
-template <typename T>
-std::span<T> take(std::span<std::byte>& memory, std::size_t count) {
-  const std::span<T> part{reinterpret_cast<T*>(memory.data()), count};
-  memory = memory.subspan(part.size_bytes());
-  return part;
-}
-
-}  // namespace
-
 struct alignas(FaultControls) LabMemory::LabHeader {
   std::size_t nodes = 0;
-  std::atomic<bool> has_routes;  // until then a sender need not look for its own
+  std::atomic<bool> has_routes;  // while false, senders skip the route lookup
   std::array<Impairment, most_impairments> impairments;
 };
 

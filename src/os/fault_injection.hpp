@@ -1,10 +1,13 @@
-// What a bad link does to a datagram, and how a drill does that to real ones.
+// How a drill injects the faults that signals cannot: bad links, clocks, disks and sensors, and bit
+// flips. The drill shares a block of memory (LabMemory) with every node, and the nodes apply what
+// it says to themselves. Only a drill creates this memory. No flag or config file enables it, so an
+// array in service cannot be attacked through it. A fault that is set here outlasts a restart of
+// the process, as a hardware fault would.
 //
-// The sender draws each datagram's fate as it leaves, by the function that the simulator uses. It
-// sends each copy that survives straight to the receiver, with the delay written in front. The
-// receiver keeps that copy from its node until the delay has passed, counted from the kernel's time
-// stamp. So a delay takes no hop, thread or timer of its own, and is exact however busy the
-// machine is.
+// For a bad link, the sender draws each datagram's losses and delays, with the function that the
+// simulator uses. It sends each surviving copy at once, with the delay as a prefix. The receiver
+// withholds the copy from its node until the delay has passed, counted from the kernel's time
+// stamp. So a delay needs no extra hop, thread or timer, and is exact however busy the machine is.
 #pragma once
 
 #include <atomic>
@@ -38,15 +41,15 @@ struct Impairment {
 // A link carries about one frame a cycle, so a frame must wait longer than that to be overtaken.
 inline constexpr Duration reorder_hold = 12ms;
 
-// The delay of each copy that arrives, beyond the healthy network's: none if the datagram is lost.
+// The extra delay of each copy that arrives. Empty if the datagram is lost.
 using CopyDelays = Bounded<Duration, 2>;
 CopyDelays draw_delays(const Impairment& impairment, Random& random);
 
 // The receiver must read its socket through a DelayQueue.
 void send_delayed(const UdpSocket& socket, Address to, Bytes frame, Duration delay);
 
-// Datagrams that have reached a socket, but are still on their way as far as its node can tell.
-// Allocates only when it is made. A datagram that finds it full is lost.
+// Holds datagrams that have reached a socket until their injected delay has passed. Allocates only
+// in its constructor. A datagram that finds the queue full is lost.
 class DelayQueue {
  public:
   explicit DelayQueue(std::size_t capacity);
@@ -71,40 +74,35 @@ class DelayQueue {
 
   void hold(const ReceivedDatagram& arrival);
 
-  std::vector<Buffer> buffers_;  // only reserved at first, so that those never used cost no memory
+  std::vector<Buffer> buffers_;  // reserved but untouched, so unused ones cost no memory
   std::vector<Buffer*> unused_;
-  Bounded<Buffer*, Inbox::capacity> lent_;  // to the caller, until it next receives
+  Bounded<Buffer*, Inbox::capacity> lent_;  // in use by the caller until its next `receive`
   Bounded<ReceivedDatagram, Inbox::capacity> released_;
   std::priority_queue<DelayedDatagram, std::vector<DelayedDatagram>, std::greater<>> held_;
   std::uint64_t taken_ = 0;
 };
 
-// How a drill injects the faults that signals cannot: memory shared with every node of the array.
-//
-// Only a drill creates one. No flag or config file leads here, so in service there is nothing to
-// write to. What is set here outlives a process, as a fault of its hardware would.
-
-// What becomes of the datagrams that one node sends another.
+// What happens to the datagrams that one node sends to another.
 struct alignas(4) LinkRoute {
-  std::uint16_t impairment = 0;  // its number in the block; 0 is a healthy link
-  bool copy_to_forger = false;   // a copy of each goes to the forger
+  std::uint16_t impairment = 0;  // an index for LabMemory::impairment; 0 is a healthy link
+  bool copy_to_forger = false;   // the garbage generator gets a copy, to alter and replay
   friend bool operator==(const LinkRoute&, const LinkRoute&) = default;
 };
 
 enum class DiskFault : std::uint8_t { none, full, failing };
 
-// One node's switches and dials.
+// The faults that a drill has set for one node, and what the node reports back.
 struct alignas(64) FaultControls {
-  // A node looks at these at its next wake after `changes` has grown.
+  // A node applies these at its next wake after `changes` has been incremented.
   std::atomic<std::uint32_t> changes;
   std::atomic<Duration> clock_stepped;  // the sum of all steps so far
-  std::atomic<bool> drift_forced;       // if not, its crystal's own
+  std::atomic<bool> drift_forced;       // if false, `drift_ppm` is ignored
   std::atomic<double> drift_ppm;
-  std::atomic<std::uint32_t> flips;  // a replica flips `flipped_bit` each time this grows
+  std::atomic<std::uint32_t> flips;  // each increment makes a replica flip `flipped_bit`
   std::atomic<std::uint32_t> flipped_bit;
   std::atomic<bool> flips_anywhere;
 
-  // SIGKILL or SIGSTOP, while such a fault lasts. A process that is started meanwhile gets it too.
+  // SIGKILL or SIGSTOP, while such a fault lasts. A process that starts meanwhile gets it too.
   std::atomic<int> held_by;
 
   // A node reads this as it starts.
@@ -118,13 +116,13 @@ struct alignas(64) FaultControls {
   // command and sending it.
   std::atomic<bool> stop_before_command;
 
-  // Set before any of the node's routes is. From then on only the node uses them.
+  // Set before any of the node's routes. From then on only the node uses them.
   Address forger;
   Random link_random{0};
 
   // Written by a replica. They go stale while it is dead or paused.
   std::atomic<bool> leading;
-  std::atomic<Cycle> assigned_since;  // of the last Assignment that gave its host the seat
+  std::atomic<Cycle> assigned_since;  // of the last Assignment to this instance's host
   std::atomic<TrueTime> stopped_itself_at;
   std::atomic<std::int64_t> unsynced_offset;  // of a write not yet synced, plus one; else zero
 };
@@ -133,14 +131,14 @@ class LabMemory {
  public:
   static constexpr std::size_t most_impairments = 1U << 15U;
 
-  // For all that may ever run in the drill.
+  // `nodes` are all the instances that may ever run in the drill.
   explicit LabMemory(std::vector<Instance> nodes, bool all_older = false);
   explicit LabMemory(Descriptor inherited);
 
   [[nodiscard]] FaultControls& controls(Instance node) const { return controls_[index_of(node)]; }
   void set_route(Instance from, Instance to, LinkRoute route) const;
   [[nodiscard]] LinkRoute route(Instance from, Instance to) const;
-  // Written once, before any route names it.
+  // Each impairment is written once, before any route refers to it.
   [[nodiscard]] Impairment& impairment(std::size_t number) const;
 
   // Sends the datagram as its route says.
@@ -155,7 +153,7 @@ class LabMemory {
   [[nodiscard]] LabHeader& header() const;
   [[nodiscard]] std::size_t index_of(Instance node) const;
 
-  SharedMemory memory_;  // the head, and then these three
+  SharedMemory memory_;  // the header, and then these three arrays
   std::span<FaultControls> controls_;
   std::span<std::atomic<LinkRoute>> routes_;  // one for each pair
   std::span<Instance> nodes_;                 // sorted

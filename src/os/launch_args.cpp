@@ -12,11 +12,49 @@
 #include <thread>
 
 namespace tidal::os {
+namespace {
+
+// A descriptor number that the supervisor left closed may have been taken before `main`, by a
+// preloaded library. The supervisor's descriptors can be recognized: they are unlinked files.
+bool is_inherited(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0;
+}
+
+constexpr int executable_descriptor = inherited::demo + 1;
+constexpr int first_unused_descriptor = executable_descriptor + 1;
+
+// Runs after vfork, in the parent's memory, so it may only make system calls. posix_spawn cannot
+// set the parent-death signal, and fork would copy the supervisor's page tables.
+[[noreturn]] void exec_child(char* const* arguments, std::array<int, 5> descriptors, pid_t parent) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) ::_exit(1);
+  ::setpgid(0, 0);
+  (void)std::signal(SIGTTOU, SIG_IGN);  // so that the child can still print to the terminal
+
+  // Renumber in two steps, because one descriptor's number may be another's destination.
+  for (int& number : descriptors) number = ::fcntl(number, F_DUPFD, first_unused_descriptor);
+  int destination = inherited::args;
+  for (const int number : descriptors) {
+    if (::dup2(number, destination) < 0) ::close(destination);
+    ++destination;
+  }
+  ::closefrom(first_unused_descriptor);
+
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  ::fcntl(executable_descriptor, F_SETFD, FD_CLOEXEC);
+  ::fexecve(executable_descriptor, arguments, environ);
+  ::_exit(1);
+}
+
+}  // namespace
 
 static_assert(std::is_trivially_copyable_v<NodeConfig>);
 
 SharedArgs::SharedArgs(std::size_t max_configs)
-    : file_(create_memory(sizeof(ArgsHeader), "brief")),
+    : file_(create_memory(sizeof(ArgsHeader), "launch-args")),
       mapping_(descriptor(), window_for(max_configs)) {
   header().max_configs = max_configs;
 }
@@ -47,7 +85,7 @@ SharedArgs::VersionedArgs SharedArgs::read() const {
     const auto offset = static_cast<off_t>(window_for(header().node_configs).bytes);
     const auto got = ::pread(descriptor(), copy.args.data(), copy.args.size(), offset);
     if (copy.version % 2 != 0 || version() != copy.version) continue;
-    ensure(got == std::ssize(copy.args), "a brief is shorter than its board says");
+    ensure(got == std::ssize(copy.args), "the launch arguments are shorter than their header says");
     return copy;
   }
 }
@@ -63,24 +101,13 @@ std::optional<NodeConfig> SharedArgs::node_config_of(NodeId node) const {
   return found != node_configs.end() && found->self == node ? std::optional{*found} : std::nullopt;
 }
 
-namespace {
-
-// A number that the supervisor left free may have been taken before main, by a preloaded library.
-// What the supervisor hands down is memory that has no name in any folder.
-bool was_handed_down(int descriptor) {
-  struct stat status {};
-  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode) && status.st_nlink == 0;
-}
-
-}  // namespace
-
 ChildContext::ChildContext() {
-  if (!was_handed_down(inherited::args)) refuse();
+  if (!is_inherited(inherited::args)) refuse();
   shared_args_.emplace(Descriptor{inherited::args});
-  if (was_handed_down(inherited::lab)) {
+  if (is_inherited(inherited::lab)) {
     lab_ = std::make_unique<LabMemory>(Descriptor{inherited::lab});
   }
-  if (was_handed_down(inherited::demo)) {
+  if (is_inherited(inherited::demo)) {
     demo_ = std::make_unique<DemoMailbox>(Descriptor{inherited::demo});
   }
 }
@@ -105,38 +132,6 @@ int run_child(const char* name, void (*program)(const ChildContext&)) {
     return 2;
   }
 }
-
-namespace {
-
-constexpr int executable_descriptor = inherited::demo + 1;
-constexpr int first_unused_descriptor = executable_descriptor + 1;
-
-// Runs in the parent's memory while the parent waits, so it may only make system calls. posix_spawn
-// would do, if it could ask for the death signal; fork would copy the supervisor's page tables.
-[[noreturn]] void exec_child(char* const* arguments, std::array<int, 5> descriptors, pid_t parent) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (::getppid() != parent) ::_exit(1);
-  ::setpgid(0, 0);
-  (void)std::signal(SIGTTOU, SIG_IGN);  // so that it may still complain to the terminal
-
-  // In two steps, as one's number may be another's destination.
-  for (int& number : descriptors) number = ::fcntl(number, F_DUPFD, first_unused_descriptor);
-  int destination = inherited::args;
-  for (const int number : descriptors) {
-    if (::dup2(number, destination) < 0) ::close(destination);
-    ++destination;
-  }
-  ::closefrom(first_unused_descriptor);
-
-  sigset_t none;
-  ::sigemptyset(&none);
-  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
-  ::fcntl(executable_descriptor, F_SETFD, FD_CLOEXEC);
-  ::fexecve(executable_descriptor, arguments, environ);
-  ::_exit(1);
-}
-
-}  // namespace
 
 std::optional<pid_t> spawn(const SpawnOptions& options) {
   std::string program = options.program;

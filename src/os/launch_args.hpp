@@ -1,9 +1,14 @@
-// How a process gets its brief, and a new one when the plan or the keys change: memory that only it
-// and its supervisor share. The board always shows the brief now in force, so a process that was
-// paused or restarted misses nothing, and the supervisor never waits for it.
+// How a supervisor starts a child process and passes it its launch arguments. The supervisor has
+// already computed the schedule, so a child parses no config, and gets the keys of its own links
+// only.
 //
-// To unpack a brief allocates. So the board also shows each node's charter as it is, for the thread
-// that runs its cycle. While nothing changes, a look costs one load.
+// The arguments change while the child runs, whenever the plan or the keys do. So they are kept in
+// memory that only the child and its supervisor share, under a seqlock. That memory always holds
+// the current version, so a child that was paused or restarted misses nothing, and the supervisor
+// never waits for a child.
+//
+// Unpacking the arguments allocates, which the thread that runs the cycle may not do. So the memory
+// also holds a plain copy of each node's NodeConfig. Polling it for a change costs one load.
 #pragma once
 
 #include <sys/types.h>
@@ -19,6 +24,7 @@
 #include "core/wire/keys.hpp"
 #include "os/demo_mailbox.hpp"
 #include "os/fault_injection.hpp"
+#include "os/pack.hpp"
 #include "os/record_ring.hpp"
 #include "os/shared_memory.hpp"
 
@@ -26,7 +32,7 @@ namespace tidal::os {
 
 class SharedArgs {
  public:
-  using Version = std::uint64_t;  // odd while the board is being written
+  using Version = std::uint64_t;  // odd during a write
 
   struct VersionedArgs {
     Version version = 0;
@@ -36,14 +42,14 @@ class SharedArgs {
   explicit SharedArgs(std::size_t max_configs);
   explicit SharedArgs(Descriptor inherited);
 
-  // `node_configs` are sorted by node. Throws InputError, and then shows what it did before.
+  // `node_configs` must be sorted by node. If this throws InputError, the old version remains.
   void publish(Bytes args, std::span<const NodeConfig> node_configs);
 
   [[nodiscard]] Version version() const { return header().version; }
-  [[nodiscard]] VersionedArgs read() const;  // waits while the board is being written
+  [[nodiscard]] VersionedArgs read() const;  // retries until no write is in progress
   [[nodiscard]] int descriptor() const { return file_.number(); }
 
-  // Never waits or allocates.
+  // Passes each new NodeConfig to a node. Never waits or allocates.
   class NodeConfigReader {
    public:
     NodeConfigReader(const SharedArgs& shared_args, NodeId self)
@@ -60,7 +66,7 @@ class SharedArgs {
       seen_ = version;
     }
 
-    // Whether the plan no longer has the node, as of the last update.
+    // Whether the node has been removed from the plan, as of the last update.
     [[nodiscard]] bool is_withdrawn() const { return is_withdrawn_; }
 
    private:
@@ -71,7 +77,7 @@ class SharedArgs {
   };
 
  private:
-  // The charters follow it, and then the brief. The file grows as they need.
+  // The node configs follow the header, and then the packed arguments. The memory grows as needed.
   struct ArgsHeader {
     std::atomic<Version> version;
     std::atomic<std::size_t> node_configs;
@@ -86,13 +92,10 @@ class SharedArgs {
   [[nodiscard]] std::optional<NodeConfig> node_config_of(NodeId node) const;
 
   Descriptor file_;
-  Mapping mapping_;  // of the head, and of room for the charters
+  Mapping mapping_;  // of the header and of room for `max_configs` node configs
 };
 
-// What a supervisor hands each child. The supervisor has planned already, so a
-// child parses no config, and it is given the keys of its own links only.
-
-// The descriptors that a child is born with.
+// The file descriptors that a child inherits.
 namespace inherited {
 inline constexpr int args = 3;
 inline constexpr int records = 4;
@@ -107,61 +110,29 @@ struct GatewayArgs {
   std::string token;
   MemoryWindow records;
   std::string data_folder;
-  std::string certificate;  // its file; empty on loopback, where there is no TLS
+  std::string certificate;  // a path; empty on loopback, where there is no TLS
 };
 
-// Briefs hold strings and vectors, which core/base/codec.hpp leaves out because they allocate. Here
-// each is a count and its elements.
-template <typename T>
-void pack(const T& value, std::vector<std::byte>& bytes, Format format = newest_format) {
-  if constexpr (std::is_trivially_copyable_v<T>) {
-    const Encoded<T> encoded{value, format};
-    bytes.insert(bytes.end(), encoded.bytes().begin(), encoded.bytes().end());
-  } else if constexpr (std::is_aggregate_v<T>) {
-    boost::pfr::for_each_field(value, [&](const auto& field) { pack(field, bytes, format); });
-  } else {
-    pack(value.size(), bytes);
-    for (const auto& item : value) pack(item, bytes, format);
-  }
-}
-
-template <typename T>
-bool unpack(Decoder& decoder, T& value) {
-  bool sound = true;
-  if constexpr (std::is_trivially_copyable_v<T>) {
-    sound = decoder.get(value);
-  } else if constexpr (std::is_aggregate_v<T>) {
-    boost::pfr::for_each_field(value,
-                               [&](auto& field) { sound = sound && unpack(decoder, field); });
-  } else {
-    std::size_t count = 0;
-    sound = decoder.get(count) && count <= decoder.rest().size();
-    value.resize(sound ? count : 0);
-    for (auto& item : value) sound = sound && unpack(decoder, item);
-  }
-  return sound;
-}
-
-// What this process was born with. Throws InputError if no supervisor started it.
+// The child's side: all that it inherited. Throws InputError if no supervisor started this process.
 class ChildContext {
  public:
   ChildContext();
 
-  // The one now in force.
-  template <typename Brief>
-  [[nodiscard]] Brief args() const {
+  // The current version. Only one thread may call this, `has_new_args` and `ring`.
+  template <typename Args>
+  [[nodiscard]] Args args() const {
     const SharedArgs::VersionedArgs copy = shared_args_->read();
     version_read_ = copy.version;
     Decoder decoder{copy.args};
-    Brief args;
+    Args args;
     if (!unpack(decoder, args) || !decoder.rest().empty()) refuse();
     return args;
   }
 
-  // Since `args` was last called. These two and `ring` are for one thread only.
+  // Whether the arguments have changed since `args` was last called.
   [[nodiscard]] bool has_new_args() const { return shared_args_->version() != version_read_; }
 
-  // Maps it, for as long as the process lives.
+  // Maps a node's record ring, for as long as the process lives.
   [[nodiscard]] RecordRing& ring(MemoryWindow records) const;
 
   [[nodiscard]] const SharedArgs& shared_args() const { return *shared_args_; }
@@ -182,23 +153,22 @@ class ChildContext {
   std::unique_ptr<DemoMailbox> demo_;
 };
 
-// The whole `main` of a child: runs `program`, and turns an InputError into a message and status 2.
+// The body of a child's `main`: runs `program`, and turns an InputError into a message and exit
+// status 2.
 int run_child(const char* name, void (*program)(const ChildContext&));
-
-// Starts a child that cannot outlive the thread that started it.
 
 struct SpawnOptions {
   std::filesystem::path program;
-  std::string title;  // its only argument, for people who list processes
+  std::string title;  // the only command-line argument, for people who list processes
   int executable = -1;
-  int args = -1;  // this and the rest are descriptors to pass on
+  int args = -1;  // this and the following are descriptors for the child to inherit
   int records = -1;
   std::optional<int> lab;
   std::optional<int> demo;
 };
 
-// The kernel kills the child when the calling thread ends, even if the child is stopped just then.
-// The child has a process group of its own, so a terminal's Ctrl-C reaches only the supervisor.
+// Starts a child. The kernel kills it when the calling thread ends, even if it is stopped just
+// then. It gets its own process group, so a terminal's Ctrl-C reaches only the supervisor.
 std::optional<pid_t> spawn(const SpawnOptions& options);
 
 }  // namespace tidal::os

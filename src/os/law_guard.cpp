@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/schedule/tdma.hpp"
+#include "os/clocks.hpp"
 #include "os/realtime.hpp"
 
 namespace tidal::os {
@@ -19,7 +20,7 @@ constexpr int calls_timed_after_overrun = 1'000;
 // What a guarded call shares with the signal handlers, which run on its thread.
 struct GuardedCall {
   std::atomic<bool> running = false;
-  int checks = 0;  // that have found it running
+  int checks = 0;  // how many signals have found this call running
   int calls_to_time = 0;
   Duration cpu_at_first_check{};
   Duration budget{};
@@ -34,7 +35,7 @@ thread_local GuardedCall guarded;
 Duration thread_cpu_time() {
   timespec time{};
   ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+  return to_duration(time);
 }
 
 timer_t make_timer(clockid_t clock) {
@@ -51,7 +52,7 @@ timer_t make_timer(clockid_t clock) {
 
 // A span of zero stops it.
 void set_timer(timer_t timer, Duration span, bool repeats = false) {
-  const timespec time{span / 1s, (span % 1s).count()};
+  const timespec time = to_timespec(span);
   const itimerspec setting{repeats ? time : timespec{}, time};
   ::timer_settime(timer, 0, &setting, nullptr);
 }
@@ -63,7 +64,7 @@ void set_timer(timer_t timer, Duration span, bool repeats = false) {
 }
 
 void check_call(int /*signal*/) {
-  if (!guarded.running.exchange(false)) return;  // which also keeps a second signal out
+  if (!guarded.running.exchange(false)) return;  // the exchange also excludes a nested signal
   if (guarded.checks++ == 0) guarded.cpu_at_first_check = thread_cpu_time();
   if (guarded.checks > checks_per_budget &&
       thread_cpu_time() - guarded.cpu_at_first_check >= guarded.budget) {
@@ -74,7 +75,7 @@ void check_call(int /*signal*/) {
   set_timer(guarded.timer, guarded.budget / checks_per_budget);
 }
 
-// A crash outside a law ends the process as it always would.
+// A crash outside a law ends the process as usual.
 void on_crash(int signal) {
   if (guarded.running) abandon_call(LawFault::crashed);
   (void)std::signal(signal, SIG_DFL);

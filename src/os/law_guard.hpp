@@ -1,15 +1,16 @@
-// Gets a thread back from a control law that crashes or does not return.
+// Recovers a thread from a control law that crashes or does not return.
 //
 // A crash is a signal or an exception, and the guard jumps out of the law. An endless loop is
-// harder, because a timer for each call would cost more than the law does, and because a stalled
-// host also makes a call look long. So the guard sleeps until a signal happens to find a law
-// running: from a timer on the thread's CPU time, at the kernel's next tick, or from the lifeguard.
-// From then on it interrupts that call several times in its budget, setting each timer only when
-// the last has fired. A stall of any length passes only one of those. The call has overrun once it
-// has met them all and has also used its budget of CPU time. After that each call is timed from its
-// start.
+// harder to catch: a timer for each call would cost more than the law does, and a stalled host also
+// makes a call look long. So the guard does nothing until a signal happens to find a law running.
+// That signal comes from a timer on the thread's CPU time, at the kernel's next tick, or from the
+// supervisor's CoreMigrator. The guard then checks that call several times per budget, and sets
+// each timer only after the previous one has fired, so a stall of any length counts as one check.
+// The call has overrun once it has outlasted all the checks and has also used its budget of CPU
+// time. The calls that follow an overrun are timed from their start.
 //
-// A law that writes outside its memory, ends the process or blocks signals is beyond any guard.
+// The guard cannot contain a law that writes outside its memory, ends the process or blocks
+// signals.
 #pragma once
 
 #include <csignal>
@@ -20,7 +21,7 @@
 
 namespace tidal::os {
 
-// Guards the calls that this thread makes while it lives. A process has one at a time.
+// Guards the calls that the constructing thread makes. A process may have one at a time.
 class LawGuard {
  public:
   explicit LawGuard(Duration budget);
@@ -30,13 +31,13 @@ class LawGuard {
   LawGuard(LawGuard&&) = delete;
   LawGuard& operator=(LawGuard&&) = delete;
 
-  // A Guard.
+  // Has the signature of the core's `Guard`.
   static LawFault call(Law law, LawMemory& memory, const LawInput& input, Actuation& result);
 
  private:
   static constexpr std::array crash_signals{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT};
 
-  // A law may have used up the thread's own. It is left untouched, so it costs only what is used.
+  // A law may overflow the thread's stack. This one is uninitialized, so unused pages cost nothing.
   using Stack = std::array<std::byte, std::size_t{64} * 1024>;
   std::unique_ptr<Stack> signal_stack_ = std::make_unique_for_overwrite<Stack>();
   stack_t previous_stack_{};
@@ -47,10 +48,10 @@ class LawGuard {
 // The leader runs the law twice in its slot.
 constexpr Duration law_budget(Duration slot) { return slot / 2; }
 
-// This build's laws, fingerprinted under a guard the first time that they are asked for.
+// This build's laws. The first call runs each under a guard, to compute its fingerprint.
 Laws installed_laws();
 
-// The same by name. Throws InputError, which lists them.
+// Finds one by name. If there is none, throws an InputError that lists the names.
 const InstalledLaw& installed_law(std::string_view name);
 
 }  // namespace tidal::os

@@ -1,5 +1,5 @@
-// A node's socket. Every frame of every node passes through here, which lets a drill cut or degrade
-// any link.
+// A node's UDP socket. Every frame of every node passes through a Port, which lets a drill cut or
+// degrade any link.
 #pragma once
 
 #include <memory>
@@ -24,7 +24,7 @@ class Port {
     socket_.send(datagram.address, datagram.bytes);
   }
 
-  // These two are as a UdpSocket's.
+  // These two behave like UdpSocket's, but honour injected delays.
   std::span<const ReceivedDatagram> receive(Inbox& inbox) {
     return delayed_ ? delayed_->receive(socket_, inbox) : socket_.receive(inbox);
   }
@@ -33,7 +33,7 @@ class Port {
   }
 
  private:
-  // About ten seconds of what a node hears in an array of 400 turbines.
+  // About ten seconds of what a node receives in an array of 400 turbines.
   static std::size_t most_delayed(NodeId node) {
     return node.is_gateway() || node.is_monitor() ? 131'072 : 4096;
   }

@@ -55,8 +55,8 @@ bool pin_to(const std::vector<Core>& cores, pid_t thread) {
 }
 
 void become_cycle_thread(Core core, int priority) {
-  // All best efforts. Code that runs only in a takeover must not have to come from disk just then,
-  // nor anything be paged out, nor an ordinary thread's timers have their usual 50 us of slack.
+  // Each of these may fail harmlessly. They keep memory from being paged out, load the code that
+  // runs only in a takeover, and remove the 50 us of timer slack that an ordinary thread has.
   ::mlockall(MCL_CURRENT | MCL_ONFAULT);
   ::dl_iterate_phdr(load_and_lock, nullptr);
   ::prctl(PR_SET_TIMERSLACK, 1UL);

@@ -1,5 +1,6 @@
-// Real-time priority and pinning. They help only together: a pinned thread without priority waits
-// behind whatever else runs on its core.
+// What a thread needs to meet its deadlines: real-time priority, a fixed core, and
+// ways to share state with other threads without waiting for them. Priority and pinning help only
+// together: a pinned thread without priority waits behind whatever else runs on its core.
 #pragma once
 
 #include <semaphore.h>
@@ -18,7 +19,7 @@ namespace tidal::os {
 
 using Core = int;
 
-// SCHED_FIFO priorities. A drill's own threads go above them all.
+// SCHED_FIFO priorities. A drill's own threads run above all of these.
 inline constexpr int joiner_priority = 49;
 inline constexpr int controller_priority = 50;
 inline constexpr int migrator_priority = 55;
@@ -32,47 +33,45 @@ inline constexpr std::string_view how_to_get_real_time =
     "allow it with LimitRTPRIO=60 in a systemd unit, or with `sudo prlimit --rtprio=60 --pid $$` "
     "in a shell";
 
-// These apply to the calling thread, and say whether they worked. Threads that it goes on to start
-// inherit the core, but not the priority.
+// These apply to the calling thread, and return whether they worked. Threads that it starts later
+// inherit its cores, but not its priority.
 bool raise_to_real_time(int priority);
-bool pin_to(const std::vector<Core>& cores, pid_t thread = 0);  // or to the one named
+bool pin_to(const std::vector<Core>& cores, pid_t thread = 0);  // 0 is the calling thread
 
-// Readies the calling thread to keep a timetable. Without the right to real-time priority it stays
-// an ordinary thread, and is not pinned.
+// Prepares the calling thread to run the cycle. Without the right to real-time priority, it remains
+// an ordinary thread and is not pinned.
 void become_cycle_thread(Core core, int priority);
 
-// Asks the kernel to cache a program's file in huge pages. A process that is then started from it
-// finds all its code by one entry of its page tables, and that saves a controller a twelfth of its
-// CPU (journal/cpu.md). Not every kernel and file system can, and then nothing changes.
+// Asks the kernel to cache a program's file in huge pages. A process started from that file then
+// needs one page table entry for all its code, which saves a controller a twelfth of its CPU
+// (journal/cpu.md). Does nothing if the kernel or the file system cannot do it.
 void load_in_huge_pages(const std::filesystem::path& program);
 
-// For a thread that is about to end, or for the first thread of a process that is about to be
-// killed. A process frees its memory at the priority that it dies with, and would hold up its core.
+// For a thread that is about to end, or the main thread of a process that is about to be killed. A
+// process frees its memory at the priority that it dies with, which would hold up its core.
 void leave_real_time(pid_t thread = 0);
 
-// When a replica is next due to wake, kept where its supervisor can see that it is late.
-
-// All zeros until the replica first sleeps.
+// When a replica is next due to wake, in shared memory where its supervisor's CoreMigrator can see
+// that it is late. All zeros until the replica first sleeps.
 struct WakeDeadline {
   std::atomic<pid_t> thread = 0;
   std::atomic<TrueTime> due;
-  std::atomic<TrueTime> arrived;  // when it first ended a wake on its present core
+  std::atomic<TrueTime> arrived;  // when the replica first finished a wake on its current core
 
-  // When a move that was made between these times had surely taken effect. The mover may have
-  // stalled since, or may have waited all along for a replica that was stuck on its old core.
-  // Only the replica can tell which.
+  // The earliest time by which a migration, requested between `before` and `after`, had certainly
+  // taken effect. A long interval may mean that the migrator stalled after the move, or that it
+  // waited for a replica stuck on the old core. Only the replica's `arrived` tells these apart.
   [[nodiscard]] TrueTime moved_by(TrueTime before, TrueTime after) const {
     const TrueTime seen = arrived;
     return before < seen && seen < after ? seen : after;
   }
 };
 
-// Ends a replica's sleep, or has its LawGuard look at a law that is running.
+// Interrupts a replica's sleep, or makes its LawGuard check a law that is running.
 inline constexpr int wake_signal = SIGURG;
 
-// Lets a cycle's thread wake a slower one. Ringing takes no lock, so it can never be made to wait.
-
-// Not std::counting_semaphore, whose waiters spin and can miss a release in libstdc++ 12.
+// Lets a real-time thread wake a slower one, without taking a lock. This is not
+// std::counting_semaphore, whose waiters spin and can miss a release in libstdc++ 12.
 class Semaphore {
  public:
   Semaphore() { ::sem_init(&semaphore_, 0, 0); }
@@ -80,9 +79,9 @@ class Semaphore {
   Semaphore& operator=(const Semaphore&) = delete;
   ~Semaphore() { ::sem_destroy(&semaphore_); }
 
-  void ring() { ::sem_post(&semaphore_); }
+  void post() { ::sem_post(&semaphore_); }
 
-  // Answers all rings so far. May return early, so the caller must look for itself what is to do.
+  // Consumes all posts so far. May return early, so the caller must check its own condition.
   void wait_until(TrueTime deadline = TrueTime::max()) {
     const timespec until = to_timespec(deadline.time_since_epoch());
     ::sem_clockwait(&semaphore_, CLOCK_MONOTONIC, &until);

@@ -1,5 +1,5 @@
-// Zeroed memory that a supervisor shares with its children. It has no name, so nobody else can
-// reach it and nothing is left behind. Whatever fails here throws InputError.
+// Zeroed memory that a supervisor shares with its children. The memory is anonymous (memfd), so no
+// other process can open it and nothing is left behind. Failures throw InputError.
 #pragma once
 
 #include <cstddef>
@@ -17,7 +17,7 @@ struct MemoryWindow {
 Descriptor create_memory(std::size_t bytes, const char* label);    // the label is shown in /proc
 void reserve_memory(const Descriptor& memory, std::size_t bytes);  // never shrinks it
 
-// A window on such memory. It may reach beyond the end, for memory that is yet to grow.
+// Maps a window of such memory. The window may extend past the end, to allow for growth.
 class Mapping {
  public:
   Mapping(int descriptor, MemoryWindow window);

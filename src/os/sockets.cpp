@@ -12,6 +12,41 @@
 #include "os/clocks.hpp"
 
 namespace tidal::os {
+namespace {
+
+// Enough that a flood during a stall does not push out real frames. Unused space costs nothing.
+constexpr int receive_buffer_bytes = 4 << 20;
+
+// The tolerance for reading two clocks as if at the same instant.
+constexpr Duration reading_error = 2us;
+
+// Wall clock minus true time. This changes only when someone sets the wall clock.
+Duration wall_lead() {
+  Duration lead{};
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const TrueTime before = true_now();
+    lead = std::chrono::system_clock::now().time_since_epoch() - before.time_since_epoch();
+    if (true_now() - before < reading_error) break;
+  }
+  return lead;
+}
+
+// Linux gives an IP id to every datagram that it might have to fragment, from counters that all
+// cores contend for. So a socket forbids fragmentation until a datagram exceeds the path's MTU.
+// Both of these modes set the "don't fragment" bit. Any other mode is an administrator's choice,
+// and is left alone.
+constexpr int never_fragment = IP_PMTUDISC_DO;
+constexpr int fragment_if_need_be = IP_PMTUDISC_WANT;
+
+void change_fragmenting(int socket, int from, int to) {
+  int mode = 0;
+  socklen_t size = sizeof mode;
+  if (::getsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, &mode, &size) == 0 && mode == from) {
+    ::setsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, &to, sizeof to);
+  }
+}
+
+}  // namespace
 
 bool try_to_bind(const Descriptor& socket, Address address) {
   const sockaddr_in local = to_socket_address(address);
@@ -40,41 +75,6 @@ Address bound_address(const Descriptor& socket) {
   ::getsockname(socket.number(), reinterpret_cast<sockaddr*>(&local), &size);
   return {ntohl(local.sin_addr.s_addr), ntohs(local.sin_port)};
 }
-
-namespace {
-
-// Enough that a flood during a stall does not push out real frames. Unused space costs nothing.
-constexpr int receive_buffer_bytes = 4 << 20;
-
-// How well two clocks can be read as if at once.
-constexpr Duration reading_error = 2us;
-
-// The wall clock less the true one. It changes only when someone sets the wall clock.
-Duration wall_lead() {
-  Duration lead{};
-  for (int attempt = 0; attempt < 3; ++attempt) {
-    const TrueTime before = true_now();
-    lead = std::chrono::system_clock::now().time_since_epoch() - before.time_since_epoch();
-    if (true_now() - before < reading_error) break;
-  }
-  return lead;
-}
-
-// Linux numbers every datagram that it might have to fragment, from counters that all cores share.
-// So a socket does without fragments until a path proves too narrow. Routers are asked not to
-// fragment in both of these modes. Any other is an administrator's choice, and stays.
-constexpr int never_fragment = IP_PMTUDISC_DO;
-constexpr int fragment_if_need_be = IP_PMTUDISC_WANT;
-
-void change_fragmenting(int socket, int from, int to) {
-  int mode = 0;
-  socklen_t size = sizeof mode;
-  if (::getsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, &mode, &size) == 0 && mode == from) {
-    ::setsockopt(socket, IPPROTO_IP, IP_MTU_DISCOVER, &to, sizeof to);
-  }
-}
-
-}  // namespace
 
 std::optional<Duration> wall_stamp(msghdr& header) {
   const cmsghdr* control = CMSG_FIRSTHDR(&header);
@@ -122,8 +122,9 @@ std::span<const ReceivedDatagram> UdpSocket::receive(Inbox& inbox) {
   const int received = ::recvmmsg(descriptor(), inbox.headers_.data(), Inbox::capacity, 0, nullptr);
   const auto count = static_cast<std::size_t>(std::max(received, 0));
 
-  // The kernel stamps by the wall clock. If that was set while these waited, they count as arriving
-  // now. That looks like a slow network, and clocks already distrust long round trips.
+  // The kernel's time stamps use the wall clock. If that clock was set while these datagrams
+  // waited, they count as arriving now. This looks like a slow network, and clock synchronization
+  // already discounts long round trips.
   const Duration lead = wall_lead();
   const bool wall_was_set = abs(lead - wall_lead_) > reading_error;
   if (count < Inbox::capacity) wall_lead_ = lead;

@@ -1,4 +1,6 @@
-// Between Tidal's addresses and the kernel's.
+// IPv4 sockets. Clock synchronization needs to know when a datagram arrived, not when it was read,
+// so UdpSocket returns the kernel's receive time stamp with each one. It never blocks on a send or
+// a receive.
 #pragma once
 
 #include <netinet/in.h>
@@ -22,30 +24,28 @@ inline sockaddr_in to_socket_address(Address address) {
 
 bool try_to_bind(const Descriptor& socket, Address address);
 
-// These two throw InputError if the address cannot be had.
+// Throws InputError if the address cannot be bound, as does `reserve_tcp`.
 void bind_to(const Descriptor& socket, Address address);
 
-// Keeps a TCP port from being given to anyone else, but lets a server with SO_REUSEADDR listen on
-// it.
+// Binds a TCP port so that the kernel gives it to nobody else. A server with SO_REUSEADDR can still
+// listen on it.
 Descriptor reserve_tcp(Address address);
 
 Address bound_address(const Descriptor& socket);
 
-// A UDP socket that never blocks, and tells when each datagram reached the kernel.
-
-// When the kernel took in what was received with this header, by the wall clock.
+// The kernel's receive time stamp in this header, by the wall clock.
 std::optional<Duration> wall_stamp(msghdr& header);
 
 struct ReceivedDatagram {
-  Bytes bytes;  // cut short if it was larger than any frame
+  Bytes bytes;  // truncated if it was larger than any frame
   TrueTime at;
 };
 
-// Room for the datagrams of one system call. Sockets that one thread reads can share it.
+// Buffers for the datagrams of one system call. Sockets that one thread reads can share them.
 class Inbox {
  public:
   static constexpr std::size_t capacity = 16;
-  // More than the largest frame, even with the delay that a drill may write in front of it.
+  // Larger than any frame, even with the delay prefix that a drill may add.
   static constexpr std::size_t datagram_room = limits::datagram_bytes + 17;
 
   Inbox();
@@ -68,14 +68,14 @@ class Inbox {
 
 class UdpSocket {
  public:
-  // Port 0 takes any free one. Throws InputError if the address cannot be had.
+  // Port 0 picks any free port. Throws InputError if the address cannot be bound.
   explicit UdpSocket(Address address);
 
-  // A datagram that the kernel will not take is lost, like any other.
+  // A failed send is ignored, like any other packet loss.
   void send(Address to, Bytes bytes) const;
 
-  // What is waiting, oldest first, valid until `inbox` is next used. If it is full there may be
-  // more.
+  // The waiting datagrams, oldest first, valid until `inbox` is next used. If they fill the inbox,
+  // more may be waiting.
   std::span<const ReceivedDatagram> receive(Inbox& inbox);
 
   // Sleeps until a datagram is waiting, `deadline` comes, or a signal is handled.
@@ -86,7 +86,7 @@ class UdpSocket {
 
  private:
   Descriptor socket_;
-  Duration wall_lead_;  // of the wall clock over the true one, when the socket was last empty
+  Duration wall_lead_;  // wall clock minus true time, when the socket was last empty
 };
 
 }  // namespace tidal::os

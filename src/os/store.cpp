@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "core/base/hash.hpp"
+#include "os/fault_injection.hpp"
 
 namespace tidal::os {
 namespace {
@@ -17,7 +18,7 @@ namespace {
 // Slots never share a block, so a torn write cannot reach the other one.
 constexpr std::size_t block_bytes = 4096;
 
-// Follows the checksum, which covers it and the value.
+// Follows the checksum, which covers this header and the value.
 struct SlotHeader {
   std::uint16_t format = 0;
   std::uint64_t sequence = 0;
@@ -45,6 +46,19 @@ std::optional<SlotContents> contents_of(Bytes slot) {
       slot.subspan(sizeof(Hash), max_encoded_bytes<SlotHeader>() + header.value_bytes);
   if (hash_bytes(covered) != checksum) return std::nullopt;
   return SlotContents{header.format, header.sequence, covered.last(header.value_bytes)};
+}
+
+Descriptor open_folder(const std::filesystem::path& folder) {
+  return Descriptor{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+}
+
+bool sync_folder(const std::filesystem::path& folder) {
+  return ::fsync(open_folder(folder).number()) == 0;
+}
+
+bool write_all(const Descriptor& file, std::size_t offset, Bytes bytes) {
+  return ::pwrite(file.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
+         std::ssize(bytes);
 }
 
 }  // namespace
@@ -76,11 +90,12 @@ bool Store::write(Bytes value, Format format) {
   written_ = false;
   if (foreign_format_) return false;
 
-  // A process killed between its write and its sync leaves the only durable value in the older
-  // slot.
+  // If the previous process was killed between a write and its sync, the only durable value is in
+  // the older slot. That slot may not be overwritten until the newer one is synced.
   if (found_unsynced_ && !sync()) return false;
 
-  // A slot that could not be read might later be, and its old value outrank the new.
+  // A slot that could not be read may become readable later, and its old value could then have the
+  // higher sequence number. So erase it.
   if (second_unread_ && free_slot_ == 0) {
     std::ranges::fill(slot_, std::byte{});
     if (!file_.write(slot_.size(), slot_)) return false;
@@ -104,23 +119,6 @@ bool Store::sync() {
   written_ = false;  // after a failed sync the kernel may have dropped the write
   return synced;
 }
-
-namespace {
-
-Descriptor open_folder(const std::filesystem::path& folder) {
-  return Descriptor{::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
-}
-
-bool sync_folder(const std::filesystem::path& folder) {
-  return ::fsync(open_folder(folder).number()) == 0;
-}
-
-bool write_all(const Descriptor& file, std::size_t offset, Bytes bytes) {
-  return ::pwrite(file.number(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
-         std::ssize(bytes);
-}
-
-}  // namespace
 
 Descriptor lock_folder(const std::filesystem::path& folder) {
   std::error_code error;
@@ -149,10 +147,10 @@ void require_readable(const std::filesystem::path& folder,
                    "or move the folder away to start empty");
 }
 
-DiskFile::DiskFile(std::filesystem::path path, std::size_t size, FaultControls* lab)
+DiskFile::DiskFile(std::filesystem::path path, std::size_t size, FaultControls* controls)
     : path_(std::move(path)),
       size_(size),
-      lab_(lab),
+      controls_(controls),
       file_(::open(path_.c_str(), O_RDONLY | O_CLOEXEC)) {}
 
 bool DiskFile::read(std::size_t offset, std::span<std::byte> bytes) {
@@ -162,19 +160,20 @@ bool DiskFile::read(std::size_t offset, std::span<std::byte> bytes) {
 
 bool DiskFile::write(std::size_t offset, Bytes bytes) {
   if (has_fault(DiskFault::full) || !prepare()) return false;
-  if (lab_ != nullptr) lab_->unsynced_offset = static_cast<std::int64_t>(offset) + 1;
+  if (controls_ != nullptr) controls_->unsynced_offset = static_cast<std::int64_t>(offset) + 1;
   return write_all(file_, offset, bytes);
 }
 
 bool DiskFile::sync() {
-  if (lab_ != nullptr) std::this_thread::sleep_for(lab_->disk_delay.load());
+  if (controls_ != nullptr) std::this_thread::sleep_for(controls_->disk_delay.load());
   if (has_fault(DiskFault::failing) || !prepare() || ::fdatasync(file_.number()) != 0) return false;
-  if (lab_ != nullptr) lab_->unsynced_offset = 0;
+  if (controls_ != nullptr) controls_->unsynced_offset = 0;
   return true;
 }
 
-// Gives the file all its blocks, so that later saves change no metadata and need no free space, and
-// makes its name durable. An earlier life may have died halfway through this, so each life does it.
+// Allocates all the file's blocks, so that later saves change no metadata and need no free space,
+// and makes its name durable. An earlier process may have died halfway through this, so every
+// process repeats it.
 bool DiskFile::prepare() {
   if (prepared_) return true;
   const std::filesystem::path folder = path_.parent_path();
@@ -188,7 +187,7 @@ bool DiskFile::prepare() {
 }
 
 bool DiskFile::has_fault(DiskFault fault) const {
-  return lab_ != nullptr && lab_->disk_fault == fault;
+  return controls_ != nullptr && controls_->disk_fault == fault;
 }
 
 }  // namespace tidal::os

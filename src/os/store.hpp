@@ -1,11 +1,12 @@
 // Keeps one value through crashes and power cuts, in a file of two slots.
 //
-// A slot holds a checksum, a format, a sequence number and the value. Writes go to the slot that
-// does not hold the last synced value, so one that is torn or lost costs only itself. Loading takes
-// the sound slot with the higher number.
+// A slot holds a checksum, a format, a sequence number and the value. A write goes to the slot that
+// does not hold the last synced value, so a torn or lost write cannot destroy that value. Loading
+// takes the intact slot with the higher sequence number.
 //
-// Every format lays a slot out alike, and only the value's encoding differs. So a build can tell a
-// damaged slot, which it may use again, from one that a later build wrote, which it leaves alone.
+// The layout of a slot is the same in every format, and only the value's encoding differs. So a
+// build can tell a damaged slot, which it may reuse, from one that a newer build wrote, which it
+// must leave alone.
 #pragma once
 
 #include <algorithm>
@@ -15,12 +16,14 @@
 #include <vector>
 
 #include "core/base/codec.hpp"
-#include "os/fault_injection.hpp"
 #include "os/system.hpp"
 
 namespace tidal::os {
 
-// All that a store asks of a disk. Each call says whether it worked.
+struct FaultControls;
+enum class DiskFault : std::uint8_t;
+
+// The disk interface of a store, real or simulated. Each call returns whether it worked.
 class File {
  public:
   virtual ~File() = default;
@@ -31,7 +34,7 @@ class File {
 
 class Store {
  public:
-  // Finds the newest sound value. Only reads, so the value may not have reached the platter yet.
+  // Loads the newest intact value. It may come from the page cache, and not be durable yet.
   Store(File& file, std::size_t most_value_bytes, Formats formats = {});
 
   // The size of the file that such a store uses.
@@ -40,7 +43,8 @@ class Store {
   [[nodiscard]] std::optional<Bytes> found() const { return found_; }
   [[nodiscard]] Format found_format() const { return found_format_; }
 
-  // The format of a sound value that this build cannot read. If there is one, nothing is written.
+  // Set if the file holds an intact value in a format that this build cannot read. All writes then
+  // fail.
   [[nodiscard]] std::optional<std::uint16_t> foreign_format() const { return foreign_format_; }
 
   // A value is saved once a write and then a sync have both worked.
@@ -86,25 +90,24 @@ class StoreOf : private Store {
   using Store::sync;
 };
 
-// A store's file on a real disk.
-
-// Claims a folder, made if need be, until the descriptor is closed. Throws InputError if another
-// process has claimed it, or if it cannot be written to.
+// Creates a folder if necessary, and locks it until the descriptor is closed. Throws InputError if
+// another process holds the lock, or if the folder is not writable.
 Descriptor lock_folder(const std::filesystem::path& folder);
 
-// The same for one who must carry on with a broken disk: only another's claim is an error.
+// The same for a caller that must carry on with a broken disk: only a held lock is an error.
 Descriptor lock_folder_if_there(const std::filesystem::path& folder);
 
-// Throws InputError if the store in this folder has a foreign version. To start from it as from an
-// empty disk would lose setpoints that are there.
+// Throws InputError if the store in this folder has a foreign format. To start as if the disk were
+// empty would lose the setpoints on it.
 void require_readable(const std::filesystem::path& folder,
                       std::optional<std::uint16_t> foreign_format);
 
-// Nothing is created or synced before the first write, so a slow or full disk delays no start.
+// A store's file on a real disk. Nothing is created or synced before the first write, so a slow or
+// full disk does not delay a start.
 class DiskFile final : public File {
  public:
-  // `lab` is null except in a drill.
-  DiskFile(std::filesystem::path path, std::size_t size, FaultControls* lab = nullptr);
+  // `controls` is null except in a drill.
+  DiskFile(std::filesystem::path path, std::size_t size, FaultControls* controls = nullptr);
 
   bool read(std::size_t offset, std::span<std::byte> bytes) override;
   bool write(std::size_t offset, Bytes bytes) override;
@@ -116,7 +119,7 @@ class DiskFile final : public File {
 
   std::filesystem::path path_;
   std::size_t size_;
-  FaultControls* lab_;
+  FaultControls* controls_;
   Descriptor file_;
   bool prepared_ = false;
 };

@@ -10,6 +10,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstddef>
+#include <cstdio>
 #include <cstdlib>
 #include <string>
 #include <system_error>
@@ -17,6 +18,14 @@
 #include "core/base/errors.hpp"
 
 namespace tidal::os {
+namespace {
+
+// NOLINTBEGIN(*-non-const-global-variables): signal handlers need them
+std::atomic<bool> termination_flag;
+std::atomic<bool> reload_flag;
+// NOLINTEND(*-non-const-global-variables)
+
+}  // namespace
 
 Descriptor::~Descriptor() {
   if (is_open()) ::close(number_);
@@ -34,40 +43,35 @@ void fail_to(std::string_view action, std::string_view remedy) {
   throw InputError("cannot " + std::string{action} + ": " + reason + "; " + std::string{remedy});
 }
 
-std::uint64_t random_bits() {
-  std::uint64_t generate = 0;
-  while (generate == 0) {
-    ensure(::getentropy(&generate, sizeof generate) == 0, "the kernel gave no randomness");
-  }
-  return generate;
+void warn(const std::string& message) {
+  (void)std::fprintf(stderr, "tidal: %s\n", message.c_str());
 }
 
-namespace {
-
-// NOLINTBEGIN(*-non-const-global-variables): a handler has nothing else
-std::atomic<bool> requested;
-std::atomic<bool> reload_requested;
-// NOLINTEND(*-non-const-global-variables)
-
-}  // namespace
+std::uint64_t random_bits() {
+  std::uint64_t bits = 0;
+  while (bits == 0) {
+    ensure(::getentropy(&bits, sizeof bits) == 0, "the kernel gave no randomness");
+  }
+  return bits;
+}
 
 void catch_termination() {
   for (const int number : {SIGINT, SIGTERM}) {
-    (void)std::signal(number, [](int) { requested = true; });
+    (void)std::signal(number, [](int) { termination_flag = true; });
   }
 }
 
-bool termination_requested() { return requested; }
+bool termination_requested() { return termination_flag; }
 
 void stop_catching_termination() {
   for (const int number : {SIGINT, SIGTERM}) (void)std::signal(number, SIG_DFL);
 }
 
 void catch_reload() {
-  (void)std::signal(SIGHUP, [](int) { reload_requested = true; });
+  (void)std::signal(SIGHUP, [](int) { reload_flag = true; });
 }
 
-bool take_reload_request() { return reload_requested.exchange(false); }
+bool take_reload_request() { return reload_flag.exchange(false); }
 
 void notify_service_manager(std::string_view state) {
   const char* path = ::secure_getenv("NOTIFY_SOCKET");
@@ -75,7 +79,7 @@ void notify_service_manager(std::string_view state) {
   sockaddr_un address{.sun_family = AF_UNIX};
   const std::size_t length =
       std::string_view{path}.copy(&address.sun_path[0], sizeof address.sun_path);
-  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';  // a name that is not a file
+  if (address.sun_path[0] == '@') address.sun_path[0] = '\0';  // an abstract socket
   const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
   (void)::sendto(socket.number(), state.data(), state.size(), 0,
                  reinterpret_cast<const sockaddr*>(&address),

@@ -1,7 +1,9 @@
-// An open file descriptor that closes itself, and the way failed system calls reach a person.
+// Small wrappers for the system calls that every program needs: file descriptors, error messages,
+// randomness and signals.
 #pragma once
 
 #include <filesystem>
+#include <string>
 #include <string_view>
 #include <utility>
 
@@ -27,7 +29,7 @@ class Descriptor {
   int number_ = -1;
 };
 
-// A plant has a socket for each turbine. Children inherit the limit.
+// Raises the limit on open files, since a plant has a socket for each turbine. Children inherit it.
 void allow_many_descriptors();
 
 // Throws an InputError that reads "cannot <action>: <what errno says>; <remedy>".
@@ -36,29 +38,27 @@ void allow_many_descriptors();
 inline constexpr std::string_view raise_limits =
     "raise the limits on processes, memory and open files (ulimit -a), or run a smaller array";
 
-// Numbers that nobody can guess or repeat, from the kernel. core/base/random.hpp has the seeded
-// kind.
+// Prints "tidal: <message>" on standard error, and never throws for a failed write.
+void warn(const std::string& message);
 
-// Never zero, which ids keep for "none".
+// Unpredictable bits from the kernel. Never zero, which ids reserve for "none". For seeded,
+// repeatable numbers see core/base/random.hpp.
 std::uint64_t random_bits();
 
-// A name for one life of one node.
 inline Incarnation random_incarnation() { return Incarnation{random_bits()}; }
 
-// Turns SIGINT and SIGTERM into a flag, so that a program ends at a place of its own choosing.
+// Turns SIGINT and SIGTERM into a flag, so that a program can end at a safe point.
 
 void catch_termination();
 bool termination_requested();
 void stop_catching_termination();
 
-// Likewise for SIGHUP. Each is told once.
+// The same for SIGHUP. Taking the request clears the flag.
 void catch_reload();
 bool take_reload_request();
 
-// Tells systemd how a service is doing, as sd_notify(3) describes. That is one datagram, which is
-// not worth a library that the controllers' hosts would all have to load.
-
-// Such as "READY=1". Does nothing unless systemd started this process.
+// Sends systemd a state such as "READY=1", as sd_notify(3) does. That is a single datagram, which
+// is not worth linking libsystemd. Does nothing unless systemd started this process.
 void notify_service_manager(std::string_view state);
 
 // The folder of the running program.

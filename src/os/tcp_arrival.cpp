@@ -16,11 +16,12 @@
 namespace tidal::os {
 namespace {
 
-constexpr Duration longest_tick = 10ms;  // of the kernel, which TCP_INFO counts in
+constexpr Duration longest_tick = 10ms;  // the kernel's tick, which is TCP_INFO's resolution
 constexpr Duration slow_handshake = 20ms;
 constexpr Duration request_after_handshake = 100ms;
 
-// Within a tick of the event whose age this field gives. The distant past if the socket has gone.
+// The time of the event whose age this field gives, to within a tick. The distant past if the
+// socket has been closed.
 TrueTime time_of(int socket, std::uint32_t tcp_info::*age_ms) {
   const TrueTime now = true_now();
   tcp_info info{};
@@ -78,7 +79,8 @@ TrueTime TcpArrival::of_request(int socket, bool has_read_more) {
   const TrueTime last_bytes = time_of(socket, &tcp_info::tcpi_last_data_recv);
   const bool was_held_up = last_bytes < std::exchange(held_up_until_, {});
   if (was_held_up || has_read_more || has_unread_bytes(socket)) return earliest_;
-  // Stamps are by the wall clock, so one that the coarser time belies has seen that clock set.
+  // Stamps use the wall clock. If a stamp contradicts the coarser TCP_INFO time, someone has set
+  // that clock.
   const bool is_believed =
       stamp_ && *stamp_ < last_bytes + longest_tick && !has_peer_closed(socket);
   earliest_ = std::max(last_bytes - longest_tick, is_believed ? *stamp_ : TrueTime{});

@@ -1,9 +1,9 @@
-// When a request reached a TCP socket, which for a process that was paused is long before it is
-// read.
+// Estimates when a request reached a TCP socket. If the process was paused, that is long before the
+// request is read.
 //
-// The kernel stamps each segment as it comes. But segments that wait in one socket are merged, and
-// take the stamp of the newest, even of the one that ends the connection. So a stamp is believed
-// only if nothing has come after the request. The time given may be too early, never too late.
+// The kernel time-stamps each segment as it arrives. But segments that wait in one socket are
+// merged and take the newest stamp, even that of a FIN. So a stamp is trusted only if nothing has
+// arrived after the request. The estimate may be too early, but is never too late.
 #pragma once
 
 #include <optional>
@@ -17,22 +17,23 @@ class TcpArrival {
   // For a socket that has just been accepted. Nothing may have been sent on it.
   explicit TcpArrival(int socket);
 
-  // Call before each read. False if nothing is waiting; then read one byte only, and call again.
+  // Call before each read. If it returns false, nothing is waiting: read one byte only, and call it
+  // again.
   bool note_waiting_bytes(int socket);
 
-  // Call once a TLS handshake is over. A client sends nothing before that, so if the handshake was
-  // held up, a request that comes straight after it is as old as the connection.
+  // Call when a TLS handshake has finished. A client cannot send its request before that. So if the
+  // handshake was delayed, a request that follows at once counts as being as old as the connection.
   void note_handshake();
 
-  // Of the request that has just been read to its end. `has_read_more` if bytes beyond it were
-  // read.
+  // The arrival time of the request that has just been read in full. `has_read_more` says whether
+  // bytes beyond its end were read too.
   TrueTime of_request(int socket, bool has_read_more);
 
  private:
   std::optional<TrueTime> stamp_;
   std::optional<TrueTime> first_stamp_;
   TrueTime held_up_until_;
-  TrueTime earliest_;  // no request that is still to come arrived before this
+  TrueTime earliest_;  // no later request arrived before this
 };
 
 }  // namespace tidal::os

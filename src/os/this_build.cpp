@@ -15,8 +15,8 @@
 namespace tidal::os {
 namespace {
 
-// The linker digests each program into a note. It differs whenever the code does, needs no version
-// control, and outlives `strip`.
+// The linker stores a hash of the program in an ELF note. This id changes whenever the code does,
+// needs no version control, and survives `strip`.
 std::uint32_t build_id_in(Bytes notes) {
   const auto padded = [](std::size_t bytes) { return (bytes + 3) / 4 * 4; };
   while (notes.size() >= sizeof(Elf64_Nhdr)) {
@@ -48,8 +48,8 @@ std::uint32_t build_id() {
 
 }  // namespace
 
-Formats these_formats(const FaultControls* lab) {
-  if (lab != nullptr && lab->older_build) return older_build;
+Formats these_formats(const FaultControls* controls) {
+  if (controls != nullptr && controls->older_build) return older_build;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing changes the environment
   return std::getenv("TIDAL_ACT_AS_OLDER_BUILD") != nullptr ? older_build : Formats{};
 }
@@ -58,14 +58,14 @@ Build this_build() {
   return {.release = {TIDAL_RELEASE}, .id = build_id(), .formats = these_formats()};
 }
 
-Build controller_build(const FaultControls* lab) {
+Build controller_build(const FaultControls* controls) {
   Build build = this_build();
-  build.formats = these_formats(lab);
+  build.formats = these_formats(controls);
   build.laws = fingerprints_of(installed_laws());
   return build;
 }
 
-// With snprintf, because a controller links no library for formatting.
+// These two use snprintf, because a controller links no formatting library.
 std::string name_of(const Build& build) {
   std::array<char, 32> text{};
   const auto [major, minor, patch] = build.release;

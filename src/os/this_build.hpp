@@ -1,4 +1,5 @@
-// What the running program says of itself: in its reports, and to `--version`.
+// The identity of the running program, as it appears in its reports and in `--version`: the
+// release, the linker's build id, the formats that it speaks and the control laws that it holds.
 #pragma once
 
 #include <string>
@@ -9,12 +10,12 @@ namespace tidal::os {
 
 struct FaultControls;
 
-// This build's, or those of the build before it if TIDAL_ACT_AS_OLDER_BUILD is set in the
-// environment or a drill says so. That lets one build rehearse a change of format by itself.
-Formats these_formats(const FaultControls* lab = nullptr);
+// The formats that this build speaks. If TIDAL_ACT_AS_OLDER_BUILD is set in the environment, or a
+// drill asks for it, they are the previous build's. So one build can rehearse an upgrade alone.
+Formats these_formats(const FaultControls* controls = nullptr);
 
 Build this_build();
-Build controller_build(const FaultControls* lab = nullptr);
+Build controller_build(const FaultControls* controls = nullptr);
 
 // Such as "0.1.0+3fa9c2d1". `readelf -n` shows the same digits.
 std::string name_of(const Build& build);

@@ -9,8 +9,54 @@
 #include "record/records.hpp"
 
 namespace tidal {
+namespace {
 
 namespace fs = std::filesystem;
+
+using Length = std::uint8_t;
+using Count = std::uint32_t;
+constexpr std::size_t longest = UINT8_MAX;
+static_assert(max_encoded_bytes<Entry>() <= longest);
+
+// Bytes that do not decode as an entry are kept too, so that the reader can report them.
+[[gnu::flatten]] std::vector<Length> lengths_in(Bytes entries, Format format) {
+  std::vector<Length> lengths;
+  for (Entry entry; !entries.empty(); entries = entries.subspan(lengths.back())) {
+    Decoder decoder{entries, format};
+    const std::size_t taken = entries.size() - (decoder.get(entry) ? decoder.rest().size() : 0);
+    lengths.push_back(static_cast<Length>(std::min(taken, longest)));
+  }
+  return lengths;
+}
+
+// Calls `move(in_rows, in_columns, above)` for each byte, with its offsets in the two layouts.
+// `move` must store the byte's plain value in `above`, for the next row.
+[[gnu::always_inline]] inline void for_each_byte(std::span<const Length> lengths, auto move) {
+  struct ColumnTable {
+    std::size_t rows = 0;
+    std::size_t next_row = 0;  // the offset of that row's first byte
+    std::vector<std::uint8_t> above;
+  };
+  std::array<ColumnTable, longest + 1> tables;
+  for (const Length length : lengths) ++tables[length].rows;
+  for (std::size_t length = 1; length <= longest; ++length) {
+    const ColumnTable& narrower = tables[length - 1];
+    tables[length].next_row = narrower.next_row + narrower.rows * (length - 1);
+  }
+  std::size_t in_rows = 0;
+  for (const Length length : lengths) {
+    ColumnTable& table = tables[length];
+    table.above.resize(length);
+    std::size_t in_columns = table.next_row++;
+    const std::size_t rows = table.rows;
+    for (std::uint8_t& above : table.above) {
+      move(in_rows++, in_columns, above);
+      in_columns += rows;
+    }
+  }
+}
+
+}  // namespace
 
 fs::path records_folder(const fs::path& run) { return run / "records"; }
 
@@ -41,53 +87,6 @@ std::uint64_t bytes_on_record(const fs::path& run) {
   }
   return bytes;
 }
-
-namespace {
-
-using Length = std::uint8_t;
-using Count = std::uint32_t;
-constexpr std::size_t longest = UINT8_MAX;
-static_assert(max_encoded_bytes<Entry>() <= longest);
-
-// Bytes that are no entry are carried along, for the reader to complain of.
-[[gnu::flatten]] std::vector<Length> lengths_in(Bytes entries, Format format) {
-  std::vector<Length> lengths;
-  for (Entry entry; !entries.empty(); entries = entries.subspan(lengths.back())) {
-    Decoder decoder{entries, format};
-    const std::size_t taken = entries.size() - (decoder.get(entry) ? decoder.rest().size() : 0);
-    lengths.push_back(static_cast<Length>(std::min(taken, longest)));
-  }
-  return lengths;
-}
-
-// Calls `move(in_rows, in_columns, above)` with each byte's two places. It must leave the byte in
-// `above`, for the next row.
-[[gnu::always_inline]] inline void for_each_byte(std::span<const Length> lengths, auto move) {
-  struct ColumnTable {
-    std::size_t rows = 0;
-    std::size_t next_row = 0;  // the place of its first byte
-    std::vector<std::uint8_t> above;
-  };
-  std::array<ColumnTable, longest + 1> tables;
-  for (const Length length : lengths) ++tables[length].rows;
-  for (std::size_t length = 1; length <= longest; ++length) {
-    const ColumnTable& narrower = tables[length - 1];
-    tables[length].next_row = narrower.next_row + narrower.rows * (length - 1);
-  }
-  std::size_t in_rows = 0;
-  for (const Length length : lengths) {
-    ColumnTable& table = tables[length];
-    table.above.resize(length);
-    std::size_t in_columns = table.next_row++;
-    const std::size_t rows = table.rows;
-    for (std::uint8_t& above : table.above) {
-      move(in_rows++, in_columns, above);
-      in_columns += rows;
-    }
-  }
-}
-
-}  // namespace
 
 std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns, Format format) {
   const std::vector<Length> lengths = lengths_in(entries, format);

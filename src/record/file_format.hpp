@@ -1,12 +1,12 @@
-// The layout of a record file: chunks, end to end, each a header and some whole entries, arranged
-// by record/file_format.hpp and compressed by zstd. The header has a checksum of its own, so a
-// damaged length is not taken for a torn tail.
+// The layout of a record file. A file is a sequence of chunks. Each chunk is a header followed by a
+// batch of entries, which are transposed (see `to_columns`) and compressed with zstd. The header
+// has its own checksum, so a reader can tell a damaged length from a file whose writer was killed.
 //
-// A chunk is in the older of its writer's two formats unless that would lose something. So until
-// the units' format is raised, the build before can read it too.
+// A chunk is written in the older of the build's two formats unless that would lose data. So the
+// previous build can read the records until the units' format is raised.
 //
-// A file that is being written ends in an empty chunk, which the next one overwrites. It keeps room
-// on the disk in which to say what has been lost, when there is room for nothing else.
+// A file that is being written ends with an empty chunk, which the next chunk overwrites. This
+// reserves disk space in which to report lost entries when the disk is otherwise full.
 #pragma once
 
 #include <cstdint>
@@ -20,10 +20,10 @@
 
 namespace tidal {
 
-// Counts of entries that no file holds.
+// Counts of entries that never reached a file.
 struct LostEntries {
   std::uint64_t refused = 0;  // by a full or failing disk
-  std::uint64_t overrun = 0;  // made faster than the disk took them
+  std::uint64_t overrun = 0;  // produced faster than the disk took them
 
   [[nodiscard]] std::uint64_t total() const { return refused + overrun; }
 };
@@ -38,7 +38,7 @@ struct ChunkInfo {
 
 struct ChunkHeader {
   ChunkInfo info;
-  Hash check{};  // of the facts
+  Hash check{};  // of `info`
 };
 
 inline constexpr std::size_t chunk_header_bytes = max_encoded_bytes<ChunkHeader>();
@@ -48,28 +48,29 @@ std::filesystem::path records_folder(const std::filesystem::path& run);
 std::filesystem::path segment_path(const std::filesystem::path& folder, const std::string& writer,
                                    std::uint64_t number);
 
-// One writer's files, by their numbers, which count from zero.
+// One writer's files, by segment number. The numbers count from zero.
 using Segments = std::map<std::uint64_t, std::filesystem::path>;
 
-// By the writer's name. Empty if there is no such folder.
+// The files in a records folder, by writer name. Empty if there is no such folder.
 std::map<std::string, Segments> find_segments(const std::filesystem::path& folder);
 
-// Of all the record files of a run.
+// The total size of a run's record files.
 std::uint64_t bytes_on_record(const std::filesystem::path& run);
 
-// Rearranges entries so that they compress well. Most of an entry is as it was a cycle before, but
-// its few noisy bytes are scattered, and cut short every match that a compressor could find.
+// Transposes entries so that they compress well, and returns how many there are. Most bytes of an
+// entry are the same as a cycle earlier, but the few that change are scattered, and would cut short
+// every match that a compressor could find.
 //
-// So entries of one length, which are nearly always of one kind, become the rows of a table. Each
-// byte is replaced by its difference from the one above, and the table is written column by column:
+// So entries of equal length, which are nearly always of one kind, become the rows of a table. Each
+// byte is replaced by its difference from the byte above, and the table is written column by
+// column. The output is:
 //
 //   the count of entries (32 bits), the length of each (8 bits), the tables, narrowest first
 
-// Returns how many entries there are.
 std::size_t to_columns(Bytes entries, std::vector<std::byte>& columns,
                        Format format = newest_format);
 
-// Gives back the same bytes. False if `to_columns` cannot have made these.
+// The inverse of `to_columns`. Returns false if `columns` is malformed.
 bool from_columns(Bytes columns, std::vector<std::byte>& entries);
 
 }  // namespace tidal

@@ -1,4 +1,5 @@
-// The words that stand for enumerators wherever people read them: in exports, traces and the API.
+// The names of enumerators in exports, traces and the HTTP API. Outside scripts match these
+// strings, so a string stays as it is when its enumerator is renamed.
 #pragma once
 
 #include <array>

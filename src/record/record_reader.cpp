@@ -25,7 +25,7 @@ bool read_exactly(std::istream& file, std::size_t count, std::vector<std::byte>&
               .fail();
 }
 
-// Calls `work` with each number below `count`, all at once. The caller's thread does the first.
+// Calls `work(0)` to `work(count - 1)` in parallel. The caller's thread runs `work(0)`.
 void run_in_parallel(std::size_t count, const std::function<void(std::size_t)>& work) {
   std::vector<std::future<void>> others;
   for (std::size_t each = 1; each < count; ++each) {
@@ -35,7 +35,7 @@ void run_in_parallel(std::size_t count, const std::function<void(std::size_t)>& 
   for (std::future<void>& other : others) other.get();
 }
 
-// One chunk, on its way from a file to its entries. It is used again, for the sake of its buffers.
+// One chunk and the buffers for decoding it, which are reused for later chunks.
 struct Chunk {
   std::size_t offset = 0;
   ChunkInfo info;
@@ -43,7 +43,7 @@ struct Chunk {
   std::vector<std::byte> columns;
   std::vector<std::byte> plain;
   std::vector<std::vector<Entry>> lanes;
-  bool is_intact = false;  // if not, the lanes have the entries that came before the damage
+  bool is_intact = false;  // if false, the lanes hold the entries before the damage
 
   [[gnu::flatten]] bool unpack(const Lanes& plan) {
     lanes.resize(plan.count);
@@ -62,7 +62,7 @@ struct Chunk {
   }
 };
 
-// Reads a batch of chunks, unpacks them side by side, and then hands out the lanes side by side.
+// Reads a batch of chunks, decodes them in parallel, and then delivers the lanes in parallel.
 class RecordFileReader {
  public:
   RecordFileReader(const Take& take, const Progress& progress, const Lanes& lanes,
@@ -91,7 +91,7 @@ class RecordFileReader {
     std::ifstream file{path_, std::ios::binary};
     std::size_t offset = 0;
     const auto report = [&](const std::string& what) {
-      finish_batch();  // whose damage lies before this
+      finish_batch();  // so that damage is reported in file order
       report_damage(offset, what);
     };
     if (!file) return report("cannot be read");
@@ -140,7 +140,8 @@ class RecordFileReader {
     }
   }
 
-  // The first chunk that a cap left mixes nodes whose entries are not quite in step.
+  // In the oldest chunk that the size cap left, different nodes' entries begin at different times.
+  // So the records count as complete only after that chunk's last entry.
   void trust_only_what_follows(const Chunk& chunk) {
     for (const std::vector<Entry>& lane : chunk.lanes) {
       for (const Entry& entry : lane) {
@@ -164,7 +165,7 @@ class RecordFileReader {
   fs::path path_;
   std::vector<Chunk> chunks_;
   std::size_t in_batch_ = 0;
-  std::size_t batch_bytes_ = 0;  // unpacked
+  std::size_t batch_bytes_ = 0;  // after decompression
 };
 
 }  // namespace

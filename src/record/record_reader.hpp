@@ -1,4 +1,4 @@
-// Reads back what the record writers of a run left, and says what is missing from it.
+// Reads the record files of a run, and reports what is missing or damaged.
 #pragma once
 
 #include <filesystem>
@@ -12,7 +12,7 @@
 
 namespace tidal {
 
-// Lets a long piece of work say how far it has got. By default it tells nobody.
+// A callback by which a long task reports its progress. The default does nothing.
 class Progress {
  public:
   using Listener = std::function<void(std::string_view stage, double share_done)>;
@@ -21,7 +21,7 @@ class Progress {
   explicit Progress(Listener listener, std::string_view stage = "")
       : listener_(std::move(listener)), stage_(stage) {}
 
-  // For a part of the work, which counts from nothing again.
+  // For a stage of the task, whose progress starts from zero.
   [[nodiscard]] Progress stage(const char* name) const { return Progress{listener_, name}; }
 
   void operator()(auto done, auto of) const {
@@ -33,22 +33,22 @@ class Progress {
   std::string_view stage_;
 };
 
-// A file that ends in the middle of a chunk is not counted as damaged: its writer was killed.
+// A file that ends in the middle of a chunk does not count as damaged: its writer was killed.
 struct RecordLosses {
-  std::vector<std::string> damage;  // a sentence for each place
-  // Set if a cap dropped the oldest records: every writer's are complete from this time on.
+  std::vector<std::string> damage;  // one sentence for each damaged place
+  // Set if the size cap deleted the oldest records. All writers' records are complete from then on.
   std::optional<TrueTime> complete_from;
-  std::uint64_t files_capped = 0;  // how many it deleted
+  std::uint64_t files_capped = 0;  // how many files the cap deleted
 };
 
-// How many threads go through a long run: one for each core, within a limit that bounds the memory.
+// How many threads read a long run: one per core, up to a limit that bounds the memory used.
 std::size_t reading_threads();
 
-// An hour of 400 turbines leaves a billion entries, so a reader may share them out among threads.
-// Each lane has one, and keeps its entries in order. Lanes keep no order among themselves.
+// An hour of 400 turbines leaves a billion entries, so a reader may partition them by unit into
+// lanes. Each lane has one thread and gets its entries in order. There is no order between lanes.
 struct Lanes {
   std::size_t count = 1;
-  std::size_t units_together = 1;  // so many neighbours are in the same lane
+  std::size_t units_together = 1;  // this many consecutive units share a lane
 
   [[nodiscard]] std::size_t of(NodeId node) const {
     return count == 1 || node.is_gateway() ? 0 : node.unit / units_together % count;
@@ -56,7 +56,7 @@ struct Lanes {
 };
 
 // Calls `take` with each entry in `run`/records, writer by writer, in the order written. Throws
-// InputError if there are no record files, or if some are of a later format.
+// InputError if there are no record files, or if some are in a newer format than this build's.
 RecordLosses read_records(const std::filesystem::path& run,
                           const std::function<void(const Entry&)>& take,
                           const Progress& progress = {}, const Lanes& lanes = {});

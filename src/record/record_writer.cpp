@@ -24,7 +24,7 @@ Encoded<ChunkHeader> header_of(const ChunkInfo& info) {
   return Encoded{ChunkHeader{info, hash_of(info)}};
 }
 
-// False if the entries hold something that is new, or are damaged.
+// Returns false if the entries need the newer format, or are damaged.
 [[gnu::flatten]] bool to_older_format(Bytes entries, std::vector<std::byte>& older) {
   older.resize(entries.size());
   Decoder decoder{entries};
@@ -89,7 +89,9 @@ void RecordWriter::flush() {
     unreported_ = {};
     const std::uint64_t segment_bytes =
         std::min(largest_segment_bytes, cap_bytes_.value_or(UINT64_MAX) / segments_under_cap);
-    if (segments_.back().bytes >= segment_bytes) start_segment();  // if it fails, this one grows
+    if (segments_.back().bytes >= segment_bytes) {
+      start_segment();  // on failure, the file just grows
+    }
   } else {
     lost_.refused += entries;
     unreported_.refused += entries;
@@ -98,7 +100,7 @@ void RecordWriter::flush() {
   drop_oldest_segments();
 }
 
-// Makes a chunk of the columns, and the empty one that follows it.
+// Fills `chunk_` with the compressed columns, followed by an empty chunk.
 void RecordWriter::pack_chunk(Format format) {
   chunk_.resize(2 * chunk_header_bytes + ZSTD_compressBound(columns_.size()));
   const auto room = std::span{chunk_}.subspan(chunk_header_bytes);
@@ -122,8 +124,9 @@ bool RecordWriter::write_chunk() {
     return false;
   }
   end += chunk_.size() - chunk_header_bytes;
-  // Left alone, the kernel writes many seconds' worth at once, and a controller's fdatasync on the
-  // same disk waits behind all of it. Only whole pages go, as the last will be written to again.
+  // Start writeback now. Otherwise the kernel writes many seconds' worth at once, and a
+  // controller's fdatasync on the same disk waits behind all of it. The last, partial page is left
+  // out, because it will be written to again.
   constexpr std::uint64_t page_bytes = 4096;
   const auto full_pages = static_cast<off_t>(end / page_bytes * page_bytes);
   if (full_pages > 0) ::sync_file_range(file_, 0, full_pages, SYNC_FILE_RANGE_WRITE);

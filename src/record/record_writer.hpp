@@ -1,4 +1,5 @@
-// Appends entries to a series of files. It blocks on the disk, so it belongs on no cycle's thread.
+// Appends entries to a series of files. Writing blocks on the disk, so a thread that runs the cycle
+// must not use this.
 #pragma once
 
 #include <cstdint>
@@ -15,9 +16,9 @@ namespace tidal {
 
 class RecordWriter {
  public:
-  // Writes `run`/records/`name`.N.rec, after any that an earlier writer of that name left. With a
-  // cap, the oldest are deleted to stay under it, and the reader can tell. Throws InputError
-  // if the folder is not writable, but not if it is merely full.
+  // Writes `run`/records/`name`.N.rec, numbered after any files that an earlier writer of that name
+  // left. With a cap, the oldest files are deleted to stay under it, which the reader detects.
+  // Throws InputError if the folder is not writable, but not if the disk is merely full.
   RecordWriter(const std::filesystem::path& run, std::string name,
                std::optional<std::uint64_t> cap_bytes = std::nullopt);
   ~RecordWriter();
@@ -26,16 +27,16 @@ class RecordWriter {
 
   void append(const Entry& entry) { append_encoded(Encoded<Entry>{entry}.bytes()); }
 
-  // Any number of whole entries, end to end, in the newest format.
+  // Takes any number of complete entries, concatenated, in the newest format.
   void append_encoded(Bytes entries);
 
-  // Hands the kernel what has been appended. This also happens whenever a chunk fills.
+  // Writes out what has been appended. This also happens whenever a chunk fills.
   void flush();
 
-  // Notes entries that were lost on their way here.
+  // Counts entries that were dropped before they reached the writer.
   void note_overrun(std::uint64_t entries);
 
-  // Since the writer was made. The reader can tell this too.
+  // The losses since the writer was made. They are also reported in the files.
   [[nodiscard]] const LostEntries& lost() const { return lost_; }
 
  private:
@@ -60,7 +61,7 @@ class RecordWriter {
   std::vector<std::byte> columns_;
   std::vector<std::byte> chunk_;
   LostEntries lost_;
-  LostEntries unreported_;  // by any chunk but the empty one at the end
+  LostEntries unreported_;  // so far reported only by the empty chunk at the end
 };
 
 }  // namespace tidal

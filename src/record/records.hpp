@@ -1,4 +1,5 @@
-// Everything that a run leaves behind for the checker.
+// The kinds of record that a run leaves behind for the checker. Nodes produce most of them as log
+// entries. The rest, defined here, come from shells, operators' clients and fault injectors.
 #pragma once
 
 #include <variant>
@@ -9,8 +10,8 @@
 
 namespace tidal {
 
-// Shells read their node's clock at each multiple of this in true time, and record the reading at
-// that instant, so that skew is a subtraction.
+// Shells record their node's clock reading at each multiple of this period in true time. All nodes
+// are sampled at the same instants, so skew is a simple subtraction.
 inline constexpr Duration clock_probe_period = 50ms;
 
 struct ClockProbe {
@@ -18,7 +19,7 @@ struct ClockProbe {
   ClockState state = ClockState::cold;
 };
 
-// A node's totals since it started, written once a second and as it ends.
+// A node's totals since it started, written once a second and when it ends.
 struct TrafficTotals {
   Incarnation process{};  // the first incarnation, to tell one process's totals from the next's
   Traffic traffic;
@@ -37,10 +38,10 @@ struct Requested {
   Cycle start;
   TrueTime due;
   TrueTime sent;
-  bool retried = false;  // through another gateway; only the simulator's operators say
+  bool retried = false;  // through another gateway; set only in the simulator
   std::optional<Revision> seen;
   Cycle named_start;                // zero unless the turbine was to wait for it
-  std::optional<Setpoints> before;  // as it was told; only the values that it names count
+  std::optional<Setpoints> before;  // as the client was told; only the fields in `change` count
   bool conflict = false;            // why it was refused
 };
 
@@ -57,20 +58,21 @@ enum class FaultKind : std::uint8_t {
   failing_disk,
   sensor,
   cpu_hog,
-  machine_stall,  // not injected: seen by the witness on the core that the node was on
+  machine_stall,  // not injected: the stall detector saw the node's core stall
   last = machine_stall,
 };
 
 // What a killed node finds on its disk when it starts again.
 enum class DiskFate : std::uint8_t { keep, unsynced_lost, empty, stale, corrupt, last = corrupt };
 
-// Whether it may take what had been synced.
+// Whether data that had been synced may be lost.
 constexpr bool destroys(DiskFate fate) {
   return fate != DiskFate::keep && fate != DiskFate::unsynced_lost;
 }
 
-// Written by whoever injects or witnesses a fault, once for each node hit, when the fault or the
-// run ends. Entry::at is when it began. A cut is charged to its target, not to the other side.
+// Written by whoever injects or detects a fault, once for each node hit, when the fault or the run
+// ends. Entry::at is when the fault began. A cut is attributed to its target, not to the other
+// side.
 struct Fault {
   std::uint32_t event = 0;  // its index among the scenario's events
   FaultKind kind = FaultKind::kill;
@@ -78,16 +80,17 @@ struct Fault {
   bool was_leader = false;
   std::optional<TrueTime> until;  // none if it lasted to the end
   bool deferred = false;    // a pause that waits for a command to be sent, so it may never begin
-  bool silenced = false;    // a cut, past which it reaches only replicas that the same cut silences
+  bool silenced = false;    // a cut that leaves the node only replicas that are also cut off
   bool light_loss = false;  // a degrade that loses 1% or less at random, and delays nothing
 };
 
-// The simulator's word that a slow disk has only now let a save finish. Its fault may be long over.
+// Written by the simulator when a save that a slow disk delayed finishes. The fault itself may have
+// ended long before.
 struct SlowSaveFinished {
   TrueTime since;
 };
 
-// The simulator's word that a deferred pause has now begun.
+// Written by the simulator when a deferred pause takes effect.
 struct DeferredPauseBegan {};
 
 using Record = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured,
@@ -95,10 +98,10 @@ using Record = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Eve
                             TrafficTotals, Requested, Fault, SlowSaveFinished, DeferredPauseBegan>;
 
 struct Entry {
-  TrueTime at;  // for a node's note, the `now` of the advance after which it was collected
+  TrueTime at;  // for a node's log entry, the `now` of the `advance` that produced it
   NodeId node;
   Record record;
-  HostId host = no_host;  // of a replica, whose seat may have an instance on each of two
+  HostId host = no_host;  // of a replica, which may have instances on two hosts while it moves
 };
 
 }  // namespace tidal

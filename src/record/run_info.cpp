@@ -9,7 +9,7 @@
 
 #include "core/schedule/ratings.hpp"
 
-// Times are written as whole nanoseconds, and a missing value as null.
+// Times are written as integer nanoseconds, and a missing value as null.
 namespace nlohmann {
 
 template <>
@@ -42,7 +42,7 @@ struct adl_serializer<std::optional<T>> {
 
 namespace tidal {
 
-// An unknown kind reads as the first, which is judged most strictly.
+// An unknown kind is read as `simulation`, which is judged most strictly.
 NLOHMANN_JSON_SERIALIZE_ENUM(RunKind, {{RunKind::simulation, "simulation"},
                                        {RunKind::drill, "drill"},
                                        {RunKind::service, "service"},
@@ -76,8 +76,8 @@ bool is_possible(const Ratings& ratings) {
   return possible;
 }
 
-// The library would cast any fraction to an integer, even one too large to fit. So a fraction where
-// an integer belongs is made into a string, which the library then refuses.
+// The JSON library casts any floating-point number to an integer, even one too large to fit. So
+// such a number in an integer field is replaced by a string, which the library rejects.
 nlohmann::json parse_without_stray_fractions(std::istream& file) {
   using Json = nlohmann::json;
   std::string key;
@@ -104,6 +104,24 @@ bool is_possible(const RunInfo& info) {
          is_within_a_run(info.spare_after) &&
          std::ranges::all_of(info.retired_turbines, is_a_time, &Retired::second) &&
          is_a_time(info.judged_from) && is_a_time(info.judged_until) && is_possible(info.ratings);
+}
+
+constexpr std::array files_of_a_run = {"records",          "data",         "report.json",
+                                       "report.html",      "commands.csv", "hashes.csv",
+                                       "setpoints.csv",    "events.csv",   "faults.csv",
+                                       "plant_faults.csv", "gaps.csv",     "late_samples.csv"};
+
+void clear_earlier_run(const std::filesystem::path& run) {
+  const bool holds_an_experiment = exists(run / "run.json") && read_run_info(run).is_experiment();
+  for (const char* name : files_of_a_run) {
+    if (holds_an_experiment) {
+      remove_all(run / name);
+    } else if (exists(run / name)) {
+      throw InputError(
+          fmt::format("{}: no simulation or drill left this; move it, or choose another --out",
+                      (run / name).string()));
+    }
+  }
 }
 
 }  // namespace
@@ -166,28 +184,6 @@ InputError unwritable(const std::filesystem::path& path) {
   return InputError{fmt::format("{}: cannot be written; check the folder's rights and free space",
                                 path.string())};
 }
-
-namespace {
-
-constexpr std::array files_of_a_run = {"records",          "data",         "report.json",
-                                       "report.html",      "commands.csv", "hashes.csv",
-                                       "setpoints.csv",    "events.csv",   "faults.csv",
-                                       "plant_faults.csv", "gaps.csv",     "late_samples.csv"};
-
-void clear_earlier_run(const std::filesystem::path& run) {
-  const bool is_an_experiments = exists(run / "run.json") && read_run_info(run).is_experiment();
-  for (const char* name : files_of_a_run) {
-    if (is_an_experiments) {
-      remove_all(run / name);
-    } else if (exists(run / name)) {
-      throw InputError(
-          fmt::format("{}: no simulation or drill left this; move it, or choose another --out",
-                      (run / name).string()));
-    }
-  }
-}
-
-}  // namespace
 
 void claim_run_folder(const std::filesystem::path& run, const RunInfo& info) {
   try {

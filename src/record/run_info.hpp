@@ -1,4 +1,5 @@
-// What the records of a run cannot say about it themselves. Kept in its folder as run.json.
+// A run's folder, and the file run.json in it, which holds what the checker needs to know besides
+// the records: the kind of run, its timing, and the window in which service is judged.
 #pragma once
 
 #include <cstdint>
@@ -18,8 +19,8 @@ namespace tidal {
 enum class RunKind : std::uint8_t {
   simulation,  // judged exactly
   drill,       // real processes, with records of its clients, its faults and the machine's stalls
-  service,     // real processes, with none of those
-  site,        // a service on several machines, whose true times have nothing in common
+  service,     // real processes, without those records
+  site,        // a service on several machines, whose true times cannot be compared
 };
 
 struct ResourceUse {
@@ -40,15 +41,15 @@ struct RunInfo {
   Duration spare_after{};
   Timing timing;
   std::vector<Duration> phases;  // one for each turbine
-  TurbineId added_turbines = 0;  // the last so many, which are judged from their first commands
-  std::map<TurbineId, TrueTime> retired_turbines;  // and these only until then
+  TurbineId added_turbines = 0;  // the last ones; each is judged from its first command
+  std::map<TurbineId, TrueTime> retired_turbines;  // each is judged until this time
   bool sync_off = false;
-  std::string law{linked_laws().front().name};  // that its units began with
+  std::string law{linked_laws().front().name};  // the control law that the units started with
   Ratings ratings;
 
-  // Service is judged in this window; safety, wherever there are records. Left open, it runs from
-  // when every turbine was first commanded until the first plant's records end. Close it before
-  // stopping any process, or the shutdown is judged as an outage.
+  // Service is judged in this window, and safety wherever there are records. By default the window
+  // runs from when every turbine was first commanded until the first plant's records end. Set its
+  // end before stopping any process, or the shutdown is judged as an outage.
   std::optional<TrueTime> judged_from;
   std::optional<TrueTime> judged_until;
 
@@ -62,17 +63,19 @@ struct RunInfo {
   [[nodiscard]] TurbineId turbines() const { return static_cast<TurbineId>(phases.size()); }
 };
 
-// For true times and spans: 18 years, which leaves whoever reads a run room to sum several.
+// The range of true times and durations that a run may contain: 18 years either way, so that a
+// reader can add several without overflow.
 constexpr bool is_within_a_run(Duration span) {
   return -max_duration / 4 < span && span < max_duration / 4;
 }
 
-// With "-dirty" after it if the tree had changes. Only `tidal` knows: see cmake/commit.cmake.
+// The commit that this program was built from, with "-dirty" if the tree had changes. Programs
+// other than `tidal` return "unknown": see cmake/commit.cmake.
 const char* this_commit();
 
-// With commit, hosts, spares, timing and phases filled in.
+// Fills in the commit, and all that follows from the schedule.
 RunInfo describe_run(std::string name, RunKind kind, const Schedule& schedule);
-// For a run that goes through stages.
+// The same for a run whose schedule changes.
 RunInfo describe_run(std::string name, RunKind kind, const Schedule& first, const Schedule& last);
 
 // Both throw InputError.
@@ -83,12 +86,10 @@ RunInfo read_run_info(const std::filesystem::path& run);
 void write_text(const std::filesystem::path& path, std::string_view text);
 InputError unwritable(const std::filesystem::path& path);
 
-// The folder that a simulation or a drill writes to. It must not mix two runs' records, and nothing
-// in it that a run did not write may be lost.
-
-// Creates the folder or clears an earlier experiment out of it, and marks it as this run's. Throws
-// InputError, having deleted nothing, if it holds a running array's files or someone else's by the
-// same names.
+// Prepares the output folder of a simulation or drill, and writes its run.json. The files of an
+// earlier simulation or drill are deleted, so that two runs' records never mix. Throws InputError,
+// with nothing deleted, if files of the same names came from anything else, such as a running
+// array.
 void claim_run_folder(const std::filesystem::path& run, const RunInfo& info);
 
 }  // namespace tidal

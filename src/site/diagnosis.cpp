@@ -1,3 +1,4 @@
+// The doctor's rules: each compares one measurement with what the schedule assumes.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -14,7 +15,7 @@ namespace {
 
 using Steps = std::chrono::duration<std::int64_t, std::ratio<50, 1'000'000>>;  // of 50 us
 constexpr std::chrono::days time_to_renew{90};
-constexpr double tolerable_loss = 1e-3;      // of calls
+constexpr double tolerable_loss = 1e-3;      // of probes
 constexpr double tolerable_misses = 100e-6;  // of cycles, as in deploy/prometheus/alerts.yml
 constexpr std::string_view see_timing = "or use the timing below";
 
@@ -22,18 +23,18 @@ std::int64_t ceil_us(Duration span) {
   return std::chrono::ceil<std::chrono::microseconds>(span).count();
 }
 
-Finding finding(std::string subject, std::string seen, bool is_well, std::string remedy) {
-  return {std::move(subject), std::move(seen), is_well ? "" : std::move(remedy)};
+Finding finding(std::string subject, std::string seen, bool is_ok, std::string remedy) {
+  return {std::move(subject), std::move(seen), is_ok ? "" : std::move(remedy)};
 }
 
-std::string against(const Percentiles& spread, Duration allowed) {
+std::string describe_percentiles(const Percentiles& spread, Duration allowed) {
   return fmt::format("median {} us, p99 {} us, worst {} us; the schedule allows {} us at p99",
                      ceil_us(spread.median), ceil_us(spread.p99), ceil_us(spread.worst),
                      ceil_us(allowed));
 }
 
-// Gateways are left out, as no slot waits for one. One slow peer of many is too few to show in a
-// percentile of them all, so its median counts too.
+// Gateways are excluded, because no slot waits for one. One slow peer among many would not show in
+// the overall p99, so the p99 is raised to the slowest peer's median.
 Percentiles one_way_delay(const std::vector<ProbeResult>& probe_results) {
   std::vector<Duration> trips;
   Duration slowest_median{};
@@ -54,10 +55,10 @@ Finding judge_ports(const Measurements& measured, const Schedule& schedule, cons
   }
   for (const ArrayPart& part : parts_of(schedule, share)) {
     if (!lacks_probe_port(part, schedule)) continue;
-    return {"ports", part.name() + " has no port for the roll call",
+    return {"ports", part.name() + " has no port for the peer probe",
             "in the config, leave one port free below its first"};
   }
-  return {"ports", "free, or in Tidal's own hands"};
+  return {"ports", "free, or in use by Tidal"};
 }
 
 Finding judge_peers(const std::vector<ProbeResult>& probe_results) {
@@ -74,7 +75,7 @@ Finding judge_peers(const std::vector<ProbeResult>& probe_results) {
                              silent));
 }
 
-// What matters only on a machine with controllers or turbines.
+// The checks that matter only on a machine with controllers or turbines.
 void judge_timekeeping(const Measurements& measured, const Timing& timing, Diagnosis& diagnosis) {
   const Percentiles delay = one_way_delay(measured.probe_results);
   const Duration slack = timing.slot - timing.network_delay;
@@ -84,10 +85,12 @@ void judge_timekeeping(const Measurements& measured, const Timing& timing, Diagn
   add(finding("rights", measured.real_time ? "real-time priority" : "ordinary priority only",
               measured.real_time, std::string{os::how_to_get_real_time}));
   add(finding(
-      "wake-up", against(measured.lateness, slack), is_punctual,
+      "wake-up", describe_percentiles(measured.lateness, slack), is_punctual,
       fmt::format("take other work off the machine and turn deep CPU sleep off, {}", see_timing)));
-  add(finding("network", delay.worst > 0ns ? against(delay, timing.network_delay) : "not measured",
-              is_near, fmt::format("give the array a faster or quieter network, {}", see_timing)));
+  add(finding(
+      "network",
+      delay.worst > 0ns ? describe_percentiles(delay, timing.network_delay) : "not measured",
+      is_near, fmt::format("give the array a faster or quieter network, {}", see_timing)));
   add(finding("clock", fmt::format("steered by {:.0f} ppm", measured.slew_ppm),
               std::abs(measured.slew_ppm) <= timing.drift_ppm,
               fmt::format("make the time daemon steer more gently (chrony: maxslewrate {:.0f})",
@@ -97,7 +100,8 @@ void judge_timekeeping(const Measurements& measured, const Timing& timing, Diagn
   }
 }
 
-// Whatever makes a replica miss a whole cycle. That costs the cycle if another is late or down.
+// Signs of delays that would make a replica miss an entire cycle. The turbine then misses that
+// cycle too, if another replica is late or down.
 std::vector<std::string> delays_in(const Measurements& measured, const Timing& timing) {
   std::vector<std::string> signs;
   if (measured.lateness.worst >= timing.cycle) {
@@ -107,19 +111,19 @@ std::vector<std::string> delays_in(const Measurements& measured, const Timing& t
     signs.push_back(fmt::format("a round trip took {} us", ceil_us(trip)));
   }
   std::size_t lost = 0;
-  std::size_t calls = 0;
+  std::size_t probes = 0;
   for (const ProbeResult& result : measured.probe_results) {
     if (result.peer.is_gateway()) continue;
     lost += result.lost_probes;
-    calls += result.lost_probes + result.round_trips.size();
+    probes += result.lost_probes + result.round_trips.size();
   }
-  if (static_cast<double>(lost) > tolerable_loss * static_cast<double>(calls)) {
-    signs.push_back(fmt::format("{} of {} calls were lost", lost, calls));
+  if (static_cast<double>(lost) > tolerable_loss * static_cast<double>(probes)) {
+    signs.push_back(fmt::format("{} of {} probes were lost", lost, probes));
   }
   return signs;
 }
 
-// The counts go back to each turbine's start, so only what they gained meanwhile is news.
+// The counters run from each turbine's start, so only their increase during the measurement counts.
 std::vector<std::string> outages_between(const ArrayCounters& before, const ArrayCounters& after) {
   std::vector<std::string> signs;
   if (after.stops_often > 0) {
@@ -159,7 +163,7 @@ Finding judge_horizon(const Measurements& measured, const Timing& timing, const 
               limits::start_lead_cycles)};
 }
 
-bool is_sound(const Timing& timing) {
+bool is_valid(const Timing& timing) {
   try {
     verify(timing);
     return true;
@@ -188,15 +192,16 @@ Timing timing_for(Timing timing, Duration network_delay, Duration lateness) {
   raise(timing.slot, lateness + timing.network_delay);
   for (;; timing.slot += Steps{1}) {
     raise(timing.cycle, timing.slot * static_cast<int>(Slot::count));
-    // Clocks on real networks kept losing a bound near the least that the planner takes.
+    // With a margin: on real networks, clocks often lost synchronization under the smallest bound
+    // that the planner accepts.
     raise(timing.clock_bound, least_clock_bound(timing) + timing.network_delay / 2);
-    // With a long cycle, a ride-through must last longer too, or be given up.
+    // With a long cycle, the ride-through must be lengthened too, or turned off.
     const Duration shortest = timing.cycle * limits::cycles_to_release;
     if (timing.ride_through > 0ns && timing.ride_through < shortest) {
       timing.ride_through =
           shortest <= limits::longest_ride_through ? limits::longest_ride_through : 0ms;
     }
-    if (is_sound(timing)) return timing;
+    if (is_valid(timing)) return timing;
   }
 }
 
@@ -216,7 +221,8 @@ Diagnosis diagnose(const Measurements& measured, const Schedule& schedule, const
                 "remove gateway.pem from its folder in the site's, run `tidal init`, deploy, and "
                 "restart the gateway"));
   }
-  add(finding("disk", against(measured.disk_sync, save), measured.disk_sync.p99 <= save,
+  add(finding("disk", describe_percentiles(measured.disk_sync, save),
+              measured.disk_sync.p99 <= save,
               "put the data folder on a faster or quieter disk, or setpoints will be in force "
               "before they are acknowledged"));
   return diagnosis;

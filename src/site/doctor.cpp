@@ -23,6 +23,7 @@ namespace tidal {
 namespace {
 
 namespace fs = std::filesystem;
+
 using Samples = std::vector<Duration>;
 
 constexpr Duration wake_period = 2ms;
@@ -31,7 +32,7 @@ constexpr Duration sync_period = 50ms;
 Samples lateness_on(os::Core core, TrueTime end) {
   if (os::raise_to_real_time(os::controller_priority - 1)) os::pin_to({core});
   Samples samples;
-  // A stall makes every wake-up late that was due during it, as it would every slot.
+  // A stall makes every wake-up that was due during it late, just as it would every slot.
   for (TrueTime due = os::true_now() + wake_period; due < end; due += wake_period) {
     os::sleep_until(due);
     samples.push_back(os::true_now() - due);
@@ -39,7 +40,8 @@ Samples lateness_on(os::Core core, TrueTime end) {
   return samples;
 }
 
-// As a setpoint is saved: one block, written over and synced. The file is unlinked at once.
+// Imitates the saving of setpoints: overwrites one block and syncs it. The file is unlinked at
+// once.
 Samples sync_times(const fs::path& data, TrueTime end) {
   const auto fail = [&] {
     os::fail_to("write in " + data.string(), "free some space, or let this user write there");
@@ -61,14 +63,14 @@ Samples sync_times(const fs::path& data, TrueTime end) {
   return samples;
 }
 
-// How far the monotonic clock has been steered from the bare oscillator.
+// How far the monotonic clock has been slewed away from the raw hardware clock.
 Duration steering() {
   timespec raw{};
   ::clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
   return os::true_now().time_since_epoch() - os::to_duration(raw);
 }
 
-// From the kernel's list, as trying a port could keep a restarting controller from it.
+// Reads the kernel's list, because a trial bind could take a port from a restarting controller.
 std::set<Address> udp_ports_in_use() {
   std::set<Address> used;
   std::ifstream table{"/proc/net/udp"};
@@ -83,7 +85,7 @@ std::set<Address> udp_ports_in_use() {
   return used;
 }
 
-// With those that a spare may come to need.
+// Includes the addresses that a spare would need for its replicas.
 std::set<Address> addresses_of(const ArrayPart& part, const Schedule& schedule) {
   const bool is_spare = part.kind == "host" && schedule.is_spare(part.number);
   std::set<Address> addresses;
@@ -93,7 +95,8 @@ std::set<Address> addresses_of(const ArrayPart& part, const Schedule& schedule) 
   return addresses;
 }
 
-// A part whose roll call port is in use is running, and has its ports by right.
+// If a part's probe port is in use, Tidal is running that part, so its other ports are not
+// reported.
 std::vector<Address> taken_ports(const Schedule& schedule, const Share& share) {
   const std::set<Address> used = udp_ports_in_use();
   std::vector<Address> taken;
@@ -106,6 +109,20 @@ std::vector<Address> taken_ports(const Schedule& schedule, const Share& share) {
     }
   }
   return taken;
+}
+
+Share share_opened_by(const std::filesystem::path& file, const Schedule& schedule) {
+  const Keyring keyring = read_keyring(file, {}, schedule);
+  for (const std::string& address : machine_addresses(schedule.config)) {
+    Share share = Share::at(schedule.config, address);
+    if (std::ranges::any_of(share.instances(schedule), [&](Instance node) {
+          return keyring.find(node, partners_of(node, schedule).front()) != nullptr;
+        })) {
+      return share;
+    }
+  }
+  throw InputError(file.string() +
+                   " opens no link of this config; copy this machine's from the site's folder");
 }
 
 }  // namespace
@@ -139,24 +156,6 @@ Measurements measure_machine(const Schedule& schedule, const Share& share, const
   return measured;
 }
 
-namespace {
-
-Share share_opened_by(const std::filesystem::path& file, const Schedule& schedule) {
-  const Keyring keyring = read_keyring(file, {}, schedule);
-  for (const std::string& address : machine_addresses(schedule.config)) {
-    Share share = Share::at(schedule.config, address);
-    if (std::ranges::any_of(share.instances(schedule), [&](Instance node) {
-          return keyring.find(node, partners_of(node, schedule).front()) != nullptr;
-        })) {
-      return share;
-    }
-  }
-  throw InputError(file.string() +
-                   " opens no link of this config; copy this machine's from the site's folder");
-}
-
-}  // namespace
-
 Diagnosis examine(const std::filesystem::path& config, Duration span,
                   const CounterReader& read_counters) {
   const SiteConfig site = read_config(config);
@@ -179,7 +178,7 @@ Diagnosis examine(const std::filesystem::path& config, Duration span,
     if (urls.empty() || (!authority.empty() && !exists(authority))) return std::nullopt;
     return read_counters(urls, token, authority);
   };
-  // Not waited for, since the doctors of all machines must call each other at the same time.
+  // In the background, because the doctors on all machines must probe each other at the same time.
   auto before = std::async(std::launch::async, counters);
   Measurements measured = measure_machine(schedule, share, keyring, site.files.data, span);
   measured.certificate_left = certificate_left;

@@ -1,5 +1,6 @@
-// What `tidal doctor` measures on a machine. It may be a machine in service, so nothing here runs
-// above a controller's priority, or touches a controller's ports or files.
+// `tidal doctor` measures a machine, compares the results with what the schedule assumes, and says
+// what to change. The machine may be in service, so nothing here runs above a controller's
+// priority, or touches a controller's ports or files.
 #pragma once
 
 #include <filesystem>
@@ -20,7 +21,7 @@ struct Percentiles {
   static Percentiles of(std::vector<Duration> samples);
 };
 
-// What a gateway says of the running array. The last three count only turbines that are not stale.
+// What a gateway says of the running array. The sums leave out turbines that are stale.
 struct ArrayCounters {
   Cycle cycle;
   std::size_t turbines = 0;
@@ -31,36 +32,33 @@ struct ArrayCounters {
 };
 
 struct Measurements {
-  bool real_time = false;  // whether this user has the right
+  bool real_time = false;  // whether this user may use real-time priority
   Percentiles lateness;    // of a sleeping thread on each core
   Percentiles disk_sync;
-  double slew_ppm = 0;  // how hard a time daemon is steering the machine's clock
+  double slew_ppm = 0;  // how fast a time daemon is slewing the machine's clock
   std::vector<ProbeResult> probe_results;
   std::optional<std::chrono::days> certificate_left;  // of a gateway that has one
   std::vector<Address> taken_ports;                   // by something other than Tidal
-  // As a gateway on this machine showed the array when the measuring began, and when it ended.
+  // From a gateway on this machine, at the start and at the end of the measurement.
   std::optional<ArrayCounters> array_before;
   std::optional<ArrayCounters> array_after;
 };
 
-// Takes `span`, and answers its peers' doctors meanwhile. Throws InputError if the machine lacks
-// the share's address, or if `data` cannot be written to.
+// Measures for `span`, and answers other machines' probes meanwhile. Throws InputError if the
+// machine lacks the share's address, or if `data` is not writable.
 Measurements measure_machine(const Schedule& schedule, const Share& share, const Keyring& keyring,
                              const std::filesystem::path& data, Duration span);
-
-// Holds a machine's vitals against the schedule, and says what to change.
 
 struct Finding {
   std::string subject;
   std::string seen;
   std::string remedy;  // empty if all is well
-  std::string
-      advice;  // on a choice that is the site's to make, so the machine is healthy either way
+  std::string advice;  // a suggestion, which does not make the machine unhealthy
 };
 
 struct Diagnosis {
   std::vector<Finding> findings;
-  std::optional<Timing> timing;  // that would suit this machine, if the config's does not
+  std::optional<Timing> timing;  // one that suits this machine, if the config's does not
 
   [[nodiscard]] bool is_healthy() const;
   [[nodiscard]] std::string in_words() const;
@@ -69,10 +67,9 @@ struct Diagnosis {
 
 Diagnosis diagnose(const Measurements& measured, const Schedule& schedule, const Share& share);
 
-// No faster than `timing`, and accepted by the planner.
+// A timing that allows for this delay and lateness, is no faster than `timing`, and is accepted by
+// the planner.
 Timing timing_for(Timing timing, Duration network_delay, Duration lateness);
-
-// Examines the machine that it runs on, before the array runs or beside it.
 
 // Asks these gateways, trusting the certificate authority in that file. None if they do not answer.
 using CounterReader = std::function<std::optional<ArrayCounters>(

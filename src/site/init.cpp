@@ -19,11 +19,13 @@
 namespace tidal {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr std::string_view example =
 #include "array.toml.inc"
     ;
 
-// Each begins and ends with a newline, so that every line of it follows one.
+// Each paragraph begins and ends with a newline, so that every line in it follows one.
 std::vector<std::string> paragraphs_of(std::string_view text) {
   std::vector<std::string> paragraphs;
   while (!text.empty()) {
@@ -60,6 +62,68 @@ std::string section_for(const std::string& machine, std::string section) {
   return section;
 }
 
+std::string inventory_of(const Schedule& schedule) {
+  std::string text =
+      "# Written by `tidal init`, and written over by the next.\n---\ntidal:\n  hosts:\n";
+  for (const std::string& address : machine_addresses(schedule.config)) {
+    std::vector<std::string> parts;
+    for (const ArrayPart& part : parts_of(schedule, Share::at(schedule.config, address))) {
+      const bool is_idle_host = part.kind == "host" && part.nodes.empty();
+      if (is_idle_host && schedule.config.hosts[part.number].role == HostRole::retired) continue;
+      parts.push_back(fmt::format("{{kind: {}, number: {}}}", part.kind, part.number));
+    }
+    if (parts.empty()) continue;
+    text += fmt::format("    {}:\n      tidal_parts: [{}]\n", address, fmt::join(parts, ", "));
+  }
+  return text;
+}
+
+// Gateways on one machine share its certificate.
+std::vector<std::string> names_at(const std::string& address, const ArrayConfig& config) {
+  std::vector<std::string> names{address};
+  for (const GatewayConfig& gateway : config.gateways) {
+    if (gateway.ports.address != address) continue;
+    if (gateway.http_address != address) names.push_back(gateway.http_address);
+    if (!gateway.http_name.empty()) names.push_back(gateway.http_name);
+  }
+  return names;
+}
+
+void write_gateway_files(const fs::path& site, const ArrayConfig& config) {
+  const fs::path token_name = SiteFiles{}.gateway_token;
+  const std::string token = read_or_create_secret(site / token_name);
+  for (const GatewayConfig& gateway : config.gateways) {
+    const fs::path folder = machine_folder(site, gateway.ports.address);
+    write_private_file(folder / token_name, token + '\n');
+    if (fs::exists(folder / SiteFiles{}.certificate)) continue;
+    issue_certificate(site, names_at(gateway.ports.address, config), folder);
+  }
+  const nlohmann::json access{
+      {"gateways", gateway_urls(config)}, {"token", token}, {"authority", authority_file_name}};
+  write_private_file(site / "access.json", access.dump(2) + '\n');
+}
+
+// Once machines have keyrings, a lost site key must not be regenerated: new machines would get keys
+// that the others do not accept.
+SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
+  const bool has_machines = std::ranges::any_of(
+      machine_addresses(config),
+      [&](const std::string& address) { return fs::exists(machine_folder(site, address)); });
+  const fs::path file = site / site_key_file_name;
+  return has_machines ? SiteKeys::read(file) : SiteKeys::read_or_generate(file);
+}
+
+bool has_other_schedule(const fs::path& config, const Schedule& schedule) {
+  std::optional<ArrayConfig> deployed;
+  try {
+    deployed = plan(read_config(config).array).config;
+    require_successor(*deployed, schedule.config);
+    return false;
+  } catch (const InputError&) {
+    return deployed.has_value();  // a missing or damaged copy does not count as a change
+  }
+}
+
 }  // namespace
 
 std::string commented_config(const NewSite& new_site) {
@@ -89,74 +153,6 @@ std::string commented_config(const NewSite& new_site) {
   return text.substr(1);
 }
 
-namespace {
-
-namespace fs = std::filesystem;
-
-std::string inventory_of(const Schedule& schedule) {
-  std::string text =
-      "# Written by `tidal init`, and written over by the next.\n---\ntidal:\n  hosts:\n";
-  for (const std::string& address : machine_addresses(schedule.config)) {
-    std::vector<std::string> parts;
-    for (const ArrayPart& part : parts_of(schedule, Share::at(schedule.config, address))) {
-      const bool is_idle_host = part.kind == "host" && part.nodes.empty();
-      if (is_idle_host && schedule.config.hosts[part.number].role == HostRole::retired) continue;
-      parts.push_back(fmt::format("{{kind: {}, number: {}}}", part.kind, part.number));
-    }
-    if (parts.empty()) continue;
-    text += fmt::format("    {}:\n      tidal_parts: [{}]\n", address, fmt::join(parts, ", "));
-  }
-  return text;
-}
-
-// Gateways on one machine share its certificate.
-std::vector<std::string> names_at(const std::string& address, const ArrayConfig& config) {
-  std::vector<std::string> names{address};
-  for (const GatewayConfig& gateway : config.gateways) {
-    if (gateway.ports.address != address) continue;
-    if (gateway.http_address != address) names.push_back(gateway.http_address);
-    if (!gateway.http_name.empty()) names.push_back(gateway.http_name);
-  }
-  return names;
-}
-
-void equip_gateways(const fs::path& site, const ArrayConfig& config) {
-  const fs::path token_name = SiteFiles{}.gateway_token;
-  const std::string token = read_or_create_secret(site / token_name);
-  for (const GatewayConfig& gateway : config.gateways) {
-    const fs::path folder = machine_folder(site, gateway.ports.address);
-    write_private_file(folder / token_name, token + '\n');
-    if (fs::exists(folder / SiteFiles{}.certificate)) continue;
-    issue_certificate(site, names_at(gateway.ports.address, config), folder);
-  }
-  const nlohmann::json access{
-      {"gateways", gateway_urls(config)}, {"token", token}, {"authority", authority_file_name}};
-  write_private_file(site / "access.json", access.dump(2) + '\n');
-}
-
-// Once machines have keyrings, a lost site key must not be replaced: new machines would get keys
-// that the others do not know.
-SiteKeys site_keys_of(const fs::path& site, const ArrayConfig& config) {
-  const bool has_machines = std::ranges::any_of(
-      machine_addresses(config),
-      [&](const std::string& address) { return fs::exists(machine_folder(site, address)); });
-  const fs::path file = site / site_key_file_name;
-  return has_machines ? SiteKeys::read(file) : SiteKeys::read_or_generate(file);
-}
-
-bool plans_otherwise(const fs::path& config, const Schedule& schedule) {
-  std::optional<ArrayConfig> deployed;
-  try {
-    deployed = plan(read_config(config).array).config;
-    require_successor(*deployed, schedule.config);
-    return false;
-  } catch (const InputError&) {
-    return deployed.has_value();  // or else it is missing or damaged, and plans nothing
-  }
-}
-
-}  // namespace
-
 WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_site) {
   const fs::path file = site / site_config_name;
   if (std::error_code absent; fs::exists(file, absent) == new_site.has_value()) {
@@ -178,14 +174,14 @@ WrittenSite init_site(const fs::path& site, const std::optional<NewSite>& new_si
   bool is_compared = false;
   for (const std::string& address : written.machines) {
     const fs::path copy = machine_folder(site, address) / site_config_name;
-    // All copies are alike, and planning takes a while.
+    // Compare only one copy: all are alike, and planning is slow.
     if (std::error_code absent; !is_compared && fs::exists(copy, absent)) {
-      written.schedule_changed = plans_otherwise(copy, schedule);
+      written.schedule_changed = has_other_schedule(copy, schedule);
       is_compared = true;
     }
     write_private_file(copy, text);
   }
-  equip_gateways(site, schedule.config);
+  write_gateway_files(site, schedule.config);
   write_private_file(site / "inventory.yml", inventory_of(schedule));
   return written;
 }

@@ -1,4 +1,12 @@
-// A new site's config: deploy/array.toml, comments and all, with the site's machines filled in.
+// `tidal init` writes the site's folder, which stays with the engineer. In it is a folder for each
+// machine, which is copied to that machine's /etc/tidal:
+//
+//   array.toml           the config, to be edited here and nowhere else
+//   inventory.yml        the machines and what each runs, for Ansible
+//   access.json          gives the command line access, with `--dir SITE`
+//   site.key, ...        the secrets from which all others are derived
+//   machines/<address>/  the config, the keys of that machine's own links, and for a gateway the
+//                        operators' token and a TLS certificate
 #pragma once
 
 #include <filesystem>
@@ -19,25 +27,17 @@ struct NewSite {
   std::vector<std::string> spares;  // like hosts, and numbered after them
 };
 
+// A new site's config: deploy/array.toml with its comments, and the site's machines filled in.
 // Throws InputError for a malformed address.
 std::string commented_config(const NewSite& new_site);
 
-// The site's folder, which stays with its engineer, and in it a folder for each machine:
-//
-//   array.toml           the config, to be edited here and nowhere else
-//   inventory.yml        the machines and what each runs, for Ansible
-//   access.json          lets the command line in, as `--dir SITE`
-//   site.key, ...        the secrets that all others are cut from
-//   machines/<address>/  the config, the keys of that machine's own links, and for a gateway the
-//                        operators' token and its certificate: its /etc/tidal
-
 struct WrittenSite {
   std::vector<std::string> machines;  // their addresses
-  bool schedule_changed = false;      // from the one that their folders had
+  bool schedule_changed = false;      // from the one in the machines' folders before
 };
 
-// With a sketch, begins a new site. Without, brings an existing one's folders into line with its
-// config. No secret is ever replaced. Throws InputError.
+// With `new_site`, creates a site. Without, updates an existing site's folders from its config. No
+// secret is ever replaced. Throws InputError.
 WrittenSite init_site(const std::filesystem::path& site, const std::optional<NewSite>& new_site);
 
 }  // namespace tidal

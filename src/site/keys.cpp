@@ -17,7 +17,7 @@
 #include "core/base/errors.hpp"
 #include "core/base/hash.hpp"
 #include "core/schedule/array_config.hpp"
-#include "os/launch_args.hpp"
+#include "os/pack.hpp"
 #include "os/system.hpp"
 #include "site/secrets.hpp"
 
@@ -26,7 +26,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// A file is one line that says what it is, a checksum, and the value.
+// A key file consists of a title line, a checksum and the packed value.
 struct KeyFileKind {
   std::string_view title;
   std::string_view remedy;
@@ -58,8 +58,8 @@ T read_file(const fs::path& file, const KeyFileKind& kind) {
     Decoder decoder{std::as_bytes(std::span{text}.subspan(kind.title.size()))};
     Hash checksum{};
     T value;
-    const bool sound = decoder.get(checksum) && checksum == hash_bytes(decoder.rest());
-    if (sound && os::unpack(decoder, value) && decoder.rest().empty()) return value;
+    const bool is_intact = decoder.get(checksum) && checksum == hash_bytes(decoder.rest());
+    if (is_intact && os::unpack(decoder, value) && decoder.rest().empty()) return value;
   }
   throw InputError(
       fmt::format("{} is damaged, or is another kind of file; {}", file.string(), kind.remedy));
@@ -67,6 +67,95 @@ T read_file(const fs::path& file, const KeyFileKind& kind) {
 
 bool accepts(const LinkKeys& receiver, const LinkKeys& sender) {
   return sender.key == receiver.key || sender.key == receiver.alternate_key;
+}
+
+constexpr int authority_days = 20 * 365;
+constexpr int gateway_days = 825;  // the longest that all browsers accept
+
+struct OpenSslDeleter {
+  void operator()(BIO* text) const { BIO_free(text); }
+  void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
+  void operator()(X509* certificate) const { X509_free(certificate); }
+  void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
+};
+
+template <typename T>
+using Owned = std::unique_ptr<T, OpenSslDeleter>;
+
+struct KeyAndCertificate {
+  Owned<EVP_PKEY> key;
+  Owned<X509> certificate;
+};
+
+using Extensions = std::vector<std::pair<int, std::string>>;
+
+// Generates a key and its certificate, which is self-signed if `issuer` is null.
+KeyAndCertificate certify(const std::string& title, int days, Extensions extensions,
+                          const KeyAndCertificate* issuer) {
+  KeyAndCertificate made{Owned<EVP_PKEY>{EVP_EC_gen("P-256")}, Owned<X509>{X509_new()}};
+  if (issuer == nullptr) issuer = &made;
+  X509* certificate = made.certificate.get();
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), os::random_bits());
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);  // for clocks that lag
+  X509_time_adj_ex(X509_getm_notAfter(certificate), days - 1, 0, nullptr);
+  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
+                             reinterpret_cast<const unsigned char*>(title.c_str()), -1, -1, 0);
+  X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
+  X509_set_pubkey(certificate, made.key.get());
+
+  X509V3_CTX context{};
+  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
+  extensions.emplace_back(NID_subject_key_identifier, "hash");
+  extensions.emplace_back(NID_authority_key_identifier, "keyid");
+  for (const auto& [kind, value] : extensions) {
+    const Owned<X509_EXTENSION> added{X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str())};
+    if (!added) throw InputError(fmt::format("a certificate cannot say \"{}\"", value));
+    X509_add_ext(certificate, added.get(), -1);
+  }
+  ensure(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0, "OpenSSL cannot sign");
+  return made;
+}
+
+// The key or the certificate may be null. A file without a key is readable by everyone.
+void write_pem(const fs::path& file, const EVP_PKEY* key, const X509* certificate) {
+  const Owned<BIO> text{BIO_new(BIO_s_mem())};
+  if (key != nullptr) {
+    PEM_write_bio_PrivateKey(text.get(), key, nullptr, nullptr, 0, nullptr, nullptr);
+  }
+  if (certificate != nullptr) PEM_write_bio_X509(text.get(), certificate);
+  BUF_MEM* written = nullptr;
+  BIO_ctrl(text.get(), BIO_C_GET_BUF_MEM_PTR, 0, &written);
+  write_private_file(file, {written->data, written->length});
+  if (key == nullptr) {
+    fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
+  }
+}
+
+template <typename T>
+Owned<T> read_pem(const fs::path& file, T* (*read)(BIO*, T**, pem_password_cb*, void*)) {
+  const Owned<BIO> text{BIO_new_file(file.c_str(), "r")};
+  Owned<T> value{text ? read(text.get(), nullptr, nullptr, nullptr) : nullptr};
+  if (value) return value;
+  throw InputError(fmt::format("cannot read {}; restore it, or remove authority.* to begin anew",
+                               file.string()));
+}
+
+KeyAndCertificate authority_of(const fs::path& site) {
+  const fs::path key_file = site / "authority.key";
+  const fs::path certificate_file = site / authority_file_name;
+  if (fs::exists(key_file) || fs::exists(certificate_file)) {
+    return {read_pem(key_file, PEM_read_bio_PrivateKey),
+            read_pem(certificate_file, PEM_read_bio_X509)};
+  }
+  KeyAndCertificate authority =
+      certify("Tidal site " + random_secret().substr(0, 8), authority_days,
+              {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
+               {NID_key_usage, "critical,keyCertSign"}},
+              nullptr);
+  write_pem(key_file, authority.key.get(), nullptr);
+  write_pem(certificate_file, nullptr, authority.certificate.get());
+  return authority;
 }
 
 }  // namespace
@@ -133,8 +222,9 @@ std::string turbine_config_json(TurbineId turbine, const Schedule& schedule, con
     throw InputError(fmt::format("there is no turbine {}: the config has {}, and they count from 0",
                                  turbine, schedule.config.turbines));
   }
-  if (!schedule.config.in_service(turbine))
+  if (!schedule.config.in_service(turbine)) {
     throw InputError(fmt::format("turbine {} has been retired", turbine));
+  }
   const Instance self{NodeId::turbine(turbine)};
   const NodeConfig node_config =
       node_config_of(self, schedule, keys.keyring_for({&self, 1}, schedule));
@@ -170,101 +260,6 @@ bool is_within_one_step(const Keyring& now, const Keyring& next) {
     return held == nullptr || (accepts(*held, link) && accepts(link, *held));
   });
 }
-
-namespace {
-
-namespace fs = std::filesystem;
-
-constexpr int authority_days = 20 * 365;
-constexpr int gateway_days = 825;  // the most that every browser takes
-
-struct Freer {
-  void operator()(BIO* text) const { BIO_free(text); }
-  void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
-  void operator()(X509* certificate) const { X509_free(certificate); }
-  void operator()(X509_EXTENSION* extension) const { X509_EXTENSION_free(extension); }
-};
-
-template <typename T>
-using Owned = std::unique_ptr<T, Freer>;
-
-struct KeyAndCertificate {
-  Owned<EVP_PKEY> key;
-  Owned<X509> certificate;
-};
-
-using Extensions = std::vector<std::pair<int, std::string>>;
-
-// With no issuer it signs itself.
-KeyAndCertificate certify(const std::string& title, int days, Extensions extensions,
-                          const KeyAndCertificate* issuer) {
-  KeyAndCertificate made{Owned<EVP_PKEY>{EVP_EC_gen("P-256")}, Owned<X509>{X509_new()}};
-  if (issuer == nullptr) issuer = &made;
-  X509* certificate = made.certificate.get();
-  X509_set_version(certificate, X509_VERSION_3);
-  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), os::random_bits());
-  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);  // for clocks that lag
-  X509_time_adj_ex(X509_getm_notAfter(certificate), days - 1, 0, nullptr);
-  X509_NAME_add_entry_by_txt(X509_get_subject_name(certificate), "CN", MBSTRING_ASC,
-                             reinterpret_cast<const unsigned char*>(title.c_str()), -1, -1, 0);
-  X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get()));
-  X509_set_pubkey(certificate, made.key.get());
-
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer->certificate.get(), certificate, nullptr, nullptr, 0);
-  extensions.emplace_back(NID_subject_key_identifier, "hash");
-  extensions.emplace_back(NID_authority_key_identifier, "keyid");
-  for (const auto& [kind, value] : extensions) {
-    const Owned<X509_EXTENSION> added{X509V3_EXT_conf_nid(nullptr, &context, kind, value.c_str())};
-    if (!added) throw InputError(fmt::format("a certificate cannot say \"{}\"", value));
-    X509_add_ext(certificate, added.get(), -1);
-  }
-  ensure(X509_sign(certificate, issuer->key.get(), EVP_sha256()) > 0, "OpenSSL cannot sign");
-  return made;
-}
-
-// Either may be null.
-void write_pem(const fs::path& file, const EVP_PKEY* key, const X509* certificate) {
-  const Owned<BIO> text{BIO_new(BIO_s_mem())};
-  if (key != nullptr) {
-    PEM_write_bio_PrivateKey(text.get(), key, nullptr, nullptr, 0, nullptr, nullptr);
-  }
-  if (certificate != nullptr) PEM_write_bio_X509(text.get(), certificate);
-  BUF_MEM* written = nullptr;
-  BIO_ctrl(text.get(), BIO_C_GET_BUF_MEM_PTR, 0, &written);
-  write_private_file(file, {written->data, written->length});
-  if (key == nullptr) {
-    fs::permissions(file, fs::perms::group_read | fs::perms::others_read, fs::perm_options::add);
-  }
-}
-
-template <typename T>
-Owned<T> read_pem(const fs::path& file, T* (*read)(BIO*, T**, pem_password_cb*, void*)) {
-  const Owned<BIO> text{BIO_new_file(file.c_str(), "r")};
-  Owned<T> value{text ? read(text.get(), nullptr, nullptr, nullptr) : nullptr};
-  if (value) return value;
-  throw InputError(fmt::format("cannot read {}; restore it, or remove authority.* to begin anew",
-                               file.string()));
-}
-
-KeyAndCertificate authority_of(const fs::path& site) {
-  const fs::path key_file = site / "authority.key";
-  const fs::path certificate_file = site / authority_file_name;
-  if (fs::exists(key_file) || fs::exists(certificate_file)) {
-    return {read_pem(key_file, PEM_read_bio_PrivateKey),
-            read_pem(certificate_file, PEM_read_bio_X509)};
-  }
-  KeyAndCertificate authority =
-      certify("Tidal site " + random_secret().substr(0, 8), authority_days,
-              {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
-               {NID_key_usage, "critical,keyCertSign"}},
-              nullptr);
-  write_pem(key_file, authority.key.get(), nullptr);
-  write_pem(certificate_file, nullptr, authority.certificate.get());
-  return authority;
-}
-
-}  // namespace
 
 void issue_certificate(const fs::path& site, const std::vector<std::string>& names,
                        const fs::path& machine) {

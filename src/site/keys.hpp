@@ -1,10 +1,13 @@
-// The site's key, which stays in the engineer's folder, and the keyrings that are cut from it:
+// A site's keys and certificates. The site key and the certificate authority's key stay in the
+// engineer's folder. Each machine gets only what is derived from them for it:
 //
-//   SITE/array.toml
-//   SITE/site.key
-//   SITE/machines/<address>/keyring    opens the links of that machine's nodes, and no other
+//   SITE/site.key, authority.key, authority.crt
+//   SITE/machines/<address>/keyring        the keys of the links of that machine's nodes
+//   SITE/machines/<address>/gateway.pem    a gateway's TLS key and certificate
 //
-// Everything here throws InputError for a file that is missing, damaged or not meant for this use.
+// Browsers and clients are told once to trust the site's authority, and then trust all its
+// gateways. Everything here throws InputError for a file that is missing, damaged or of the wrong
+// kind.
 #pragma once
 
 #include <chrono>
@@ -50,25 +53,22 @@ std::filesystem::path machine_folder(const std::filesystem::path& site, std::str
 void write_keyrings(const std::filesystem::path& site, const Schedule& schedule,
                     const SiteKeys& keys);
 
-// What a real turbine's interface is given in place of a keyring: see docs/turbine-interface.md.
+// The keys and timing that a real turbine's interface needs: see docs/turbine-interface.md.
 std::string turbine_config_json(TurbineId turbine, const Schedule& schedule, const SiteKeys& keys);
 
-// Whether a machine that holds `next` and one that holds `now` understand each other. If not, a
-// step was skipped, or `next` is another site's.
+// Whether machines with these two keyrings accept each other's frames. If not, a step of a rotation
+// was skipped, or `next` is another site's.
 bool is_within_one_step(const Keyring& now, const Keyring& next);
-
-// A site's own certificate authority. Browsers and clients are told to trust it once, and then know
-// every gateway of the site.
 
 inline constexpr const char* authority_file_name = "authority.crt";
 
-// Makes authority.key and authority.crt in `site` unless they are there. Writes into `machine` a
-// copy of authority.crt, and gateway.pem: a new key, and its certificate for `names`, which are IP
-// addresses or DNS names. Throws InputError.
+// Creates authority.key and authority.crt in `site` unless they exist. Writes into `machine` a copy
+// of authority.crt, and gateway.pem: a new key and its certificate for `names`, which are IP
+// addresses or DNS names.
 void issue_certificate(const std::filesystem::path& site, const std::vector<std::string>& names,
                        const std::filesystem::path& machine);
 
-// Until the certificate in `file` expires. Throws InputError.
+// The time until the certificate in `file` expires.
 std::chrono::days validity_left(const std::filesystem::path& file);
 
 }  // namespace tidal

@@ -13,7 +13,7 @@
 namespace tidal {
 namespace {
 
-// 127.0.0.0/16 is everyone's, and the next few are left for configs written by hand.
+// Other programs use 127.0.0.0/16, and the next few networks are left for hand-written configs.
 constexpr std::uint32_t first_network = 16;
 constexpr std::uint32_t last_network = 254;
 
@@ -21,13 +21,14 @@ constexpr std::uint32_t on_network(std::uint32_t network, std::uint32_t ip) {
   return (ip & 0xff00ffffU) | network << 16U;
 }
 
-// Whoever has bound this address of a network has the lease on all of it.
+// The process that has bound this address within a network holds the lease on that network.
 constexpr Address lease_address{0x7f00fffeU, 19'999};
 
 std::uint32_t lease_network(const os::Descriptor& socket) {
   for (std::uint32_t network = first_network; network <= last_network; ++network) {
-    if (os::try_to_bind(socket, {on_network(network, lease_address.ip), lease_address.port}))
+    if (os::try_to_bind(socket, {on_network(network, lease_address.ip), lease_address.port})) {
       return network;
+    }
   }
   os::fail_to("find a free loopback network", "stop some of the arrays on this machine");
 }
@@ -36,14 +37,17 @@ void move_to(std::uint32_t network, PortRange& ports) {
   ports.address = format_ip(on_network(network, parse_ip(ports.address).value_or(0)));
 }
 
-}  // namespace
-
-namespace {
-
 std::vector<std::uint16_t> indexes_below(std::size_t count) {
   std::vector<std::uint16_t> indexes(count);
   std::iota(indexes.begin(), indexes.end(), std::uint16_t{0});
   return indexes;
+}
+
+ArrayPart part_at(std::string kind, std::uint16_t number, const PortRange& ports,
+                  std::vector<Instance> nodes) {
+  const Address probe_address{parse_ip(ports.address).value_or(0),
+                              static_cast<std::uint16_t>(ports.first_port - 1)};
+  return {std::move(kind), number, probe_address, std::move(nodes)};
 }
 
 }  // namespace
@@ -69,8 +73,9 @@ std::vector<NodeId> Share::nodes(const Schedule& schedule) const {
   for (const TurbineId turbine : schedule.config.turbines_in_service()) {
     const UnitPlan& unit = schedule.units[turbine];
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
-      if (std::ranges::count(hosts, unit.replicas[index].host) > 0)
+      if (std::ranges::count(hosts, unit.replicas[index].host) > 0) {
         nodes.push_back({turbine, index});
+      }
     }
     if (std::ranges::count(plants, unit.plant) > 0) nodes.push_back(NodeId::turbine(turbine));
   }
@@ -94,17 +99,6 @@ std::vector<Instance> Share::instances(const Schedule& schedule) const {
   }
   return instances;
 }
-
-namespace {
-
-ArrayPart part_at(std::string kind, std::uint16_t number, const PortRange& ports,
-                  std::vector<Instance> nodes) {
-  const Address probe_address{parse_ip(ports.address).value_or(0),
-                              static_cast<std::uint16_t>(ports.first_port - 1)};
-  return {std::move(kind), number, probe_address, std::move(nodes)};
-}
-
-}  // namespace
 
 std::string ArrayPart::name() const { return fmt::format("{} {}", kind, number); }
 
@@ -154,9 +148,7 @@ LoopbackLease::LoopbackLease(ArrayConfig config) : config_(std::move(config)) {
 std::vector<std::string> gateway_urls(const ArrayConfig& config) {
   std::vector<std::string> urls;
   urls.reserve(config.gateways.size());
-  for (const GatewayConfig& gateway : config.gateways) {
-    urls.push_back(url_of(gateway));
-  }
+  for (const GatewayConfig& gateway : config.gateways) urls.push_back(url_of(gateway));
   return urls;
 }
 

@@ -1,5 +1,5 @@
-// Lets arrays run side by side on one machine: each leases a loopback network that no other is
-// using, and free HTTP ports on 127.0.0.1. The kernel ends the lease when its process ends.
+// Which hosts, plants and gateways of an array run on which machine. A site has one address for
+// each machine. A demo or a drill runs them all on one machine, at loopback addresses.
 #pragma once
 
 #include <string>
@@ -10,7 +10,7 @@
 
 namespace tidal {
 
-// A share of an array, by the indexes of its config.
+// The parts of an array that one supervisor runs, by their indexes in the config.
 struct Share {
   std::vector<HostId> hosts;
   std::vector<std::uint16_t> plants;
@@ -20,8 +20,9 @@ struct Share {
   static Share at(const ArrayConfig& config, std::string_view address);
 
   [[nodiscard]] bool needs_real_time() const { return !hosts.empty() || !plants.empty(); }
-  [[nodiscard]] std::vector<NodeId> nodes(const Schedule& schedule) const;  // planned here
-  // All that may come to run here, and so needs keys.
+  // The nodes that the plan puts here.
+  [[nodiscard]] std::vector<NodeId> nodes(const Schedule& schedule) const;
+  // Every instance that may ever run here and so needs keys, including a spare's candidates.
   [[nodiscard]] std::vector<Instance> instances(const Schedule& schedule) const;
 };
 
@@ -41,9 +42,11 @@ std::vector<ArrayPart> parts_of(const Schedule& schedule, const Share& share);
 // Each address of the config, once.
 std::vector<std::string> machine_addresses(const ArrayConfig& config);
 
+// Lets arrays run side by side on one machine. Each leases a loopback network that no other is
+// using, and free TCP ports on 127.0.0.1. The kernel ends the lease when its process ends.
 class LoopbackLease {
  public:
-  // Takes a config from loopback_config, on any network. Throws InputError.
+  // Takes a config from `loopback_config`, on any network. Throws InputError.
   explicit LoopbackLease(ArrayConfig config);
 
   // The same array, at the leased addresses.

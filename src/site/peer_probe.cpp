@@ -16,23 +16,12 @@
 #include "os/this_build.hpp"
 
 namespace tidal {
-PlanVersion PlanVersion::of(const Schedule& schedule) {
-  return {plan(after_stages(schedule.config, 0)).fingerprint,
-          static_cast<std::uint16_t>(config_version(schedule.config))};
-}
-
-bool lacks_probe_port(const ArrayPart& part, const Schedule& schedule) {
-  return std::ranges::any_of(
-      Share::at(schedule.config, format_ip(part.probe_address.ip)).instances(schedule),
-      [&](Instance node) { return schedule.address_of(node) == part.probe_address; });
-}
-
 namespace {
 
 constexpr Duration probe_period = 40ms;
 constexpr std::size_t most_named = 3;
 
-bool is_settled(Instance each, const Schedule& schedule) {
+bool has_not_moved(Instance each, const Schedule& schedule) {
   return each == schedule.planned(each.node) && each == schedule.initial_instance(each.node);
 }
 
@@ -51,12 +40,13 @@ class Prober {
     for (const Instance self : own) links_to.erase(self);
     for (const ArrayPart& part : parts_of(schedule, Share::entire(schedule.config))) {
       std::deque<const LinkKeys*> links;
-      for (const Instance node : part.nodes)
+      for (const Instance node : part.nodes) {
         std::ranges::copy(links_to[node], back_inserter(links));
+      }
       if (links.empty() || lacks_probe_port(part, schedule)) continue;
-      // These are the likeliest to be in a plan that is one step away.
+      // Try first the links that no stage moves: a peer one step away most likely has them too.
       std::stable_partition(links.begin(), links.end(), [&](const LinkKeys* link) {
-        return is_settled(link->self, schedule) && is_settled(link->peer, schedule);
+        return has_not_moved(link->self, schedule) && has_not_moved(link->peer, schedule);
       });
       links_.push_back(std::move(links));
       results_.push_back({part});
@@ -83,15 +73,15 @@ class Prober {
     }
   }
 
-  [[nodiscard]] std::vector<ProbeResult> probe_results() const {
-    std::vector<ProbeResult> probe_results = results_;
+  [[nodiscard]] std::vector<ProbeResult> results() const {
+    std::vector<ProbeResult> results = results_;
     for (const auto& [nonce, sent] : unanswered_) {
       const auto answered = answered_.find(sent.peer);
       if (answered == answered_.end()) continue;
       const auto [first, last] = answered->second;
-      if (first < sent.at && sent.at < last) ++probe_results[sent.peer].lost_probes;
+      if (first < sent.at && sent.at < last) ++results[sent.peer].lost_probes;
     }
-    return probe_results;
+    return results;
   }
 
  private:
@@ -102,8 +92,9 @@ class Prober {
   };
 
   [[nodiscard]] PeerStatus status_of(const ProbeReply& reply) const {
-    if (std::abs(reply.formats.newest - os::these_formats().newest) > 1)
+    if (std::abs(reply.formats.newest - os::these_formats().newest) > 1) {
       return PeerStatus::other_build;
+    }
     return reply.plan.works_with(plan_) ? PeerStatus::agrees : PeerStatus::other_schedule;
   }
 
@@ -125,9 +116,9 @@ class Prober {
     const SentProbe sent = found->second;
     ProbeResult& result = results_[sent.peer];
 
-    // The call stays open, so a forger who is quicker than the peer does not drown it out.
+    // An unsigned reply leaves the request open, so a quick forger cannot mask the real reply.
     if (reply.kind == ProbeKind::no_such_link) return try_next_link(sent, reply.plan);
-    if (!message->is_by(*sent.link)) {
+    if (!message->is_signed_with(*sent.link)) {
       result.status = std::max(result.status, PeerStatus::other_keys);
       return;
     }
@@ -142,18 +133,18 @@ class Prober {
   PlanVersion plan_;
   os::UdpSocket socket_;
   os::Inbox inbox_;
-  std::vector<std::deque<const LinkKeys*>> links_;  // for each hearing; the first is in use
+  std::vector<std::deque<const LinkKeys*>> links_;  // per peer; the first is in use
   std::vector<ProbeResult> results_;
   std::map<Nonce, SentProbe> unanswered_;
-  std::map<std::size_t, std::pair<TrueTime, TrueTime>>
-      answered_;  // each peer's first and last call
+  // For each peer, when the first and the last of its answered probes were sent.
+  std::map<std::size_t, std::pair<TrueTime, TrueTime>> answered_;
 };
 
-// Parts that share a machine share its files, so they are one voice.
+// Parts on one machine share its files, so they count once.
 std::size_t machines_between(PeerStatus least, PeerStatus most,
-                             std::span<const ProbeResult> probe_results) {
+                             std::span<const ProbeResult> results) {
   std::set<std::uint32_t> machines;
-  for (const ProbeResult& result : probe_results) {
+  for (const ProbeResult& result : results) {
     if (result.status >= least && result.status <= most) {
       machines.insert(result.peer.probe_address.ip);
     }
@@ -161,7 +152,22 @@ std::size_t machines_between(PeerStatus least, PeerStatus most,
   return machines.size();
 }
 
+constexpr Duration pause_after_inbox = 5ms;  // so at most 3,200 replies a second
+constexpr Duration longest_wait = 1s;
+constexpr Duration wait_for_port = 100ms;
+
 }  // namespace
+
+PlanVersion PlanVersion::of(const Schedule& schedule) {
+  return {plan(after_stages(schedule.config, 0)).fingerprint,
+          static_cast<std::uint16_t>(config_version(schedule.config))};
+}
+
+bool lacks_probe_port(const ArrayPart& part, const Schedule& schedule) {
+  return std::ranges::any_of(
+      Share::at(schedule.config, format_ip(part.probe_address.ip)).instances(schedule),
+      [&](Instance node) { return schedule.address_of(node) == part.probe_address; });
+}
 
 std::vector<ProbeResult> probe_peers(const Schedule& schedule, const Share& share,
                                      const Keyring& keyring, Duration span) {
@@ -170,12 +176,12 @@ std::vector<ProbeResult> probe_peers(const Schedule& schedule, const Share& shar
     prober.send_probes();
     prober.listen_until(os::true_now() + probe_period);
   }
-  return prober.probe_results();
+  return prober.results();
 }
 
-std::string peers_with(PeerStatus status, std::span<const ProbeResult> probe_results) {
+std::string peers_with(PeerStatus status, std::span<const ProbeResult> results) {
   std::vector<std::string> names;
-  for (const ProbeResult& result : probe_results) {
+  for (const ProbeResult& result : results) {
     if (result.status != status) continue;
     names.push_back(
         fmt::format("{} ({})", result.peer.name(), format_ip(result.peer.probe_address.ip)));
@@ -185,17 +191,16 @@ std::string peers_with(PeerStatus status, std::span<const ProbeResult> probe_res
                      names.size() - most_named);
 }
 
-std::string describe_mismatch(std::span<const ProbeResult> probe_results) {
-  if (const std::string build = peers_with(PeerStatus::other_build, probe_results);
-      !build.empty()) {
+std::string describe_mismatch(std::span<const ProbeResult> results) {
+  if (const std::string build = peers_with(PeerStatus::other_build, results); !build.empty()) {
     return fmt::format(
-        "this machine's build has no format in common with "
-        "that of {}; install the same package on both",
+        "this machine's build has no format in common with that of {}; install the same package on "
+        "both",
         build);
   }
-  std::string schedule = peers_with(PeerStatus::other_schedule, probe_results);
-  if (schedule.empty()) schedule = peers_with(PeerStatus::other_links, probe_results);
-  const std::string keys = peers_with(PeerStatus::other_keys, probe_results);
+  std::string schedule = peers_with(PeerStatus::other_schedule, results);
+  if (schedule.empty()) schedule = peers_with(PeerStatus::other_links, results);
+  const std::string keys = peers_with(PeerStatus::other_keys, results);
   if (schedule.empty() && keys.empty()) return "";
   return fmt::format(
       "this machine's {}; give each machine its folder from the site's latest `tidal init`",
@@ -203,24 +208,15 @@ std::string describe_mismatch(std::span<const ProbeResult> probe_results) {
                        : "config gives another schedule than that of " + schedule);
 }
 
-SiteMatch judge_site_match(std::span<const ProbeResult> probe_results) {
-  const std::size_t agreeing =
-      machines_between(PeerStatus::agrees, PeerStatus::agrees, probe_results);
+SiteMatch judge_site_match(std::span<const ProbeResult> results) {
+  const std::size_t agreeing = machines_between(PeerStatus::agrees, PeerStatus::agrees, results);
   const PeerStatus weakest_mismatch =
       agreeing == 0 ? PeerStatus::other_links : PeerStatus::other_build;
   const std::size_t differing =
-      machines_between(weakest_mismatch, PeerStatus::other_schedule, probe_results);
+      machines_between(weakest_mismatch, PeerStatus::other_schedule, results);
   if (differing >= 2 && differing > agreeing) return SiteMatch::differs;
   return agreeing >= 2 ? SiteMatch::matches : SiteMatch::undecided;
 }
-
-namespace {
-
-constexpr Duration pause_after_inbox = 5ms;  // so at most 3,200 answers a second
-constexpr Duration longest_wait = 1s;
-constexpr Duration wait_for_port = 100ms;
-
-}  // namespace
 
 ProbeResponder::ProbeResponder(const Schedule& schedule, const Share& share, Keyring keyring)
     : plan_(PlanVersion::of(schedule)), keyring_(std::move(keyring)) {
@@ -239,7 +235,7 @@ void ProbeResponder::serve(Address address, const std::stop_token& stop) const {
   while (!stop.stop_requested()) {
     try {
       os::UdpSocket socket{address};
-      // An empty datagram ends the wait.
+      // On a stop request, an empty datagram to the socket ends the wait.
       const std::stop_callback wake{stop, [&] { socket.send(address, {}); }};
       for (os::Inbox inbox; !stop.stop_requested(); socket.await(os::true_now() + longest_wait)) {
         for (const os::ReceivedDatagram& arrival : socket.receive(inbox)) reply(arrival, socket);
@@ -256,7 +252,7 @@ void ProbeResponder::reply(const os::ReceivedDatagram& arrival, const os::UdpSoc
   if (!message || message->body.kind != ProbeKind::request) return;
   const ProbeRequest& request = message->body;
   const LinkKeys* keys = keyring_.find(request.to, request.from);
-  if (keys != nullptr && message->is_by(*keys)) {
+  if (keys != nullptr && message->is_signed_with(*keys)) {
     const ProbeReply reply{.nonce = request.nonce,
                            .plan = plan_,
                            .formats = os::these_formats(),

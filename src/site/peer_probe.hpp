@@ -1,11 +1,11 @@
-// The roll call, by which a machine finds out whether it belongs with its peers, and how far away
-// they are. Controllers drop a frame with a wrong key or schedule in silence, as they must, so it
-// is their supervisors that tell each other.
+// The peer probe, by which a machine finds out whether its keys, config and build match those of
+// its peers, and measures the round trip to them. Controllers must silently drop a frame with a
+// wrong key or schedule, so only their supervisors can explain such a mismatch.
 //
-// Every host, plant and gateway answers on the UDP port just below its first. A call is signed with
-// the key of some link between the two, so the roll call has no keys of its own to look after.
-// Which links there are depends on the plan, so a caller tries its links in turn until the other
-// has one.
+// Every host, plant and gateway answers probes on the UDP port just below its first. A request is
+// signed with the key of some link between the two machines, so the probe needs no keys of its own.
+// The set of links depends on the plan, so a prober tries its links in turn until it finds one that
+// the peer has too.
 #pragma once
 
 #include <cstdlib>
@@ -22,10 +22,10 @@
 
 namespace tidal {
 
-// Whether the config has given the part's roll call port to a node, which then keeps it.
+// Whether the config assigns the part's probe port to a node. Such a part is not probed.
 bool lacks_probe_port(const ArrayPart& part, const Schedule& schedule);
 
-// Which plan a machine runs. While a stage is handed out, machines are up to one step apart.
+// Which plan a machine runs. While a stage is rolled out, machines may be one step apart.
 struct PlanVersion {
   Hash first_plan{};  // the fingerprint of the array before any stage
   std::uint16_t step = 0;
@@ -37,11 +37,11 @@ struct PlanVersion {
   }
 };
 
-// Frames begin with 'T', so none of these can pass for one.
+// Protocol frames begin with 'T', so none of these can be mistaken for one.
 enum class ProbeKind : std::uint8_t {
   request = 'C',
   reply = 'A',
-  no_such_link = 'N',  // an answer too: its plan has no link between those two instances
+  no_such_link = 'N',  // a reply: the responder's plan has no link between those instances
 };
 enum class Nonce : std::uint64_t {};
 
@@ -51,7 +51,7 @@ struct ProbeRequest {
   Instance from;
   Instance to;
   Address reply_to;
-  std::array<std::uint8_t, 3> padding{};  // so that no answer is longer than its call
+  std::array<std::uint8_t, 3> padding{};  // so that no reply is longer than its request
 };
 
 struct ProbeReply {
@@ -59,11 +59,11 @@ struct ProbeReply {
   Nonce nonce{};
   PlanVersion plan;
   Formats formats;
-  Duration held{};  // from the call's arrival until this left
+  Duration held{};  // from the request's arrival until this reply left
 };
 static_assert(max_encoded_bytes<ProbeReply>() <= max_encoded_bytes<ProbeRequest>());
 
-// An answer without a tag says "I do not have your key", and proves nothing.
+// A reply without a valid tag means "I do not have your key". Anybody could have sent it.
 template <typename Body>
 struct Signed {
   Body body;
@@ -73,58 +73,56 @@ struct Signed {
     return {body, authenticate(keys.key, Encoded{body}.bytes())};
   }
 
-  [[nodiscard]] bool is_by(const LinkKeys& keys) const {
+  [[nodiscard]] bool is_signed_with(const LinkKeys& keys) const {
     const Peer holder{.key = keys.key, .alternate_key = keys.alternate_key};
     return tag && holder.has_sealed(Encoded{body}.bytes(), *tag);
   }
 };
 
-// Calls the roll of a machine's peers, and judges whether the machine belongs with them.
-
-// In rising order of weight, so that a signed answer outweighs one that anybody could have sent.
+// In rising order of precedence, so that a signed reply overrides one that could be forged.
 enum class PeerStatus : std::uint8_t {
   silent,
-  other_links,  // says that it has another plan, and has none of the links that were tried
+  other_links,  // claims another plan, and has none of the links that were tried
   other_keys,
   other_build,
   other_schedule,
   agrees,
 };
 
-// What was heard from a part that one of the caller's nodes has a link to.
+// The result of probing one part that this machine has a link to.
 struct ProbeResult {
   ArrayPart peer;
   PeerStatus status = PeerStatus::silent;
-  std::vector<Duration> round_trips;  // less the time that the peer took to answer
-  std::size_t lost_probes = 0;        // between two that were answered, so the peer was running
+  std::vector<Duration> round_trips;  // excluding the time that the peer took to reply
+  std::size_t lost_probes = 0;        // counted only between two replies, when the peer was running
 };
 
-// Calls every peer of the share 25 times a second for `span`, or until the program is asked to end.
+// Probes every peer of the share 25 times a second for `span`, or until termination is requested.
 std::vector<ProbeResult> probe_peers(const Schedule& schedule, const Share& share,
                                      const Keyring& keyring, Duration span);
 
-// "host 1 (10.0.1.2), plant 0 (10.0.9.1) and 37 more"; empty if none takes this stance.
-std::string peers_with(PeerStatus status, std::span<const ProbeResult> probe_results);
+// Such as "host 1 (10.0.1.2), plant 0 (10.0.9.1) and 37 more". Empty if no peer has this status.
+std::string peers_with(PeerStatus status, std::span<const ProbeResult> results);
 
-// Who differs from this machine in what, and the remedy; empty if nobody does.
-std::string describe_mismatch(std::span<const ProbeResult> probe_results);
+// Says which peers differ from this machine, in what, and the remedy. Empty if none does.
+std::string describe_mismatch(std::span<const ProbeResult> results);
 
 enum class SiteMatch : std::uint8_t { undecided, matches, differs };
 
-// It takes two machines to make a stranger, so one that is wrong itself drives nobody away. That
-// keys differ cannot be proved, so the claim counts only from someone who has seen the call, and
-// only while not one peer agrees: a machine so alone could command no turbine anyway.
-SiteMatch judge_site_match(std::span<const ProbeResult> probe_results);
+// A machine `differs` from its site only if at least two other machines disagree with it, and more
+// disagree than agree. So one misconfigured machine cannot keep others from starting. A claim that
+// keys differ cannot be authenticated. It counts only if it echoes the request's nonce, and only
+// while no peer agrees, in which case this machine could command no turbine anyway.
+SiteMatch judge_site_match(std::span<const ProbeResult> results);
 
-// Answers the roll call for the parts of a share, on threads of ordinary priority.
-//
-// It remembers nothing, answers at a bounded rate, and sends no more bytes than it was sent. A
-// caller without a key learns only that it has none and which plan runs here, and only at an
-// address that is in the config.
-
+// Answers probes for the parts of a share, on threads of ordinary priority. It cannot be abused for
+// amplification: it keeps no state, replies at a bounded rate, and sends no more bytes than it got.
+// A prober without the key learns only that, and which plan runs here, and only if its address is
+// in the config.
 class ProbeResponder {
  public:
-  // Never fails. While another process has a port, as a doctor may, this waits for it.
+  // Never fails. If another process, such as `tidal doctor`, holds a port, the responder waits for
+  // it.
   ProbeResponder(const Schedule& schedule, const Share& share, Keyring keyring);
 
  private:

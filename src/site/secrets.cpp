@@ -70,7 +70,7 @@ void PrivateFileWriter::write(std::string_view text) {
 void PrivateFileWriter::commit() {
   require(::fsync(descriptor_.number()) == 0 && ::rename(temporary_.c_str(), file_.c_str()) == 0);
   temporary_.clear();
-  // Until its folder is synced, a power cut could take the new name away again.
+  // Until the folder is synced, a power cut could undo the rename.
   const os::Descriptor folder{::open(absolute(file_).parent_path().c_str(), O_RDONLY | O_CLOEXEC)};
   require(!folder.is_open() || ::fsync(folder.number()) == 0);
 }

@@ -22,8 +22,8 @@ std::string random_secret();
 std::string read_secret(const std::filesystem::path& file);
 std::string read_or_create_secret(const std::filesystem::path& file);
 
-// Replaces a file in one step, with mode 0600, once all of the new one is written and synced. A
-// draft that is never committed leaves nothing behind. All of it throws InputError.
+// Replaces a file atomically, with mode 0600, once the new contents are written and synced. Without
+// a `commit`, nothing is left behind. Failures throw InputError.
 class PrivateFileWriter {
  public:
   explicit PrivateFileWriter(std::filesystem::path file);
@@ -38,11 +38,11 @@ class PrivateFileWriter {
   void require(bool has_worked) const;
 
   std::filesystem::path file_;
-  std::string temporary_;  // its path, until it is committed
+  std::string temporary_;  // the temporary file's path; empty once committed
   os::Descriptor descriptor_;
 };
 
-// Likewise, for text that is all at hand.
+// The same in one call.
 void write_private_file(const std::filesystem::path& file, std::string_view text);
 
 }  // namespace tidal

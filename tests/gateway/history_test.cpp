@@ -3,7 +3,6 @@
 #include <fstream>
 
 #include "gateway/monitoring/history.hpp"
-#include "os/full_disk.hpp"
 #include "os/scratch_folder.hpp"
 
 namespace tidal::gateway {

@@ -8,7 +8,6 @@
 #include "gateway/openapi_check.hpp"
 #include "gateway/site.hpp"
 #include "gateway/store/ledger.hpp"
-#include "os/full_disk.hpp"
 #include "os/scratch_folder.hpp"
 
 namespace tidal::gateway {

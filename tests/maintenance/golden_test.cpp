@@ -15,6 +15,7 @@
 #include "core/unit/state_machine.hpp"
 #include "core/wire/endpoint.hpp"
 #include "os/shell/programs.hpp"
+#include "os/store.hpp"
 #include "record/file_format.hpp"
 #include "record/records.hpp"
 #include "site/peer_probe.hpp"

@@ -15,7 +15,7 @@ namespace {
 constexpr Address any_port{INADDR_LOOPBACK, 0};
 constexpr std::array<std::byte, 3> payload{std::byte{1}, std::byte{2}, std::byte{3}};
 
-TEST(UdpSocket, TellsWhenADatagramArrivedNotWhenItWasRead) {
+TEST(UdpSocket, ReportsWhenADatagramArrivedNotWhenItWasRead) {
   UdpSocket socket{any_port};
   sleep_until(true_now() + 100ms);  // the kernel turns stamping on in the background
   const TrueTime before = true_now();
@@ -82,16 +82,16 @@ TEST(LabMemory, RoutesEachDirectionOfEachLinkByItself) {
   lab.set_route(nodes[2], nodes[1], {.copy_to_forger = true});
   lab.controls(nodes[2]).forger = forger.address();
 
-  const auto delivered_and_overheard = [&](Instance from, Instance to) {
+  const auto delivered_and_copied = [&](Instance from, Instance to) {
     lab.send(socket, from, {to.node, socket.address(), payload, to.host});
     forger.await(true_now() + 20ms);
     return std::pair<int, int>(socket.receive(inbox).size(), forger.receive(inbox).size());
   };
-  EXPECT_EQ(delivered_and_overheard(nodes[0], nodes[2]), std::pair(0, 0));
-  EXPECT_EQ(delivered_and_overheard(nodes[2], nodes[0]), std::pair(1, 0));
-  EXPECT_EQ(delivered_and_overheard(nodes[2], nodes[1]), std::pair(1, 1));
-  EXPECT_EQ(delivered_and_overheard(nodes[2], nodes[3]), std::pair(1, 0));
-  EXPECT_EQ(delivered_and_overheard(nodes[1], nodes[2]), std::pair(1, 0));
+  EXPECT_EQ(delivered_and_copied(nodes[0], nodes[2]), std::pair(0, 0));
+  EXPECT_EQ(delivered_and_copied(nodes[2], nodes[0]), std::pair(1, 0));
+  EXPECT_EQ(delivered_and_copied(nodes[2], nodes[1]), std::pair(1, 1));
+  EXPECT_EQ(delivered_and_copied(nodes[2], nodes[3]), std::pair(1, 0));
+  EXPECT_EQ(delivered_and_copied(nodes[1], nodes[2]), std::pair(1, 0));
 }
 
 TEST(DelayQueue, GivesABacklogInTheOrderInWhichItWasDue) {

@@ -40,7 +40,7 @@ TEST(RecordRing, AFullRingKeepsTheOldestAndCountsTheRest) {
   EXPECT_EQ(drain(*ring), std::vector{pushed});
 }
 
-TEST(RecordRing, ARacingReaderGetsEveryRecordNotDroppedWholeAndInOrder) {
+TEST(RecordRing, ARacingReaderGetsEveryRecordNotDroppedIntactAndInOrder) {
   const auto ring = std::make_unique<RecordRing>();
   constexpr std::uint64_t pushed = 1'000'000;
   const std::jthread writer{[&] {

@@ -80,7 +80,7 @@ TEST(Store, CanBeReadByTheOlderBuildUntilItHoldsSomethingNew) {
   EXPECT_EQ(StoreOf<Grown>{file}.found().value().added.value, 1);
 }
 
-TEST(Store, NeverOverwritesASoundValueThatItCannotDecode) {
+TEST(Store, NeverOverwritesAnIntactValueThatItCannotDecode) {
   CachedFile file;
   ASSERT_TRUE(StoreOf<std::uint16_t>{file}.write(7));
   Numbers store{file};
@@ -88,7 +88,7 @@ TEST(Store, NeverOverwritesASoundValueThatItCannotDecode) {
   EXPECT_EQ(StoreOf<std::uint16_t>{file}.found(), 7);
 }
 
-TEST(Store, FindsTheLastValueSavedInAnyEarlierLife) {
+TEST(Store, FindsTheLastValueSavedBeforeEachRestart) {
   CachedFile file;
   std::uint64_t value = 0;
   for (int saves = 1; saves <= 4; ++saves) {

@@ -2,7 +2,6 @@
 
 #include <fstream>
 
-#include "os/full_disk.hpp"
 #include "os/scratch_folder.hpp"
 #include "record/file_format.hpp"
 #include "record/record_reader.hpp"

@@ -26,7 +26,7 @@ class Doctor : public ::testing::Test {
     return diagnose(measured_, schedule_, {.hosts = {0}});
   }
 
-  [[nodiscard]] std::vector<std::string> troubles() const {
+  [[nodiscard]] std::vector<std::string> problems() const {
     std::vector<std::string> subjects;
     for (const Finding& found : diagnosis().findings) {
       if (!found.remedy.empty()) subjects.push_back(found.subject);
@@ -48,7 +48,7 @@ class Doctor : public ::testing::Test {
 
 TEST_F(Doctor, AFitMachineIsToldToChangeNothingHoweverFarItsGateway) {
   measured_.probe_results.back().round_trips.assign(1000, 20ms);
-  EXPECT_THAT(troubles(), IsEmpty());
+  EXPECT_THAT(problems(), IsEmpty());
   EXPECT_FALSE(diagnosis().timing);
   EXPECT_THAT(reason_for_deputies(), IsEmpty());
 }
@@ -59,7 +59,7 @@ TEST_F(Doctor, AStallLossOrASlowRoundTripCallsForDeputiesUnlessTheSiteHasThem) {
   measured_.probe_results[0].round_trips.back() = 12ms;
   EXPECT_THAT(reason_for_deputies(), HasSubstr("took 12000 us"));
   measured_.probe_results[1].lost_probes = 20;
-  EXPECT_THAT(reason_for_deputies(), HasSubstr("20 of 2020 calls"));
+  EXPECT_THAT(reason_for_deputies(), HasSubstr("20 of 2020 probes"));
   EXPECT_THAT(diagnosis().in_words(), HasSubstr("checked by no second replica"));
   EXPECT_TRUE(diagnosis().is_healthy());
 
@@ -83,7 +83,7 @@ TEST_F(Doctor, OnlyWhatARunningArrayMissesMeanwhileCallsForDeputies) {
                                                     HasSubstr("missed 100 of 400000 cycles")));
 }
 
-TEST_F(Doctor, EachTroubleIsNamed) {
+TEST_F(Doctor, EachProblemIsNamed) {
   measured_.taken_ports = {schedule_.gateways[0]};
   measured_.probe_results[1].status = PeerStatus::silent;
   measured_.real_time = false;
@@ -91,13 +91,13 @@ TEST_F(Doctor, EachTroubleIsNamed) {
   measured_.slew_ppm = -500;
   measured_.certificate_left = std::chrono::days{30};
   measured_.disk_sync.p99 = 87ms;
-  EXPECT_THAT(troubles(),
+  EXPECT_THAT(problems(),
               ElementsAre("ports", "peers", "rights", "wake-up", "clock", "tls", "disk"));
 }
 
 TEST_F(Doctor, OneSlowPeerAmongManyFastAnswersGetsATimingToPasteIntoTheConfig) {
   measured_.probe_results[0].round_trips.assign(5, 2200us);
-  EXPECT_THAT(troubles(), ElementsAre("network"));
+  EXPECT_THAT(problems(), ElementsAre("network"));
 
   const std::string words = diagnosis().in_words();
   std::string config = to_toml({schedule_.config});

@@ -91,13 +91,13 @@ TEST_F(Init, AnEditThatChangesTheScheduleIsPointedOut) {
   EXPECT_TRUE(init_site(site_, std::nullopt).schedule_changed);
 }
 
-TEST_F(Init, NeitherASiteNorALostKeyIsMadeAnew) {
+TEST_F(Init, NeitherAnExistingSiteNorALostKeyIsRecreated) {
   EXPECT_THAT(refusal_of([&] { init_site(site_, new_site_); }), HasSubstr("exists; edit it"));
   fs::remove(site_ / "site.key");
   EXPECT_THAT(refusal_of([&] { init_site(site_, std::nullopt); }), HasSubstr("restore it"));
 }
 
-TEST_F(Init, AnUnsoundSketchLeavesNothingBehind) {
+TEST_F(Init, AnInvalidNewSiteLeavesNothingBehind) {
   NewSite new_site = new_site_;
   new_site.hosts.back() = "turbine-hall-4";
   EXPECT_THAT(refusal_of([&] { init_site(scratch_ / "other", new_site); }),

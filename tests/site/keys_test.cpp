@@ -13,6 +13,8 @@
 namespace tidal {
 namespace {
 
+namespace fs = std::filesystem;
+
 class Keyrings : public testing::Test {
  protected:
   [[nodiscard]] Keyring ring() const { return keys.keyring_for(host, schedule); }
@@ -39,12 +41,12 @@ TEST_F(Keyrings, AFileWithAnyByteChangedIsRefused) {
   keys.write(site / "key");
   ASSERT_EQ(SiteKeys::read(site / "key").key, keys.key);
   std::ifstream stream{site / "key"};
-  const std::string sound{std::istreambuf_iterator{stream}, {}};
-  for (std::size_t place = 0; place < sound.size(); ++place) {
-    std::string damaged = sound;
-    damaged[place] ^= 1;
+  const std::string intact{std::istreambuf_iterator{stream}, {}};
+  for (std::size_t offset = 0; offset < intact.size(); ++offset) {
+    std::string damaged = intact;
+    damaged[offset] ^= 1;
     write_private_file(site / "key", damaged);
-    EXPECT_THROW(SiteKeys::read(site / "key"), InputError) << place;
+    EXPECT_THROW(SiteKeys::read(site / "key"), InputError) << offset;
   }
 }
 
@@ -71,8 +73,9 @@ TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
     keys.rotate();
     std::vector<NodeConfig> node_configs;
     node_configs.reserve(nodes.size());
-    for (const Instance each : nodes)
+    for (const Instance each : nodes) {
       node_configs.push_back(node_config_of(each, schedule, ring()));
+    }
     shared_args.publish(Encoded{step}.bytes(), node_configs);
   }
   reader.update(node);
@@ -85,12 +88,6 @@ TEST_F(Keyrings, ANodeThatSleptThroughTwoChangesIsGivenTheLastOnce) {
     EXPECT_EQ(peer.key, last.find(nodes[1], peer.instance())->key);
   }
 }
-
-}  // namespace
-
-namespace {
-
-namespace fs = std::filesystem;
 
 TEST(APrivateFile, ThatCannotBePutInPlaceLeavesNoCopyOfItsSecretBehind) {
   const ScratchFolder folder;

@@ -21,18 +21,18 @@ TEST(SiteMatch, TheFirstMachineToStartWaits) {
   EXPECT_EQ(among({agrees, agrees, silent}), SiteMatch::matches);
 }
 
-TEST(SiteMatch, OneMachineDrivesNobodyAwayHoweverManyPartsItRuns) {
+TEST(SiteMatch, OneMachineStopsNoOtherHoweverManyPartsItRuns) {
   EXPECT_EQ(among({other_schedule, silent}), SiteMatch::undecided);
   EXPECT_EQ(among({other_schedule, other_schedule, other_schedule}, true), SiteMatch::undecided);
   EXPECT_EQ(among({other_schedule, other_keys}, true), SiteMatch::undecided);
 }
 
-TEST(SiteMatch, AProvedMajorityMakesAStranger) {
+TEST(SiteMatch, AMachineDiffersIfAMajorityOfSignedRepliesSaySo) {
   EXPECT_EQ(among({other_schedule, other_schedule, agrees}), SiteMatch::differs);
   EXPECT_EQ(among({other_schedule, other_schedule, agrees, agrees}), SiteMatch::matches);
 }
 
-TEST(SiteMatch, UnprovedClaimsCountOnlyWhileNoPeerAgrees) {
+TEST(SiteMatch, UnsignedRepliesCountOnlyWhileNoPeerAgrees) {
   EXPECT_EQ(among({other_keys, other_keys, silent}), SiteMatch::differs);
   EXPECT_EQ(among({other_keys, other_keys, other_keys, agrees}), SiteMatch::undecided);
 }

@@ -1,3 +1,4 @@
+// The supervisor's decisions that need no processes. tests/system has the tests with real ones.
 #include <gtest/gtest.h>
 
 #include <numeric>
@@ -19,8 +20,9 @@ CorePlan plan_for(int core_count) {
   static const Schedule schedule = plan(loopback_config(turbines, 6));
   std::vector<NodeId> nodes;
   for (TurbineId unit = 0; unit < turbines; ++unit) {
-    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index)
+    for (ReplicaIndex index = 0; index <= turbine_node_index; ++index) {
       nodes.push_back({unit, index});
+    }
   }
   std::vector<os::Core> cores(core_count);
   for (int i = 0; i < core_count; ++i) cores[i] = 2 * i + 1;
@@ -51,14 +53,14 @@ TEST(CorePlan, HostsThatShareAllOfAMachineLoadItsCoresAlike) {
   for (const auto& [core, replicas] : replicas_on) EXPECT_LE(replicas, 56) << core;
 }
 
-TEST(CorePlan, HostsThatShareAMachineKeepAUnitsReplicasApartWithoutAWord) {
+TEST(CorePlan, HostsThatShareAMachineKeepAUnitsReplicasApartWithoutCoordination) {
   const Schedule schedule = plan(loopback_config(turbines, 6));
   std::map<TurbineId, std::set<os::Core>> used;
   for (HostId host = 0; host < 6; ++host) {
     const std::vector<NodeId> nodes = schedule.replicas_on(host);
     const CorePlan own = plan_cores(schedule, nodes, {host, host + 1, host + 2, host + 3});
     for (const auto& [node, core] : own.core_of) used[node.unit].insert(core);
-    // Each has a refuge, though only the first core and the last are of one third.
+    // Every replica has a fallback, though only the first and last cores share a third.
     EXPECT_EQ(own.fallback_of.size(), nodes.size());
     for (const auto& [node, home] : own.core_of) {
       if (home % 3 != host % 3) continue;
@@ -72,7 +74,7 @@ TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
   for (int core_count = 5; core_count <= 64; ++core_count) {
     const CorePlan plan = plan_for(core_count);
     std::map<os::Core, std::set<std::string_view>> users;
-    for (const os::Core core : plan.housekeeping) users[core].insert("spare");
+    for (const os::Core core : plan.housekeeping) users[core].insert("housekeeping");
     for (const auto& [node, core] : plan.core_of) {
       users[core].insert(node.is_turbine() ? "turbine" : "replica");
     }
@@ -81,7 +83,7 @@ TEST(CorePlan, ReplicasTurbinesAndTheRestKeepApartWithinTheMask) {
   }
 }
 
-TEST(CorePlan, NoRefugeIsOnACoreThatTheRestOfItsUnitMayUse) {
+TEST(CorePlan, NoFallbackIsACoreThatTheRestOfItsUnitMayUse) {
   for (int core_count = 3; core_count <= 64; ++core_count) {
     const CorePlan plan = plan_for(core_count);
     std::set<std::pair<TurbineId, os::Core>> used;
@@ -94,36 +96,28 @@ TEST(CorePlan, NoRefugeIsOnACoreThatTheRestOfItsUnitMayUse) {
   }
 }
 
-TEST(CorePlan, AFewReplicasLeaveMostOfALargeMachineSpare) {
-  EXPECT_EQ(plan_for(64).housekeeping.size(),
-            64U - 8 - 7);  // 8 for the turbines, 7 for 180 replicas
+TEST(CorePlan, AFewReplicasLeaveMostOfALargeMachineForHousekeeping) {
+  // The turbines take 8 cores, and the 180 replicas 7.
+  EXPECT_EQ(plan_for(64).housekeeping.size(), 64U - 8 - 7);
 }
 
-}  // namespace
-
-namespace {
-
-// The mover read the clock at 10 ms and at 50 ms.
+// The migrator read the clock at 10 ms and at 50 ms.
 TrueTime moved_by(Duration arrived) {
   os::WakeDeadline wake_deadline;
   wake_deadline.arrived = TrueTime{arrived};
   return wake_deadline.moved_by(TrueTime{10ms}, TrueTime{50ms});
 }
 
-TEST(WakeDeadline, AMoverThatStallsDoesNotLengthenAReplicasStayOnItsOldCore) {
+TEST(WakeDeadline, AMoveIsDatedByTheReplicasArrivalIfTheMigratorStalledAfterIt) {
   EXPECT_EQ(moved_by(11ms), TrueTime{11ms});
 }
 
-TEST(WakeDeadline, AReplicaThatHadNotRunOnItsNewCoreWasHeldUntilTheMoverWasDone) {
+TEST(WakeDeadline, AMoveIsDatedByItsEndIfTheReplicaDidNotArriveDuringIt) {
   EXPECT_EQ(moved_by(5ms), TrueTime{50ms});
   EXPECT_EQ(moved_by(51ms), TrueTime{50ms});
 }
 
-}  // namespace
-
-namespace {
-
-TEST(StartRateLimiter, LetsAHostStartAtOnceSpreadsACrowdAndKeepsNobodyLong) {
+TEST(StartRateLimiter, LetsOneHostStartAtOnceSpreadsALargerBurstAndLimitsTheWait) {
   StartRateLimiter limiter;
   const auto wait_of_last = [&](int starts, TrueTime now) {
     while (--starts > 0) limiter.take_turn(now);

@@ -9,7 +9,7 @@
       run_once: true
       changed_when: true
 
-    - name: Hand them out
+    - name: Distribute them
       ansible.builtin.import_tasks: reload.yml
 
     - name: Note whether that was the last step

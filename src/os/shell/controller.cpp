@@ -1,5 +1,9 @@
+// tidal-controller: the loop that wakes one replica, and the thread that saves its state.
 #include <sched.h>
 #include <unistd.h>
+
+#include <atomic>
+#include <thread>
 
 #include "core/unit/replica.hpp"
 #include "os/law_guard.hpp"
@@ -12,6 +16,57 @@
 namespace tidal::os {
 namespace {
 
+// Saves a replica's state on a thread of its own, so that the cycle never waits for the disk.
+class SaveThread {
+ public:
+  SaveThread(StoreOf<DiskState>& store, const std::vector<Core>& cores)
+      : store_(store), thread_([this, cores] { serve(cores); }) {}
+
+  ~SaveThread() {
+    closing_ = true;
+    wake_.post();
+    thread_.join();
+  }
+
+  // Call again only after `take_outcome` has returned an outcome.
+  void save(const DiskState& state) {
+    ensure(status_ == SaveStatus::idle, "a save was started while another was in progress");
+    state_ = state;
+    status_ = SaveStatus::saving;
+    wake_.post();
+  }
+
+  // Whether the state reached the disk, once that is known.
+  std::optional<bool> take_outcome() {
+    const SaveStatus status = status_;
+    if (status == SaveStatus::idle || status == SaveStatus::saving) return std::nullopt;
+    status_ = SaveStatus::idle;
+    return status == SaveStatus::synced;
+  }
+
+ private:
+  enum class SaveStatus : std::uint8_t { idle, saving, synced, failed };
+
+  void serve(const std::vector<Core>& cores) {
+    pin_to(cores);  // the thread that started this one may be pinned to a real-time core
+    while (!closing_) {
+      wake_.wait_until();
+      if (status_ != SaveStatus::saving) continue;
+      const Format format = state_.setpoint_state.configuration.format;
+      const bool is_synced = store_.write(state_, format) && store_.sync();
+      status_ = is_synced ? SaveStatus::synced : SaveStatus::failed;
+    }
+  }
+
+  StoreOf<DiskState>& store_;
+  DiskState state_;  // owned by the saving thread while the status is `saving`
+  std::atomic<SaveStatus> status_ = SaveStatus::idle;
+  std::atomic<bool> closing_ = false;
+  Semaphore wake_;
+  std::thread thread_;
+};
+
+// A replica with its shell and its store, started from what is on its disk.
 class Controller {
  public:
   Controller(const ControllerArgs& args, RecordRing& records, const ChildContext& context,
@@ -36,8 +91,9 @@ class Controller {
     require_readable(args.data_folder, store_.foreign_format());
   }
 
-  // A newcomer's first wakes fault its pages in, so it gives way to the replicas that are serving.
-  // It returns when told to end, or when the replica's memory has changed while it slept.
+  // Returns when asked to end, or when the replica's memory was corrupted while it slept. Until its
+  // clock is synchronized, the replica runs at a lower priority: its first wakes take page faults,
+  // and must not delay the replicas that are serving.
   void run(Core core) {
     become_cycle_thread(core, joiner_priority);
     wake_deadline_.thread = ::gettid();
@@ -65,7 +121,7 @@ class Controller {
         sleep_until_tick(next.at, tick_);
       }
     }
-    wake_deadline_.due = TrueTime{};  // or it would be taken for late, and moved
+    wake_deadline_.due = TrueTime{};  // or the CoreMigrator would think it late
     shell_.record_totals(replica_.traffic(), true_now());
     leave_real_time();
   }
@@ -89,8 +145,8 @@ class Controller {
     const std::uint32_t flips = controls.flips;
     if (std::exchange(flips_seen_, flips) == flips) return;
     replica_.flip_state_bit(controls.flipped_bit, controls.flips_anywhere);
-    if (!controls.flips_anywhere)
-      checksum_at_sleep_ = replica_.checksum();  // as if during the wake
+    // A flip in the control state imitates one during a wake, which the checksum would not catch.
+    if (!controls.flips_anywhere) checksum_at_sleep_ = replica_.checksum();
   }
 
   ReplicaIndex index_;
@@ -104,7 +160,7 @@ class Controller {
   SaveThread save_thread_;
   Inbox inbox_;
   std::uint32_t flips_seen_;
-  Hash checksum_at_sleep_{};  // the replica's checksum
+  Hash checksum_at_sleep_{};
 };
 
 }  // namespace
@@ -114,47 +170,13 @@ void run_controller(const ChildContext& context) {
   const NodeArgs first = context.args<ControllerArgs>().node;
   RecordRing& ring = context.ring(first.records);
   const std::vector<Core> cores = allowed_cores();
-  installed_laws();  // their trial has a guard of its own
+  installed_laws();  // fingerprints them now, under a guard of its own
   const LawGuard guard{law_budget(first.node_config.timetable.timing.slot)};
+  // A corrupted replica is replaced by a new incarnation, in the same process.
   while (!termination_requested()) {
     const auto args = context.args<ControllerArgs>();
     Controller{args, ring, context, cores}.run(args.node.core);
     pin_to(cores);
-  }
-}
-
-SaveThread::SaveThread(StoreOf<DiskState>& store, const std::vector<Core>& cores)
-    : store_(store), thread_([this, cores] { serve(cores); }) {}
-
-SaveThread::~SaveThread() {
-  closing_ = true;
-  wake_.ring();
-  thread_.join();
-}
-
-void SaveThread::save(const DiskState& state) {
-  ensure(save_state_ == SaveState::idle, "a book was offered while another was being saved");
-  state_ = state;
-  save_state_ = SaveState::saving;
-  wake_.ring();
-}
-
-std::optional<bool> SaveThread::take_outcome() {
-  const SaveState state = save_state_;
-  if (state == SaveState::idle || state == SaveState::saving) return std::nullopt;
-  save_state_ = SaveState::idle;
-  return state == SaveState::synced;
-}
-
-// The thread that made this one may have been pinned to a core that runs cycles.
-void SaveThread::serve(const std::vector<Core>& cores) {
-  pin_to(cores);
-  while (!closing_) {
-    wake_.wait_until();
-    if (save_state_ != SaveState::saving) continue;
-    const Format format = state_.setpoint_state.configuration.format;
-    save_state_ =
-        store_.write(state_, format) && store_.sync() ? SaveState::synced : SaveState::failed;
   }
 }
 

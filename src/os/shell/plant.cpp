@@ -1,3 +1,4 @@
+// tidal-plant: the threads that wake the simulated turbines, and the saving of their states.
 #include <algorithm>
 #include <atomic>
 #include <deque>
@@ -9,6 +10,7 @@
 #include "os/realtime.hpp"
 #include "os/shell/programs.hpp"
 #include "os/shell/shell.hpp"
+#include "os/store.hpp"
 #include "os/system.hpp"
 #include "os/this_build.hpp"
 #include "plant/simulated_turbine.hpp"
@@ -18,19 +20,62 @@ namespace {
 
 constexpr Duration save_period = 1s;
 constexpr Duration backup_grid = 500us;
-constexpr Duration retired_period = 100ms;  // a thread with only such berths must still see its end
+// Retired turbines are still visited, so that a thread with no others notices termination.
+constexpr Duration retired_period = 100ms;
 
-// One turbine in its shell.
+// What all the plant's turbines must remember through a restart, in one store.
+class PlantStore {
+ public:
+  // Throws InputError if another process has locked the folder.
+  PlantStore(const std::filesystem::path& folder, std::size_t turbines)
+      : lock_(lock_folder(folder)),
+        file_(folder / store_file_name, Store::file_bytes(packed_bytes(turbines))),
+        store_(file_, packed_bytes(turbines)) {
+    require_readable(folder, store_.foreign_format());
+    Decoder decoder{store_.found().value_or(Bytes{}), store_.found_format()};
+    if (!unpack(decoder, found_)) found_.clear();
+  }
+
+  [[nodiscard]] std::optional<TurbineDiskState> found(TurbineId turbine) const {
+    const auto saved = std::ranges::find(found_, turbine, &SavedTurbine::turbine);
+    return saved != found_.end() ? std::optional{saved->state} : std::nullopt;
+  }
+
+  bool save(const std::vector<SavedTurbine>& states) {
+    Format format = oldest_format;
+    for (const SavedTurbine& each : states) format = std::max(format, format_to_save(each));
+    std::vector<std::byte> bytes;
+    pack(states, bytes, format);
+    return store_.write(bytes, format) && store_.sync();
+  }
+
+ private:
+  // Includes slack, so that a new format can add fields without moving the store's slots.
+  static constexpr std::size_t bytes_per_turbine = 128;
+  static_assert(max_encoded_bytes<SavedTurbine>() <= bytes_per_turbine);
+
+  static std::size_t packed_bytes(std::size_t turbines) {
+    return sizeof(std::size_t) + turbines * bytes_per_turbine;
+  }
+
+  Descriptor lock_;
+  DiskFile file_;
+  Store store_;
+  std::vector<SavedTurbine> found_;
+};
+
+// One turbine in its shell. Either of two real-time threads may wake it, and the main thread saves
+// its state.
 class HostedTurbine {
  public:
-  HostedTurbine(const NodeArgs& args, const PlantArgs& plant, const PlantStore& memory,
+  HostedTurbine(const NodeArgs& args, const PlantArgs& plant, const PlantStore& store,
                 RecordRing& records, const ChildContext& context)
       : shell_(args, records, context),
         turbine_(args.node_config,
                  {.incarnation = shell_.first_incarnation(),
                   .now = shell_.now(),
                   .sync = args.sync,
-                  .disk_state = memory.found(args.node_config.self.unit),
+                  .disk_state = store.found(args.node_config.self.unit),
                   .first_cycle = plant.first_cycle,
                   .formats = these_formats(shell_.controls())},
                  plant.sea),
@@ -38,14 +83,14 @@ class HostedTurbine {
 
   [[nodiscard]] TrueTime due() const { return due_; }
 
-  // Does nothing if another thread has seen to it, or is doing so.
+  // Does nothing if another thread has already woken the turbine, or is doing so.
   void wake_if_due(Inbox& inbox, Semaphore& saver) {
     if (due() > true_now()) return;
     const std::unique_lock lock{wake_mutex_, std::try_to_lock};
     if (lock && due() <= true_now()) wake(inbox, saver);
   }
 
-  void confirm_saved(const TurbineDiskState& memory) { saved_ = memory.used; }
+  void confirm_saved(const TurbineDiskState& state) { saved_ = state.used; }
 
   void record_totals() { shell_.record_totals(turbine_.traffic(), true_now()); }
 
@@ -60,8 +105,9 @@ class HostedTurbine {
       due_ = true_now() + retired_period;
       return;
     }
-    if (const FaultControls* controls = shell_.controls())
+    if (const FaultControls* controls = shell_.controls()) {
       turbine_.set_sensor_fault(controls->sensor_fault);
+    }
     turbine_.on_saved(saved_);
     shell_.listen(turbine_, inbox);
     const NextWake next = shell_.advance(turbine_);
@@ -69,24 +115,24 @@ class HostedTurbine {
     due_ = next.at;
     shell_.transmit(turbine_);
 
-    // If the saver is reading just now, the next cycle will do.
+    // If the saving thread holds the lock just now, try again in the next cycle.
     if (const std::unique_lock lock{mutex_, std::try_to_lock}) {
-      const TurbineDiskState before = std::exchange(to_save_.memory, turbine_.disk_state());
-      if (before.latch != to_save_.memory.latch || turbine_.awaits_save()) saver.ring();
+      const TurbineDiskState before = std::exchange(to_save_.state, turbine_.disk_state());
+      if (before.latch != to_save_.state.latch || turbine_.awaits_save()) saver.post();
     }
   }
 
-  std::mutex wake_mutex_;  // over the shell and the turbine
+  std::mutex wake_mutex_;  // guards the shell and the turbine
   NodeShell shell_;
   SimulatedTurbine turbine_;
   std::atomic<TrueTime> due_;
   std::atomic<Cycle> saved_;
-  mutable std::mutex mutex_;
+  mutable std::mutex mutex_;  // guards `to_save_`
   SavedTurbine to_save_;
 };
 
-// A real turbine does not stall with some core of a server. So each berth is on two threads' lists,
-// and the second looks in shortly after the first should have.
+// A real turbine does not stall when one core of a server does. So each turbine is visited by two
+// threads: its own, and a backup that checks shortly after the turbine was due.
 struct Visit {
   HostedTurbine* turbine = nullptr;
   bool is_backup = false;
@@ -94,13 +140,13 @@ struct Visit {
 
   void plan_next() {
     const TrueTime due = std::max(turbine->due(), true_now());
-    // On a grid, so that all of a stand-in's visits in that time take one wake.
+    // Rounded to a grid, so that one wake of a backup thread serves many turbines.
     const TrueTime afterwards = due + 2 * backup_grid - due.time_since_epoch() % backup_grid;
     at = is_backup || due > turbine->due() ? afterwards : due;
   }
 };
 
-// The body of one thread: always the visit that is due soonest.
+// The body of one thread, which always makes the visit that is due soonest.
 void serve(std::vector<Visit> visits, Semaphore& saver) {
   Inbox inbox;
   while (!termination_requested()) {
@@ -111,12 +157,13 @@ void serve(std::vector<Visit> visits, Semaphore& saver) {
     next.plan_next();
     std::ranges::push_heap(visits, std::greater{}, &Visit::at);
   }
-  saver.ring();
+  saver.post();
 }
 
 using VisitsByCore = std::map<Core, std::vector<Visit>>;
 
-// A crew's berths are shared out among all the others, so that none is overloaded by standing in.
+// The backups of one thread's turbines are spread over all other threads, so that none is
+// overloaded when a core stalls.
 void add_backups(VisitsByCore& visits_by_core) {
   const VisitsByCore own = visits_by_core;
   if (own.size() < 2) return;
@@ -131,12 +178,12 @@ void add_backups(VisitsByCore& visits_by_core) {
   }
 }
 
-bool save(std::deque<HostedTurbine>& turbines, PlantStore& memory) {
-  std::vector<SavedTurbine> memories;
-  memories.reserve(turbines.size());
-  for (const HostedTurbine& turbine : turbines) memories.push_back(turbine.to_save());
-  if (!memory.save(memories)) return false;
-  for (std::size_t i = 0; i < turbines.size(); ++i) turbines[i].confirm_saved(memories[i].memory);
+bool save(std::deque<HostedTurbine>& turbines, PlantStore& store) {
+  std::vector<SavedTurbine> states;
+  states.reserve(turbines.size());
+  for (const HostedTurbine& turbine : turbines) states.push_back(turbine.to_save());
+  if (!store.save(states)) return false;
+  for (std::size_t i = 0; i < turbines.size(); ++i) turbines[i].confirm_saved(states[i].state);
   return true;
 }
 
@@ -145,16 +192,16 @@ bool save(std::deque<HostedTurbine>& turbines, PlantStore& memory) {
 void run_plant(const ChildContext& context) {
   catch_termination();
   const auto args = context.args<PlantArgs>();
-  PlantStore memory{args.data_folder, args.first_count};
+  PlantStore store{args.data_folder, args.first_count};
 
   std::deque<HostedTurbine> turbines;
   VisitsByCore visits_by_core;
   for (const NodeArgs& turbine : args.turbines) {
-    turbines.emplace_back(turbine, args, memory, context.ring(turbine.records), context);
+    turbines.emplace_back(turbine, args, store, context.ring(turbine.records), context);
     visits_by_core[turbine.core].push_back({&turbines.back()});
   }
   add_backups(visits_by_core);
-  if (!save(turbines, memory)) {
+  if (!save(turbines, store)) {
     fail_to("save to " + args.data_folder, "a plant needs a working disk to start");
   }
 
@@ -167,48 +214,14 @@ void run_plant(const ChildContext& context) {
       serve(core_and_visits.second, saver);
     });
   }
-  // A save that fails now stops no turbine that is running.
+  // From now on a failed save is ignored, since it must not stop running turbines.
   while (!termination_requested()) {
     saver.wait_until(true_now() + save_period);
-    save(turbines, memory);
+    save(turbines, store);
   }
   threads.clear();
   for (HostedTurbine& turbine : turbines) turbine.record_totals();
-  save(turbines, memory);
-}
-
-namespace {
-
-// More than is needed, so that a new format can add to it and leave the store's slots in place.
-constexpr std::size_t bytes_per_turbine = 128;
-static_assert(max_encoded_bytes<SavedTurbine>() <= bytes_per_turbine);
-
-std::size_t packed_bytes(std::size_t turbines) {
-  return sizeof(std::size_t) + turbines * bytes_per_turbine;
-}
-
-}  // namespace
-
-PlantStore::PlantStore(const std::filesystem::path& folder, std::size_t turbines)
-    : lock_(lock_folder(folder)),
-      file_(folder / store_file_name, Store::file_bytes(packed_bytes(turbines))),
-      store_(file_, packed_bytes(turbines)) {
-  require_readable(folder, store_.foreign_format());
-  Decoder decoder{store_.found().value_or(Bytes{}), store_.found_format()};
-  if (!unpack(decoder, found_)) found_.clear();
-}
-
-std::optional<TurbineDiskState> PlantStore::found(TurbineId turbine) const {
-  const auto place = std::ranges::find(found_, turbine, &SavedTurbine::turbine);
-  return place != found_.end() ? std::optional{place->memory} : std::nullopt;
-}
-
-bool PlantStore::save(const std::vector<SavedTurbine>& memories) {
-  Format format = oldest_format;
-  for (const SavedTurbine& each : memories) format = std::max(format, format_to_save(each));
-  std::vector<std::byte> bytes;
-  pack(memories, bytes, format);
-  return store_.write(bytes, format) && store_.sync();
+  save(turbines, store);
 }
 
 }  // namespace tidal::os

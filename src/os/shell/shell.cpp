@@ -10,7 +10,7 @@ namespace {
 constexpr Duration totals_period = 1s;
 static_assert(totals_period % clock_probe_period == 0ns);
 
-// After a long pause, older probes than this are left out, lest they fill the ring.
+// After a long pause, probes older than this are skipped so that they do not fill the ring.
 constexpr Duration oldest_probe = 2s;
 
 TrueTime first_probe_after(TrueTime time) {
@@ -49,7 +49,8 @@ void NodeShell::record_totals(const Traffic& traffic, TrueTime at) {
   record(at, TrafficTotals{incarnation_, traffic});
 }
 
-// The node has slept since before these instants, so its clock still says what it said at them.
+// Records the clock probes that fell due while the node slept. Its clock has not been adjusted
+// since, so the readings at those instants can still be computed.
 void NodeShell::record_measurements(const ArrayClock& clock, const Traffic& traffic,
                                     TrueTime woke) {
   next_probe_ = std::max(next_probe_, first_probe_after(woke - oldest_probe));

@@ -1,5 +1,5 @@
-// Connects one node to a real socket, its own oscillator and its record ring. One wake of the loop
-// in core/clock/node.hpp is `listen`, `advance` and `transmit`; none of them blocks or allocates.
+// Connects one node to a real socket, its oscillator and its record ring. One wake of the loop in
+// core/clock/node.hpp is `listen`, `advance` and `transmit`. None of them blocks or allocates.
 #pragma once
 
 #include <sched.h>
@@ -14,7 +14,7 @@
 
 namespace tidal::os {
 
-// A Wake, on the machine's clock.
+// A node's Wake, converted to true time.
 struct NextWake {
   TrueTime at;
   bool on_datagram = false;
@@ -36,7 +36,7 @@ class NodeShell {
     if (woke >= next_probe_) record_measurements(node.clock(), node.traffic(), woke);
     node.set_losing_records(records_.is_losing());
     if (controls_ != nullptr) follow_lab_clock();
-    node_configs_.update(node);  // while the outbox is empty
+    node_configs_.update(node);  // safe here, because the outbox is empty
     for (int batch = 0; batch < batches_per_wake; ++batch) {
       const auto arrivals = port_.receive(inbox);
       for (const auto& [bytes, at] : arrivals) node.receive(bytes, oscillator_.read(at));
@@ -45,7 +45,7 @@ class NodeShell {
     }
   }
 
-  // The node's notes are safe before anything that follows from them can be sent.
+  // The node's log entries are recorded before any datagram that results from them is sent.
   NextWake advance(Node auto& node) {
     advanced_at_ = true_now();
     const Wake wake = node.advance(oscillator_.read(advanced_at_));
@@ -65,7 +65,7 @@ class NodeShell {
   void record_totals(const Traffic& traffic, TrueTime at);
 
  private:
-  // However much is waiting, the node gets to act on its timetable.
+  // A limit, so that a flood cannot keep the node from its schedule.
   static constexpr int batches_per_wake = 16;
 
   void record_log_entries(Node auto& node) {

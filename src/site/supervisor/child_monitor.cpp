@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <cstdio>
 
 #include "os/clocks.hpp"
 #include "os/system.hpp"
@@ -16,12 +15,12 @@
 namespace tidal {
 namespace {
 
-// A process that keeps dying young is started ever more slowly.
+// Exponential backoff for a process that keeps dying soon after it starts.
 constexpr Duration shortest_pause = 10ms;
 constexpr Duration longest_pause = 5s;
 constexpr Duration healthy_run = 1s;
 
-// How a child ends that has found bad input and said so, and how long it may take to find it.
+// A child that rejects its input exits like this (see os::run_child), within this time.
 constexpr std::string_view refusal = "exited with status 2";
 constexpr Duration longest_start = 10s;
 
@@ -37,10 +36,11 @@ void send(pid_t pid, int number) {
   ::kill(pid, number);
 }
 
-// Leaves it unreaped, and says how it ended.
+// Waits for the process to end and describes how it did, but does not reap it.
 std::string await_exit(pid_t pid) {
-  // Whenever any child stops, continues or dies, it walks the list of all its parent's threads that
-  // sleep in waitid, under one spinlock and on its own core. So keepers sleep on a pidfd instead.
+  // Whenever a child stops, continues or dies, the kernel walks the list of all the parent's
+  // threads that sleep in waitid, under one spinlock and on the child's core. So monitors sleep on
+  // a pidfd.
   const os::Descriptor process{static_cast<int>(::syscall(SYS_pidfd_open, pid, 0))};
   pollfd ended{.fd = process.number(), .events = POLLIN};
   while (process.is_open() && ::poll(&ended, 1, -1) < 0 && errno == EINTR) {
@@ -146,10 +146,8 @@ void ChildMonitor::monitor_child() {
     if (refused_to_start_) continue;
 
     lock.unlock();
-    (void)std::fputs(fmt::format("tidal: {} {}{}\n", options_.title, end,
-                                 rules_.restart_dead ? "; starting it again" : "")
-                         .c_str(),
-                     stderr);
+    os::warn(fmt::format("{} {}{}", options_.title, end,
+                         rules_.restart_dead ? "; starting it again" : ""));
     lock.lock();
     if (!rules_.restart_dead) continue;
     pause = os::true_now() - started > healthy_run ? shortest_pause
@@ -161,7 +159,7 @@ void ChildMonitor::monitor_child() {
   }
 }
 
-// One life. The lock is let go during all that is slow.
+// Runs the process once, and describes how it ended. The lock is released during slow steps.
 std::string ChildMonitor::run_once(std::unique_lock<std::mutex>& lock) {
   while (const auto prepare = std::exchange(prepare_, {})) {
     lock.unlock();

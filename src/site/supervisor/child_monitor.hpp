@@ -1,6 +1,8 @@
-// Spreads a crowd of starts in a running array. A start takes milliseconds of the cores that
-// gateways run on, so hundreds at once would leave operators unanswered. One host's controllers do
-// not wait.
+// Runs one child process: starts it, waits for it to end, and restarts it.
+//
+// Each child has its own monitor thread. So many children start in parallel, a child that is slow
+// to die delays no other, and the thread whose end would kill the child (see os::spawn) outlives
+// it.
 #pragma once
 
 #include <algorithm>
@@ -15,54 +17,53 @@
 
 namespace tidal {
 
+// Spreads out a burst of starts in a running array. A start takes milliseconds of CPU on the cores
+// that gateways use, so hundreds at once would leave operators unanswered. A burst the size of one
+// host's controllers does not wait.
 class StartRateLimiter {
  public:
-  // When a process that could start `now` is to. Any thread may ask.
+  // When a process that is ready at `now` may start. Any thread may call this.
   TrueTime take_turn(TrueTime now) {
     const std::scoped_lock lock{mutex_};
-    last_ = std::clamp(last_ + spacing, now - at_once * spacing, now + longest_wait);
+    last_ = std::clamp(last_ + spacing, now - burst * spacing, now + longest_wait);
     return std::max(last_, now);
   }
 
  private:
   static constexpr Duration spacing = 1ms;
-  static constexpr int at_once = 32;
-  static constexpr Duration longest_wait = 500ms;  // by then too few are running to serve anyone
+  static constexpr int burst = 32;
+  // With a longer queue than this, too few replicas are running to serve any operator.
+  static constexpr Duration longest_wait = 500ms;
 
   std::mutex mutex_;
   TrueTime last_ = TrueTime::min();
 };
 
-// Sees one process through all its lives: starts it, waits for its end, and starts it again.
-//
-// Each keeper is a thread that sleeps in waitid. So many children start in parallel, one that is
-// slow to die holds up no other, and the thread whose end would kill a child outlives that child.
-
 class ChildMonitor {
  public:
   struct RestartRules {
     bool restart_dead = false;
-    // Added to an array that runs. It waits its turn to start, and a refusal is only a death.
+    // Its first start is rate-limited too, and exit status 2 counts as an ordinary death.
     bool joins_running_array = false;
   };
 
-  // Starts the process, on `cores` until it pins itself.
+  // Starts the process, which runs on `cores` until it pins itself.
   ChildMonitor(os::SpawnOptions options, std::vector<os::Core> cores, RestartRules rules,
                StartRateLimiter& start_limiter);
-  ~ChildMonitor();  // kills it
+  ~ChildMonitor();  // kills the process
 
   void signal(int number);
   void kill_for(Duration span);
   void restart(std::function<void()> prepare);
 
-  // Asks it to end, for good.
+  // Sends SIGTERM, and stops restarting the process.
   void retire();
   void await_end(std::chrono::steady_clock::time_point deadline);
 
   [[nodiscard]] std::optional<pid_t> pid() const;
   [[nodiscard]] Duration cpu_time() const;
 
-  // Whether its first life ended in a complaint about its files, which another would only repeat.
+  // Whether the first run rejected its files or arguments, in which case a restart would not help.
   [[nodiscard]] bool refused_to_start() const;
 
  private:
@@ -75,12 +76,12 @@ class ChildMonitor {
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;
-  std::optional<pid_t> pid_;  // never reaped while it is here, so it cannot name another process
-  bool starting_ = true;      // from when a start is asked for until there is a pid
+  std::optional<pid_t> pid_;  // not reaped while set, so the pid cannot be reused
+  bool starting_ = true;      // from when a start is requested until there is a pid
   bool killed_ = false;
   bool retired_ = false;
   bool refused_to_start_ = false;
-  std::vector<int> signals_due_;  // sent while it was starting
+  std::vector<int> signals_due_;  // to be delivered once the process has started
   std::function<void()> prepare_;
   std::chrono::steady_clock::time_point dead_until_;
   Duration cpu_of_earlier_runs_{};

@@ -10,7 +10,7 @@ namespace tidal {
 namespace {
 
 constexpr int thread_count = 2;
-constexpr int slots_to_catch_up = 2;  // after a rescue, before it can be rescued again
+constexpr int slots_to_catch_up = 2;  // after a move, before the replica may be moved again
 constexpr Duration time_on_fallback = 1s;
 
 // A replica that is later than this is dead or paused, and says nothing about its core.
@@ -39,7 +39,7 @@ void CoreMigrator::run(const std::stop_token& stop, int turn) {
     std::unique_lock lock{mutex_};
     choose_moves(os::true_now());
     while (!queue_.empty()) {
-      MonitoredThread& replica = *queue_.front();  // nobody else touches a ward that is queued
+      MonitoredThread& replica = *queue_.front();  // only its dequeuer touches a queued replica
       queue_.pop_front();
       lock.unlock();
       const TrueTime before = os::true_now();
@@ -61,15 +61,16 @@ void CoreMigrator::choose_moves(TrueTime now) {
     if (replica.is_queued || now < replica.due + timing_.slot) continue;
     refresh(replica);
     if (now < replica.due) {
-      if (replica.is_on_fallback && now > replica.moved_at + time_on_fallback)
+      if (replica.is_on_fallback && now > replica.moved_at + time_on_fallback) {
         returning.push_back(&replica);
+      }
     } else if (now >= replica.due + timing_.slot &&
                now < replica.due + cycles_to_give_up * timing_.cycle) {
       ++late_on[replica.core];
       late.push_back(&replica);
     }
   }
-  // When all cores are behind alike, moving would only add to their work.
+  // If all cores are equally late, moving would only add to their work.
   for (MonitoredThread* replica : late) {
     const bool is_better = 2 * late_on[replica->other_core] < late_on[replica->core];
     if (!is_better || now < replica->moved_at + slots_to_catch_up * timing_.slot) continue;
@@ -85,8 +86,9 @@ void CoreMigrator::refresh(MonitoredThread& replica) {
   replica.due = replica.wake_deadline->due;
   const pid_t thread = replica.wake_deadline->thread;
   const bool has_restarted = std::exchange(replica.thread, thread) != thread;
-  if (has_restarted && replica.is_on_fallback)
-    record_move(replica, os::true_now());  // it has pinned itself at home
+  if (has_restarted && replica.is_on_fallback) {
+    record_move(replica, os::true_now());  // a new process pins itself to its home core
+  }
 }
 
 void CoreMigrator::enqueue(MonitoredThread& replica) {

@@ -1,12 +1,14 @@
-// A pinned replica is the prisoner of its core. When that core crawls, or the hypervisor takes it
-// away, some fifty replicas fail together, and every unit that was already short of one stops.
+// Moves pinned replicas off a slow core. When a core slows down, or the hypervisor takes it away,
+// some fifty replicas fail together, and every unit that was already one replica short stops.
 //
-// So the lifeguard looks once a slot for replicas that are a slot late. It moves each to its other
-// core, if that is much less behind, and wakes it there: its timer is still on the bad core. A
-// second later it brings the replica home. While all are on time it only reads.
+// Once a slot, the migrator looks for replicas that are at least a slot late. It moves each to its
+// other core if that core has far fewer late replicas, and wakes it with a signal, because its
+// timer is still on the slow core. A second later it moves the replica back. While all replicas are
+// on time, the migrator only reads shared memory.
 //
-// The kernel cannot move a thread that is running on a stalled core, and makes the caller wait. So
-// there are two guards, who take turns and share one queue. See journal/slow-cores.md.
+// The kernel cannot move a thread that is running on a stalled core, and blocks the caller. So the
+// migrator has two threads, which take alternate slots and share one queue. See
+// journal/slow-cores.md.
 #pragma once
 
 #include <deque>
@@ -23,13 +25,14 @@ class CoreMigrator {
   CoreMigrator(std::vector<os::Core> own_cores, const Timing& timing, bool keep_log)
       : own_cores_(std::move(own_cores)), timing_(timing), keep_log_(keep_log) {}
 
-  // From now on, in all its lives. One thread at a time may call this or `finish`.
+  // Watches the replica from now on, across restarts. Only one thread at a time may call this or
+  // `finish`.
   void watch(Instance replica, const os::WakeDeadline& wake_deadline, os::Core home,
              os::Core fallback);
 
   void finish() { threads_.clear(); }
 
-  // Every move, in order for each replica, if it was to keep a log. Read it only after `finish`.
+  // With `keep_log`, every move, in order for each replica. Read it only after `finish`.
   [[nodiscard]] const std::deque<CoreMove>& log() const { return log_; }
 
  private:
@@ -54,7 +57,7 @@ class CoreMigrator {
   std::vector<os::Core> own_cores_;
   Timing timing_;
   bool keep_log_;
-  std::mutex mutex_;  // over all below but the guards
+  std::mutex mutex_;  // guards the next three members
   std::deque<MonitoredThread> replicas_;
   std::deque<MonitoredThread*> queue_;
   std::deque<CoreMove> log_;

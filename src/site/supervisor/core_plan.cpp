@@ -15,7 +15,7 @@ constexpr std::size_t fewest_cores_to_divide = replicas_per_unit + 2;
 constexpr std::size_t cores_per_housekeeping_core = 5;
 constexpr std::size_t cores_per_plant_core = 8;
 
-// Waking an idle core is dear, so replicas share one until it is busy a seventh of the time.
+// Waking an idle core is expensive, so replicas share one until it is busy a seventh of the time.
 constexpr std::size_t replicas_worth_a_core = 24;
 
 struct CoreDivision {
@@ -26,28 +26,31 @@ struct CoreDivision {
 
 CoreDivision divide(std::span<const os::Core> cores, bool any_turbines, std::size_t replicas) {
   if (cores.size() < fewest_cores_to_divide) return {cores, cores, cores};
-  // The first cores are the spare ones, as they tend to take the machine's interrupts.
+  // The first cores do the housekeeping, because they tend to take the machine's interrupts.
   const std::size_t housekeeping = cores.size() / cores_per_housekeeping_core;
-  const auto sleep_for = cores.subspan(housekeeping);
-  // Part of an array may share its machine with other parts, which would all crowd the same cores.
-  if (!any_turbines || replicas == 0) return {cores.first(housekeeping), sleep_for, sleep_for};
+  const auto rest = cores.subspan(housekeeping);
+  // A supervisor that runs part of an array may share its machine with others. If each packed its
+  // threads tightly, all would choose the same cores.
+  if (!any_turbines || replicas == 0) return {cores.first(housekeeping), rest, rest};
 
   const std::size_t turbines = std::max<std::size_t>(cores.size() / cores_per_plant_core, 1);
   const std::size_t needed =
       std::max<std::size_t>(replicas / replicas_worth_a_core, replicas_per_unit);
-  const auto used = sleep_for.last(std::min(turbines + needed, sleep_for.size()));
+  const auto used = rest.last(std::min(turbines + needed, rest.size()));
   return {cores.first(cores.size() - used.size()), used.first(turbines), used.subspan(turbines)};
 }
 
-using Thirds = std::array<int, replicas_per_unit>;  // by seat
+// For each replica index, a core number modulo 3.
+using Thirds = std::array<int, replicas_per_unit>;
 
-// Gives a unit's seats different thirds, and each host about as many of each. Every supervisor
-// comes to the same answer, as it depends on the schedule alone, and on no later stage.
+// Divides cores into thirds by their numbers modulo 3. Gives a unit's replicas different thirds,
+// and each host about equally many of each. Every supervisor computes the same result, because it
+// depends only on the schedule, and no later stage changes it.
 std::vector<Thirds> assign_thirds(const Schedule& schedule) {
   std::map<std::pair<HostId, int>, int> assigned;
   std::vector<Thirds> all;
   for (const UnitPlan& unit : schedule.units) {
-    const auto crowding = [&](const Thirds& thirds) {
+    const auto load = [&](const Thirds& thirds) {
       int sum = 0;
       for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
         sum += assigned[{unit.replicas[index].first_host, thirds[index]}];
@@ -55,7 +58,7 @@ std::vector<Thirds> assign_thirds(const Schedule& schedule) {
       return sum;
     };
     const auto best = std::min<Thirds>({{0, 1, 2}, {1, 2, 0}, {2, 0, 1}},
-                                       [&](auto a, auto b) { return crowding(a) < crowding(b); });
+                                       [&](auto a, auto b) { return load(a) < load(b); });
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       ++assigned[{unit.replicas[index].first_host, best[index]}];
     }
@@ -64,8 +67,8 @@ std::vector<Thirds> assign_thirds(const Schedule& schedule) {
   return all;
 }
 
-// Other supervisors on this machine may have a unit's other replicas, and an overlapping set of
-// cores. So a replica keeps to a third of the cores that is told by their numbers alone.
+// Other supervisors on this machine may run a unit's other replicas, on overlapping sets of cores.
+// Keeping each replica to its third separates them without any coordination.
 std::map<NodeId, os::Core> place_by_thirds(const Schedule& schedule,
                                            std::span<const NodeId> replicas,
                                            std::span<const os::Core> cores) {
@@ -73,7 +76,7 @@ std::map<NodeId, os::Core> place_by_thirds(const Schedule& schedule,
   std::map<NodeId, os::Core> core_of;
   std::map<os::Core, int> replicas_on;
   for (const NodeId node : replicas) {
-    // Each host begins elsewhere in the third, or all would put their odd replicas on one core.
+    // Each host starts at a different core of the third, or all would put their leftovers on one.
     const HostId host = schedule.units[node.unit].replicas[node.index].host;
     const os::Core best = std::ranges::min(cores, {}, [&](os::Core core) {
       return std::tuple{core % replicas_per_unit != thirds[node.unit][node.index],
@@ -86,8 +89,9 @@ std::map<NodeId, os::Core> place_by_thirds(const Schedule& schedule,
   return core_of;
 }
 
-// A refuge is a core that is nothing to the rest of the unit. One core's replicas are scattered, so
-// that they overload no other. Spare cores come last, as starts and disks hold them up.
+// A fallback core is one that the rest of the unit never uses. The replicas of one core get
+// different fallbacks, so that they overload none. Housekeeping cores are the last resort, because
+// process starts and disks delay them.
 void choose_fallbacks(CorePlan& plan, const CoreDivision& division, bool by_thirds) {
   std::vector<os::Core> choice{division.replicas.begin(), division.replicas.end()};
   if (choice.size() < 2 * std::size_t{replicas_per_unit}) {
@@ -95,23 +99,23 @@ void choose_fallbacks(CorePlan& plan, const CoreDivision& division, bool by_thir
   }
   std::set<std::pair<TurbineId, os::Core>> taken;
   for (const auto& [node, home] : plan.core_of) taken.emplace(node.unit, home);
-  std::map<std::pair<os::Core, os::Core>, int> sent;
+  std::map<std::pair<os::Core, os::Core>, int> fallbacks_between;
   for (const auto& [node, home] : plan.core_of) {
     if (!node.is_replica()) continue;
-    // A small host may have no other core in the third, and any is better than none.
-    const auto drawback = [&, from = home](os::Core core) {
-      const bool strays = by_thirds && core % replicas_per_unit != from % replicas_per_unit;
-      return std::pair{strays, sent[{from, core}]};
+    // Prefer the replica's own third. A small host may have no other core there, and any will do.
+    const auto cost = [&, from = home](os::Core core) {
+      const bool leaves_third = by_thirds && core % replicas_per_unit != from % replicas_per_unit;
+      return std::pair{leaves_third, fallbacks_between[{from, core}]};
     };
     std::optional<os::Core> best;
     for (const os::Core core : choice) {
       if (taken.contains({node.unit, core})) continue;
-      if (!best || drawback(core) < drawback(*best)) best = core;
+      if (!best || cost(core) < cost(*best)) best = core;
     }
     if (!best) continue;
     plan.fallback_of[node] = *best;
     taken.emplace(node.unit, *best);
-    ++sent[{home, *best}];
+    ++fallbacks_between[{home, *best}];
   }
 }
 

@@ -1,9 +1,10 @@
-// Which core each cycle's thread is pinned to, and where a replica can go if that core fails it.
+// Which core each real-time thread is pinned to, and which core a replica falls back to.
 //
-// A core that stalls should look to a unit like one failed replica, so a unit's replicas get
-// different cores, and turbines get cores of their own. Units of one phase wake together, so they
-// are dealt out across the cores. A fifth of the cores, and any that a small array does not need,
-// are left for disks, gateways and records. A machine too small for all that shares every core.
+// A stalled core should look to a unit like one failed replica. So a unit's replicas get different
+// cores, and turbines get cores of their own. Units of one phase wake together, so they are spread
+// across the cores. A fifth of the cores, and any that a small array does not need, are
+// housekeeping cores, for disks, gateways and records. On a machine too small for all this, every
+// core is shared.
 #pragma once
 
 #include <map>
@@ -16,13 +17,13 @@ namespace tidal {
 
 struct CorePlan {
   std::map<NodeId, os::Core> core_of;
-  std::map<NodeId, os::Core> fallback_of;  // a replica's second core, if there is one to be had
+  std::map<NodeId, os::Core> fallback_of;  // of each replica for which a second core is available
   std::vector<os::Core> housekeeping;
 };
 
-// A replica went to its refuge, or came home.
+// A replica moved to its fallback core, or back.
 struct CoreMove {
-  TrueTime at;  // by when it had
+  TrueTime at;  // the move had taken effect by this time
   Instance node;
   os::Core from = 0;
   os::Core to = 0;

@@ -27,7 +27,7 @@ void require_in_config(std::string_view kind, const std::vector<std::uint16_t>& 
   }
 }
 
-// Empty if it needs none.
+// Empty if the gateway needs no TLS.
 std::string certificate_of(std::uint16_t gateway, const LaunchPlan& launch) {
   return needs_tls(launch.schedule.config.gateways[gateway]) ? launch.certificate : "";
 }
@@ -66,24 +66,27 @@ void add_plant_specs(std::uint16_t plant, const LaunchPlan& launch,
       spec.data_folder += fmt::format("-stage-{}", stage);
     }
     for (const TurbineId turbine : turbines) {
-      if (launch.schedule.config.in_service(turbine))
+      if (launch.schedule.config.in_service(turbine)) {
         spec.nodes.push_back({NodeId::turbine(turbine)});
+      }
     }
     specs.push_back(std::move(spec));
   }
 }
 
-// The folder is named for its host only away from the seat's first, where it has always been.
+// These names are part of the disk format. The host appears only if the replica has moved away from
+// its first host.
 std::string folder_name(Instance replica, const Schedule& schedule) {
   const auto [node, host] = replica;
-  const std::string index = fmt::format("turbine-{}-seat-{}", node.unit, node.index);
+  const std::string name = fmt::format("turbine-{}-seat-{}", node.unit, node.index);
   const bool is_first = node.unit < schedule.units.size() &&
                         host == schedule.units[node.unit].replicas[node.index].first_host;
-  return is_first ? index : fmt::format("{}-host-{}", index, host);
+  return is_first ? name : fmt::format("{}-host-{}", name, host);
 }
 
-// Seat by seat, so that every unit has its two disks before any has its third. A real host's
-// replicas all have the first turn.
+// Staggers the saves of many replicas on one disk. Turns are assigned by replica index, so that
+// every unit has saved on two disks before any saves on its third. A real host has few enough
+// replicas that all get the first turn.
 void assign_disk_turns(std::vector<ProcessSpec>& specs) {
   constexpr std::size_t saves_per_turn = 50;
   std::size_t assigned = 0;
@@ -104,7 +107,7 @@ std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch) {
   require_in_config("plant", launch.share.plants, config.plants.size());
   require_in_config("gateway", launch.share.gateways, config.gateways.size());
 
-  // Plants go first, as theirs is the saved time that the rest must find.
+  // Plants start first, because the other nodes must adopt the time that the plants have saved.
   std::vector<ProcessSpec> specs;
   for (const auto plant : launch.share.plants) add_plant_specs(plant, launch, specs);
   for (const Instance each : launch.share.instances(launch.schedule)) {
@@ -142,7 +145,7 @@ void prepare(const ProcessSpec& spec, const Schedule& schedule) {
     if (gateway.modbus.port != 0) {
       os::reserve_tcp({parse_ip(gateway.modbus.address).value_or(0), gateway.modbus.port});
     }
-    std::error_code broken;  // a gateway without a disk must still carry a stop
+    std::error_code broken;  // a gateway without a disk must still relay a stop order
     std::filesystem::create_directories(spec.data_folder, broken);
     return;
   }

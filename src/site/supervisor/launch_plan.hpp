@@ -1,4 +1,5 @@
-// What to run on this machine, and how.
+// What a supervisor is asked to run, the list of processes that this takes, and the launch
+// arguments of each.
 #pragma once
 
 #include <filesystem>
@@ -31,8 +32,8 @@ struct LaunchPlan {
   std::filesystem::path run;   // gets records/
   std::optional<std::uint64_t> records_cap_bytes;
 
-  // Of each replica and turbine, and the same each time it is asked. All count from when the
-  // supervisor was made.
+  // The oscillator errors of a replica or turbine. Must return the same each time for one instance.
+  // All oscillators count from when the supervisor was constructed.
   std::function<os::Crystal(Instance)> crystal_of = [](Instance) { return os::Crystal{}; };
 
   SeaState sea;
@@ -47,11 +48,9 @@ struct LaunchPlan {
   Sync sync = Sync::on;
 };
 
-// The processes that a launch calls for, and what each is told.
-
 struct ProcessSpec {
   std::vector<Instance> nodes;  // one replica, one gateway, or a plant's turbines
-  std::string title;            // no two have the same
+  std::string title;            // unique
   std::filesystem::path program;
   std::filesystem::path data_folder;
   std::uint8_t disk_turn = 0;
@@ -60,23 +59,23 @@ struct ProcessSpec {
   [[nodiscard]] NodeId first() const { return nodes.front().node; }
 };
 
-// All but the replicas on spares, which their monitors choose. Throws InputError if the share names
-// something that the config lacks.
+// All processes except the replicas on spares, which the spares' monitors choose. Throws InputError
+// if the share names a part that the config lacks.
 std::vector<ProcessSpec> planned_processes(const LaunchPlan& launch);
 
 ProcessSpec controller_spec(Instance replica, const LaunchPlan& launch);
 
-// Makes the post's data folder, and throws InputError for whatever would keep it from starting. So
-// a person reads one message, not one from each of a thousand children.
+// Creates the process's data folder, and throws InputError for anything that would keep it from
+// starting. So the user reads one message, not one from each of a thousand children.
 void prepare(const ProcessSpec& spec, const Schedule& schedule);
 
-// What a node is given on this machine. It keeps these through every change of plan.
+// A node's record ring and core. It keeps these through every change of plan.
 struct NodeResources {
   os::MemoryWindow records;
   os::Core core = 0;
 };
 
-// `origin` is that of all oscillators.
+// `origin` is the true time from which all oscillators count.
 void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const LaunchPlan& launch,
                   TrueTime origin, const std::function<NodeResources(Instance)>& resources_of);
 

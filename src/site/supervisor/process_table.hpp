@@ -1,5 +1,5 @@
-// The processes and monitors that a supervisor has just now. Any thread may look one up while
-// another changes the set, and a lookup never waits for a start or an end.
+// The processes and spare monitors that a supervisor currently has. Any thread may look one up
+// while another changes the set, and a lookup never waits for a process to start or end.
 #pragma once
 
 #include <map>
@@ -17,21 +17,22 @@ struct ChildProcess {
 
   ProcessSpec spec;  // only for the thread that changes the set
   os::SharedArgs shared_args;
-  std::optional<ChildMonitor> child;  // there before it enters the table
+  std::optional<ChildMonitor> child;  // set before the process enters the table
 };
 
 using Processes = std::vector<std::shared_ptr<ChildProcess>>;
 
 class ProcessTable {
  public:
-  // Again whenever the nodes of its post change.
+  // Call again whenever the nodes of the process's spec change.
   void insert(const std::shared_ptr<ChildProcess>& process);
   void insert(HostId spare, std::shared_ptr<SpareMonitorThread> monitor);
 
-  // Asks them to end, waits a while, kills what is left, and takes them out.
+  // Sends SIGTERM, waits a while, kills the remaining processes, and removes all from the table.
   void end(const Processes& processes);
 
-  // Takes out the monitors of all but these hosts. Their threads run until they are let go of.
+  // Removes and returns the monitors of all other hosts. Their threads run until they are
+  // destroyed.
   std::vector<std::shared_ptr<SpareMonitorThread>> keep_monitors(const std::vector<HostId>& spares);
 
   // Null if there is none.
@@ -54,7 +55,7 @@ class ProcessTable {
   std::map<std::string, ProcessRow> by_title_;
   std::map<Instance, std::weak_ptr<ChildProcess>> by_node_;
   std::map<Instance, Duration> cpu_of_ended_;
-  std::map<HostId, std::shared_ptr<SpareMonitorThread>> monitors_;  // last, as they use the rest
+  std::map<HostId, std::shared_ptr<SpareMonitorThread>> monitors_;  // destroyed first
 };
 
 }  // namespace tidal

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <csignal>
-#include <cstdio>
 
 #include "core/base/overloaded.hpp"
 #include "os/clocks.hpp"
@@ -15,7 +14,7 @@ namespace {
 constexpr Duration drain_period = 100ms;
 constexpr Duration starting_drain_period = 5ms;  // a drill counts time from the first commands
 
-// A loss stays on show for longer than Prometheus leaves between two looks.
+// Longer than Prometheus's scrape interval, so that no loss goes unseen.
 constexpr Duration loss_shown_for = 20s;
 
 bool shows_service(const Record& record) {
@@ -32,7 +31,7 @@ Recorder::Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path
                    std::string name, std::optional<std::uint64_t> cap_bytes,
                    std::vector<os::Core> cores)
     : writer_(run, std::move(name), cap_bytes) {
-  (void)std::signal(SIGXFSZ, SIG_IGN);  // a limit on file size is one more full disk
+  (void)std::signal(SIGXFSZ, SIG_IGN);  // treat a limit on file size like a full disk
   for (const NodeId node : nodes) {
     if (node.is_turbine()) uncommanded_.insert(node);
   }
@@ -95,11 +94,9 @@ void Recorder::report_losses() {
   if (last_loss_.has_value() == was_losing) return;
 
   for (os::RecordRing* ring : rings()) ring->set_losing(!was_losing);
-  const std::string message =
-      was_losing ? fmt::format("tidal: records are kept again; {} were lost in all\n", lost.total())
-                 : "tidal: records are being lost, as their disk is full, failing or slow; control "
-                   "goes on\n";
-  (void)std::fputs(message.c_str(), stderr);
+  os::warn(was_losing
+               ? fmt::format("records are kept again; {} were lost in all", lost.total())
+               : "records are being lost, as their disk is full, failing or slow; control goes on");
 }
 
 [[gnu::flatten]] void Recorder::look_for_commands(Bytes records) {

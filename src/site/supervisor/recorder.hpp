@@ -1,4 +1,6 @@
-// Owns the record rings of a machine's nodes, and empties them into files.
+// Owns the record rings of a machine's nodes, and drains them into files on a thread of its own.
+// The rings are in the supervisor's memory, so a node's last records survive when the node is
+// killed.
 #pragma once
 
 #include <atomic>
@@ -16,14 +18,14 @@ namespace tidal {
 
 class Recorder {
  public:
-  // It looks out for the first commands of the turbines among `nodes`. Throws InputError.
+  // Also watches the records for the first command of each turbine in `nodes`. Throws InputError.
   Recorder(const std::vector<NodeId>& nodes, const std::filesystem::path& run, std::string name,
            std::optional<std::uint64_t> cap_bytes, std::vector<os::Core> cores);
 
-  // For one more node, and for good. The window is in the memory that `descriptor` names.
+  // Adds a ring, which is never freed. The window refers to the memory that `descriptor` names.
   std::pair<os::MemoryWindow, os::RecordRing&> add_ring();
 
-  // Takes what is left. Call when every child has ended.
+  // Drains the rings a last time. Call when every child has ended.
   void finish() { thread_ = {}; }
 
   [[nodiscard]] int descriptor() const { return memory_.number(); }
@@ -37,12 +39,12 @@ class Recorder {
   void look_for_commands(Bytes records);
 
   os::Descriptor memory_ = os::create_memory(0, "tidal");
-  mutable std::mutex mutex_;  // over the list of rings, and never held while a file is written
+  mutable std::mutex mutex_;  // guards `rings_`; never held while a file is written
   std::deque<os::Mapping> rings_;
   RecordWriter writer_;
   std::vector<std::byte> drained_;
   std::uint64_t lost_seen_ = 0;
-  std::optional<TrueTime> last_loss_;  // while that is recent
+  std::optional<TrueTime> last_loss_;  // cleared after `loss_shown_for`
   std::set<NodeId> uncommanded_;
   TrueTime last_first_command_;
   std::atomic<bool> all_commanded_ = false;

@@ -1,9 +1,6 @@
 #include "site/supervisor/spare_monitor_thread.hpp"
 
-#include <fmt/format.h>
-
 #include <csignal>
-#include <cstdio>
 
 #include "os/clocks.hpp"
 #include "os/system.hpp"
@@ -12,7 +9,7 @@
 namespace tidal {
 namespace {
 
-// The port is read on a beat, and only so much of it, so that a flood cannot take a core.
+// The port is polled, for a limited number of datagrams, so that a flood cannot occupy a core.
 constexpr Duration poll_period = 10ms;
 constexpr int inboxes_per_poll = 64;
 
@@ -30,8 +27,7 @@ SpareMonitorThread::SpareMonitorThread(MonitorNodeConfig node_config, MonitorSet
           try {
             poll_once();
           } catch (const InputError& error) {
-            if (std::exchange(is_failing_, true)) continue;
-            (void)std::fputs(fmt::format("tidal: {}\n", error.what()).c_str(), stderr);
+            if (!std::exchange(is_failing_, true)) os::warn(error.what());
           }
         }
       }) {}
@@ -70,7 +66,7 @@ void SpareMonitorThread::poll_once() {
   is_failing_ = false;
 }
 
-// Says whether it is to run just now.
+// Applies what other threads have asked for. Returns false while the monitor is killed or paused.
 bool SpareMonitorThread::apply_requests(LocalTime now) {
   std::unique_lock lock{mutex_};
   if (is_killed_ || is_paused_) return false;

@@ -1,5 +1,5 @@
-// The shell of a spare's SpareMonitor. It needs no real time, so it is an ordinary thread of the
-// supervisor, which it tells what to run.
+// The shell of a spare host's SpareMonitor, which decides which replicas the spare should run. The
+// monitor has no deadlines, so it runs on an ordinary thread of the supervisor.
 #pragma once
 
 #include <functional>
@@ -18,7 +18,7 @@ class SpareMonitorThread {
     Address address;
     const os::LabMemory* lab = nullptr;
     std::vector<os::Core> cores;
-    // Both are called on its thread.
+    // Both are called on the monitor's thread.
     std::function<std::vector<NodeId>()> replicas_on_disk;
     std::function<void(const std::set<NodeId>&)> run_replicas;  // may throw InputError
   };
@@ -28,7 +28,7 @@ class SpareMonitorThread {
 
   void relink(MonitorNodeConfig node_config);
 
-  // For drills. It takes SIGKILL, SIGSTOP and SIGCONT as a process would.
+  // For drills: imitates the effect of SIGKILL, SIGSTOP and SIGCONT on a process.
   void signal(int number);
   void restart();
 
@@ -40,11 +40,11 @@ class SpareMonitorThread {
   os::Port port_;
   os::Inbox inbox_;
   std::optional<SpareMonitor> monitor_;
-  std::optional<std::set<NodeId>> running_;  // none until this life has first said
+  std::optional<std::set<NodeId>> running_;  // as last passed to `run_replicas` successfully
   LocalTime next_advance_;
   bool is_failing_ = false;
 
-  std::mutex mutex_;  // over the orders that follow
+  std::mutex mutex_;  // guards the requests below, which other threads make
   MonitorNodeConfig node_config_;
   bool has_new_config_ = false;
   bool is_killed_ = false;

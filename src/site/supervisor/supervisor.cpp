@@ -15,7 +15,7 @@
 namespace tidal {
 namespace {
 
-// Differs between supervisors that share a folder.
+// The name of this supervisor's record files, unique among supervisors that share a folder.
 std::string writer_name(const Share& share) {
   if (!share.hosts.empty()) return fmt::format("host-{}", share.hosts.front());
   if (!share.plants.empty()) return fmt::format("plant-{}", share.plants.front());
@@ -28,7 +28,7 @@ std::vector<HostId> spares_of(const LaunchPlan& launch) {
   return spares;
 }
 
-// For all that may come to run here, so that a spare has nothing to plan when it is needed.
+// Plans for every node that may ever run here, so that a spare has nothing to plan when needed.
 CorePlan cores_for(const LaunchPlan& launch) {
   std::set<NodeId> nodes;
   for (const auto [node, host] : launch.share.instances(launch.schedule)) {
@@ -37,7 +37,7 @@ CorePlan cores_for(const LaunchPlan& launch) {
   return plan_cores(launch.schedule, {nodes.begin(), nodes.end()}, os::allowed_cores());
 }
 
-// Held open, as an upgrade may put another build at their paths.
+// The programs are held open, because an upgrade may put another build at their paths.
 std::map<std::filesystem::path, os::Descriptor> open_programs(const LaunchPlan& launch) {
   if (!launch.share.hosts.empty()) os::load_in_huge_pages(launch.programs / "tidal-controller");
   std::map<std::filesystem::path, os::Descriptor> programs;
@@ -48,7 +48,7 @@ std::map<std::filesystem::path, os::Descriptor> open_programs(const LaunchPlan& 
   return programs;
 }
 
-// What a spare runs is left to its monitor.
+// A reload keeps a spare's replicas, because only its monitor decides about them.
 bool stays(const ProcessSpec& spec, const LaunchPlan& next) {
   const auto [node, host] = spec.nodes.front();
   return next.schedule.is_spare(host) && next.schedule.config.in_service(node.unit);
@@ -59,6 +59,11 @@ void require_same_address(Instance node, const Schedule& now, const Schedule& ne
   throw InputError(fmt::format("the config moves {} of this machine to {}, which takes a restart",
                                to_string(now.address_of(node)), to_string(next.address_of(node))));
 }
+
+constexpr Duration poll_period = 10ms;
+
+// Time for the replicas to reintegrate, so that the next fault is not a double fault.
+constexpr Duration recovery = 1s;
 
 }  // namespace
 
@@ -77,7 +82,7 @@ struct Supervisor::SupervisorState {
     for (const HostId spare : spares_of(launch)) run_monitor(spare);
   }
 
-  // Starts the process, or gives it its new brief.
+  // Starts the process, or gives a running one its new launch arguments.
   void run(const ProcessSpec& spec) {
     std::shared_ptr<ChildProcess> process = table.find(spec);
     if (!process) process = std::make_shared<ChildProcess>(spec);
@@ -96,8 +101,9 @@ struct Supervisor::SupervisorState {
                            start_limiter);
     table.insert(process);
     if (launch.lab == nullptr) return;
-    if (const int number = launch.lab->controls(spec.nodes.front()).held_by)
+    if (const int number = launch.lab->controls(spec.nodes.front()).held_by) {
       process->child->signal(number);
+    }
   }
 
   NodeResources resources_of(Instance self) {
@@ -113,8 +119,9 @@ struct Supervisor::SupervisorState {
 
   void run_monitor(HostId spare) {
     MonitorNodeConfig node_config = monitor_node_config_of(spare, launch.schedule, launch.keyring);
-    if (const auto monitor = table.find_monitor(spare))
+    if (const auto monitor = table.find_monitor(spare)) {
       return monitor->relink(std::move(node_config));
+    }
     const SpareMonitorThread::MonitorSetup setup{
         launch.schedule.address_of(NodeId::monitor(spare)), launch.lab, ordinary_cores,
         std::bind_front(&SupervisorState::replicas_on_disk, this, spare),
@@ -124,32 +131,35 @@ struct Supervisor::SupervisorState {
 
   std::vector<NodeId> replicas_on_disk(HostId spare) {
     const std::scoped_lock lock{changing};
-    std::vector<NodeId> places;
+    std::vector<NodeId> replicas;
     for (const auto [node, host] : Share{{spare}}.instances(launch.schedule)) {
       std::error_code absent;
       if (node.is_replica() && exists(controller_spec({node, host}, launch).data_folder, absent)) {
-        places.push_back(node);
+        replicas.push_back(node);
       }
     }
-    return places;
+    return replicas;
   }
 
-  // Ends go first, as a unit's seats share one port on a spare.
-  void run_replicas(HostId spare, const std::set<NodeId>& places) {
+  // Ends processes before starting any, because a unit's replicas share one port on a spare.
+  void run_replicas(HostId spare, const std::set<NodeId>& replicas) {
     const std::scoped_lock lock{changing};
     if (!launch.schedule.is_spare(spare)) return;
     std::vector<std::filesystem::path> folders;
     table.end(table.where([&](const ProcessSpec& spec) {
-      const bool is_given_up = spec.nodes.front().host == spare && !places.contains(spec.first());
-      if (is_given_up) folders.push_back(spec.data_folder);
-      return is_given_up;
+      const bool is_released = spec.nodes.front().host == spare && !replicas.contains(spec.first());
+      if (is_released) folders.push_back(spec.data_folder);
+      return is_released;
     }));
-    for (const NodeId place : places) {
-      if (table.find({place, spare}) || !launch.schedule.config.in_service(place.unit)) continue;
-      run(controller_spec({place, spare}, launch));
+    for (const NodeId replica : replicas) {
+      if (table.find({replica, spare}) || !launch.schedule.config.in_service(replica.unit)) {
+        continue;
+      }
+      run(controller_spec({replica, spare}, launch));
     }
-    std::error_code broken;  // a folder that stays is only run once more, at the next start
-    for (const auto& folder : folders) remove_all(folder, broken);
+    // If a folder cannot be removed, its replica is merely tried again at the next start.
+    std::error_code ignored;
+    for (const auto& folder : folders) remove_all(folder, ignored);
   }
 
   void require_ready(const std::vector<ProcessSpec>& specs, const LaunchPlan& next) const {
@@ -169,8 +179,8 @@ struct Supervisor::SupervisorState {
     }
   }
 
-  // A new unit takes the array's time from other units, so they get their links before its turbine
-  // starts. No turbine sees its controllers go.
+  // Replicas are started or updated first: a new unit gets the array's time from other units, so
+  // they need their new links before its turbine starts. Plants are ended first, as in `stop`.
   void change_to(LaunchPlan next, std::vector<ProcessSpec> specs) {
     CorePlan more = cores_for(next);
     std::erase_if(more.fallback_of, [&](auto each) { return cores.core_of.contains(each.first); });
@@ -209,7 +219,7 @@ struct Supervisor::SupervisorState {
   }
 
   std::mutex changing;         // held for as long as the set of processes is changed
-  mutable std::mutex reading;  // `launch` and `cores` are written under both
+  mutable std::mutex reading;  // writing `launch` or `cores` takes both mutexes
   bool has_started = false;
   const bool pinned = os::may_run_in_real_time();
   const TrueTime origin = os::true_now();
@@ -221,7 +231,7 @@ struct Supervisor::SupervisorState {
   CoreMigrator migrator;
   std::map<Instance, NodeResources> resources;
   StartRateLimiter start_limiter;
-  ProcessTable table;  // last, as its monitors use the rest
+  ProcessTable table;  // destroyed first, because its monitors use the other members
 };
 
 Supervisor::Supervisor(const LaunchPlan& launch) {
@@ -243,8 +253,8 @@ void Supervisor::stop() {
 }
 
 void Supervisor::reload(Schedule schedule, Share share, Keyring keyring) {
-  std::vector<std::shared_ptr<SpareMonitorThread>>
-      retired;  // outlive the lock, which they may wait for
+  // Destroyed after the lock is released, because their threads may be waiting for it.
+  std::vector<std::shared_ptr<SpareMonitorThread>> retired;
   const std::scoped_lock lock{state_->changing};
   LaunchPlan next = state_->launch;
   next.schedule = std::move(schedule);
@@ -310,26 +320,17 @@ bool Supervisor::any_refused_to_start() const { return state_->table.any_refused
 
 std::uint64_t Supervisor::records_dropped() const { return state_->recorder.dropped(); }
 
-namespace {
-
-constexpr Duration poll_period = 10ms;
-
-// Time for the victims to be whole again, or the next fault would be two at once.
-constexpr Duration recovery = 1s;
-
-}  // namespace
-
-DemoFaultInjector::DemoFaultInjector(const os::DemoMailbox& block, Supervisor& supervisor)
-    : supervisor_(supervisor), thread_([this, &block](const std::stop_token& stop) {
+DemoFaultInjector::DemoFaultInjector(const os::DemoMailbox& mailbox, Supervisor& supervisor)
+    : supervisor_(supervisor), thread_([this, &mailbox](const std::stop_token& stop) {
         for (; !stop.stop_requested(); sleep_for(poll_period, stop)) {
-          if (const std::optional<os::DemoFault> fault = block.in_progress()) {
+          if (const std::optional<os::DemoFault> fault = mailbox.in_progress()) {
             inject(*fault, stop);
-            block.end();
+            mailbox.end();
           }
         }
       }) {}
 
-// The word comes from a process that faces the network, so its bounds are held here too.
+// The request comes from a process that faces the network, so its duration is limited here too.
 void DemoFaultInjector::inject(const os::DemoFault& fault, const std::stop_token& stop) {
   const Duration span = 1ms * std::min(fault.for_ms, os::DemoFault::longest_ms);
   const bool stalls = fault.kind == os::DemoFaultKind::stall_host;

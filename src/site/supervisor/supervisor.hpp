@@ -1,10 +1,10 @@
 // Runs a share of an array as real processes, and collects their records.
 //
-// A host runs the replicas that the plan gives it, and while a stage is in progress those that it
-// had before. A spare runs a monitor, and the replicas that the monitor asks for.
+// A host runs the replicas that the plan gives it, and during a stage also those that it had
+// before. A spare runs a monitor, and the replicas that the monitor asks for.
 //
-// A process is named by an instance that it runs: a replica, a gateway, or any turbine of a plant.
-// Children die with the supervisor however it ends. Any thread may call anything here.
+// A process is identified by any instance that it runs: a replica, a gateway, or a turbine of a
+// plant. Children die with the supervisor, however it ends. All methods are thread-safe.
 #pragma once
 
 #include <sys/types.h>
@@ -29,18 +29,19 @@ class Supervisor {
   explicit Supervisor(const LaunchPlan& launch);
   ~Supervisor();
 
-  // Stops plants first, so that no turbine sees its controllers go. The records are then complete.
+  // Stops plants first, so that no turbine sees its controllers disappear. The records are then
+  // complete.
   void stop();
 
-  // Puts a new plan or new keys in force. Processes are started and ended to match, and the rest
-  // are given their new briefs as they run. The keyring must hold every link of the share. Throws
-  // InputError, with nothing changed, for what would also have kept a supervisor from starting.
+  // Applies a new plan or new keys. Processes are started and ended to match, and the others get
+  // new launch arguments while they run. The keyring must hold every link of the share. Throws
+  // InputError, with nothing changed, for anything that would also keep a supervisor from starting.
   void reload(Schedule schedule, Share share, Keyring keyring);
 
   // Never blocks. Does nothing to a process that is not running. A monitor counts as a process.
   void signal(Instance node, int number);
 
-  // Where the dead are restarted, this one stays dead for `span` first.
+  // Kills a process. If dead processes are restarted, this one is restarted only after `span`.
   void kill_for(Instance node, Duration span);
 
   // Returns at once. The process starts as soon as any killed predecessor has gone, and `prepare`
@@ -53,19 +54,19 @@ class Supervisor {
   [[nodiscard]] std::map<Instance, Duration> cpu_times() const;  // of all that have ever run
   [[nodiscard]] std::filesystem::path store_file(Instance replica) const;
 
-  // These are empty without the right to real-time priority, when nothing is pinned. All instances
-  // of a seat have the same cores.
+  // These are empty without the right to real-time priority, because nothing is pinned then. All
+  // instances of a replica have the same cores.
   [[nodiscard]] std::optional<os::Core> core_of(NodeId node) const;  // of a replica or a turbine
   [[nodiscard]] std::optional<os::Core> fallback_of(NodeId node) const;
   [[nodiscard]] std::vector<os::Core> housekeeping_cores() const;  // for everything else
 
-  // Of replicas between their two cores, in order. Only for a drill, once it has stopped.
+  // The CoreMigrator's moves, in order. Only for a drill, and only after `stop`.
   [[nodiscard]] const std::deque<CoreMove>& moves() const;
 
-  // When the last of its first turbines took its first command, or woke to a latched stop.
+  // When the last of the initial turbines accepted its first command, or started in a latched stop.
   [[nodiscard]] std::optional<TrueTime> all_commanded_at() const;
 
-  // Of its first processes. Such a one has said why, and is not started again.
+  // Whether one of the initial processes rejected its files. It has said why, and is not restarted.
   [[nodiscard]] bool any_refused_to_start() const;
 
   [[nodiscard]] std::uint64_t records_dropped() const;
@@ -75,12 +76,12 @@ class Supervisor {
   std::unique_ptr<SupervisorState> state_;
 };
 
-// Plays the faults that a demo array's gateways ask for, with real signals, and undoes each.
+// Injects the faults that a demo array's gateways ask for, with real signals, and undoes each.
 
 class DemoFaultInjector {
  public:
-  // Both must outlive it.
-  DemoFaultInjector(const os::DemoMailbox& block, Supervisor& supervisor);
+  // Both arguments must outlive the injector.
+  DemoFaultInjector(const os::DemoMailbox& mailbox, Supervisor& supervisor);
 
  private:
   void inject(const os::DemoFault& fault, const std::stop_token& stop);
