@@ -60,7 +60,7 @@ TEST_F(DeputyTest, YieldsToTheMajorityWhicheverCameFirst) {
 }
 
 TEST_F(DeputyTest, IsObeyedExactlyWithinTheHorizon) {
-  for (int horizon_cycles = 0; horizon_cycles <= limits::start_lead_cycles; ++horizon_cycles) {
+  for (int horizon_cycles = 0; horizon_cycles <= limits::lead_time_cycles; ++horizon_cycles) {
     boot({.horizon_cycles = horizon_cycles});
     for (const std::int64_t lead : {-1'000, -1, 0, 1, 2, 3, 4, 90}) {
       serve();

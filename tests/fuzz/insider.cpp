@@ -67,7 +67,7 @@ const Insider& Insider::running() {
 }
 
 const Insider& Insider::running_with_deputies() {
-  static const Insider insider = started(limits::start_lead_cycles);
+  static const Insider insider = started(limits::lead_time_cycles);
   return insider;
 }
 

@@ -93,7 +93,7 @@ TEST_P(AUnit, SwitchesItsLawAtTheAgreedCycleAndRepeatsTheLastCommandThere) {
   switch_to(other, [&](const Rig::Frame& /*frame*/, const Message& message) {
     if (const auto* sent = std::get_if<Proposal>(&message)) states[sent->base.cycle] = sent->base;
   });
-  const Cycle first = view().configuration.since + limits::start_lead_cycles;
+  const Cycle first = view().configuration.since + limits::lead_time_cycles;
   EXPECT_EQ(states.at(first - 1).law.fingerprint, sound);
   EXPECT_EQ(states.at(first).law.fingerprint, other);
   EXPECT_EQ(states.at(first).actuation, states.at(first - 1).actuation);

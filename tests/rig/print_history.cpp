@@ -82,5 +82,5 @@ void print_history(SeaProfile profile, int horizon_cycles) {
 
 int main() {
   tidal::print_history(tidal::SeaProfile::flood, 0);
-  tidal::print_history(tidal::SeaProfile::storm, tidal::limits::start_lead_cycles);
+  tidal::print_history(tidal::SeaProfile::storm, tidal::limits::lead_time_cycles);
 }

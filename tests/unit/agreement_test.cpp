@@ -233,7 +233,7 @@ Sample sample_of(std::uint64_t cycle) {
 
 TEST_F(Unit, ADeputyPredictsUpToItsHorizonAndNoFurther) {
   decide(a, propose(a, 10), {b});
-  for (int horizon = 0; horizon <= limits::start_lead_cycles; ++horizon) {
+  for (int horizon = 0; horizon <= limits::lead_time_cycles; ++horizon) {
     EXPECT_FALSE(replicas[b].predict(sample_of(9), horizon));
     for (int ahead = 1; ahead < 6; ++ahead) {
       const auto state = replicas[b].predict(sample_of(10 + ahead), horizon);
@@ -365,7 +365,7 @@ class Descendants : public testing::Test {
 
   // Tries every choice of cycles that might be proposed after `base`.
   void expect_agreement(const GroundState& decided, const GroundState& base) {
-    for (Cycle cycle = base.cycle + 1; cycle <= decided.cycle + limits::start_lead_cycles;
+    for (Cycle cycle = base.cycle + 1; cycle <= decided.cycle + limits::lead_time_cycles;
          cycle = cycle + 1) {
       if (!samples.contains(cycle)) continue;
       const GroundState alone = machine.control(decided, earlier_than(cycle), samples[cycle]);

@@ -141,7 +141,7 @@ TEST_F(ALeaderToldThatTheOthersHaveRestarted, PromisesNoCycleInWhichItsFollowers
   unit.perform(Forge{.from = {Rig::unit, owner_of(theirs)},
                      .to = leader,
                      .message = Prepare{theirs, proposed, true, {}, true}});
-  EXPECT_EQ(await<ColdStartPromise>(5ms).value().latest, proposed + limits::start_lead_cycles);
+  EXPECT_EQ(await<ColdStartPromise>(5ms).value().latest, proposed + limits::lead_time_cycles);
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ namespace tidal {
 namespace {
 
 constexpr ReplicaIndex leader = 0;
-constexpr int longest_horizon = limits::start_lead_cycles;
+constexpr int longest_horizon = limits::lead_time_cycles;
 
 Message message_in(const Rig::Frame& frame) {
   Decoder decoder{frame.bytes};

@@ -149,7 +149,7 @@ TEST_F(RequestConditions, ATimedChangeStartsAtItsCycleAndHoldsUpNothing) {
   timed.start = cycle + 20;
   const Request plain = request(speed);
   step({timed, plain});
-  EXPECT_EQ(start_of(plain), cycle + limits::start_lead_cycles);
+  EXPECT_EQ(start_of(plain), cycle + limits::lead_time_cycles);
   while (cycle < timed.start) step({request(speed), request(speed), request(speed)});
   EXPECT_EQ(start_of(timed), timed.start);
 }
@@ -158,7 +158,7 @@ TEST_F(RequestConditions, ATimedChangeThatComesTooLateStartsAsSoonAsItCan) {
   Request timed = request(power);
   timed.start = cycle + 2;
   step({timed});
-  EXPECT_EQ(start_of(timed), cycle + limits::start_lead_cycles);
+  EXPECT_EQ(start_of(timed), cycle + limits::lead_time_cycles);
 }
 
 TEST_F(RequestConditions, AStopPassesAConflictAStartCycleAFullQueueAndAFullState) {
@@ -170,7 +170,7 @@ TEST_F(RequestConditions, AStopPassesAConflictAStartCycleAFullQueueAndAFullState
     const bool runs = setpoint_state.newest().setpoints.run;
     round % 7 == 6 ? step({urgent}) : step();
     if (round % 7 == 6 && runs) {
-      ASSERT_EQ(start_of(urgent), cycle + limits::start_lead_cycles) << round;
+      ASSERT_EQ(start_of(urgent), cycle + limits::lead_time_cycles) << round;
       ++stops;
     }
     if (round > 60) save();
@@ -247,7 +247,7 @@ TEST_F(RequestConditions, ARequestInEveryCycleNeverWaitsForRoom) {
     const Request next = request(power);
     step({next});
     save();
-    ASSERT_EQ(answer_to(next).value().start, cycle + limits::start_lead_cycles) << count;
+    ASSERT_EQ(answer_to(next).value().start, cycle + limits::lead_time_cycles) << count;
   }
 }
 

@@ -5,7 +5,7 @@
 // The fence. A command's epoch is a fencing token (Kleppmann, "Designing Data-Intensive
 // Applications", chapter 8; Chubby calls it a sequencer). The actuator accepts at most one command
 // in a cycle, only if it was made for that cycle and arrived in it, and only if its epoch is no
-// lower than any accepted before. This does the work of the bus guardian in TTP.
+// lower than any accepted before.
 //
 // The watchdog. It stops the turbine when commands cease, or no longer come from a majority.
 //

@@ -253,7 +253,7 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
 
   Sample sample{cycle, object_.read_sensors(), actuator_.feedback(), recent_, black_box_.next()};
   sample.earlier.erase_if(
-      [&](const PlantInput& each) { return cycle - each.cycle >= limits::start_lead_cycles; });
+      [&](const PlantInput& each) { return cycle - each.cycle >= limits::lead_time_cycles; });
   if (recent_.full()) recent_.pop_front();
   recent_.push_back(sample.input());
   sample.feedback.losing_records = losing_records_;

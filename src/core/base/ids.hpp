@@ -80,8 +80,9 @@ constexpr ReplicaIndex owner_of(Epoch epoch) {
   return static_cast<ReplicaIndex>(epoch.value % replicas_per_unit);
 }
 
-// An epoch is at least ten times the cycle in which it was prepared. Cycles never go back, so
-// neither do epochs, even if every node that knew the last epoch has restarted.
+// An epoch is at least ten times the cycle in which it was prepared, which leaves one number for
+// each slot. Cycles never go back, so neither do epochs, even if all that knew the last have
+// restarted.
 constexpr Epoch epoch_floor(Cycle cycle) { return {cycle.value * 10}; }
 constexpr Cycle prepared_in(Epoch epoch) { return {epoch.value / 10}; }
 

@@ -1,4 +1,4 @@
-// Every fixed size and count of the protocol, in one place. Nothing on a cycle's thread allocates,
+// The sizes and counts that several parts must agree on. Nothing on a cycle's thread allocates,
 // so each list has its capacity here. core/wire/endpoint.cpp asserts that frames fit a datagram.
 #pragma once
 
@@ -25,7 +25,7 @@ inline constexpr std::size_t links = 1 + 2 * hosts_per_replica + distant_peers +
 
 // ---- Safe stops ----
 
-// A cycle is empty if the actuator accepts no command in it. Promise P4 allows two in a row, and
+// A cycle is empty if the actuator accepts no command in it. Two in a row are tolerated, and
 // in the third a replica without a majority asks for a safe stop.
 inline constexpr std::uint8_t tolerated_empty_cycles = 2;
 // The actuator's watchdog stops the turbine at the end of this many cycles without a majority. It
@@ -47,10 +47,10 @@ inline constexpr std::size_t requests_per_cycle = 12;  // fewer if the proposal 
 
 // A request takes effect this many cycles after it is decided. The setpoints are therefore known
 // that far ahead, which is the longest horizon over which a deputy can command alone.
-inline constexpr std::int64_t start_lead_cycles = 3;
-static_assert(start_lead_cycles < watchdog_cycles);
+inline constexpr std::int64_t lead_time_cycles = 3;
+static_assert(lead_time_cycles < watchdog_cycles);
 // Each sample repeats the earlier samples that a deputy may have missed.
-inline constexpr std::size_t repeated_samples = start_lead_cycles - 1;
+inline constexpr std::size_t repeated_samples = lead_time_cycles - 1;
 
 // A request whose expiry is further ahead than this is not accepted.
 inline constexpr std::int64_t request_lifetime_cycles = 50;
@@ -58,7 +58,7 @@ inline constexpr std::int64_t request_lifetime_cycles = 50;
 // answer a retry this long after the request has expired.
 inline constexpr std::int64_t receipt_grace_cycles = 30;
 inline constexpr std::int64_t receipt_kept_cycles = request_lifetime_cycles + receipt_grace_cycles;
-static_assert(receipt_kept_cycles + start_lead_cycles <= UINT8_MAX);  // see Receipt
+static_assert(receipt_kept_cycles + lead_time_cycles <= UINT8_MAX);  // see Receipt
 // Only the newest receipts are replicated. Each replica keeps the others in its RevisionLog.
 inline constexpr std::size_t receipts = 32;
 static_assert(receipts >= 2 * requests_per_cycle);

@@ -23,10 +23,11 @@ constexpr int reading_lifetime_cycles = 25;
 constexpr int silence_limit_cycles = 15;
 // Before a clock steps, it listens for this long, to get a reading of every node that is up.
 constexpr int listening_cycles = 3;
-// Any clock looks right just after a step, even one whose oscillator is far off. It must stay
-// within the bound for this long before it is synchronized again.
+// Any clock looks right just after a step, even one whose oscillator is far off. So it stays
+// unsynchronized for this long, and the bound is tested only then.
 constexpr int step_probation_cycles = 2;
-// No clock can lose synchronization, step, and be synchronized again within this time.
+// No clock can lose synchronization, take a full step, and be synchronized again within this time.
+// A half step (see `resynchronize`) can be quicker, but is at most one bound, towards the turbine.
 constexpr int recent_cycles = listening_cycles + step_probation_cycles - 1;
 // After this long outside the bound of their turbine, replicas give up their own time.
 constexpr int far_from_turbine_limit_cycles = 100;
@@ -166,12 +167,8 @@ ClockState ArrayClock::state(LocalTime now) const {
   return synchronized ? ClockState::synchronized : ClockState::unsynchronized;
 }
 
-// There are two proofs, and the tighter one counts.
-//
-// 1. The distance to the second nearest synchronized clock of the unit.
-// 2. The distance to the turbine, whose clock decides whether a command is on time, provided that
-//    another replica confirms it. That replica may be a further bound away. Otherwise, with one
-//    replica dead, a clock at the edge of the bound would silence the last correct one.
+// The tighter of the header's two proofs. Proof 2 is needed when a replica is dead: proof 1 then
+// needs both other clocks, and one at the edge of the bound would silence the last correct replica.
 Duration ArrayClock::error_bound(LocalTime now) const {
   constexpr Duration unknown = Duration::max();
   // Replicas that agree with each other are of no use if their turbine does not follow them, so in
@@ -190,12 +187,13 @@ Duration ArrayClock::error_bound(LocalTime now) const {
     if (!counts || silent || !remote.reading) continue;
     const Duration offset = remote.reading->distance(steered);
     const Duration error = remote.reading->error_at(now, ageing_ppm_);
-    // An unsynchronized replica may step at any moment. It steps towards its turbine, so only the
-    // turbine can still count it.
+    // Proof 1 counts no unsynchronized clock, which may step at any moment. The exception is at the
+    // turbine, since a replica that steps comes nearer to it.
     if (remote.state == ClockState::synchronized || self_.is_turbine()) {
       second_nearest = std::min(second_nearest, std::max(nearest, offset + error));
       nearest = std::min(nearest, offset + error);
     }
+    // Proof 2 needs the turbine, and any other replica that is within twice the bound.
     if (remote.node.is_turbine()) {
       turbine = offset + error;
     } else {
@@ -203,17 +201,26 @@ Duration ArrayClock::error_bound(LocalTime now) const {
       may_have_stepped = may_have_stepped || !is_recent(remote.no_step_before, now);
     }
   }
-  // Proof 1 then rests on the other two replicas, which may have stepped to the turbine unnoticed.
-  if (self_.is_replica() && turbine > timing_.clock_bound && may_have_stepped) return turbine;
-  return std::min(second_nearest, std::max(turbine, confirmation));
+  // If the turbine is out of bound, proof 1 rests on the other two replicas alone. It is void if
+  // one of them may have stepped to the turbine since it was last heard.
+  const bool is_proof_1_void =
+      self_.is_replica() && turbine > timing_.clock_bound && may_have_stepped;
+  return is_proof_1_void ? turbine : std::min(second_nearest, std::max(turbine, confirmation));
 }
 
 // ---- Offset and rate correction ----
 
+// In each cycle:
+//
+//   slew = offset_gain * fault-tolerant average of the unit's offsets
+//   rate = smoothed(unit_rate_gain * median of the unit's offsets)
+//          + distant_rate_gain * median of the distant offsets          (each per cycle, and
+//          limited)
 void ArrayClock::steer(LocalTime now) {
   // Offset correction prefers clocks that have sent a frame recently. The last reading of a dead
   // clock would hold this one back, and a node that is cut off must not keep slewing by the noise
-  // in its last readings. But the average needs two others, so one alone is made up with old ones.
+  // in its last readings. But the average needs two other clocks, so if only one is recent, old
+  // readings are used too.
   Offsets others =
       offsets(ClockGroup::unit, ClockState::unsynchronized, now, Recency::recent_frame);
   const bool relies_on_silent_clock = others.size() == 1 && state(now) == ClockState::synchronized;
@@ -222,17 +229,17 @@ void ArrayClock::steer(LocalTime now) {
   const Duration behind_unit = std::clamp(fault_tolerant_average(others), -bound, bound);
   const Duration slew = gain_over(behind_unit, offset_gain * 1e6);
 
-  // Rate correction towards the unit leaves the local clock out of the median. The fault-tolerant
-  // average never moves the middle clock of three, so on its own it would outvote the one replica
-  // that follows the array. This term accumulates, so each reading enters it only once.
+  // The fault-tolerant average never moves the middle clock of three, so a replica that its distant
+  // peers pull away could not take its unit along. This median leaves the local clock out, and so
+  // does move it. Each reading enters the moving average only once.
   const Offsets unit =
       offsets(ClockGroup::unit, ClockState::synchronized, now, Recency::new_reading);
   unit_rate_ppm_ += unit_rate_smoothing * (rate_towards_ppm(unit, unit_rate_gain) - unit_rate_ppm_);
   unit_rate_ppm_ = std::clamp(unit_rate_ppm_, -rate_limit_ppm, rate_limit_ppm);
 
-  // Rate correction towards the array is limited only as part of the sum, so a replica that is far
-  // from the array reaches the full rate however its unit holds it back. Even a single distant
-  // clock is followed: if that clock is wrong, the other replicas of the unit outweigh it.
+  // The limit applies to the sum of the two rates. So a replica that is far from the array reaches
+  // the full rate, even while its unit pulls the other way. Even a single distant clock is
+  // followed: if that clock is wrong, the other replicas of the unit outweigh it.
   const Offsets distant = offsets(ClockGroup::distant, ClockState::synchronized, now);
   const double array_rate_ppm = rate_towards_ppm(distant, distant_rate_gain);
   const double rate_ppm =
@@ -263,7 +270,7 @@ double ArrayClock::rate_towards_ppm(const Offsets& others, double gain) const {
   return (towards(lower) + towards(upper)) / 2;
 }
 
-// ---- Start-up and resynchronization, the only times that a clock steps ----
+// ---- Start-up and resynchronization, in which a clock steps ----
 
 // Integration: adopts the time of running nodes, preferring those of the same unit.
 void ArrayClock::start_up(LocalTime now) {
@@ -281,10 +288,11 @@ void ArrayClock::start_up(LocalTime now) {
   cold_ = false;
 }
 
-// Cold start: no node is running yet, so all step to the latest clock, as in Lamport's algorithm
-// for physical clocks (1978). A turbine's first guess is beyond every cycle that it has used, so no
-// cycle number is used twice. Only a replica that reads its turbine may end the cold start, because
-// it alone sees both that guess and the rest of the array. The other nodes then integrate.
+// No node is running yet, so all step to the latest clock, as in Lamport's algorithm for physical
+// clocks (1978). A turbine's first guess is an hour beyond the last cycle that it used, so array
+// time leaps by that much, and no cycle number is used twice. Only a replica that reads its turbine
+// may end this phase, because it alone sees both that guess and the rest of the array. The other
+// nodes then find it running, and adopt its time.
 void ArrayClock::follow_latest(LocalTime now) {
   Duration ahead = 0ns;
   bool reads_all_peers = true;
@@ -310,13 +318,15 @@ void ArrayClock::follow_latest(LocalTime now) {
 // Brings an unsynchronized clock back to the unit's time. That is the time of two synchronized
 // clocks that agree or, failing that, the turbine's.
 //
-// A clock that is far off must have jumped. It listens first, and then steps all the way.
+//   Far from that time: the clock must have jumped. It listens first, and then takes a full step.
 //
-// If a clock is near, the fault may instead lie in its readings or in one of that pair, and a full
-// step could take it away from a correct clock. A turbine then only slews, which its replicas can
-// follow. A replica steps half the way to its turbine in each cycle, and so stays near its peers
-// in case the turbine is the one that is wrong. It does not listen first: if another replica is
-// dead, the turbine would stop in the meantime.
+//   Near it: the fault may instead lie in the readings or in one of that pair, and a full step
+//   could take this clock away from a correct one. If the turbine is near too, a replica takes a
+//   half step towards it in each cycle, and so stays near its peers in case the turbine is the one
+//   that is wrong. It does not listen first: if another replica is dead, the turbine would stop
+//   meanwhile.
+//
+//   Otherwise it only slews. That includes a turbine that is near, since it has no `to_turbine`.
 void ArrayClock::resynchronize(LocalTime now) {
   const auto is_near = [&](Duration offset) { return abs(offset) <= 2 * timing_.clock_bound; };
   const auto to_turbine = turbine_offset(ClockState::unsynchronized, now);

@@ -2,26 +2,34 @@
 // error. The terms are those of Kopetz, "Real-Time Systems", chapter 3. journal/time.md has the
 // measurements behind each rule and gain.
 //
-// Reading. Every frame yields a reading of its sender's clock, as an interval (remote_clock.hpp).
+// Reading. Each round trip yields a reading of the other clock, as an interval (remote_clock.hpp).
 //
 // Within a unit. The three replicas and the turbine are an ensemble of four clocks, enough to mask
 // one Byzantine clock. Once a cycle, each clock slews towards their fault-tolerant average (offset
-// correction), and adjusts its rate towards the other three (rate correction), as in FlexRay.
+// correction), and adjusts its rate towards the other three (rate correction). FlexRay has both
+// too, but takes the rate from the change in an offset, where this takes it from the offset itself.
+//
+// The turbine's clock has one privilege, because it decides whether a command is on time: it breaks
+// ties, and if it stays away from all three replicas for a second, they follow it.
 //
 // Across the array. Each replica also adjusts its rate towards a few replicas of other units, its
 // distant peers, and the rest of its unit follows. This keeps the units' phases apart, so that they
-// share their hosts evenly. No promise of a unit depends on it.
+// share their hosts evenly. A unit does not depend on it.
 //
-// Precision. Timing::clock_bound is the precision that the TDMA schedule was planned for. A clock
-// is synchronized only while its readings prove that it is within that bound of two other clocks of
-// its unit, so one faulty clock can neither silence a correct node nor cover for another. A replica
-// that is not synchronized sends no proposal, vote or command (promise P5).
+// Precision. A clock is synchronized only while its readings prove one of two things:
 //
-//   cold             Start-up. The clock listens, and then steps to the time of the nodes that are
-//                    already running. If there are none, it steps to the latest clock that it can
-//                    read, and so the latest clock of the array spreads to all.
-//   unsynchronized   The bound cannot be proved. The clock may step, to rejoin its unit.
-//   synchronized     The clock only slews, so its time never jumps or runs backwards.
+//   1. it is within Timing::clock_bound of two synchronized clocks of its unit; or
+//   2. it is within that bound of the turbine, and within twice the bound of another replica.
+//
+// So two synchronized replicas may be twice the bound apart, and that is the precision in Kopetz's
+// sense. One replica's faulty clock can neither silence a correct node nor cover for another. A
+// replica that is not synchronized sends no proposal, vote or command.
+//
+//   cold             Just started. The clock listens, and then steps to the time of the nodes that
+//                    are already running. If there are none, it steps to the latest clock that it
+//                    can read, and so the latest clock of the array spreads to all.
+//   unsynchronized   Neither proof holds. The clock may step, to rejoin its unit.
+//   synchronized     The clock only slews, so it never jumps unless its oscillator does.
 #pragma once
 
 #include <algorithm>

@@ -1,5 +1,5 @@
 // Remote clock reading, after Cristian ("Probabilistic Clock Synchronization", 1989), with the four
-// time stamps of NTP (RFC 5905). Every frame answers an earlier one, so every frame is a reading:
+// time stamps of NTP (RFC 5905). A frame echoes the last one received, which makes a round trip:
 //
 //   local    t1 sends ------.                  .----> t4 receives
 //   remote                   '--> t2 ...... t3'       the frame carries t3, and t3 - t2

@@ -1,12 +1,16 @@
 // The TDMA schedule of one unit: who sends what, and when (Kopetz, "Real-Time Systems", chapter 7).
 //
 // Array time is divided into cycles (TDMA rounds), and each cycle into ten slots. Nodes act when
-// the clock reaches their slot, not when something happens, so the load is the same in every cycle
-// and silence in a slot shows a failure at once. With the default timing a slot lasts 1 ms:
+// the clock reaches their slot, not when something happens, so the load is bounded in every cycle,
+// and a missing proposal shows the leader's failure at once. With the default timing a slot lasts 1
+// ms:
 //
 //   slot   0        1          2       3     4     5     6     7     8     9
 //          sample   proposal   vote    takeover 1  takeover 2  takeover 3  close
 //          turbine  leader     followers      (only if the cycle is undecided)
+//
+// After recent trouble the leader also repeats the command in slot 3. After a planned handover the
+// new leader sends a Prepare in slot 1, before its proposal.
 //
 // Unlike in TTP or FlexRay, no hardware enforces the slots, and a Linux process can be late. So a
 // slot says when a task starts, and a task whose input is late waits for it. Only the end of the
@@ -27,7 +31,7 @@ namespace tidal {
 struct Timing {
   Duration cycle = 10ms;
   Duration slot = 1ms;
-  Duration clock_bound = 250us;    // the precision: a replica that may be further off is silent
+  Duration clock_bound = 250us;    // a replica that may be further from its unit is silent
   Duration network_delay = 150us;  // the longest one-way trip between healthy nodes
   double drift_ppm = 200;          // the highest drift rate of a healthy oscillator
 
@@ -121,9 +125,9 @@ inline constexpr auto slot_table = std::to_array<SlotAssignment>({
      Slot::vote},
     {"repeated command", "leader", "after recent trouble, awaits one matching vote", "turbine",
      Slot::repeat},
-    takeover_in(Slot::first_takeover, "first takeover", "first candidate"),
-    takeover_in(Slot::second_takeover, "second takeover", "second candidate"),
-    takeover_in(Slot::third_takeover, "third takeover", "third candidate"),
+    takeover_in(Slot::first_takeover, "first takeover", "first successor"),
+    takeover_in(Slot::second_takeover, "second takeover", "second successor"),
+    takeover_in(Slot::third_takeover, "third takeover", "last leader"),
     {"heartbeat", "silent replicas", "report, send their time", "all their peers", Slot::close},
 });
 

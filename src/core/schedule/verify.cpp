@@ -45,9 +45,9 @@ void verify_slots(const Timing& timing) {
 }
 
 void verify_fault_handling(const Timing& timing) {
-  require(0 <= timing.horizon_cycles && timing.horizon_cycles <= limits::start_lead_cycles,
+  require(0 <= timing.horizon_cycles && timing.horizon_cycles <= limits::lead_time_cycles,
           "horizon_cycles is {}, but setpoints are known only {} cycles ahead: choose 0 to {}",
-          timing.horizon_cycles, limits::start_lead_cycles, limits::start_lead_cycles);
+          timing.horizon_cycles, limits::lead_time_cycles, limits::lead_time_cycles);
   const Duration shortest = timing.cycle * limits::cycles_to_release;
   require(timing.ride_through == 0ns || (shortest <= timing.ride_through &&
                                          timing.ride_through <= limits::longest_ride_through),

@@ -17,8 +17,8 @@ Acceptance Agreement::consider(const Proposal& proposal) {
     return Acceptance::superseded;
   }
 
-  // A follower that is up to date steps its own state. After a gap it steps the leader's copy,
-  // which is all the catching up that it needs.
+  // A follower that is up to date steps its own state, so that a fault in its memory shows as a
+  // mismatch. After a gap it steps the leader's copy, which is all the catching up that it needs.
   AcceptedValue value{proposal.epoch, proposal.base, hash_of(proposal.base)};
   if (proposal.inputs) {
     const bool in_step = accepted_ && accepted_->hash == value.hash;
@@ -56,7 +56,7 @@ Promise Agreement::last_promise() const {
 }
 
 std::optional<Prepare> Agreement::prepare(Cycle sampled, Epoch at_least, bool cold_start) {
-  Prepare prepare{std::max(at_least, promised_ + 1), sampled, cold_start, admitted_};
+  Prepare prepare{std::max(at_least, promised_ + 1), sampled, cold_start, committed_members_};
   prepare.promised = promised_;
   while (owner_of(prepare.epoch) != index_) prepare.epoch = prepare.epoch + 1;
   if (prepare.epoch >= epoch_ceiling(sampled) || !may_take_part(prepare)) return std::nullopt;
@@ -96,13 +96,17 @@ void Agreement::initialize(const GroundState& initial_state) {
   accepted_ = AcceptedValue{promised_, initial_state, hash_of(initial_state)};
   decided_ = false;
   decided_cycle_ = {};
-  admitted_ = incarnations_of(initial_state.membership);
+  committed_members_ = incarnations_of(initial_state.membership);
 }
 
 // A successor may adopt an undecided value and build on it, with no way to check it. So the leader
-// steps twice, and takes the state from one step and the hash from the other: if a bit flips during
-// either, `is_intact` fails. A law that is not deterministic would fail that way at each leader in
-// turn, so that case is left for the followers to find (DivergenceDetector).
+// steps twice, and keeps the state of the first run and the hash of the second. The first run's
+// parent hash is computed afresh and the second's is the stored one, which checks the base as well.
+//
+//   The runs agree: the usual case.
+//   They differ once: a bit has flipped. `is_intact` now fails, and this replica starts over.
+//   They keep differing: the law is not deterministic, and would evict each leader in turn. So the
+//   leader keeps a state that matches its hash, and the followers refuse it (DivergenceDetector).
 Proposal Agreement::propose(const std::optional<Inputs>& inputs) {
   ensure(leading_ && accepted_, "only a leader proposes");
   Proposal proposal{promised_, has_committed_members(), false, accepted_->state, inputs};
@@ -158,7 +162,7 @@ Cycle Agreement::horizon_end(int horizon_cycles) const {
 }
 
 bool Agreement::has_committed_members() const {
-  return incarnations_of(accepted().state.membership) == admitted_;
+  return incarnations_of(accepted().state.membership) == committed_members_;
 }
 
 bool Agreement::is_intact() const {
@@ -193,7 +197,7 @@ bool Agreement::may_take_part(const Prepare& prepare) const {
 void Agreement::mark_decided() {
   decided_ = true;
   decided_cycle_ = accepted().state.cycle;
-  admitted_ = incarnations_of(accepted().state.membership);
+  committed_members_ = incarnations_of(accepted().state.membership);
 }
 
 void Agreement::raise_promise(Epoch epoch) {

@@ -1,38 +1,52 @@
-// The consensus protocol that keeps a unit's three replicas on one history. Nothing here knows the
-// time: it is safe whenever its methods are called, and the replica's roles only choose good
-// moments. The Spin model in spec/ checks it.
+// The consensus protocol that keeps a unit's three replicas on one history. It reads no clock, and
+// is safe whenever its methods are called; the replica's roles only choose good moments. The Spin
+// model in spec/ checks it.
 //
-// It is Paxos (Lamport, "Paxos Made Simple") on a single register that holds the entire ground
-// state. An epoch is Paxos's ballot number, a quorum is any two replicas, and values are ordered by
-// (epoch, cycle).
+// It is Multi-Paxos (Lamport, "Paxos Made Simple") with the log folded into the state. An epoch is
+// a ballot number, and a quorum is any two replicas. A value is the entire ground state after some
+// cycle, and values are ordered by (epoch, cycle).
 //
 //   Phase 1, once for each leader:  prepare -> promise -> count(Promise)
 //   Phase 2, in every cycle:        propose -> consider -> count(Vote)
 //
 // A leader accepts its own value before proposing it, so one follower's acceptance completes a
 // quorum and decides the value. Each value is one step of the state machine from the last that its
-// leader accepted. A new leader starts from the later of its own accepted value and the one in the
-// promise that elected it. Those two replicas are a quorum, which intersects every other, so every
-// later value descends from every decided one.
+// leader accepted, and so *descends* from it. To decide a value is to decide all its ancestors. A
+// new leader starts from the later of its own accepted value and the one in the promise that
+// elected it. Those two replicas are a quorum, which intersects every other, so every later value
+// descends from every decided one.
 //
-// Unlike in Paxos, promises and accepted values are not written to disk. A replica that restarts
-// has forgotten them, so it is a new *incarnation*, and counts for nothing until a decided state
-// includes it in the membership. Only the other two can have decided that state, so each of them
-// holds all that it forgot. A promise from its earlier incarnation is void, because the state that
-// a leader would build on no longer includes that one. Once the admission is decided, either of the
-// two can attest to it, in a Proposal or a Prepare, so the other may fail at once.
+// Recovery. As in Viewstamped Replication, promises and accepted values are not written to disk. A
+// replica that restarts has forgotten them, so it is a new *incarnation*. It counts for nothing
+// until it is *admitted*: until a value that puts it in the membership is decided. A leader
+// proposes only one admission at a time, so the quorums before and after it intersect. That is safe
+// because both of the other replicas must accept that value:
 //
-// When two replicas have restarted, nobody can admit them. The unit then cold-starts from its saved
-// setpoints (cold_start.hpp), with a Prepare that all three must promise. That ends the old
-// generation for good, provided that its epoch is above any that the earlier incarnations promised.
-// It is, because no epoch is prepared two cycles ahead of the turbine, and a new incarnation joins
-// a cold start only in epochs beyond that.
+//   - So each of them holds every decided value that the old incarnation had accepted.
+//   - A proposer that still holds a promise from the old incarnation is one of those two. Either it
+//     used the promise first, and then refuses the admission's lower epoch; or it accepted the
+//     admission first, and then ignores the promise, whose sender is no longer in its membership.
 //
-// A member's accepted value descends from every value that it knows was decided. So for a few
-// cycles after the last of those, it can work out alone the command that any quorum will reach
-// (state_machine.hpp), and act as a *deputy*. That changes no state here. A new generation starts
-// its control law afresh, so it begins only after the last cycle in which the old one can have a
-// deputy.
+// Once the admission is decided, either of the two can attest to it, in a Proposal or a Prepare, so
+// the other may fail at once.
+//
+// Cold start. When two replicas have restarted, nobody can admit them. The unit then starts a new
+// generation from its saved setpoints (cold_start.hpp), with a Prepare that all three must promise.
+// That ends the old generation for good, if its epoch is above any that the old incarnations
+// promised. No replica prepares an epoch of a cycle two or more beyond its latest sample. So a new
+// incarnation joins a cold start only from the second cycle after its own first sample. This
+// assumes that the sample is fresh (core/wire/endpoint.hpp), and that the turbine's cycles never go
+// back.
+//
+// An engineer can force a cold start with two promises. The third replica then stays a member of
+// the old generation, where it can find no quorum, until it learns that it was left out and joins
+// anew. What is given up is any setpoint that only it still holds.
+//
+// Deputies, which are off unless Timing::horizon_cycles is set. A member's accepted value descends
+// from every value that it knows was decided. So for that many cycles after the last of those, its
+// *horizon*, it can work out alone the command that any quorum will reach (state_machine.hpp). That
+// changes no state here. A new generation starts its control law afresh, so it begins only after
+// the last cycle in which the old one can have a deputy.
 #pragma once
 
 #include <array>
@@ -110,13 +124,14 @@ class Agreement {
   // ---- State ----
 
   [[nodiscard]] const StateMachine& machine() const { return machine_; }
+  // It has been admitted and knows it, since it has accepted a value that includes it.
   [[nodiscard]] bool is_member() const { return accepted_.has_value(); }
   [[nodiscard]] bool is_leading() const { return leading_; }
   [[nodiscard]] Cycle decided_cycle() const { return decided_cycle_; }
 
   // These four are about the accepted value.
   [[nodiscard]] bool is_decided() const { return decided_; }
-  // It is decided, or is a cold start's initial state, which needs no vote.
+  // No later leader will go back on it: it is decided, or is the initial state of a cold start.
   [[nodiscard]] bool is_committed() const { return decided_ || is_initial(accepted().state); }
   // Its members are those of a committed value, so it has no admission that is still undecided.
   [[nodiscard]] bool has_committed_members() const;
@@ -146,9 +161,9 @@ class Agreement {
   Epoch promised_;
   Epoch cold_start_promised_;  // the last cold start that it promised
   std::optional<AcceptedValue> accepted_;
-  bool decided_ = false;     // of the accepted value, as far as this replica knows
-  Cycle decided_cycle_;      // the last that it knows of; the accepted value may have gone further
-  Incarnations admitted_{};  // the members of the last value that it knew to be committed
+  bool decided_ = false;  // of the accepted value, as far as this replica knows
+  Cycle decided_cycle_;   // the last that it knows of; the accepted value may have gone further
+  Incarnations committed_members_{};  // of the last value that it knew to be committed
   std::optional<Prepare> prepare_;
   bool leading_ = false;  // under `promised_`
 };

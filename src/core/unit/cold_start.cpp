@@ -123,7 +123,7 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   const bool is_blocked = block != ColdStartBlock::none;
   const bool forced = is_blocked && is_forced(replica.cycle()) && forced_->seen == tally_.best();
   if (is_blocked && !forced) {
-    if (setpoints_lost_) replica.count(Branch::blocked_by_lost_setpoints);
+    if (setpoints_lost_) replica.count_branch(Branch::blocked_by_lost_setpoints);
     agreement.withdraw_prepare();
     return false;
   }
@@ -137,7 +137,7 @@ bool ColdStart::try_to_complete(ReplicaContext& replica, const Learner& learner,
   const AcceptedValue& initial = agreement.accepted();
   replica.log.push_back(ColdStarted{initial.hash, initial.state.cycle, tally_.best(), forced});
   replica.log.push_back(Configured{initial.hash, configuration});
-  replica.count(forced ? Branch::forced_cold_start : Branch::cold_started);
+  replica.count_branch(forced ? Branch::forced_cold_start : Branch::cold_started);
   return true;
 }
 
@@ -161,7 +161,7 @@ bool ColdStart::may_promise(const ReplicaContext& replica, const Prepare& prepar
 
 void ColdStart::end_cycle(const ReplicaContext& replica, const std::optional<Prepare>& pending) {
   if (pending && leaves_out_a_live_replica(replica, *pending)) ++declined_cycles_;
-  if (replica.is_decided() || !replica.hears_both_peers()) declined_cycles_ = 0;
+  if (replica.is_cycle_decided() || !replica.hears_both_peers()) declined_cycles_ = 0;
 }
 
 void ColdStart::on_force(const ReplicaContext& replica, const ForceColdStart& order, Cycle now) {

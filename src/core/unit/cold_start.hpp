@@ -34,7 +34,7 @@ class ColdStartTally {
   // Why the promises so far are not enough, if they are not.
   [[nodiscard]] ColdStartBlock blocked_by(Version durable) const;
 
-  // Its cycle is after every cycle that an earlier generation can have decided. `senders` are the
+  // No earlier generation can have decided a cycle after this state's. `senders` are the
   // hosts that the promises came from. A replica that `configuration` moves from there is left out.
   [[nodiscard]] GroundState initial_state(ReplicaIndex leader,
                                           const Configuration& configuration = {},

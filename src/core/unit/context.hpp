@@ -53,7 +53,7 @@ struct ReplicaContext {
   [[nodiscard]] Cycle cycle() const { return round.cycle(); }
   [[nodiscard]] bool is_synchronized() const { return clock_state == ClockState::synchronized; }
   [[nodiscard]] bool has_sample() const { return sample.cycle == cycle(); }
-  [[nodiscard]] bool is_decided() const { return persister.cycle() >= cycle(); }
+  [[nodiscard]] bool is_cycle_decided() const { return persister.cycle() >= cycle(); }
   [[nodiscard]] bool hears_both_peers() const { return detector.audible(cycle()) == 2; }
 
   // The cycle for a log entry or a report: zero until the clock has been set.
@@ -99,7 +99,7 @@ struct ReplicaContext {
   void log_event(EventKind kind, ReplicaIndex subject) {
     log.push_back(Event{reported_cycle(), kind, subject});
   }
-  void count(Branch branch) { ++branches[static_cast<std::size_t>(branch)]; }
+  void count_branch(Branch branch) { ++branches[static_cast<std::size_t>(branch)]; }
 
   void add_regions(Regions& regions);
 

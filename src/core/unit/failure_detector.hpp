@@ -54,11 +54,12 @@ class FailureDetector {
   }
 
   // Call once a cycle. Time that this replica has slept through says little about its peers, so a
-  // long step is cut short. If the clock goes back, so does the count, or cycles would count twice.
+  // long gap is cut short. If the clock goes back, so does the count, or cycles would count twice.
   void count_silence(Cycle now) {
-    const std::int64_t step = std::min(now - counted_, longest_step_cycles);
+    const std::int64_t elapsed = std::min(now - counted_, longest_gap_cycles);
     counted_ = now;
-    for (PeerState& peer : peers_) peer.silent_cycles = std::max(peer.silent_cycles, -step) + step;
+    for (PeerState& peer : peers_)
+      peer.silent_cycles = std::max(peer.silent_cycles, -elapsed) + elapsed;
   }
 
   // The replica has moved to another host, and nothing that the old one said still holds.
@@ -73,7 +74,7 @@ class FailureDetector {
     std::array<bool, replicas_per_unit> present{};
     for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
       const PeerState& peer = peers_[index];
-      const bool is_gone = std::min(now - peer.active, peer.silent_cycles) > longest_step_cycles;
+      const bool is_gone = std::min(now - peer.active, peer.silent_cycles) > longest_gap_cycles;
       present[index] = index == self_ || (last - peer.active <= 1 && !is_gone);
     }
     return present;
@@ -136,7 +137,8 @@ class FailureDetector {
   }
 
  private:
-  static constexpr std::int64_t longest_step_cycles = 10;
+  static constexpr std::int64_t longest_gap_cycles = 10;
+  static constexpr std::int64_t recent_cycles = 3;
 
   struct PeerState {
     // The last cycle in which each of these was true of the peer.
@@ -154,7 +156,7 @@ class FailureDetector {
   };
 
   static bool is_recent(Cycle then, Cycle now) {
-    return then != Cycle{} && then <= now && now <= then + 3;
+    return then != Cycle{} && then <= now && now <= then + recent_cycles;
   }
 
   [[nodiscard]] int count(auto&& matches) const {

@@ -29,15 +29,16 @@ void Follower::on_proposal(ReplicaContext& replica, ReplicaIndex from, const Pro
 const Proposal* Follower::take_proposal(Cycle now, Cycle latest) {
   if (!is_pending_ || cycle_of(proposal_) > latest) return nullptr;
   is_pending_ = false;
-  return now - cycle_of(proposal_) > limits::start_lead_cycles ? nullptr : &proposal_;
+  // An older one than this could extend no horizon.
+  return now - cycle_of(proposal_) > limits::lead_time_cycles ? nullptr : &proposal_;
 }
 
 Acceptance Follower::consider(ReplicaContext& replica) const {
   const Acceptance acceptance = replica.agreement.consider(proposal_);
-  if (acceptance == Acceptance::superseded) replica.count(Branch::refused_superseded);
-  if (acceptance == Acceptance::evicted) replica.count(Branch::evicted);
+  if (acceptance == Acceptance::superseded) replica.count_branch(Branch::refused_superseded);
+  if (acceptance == Acceptance::evicted) replica.count_branch(Branch::evicted);
   if (acceptance == Acceptance::mismatched) {
-    replica.count(Branch::refused_mismatch);
+    replica.count_branch(Branch::refused_mismatch);
     replica.round.miscomputed = owner_of(proposal_.epoch);
   }
   return acceptance;
@@ -52,8 +53,8 @@ void Follower::vote(ReplicaContext& replica, Endpoint& endpoint, const Status& s
   const ReplicaIndex leader = owner_of(value.epoch);
   const Command command = command_of(value.epoch, value.state, proposal_.durable);
   replica.send(turbine_node_index, MajorityCommand{command, leader, proposal_.signature});
-  if (value.state.cycle < cycle) replica.count(Branch::accepted_late);
-  if (status.forwarded) replica.count(Branch::forwarded_request);
+  if (value.state.cycle < cycle) replica.count_branch(Branch::accepted_late);
+  if (status.forwarded) replica.count_branch(Branch::forwarded_request);
 
   Vote vote{.epoch = value.epoch,
             .cycle = value.state.cycle,
@@ -82,12 +83,12 @@ void Follower::vote(ReplicaContext& replica, Endpoint& endpoint, const Status& s
 }
 
 void Deputy::command(ReplicaContext& replica) {
-  if (replica.is_decided() || replica.round.sent_solo_command) return;
+  if (replica.is_cycle_decided() || replica.round.sent_solo_command) return;
   if (!replica.has_sample() || replica.sample.feedback.latch.is_set()) return;
   const std::optional<GroundState> state =
       replica.agreement.predict(replica.sample, replica.timetable.timing.horizon_cycles);
   if (!state) return;
-  replica.count(Branch::commanded_as_deputy);
+  replica.count_branch(Branch::commanded_as_deputy);
   replica.send_solo_command(command_of(replica.agreement.accepted().epoch, *state, {}));
 }
 
@@ -96,13 +97,14 @@ void Deputy::command(ReplicaContext& replica) {
 // it needs neither an epoch of its own nor a synchronized clock.
 void Deputy::request_safe_stop(ReplicaContext& replica) {
   const Sample& sample = replica.sample;
+  // Deputies may have served the turbine meanwhile, but for no longer than the longest horizon.
   const bool is_unserved = sample.feedback.empty_cycles >= limits::tolerated_empty_cycles ||
-                           sample.feedback.cycles_without_majority >= limits::start_lead_cycles;
+                           sample.feedback.cycles_without_majority >= limits::lead_time_cycles;
   const bool is_alone =
       replica.agreement.is_member() && replica.persister.cycle() + 1 < sample.cycle;
   if (!is_unserved || !is_alone || stop_requested_in_ == sample.cycle) return;
   stop_requested_in_ = sample.cycle;
-  replica.count(Branch::asked_for_safe_stop);
+  replica.count_branch(Branch::asked_for_safe_stop);
   replica.send(turbine_node_index, SafeStop{sample.cycle, replica.agreement.accepted().epoch});
 }
 

@@ -41,7 +41,8 @@ class Follower {
   Proposal proposal_;
 };
 
-// What a member can do for the turbine without a quorum.
+// What a member can do for the turbine without a quorum. The first is off unless the site has set a
+// horizon; the second is always on.
 class Deputy {
  public:
   // Within the horizon, works out alone the command that any quorum will reach for this cycle. The

@@ -78,9 +78,9 @@ void Leader::check_health(ReplicaContext& replica) {
   steady_cycles_ = steady ? std::min(steady_cycles_ + 1, steady_cycles_to_sleep) : 0;
 
   if (troubled_cycles_ == troubled_cycles_to_stand_down) {
-    replica.count(unanswered ? Branch::stood_down_without_vote
-                  : unheard  ? Branch::stood_down_unheard
-                             : Branch::stood_down_for_joiner);
+    replica.count_branch(unanswered ? Branch::stood_down_without_vote
+                         : unheard  ? Branch::stood_down_unheard
+                                    : Branch::stood_down_for_joiner);
     if (blocks_joiner) joiner_backoff_.back_off();
     replica.log_event(EventKind::stood_down);
     stood_down_ = true;
@@ -88,14 +88,15 @@ void Leader::check_health(ReplicaContext& replica) {
   }
   // A peer has promised a higher epoch, and cannot vote in this one. Prepare again, above it.
   if (agreement.is_leading() && replica.highest_epoch > agreement.promised()) {
-    replica.count(Branch::preempted);
+    replica.count_branch(Branch::preempted);
     agreement.resign();
   }
 }
 
 Leader::Duty Leader::duty(const ReplicaContext& replica) {
   const Agreement& agreement = replica.agreement;
-  if (!agreement.is_leading() || !replica.has_sample() || replica.is_decided()) return Duty::none;
+  if (!agreement.is_leading() || !replica.has_sample() || replica.is_cycle_decided())
+    return Duty::none;
   const AcceptedValue& value = agreement.accepted();
   if (value.state.cycle < replica.cycle()) return Duty::propose_next_value;
   const bool is_adopted = value.state.cycle == replica.cycle() &&
@@ -131,8 +132,8 @@ Inputs Leader::sample_and_membership(const ReplicaContext& replica, bool is_heal
 void Leader::propose(ReplicaContext& replica, Endpoint& endpoint,
                      const std::optional<Inputs>& inputs, bool has_requests) {
   Agreement& agreement = replica.agreement;
-  if (!inputs) replica.count(Branch::proposed_again);
-  if (inputs && !agreement.is_committed()) replica.count(Branch::built_on_undecided);
+  if (!inputs) replica.count_branch(Branch::proposed_again);
+  if (inputs && !agreement.is_committed()) replica.count_branch(Branch::built_on_undecided);
   proposal_ = agreement.propose(inputs);
   const bool stays_leader = replica.membership().leader == replica.self.index;
   if (inputs && !stays_leader) agreement.resign();  // a planned handover
@@ -163,11 +164,11 @@ void Leader::propose(ReplicaContext& replica, Endpoint& endpoint,
 // the next cycle without a leader if the proposal then arrived first. A second copy of the proposal
 // serves the sender as well, and two trips sooner.
 bool Leader::repeat_proposal(ReplicaContext& replica, const Prepare& prepare) const {
-  if (!replica.round.proposed || replica.is_decided()) return false;
+  if (!replica.round.proposed || replica.is_cycle_decided()) return false;
   if (prepare.cycle != replica.cycle() || prepare.cold_start) return false;
   const Epoch epoch = proposal_.epoch;
   if (replica.agreement.promised() != epoch || prepare.promised > epoch) return false;
-  replica.count(Branch::repeated_proposal);
+  replica.count_branch(Branch::repeated_proposal);
   replica.send(owner_of(prepare.epoch), proposal_);
   return true;
 }

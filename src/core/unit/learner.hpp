@@ -5,17 +5,16 @@
 // keep serving the turbine throughout, and there is no log to replay, because every proposal
 // carries the entire ground state.
 //
-//   1. It starts as a new incarnation, which no membership includes, so it cannot vote. It
-//      synchronizes its clock, and its heartbeats say that it is joining (Reporter).
+//   1. It starts as a new incarnation, which no membership includes, so it cannot vote. It begins
+//      to synchronize its clock, and its heartbeats say that it is joining (Reporter).
 //   2. The leader hears that (FailureDetector::joiner), and makes its admission an input of a step.
-//      The two members decide that step, which puts the new incarnation in the membership.
-//   3. The next proposal builds on that decided state. The joiner accepts it, which gives it the
-//      current state, and votes (Agreement::consider). It is now *admitted*, and counts for a
-//      quorum.
-//   4. The leader hears its vote, and a step marks it present.
-//   5. Once it is present, and its disk holds the setpoints as of its admission or newer ones, it
-//   is
-//      *reintegrated*: the unit can lose any other replica, disk and all.
+//      The two members decide that step. The joiner is now *admitted*, and its promise would count
+//      in a takeover.
+//   3. The next proposal builds on that decided state. Once its clock is synchronized, the joiner
+//      accepts it, which gives it the current state, and votes (Agreement::consider).
+//   4. When its vote says that it and the turbine hear each other, a step marks it *present*.
+//   5. Once its disk also holds the setpoints as of step 3, or newer ones, it is *reintegrated*.
+//      The unit can now lose any other replica, disk and all.
 //
 // If two replicas have restarted, there is no quorum to admit them. See cold_start.hpp.
 #pragma once

@@ -87,7 +87,8 @@ std::optional<Configuration> ReconfigurationPolicy::agreed_change(
   const GroundState& base = replica.agreement.accepted().state;
   const Configuration& current = base.setpoint_state.configuration;
   if (!wanted_ || !is_one_change(current, *wanted_)) return std::nullopt;
-  const bool last_is_complete = base.cycle >= current.since + limits::start_lead_cycles &&
+  // The last change must have taken effect: its law is running, and its move has been announced.
+  const bool last_is_complete = base.cycle >= current.since + limits::lead_time_cycles &&
                                 current.assignment.since == replica.persister.assignment().since;
   if (!last_is_complete || !replica.agreement.has_committed_members()) return std::nullopt;
   const std::optional<ReplicaIndex> moved = moved_replica(current, *wanted_);

@@ -72,7 +72,7 @@ void Replica::check_integrity() {
   const bool has_bad_epoch = context_.is_synchronized() && !is_plausible(highest, context_.cycle());
   if (agreement.is_intact() && !has_bad_epoch) return;
   context_.log_event(EventKind::corrupt);
-  context_.count(Branch::found_state_corrupt);
+  context_.count_branch(Branch::found_state_corrupt);
   reincarnate();
 }
 
@@ -105,7 +105,7 @@ void Replica::lead() {
   takeover_.discard_prepare();  // the proposal answers it sooner than a promise would
 }
 
-// A step changes the members, the drain or the configuration, and requests fill the room left.
+// A new configuration waits for a step with no admission or drain. Requests fill the room left.
 Inputs Replica::gather_inputs() const {
   const GroundState& base = context_.agreement.accepted().state;
   const bool is_healthy = learner_.is_healthy(context_);
@@ -145,8 +145,9 @@ void Replica::learn(const Proposal& proposal) {
 // A leader in the steady state does not wait for votes. See Leader::propose.
 bool Replica::is_done(ArrayTime time) const {
   const Round& round = context_.round;
-  if (!round.proposed) return context_.is_decided();
-  return context_.is_decided() ? time >= round.start_of(Slot::repeat) : leader_.proposal().steady;
+  if (!round.proposed) return context_.is_cycle_decided();
+  return context_.is_cycle_decided() ? time >= round.start_of(Slot::repeat)
+                                     : leader_.proposal().steady;
 }
 
 // All that is not urgent is done now, so that the replica need not wake for it.
@@ -163,7 +164,7 @@ void Replica::close(LocalTime now) {
   cold_start_.end_cycle(context_, takeover_.pending_prepare());
 
   const bool expects_decision = context_.round.proposed && leader_.proposal().steady;
-  Reporter::send_heartbeats(context_, divergence_, context_.is_decided() || expects_decision);
+  Reporter::send_heartbeats(context_, divergence_, context_.is_cycle_decided() || expects_decision);
   answer_requests();
   if (Reporter::is_report_due(context_)) {
     reporter_.send_reports(context_, learner_, cold_start_.blocked_by(context_),
@@ -179,7 +180,7 @@ void Replica::answer_requests() {
   if (persister.take_newly_saved_stop()) {
     context_.outbox.post(context_.topology.gateways, persister.saved_stop());
   }
-  has_more_answers_ = context_.is_decided() && context_.agreement.is_member() &&
+  has_more_answers_ = context_.is_cycle_decided() && context_.agreement.is_member() &&
                       requests_.answer(persister, context_.outbox);
 }
 
@@ -219,7 +220,7 @@ Wake Replica::next_wake(ArrayTime time) const {
 bool Replica::awaits_disk_turn() const {
   const std::optional<Cycle> start = requests_.earliest_named_start();
   return start && learner_.is_reintegrated() &&
-         context_.cycle() + limits::start_lead_cycles < *start + disk_turn_;
+         context_.cycle() + limits::lead_time_cycles < *start + disk_turn_;
 }
 
 void Replica::save_finished(bool synced) {
@@ -286,7 +287,7 @@ void Replica::on_peer_frame(const Delivery& frame, Cycle now) {
   const Format format = context_.configuration().format;
   if (frame.formats.newest < format) return;
   if (!is_plausible(epoch_in(frame.message), now)) {
-    return context_.count(Branch::refused_impossible_epoch);
+    return context_.count_branch(Branch::refused_impossible_epoch);
   }
   const ReplicaIndex from = frame.from.index;
   context_.detector.on_frame(from, now);
@@ -372,7 +373,7 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
     const NodeId to = entry->to.front();
     entry->to.pop_front();
     if (stamp.state != ClockState::synchronized && needs_synchronized_clock(entry->message)) {
-      context_.count(Branch::withheld_unsynchronized);
+      context_.count_branch(Branch::withheld_unsynchronized);
       continue;
     }
     std::optional<Format> format;
@@ -388,7 +389,8 @@ std::optional<Datagram> Replica::transmit(LocalTime now) {
 
 namespace {
 
-// Array time cannot be earlier than anything on the disk, even if the turbine has forgotten it.
+// The guess counts only when the entire array starts. It keeps array time from going back behind
+// anything on this disk, even if the turbine has lost its own.
 ArrayTime first_guess(const Timetable& timetable, const ReplicaStart& start) {
   const SetpointState saved = start.disk.value_or(DiskState{}).setpoint_state;
   const Cycle latest =
@@ -494,6 +496,7 @@ __attribute__((no_sanitize("bool"))) Regions Replica::regions() {
   return regions;
 }
 
+// Includes a replica that has just been handed the lead, and has yet to prepare its epoch.
 bool Replica::is_leading() const {
   const Agreement& agreement = context_.agreement;
   return agreement.is_leading() ||

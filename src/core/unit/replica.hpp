@@ -1,5 +1,8 @@
-// One of a turbine's three controllers. It runs its roles in the order that the TDMA schedule
-// gives:
+// One of a turbine's three controllers, which together are its *unit*. The *array* is the farm of
+// all units, and operators reach them through *gateways*. A replica does nothing by itself: a
+// *shell*, real or simulated, wakes it and does its I/O. docs/glossary.md has the other terms.
+//
+// It runs its roles in the order that the TDMA schedule gives:
 //
 //   slot 0        the turbine sends its sample to all three replicas
 //   slot 1        the Leader steps the state machine, and proposes the result

@@ -47,7 +47,7 @@ Urgency urgency_of(const Request& request) {
 
 bool has_all_receipts_after(const SetpointState& state, Cycle decided) {
   return state.version.generation < decided &&
-         state.dropped_start <= decided + limits::start_lead_cycles;
+         state.dropped_start <= decided + limits::lead_time_cycles;
 }
 
 bool may_be_taken(const auto& waiting, const SetpointState& state, const RevisionLog& log,

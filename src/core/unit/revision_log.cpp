@@ -6,7 +6,7 @@ namespace tidal {
 namespace {
 
 constexpr std::size_t most_entries =
-    limits::requests_per_cycle * (limits::receipt_kept_cycles + limits::start_lead_cycles + 1);
+    limits::requests_per_cycle * (limits::receipt_kept_cycles + limits::lead_time_cycles + 1);
 
 // A state gives the setpoints of only the last revision of each cycle, from those in force onwards.
 std::optional<Setpoints> setpoints_in(const SetpointState& state, Revision wanted) {

@@ -97,7 +97,7 @@ bool is_within_reach(const Request& request, Cycle cycle) {
 }
 
 bool is_due(const SetpointState& state, const Request& request, Cycle cycle) {
-  const bool is_early = cycle + limits::start_lead_cycles < request.start;
+  const bool is_early = cycle + limits::lead_time_cycles < request.start;
   return cycle <= request.expiry && is_within_reach(request, cycle) &&
          !revision_of(state, request.id) && (!is_early || is_stop(request.change)) &&
          !conflict_of(state, request) && !may_have_conflicted(state, request) &&
@@ -105,12 +105,12 @@ bool is_due(const SetpointState& state, const Request& request, Cycle cycle) {
 }
 
 bool starts_after(const Request& request, Cycle start) {
-  return request.expiry - start > limits::request_lifetime_cycles - limits::start_lead_cycles;
+  return request.expiry - start > limits::request_lifetime_cycles - limits::lead_time_cycles;
 }
 
 bool postdates_generation(const SetpointState& state, const Request& request) {
   return !key_may_predate_generation(state, request) &&
-         starts_after(request, state.version.generation + limits::start_lead_cycles);
+         starts_after(request, state.version.generation + limits::lead_time_cycles);
 }
 
 void advance_to(SetpointState& state, Cycle cycle) {
@@ -126,7 +126,7 @@ void advance_to(SetpointState& state, Cycle cycle) {
 
 void assign_revision(SetpointState& state, const Request& request, Cycle cycle) {
   if (!is_due(state, request, cycle)) return;
-  const Cycle start = cycle + limits::start_lead_cycles;
+  const Cycle start = cycle + limits::lead_time_cycles;
   if (state.pending.empty() || state.pending.back().start != start) {
     if (state.pending.full()) return;
     state.pending.push_back({state.newest(), start});

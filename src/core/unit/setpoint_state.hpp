@@ -6,7 +6,7 @@
 // turbine the leader looks up the rest in its own log (revision_log.hpp), and proposes no request
 // that it cannot rule out as a repeat.
 //
-// Every revision takes effect start_lead_cycles after its decision. A request for a later cycle is
+// Every revision takes effect lead_time_cycles after its decision. A request for a later cycle is
 // not taken until then, so it waits outside the state, and nothing can queue behind it.
 //
 // Requests can overtake each other, so their order of arrival does not show which was sent first. A

@@ -56,7 +56,7 @@ GroundState StateMachine::step(const GroundState& base, Hash base_hash,
 
 GroundState StateMachine::control(GroundState state, const EarlierSamples& earlier,
                                   const PlantInput& sample) const {
-  if (!is_initial(state) && sample.cycle - state.cycle <= limits::start_lead_cycles) {
+  if (!is_initial(state) && sample.cycle - state.cycle <= limits::lead_time_cycles) {
     for (const PlantInput& missed : earlier) {
       if (state.cycle < missed.cycle && missed.cycle < sample.cycle) run_law(state, missed);
     }
@@ -86,7 +86,7 @@ void StateMachine::run_law(GroundState& state, const PlantInput& sample) const {
                  .ratings = ratings};
   const Configuration& configuration = state.setpoint_state.configuration;
   if (configuration.law != state.law.fingerprint &&
-      state.cycle >= configuration.since + limits::start_lead_cycles) {
+      state.cycle >= configuration.since + limits::lead_time_cycles) {
     if (state.law.fault == LawFault::none) input.handover = state.actuation;
     state.law = {configuration.law};
     input.elapsed = 0ns;

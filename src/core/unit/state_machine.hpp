@@ -2,10 +2,10 @@
 // next ground state.
 //
 // Deputies rest on one property of it. The control law's only inputs are the setpoints and the
-// samples. A setpoint or a new law takes effect start_lead_cycles after its decision, and the
+// samples. A setpoint or a new law takes effect lead_time_cycles after its decision, and the
 // samples have one source. A step that spans no more cycles than that runs the law on every sample
 // on its way, and a longer step ends beyond those cycles. So all states that descend from a state
-// of cycle d hold the same command for any cycle up to d + start_lead_cycles, whoever proposed
+// of cycle d hold the same command for any cycle up to d + lead_time_cycles, whoever proposed
 // them, and whichever cycles were decided in between.
 //
 // A faulty law fails alike at every replica, so its fault is a result like any other: the step

@@ -13,11 +13,13 @@ bool is_from_designated_leader(const ReplicaContext& replica, const Prepare& pre
 
 }  // namespace
 
-// The designated leader prepares in the proposal's own slot, and gets a last try after the others.
+// Rank 0 in the succession is the designated leader. If it has no epoch yet, as after a handover,
+// it prepares in the proposal's own slot. If it has had its try, it gets another after the other
+// two.
 std::optional<Slot> Takeover::slot(const ReplicaContext& replica, const ColdStart& cold_start,
                                    bool has_stood_down) {
   const Round& round = replica.round;
-  if (!replica.has_sample() || replica.is_decided()) return std::nullopt;
+  if (!replica.has_sample() || replica.is_cycle_decided()) return std::nullopt;
   if (round.yielded || replica.agreement.is_leading()) return std::nullopt;
   if (cold_start.is_needed(replica)) return cold_start.slot(replica);
   if (!replica.agreement.is_member()) return std::nullopt;
@@ -26,7 +28,8 @@ std::optional<Slot> Takeover::slot(const ReplicaContext& replica, const ColdStar
   const std::array by_rank{has_tried ? Slot::third_takeover : Slot::proposal, Slot::first_takeover,
                            Slot::second_takeover};
   const Slot slot = by_rank[succession_rank(replica.membership(), replica.self.index)];
-  return round.prepared_in >= slot ? std::nullopt : std::optional{slot};
+  const bool is_used = round.prepared_in && *round.prepared_in >= slot;
+  return is_used ? std::nullopt : std::optional{slot};
 }
 
 void Takeover::prepare(ReplicaContext& replica, ColdStart& cold_start, Slot slot) {
@@ -47,7 +50,7 @@ Takeover::PromiseEffect Takeover::on_promise(ReplicaContext& replica, const Deli
       promise.accepted && promise.accepted->membership.leader >= replicas_per_unit;
   if (is_malformed || !agreement.is_member()) return PromiseEffect::ignored;
   if (agreement.is_left_behind(promise)) {
-    replica.count(Branch::evicted);
+    replica.count_branch(Branch::evicted);
     return PromiseEffect::evicted;
   }
   const std::optional<Prepare> prepare = agreement.open_prepare();
@@ -61,16 +64,16 @@ Takeover::PromiseEffect Takeover::on_promise(ReplicaContext& replica, const Deli
   const Hash before = agreement.accepted().hash;
   if (!agreement.count(from, frame.incarnation, promise)) {
     replica.detector.on_outsider(from, replica.cycle());
-    replica.count(Branch::voided_promise);
+    replica.count_branch(Branch::voided_promise);
     return PromiseEffect::ignored;
   }
-  if (!promise.accepted) replica.count(Branch::promised_by_joiner);
-  if (agreement.accepted().hash != before) replica.count(Branch::adopted_later_value);
+  if (!promise.accepted) replica.count_branch(Branch::promised_by_joiner);
+  if (agreement.accepted().hash != before) replica.count_branch(Branch::adopted_later_value);
   const std::optional<Slot> slot = replica.round.prepared_in;
-  replica.count(slot == Slot::proposal          ? Branch::took_handover
-                : slot == Slot::second_takeover ? Branch::took_over_in_second_slot
-                : slot == Slot::third_takeover  ? Branch::took_over_in_third_slot
-                                                : Branch::took_over);
+  replica.count_branch(slot == Slot::proposal          ? Branch::took_handover
+                       : slot == Slot::second_takeover ? Branch::took_over_in_second_slot
+                       : slot == Slot::third_takeover  ? Branch::took_over_in_third_slot
+                                                       : Branch::took_over);
   return PromiseEffect::elected;
 }
 
@@ -92,7 +95,8 @@ void Takeover::on_prepare(ReplicaContext& replica, const Delivery& frame, const 
 std::optional<ArrayTime> Takeover::promise_time(const ReplicaContext& replica,
                                                 const ColdStart& cold_start) const {
   const Round& round = replica.round;
-  if (!prepare_ || prepare_->cycle != round.cycle() || replica.is_decided()) return std::nullopt;
+  if (!prepare_ || prepare_->cycle != round.cycle() || replica.is_cycle_decided())
+    return std::nullopt;
   if (prepare_->cold_start && !cold_start.may_promise(replica, *prepare_)) return std::nullopt;
   if (round.prepared_in && round.proposed) return std::nullopt;  // it has just taken over itself
   return is_from_designated_leader(replica, *prepare_) ? round.start_of(Slot::proposal)
@@ -117,7 +121,7 @@ void Takeover::promise(ReplicaContext& replica, const Learner& learner, ArrayTim
 // does, because it shows the new membership.
 void Takeover::answer_non_member(ReplicaContext& replica) {
   const std::optional<ReplicaIndex> sender = std::exchange(non_member_, std::nullopt);
-  if (sender && replica.is_decided()) replica.send(*sender, replica.agreement.last_promise());
+  if (sender && replica.is_cycle_decided()) replica.send(*sender, replica.agreement.last_promise());
 }
 
 }  // namespace tidal

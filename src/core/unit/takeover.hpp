@@ -2,12 +2,12 @@
 // static schedule.
 //
 // There are no random timeouts. While a cycle is undecided, each replica has a slot in which it may
-// send a Prepare, in an order of succession that the membership fixes. A Prepare's epoch counts the
-// cycle and the slot, so a later one always outranks an earlier one, and proposers never duel. With
-// one Promise the sender has a quorum, and proposes at once.
+// send a Prepare, in an order of succession that the membership fixes. So proposers do not duel:
+// each has two slots to itself, and takes an epoch above that of its slot and any that it has heard
+// of. With one Promise the sender has a quorum, and proposes at once.
 //
-// A replica promises only while it has no value for the cycle itself. So one follower that cannot
-// hear the leader deposes nobody.
+// A replica promises only while it has not seen the cycle decided, and a leader that has proposed
+// answers with its proposal instead. So one follower that cannot hear the leader deposes nobody.
 //
 // This file decides when to prepare and promise. Whether that is safe is up to agreement.hpp.
 #pragma once

@@ -123,7 +123,7 @@ struct SafeStop {
 // Paxos's phase 2a: "accept the state that this step gives".
 struct Proposal {
   Epoch epoch;
-  bool members_are_committed = false;  // those of `base` are decided, so a joiner among them is in
+  bool members_are_committed = false;  // so a joiner among those of `base` is admitted
   bool steady = false;                 // the unit is in its steady state; see core/unit/leader.hpp
   GroundState base;
   std::optional<Inputs> inputs;  // none if `base` is this cycle's value, proposed again

@@ -132,7 +132,7 @@ struct SetpointState {
   Version version;  // of the newest revision, in force or not
   Orders in_force;
   // Both lists end at the newest revision and run oldest first, so entries need no number.
-  Bounded<PendingOrders, limits::start_lead_cycles> pending;
+  Bounded<PendingOrders, limits::lead_time_cycles> pending;
   Bounded<Receipt, limits::receipts> receipts;
   Cycle newest_start;   // of the newest revision
   Cycle dropped_start;  // of the newest whose receipt is gone
@@ -140,7 +140,7 @@ struct SetpointState {
   StopId last_stop{};  // the newest, even if it found the turbine stopped or has been lifted
   IsolatedUse isolated_use;
   Configuration configuration;
-  Since<9, std::uint32_t> restarts;  // latched stops that operators have lifted
+  Since<9, std::uint32_t> restarts;  // of the turbine, by operators; new in format 9
 
   [[nodiscard]] std::optional<std::uint32_t> counted_restarts() const {
     return configuration.format >= 9 ? std::optional{restarts.value} : std::nullopt;
@@ -176,7 +176,7 @@ struct DiskState {
 
 struct Member {
   Incarnation incarnation{};     // the only one of this replica that may vote
-  bool present = false;          // it took part in one of the last two cycles
+  bool present = false;          // in one of the last two cycles, it voted and could have led
   std::uint8_t depositions = 0;  // how often it has lately lost the lead to a takeover
   std::uint8_t penalties = 0;    // how often that was not excused; see core/unit/membership.cpp
   bool excused = false;          // the last time was, unless it now goes absent
@@ -208,7 +208,8 @@ struct Membership {
 // The law that a unit runs, and how far it has got.
 struct LawState {
   Hash fingerprint{};
-  LawFault fault = LawFault::none;  // it is not run again until a restart, or a switch to another
+  LawFault fault =
+      LawFault::none;  // it stays off until the turbine is restarted, or the law replaced
   // Without the zeros at its end, so a law costs only the memory that it uses.
   Bounded<std::uint64_t, LawMemory{}.size()> memory;
 

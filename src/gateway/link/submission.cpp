@@ -11,7 +11,7 @@ namespace tidal::gateway {
 namespace {
 
 // Two cycles for the units' phases and the error in a guess of their cycle, and four for a resend.
-constexpr std::int64_t start_margin_cycles = limits::start_lead_cycles + 2 + 4;
+constexpr std::int64_t start_margin_cycles = limits::lead_time_cycles + 2 + 4;
 constexpr std::int64_t turbines_reached_per_cycle = 300;
 
 struct Wording {
