@@ -44,6 +44,8 @@ tidal account add ada --role engineer --dir site <password
 
 tidal set --all --power-kw 250 --dir site
 python3 -m harness.load site run --setpoints-per-s 40 --duration 3600 &
+load=$!
+python3 /srv/operators.py site &
 operators=$!
 
 step "Rotate the keys"
@@ -81,6 +83,8 @@ tidal hosts --dir site
 step "End the load, and make a backup"
 kill $operators
 wait $operators
+kill $load
+wait $load
 tidal backup site.backup --dir site
 backed_up=$(limits)
 

@@ -44,6 +44,9 @@ foreach(horizon 0 3)
 endforeach()
 script_test(system.TheExampleTurbineFollowsAReplicaToASpareAndBack REALTIME
             python3 example_turbine_test.py spare ${tidal})
+set_tests_properties(system.TheExampleTurbineIsControlledByARealUnit/horizon_0
+                     system.TheExampleTurbineIsControlledByARealUnit/horizon_3
+                     system.TheExampleTurbineFollowsAReplicaToASpareAndBack PROPERTIES TIMEOUT 120)
 
 # These scripts are otherwise run only in real time, or by hand.
 foreach(script faults_test.py ../../bench/maintenance/grow.py ../../bench/machines/explain.py

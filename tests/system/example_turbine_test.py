@@ -42,11 +42,11 @@ class ExampleSite(Site):
         self.horizon, self.turbine = horizon, None
         old = (self.site / "array.toml").read_text()
         text = re.sub(r"(?<=_us = )\d+", lambda us: str(int(us[0]) * CYCLE_MS // 10), old)
-        text = re.sub(r"(?m)^(horizon_cycles|ride_through_ms|spare_after_s) = .*\n", "", text)
+        text = re.sub(r"(?m)^(horizon_cycles|ride_through_ms) = .*\n", "", text)
+        if spares:
+            text = "spare_after_s = 3\n" + re.sub(r"(?m)^spare_after_s = .*\n", "", text)
         settings = f"horizon_cycles = {horizon}\nride_through_ms = 1000\n"
-        self.edit_config(
-            old, "spare_after_s = 3\n" + text.replace("[timing]\n", "[timing]\n" + settings)
-        )
+        self.edit_config(old, text.replace("[timing]\n", "[timing]\n" + settings))
         command = [tidal, "keys", "turbine", "--site", self.site, "--turbine", "0"]
         (folder / "node.json").write_bytes(subprocess.check_output(command))
         for machine in self.addresses:

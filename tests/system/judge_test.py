@@ -198,8 +198,11 @@ class TheJudge(unittest.TestCase):
         self.expect(
             setpoints.last_status_has_the_last_change, shows(revision=1), shows(power_limit_w=8)
         )
-        silent = {"hashes": self.turbine.hashes[:-3], "commands": self.turbine.commands[:-1]}
-        self.expect(partial(setpoints.decides_at_the_end, end=LAST_CYCLE), silent)
+        self.expect(
+            partial(setpoints.decides_at_the_end, end=LAST_CYCLE),
+            {"hashes": self.turbine.hashes[:-3]},
+            {"hashes": [], "commands": self.turbine.commands[:-1]},
+        )
 
     def test_notices_a_replacement_that_was_not_properly_admitted(self):
         def check(store):

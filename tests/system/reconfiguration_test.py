@@ -295,6 +295,7 @@ def record_run(flags, folder):
     for log in folder.glob("machines/*/log"):
         deaths = (line for line in log.read_text().splitlines() if "starting it again" in line)
         record["findings"] += [line for line in deaths if "signal 9" not in line]
+    record["expects_moves"] = True
     return record | stalls | {"turbines": GROWN_TURBINES, "horizons": array.horizons}
 
 

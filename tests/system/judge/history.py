@@ -333,5 +333,6 @@ def gather(record, boots, numbers):
             turbine.faults = [ANY_FAULT]
         else:
             add_faults(turbine, clock, record)
+        if record.get("expects_moves"):  # in any other run, a move excuses nothing
             add_moves(turbine, boots)
     return list(turbines.values())

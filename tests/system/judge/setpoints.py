@@ -174,9 +174,10 @@ def last_status_has_the_last_change(turbine):
 
 def decides_at_the_end(turbine, end):
     """P3: a unit that finds its setpoints lost decides nothing more, and so never decides a wrong
-    revision. So one with saved setpoints must still decide in cycle `end`, or later."""
-    rows = turbine.hashes + [row for row in accepted(turbine, "control") if row.reason != "deputy"]
-    if saved_requests(turbine) and not any(row.cycle >= end for row in rows):
+    revision. So one with saved setpoints must still decide in cycle `end`, or later. A majority's
+    commands stand in for the decisions only if no replica's records were collected."""
+    commands = [row for row in accepted(turbine, "control") if row.reason != "deputy"]
+    if saved_requests(turbine) and not any(row.cycle >= end for row in turbine.hashes or commands):
         yield "no setpoints are in force at the end"
 
 

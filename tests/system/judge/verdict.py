@@ -202,6 +202,7 @@ def judge_by_cycle_number(run, record):
     summaries = [
         it for it in (json.loads(one["text"])["summary"] for one in statuses) if it.get("cycle")
     ]
+    summaries.pop()  # read a second after the load, for last_status_has_the_last_change alone
     first, end = summaries[0]["cycle"], summaries[-1]["cycle"]
     checks = [*BY_CYCLE_NUMBER, partial(setpoints.decides_at_the_end, end=end)]
 
