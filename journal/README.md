@@ -46,6 +46,7 @@ datagrams and nothing else, which shows the best that a machine can do.
 - [processes](processes.md): running 1,200 controllers as real processes
 - [slow-cores](slow-cores.md): one bad core failed 55 replicas, and three ways to get them off it
 - [cpu](cpu.md): where the controllers' CPU goes, what lowered it, and how many turbines a machine carries
+- [names-and-layout](names-and-layout.md): the literature's words, a replica in roles, and proof that nothing changed
 
 **The evidence**
 - [baseline](baseline.md): the first version that did the main job

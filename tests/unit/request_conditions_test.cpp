@@ -46,7 +46,7 @@ class RequestConditions : public testing::Test {
   std::optional<Answer> answer_to(const Request& asked) {
     Outbox outbox;
     queue.answer(persister, outbox);
-    for (Outbox::Entry* entry = nullptr; (entry = outbox.next()) != nullptr; entry->to.clear()) {
+    for (Outbox::Queued* entry = nullptr; (entry = outbox.next()) != nullptr; entry->to.clear()) {
       const auto& answer = std::get<Answer>(entry->message);
       if (answer.request == asked.id) return answer;
     }

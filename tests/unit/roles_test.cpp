@@ -45,7 +45,7 @@ class Roles : public testing::Test {
   template <typename Kind>
   std::optional<Kind> sent_by(ReplicaIndex index) {
     std::optional<Kind> found;
-    while (Outbox::Entry* entry = replicas[index].outbox.next()) {
+    while (Outbox::Queued* entry = replicas[index].outbox.next()) {
       if (const auto* message = std::get_if<Kind>(&entry->message)) found = *message;
       entry->to.clear();
     }

@@ -72,7 +72,7 @@ class Queue : public testing::Test {
     persister.persist(setpoint_state, Cycle{cycle});
     Outbox outbox;
     requests.answer(persister, outbox);
-    const Outbox::Entry* entry = outbox.next();
+    const Outbox::Queued* entry = outbox.next();
     if (entry == nullptr) return std::nullopt;
     return std::get<Answer>(entry->message).outcome;
   }

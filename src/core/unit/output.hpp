@@ -22,8 +22,8 @@ using Recipients =
 // Messages wait here unencoded, so that each is time-stamped only at the moment that it leaves.
 class Outbox {
  public:
-  struct Entry {
-    Entry(const Recipients& recipients, const auto& content) : to(recipients), message(content) {}
+  struct Queued {
+    Queued(const Recipients& recipients, const auto& content) : to(recipients), message(content) {}
 
     Recipients to;
     Message message;
@@ -42,7 +42,7 @@ class Outbox {
   }
 
   // The oldest message that has a recipient left, or null.
-  Entry* next() {
+  Queued* next() {
     while (sent_ < posted_ && storage_[sent_].entry.to.empty()) ++sent_;
     if (sent_ < posted_) return &storage_[sent_].entry;
     sent_ = posted_ = 0;
@@ -53,7 +53,7 @@ class Outbox {
   // Not written to until it is used, so that the pages of unused entries are never mapped.
   union Uninitialized {
     Uninitialized() {}  // NOLINT(modernize-use-equals-default): that would be deleted
-    Entry entry;
+    Queued entry;
   };
 
   std::size_t posted_ = 0;

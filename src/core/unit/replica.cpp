@@ -369,7 +369,7 @@ Format least_format(const Message& message, Format decided) {
 std::optional<Datagram> Replica::transmit(LocalTime now) {
   const Stamp stamp = clock_.stamp(now);
   if (has_more_answers_ && context_.outbox.next() == nullptr) answer_requests();
-  while (Outbox::Entry* entry = context_.outbox.next()) {
+  while (Outbox::Queued* entry = context_.outbox.next()) {
     const NodeId to = entry->to.front();
     entry->to.pop_front();
     if (stamp.state != ClockState::synchronized && needs_synchronized_clock(entry->message)) {

@@ -35,8 +35,8 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
 
   while (version_.revision != state.version.revision) {
     const Receipt& receipt = *(state.receipts.end() - (state.version.revision - version_.revision));
-    Entry entry{receipt.request, state.start_of(receipt),
-                setpoints_in(state, version_.revision + 1)};
+    LoggedRevision entry{receipt.request, state.start_of(receipt),
+                         setpoints_in(state, version_.revision + 1)};
     const auto* request = std::find_if(requests.begin(), requests.end(), [&](const Request& each) {
       return each.id == entry.request;
     });
@@ -51,7 +51,7 @@ void RevisionLog::extend(const SetpointState& state, const Requests& requests) {
 }
 
 void RevisionLog::forget_old(Cycle now) {
-  const auto kept = std::find_if(entries_.begin(), entries_.end(), [&](const Entry& each) {
+  const auto kept = std::find_if(entries_.begin(), entries_.end(), [&](const LoggedRevision& each) {
     return now - each.start <= limits::receipt_kept_cycles;
   });
   if (kept != entries_.begin()) drop_oldest(static_cast<std::size_t>(kept - entries_.begin()));
@@ -59,8 +59,9 @@ void RevisionLog::forget_old(Cycle now) {
 
 // Most requests that are asked about are among the newest.
 std::optional<AssignedRevision> RevisionLog::revision_of(const Request& request) const {
-  const auto found = std::find_if(entries_.rbegin(), entries_.rend(),
-                                  [&](const Entry& each) { return each.request == request.id; });
+  const auto found =
+      std::find_if(entries_.rbegin(), entries_.rend(),
+                   [&](const LoggedRevision& each) { return each.request == request.id; });
   if (found == entries_.rend()) return std::nullopt;
   return AssignedRevision{version_.revision - (found - entries_.rbegin()), found->start};
 }

@@ -43,7 +43,7 @@ class RevisionLog {
   void add_regions(Regions& regions);
 
  private:
-  struct Entry {
+  struct LoggedRevision {
     RequestId request{};
     Cycle start;
     std::optional<Setpoints> setpoints;
@@ -56,7 +56,8 @@ class RevisionLog {
   Version version_;                             // of the newest entry
   Cycle dropped_start_;                         // of the revision just before the oldest entry
   std::optional<Setpoints> dropped_setpoints_;  // likewise
-  std::vector<Entry> entries_;  // reserved, so that a quiet turbine touches none of the memory
+  std::vector<LoggedRevision>
+      entries_;  // reserved, so that a quiet turbine touches none of the memory
 };
 
 }  // namespace tidal

@@ -77,10 +77,10 @@ awaitable<void> write_line(Stream& stream, std::string line) {
 
 }  // namespace
 
-class TlsTransport::Impl {
+class TlsTransport::PeerConnections {
  public:
-  Impl(asio::io_context& io, std::vector<Address> gateways, std::uint16_t own_index,
-       std::string_view site_token, Answer answer)
+  PeerConnections(asio::io_context& io, std::vector<Address> gateways, std::uint16_t own_index,
+                  std::string_view site_token, Answer answer)
       : gateways_(std::move(gateways)),
         key_(key_from(site_token)),
         answer_(std::move(answer)),
@@ -88,7 +88,7 @@ class TlsTransport::Impl {
         idle_(gateways_.size()) {
     asio::co_spawn(io,
                    limiter_.accept(acceptor_, most_connections,
-                                   std::bind_front(&Impl::serve_connection, this)),
+                                   std::bind_front(&PeerConnections::serve_connection, this)),
                    asio::detached);
   }
 
@@ -154,8 +154,8 @@ class TlsTransport::Impl {
 
 TlsTransport::TlsTransport(asio::io_context& io, std::vector<Address> gateways,
                            std::uint16_t own_index, std::string_view site_token, Answer answer)
-    : impl_(std::make_unique<Impl>(io, std::move(gateways), own_index, site_token,
-                                   std::move(answer))) {}
+    : impl_(std::make_unique<PeerConnections>(io, std::move(gateways), own_index, site_token,
+                                              std::move(answer))) {}
 
 TlsTransport::~TlsTransport() = default;
 

@@ -25,8 +25,8 @@ class TlsTransport {
             std::function<void(const std::string&)> replied);
 
  private:
-  class Impl;
-  std::unique_ptr<Impl> impl_;
+  class PeerConnections;
+  std::unique_ptr<PeerConnections> impl_;
 };
 
 }  // namespace tidal::gateway
