@@ -68,6 +68,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [stale-status](stale-status.md): when a drained host may be stopped, and screens that disagreed
 - [showing-ride-through](showing-ride-through.md): what operators see of a short stop, and when it alarms
 - [showing-spares](showing-spares.md): monitoring a host that runs no replica, and a drain that trusted the plan
+- [webhook](webhook.md): one sender among gateways that cannot elect one
 - [turbine-interface](turbine-interface.md): a turbine written from the document alone
 - [separate-machines](separate-machines.md): a real network, real power cuts, and why 10 ms fails there
 - [benchmark](benchmark.md): the machine's floor, and etcd

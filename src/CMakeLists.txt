@@ -31,6 +31,7 @@ tidal_library(gateway_accounts gateway/accounts tidal_gateway_store tidal_site)
 tidal_library(gateway_orders gateway/orders tidal_gateway_accounts)
 tidal_library(gateway_monitoring gateway/monitoring tidal_gateway_orders tidal_config)
 tidal_library(gateway_maintenance gateway/maintenance tidal_gateway_monitoring)
+tidal_library(gateway_shift gateway/shift tidal_gateway_monitoring)
 tidal_library(gateway_modbus gateway/modbus tidal_gateway_orders PkgConfig::modbus)
 add_subdirectory(gateway/server)
 

@@ -1,4 +1,5 @@
 // Numbers and times as operators read them. What is not known is a dash, never a zero.
+import { turbineName } from "./api/names";
 
 export const unknown = "–";
 
@@ -36,7 +37,7 @@ export const count = (n: number, thing: string) => `${number(n)} ${thing}${n ===
 export const words = (name: string) =>
   name.charAt(0).toUpperCase() + name.slice(1).replaceAll("_", " ");
 
-/** Ascending numbers in brief: "3, 7–12, 40". */
+/** Turbines in ascending order, in brief: "3, 7–12, 40", or "A04, A08–A13". */
 export function ranges(numbers: readonly number[]): string {
   const runs: [number, number][] = [];
   for (const n of numbers) {
@@ -44,7 +45,7 @@ export function ranges(numbers: readonly number[]): string {
     if (last?.[1] === n - 1) last[1] = n;
     else runs.push([n, n]);
   }
-  return runs.map(([from, to]) => (from === to ? from : `${from}–${to}`)).join(", ");
+  return runs.map((ends) => [...new Set(ends)].map(turbineName).join("–")).join(", ");
 }
 
 export function turbinesInBrief(turbines: readonly number[]): string {

@@ -3,6 +3,7 @@ import { render } from "preact";
 import { useEffect, useLayoutEffect, useRef } from "preact/hooks";
 import { fetchGateways, token } from "./api/gateways";
 import { turbineCount, watchUntil } from "./api/live";
+import { fetchNames } from "./api/names";
 import { checkSession, identity } from "./api/session";
 import { go, route, selection, useShortcut } from "./navigation";
 import { AccountsPage } from "./pages/AccountsPage";
@@ -12,10 +13,11 @@ import { AuditPage } from "./pages/AuditPage";
 import { ClusterPage } from "./pages/ClusterPage";
 import { ControlPage } from "./pages/ControlPage";
 import { Banner, Login, showHelp } from "./pages/Layout";
+import { LogbookPage } from "./pages/LogbookPage";
 import { StopPage } from "./pages/StopPage";
 import { TurbinePage } from "./pages/TurbinePage";
 import { ask, dismissAll, Prompts } from "./parts/Dialog";
-import { Field } from "./parts/Field";
+import { turbineIn, TurbineInput } from "./parts/Field";
 
 const session_period_ms = 10_000;
 
@@ -32,16 +34,16 @@ const pages: Record<string, (subject: string | undefined) => preact.JSX.Element>
   cluster: (host) => <ClusterPage host={Number(host ?? 0)} />,
   alarms: () => <AlarmsPage />,
   stop: (id = "") => <StopPage id={id} />,
+  logbook: () => <LogbookPage />,
   audit: () => <AuditPage />,
   control: () => <ControlPage />,
   accounts: () => <AccountsPage />,
 };
 
 function askForTurbine() {
-  const field = (
-    <Field label="Number" name="id" type="number" min={0} max={turbineCount.value - 1} />
+  ask("Go to a turbine", <TurbineInput required />, "Go", (form) =>
+    go("turbine", turbineIn(form.get("turbine"))!),
   );
-  ask("Go to a turbine", field, "Go", (form) => go("turbine", `${form.get("id")}`));
 }
 
 function Console() {
@@ -53,7 +55,11 @@ function Console() {
   useEffect(() => {
     const session = new AbortController();
     void watchUntil(session.signal);
-    const recheck = setInterval(checkSession, session_period_ms);
+    void fetchNames();
+    const recheck = setInterval(
+      () => Promise.all([checkSession(), fetchNames()]),
+      session_period_ms,
+    );
     return () => {
       session.abort();
       clearInterval(recheck);
@@ -61,7 +67,9 @@ function Console() {
     };
   }, []);
   const focusPage = () =>
-    (main.current!.querySelector<HTMLElement>("[role=grid]") ?? main.current!).focus();
+    (main.current!.querySelector<HTMLElement>("[role=grid]") ?? main.current!).focus({
+      preventScroll: true,
+    });
   useLayoutEffect(focusPage, [page, isReady]);
   useShortcut("Escape", focusPage);
   useShortcut("?", showHelp);

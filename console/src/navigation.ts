@@ -37,7 +37,9 @@ export function shortcutOf(event: KeyboardEvent): string {
 
 /** Letters mean nothing in a field for numbers, so there they are still shortcuts. */
 function isTyping({ key, target }: KeyboardEvent): boolean {
-  const fields = /^[a-z]$/i.test(key) ? "input:not([type=number]), select" : "input, select";
+  const fields = /^[a-z]$/i.test(key)
+    ? "input:not([type=number]), select, textarea"
+    : "input, select, textarea";
   return key !== "Escape" && (target as Element).matches(fields);
 }
 

@@ -52,6 +52,7 @@ export async function startArray(...flags: string[]) {
   return {
     ...access,
     call,
+    folder,
 
     /** A command of `tidal` for this array, which must succeed. */
     tidal: (...words: string[]) => promisify(execFile)(program, [...words, "--dir", folder]),

@@ -1,7 +1,7 @@
 // A browser, and the steps that tests take in it. It is the Chromium on PATH, or the one that the
 // variable CHROMIUM names.
 import { execSync } from "node:child_process";
-import { chromium, type Browser, type Page } from "playwright-core";
+import { chromium, type Browser, type BrowserContextOptions, type Page } from "playwright-core";
 import { password, timeout_ms } from "./array";
 
 const laptop = { width: 1366, height: 768 };
@@ -13,8 +13,10 @@ export const launch = (env?: NodeJS.ProcessEnv) =>
     args: ["--disable-gpu", "--disable-quic", "--disable-sync", "--font-render-hinting=none"],
   });
 
-export async function open(browser: Browser) {
-  const page = await browser.newPage({ viewport: laptop });
+export const phone = { viewport: { width: 390, height: 844 }, hasTouch: true, isMobile: true };
+
+export async function open(browser: Browser, device: BrowserContextOptions = { viewport: laptop }) {
+  const page = await browser.newPage(device);
   page.setDefaultTimeout(timeout_ms);
   return page;
 }
@@ -31,7 +33,7 @@ export async function logIn(page: Page, name: string, secret = password) {
 export const panel = (page: Page, name: string) => page.getByRole("region", { name, exact: true });
 export const button = (within: Pick<Page, "getByRole">, name: string) =>
   within.getByRole("button", { name, exact: true });
-export const cell = (page: Page, turbine: number, state = "") =>
+export const cell = (page: Page, turbine: number | string, state = "") =>
   page.getByRole("gridcell", { name: `Turbine ${turbine}: ${state}` });
 
 export const liveFrom = (page: Page, gateway: string) =>

@@ -1,7 +1,7 @@
 // What the browser tests share: a small live array, a browser, and an account for each role.
 import assert from "node:assert/strict";
 import { after, afterEach, before, beforeEach } from "node:test";
-import type { Browser, Page } from "playwright-core";
+import type { Browser, BrowserContextOptions, Page } from "playwright-core";
 import type { GetBody } from "../src/api/gateways";
 import type { Frame } from "../src/api/live";
 import { eventually, password, startArray, type LiveArray } from "./array";
@@ -30,7 +30,10 @@ const untilHealthy = () =>
     async () => (await isHealthy(0).catch(() => false)) && isHealthy(1).catch(() => false),
   );
 
-export function useLiveArray(...flags: string[]) {
+/** Its turbines and hosts have no names, so that tests find them by their numbers. */
+export const useLiveArray = (...flags: string[]) => useNamedArray("--no-names", ...flags);
+
+export function useNamedArray(...flags: string[]) {
   before(async () => {
     [array, browser] = await Promise.all([
       startArray("--turbines", `${turbines}`, "--hosts", "6", ...flags),
@@ -58,8 +61,12 @@ export function useLiveArray(...flags: string[]) {
 /**
  * Any test fails if its page throws, breaks its security policy, or calls anything but a gateway.
  */
-export async function visit(path = "", prepare?: (page: Page) => Promise<unknown>) {
-  const page = await open(browser);
+export async function visit(
+  path = "",
+  prepare?: (page: Page) => Promise<unknown>,
+  device?: BrowserContextOptions,
+) {
+  const page = await open(browser, device);
   page.on("pageerror", (error) => violations.push(`${error.stack}`));
   page.on(
     "console",

@@ -30,14 +30,14 @@ async function play(fault: object) {
 
 await sleep(16_000); // for the rotors to reach their speed
 await play({ fault: "kill_leader", turbine: 146, for_ms: 2000 });
-await cell(page, 120).click();
-await cell(page, 199).click({ modifiers: ["Shift"] });
+await cell(page, "G01").click();
+await cell(page, "J20").click({ modifiers: ["Shift"] });
 await setPowerLimit(page, 250);
 await sleep(12_000);
 await play({ fault: "lose_two_replicas", turbine: 287, for_ms: 2000 });
 await sleep(8000);
 await play({ fault: "stall_host", host: 7, for_ms: 20_000 });
-await cell(page, 146).click();
+await cell(page, "H07").click();
 await sleep(3000);
 await take("array");
 
@@ -48,7 +48,7 @@ await take("cluster");
 await page.getByRole("link", { name: "Alarms", exact: true }).click();
 await button(page, "Shelve").first().waitFor();
 await take("alarms");
-await panel(page, "Recordings of safe stops").getByText("Turbine 287").first().click();
+await panel(page, "Recordings of safe stops").getByText("Turbine O08").first().click();
 await take("stop");
 
 await Promise.all([browser.close(), array.stop()]);

@@ -185,6 +185,18 @@ toml::table as_table(const SiteFiles& files) {
                      {"records_cap_mib", files.records_cap_mib}};
 }
 
+toml::table as_table(const SiteNames& names) {
+  toml::table table;
+  const auto insert = [&](std::string_view key, const std::vector<std::string>& given) {
+    toml::array list;
+    for (const std::string& name : given) list.push_back(name);
+    if (!list.empty()) table.insert(key, std::move(list));
+  };
+  insert("turbines", names.turbines);
+  insert("hosts", names.hosts);
+  return table;
+}
+
 toml::table as_table(const PortRange& ports) {
   return toml::table{{"address", ports.address}, {"first_port", ports.first_port}};
 }
@@ -244,6 +256,7 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
   array.plants = read_machines(root, "plant", 1, array.turbines, read_plant);
   array.gateways = read_machines(root, "gateway", 0, limits::gateways, read_gateway);
   array = read_stages(root, std::move(array));
+  config.names = read_names(root.table("names"), array.turbines, array.hosts.size());
   config.files = read_files(root.table("files"), file.parent_path());
   root.refuse_other_keys();
   return config;
@@ -251,13 +264,15 @@ SiteConfig parse_config(std::string_view text, const std::filesystem::path& file
 
 std::string to_toml(const SiteConfig& config) {
   if (!config.array.earlier_stages.empty()) {
-    return to_toml({before_last_stage(config.array), config.files}) + last_stage_toml(config.array);
+    return to_toml({before_last_stage(config.array), config.files, config.names}) +
+           last_stage_toml(config.array);
   }
   toml::table root{{"turbines", config.array.turbines},
                    {"spare_after_s", in_s(config.array.spare_after)},
                    {"timing", as_table(config.array.timing)},
                    {"ratings", as_table(config.array.ratings)},
                    {"files", as_table(config.files)}};
+  if (config.names != SiteNames{}) root.insert("names", as_table(config.names));
   insert_machines(root, "host", config.array.hosts);
   insert_machines(root, "plant", config.array.plants);
   insert_machines(root, "gateway", config.array.gateways);

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "config/site_names.hpp"
 #include "core/schedule/schedule.hpp"
 
 namespace tidal {
@@ -30,6 +31,7 @@ inline constexpr double most_spare_after_s = 86'400;
 struct SiteConfig {
   ArrayConfig array;
   SiteFiles files;
+  SiteNames names;
 };
 
 // Relative paths in the file are taken from the file's own folder. Both throw InputError.

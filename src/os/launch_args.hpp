@@ -21,6 +21,7 @@
 #include <string>
 #include <vector>
 
+#include "config/site_names.hpp"
 #include "core/wire/keys.hpp"
 #include "os/demo_mailbox.hpp"
 #include "os/fault_injection.hpp"
@@ -111,6 +112,7 @@ struct GatewayArgs {
   MemoryWindow records;
   std::string data_folder;
   std::string certificate;  // a path; empty on loopback, where there is no TLS
+  SiteNames names;
 };
 
 // The child's side: all that it inherited. Throws InputError if no supervisor started this process.

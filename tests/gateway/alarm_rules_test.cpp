@@ -91,7 +91,7 @@ class Alarms : public testing::Test {
   }
 
   std::vector<std::string> shown(std::string search = "") {
-    const Json json = AlarmList{table, schedule.config}.list(
+    const Json json = AlarmList{table, schedule.config, {}}.list(
         {AlarmQuery::Show::current, std::move(search), 1000}, snapshot().clocks);
     std::vector<std::string> lines;
     for (const Json& alarm : json["alarms"]) {

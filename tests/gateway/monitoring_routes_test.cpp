@@ -93,6 +93,21 @@ TEST_F(MonitoringApi, FollowsNewTurbinesWithoutARestart) {
   EXPECT_THAT(get("turbines/2/history?last_s=3")["power_w"], testing::Contains(0));
 }
 
+TEST_F(MonitoringApi, ShowsNamesInAlarmsAndPagesAndKeepsNumbersForTheUnnamed) {
+  EXPECT_EQ(get("names").dump(), R"({"hosts":[null,null,null],"turbines":[null,null]})");
+  const SiteNames names{{"", "North-pier"}, {"ctl-a"}};
+  api.follow(schedule, names);
+  EXPECT_EQ(get("names").dump(), R"({"hosts":["ctl-a",null,null],"turbines":[null,"North-pier"]})");
+  for (const std::string word : {"north-PIER", "1"}) {
+    EXPECT_EQ(get("alarms?search=" + word)["alarms"][0]["message"],
+              "Turbine North-pier: safe stop (overspeed)");
+  }
+  EXPECT_THAT(array_page(get("status").dump(), names),
+              testing::AllOf(HasSubstr("\n         0  "), HasSubstr("\nNorth-pier  safe stop")));
+  EXPECT_THAT(turbine_page(get("turbines/0").dump(), names), HasSubstr("  ctl-a  "));
+  EXPECT_THAT(cluster_page(get("cluster").dump(), names), HasSubstr("\nctl-a  127."));
+}
+
 TEST_F(MonitoringApi, CountsARetiredTurbineNowhereAndClearsItsAlarms) {
   api.handle({"POST",
               "/api/v1/curtail",

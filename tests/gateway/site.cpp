@@ -29,7 +29,10 @@ void Site::start(int gateway, bool waits) {
                                .token = site_token,
                                .folder = folder(gateway),
                                .transport = transport,
-                               .hash_cost = HashCost::least});
+                               .hash_cost = HashCost::least,
+                               .post = [this, gateway](const auto&... post) {
+                                 on_webhook_post(gateway, post...);
+                               }});
   EXPECT_TRUE(!waits || until([&] { return is_current(gateway); }));
 }
 

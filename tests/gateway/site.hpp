@@ -60,6 +60,7 @@ class Site : public testing::Test {
   Json trail(int gateway, const std::string& query);
 
   std::string client_address = "192.0.2.7";
+  std::function<void(int gateway, const OutgoingPost&, const PostEnded&)> on_webhook_post;
   ScratchFolder folders;
   std::deque<Machine> machines;
 

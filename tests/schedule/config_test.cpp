@@ -51,6 +51,45 @@ TEST(Config, ReadsBackWhatItWrote) {
   EXPECT_EQ(to_toml(read), to_toml(written));
 }
 
+SiteConfig example_with_names(const std::string& lines) {
+  return parse_config(read_text_file(example) + "[names]\n" + lines);
+}
+
+TEST(Config, ExpandsRangesOfNamesAndLeavesTheScheduleAsItWas) {
+  const SiteConfig config =
+      example_with_names("turbines = ['{A..B}{09..10}', '', 'w.{10..8}']\nhosts = 'ctl-{a..b}'");
+  EXPECT_THAT(config.names.turbines,
+              ElementsAre("A09", "A10", "B09", "B10", "", "w.10", "w.9", "w.8"));
+  EXPECT_EQ(config.names.turbine(4), "4");
+  EXPECT_EQ(config.names.host(1), "ctl-b");
+  EXPECT_EQ(config.names.host(2), "2");
+  EXPECT_EQ(plan(config.array).fingerprint, plan(read_config(example).array).fingerprint);
+  EXPECT_EQ(parse_config(to_toml(config)).names, config.names);
+}
+
+TEST(Config, RefusesNamesThatCouldBeMistaken) {
+  for (const auto& [line, complaint] : std::map<std::string, std::string>{
+           {"turbines = ['A1', 'a{1..2}']", "`names.turbines` has \"a1\" twice"},
+           {"hosts = 'h{0..6}'",
+            "more names than the array's 6 hosts; the first too many is \"h6\""},
+           {"turbines = 'T{0..99999}{0..99999}{0..99999}'", "more names than"},
+           {"turbines = '7'", "has \"7\"; a name is"},
+           {"turbines = 'A1..A9'", "a range is like"},
+           {"turbines = 'A{1..z}'", "a range is like"},
+           {"turbines = 'North pier'", "a name is"},
+           {"turbines = '" + std::string(25, 'x') + "'", "24 at most"},
+           {"turbine = 'A'", "is unknown"}}) {
+    EXPECT_THAT(refusal_of([text = line] { example_with_names(text); }), HasSubstr(complaint));
+  }
+}
+
+TEST(Config, TakesTheDemosNamesForMoreRowsThanThereAreLetters) {
+  const SiteConfig config{loopback_config(600, 9, 3), {}, demo_names(600, 9)};
+  const SiteNames names = parse_config(to_toml(config)).names;
+  EXPECT_EQ(names.turbine(399), "T20");
+  EXPECT_EQ(names.turbine(520), "AA01");
+}
+
 TEST(Config, NamesTheLineTheKeyAndTheRemedy) {
   EXPECT_EQ(refusal_of_example_with("turbines = 12", "turbines = 0"),
             place_of("turbines = 12") + "`turbines` must be a whole number from 1 to 10000");

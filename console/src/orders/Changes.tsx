@@ -1,5 +1,6 @@
 // What became of each change, and of each turbine in it.
 import { useState } from "preact/hooks";
+import { turbineName } from "../api/names";
 import { count, number, timeOfDay, turbinesInBrief } from "../format";
 import { Dialog } from "../parts/Dialog";
 import { Mark, Panel } from "../parts/Panel";
@@ -68,7 +69,7 @@ function Detail({ change, onClose }: { change: Change; onClose: () => void }) {
         rows={failuresFirst}
         empty="Pending…"
         columns={[
-          ["Turbine", (one) => one.turbine, "number"],
+          ["Turbine", (one) => turbineName(one.turbine), "number"],
           ["Outcome", (one) => <VerdictText {...verdictOn(one)} />],
           ["Before", (one) => one.previous && describeValues(one.previous)],
           ["Revision", (one) => one.revision, "number"],

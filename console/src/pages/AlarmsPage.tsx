@@ -3,6 +3,7 @@ import { useComputed } from "@preact/signals";
 import { useState } from "preact/hooks";
 import { callAny, query, type GetBody, type Schema } from "../api/gateways";
 import { newest } from "../api/live";
+import { hostName, turbineName } from "../api/names";
 import { slow_poll_ms, useResource } from "../api/resource";
 import { may } from "../api/session";
 import { stopCauses } from "../api/turbines";
@@ -12,6 +13,7 @@ import { ask, attempt } from "../parts/Dialog";
 import { Field, Search } from "../parts/Field";
 import { Choice, Mark, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
+import { WebhookPanel } from "./WebhookPanel";
 
 type Alarm = Schema<"Alarm">;
 
@@ -93,7 +95,10 @@ export function AlarmsPage() {
         />
         {source.value?.more && <p class="empty">There are more. Search to narrow the list.</p>}
       </Panel>
-      <Stops />
+      <aside>
+        <Stops />
+        <WebhookPanel />
+      </aside>
     </div>
   );
 }
@@ -126,7 +131,7 @@ function links({ turbines, hosts, stops }: Alarm) {
           {turbinesInBrief(turbines)}
         </a>
       )}
-      {hosts.length === 1 && <a href={linkTo("cluster", hosts[0]!)}>Host {hosts[0]}</a>}
+      {hosts.length === 1 && <a href={linkTo("cluster", hosts[0]!)}>Host {hostName(hosts[0]!)}</a>}
       {stops.length === 1 && <a href={linkTo("stop", stops[0]!)}>Recording</a>}
     </p>
   );
@@ -161,13 +166,13 @@ const actions = (alarm: Alarm) =>
 function Stops() {
   const source = useResource<GetBody<"/api/v1/stops">>("/stops", slow_poll_ms);
   return (
-    <Panel title="Recordings of safe stops" source={source}>
+    <Panel title="Recordings of safe stops" class="events" source={source}>
       {source.value?.stops.length === 0 && <p class="empty">None</p>}
       <ul class="entries">
         {source.value?.stops.map((stop) => (
           <li key={stop.id}>
             <a href={linkTo("stop", stop.id)}>
-              <strong>Turbine {stop.turbine}</strong>
+              <strong>Turbine {turbineName(stop.turbine)}</strong>
               <time>{dateAndTime(stop.utc_ms)}</time>
               <span class="muted">{words(stopCauses[stop.cause])}</span>
             </a>

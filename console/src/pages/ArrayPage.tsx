@@ -2,6 +2,7 @@
 import { useState } from "preact/hooks";
 import type { Schema } from "../api/gateways";
 import { frame, inServiceCount, turbineCount } from "../api/live";
+import { turbineName } from "../api/names";
 import { poll_ms, useResource } from "../api/resource";
 import { ratings, stateOf, turbines, type Turbine } from "../api/turbines";
 import { kilowatts, megawatts, metresPerSecond, number, turbinesInBrief } from "../format";
@@ -108,18 +109,19 @@ const columnsFor = (count: number) =>
 function cellOf(turbine: Turbine): Cell {
   const { id, power_w, power_limit_w, run } = turbine;
   const { label, severity } = stateOf(turbine);
+  const name = turbineName(id);
   if (turbine.state === "retired") {
-    return { label: `Turbine ${id}: ${label}`, class: "retired", content: id };
+    return { label: `Turbine ${name}: ${label}`, class: "retired", content: name };
   }
   const share = (watts: number) =>
     `${Math.round(Math.max(0, (100 * watts) / ratings.value.power_w))}%`;
   const isLimited = power_limit_w !== undefined && power_limit_w < ratings.value.power_w;
   return {
-    label: `Turbine ${id}: ${label}${isLimited ? `, limit ${kilowatts(power_limit_w)} kW` : ""}`,
+    label: `Turbine ${name}: ${label}${isLimited ? `, limit ${kilowatts(power_limit_w)} kW` : ""}`,
     class: `${severity ?? ""} ${power_w === undefined ? "hatched" : ""}`,
     content: (
       <>
-        {id}
+        <span class="name">{name}</span>
         {severity ? <Mark severity={severity} /> : run === false && <small>off</small>}
         {turbineCount.value <= few_turbines && (
           <p>
@@ -194,7 +196,7 @@ function Selected() {
       <p class="subject">
         {only ? (
           <>
-            <a href={linkTo("turbine", only.id)}>Turbine {only.id}</a>
+            <a href={linkTo("turbine", only.id)}>Turbine {turbineName(only.id)}</a>
             <small>
               {stateOf(only).label} · {kilowatts(only.power_w)} kW
             </small>

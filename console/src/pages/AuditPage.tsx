@@ -4,7 +4,7 @@ import { query, type GetBody, type Schema } from "../api/gateways";
 import { slow_poll_ms, useResource } from "../api/resource";
 import { count, dateAndTime, number, ranges, turbinesInBrief, words } from "../format";
 import { describeValues } from "../orders/wording";
-import { Search } from "../parts/Field";
+import { Search, TurbineInput } from "../parts/Field";
 import { Mark, Panel } from "../parts/Panel";
 import { Table } from "../parts/Table";
 
@@ -69,13 +69,7 @@ export function AuditPage() {
   const tools = (
     <>
       <Search label="Search the trail" onSearch={(text) => narrow({ text })} />
-      <input
-        type="number"
-        min={0}
-        aria-label="Turbine"
-        placeholder="Turbine"
-        onInput={(event) => narrow({ turbine: event.currentTarget.value })}
-      />
+      <TurbineInput onChoose={(id) => narrow({ turbine: `${id ?? ""}` })} />
       <button disabled={pages.length === 0} onClick={() => setPages(pages.slice(0, -1))}>
         Newer
       </button>

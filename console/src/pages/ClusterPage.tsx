@@ -1,6 +1,7 @@
 // The machines behind the turbines: how much redundancy is left, how well the clocks agree, each
 // host in detail, and the schedule.
 import { callOnce, type Schema } from "../api/gateways";
+import { hostName, hostNames, turbineName } from "../api/names";
 import { fast_poll_ms, useResource, type Resource } from "../api/resource";
 import { may } from "../api/session";
 import { count, number, unknown, upTo, words } from "../format";
@@ -156,8 +157,8 @@ function drainOf({ drained, replicas, leaders }: Host): string | undefined {
 
 /** What a host is used for, unless it is an ordinary host in its planned use. */
 function assignmentOf({ role, standing_in_for, replaced_by }: Host): string | undefined {
-  if (replaced_by.length) return `replaced by host ${replaced_by.join(", ")}`;
-  if (standing_in_for.length) return `stands in for host ${standing_in_for.join(", ")}`;
+  if (replaced_by.length) return `replaced by host ${hostNames(replaced_by)}`;
+  if (standing_in_for.length) return `stands in for host ${hostNames(standing_in_for)}`;
   return { active: undefined, spare: "idle spare", retired: "retired" }[role];
 }
 
@@ -174,7 +175,7 @@ function hostSummary(host: Host): string {
     return host.state === "up" ? "back, replaced" : `${host.state}, replaced`;
   }
   if (host.state === "up" && host.role === "spare" && !host.drained) {
-    return host.replicas ? `for host ${host.standing_in_for.join(", ")}` : "idle";
+    return host.replicas ? `for host ${hostNames(host.standing_in_for)}` : "idle";
   }
   if (host.state === "up") return drainOf(host) ?? `leads ${host.leaders} of ${host.replicas}`;
   if (host.state === "degraded") return `${host.whole_replicas} of ${host.replicas} replicas`;
@@ -184,14 +185,17 @@ function hostSummary(host: Host): string {
 function hostCell(host: Host): Cell {
   const { state, replicas, whole_replicas } = host;
   const severity = severityOf(host);
+  const name = hostName(host.host);
   const reintegrated =
     replicas && `${whole_replicas} of ${count(replicas, "replica")} reintegrated`;
   return {
-    label: `Host ${host.host}: ${[state, assignmentOf(host), reintegrated].filter(Boolean).join(", ")}`,
+    label: `Host ${name}: ${[state, assignmentOf(host), reintegrated].filter(Boolean).join(", ")}`,
     class: isGone(host) ? "retired" : `${severity ?? ""} ${isHeard(host) ? "" : "hatched"}`,
     content: (
       <>
-        {host.role === "spare" ? "Spare" : "Host"} {host.host}
+        <span class="name">
+          {name === `${host.host}` ? `${host.role === "spare" ? "Spare" : "Host"} ${name}` : name}
+        </span>
         {severity && <Mark severity={severity} />}
         <small>{hostSummary(host)}</small>
       </>
@@ -200,7 +204,7 @@ function hostCell(host: Host): Cell {
 }
 
 function HandBack({ host }: { host: Host }) {
-  const to = host.role === "spare" ? host.standing_in_for.join(", ") : host.host;
+  const to = hostNames(host.role === "spare" ? host.standing_in_for : [host.host]);
   const effect = "Each unit moves its replica from the spare, and runs on two for that moment.";
   const offer = () =>
     confirm(`Hand its replicas back to host ${to}?`, { Effect: effect }, () => {
@@ -219,7 +223,7 @@ function HandBack({ host }: { host: Host }) {
 function Maintenance({ host: all }: { host: Host }) {
   const { host, drained, replicas, standing_in_for, replaced_by } = all;
   const offer = (verb: "drain" | "undrain", effect: string, done: string) => () =>
-    confirm(`${words(verb)} host ${host}?`, { Effect: effect }, () => {
+    confirm(`${words(verb)} host ${hostName(host)}?`, { Effect: effect }, () => {
       void attempt(
         done,
         callOnce(`/hosts/${host}/${verb}`, { method: "POST", timeout_ms: drain_timeout_ms }),
@@ -228,12 +232,12 @@ function Maintenance({ host: all }: { host: Host }) {
   const drain = offer(
     "drain",
     "Other hosts take over its leaders, and no cycle is missed.",
-    `Host ${host} is drained, and may be stopped`,
+    `Host ${hostName(host)} is drained, and may be stopped`,
   );
   const undrain = offer(
     "undrain",
     "Its replicas may lead again.",
-    `Host ${host} is back in service`,
+    `Host ${hostName(host)} is back in service`,
   );
   return (
     <div class="buttons">
@@ -253,7 +257,7 @@ function HostPanel({ host, source }: { host: Host; source: Resource<unknown> }) 
   const use = assignmentOf(host);
   const hasReports = isHeard(host) && host.replicas > 0;
   return (
-    <Panel title={`Host ${host.host}`} source={source}>
+    <Panel title={`Host ${hostName(host.host)}`} source={source}>
       <div class="operate">
         <Facts
           of={{
@@ -264,6 +268,7 @@ function HostPanel({ host, source }: { host: Host; source: Resource<unknown> }) 
               </span>
             ),
             ...(use && { Use: words(use) }),
+            ...(hostName(host.host) !== `${host.host}` && { Number: host.host }),
             Address: host.address,
             ...(host.zone && { Zone: host.zone }),
             Build: host.builds?.join(", ") || unknown,
@@ -342,13 +347,13 @@ function SchedulePanel({ schedule, host }: { schedule: Schedule; host: Host }) {
           ))}
         </div>
         <div>
-          <h3>Those on host {host.host}</h3>
+          <h3>Those on host {hostName(host.host)}</h3>
           {starts_us.map((at_us) => (
             <span class="units">
               {beginning(at_us)
                 .filter((unit) => host.turbines.includes(unit.turbine))
                 .map(({ turbine }) => (
-                  <a href={linkTo("turbine", turbine)}>{turbine}</a>
+                  <a href={linkTo("turbine", turbine)}>{turbineName(turbine)}</a>
                 ))}
             </span>
           ))}

@@ -6,6 +6,7 @@ import { age_ms, frame, isStale, newest, utc_ms } from "../api/live";
 import { identity, logIn, logOut, logoutReason } from "../api/session";
 import { number, span, timeOfDay, unknown } from "../format";
 import { go, linkTo, useShortcut } from "../navigation";
+import { AlarmSound } from "../parts/AlarmSound";
 import { show } from "../parts/Dialog";
 import { Field } from "../parts/Field";
 import { Mark } from "../parts/Panel";
@@ -54,7 +55,7 @@ const Brand = () => (
   </span>
 );
 
-const tabs = ["Array", "Turbine", "Cluster", "Alarms", "Audit", "Control", "Accounts"];
+const tabs = ["Array", "Turbine", "Cluster", "Alarms", "Audit", "Control", "Accounts", "Logbook"];
 
 function Tab({ name, digit, current }: { name: string; digit: number; current: string }) {
   const page = name.toLowerCase();
@@ -124,6 +125,7 @@ export function Banner({ page }: { page: string }) {
       </nav>
       <StaleWarning />
       <AlarmCounts />
+      <AlarmSound />
       <Connection />
       <div class="who">
         <p>{identity.value!.name}</p>
@@ -139,8 +141,9 @@ export function Banner({ page }: { page: string }) {
 
 const shortcuts = {
   Anywhere: [
-    ["1 to 7", "Go to a page"],
-    ["G", "Go to a turbine by its number"],
+    ["1 to 8", "Go to a page"],
+    ["G", "Go to a turbine by its name or number"],
+    ["M", "Silence the alarm sound"],
     ["Tab", "Next control"],
     ["Esc", "Cancel, or back to the grid"],
     ["?", "This list"],

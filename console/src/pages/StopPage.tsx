@@ -1,6 +1,7 @@
 // The cycles around one safe stop, as its turbine saw them.
 import { callAny, type GetBody, type Schema } from "../api/gateways";
 import { poll_ms, useResource } from "../api/resource";
+import { turbineName } from "../api/names";
 import { stopCauses } from "../api/turbines";
 import { dateAndTime, number, upTo, words } from "../format";
 import { linkTo } from "../navigation";
@@ -36,7 +37,10 @@ export function StopPage({ id }: { id: string }) {
           Safe stop{" "}
           {recording && (
             <>
-              of <a href={linkTo("turbine", recording.turbine)}>turbine {recording.turbine}</a>
+              of{" "}
+              <a href={linkTo("turbine", recording.turbine)}>
+                turbine {turbineName(recording.turbine)}
+              </a>
             </>
           )}
         </h1>

@@ -2,6 +2,7 @@
 import { useState } from "preact/hooks";
 import { callAny, type GetBody, type Schema } from "../api/gateways";
 import { turbineCount } from "../api/live";
+import { hostName, turbineName } from "../api/names";
 import { fast_poll_ms, poll_ms, useResource, type Resource } from "../api/resource";
 import { may } from "../api/session";
 import { stateOf, stopCauses, turbines } from "../api/turbines";
@@ -31,7 +32,8 @@ const eventTexts: Record<Event["kind"], (event: Event) => string> = {
   restart: () => "Restarted",
   ride_through: (event) => `${count(event.count ?? 1, "stop")} ridden through`,
   deputy: (event) => `${count(event.count ?? 1, "command")} from a deputy`,
-  moved: (event) => `Replica ${event.replica} moved from host ${event.from_host} to ${event.host}`,
+  moved: (event) =>
+    `Replica ${event.replica} moved from host ${hostName(event.from_host!)} to ${hostName(event.host!)}`,
 };
 const eventSeverities: Partial<Record<Event["kind"], Severity>> = {
   missed: "medium",
@@ -79,7 +81,8 @@ function Heading({ id, unit }: { id: number; unit?: Unit }) {
       <button aria-label="Next turbine" onClick={neighbour(1)}>
         ›
       </button>
-      <h1>Turbine {id}</h1>
+      <h1>Turbine {turbineName(id)}</h1>
+      {turbineName(id) !== `${id}` && <small>number {id}</small>}
       <span class={`marked state ${severity ?? ""}`} data-testid="state">
         {severity && <Mark severity={severity} />}
         {label}
@@ -163,7 +166,7 @@ function BlockedColdStart({ id, hold }: { id: number; hold: NonNullable<Unit["ho
   };
   const force = () =>
     attempt(
-      `A cold start of turbine ${id} is ordered`,
+      `A cold start of turbine ${turbineName(id)} is ordered`,
       callAny(`/turbines/${id}/reform`, { method: "POST", body: { formation, revision } }),
     );
   return (
@@ -173,7 +176,9 @@ function BlockedColdStart({ id, hold }: { id: number; hold: NonNullable<Unit["ho
         available are <strong>{describeValues(hold)}</strong>.
       </p>
       {may("engineer") ? (
-        <button onClick={() => confirm(`Force a cold start of turbine ${id}?`, facts, force)}>
+        <button
+          onClick={() => confirm(`Force a cold start of turbine ${turbineName(id)}?`, facts, force)}
+        >
           Force a cold start
         </button>
       ) : (
@@ -242,8 +247,8 @@ function Replicas({ unit }: { unit: Resource<Unit> }) {
             "Host",
             (one) => (
               <>
-                <a href={linkTo("cluster", one.host)}>Host {one.host}</a>
-                {one.host !== one.planned_host && `, for ${one.planned_host}`}
+                <a href={linkTo("cluster", one.host)}>Host {hostName(one.host)}</a>
+                {one.host !== one.planned_host && `, for ${hostName(one.planned_host)}`}
               </>
             ),
           ],

@@ -1,6 +1,9 @@
 // Labelled inputs.
 import type { InputHTMLAttributes } from "preact";
-import { useRef } from "preact/hooks";
+import { useId, useMemo, useRef } from "preact/hooks";
+import { turbineCount } from "../api/live";
+import { turbineCalled, turbineName } from "../api/names";
+import { upTo } from "../format";
 import { useShortcut } from "../navigation";
 
 type Props = InputHTMLAttributes<HTMLInputElement> & {
@@ -26,6 +29,36 @@ export function Field({ label, options, ...input }: Props) {
         <input required {...input} />
       )}
     </label>
+  );
+}
+
+/** The turbine that was typed into a TurbineInput. */
+export const turbineIn = (typed: unknown) => turbineCalled(`${typed}`, turbineCount.value);
+
+/** Takes a name or a number, and keeps its form from being sent with any other word. */
+export function TurbineInput(props: { required?: boolean; onChoose?: (id?: number) => void }) {
+  const list = useId();
+  const names = upTo(turbineCount.value).map(turbineName);
+  const options = useMemo(() => names.map((name) => <option value={name} />), [names.join()]);
+  function check({ currentTarget: input }: { currentTarget: HTMLInputElement }) {
+    const id = turbineIn(input.value);
+    input.setCustomValidity(input.value && id === undefined ? "There is no such turbine." : "");
+    props.onChoose?.(id);
+  }
+  return (
+    <>
+      <input
+        name="turbine"
+        aria-label="Turbine"
+        placeholder="Turbine"
+        autoComplete="off"
+        size={10}
+        list={list}
+        required={props.required}
+        onInput={check}
+      />
+      <datalist id={list}>{options}</datalist>
+    </>
   );
 }
 

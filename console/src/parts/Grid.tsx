@@ -81,7 +81,9 @@ function onPointer(
   { cursor, moveTo, toggle }: GridSelection,
 ) {
   const index = indexAt(event);
-  if (!cells[index] || event.buttons !== 1) return;
+  // A finger that comes down may be about to scroll. It selects when it lifts without having done so.
+  const selects = event.pointerType === "touch" ? event.type === "pointerup" : event.buttons === 1;
+  if (!cells[index] || !selects) return;
   const mode = event.type === "pointerover" ? "extend" : modeOf(event);
   if (event.type === "pointerover" && index === cursor) return;
   moveTo(index, mode);
@@ -93,10 +95,10 @@ export function Grid(props: Props) {
   const id = useId();
   const selection = useGridSelection(props);
   const { cursor } = selection;
-  useEffect(
-    () => document.getElementById(`${id}-${cursor}`)?.scrollIntoView({ block: "nearest" }),
-    [cursor],
-  );
+  useEffect(() => {
+    if (selected.size > 0)
+      document.getElementById(`${id}-${cursor}`)?.scrollIntoView({ block: "nearest" });
+  }, [cursor]);
 
   const drawn = (cell: Cell, index: number) => (
     <div
@@ -122,6 +124,7 @@ export function Grid(props: Props) {
       aria-activedescendant={`${id}-${cursor}`}
       onKeyDown={(event) => onKeyDown(event, props, selection)}
       onPointerDown={(event) => onPointer(event, props, selection)}
+      onPointerUp={(event) => onPointer(event, props, selection)}
       onPointerOver={(event) => onPointer(event, props, selection)}
       onDblClick={(event) => cells[indexAt(event)] && onOpen?.(indexAt(event))}
     >

@@ -18,6 +18,7 @@ void add_site_commands(CLI::App& app);  // plan, init, doctor, keys
 void add_up_command(CLI::App& app);
 void add_host_command(CLI::App& app);
 void add_monitoring_commands(CLI::App& app);   // status, alarms, history, stops
+void add_shift_commands(CLI::App& app);        // logbook, webhook
 void add_order_commands(CLI::App& app);        // set, curtail, restart, parameters, and more
 void add_account_commands(CLI::App& app);      // login, logout, account, token, audit
 void add_backup_commands(CLI::App& app);       // backup, restore

@@ -90,15 +90,25 @@ gateway::Access GatewayFlags::access() const {
   return access;
 }
 
-std::string GatewayFlags::render(const std::string& body, TextPage page) const {
+TextPage GatewayFlags::with_names(NamedPage page) const {
+  return [this, page, names = std::optional<SiteNames>{}](std::string_view json) mutable {
+    if (!names) {
+      gateway::Client client = connect();
+      names = fetch_names(client);
+    }
+    return page(json, *names);
+  };
+}
+
+std::string GatewayFlags::render(const std::string& body, const TextPage& page) const {
   return json_ ? body + '\n' : page(body);
 }
 
-void GatewayFlags::print(gateway::Reply reply, TextPage page) const {
+void GatewayFlags::print(gateway::Reply reply, const TextPage& page) const {
   fmt::print("{}", render(body_of(std::move(reply)), page));
 }
 
-void GatewayFlags::get_and_print(const std::string& path, TextPage page) const {
+void GatewayFlags::get_and_print(const std::string& path, const TextPage& page) const {
   print(connect().get(path), page);
 }
 

@@ -9,11 +9,13 @@
 #include <vector>
 
 #include "client/client.hpp"
+#include "client/names.hpp"
 
 namespace tidal {
 
 // Turns a gateway's JSON into text for a terminal.
-using TextPage = std::string (*)(std::string_view json);
+using TextPage = std::function<std::string(std::string_view json)>;
+using NamedPage = std::string (*)(std::string_view json, const SiteNames& names);
 
 // For one segment of a path, or one value of a query.
 std::string percent_encoded(std::string_view text);
@@ -32,10 +34,13 @@ class GatewayFlags {
   [[nodiscard]] gateway::Client connect() const { return gateway::Client{access()}; }
   [[nodiscard]] bool json() const { return json_; }
 
+  // The page, which asks the gateways for the names when it is first made.
+  [[nodiscard]] TextPage with_names(NamedPage page) const;
+
   // The body as it is with --json, and otherwise as `page` shows it.
-  [[nodiscard]] std::string render(const std::string& body, TextPage page) const;
-  void print(gateway::Reply reply, TextPage page) const;
-  void get_and_print(const std::string& path, TextPage page) const;
+  [[nodiscard]] std::string render(const std::string& body, const TextPage& page) const;
+  void print(gateway::Reply reply, const TextPage& page) const;
+  void get_and_print(const std::string& path, const TextPage& page) const;
 
  private:
   std::string dir_;

@@ -114,13 +114,16 @@ class RunningShare {
                          " skips a step of a rotation, or is another site's");
       }
       require_peers_to_understand(schedule, keyring);
-      supervisor_.reload(schedule, launch_.share, keyring);
+      supervisor_.reload(schedule, launch_.share, keyring, site.names);
       const bool is_new_plan = schedule.fingerprint != launch_.schedule.fingerprint;
+      const bool is_renamed = std::exchange(launch_.names, site.names) != site.names;
       config_text_ = std::move(text);
       launch_.schedule = std::move(schedule);
       launch_.keyring = std::move(keyring);
       publish();
-      log_line(is_new_plan ? "The new plan is in force." : "The new keyring is in force.");
+      log_line(is_new_plan  ? "The new plan is in force."
+               : is_renamed ? "The new names are in force."
+                            : "The new keyring is in force.");
     } catch (const InputError& error) {
       log_line(fmt::format("Keeping the old {}: {}",
                            text == config_text_ ? "keyring" : "config and keyring", error.what()));

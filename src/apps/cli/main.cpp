@@ -31,6 +31,7 @@ int run_command_line(int argc, char** argv) {
   add_up_command(app);
   add_host_command(app);
   add_monitoring_commands(app);
+  add_shift_commands(app);
   add_order_commands(app);
   add_account_commands(app);
   add_backup_commands(app);

@@ -6,6 +6,7 @@
 
 #include "apps/cli/commands.hpp"
 #include "apps/cli/gateway_flags.hpp"
+#include "apps/cli/status_pages.hpp"
 #include "client/stage_rollout.hpp"
 #include "client/upgrade.hpp"
 #include "config/config.hpp"
@@ -23,14 +24,17 @@ std::string_view service_of(const gateway::HostFacts& host) {
   return host.drained == host.replicas ? "drained" : "partly drained";
 }
 
-std::string hosts_page(const gateway::Fleet& fleet) {
-  constexpr std::string_view row = "{:>4}  {:<14}  {:>8}  {:>12}  {:>7}  {:>7}  {}{}\n";
-  std::string page =
-      fmt::format(row, "host", "", "replicas", "reintegrated", "leading", "planned", "build", "");
+std::string hosts_page(const gateway::Fleet& fleet, const SiteNames& names) {
+  const std::size_t width = column_width("host", names.hosts);
+  constexpr std::string_view row = "{:>{}}  {:<14}  {:>8}  {:>12}  {:>7}  {:>7}  {}{}\n";
+  std::string page = fmt::format(row, "host", width, "", "replicas", "reintegrated", "leading",
+                                 "planned", "build", "");
   for (const gateway::HostFacts& host : fleet.hosts) {
-    const std::string use = gateway::use_of(host.role, host.standing_in_for, host.replaced_by);
-    page += fmt::format(row, host.host, service_of(host), host.replicas, host.whole, host.leading,
-                        host.planned_leading, builds_of(host), use.empty() ? "" : "  " + use);
+    const std::string use =
+        gateway::use_of(host.role, host.standing_in_for, host.replaced_by, names);
+    page += fmt::format(row, names.host(host.host), width, service_of(host), host.replicas,
+                        host.whole, host.leading, host.planned_leading, builds_of(host),
+                        use.empty() ? "" : "  " + use);
   }
   for (const auto& [format, units] : fleet.formats) {
     page += fmt::format("{} units in format {}\n", units, format);
@@ -48,7 +52,8 @@ void add_hosts_command(CLI::App& app) {
   command->callback([flags] {
     gateway::Client client = flags->connect();
     const gateway::Fleet fleet = fetch_fleet(client);
-    fmt::print("{}", flags->json() ? to_json(fleet) + '\n' : hosts_page(fleet));
+    fmt::print("{}",
+               flags->json() ? to_json(fleet) + '\n' : hosts_page(fleet, fetch_names(client)));
   });
 }
 

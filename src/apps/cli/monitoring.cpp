@@ -14,7 +14,8 @@ namespace {
 
 using Json = nlohmann::json;
 
-[[noreturn]] void print_forever(const GatewayFlags& flags, const std::string& path, TextPage page) {
+[[noreturn]] void print_forever(const GatewayFlags& flags, const std::string& path,
+                                const TextPage& page) {
   constexpr Duration period = 500ms;
   gateway::Client client = flags.connect();
   const bool redraws = !flags.json() && ::isatty(STDOUT_FILENO) == 1;
@@ -52,7 +53,8 @@ void add_status_command(CLI::App& app) {
   flags->gateway.add_to(*command);
   command->footer("Example: tidal status --turbine 7 --watch");
   command->callback([flags] {
-    const auto show = [&](const std::string& path, TextPage page) {
+    const auto show = [&](const std::string& path, NamedPage named_page) {
+      const TextPage page = flags->gateway.with_names(named_page);
       if (flags->watch) print_forever(flags->gateway, path, page);
       flags->gateway.get_and_print(path, page);
     };
@@ -178,17 +180,18 @@ void add_history_command(CLI::App& app) {
         fmt::format("{}/history?last_s={}&points={}",
                     flags->turbine ? gateway::turbine_path(*flags->turbine) : "/api/v1",
                     std::llround(flags->minutes * 60), flags->points),
-        history_page);
+        flags->gateway.with_names(history_page));
   });
 }
 
-std::string stops_page(std::string_view json) {
+std::string stops_page(std::string_view json, const SiteNames& names) {
   const Json stops = Json::parse(json).at("stops");
   if (stops.empty()) return "This gateway has recorded no safe stop.\n";
-  constexpr std::string_view row = "{:<19}  {:>7}  {:<12} {}\n";
-  std::string text = fmt::format(row, "UTC", "turbine", "cause", "id");
+  constexpr std::string_view row = "{:<19}  {:>{}}  {:<12} {}\n";
+  const std::size_t width = column_width("turbine", names.turbines);
+  std::string text = fmt::format(row, "UTC", "turbine", width, "cause", "id");
   for (const Json& stop : stops) {
-    text += fmt::format(row, utc_text(stop.at("utc_ms")), plain(stop, "turbine"),
+    text += fmt::format(row, utc_text(stop.at("utc_ms")), names.turbine(stop.at("turbine")), width,
                         plain(stop, "cause"), plain(stop, "id"));
   }
   return text;
@@ -218,7 +221,8 @@ void add_stops_command(CLI::App& app) {
           [](std::string_view csv) { return std::string{csv}; });
     }
     flags->gateway.get_and_print(
-        flags->turbine ? stops + "?turbine=" + std::to_string(*flags->turbine) : stops, stops_page);
+        flags->turbine ? stops + "?turbine=" + std::to_string(*flags->turbine) : stops,
+        flags->gateway.with_names(stops_page));
   });
 }
 

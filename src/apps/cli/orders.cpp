@@ -254,7 +254,7 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
   const std::string path = gateway::turbine_path(turbine);
   const auto blocked_at = [&] { return gateway::blocked_version_from(body_of(client.get(path))); };
   if (blocked_at() != seen) {
-    flags.print(client.get(path), turbine_page);
+    flags.print(client.get(path), flags.with_names(turbine_page));
     fmt::print(stderr,
                "refused: the unit's cold start is not blocked at this generation and revision\n");
     return false;
@@ -265,7 +265,7 @@ bool force_cold_start(const GatewayFlags& flags, TurbineId turbine, Version seen
     std::this_thread::sleep_for(retry_period);
     blocked = blocked_at().has_value();
   }
-  flags.print(client.get(path), turbine_page);
+  flags.print(client.get(path), flags.with_names(turbine_page));
   if (blocked)
     fmt::print(stderr,
                "the unit has not started; it needs two replicas that can reach each other\n");

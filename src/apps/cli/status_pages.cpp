@@ -54,20 +54,20 @@ std::string laws_line(const Json& turbines) {
 }
 
 template <typename... Cells>
-std::string table_line(const Cells&... cells) {
-  std::string line =
-      fmt::format("{:>7}  {:<15}{:>8}{:>10}{:>7}{:>7}{:>7}{:>10}{:>10}  {}", cells...);
+std::string table_line(const SiteNames& names, std::string_view turbine, const Cells&... cells) {
+  std::string line = fmt::format("{:>{}}  {:<15}{:>8}{:>10}{:>7}{:>7}{:>7}{:>10}{:>10}  {}",
+                                 turbine, column_width("turbine", names.turbines), cells...);
   line.erase(line.find_last_not_of(' ') + 1);
   return line + '\n';
 }
 
-std::string table_heading() {
-  return table_line("turbine", "state", "replicas", "flow m/s", "rad/s", "pitch", "kW", "limit kW",
-                    "revision", "");
+std::string table_heading(const SiteNames& names) {
+  return table_line(names, "turbine", "state", "replicas", "flow m/s", "rad/s", "pitch", "kW",
+                    "limit kW", "revision", "");
 }
 
-std::string table_row(const Json& turbine) {
-  return table_line(plain(turbine, "turbine"), plain(turbine, "state"),
+std::string table_row(const Json& turbine, const SiteNames& names) {
+  return table_line(names, names.turbine(turbine.at("turbine")), plain(turbine, "state"),
                     plain(turbine, "whole_replicas") + "/3", scaled(turbine, "flow_mm_s", 1e3, 2),
                     scaled(turbine, "speed_urad_s", 1e6, 2), scaled(turbine, "pitch_mdeg", 1e3, 1),
                     scaled(turbine, "power_w", 1e3, 0), scaled(turbine, "power_limit_w", 1e3, 0),
@@ -95,10 +95,11 @@ char symbol_of(const Json& turbine) {
   return is_degraded ? 'o' : '.';
 }
 
-std::string map_of(const Json& turbines) {
+std::string map_of(const Json& turbines, const SiteNames& names) {
+  const std::size_t width = column_width("turbine", names.turbines);
   std::string text;
   for (std::size_t id = 0; id < turbines.size(); ++id) {
-    if (id % map_columns == 0) text += fmt::format("\n{:>7} ", id);
+    if (id % map_columns == 0) text += fmt::format("\n{:>{}} ", names.turbine(id), width);
     if (id % 10 == 0) text += ' ';
     text += symbol_of(turbines[id]);
   }
@@ -112,9 +113,10 @@ std::string refusal_of(const Json& replica) {
                                               : "  refused: its build does not speak the format";
 }
 
-std::string replica_row(const Json& replica) {
+std::string replica_row(const Json& replica, const SiteNames& names) {
   const std::string start =
-      fmt::format("{:>7}{:>6}  ", plain(replica, "replica"), plain(replica, "host"));
+      fmt::format("{:>7}  {:>{}}  ", plain(replica, "replica"), names.host(replica.at("host")),
+                  column_width("host", names.hosts));
   const std::string drained = replica.at("drained") == true ? "  drained" : "";
   if (replica.at("stale") == true) return start + "not heard" + drained + '\n';
   return fmt::format(
@@ -142,7 +144,7 @@ std::string advice_on_blocked_start(const Json& turbine) {
                     plain(turbine, "turbine"), plain(block, "formation"), plain(block, "revision"));
 }
 
-std::string event_text(const Json& event) {
+std::string event_text(const Json& event, const SiteNames& names) {
   const Json& kind = event.at("kind");
   if (kind == "leader") return fmt::format("replica {} leads", plain(event, "replica"));
   if (kind == "missed") return fmt::format("{} missed", plain(event, "count"));
@@ -150,7 +152,7 @@ std::string event_text(const Json& event) {
   if (kind == "deputy") return fmt::format("{} commanded by a deputy", plain(event, "count"));
   if (kind == "moved") {
     return fmt::format("replica {} moved from host {} to host {}", plain(event, "replica"),
-                       plain(event, "from_host"), plain(event, "host"));
+                       names.host(event.at("from_host")), names.host(event.at("host")));
   }
   if (kind == "stop") return "safe stop: " + plain(event, "cause");
   if (kind != "setpoint") return plain(event, "kind");
@@ -191,7 +193,7 @@ std::string history_cells(const Json& history, std::size_t point) {
 
 }  // namespace
 
-std::string array_page(std::string_view json) {
+std::string array_page(std::string_view json, const SiteNames& names) {
   const Json status = Json::parse(json);
   const Json& summary = status.at("summary");
   const Json& turbines = status.at("turbines");
@@ -209,7 +211,7 @@ std::string array_page(std::string_view json) {
     text +=
         plain(summary, "drained_replicas") + " replicas are drained; `tidal hosts` shows where\n";
   }
-  if (turbines.size() > most_table_rows) text += map_of(turbines);
+  if (turbines.size() > most_table_rows) text += map_of(turbines, names);
 
   // When there is no room for all, those that need attention come first.
   std::vector<const Json*> order;
@@ -220,27 +222,29 @@ std::string array_page(std::string_view json) {
     });
     order.resize(most_table_rows / 2);
   }
-  text += '\n' + table_heading();
-  for (const Json* turbine : order) text += table_row(*turbine);
+  text += '\n' + table_heading(names);
+  for (const Json* turbine : order) text += table_row(*turbine, names);
   if (order.size() < turbines.size()) {
     text += fmt::format("{:>7}  and {} more\n", "...", turbines.size() - order.size());
   }
   return text;
 }
 
-std::string turbine_page(std::string_view json) {
+std::string turbine_page(std::string_view json, const SiteNames& names) {
   const Json turbine = Json::parse(json);
   std::string text = fmt::format(
       "cycle {}   speed limit {} rad/s   law {}   format {}   restarts {}\n{}\n{}{}\n",
       plain(turbine, "cycle"), scaled(turbine, "speed_limit_urad_s", 1e6, 3),
       turbine.value("law", "unknown"), plain(turbine, "format"), plain(turbine, "restarts"),
-      counts_line(turbine), table_heading(), table_row(turbine));
-  text += "replica  host  role            epoch   decided  hash              clock us  build\n";
-  for (const Json& replica : turbine.at("replicas")) text += replica_row(replica);
+      counts_line(turbine), table_heading(names), table_row(turbine, names));
+  text += fmt::format(
+      "replica  {:>{}}  role            epoch   decided  hash              clock us  build\n",
+      "host", column_width("host", names.hosts));
+  for (const Json& replica : turbine.at("replicas")) text += replica_row(replica, names);
   return turbine.contains("hold") ? text + '\n' + advice_on_blocked_start(turbine) : text;
 }
 
-std::string cluster_page(std::string_view json) {
+std::string cluster_page(std::string_view json, const SiteNames& names) {
   const Json cluster = Json::parse(json);
   const auto units = cluster.at("units_by_whole_replicas").get<std::array<int, 4>>();
   std::string text = fmt::format(
@@ -262,22 +266,24 @@ std::string cluster_page(std::string_view json) {
     text += fmt::format("gateway {}: {}\n", plain(gateway, "gateway"),
                         gateway.at("self") == true ? "this one" : state);
   }
-  constexpr std::string_view row = "\n{:>4}  {:<16}{:<9}{:<9}{:>12}{:>9}{:>10}{:>11}";
-  text += fmt::format(row, "host", "address", "zone", "state", "reintegrated", "leaders",
+  const std::size_t width = column_width("host", names.hosts);
+  constexpr std::string_view row = "\n{:>{}}  {:<16}{:<9}{:<9}{:>12}{:>9}{:>10}{:>11}";
+  text += fmt::format(row, "host", width, "address", "zone", "state", "reintegrated", "leaders",
                       "bound us", "offset us");
   for (const Json& host : cluster.at("hosts")) {
     text += fmt::format(
-        row, plain(host, "host"), plain(host, "address"), plain(host, "zone"), plain(host, "state"),
-        plain(host, "whole_replicas") + '/' + plain(host, "replicas"), plain(host, "leaders"),
-        plain(host, "clock_bound_us"), plain(host, "clock_offset_us"));
-    const std::string use = gateway::use_of(gateway::named(plain(host, "role"), HostRole::active),
-                                            host.at("standing_in_for"), host.at("replaced_by"));
+        row, names.host(host.at("host")), width, plain(host, "address"), plain(host, "zone"),
+        plain(host, "state"), plain(host, "whole_replicas") + '/' + plain(host, "replicas"),
+        plain(host, "leaders"), plain(host, "clock_bound_us"), plain(host, "clock_offset_us"));
+    const std::string use =
+        gateway::use_of(gateway::named(plain(host, "role"), HostRole::active),
+                        host.at("standing_in_for"), host.at("replaced_by"), names);
     if (!use.empty()) text += "  " + use;
   }
   return text + '\n';
 }
 
-std::string history_page(std::string_view json) {
+std::string history_page(std::string_view json, const SiteNames& names) {
   const Json history = Json::parse(json);
   std::multimap<std::int64_t, std::string> lines;
   for (std::size_t point = 0; point < history.at("utc_ms").size(); ++point) {
@@ -285,8 +291,8 @@ std::string history_page(std::string_view json) {
     lines.emplace(history.at("utc_ms").at(point), history_cells(history, point));
   }
   for (const Json& event : history.value("events", Json::array())) {
-    lines.emplace(event.at("utc_ms"),
-                  fmt::format("   > cycle {}: {}", plain(event, "cycle"), event_text(event)));
+    lines.emplace(event.at("utc_ms"), fmt::format("   > cycle {}: {}", plain(event, "cycle"),
+                                                  event_text(event, names)));
   }
   std::string text =
       fmt::format("{:<19}", "UTC, means of " + scaled(history, "step_ms", 1e3, 0) + " s");

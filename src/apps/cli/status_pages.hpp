@@ -10,14 +10,22 @@
 #include <string>
 #include <string_view>
 
+#include "config/site_names.hpp"
+
 namespace tidal {
 
 inline constexpr std::size_t most_table_rows = 20;
 
-std::string array_page(std::string_view json);
-std::string turbine_page(std::string_view json);
-std::string cluster_page(std::string_view json);
-std::string history_page(std::string_view json);
+std::string array_page(std::string_view json, const SiteNames& names = {});
+std::string turbine_page(std::string_view json, const SiteNames& names = {});
+std::string cluster_page(std::string_view json, const SiteNames& names = {});
+std::string history_page(std::string_view json, const SiteNames& names = {});
+
+inline std::size_t column_width(std::string_view heading, const std::vector<std::string>& names) {
+  std::size_t width = heading.size();
+  for (const std::string& name : names) width = std::max(width, name.size());
+  return width;
+}
 
 // One field as a cell of a table. A dash stands for a field that the gateway left out as stale.
 inline std::string plain(const nlohmann::json& object, const char* field) {

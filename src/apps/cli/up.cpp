@@ -45,6 +45,7 @@ struct UpOptions {
   std::optional<TurbineId> turbines;
   std::optional<HostId> hosts;
   HostId spares = 0;
+  bool no_names = false;
 };
 
 // Twelve turbines leave a core mostly idle. With 32 cores, the entire array fits.
@@ -65,10 +66,13 @@ SiteConfig config_to_run(const UpOptions& options) {
     if (SiteConfig last = read_config(file); !last.array.earlier_stages.empty()) {
       log_line(fmt::format("This array has been through stages, so its size is taken from {}.",
                            file.string()));
-      return {last.array, {.records_cap_mib = last.files.records_cap_mib}};
+      return {last.array, {.records_cap_mib = last.files.records_cap_mib}, last.names};
     }
   }
-  return options.config ? read_config(*options.config) : SiteConfig{fitted_config(options)};
+  if (options.config) return read_config(*options.config);
+  SiteConfig site{fitted_config(options)};
+  if (!options.no_names) site.names = demo_names(site.array.turbines, site.array.hosts.size());
+  return site;
 }
 
 SiteConfig with_options(SiteConfig site, const UpOptions& options) {
@@ -173,11 +177,11 @@ bool announce(const gateway::Access& access, std::uint16_t modbus_port, const fs
   return true;
 }
 
-// Keeps the array's config in its folder, and puts in force any stage that is added to that file.
+// Keeps the array's config in its folder, and puts in force any stage or names added to that file.
 class LiveConfig {
  public:
   LiveConfig(const fs::path& folder, const SiteConfig& site, Schedule schedule)
-      : folder_(folder), schedule_(std::move(schedule)) {
+      : folder_(folder), schedule_(std::move(schedule)), names_(site.names) {
     write_private_file(folder / up_config_name, to_toml(site));
     record_retired(schedule_.config, os::true_now());
   }
@@ -191,17 +195,19 @@ class LiveConfig {
       std::error_code absent;
       const fs::file_time_type written = fs::last_write_time(file, absent);
       if (absent || std::exchange(written_, written) == written) return;
-      const ArrayConfig next = read_config(file).array;
+      const auto [next, files, names] = read_config(file);
       Schedule schedule = plan(next);
-      if (schedule.fingerprint == schedule_.fingerprint) return;
+      const bool is_new_plan = schedule.fingerprint != schedule_.fingerprint;
+      if (!is_new_plan && names == names_) return;
       require_successor(schedule_.config, next);
       const Share share = Share::entire(next);
       const auto keys = SiteKeys::read(folder_ / site_key_file_name);
       const TrueTime began = os::true_now();
-      supervisor.reload(schedule, share, keys.keyring_for(share, schedule));
+      supervisor.reload(schedule, share, keys.keyring_for(share, schedule), names);
       schedule_ = std::move(schedule);
+      names_ = names;
       record_retired(next, began);
-      log_line("The new plan is in force.");
+      log_line(is_new_plan ? "The new plan is in force." : "The new names are in force.");
     } catch (const InputError& error) {
       log_line(fmt::format("Keeping the old plan: {}", error.what()));
     }
@@ -215,6 +221,7 @@ class LiveConfig {
   fs::path folder_;
   fs::file_time_type written_;  // of the file as last read
   Schedule schedule_;
+  SiteNames names_;
   std::map<TurbineId, TrueTime> retired_;
 };
 
@@ -325,6 +332,8 @@ void add_up_command(CLI::App& app) {
       ->check(count_of_hosts())
       ->excludes(config);
   command->add_option("--spares", options->spares, "with this many spare hosts more")
+      ->excludes(config);
+  command->add_flag("--no-names", options->no_names, "and known by their numbers alone")
       ->excludes(config);
   command
       ->add_option("--spare-after-s", options->spare_after_s,

@@ -42,10 +42,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fleet, gateway, gateway_build, schedule, cycl
                                    laws, formats, turbine_formats)
 
 std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
-                   const std::set<HostId>& replaced_by) {
-  if (!replaced_by.empty()) return fmt::format("replaced by host {}", fmt::join(replaced_by, ", "));
-  if (!standing_in_for.empty())
-    return fmt::format("spare, standing in for host {}", fmt::join(standing_in_for, ", "));
+                   const std::set<HostId>& replaced_by, const SiteNames& names) {
+  const auto listed = [&](const std::set<HostId>& hosts) {
+    std::string list;
+    for (const HostId host : hosts) list += (list.empty() ? "" : ", ") + names.host(host);
+    return list;
+  };
+  if (!replaced_by.empty()) return "replaced by host " + listed(replaced_by);
+  if (!standing_in_for.empty()) return "spare, standing in for host " + listed(standing_in_for);
   if (role == HostRole::active) return "";
   return role == HostRole::spare ? "spare, idle" : "retired";
 }

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "config/site_names.hpp"
 #include "core/schedule/schedule.hpp"
 #include "core/wire/build.hpp"
 #include "gateway/link/array_view.hpp"
@@ -44,7 +45,7 @@ struct HostFacts {
 
 // Like "spare, standing in for host 7". Empty for a host that is in its planned use.
 std::string use_of(HostRole role, const std::set<HostId>& standing_in_for,
-                   const std::set<HostId>& replaced_by);
+                   const std::set<HostId>& replaced_by, const SiteNames& names);
 
 struct FormatFacts {
   Format format = 0;

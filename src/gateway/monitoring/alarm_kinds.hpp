@@ -30,6 +30,7 @@ enum class AlarmKind : std::uint8_t {
   frequent_stops,
   host_replaced,
   spare_lost,
+  webhook_failing,
 };
 
 enum class Priority : std::uint8_t { high, medium, low, last = low };
@@ -92,6 +93,9 @@ inline constexpr auto alarm_traits = std::to_array<AlarmTraits>({
     {AlarmKind::spare_lost, "spare_lost", Subject::host, Priority::low, 10s,
      "an idle spare is lost",
      "Restore the spare. No turbine needs it now, but it could not stand in for a dead host."},
+    {AlarmKind::webhook_failing, "webhook_failing", Subject::array, Priority::medium, 30s,
+     "the webhook is failing",
+     "Tell whoever is on call by other means. Its panel, or `tidal webhook`, says why."},
 });
 
 constexpr const AlarmTraits& traits_of(AlarmKind kind) {

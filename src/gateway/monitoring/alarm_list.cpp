@@ -15,10 +15,6 @@ constexpr const char* ledger_kind = "alarm";
 constexpr Duration events_kept = 90 * 24h;
 constexpr std::size_t events_per_entry = 50;
 
-std::string_view name_of(Priority priority) {
-  return name_among(priority, "high", "medium", "low");
-}
-
 std::string_view name_of(Subject subject) {
   return name_among(subject, "Turbine", "Plant", "Host", "Zone", "Gateway", "Array");
 }
@@ -40,6 +36,10 @@ const AlarmEvent* last_event(const Alarm& alarm, std::optional<AlarmEvent> Occur
 }
 
 }  // namespace
+
+std::string_view name_of(Priority priority) {
+  return name_among(priority, "high", "medium", "low");
+}
 
 Json AlarmList::describe(const Alarm& alarm, const ClockReadings& now) const {
   const AlarmTraits& traits = alarm.traits();
@@ -118,6 +118,9 @@ Json AlarmList::list(const AlarmQuery& query, const ClockReadings& now) const {
 }
 
 std::string AlarmList::name_of_subject(const AlarmPoint& point) const {
+  const Subject subject = traits_of(point.kind).subject;
+  if (subject == Subject::turbine) return names_.turbine(point.subject);
+  if (subject == Subject::host) return names_.host(point.subject);
   const std::vector<Zone> zones = zones_of(config_);
   const bool is_zone = point.kind == AlarmKind::zone_lost && point.subject < zones.size();
   return is_zone ? zones[point.subject].name : std::to_string(point.subject);
@@ -146,7 +149,8 @@ std::string AlarmList::words_of(const Alarm& alarm, const ClockReadings& now) co
   std::string words = fmt::format(" {} {} {} {} ", alarm.id, name_of(alarm.traits().priority),
                                   state_of(alarm), message_of(alarm));
   for (const Occurrence& one : alarm.occurrences) {
-    words += name_of_subject(one.raised().point) + ' ';
+    const AlarmPoint& point = one.raised().point;
+    words += fmt::format("{} {} ", name_of_subject(point), point.subject);
     if (one.acknowledged) words += one.acknowledged->by + ' ';
   }
   if (const AlarmEvent* event = table_.shelf_of(alarm, now))
@@ -171,8 +175,8 @@ std::vector<const Alarm*> AlarmList::select(AlarmQuery::Show show, const ClockRe
   return chosen;
 }
 
-SharedAlarms::SharedAlarms(Ledger& ledger, const ArrayConfig& config)
-    : ledger_(ledger), list_(table_, config) {
+SharedAlarms::SharedAlarms(Ledger& ledger, const ArrayConfig& config, const SiteNames& names)
+    : ledger_(ledger), list_(table_, config, names) {
   ledger.subscribe(ledger_kind, [this](const LedgerEntry& entry) {
     for (const Json& json : entry.body) {
       if (const auto event = alarm_event_from(json)) table_.add(*event);

@@ -3,11 +3,14 @@
 
 #include <nlohmann/json.hpp>
 
+#include "config/site_names.hpp"
 #include "gateway/monitoring/alarm_rules.hpp"
 #include "gateway/monitoring/alarm_table.hpp"
 #include "gateway/store/ledger.hpp"
 
 namespace tidal::gateway {
+
+std::string_view name_of(Priority priority);
 
 struct AlarmQuery {
   enum class Show : std::uint8_t { current, shelved, all };
@@ -19,7 +22,8 @@ struct AlarmQuery {
 
 class AlarmList {
  public:
-  AlarmList(const AlarmTable& table, const ArrayConfig& config) : table_(table), config_(config) {}
+  AlarmList(const AlarmTable& table, const ArrayConfig& config, const SiteNames& names)
+      : table_(table), config_(config), names_(names) {}
 
   [[nodiscard]] nlohmann::json describe(const Alarm& alarm, const ClockReadings& now) const;
   [[nodiscard]] nlohmann::json counts(const ClockReadings& now) const;
@@ -34,13 +38,14 @@ class AlarmList {
 
   const AlarmTable& table_;
   const ArrayConfig& config_;
+  const SiteNames& names_;
 };
 
 // The alarm table, kept in the ledger: an alarm raised while a gateway was down is there when it
 // returns, and what an operator does through one gateway shows at all of them.
 class SharedAlarms {
  public:
-  SharedAlarms(Ledger& ledger, const ArrayConfig& config);
+  SharedAlarms(Ledger& ledger, const ArrayConfig& config, const SiteNames& names);
 
   // Applies all events that the ledger has delivered.
   void refresh() { table_.refresh(); }

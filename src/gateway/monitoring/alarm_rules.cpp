@@ -85,7 +85,10 @@ Evaluation AlarmRules::evaluate(const AlarmPoint& point) const {
       return (point.kind == AlarmKind::plant_lost ? silent_plants_ : plant_records_)[point.subject];
     case Subject::host: return on_host(point.kind, point.subject);
     case Subject::zone: return on_zone(zones_[point.subject]);
-    case Subject::array: return abnormal_if(snapshot_.summary.stops_often > 0);
+    case Subject::array:
+      if (point.kind == AlarmKind::webhook_failing)
+        return abnormal_if(gateways_.is_webhook_failing);
+      return abnormal_if(snapshot_.summary.stops_often > 0);
     case Subject::gateway: break;
   }
   return on_gateway(point.kind, point.subject);

@@ -16,11 +16,6 @@ constexpr std::size_t least_flood = 3;
 
 AlarmPoint without_stop(const AlarmPoint& point) { return {point.kind, point.subject}; }
 
-std::string id_of(const AlarmEvent& raise) {
-  return fmt::format("{}-{}-{}", traits_of(raise.point.kind).name, raise.point.subject,
-                     raise.cycle.value);
-}
-
 // The second test ends a shelving that would otherwise last for years if cycles restart from zero.
 bool is_in_force(const AlarmEvent& shelving, const ClockReadings& now) {
   const std::int64_t left = shelving.until - now.cycle;
@@ -78,6 +73,11 @@ std::vector<Alarm> gather_floods(std::vector<Occurrence> oldest_first) {
 }
 
 }  // namespace
+
+std::string id_of(const AlarmEvent& raise) {
+  return fmt::format("{}-{}-{}", traits_of(raise.point.kind).name, raise.point.subject,
+                     raise.cycle.value);
+}
 
 nlohmann::json to_json(const AlarmEvent& event) {
   const auto& [kind, subject, stop] = event.point;

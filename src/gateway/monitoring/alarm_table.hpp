@@ -45,6 +45,8 @@ struct AlarmEvent {
   friend auto operator<=>(const AlarmEvent&, const AlarmEvent&) = default;
 };
 
+std::string id_of(const AlarmEvent& raise);
+
 nlohmann::json to_json(const AlarmEvent& event);
 
 // None if it is of a kind that only a newer gateway knows.

@@ -16,8 +16,9 @@ Monitoring::Monitoring(Gateway& gateway, EventLoop& loop, Ledger& ledger,
       ledger_(ledger),
       index_(setup.index),
       schedule_(setup.schedule),
+      names_(setup.names),
       cluster_(schedule_),
-      alarms_(ledger, schedule_.config),
+      alarms_(ledger, schedule_.config, names_),
       debouncer_(schedule_, alarms_.table()),
       historian_(loop, setup.folder) {
   gateway.set_listener(std::bind_front(&Monitoring::on_report, this));
@@ -54,7 +55,7 @@ Snapshot Monitoring::snapshot() const {
 }
 
 GatewayStates Monitoring::gateway_states() const {
-  GatewayStates gateways{index_};
+  GatewayStates gateways{.self = index_, .is_webhook_failing = is_webhook_failing_};
   for (std::size_t index = 0; index < schedule_.gateways.size(); ++index) {
     gateways.is_up.push_back(ledger_.is_connected(static_cast<std::uint16_t>(index)));
   }

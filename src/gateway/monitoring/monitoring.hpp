@@ -16,6 +16,7 @@ class Monitoring {
     std::uint16_t index = 0;  // of this gateway
     const Schedule& schedule;
     const std::filesystem::path& folder;  // for history; if empty, that is kept in memory
+    const SiteNames& names;
   };
 
   // The ledger holds the alarms, and tells which gateways are connected.
@@ -23,6 +24,8 @@ class Monitoring {
 
   // Does nothing until a snapshot is due.
   void advance();
+
+  void set_webhook_failing(bool is_failing) { is_webhook_failing_ = is_failing; }
 
   // Each of these is computed afresh.
   [[nodiscard]] ClockReadings clocks() const {
@@ -32,6 +35,7 @@ class Monitoring {
   [[nodiscard]] std::string cluster_json() const;
 
   [[nodiscard]] const Schedule& schedule() const { return schedule_; }
+  [[nodiscard]] const SiteNames& names() const { return names_; }
   [[nodiscard]] SharedAlarms& alarms() { return alarms_; }
   [[nodiscard]] Historian& historian() { return historian_; }
   [[nodiscard]] Broadcast& stream() { return stream_; }
@@ -45,6 +49,8 @@ class Monitoring {
   const Ledger& ledger_;
   std::uint16_t index_;
   const Schedule& schedule_;
+  const SiteNames& names_;
+  bool is_webhook_failing_ = false;
   LocalTime snapshot_due_;
   Broadcast stream_;
   ClusterView cluster_;

@@ -53,6 +53,7 @@ MonitoringRoutes::MonitoringRoutes(Router& router, const ArrayView& array, Monit
   router.add("GET", "/api/v1/turbines/{turbine}", AccessRole::view, &MonitoringRoutes::get_turbine,
              this);
   router.add("GET", "/api/v1/cluster", AccessRole::view, &MonitoringRoutes::get_cluster, this);
+  router.add("GET", "/api/v1/names", AccessRole::view, &MonitoringRoutes::get_names, this);
   router.add("GET", "/api/v1/stream", AccessRole::view, &MonitoringRoutes::get_stream, this);
   router.add({"GET", "/api/v1/schedule", AccessRole::view,
               [this](const Call& call) { call.respond(schedule_); }});
@@ -104,6 +105,19 @@ void MonitoringRoutes::get_turbine(const Call& call) const {
 
 void MonitoringRoutes::get_cluster(const Call& call) const {
   call.respond(json_response(monitoring_.cluster_json()));
+}
+
+void MonitoringRoutes::get_names(const Call& call) const {
+  const auto list = [](std::vector<std::string> names, std::size_t count) {
+    names.resize(count);
+    Json json = Json::array();
+    for (const std::string& name : names) json.push_back(name.empty() ? Json{} : Json(name));
+    return json;
+  };
+  const SiteNames& names = monitoring_.names();
+  const Json answer{{"turbines", list(names.turbines, turbines())},
+                    {"hosts", list(names.hosts, monitoring_.schedule().config.hosts.size())}};
+  call.respond(json_response(answer.dump()));
 }
 
 void MonitoringRoutes::get_stream(const Call& call) {

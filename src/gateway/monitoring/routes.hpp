@@ -21,6 +21,7 @@ class MonitoringRoutes {
   void get_status(const Call& call);
   void get_turbine(const Call& call) const;
   void get_cluster(const Call& call) const;
+  void get_names(const Call& call) const;
   void get_stream(const Call& call);
 
   void get_alarms(const Call& call);

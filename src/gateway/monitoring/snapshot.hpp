@@ -74,6 +74,7 @@ Snapshot take_snapshot(
 struct GatewayStates {
   std::uint16_t self = 0;
   std::vector<bool> is_up;
+  bool is_webhook_failing = false;
 };
 
 // The machines behind the turbines, as JSON: which hosts serve, how much redundancy is left, and

@@ -44,7 +44,7 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
       credentials_(loop, ledgers_.accounts(), setup_.token),
       passwords_(loop, setup_.hash_cost),
       monitoring_(gateway, loop, ledgers_.accounts(),
-                  {setup_.index, setup_.schedule, setup_.folder}),
+                  {setup_.index, setup_.schedule, setup_.folder, setup_.names}),
       calls_(loop),
       router_(loop, credentials_, trail_, {setup_.schedule.config.gateways, setup_.index}),
       account_routes_(router_, credentials_, passwords_),
@@ -54,6 +54,9 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
                      gateway.view()}),
       monitoring_routes_(router_, gateway.view(), monitoring_),
       maintenance_routes_(router_, gateway, loop, monitoring_, setup_.index),
+      logbook_routes_(router_, ledgers_.accounts(), setup_.schedule.config),
+      webhook_(loop, ledgers_.accounts(), monitoring_, setup_.index, setup_.post),
+      webhook_routes_(router_, webhook_),
       demo_routes_(router_, gateway.view(), setup_.schedule.config, setup_.demo) {
   add_metrics_route(router_, monitoring_, order_routes_.outcomes(), gateway.traffic(), ledgers_,
                     calls_);
@@ -62,8 +65,9 @@ Api::Api(Gateway& gateway, EventLoop& loop, ApiSetup setup)
   router_.add_fixed("/openapi.json", AccessRole::none, json_response(description));
 }
 
-// Every part holds a reference to the schedule in `setup_`.
-void Api::follow(Schedule schedule) {
+// Every part holds a reference to the schedule and the names in `setup_`.
+void Api::follow(Schedule schedule, SiteNames names) {
+  setup_.names = std::move(names);
   setup_.schedule = std::move(schedule);
   monitoring_routes_.describe_schedule();
 }
@@ -79,6 +83,7 @@ void Api::advance() {
   maintenance_routes_.advance();
   router_.advance();
   monitoring_.advance();
+  webhook_.advance();
 }
 
 }  // namespace tidal::gateway

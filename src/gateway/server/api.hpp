@@ -10,6 +10,8 @@
 #include "gateway/monitoring/routes.hpp"
 #include "gateway/orders/routes.hpp"
 #include "gateway/server/demo_routes.hpp"
+#include "gateway/shift/logbook.hpp"
+#include "gateway/shift/webhook_routes.hpp"
 #include "gateway/store/audit_trail.hpp"
 #include "gateway/store/routes.hpp"
 
@@ -23,6 +25,8 @@ struct ApiSetup {
   const os::DemoMailbox* demo = nullptr;
   PeerTransport transport;  // to the other gateways' `answer_gateway`; empty if there are none
   HashCost hash_cost = HashCost::full;
+  SiteNames names;
+  WebhookTransport post;  // if empty, the webhook sends nothing
 };
 
 class Api {
@@ -35,8 +39,8 @@ class Api {
 
   std::string answer_gateway(std::string_view message) { return ledgers_.answer(message); }
 
-  // Takes a new plan for the same gateways. Call it together with Gateway::relink.
-  void follow(Schedule schedule);
+  // Takes a new plan for the same gateways, and names. Call it together with Gateway::relink.
+  void follow(Schedule schedule, SiteNames names = {});
 
   // Call this before and after the link advances, and about every millisecond.
   void advance();
@@ -58,6 +62,9 @@ class Api {
   OrderRoutes order_routes_;
   MonitoringRoutes monitoring_routes_;
   MaintenanceRoutes maintenance_routes_;
+  LogbookRoutes logbook_routes_;
+  Webhook webhook_;
+  WebhookRoutes webhook_routes_;
   DemoRoutes demo_routes_;
 };
 

@@ -47,7 +47,8 @@ class GatewayServer : public EventLoop {
                                                        : nullptr)),
         api_(gateway_, *this,
              {args.index, args.schedule, args.token, args.data_folder, context.demo(),
-              std::bind_front(&GatewayServer::ask_gateway, this)}),
+              std::bind_front(&GatewayServer::ask_gateway, this), HashCost::full, args.names,
+              std::bind_front(&GatewayServer::post_webhook, this)}),
         transport_(io_, args.schedule.gateways, args.index, args.token,
                    std::bind_front(&Api::answer_gateway, &api_)),
         server_(
@@ -109,7 +110,7 @@ class GatewayServer : public EventLoop {
   void follow(os::GatewayArgs args) {
     gateway_.relink(gateway_node_config_of(args.index, args.schedule, std::move(args.peers),
                                            os::installed_laws()));
-    api_.follow(std::move(args.schedule));
+    api_.follow(std::move(args.schedule), std::move(args.names));
   }
 
   void poll() {
@@ -144,6 +145,10 @@ class GatewayServer : public EventLoop {
                     });
   }
 
+  void post_webhook(OutgoingPost post, const PostEnded& ended) {
+    webhook_worker_.run([post = std::move(post)] { return send_post(post); }, ended, ended);
+  }
+
   LocalTime advance() {
     api_.advance();
     const LocalTime wake = gateway_.advance(now());
@@ -174,6 +179,7 @@ class GatewayServer : public EventLoop {
   HttpServer server_;
   std::optional<modbus::Device> device_;
   std::optional<modbus::Server> modbus_;
+  Worker webhook_worker_{*this};
 };
 
 }  // namespace

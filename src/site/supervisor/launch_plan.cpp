@@ -177,7 +177,7 @@ void publish_args(os::SharedArgs& shared_args, const ProcessSpec& spec, const La
     os::pack(os::GatewayArgs{self.node.unit, launch.schedule,
                              peers_of(self, launch.schedule, launch.keyring), launch.token,
                              resources_of(self).records, spec.data_folder,
-                             certificate_of(self.node.unit, launch)},
+                             certificate_of(self.node.unit, launch), launch.names},
              bytes);
   } else {
     os::PlantArgs args{{}, spec.data_folder, launch.sea, launch.first_cycle, spec.first_count};

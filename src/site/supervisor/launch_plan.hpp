@@ -25,6 +25,7 @@ struct LaunchPlan {
   Share share;
   Keyring keyring;  // with every link of the share
   std::string token;
+  SiteNames names;
   std::filesystem::path certificate;  // for gateways that are not on loopback
 
   std::filesystem::path programs = os::program_folder();

@@ -252,7 +252,7 @@ void Supervisor::stop() {
   state_->recorder.finish();
 }
 
-void Supervisor::reload(Schedule schedule, Share share, Keyring keyring) {
+void Supervisor::reload(Schedule schedule, Share share, Keyring keyring, SiteNames names) {
   // Destroyed after the lock is released, because their threads may be waiting for it.
   std::vector<std::shared_ptr<SpareMonitorThread>> retired;
   const std::scoped_lock lock{state_->changing};
@@ -260,6 +260,7 @@ void Supervisor::reload(Schedule schedule, Share share, Keyring keyring) {
   next.schedule = std::move(schedule);
   next.share = std::move(share);
   next.keyring = std::move(keyring);
+  next.names = std::move(names);
   std::vector<ProcessSpec> specs = planned_processes(next);
   state_->require_ready(specs, next);
   retired = state_->table.keep_monitors(spares_of(next));

@@ -33,10 +33,10 @@ class Supervisor {
   // complete.
   void stop();
 
-  // Applies a new plan or new keys. Processes are started and ended to match, and the others get
+  // Applies a new plan, keys or names. Processes are started and ended to match, and the others get
   // new launch arguments while they run. The keyring must hold every link of the share. Throws
   // InputError, with nothing changed, for anything that would also keep a supervisor from starting.
-  void reload(Schedule schedule, Share share, Keyring keyring);
+  void reload(Schedule schedule, Share share, Keyring keyring, SiteNames names = {});
 
   // Never blocks. Does nothing to a process that is not running. A monitor counts as a process.
   void signal(Instance node, int number);

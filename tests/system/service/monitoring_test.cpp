@@ -55,7 +55,7 @@ TEST_F(Monitoring, AnAlarmAndItsAcknowledgementOutliveEitherGateway) {
 
   signal_gateway(1, SIGSTOP);
   signal_gateway(0, SIGKILL);
-  EXPECT_EQ(alarm_at(0, id + "%20cleared")["message"], "Host 2: lost");
+  EXPECT_EQ(alarm_at(0, id + "%20cleared")["message"], "Host ctl-03: lost");
   signal_gateway(1, SIGCONT);
 }
 
@@ -106,7 +106,7 @@ TEST_F(Monitoring, AStopIsAlarmedRecordedAndKeptThroughARestart) {
            tidal({"stops", "--export", stop}).find(",stopped,") != std::string::npos;
   };
   ASSERT_TRUE(eventually(shows_the_stop));
-  EXPECT_THAT(tidal({"alarms"}), HasSubstr("Turbine 1: safe stop"));
+  EXPECT_THAT(tidal({"alarms"}), HasSubstr("Turbine A02: safe stop"));
   EXPECT_THAT(tidal({"alarms", "shelve", alarm["id"]}), HasSubstr("shelved by"));
   EXPECT_THAT(tidal({"alarms", "ack", alarm["id"]}), HasSubstr("acknowledged by"));
   EXPECT_THAT(tidal({"alarms", "--search", "safe_stop-1-"}), testing::Not(HasSubstr(stop)));

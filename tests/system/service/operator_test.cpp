@@ -109,7 +109,7 @@ class ADrainedHost : public LocalArray {
 
 TEST_F(ADrainedHost, ShowsInTheStatusAndTheAuditTrailUntilItIsUndrained) {
   EXPECT_TRUE(has_audited({{"action", "host.drain"}, {"subject", "host 1"}, {"outcome", "done"}}));
-  EXPECT_THAT(tidal({"hosts"}), HasSubstr("1  drained"));
+  EXPECT_THAT(tidal({"hosts"}), HasSubstr("ctl-02  drained"));
   EXPECT_THAT(tidal({"status"}), HasSubstr("2 replicas are drained"));
   EXPECT_THAT(tidal({"status", "--turbine", "0"}),
               testing::ContainsRegex(R"(\+[0-9a-f]{8}  drained)"));

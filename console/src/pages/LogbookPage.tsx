@@ -1,0 +1,103 @@
+// What one shift leaves for the next.
+import { useRef, useState } from "preact/hooks";
+import { callAny, query, type GetBody, type Schema } from "../api/gateways";
+import { turbineName } from "../api/names";
+import { slow_poll_ms, useResource } from "../api/resource";
+import { may } from "../api/session";
+import { dateAndTime } from "../format";
+import { linkTo } from "../navigation";
+import { attempt } from "../parts/Dialog";
+import { Search, turbineIn, TurbineInput } from "../parts/Field";
+import { Panel } from "../parts/Panel";
+import { Table } from "../parts/Table";
+
+const subject = ({ turbine }: Schema<"LogbookEntry">) =>
+  turbine !== undefined && <a href={linkTo("turbine", turbine)}>{turbineName(turbine)}</a>;
+
+export function LogbookPage() {
+  const [filter, setFilter] = useState<{ search?: string; turbine?: number }>({});
+  const [pages, setPages] = useState<string[]>([]); // the last entry of each newer page
+  const source = useResource<GetBody<"/api/v1/logbook">>(
+    `/logbook${query({ ...filter, before: pages.at(-1) })}`,
+    slow_poll_ms,
+  );
+  const { entries, more } = source.value ?? {};
+  function narrow(change: typeof filter) {
+    setFilter({ ...filter, ...change });
+    setPages([]);
+  }
+  const tools = (
+    <>
+      <Search label="Search the logbook" onSearch={(search) => narrow({ search })} />
+      <TurbineInput onChoose={(turbine) => narrow({ turbine })} />
+      <button disabled={pages.length === 0} onClick={() => setPages(pages.slice(0, -1))}>
+        Newer
+      </button>
+      <button disabled={!more} onClick={() => setPages([...pages, entries!.at(-1)!.id])}>
+        Older
+      </button>
+    </>
+  );
+  return (
+    <div class="page logbook">
+      <Panel title="Logbook" source={source} tools={tools}>
+        <Table
+          label="Logbook"
+          rows={entries}
+          keyOf={(entry) => entry.id}
+          empty="No entries"
+          columns={[
+            ["Time (UTC)", (entry) => dateAndTime(entry.utc_ms)],
+            ["Author", (entry) => entry.author],
+            ["Turbine", subject],
+            ["Entry", (entry) => entry.text, "wide"],
+          ]}
+        />
+      </Panel>
+      <aside>
+        <NewEntry />
+      </aside>
+    </div>
+  );
+}
+
+/** The text stays until a gateway has taken it, and its key makes sending it again harmless. */
+function NewEntry() {
+  const key = useRef(crypto.randomUUID());
+  async function submit(event: SubmitEvent) {
+    event.preventDefault();
+    const form = event.currentTarget as HTMLFormElement;
+    const fields = new FormData(form);
+    const body = {
+      text: fields.get("text"),
+      turbine: turbineIn(fields.get("turbine")),
+      key: key.current,
+    };
+    if (!(await attempt("Written", callAny("/logbook", { method: "POST", body })))) return;
+    key.current = crypto.randomUUID();
+    form.reset();
+  }
+  return (
+    <Panel title="New entry">
+      {may("operator") ? (
+        <form class="operate" onSubmit={submit}>
+          <textarea
+            name="text"
+            aria-label="Text"
+            required
+            maxLength={2000}
+            placeholder="What should the next shift know?"
+          />
+          <label class="field">
+            <span>About a turbine (optional)</span>
+            <TurbineInput />
+          </label>
+          <button class="primary">Write</button>
+          <small>An entry can never be changed. To correct one, write another.</small>
+        </form>
+      ) : (
+        <p class="empty">Only operators and engineers may write.</p>
+      )}
+    </Panel>
+  );
+}

@@ -1,0 +1,137 @@
+#include "gateway/shift/logbook.hpp"
+
+#include <boost/algorithm/string.hpp>
+#include <sstream>
+
+#include "gateway/accounts/credentials.hpp"
+#include "gateway/http/fields.hpp"
+#include "os/system.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* ledger_kind = "logbook";
+constexpr std::size_t longest_text = 2'000;
+constexpr std::size_t longest_key = 64;
+
+// These could rewrite the terminal of whoever reads the entry. UTF-8 has a second set after 0xC2.
+bool has_control_characters(std::string_view text) {
+  unsigned char before = 0;
+  for (const unsigned char byte : text) {
+    if ((byte < ' ' && byte != '\n' && byte != '\t') || byte == 0x7F) return true;
+    if (std::exchange(before, byte) == 0xC2 && byte < 0xA0) return true;
+  }
+  return false;
+}
+
+std::string text_in(Fields& fields) {
+  const Json given = fields.take("text").value_or(nullptr);
+  std::string text = given.is_string() ? boost::trim_copy(given.get<std::string>()) : "";
+  if (text.empty() || text.size() > longest_text || has_control_characters(text)) {
+    reject("text", "must be from 1 to 2,000 bytes of text, without control characters");
+  }
+  return text;
+}
+
+// Without a key from the caller, no two calls count as the same.
+std::string key_in(Fields& fields) {
+  const Json key = fields.take("key").value_or(std::to_string(os::random_bits()));
+  if (!key.is_string() || key.get<std::string>().size() > longest_key) {
+    reject("key", "must be text of 64 bytes at most");
+  }
+  return key;
+}
+
+LamportStamp before_in(const Call& call) {
+  LamportStamp stamp{INT64_MAX};
+  char dot = 0;
+  const auto id = call.text("before");
+  if (id && !(std::istringstream{*id} >> stamp.tick >> dot >> stamp.log)) {
+    throw InputError("before must be the id of an entry");
+  }
+  return stamp;
+}
+
+}  // namespace
+
+LogbookRoutes::LogbookRoutes(Router& router, Ledger& ledger, const ArrayConfig& config)
+    : ledger_(ledger), config_(config) {
+  ledger.subscribe(ledger_kind, std::bind_front(&LogbookRoutes::apply, this));
+  router.add("GET", "/api/v1/logbook", AccessRole::view, &LogbookRoutes::get_entries, this);
+  router.add("POST", "/api/v1/logbook", AccessRole::operate, &LogbookRoutes::post_entry, this);
+}
+
+void LogbookRoutes::apply(const LedgerEntry& entry) {
+  const Json& body = entry.body;
+  LogbookEntry read{entry.at, body.at("author"), body.at("text")};
+  if (body.contains("turbine")) read.turbine = body["turbine"].get<TurbineId>();
+  LamportStamp& first =
+      first_by_digest_.try_emplace(digest_of(body.dump()), entry.stamp).first->second;
+  if (first < entry.stamp) return;
+  entries_.erase(std::exchange(first, entry.stamp));
+  entries_.emplace(entry.stamp, std::move(read));
+}
+
+void LogbookRoutes::get_entries(const Call& call) const {
+  const auto turbine = call.number("turbine", 0, config_.turbines - 1);
+  const std::string search = call.text("search").value_or("");
+  const auto limit = static_cast<std::size_t>(call.number("limit", 1, 1'000).value_or(100));
+  const auto newest = std::make_reverse_iterator(entries_.lower_bound(before_in(call)));
+  if (ledger_.status().is_catching_up()) {
+    throw HttpError(HttpStatus::service_unavailable,
+                    "this gateway is catching up on the logbook; try another, or again shortly",
+                    1s);
+  }
+  const auto is_found_in = [wanted = boost::to_lower_copy(search)](std::string text) {
+    for (char& byte : text)
+      byte = static_cast<char>(std::tolower(static_cast<unsigned char>(byte)));
+    return text.find(wanted) != std::string::npos;
+  };
+  Json found = Json::array();
+  bool has_more = false;
+  for (auto each = newest; each != entries_.rend() && !has_more; ++each) {
+    const auto& [stamp, entry] = *each;
+    if (turbine && entry.turbine != turbine) continue;
+    if (!is_found_in(entry.text) && !is_found_in(entry.author)) continue;
+    has_more = found.size() == limit;
+    if (!has_more) found.push_back(describe(stamp));
+  }
+  call.respond(json_response(Json{{"entries", found}, {"more", has_more}}.dump()));
+}
+
+void LogbookRoutes::post_entry(const Call& call) {
+  Fields fields{call.request.body};
+  Json body{{"author", call.caller.name}, {"text", text_in(fields)}, {"key", key_in(fields)}};
+  AuditEvent event{.action = "logbook.write", .after = {{"text", body["text"]}}};
+  if (const auto turbine = fields.integer<TurbineId>("turbine", 0, config_.turbines - 1)) {
+    body["turbine"] = *turbine;
+    event.turbines = {*turbine};
+  }
+  fields.expect_no_more();
+  if (!writes_by_author_.try_take(call.caller.name, call.now)) {
+    throw HttpError(HttpStatus::too_many_requests,
+                    "you have written too many entries at once; try again in ten seconds", 10s);
+  }
+  call.audit(std::move(event),
+             [this, body, respond = call.respond](const AuditLog::Conclude& conclude) {
+               ledger_.append(ledger_kind, body, forever, [=, this](LedgerReceipt receipt) {
+                 conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
+                 const Json entry = describe(first_by_digest_.at(digest_of(body.dump())));
+                 respond(json_response(with_receipt(entry, receipt).dump(), HttpStatus::created));
+               });
+             });
+}
+
+Json LogbookRoutes::describe(LamportStamp stamp) const {
+  const LogbookEntry& entry = entries_.at(stamp);
+  Json json{{"id", fmt::format("{}.{}", stamp.tick, stamp.log)},
+            {"utc_ms", milliseconds_of(entry.at)},
+            {"author", entry.author},
+            {"text", entry.text}};
+  if (entry.turbine) json["turbine"] = *entry.turbine;
+  return json;
+}
+
+}  // namespace tidal::gateway

@@ -1,0 +1,293 @@
+#include "gateway/shift/webhook.hpp"
+
+#include <fmt/format.h>
+
+#include "gateway/accounts/credentials.hpp"
+#include "os/system.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr const char* settings_kind = "webhook";
+constexpr const char* message_kind = "webhook_message";
+constexpr const char* attempt_kind = "webhook_attempt";
+constexpr const char* handled_kind = "webhook_handled";
+
+constexpr Duration review_period = 250ms;
+
+// The alarms of one fault come seconds apart, because their on-delays differ.
+constexpr Duration quiet_before_sending = 5s;
+constexpr Duration longest_gathering = 30s;
+
+constexpr Duration first_retry = 5s;
+constexpr Duration longest_retry = 5min;
+
+constexpr Duration handover = 15s;
+static_assert(handover > Ledger::usual_timeout + post_timeout + peer_timeout);
+
+constexpr auto give_up_after = 7 * 24h;
+constexpr auto entries_kept = 2 * give_up_after;
+
+constexpr std::size_t message_bytes = 16 * 1024;  // after which it only counts the alarms
+constexpr std::size_t raises_per_entry = 200;
+
+Duration back_off(std::size_t failures) {
+  Duration delay{};
+  for (; failures > 0 && delay < longest_retry; --failures)
+    delay = std::max(first_retry, 2 * delay);
+  return std::min(delay, longest_retry);
+}
+
+std::string message_id(std::string_view unique) { return "msg_" + digest_of(unique).substr(0, 24); }
+
+// Chat services show `text`, and ignore the rest.
+std::string message_body(std::span<const Alarm> alarms, const AlarmList& list,
+                         const ClockReadings& now) {
+  Json listed = Json::array();
+  std::string text =
+      fmt::format("Tidal: {} new alarm{}", alarms.size(), alarms.size() > 1 ? "s" : "");
+  for (std::size_t bytes = 0; listed.size() < alarms.size() && bytes < message_bytes;) {
+    Json alarm = list.describe(alarms[listed.size()], now);
+    text += fmt::format("\n[{}] {}", alarm.value("priority", ""), alarm.value("message", ""));
+    bytes += alarm.dump().size();
+    listed.push_back(std::move(alarm));
+  }
+  if (listed.size() < alarms.size()) {
+    text += fmt::format("\nand {} more", alarms.size() - listed.size());
+  }
+  return Json{{"type", "alarms"}, {"text", text}, {"count", alarms.size()}, {"alarms", listed}}
+      .dump();
+}
+
+}  // namespace
+
+Webhook::Webhook(EventLoop& loop, Ledger& ledger, Monitoring& monitoring, std::uint16_t gateway,
+                 WebhookTransport transport)
+    : loop_(loop),
+      ledger_(ledger),
+      monitoring_(monitoring),
+      gateway_(gateway),
+      transport_(std::move(transport)) {
+  ledger.subscribe(settings_kind, std::bind_front(&Webhook::apply_settings, this));
+  ledger.subscribe(message_kind, std::bind_front(&Webhook::apply_message, this));
+  ledger.subscribe(attempt_kind, std::bind_front(&Webhook::apply_attempt, this));
+  ledger.subscribe(handled_kind, std::bind_front(&Webhook::apply_handled, this));
+}
+
+void Webhook::apply_settings(const LedgerEntry& entry) {
+  if (entry.stamp <= settings_stamp_) return;
+  const Json& body = entry.body;
+  settings_ = {body.at("url"), body.at("secret"), body.at("priority")};
+  since_ = UtcTime{1ms * body.at("since_utc_ms").get<std::int64_t>()};
+  settings_stamp_ = entry.stamp;
+  version_searched_.reset();
+  forget_failures(entry.stamp);
+  give_turn(entry.stamp, body.at("gateway"));
+}
+
+void Webhook::apply_message(const LedgerEntry& entry) {
+  WebhookMessage& message = messages_[entry.body.at("id")];
+  if (!message.is_delivered) message = {entry.at, entry.body.at("body"), entry.body.at("alarms")};
+  give_turn(entry.stamp, entry.body.at("gateway"));
+}
+
+void Webhook::apply_attempt(const LedgerEntry& entry) {
+  const int gateway = entry.body.at("gateway");
+  const std::string failure = entry.body.at("failure");
+  give_turn(entry.stamp, failure.empty() ? gateway : gateway + 1);
+  if (failure.empty()) {
+    messages_[entry.body.at("id")] = {.at = entry.at, .is_delivered = true};
+    last_delivery_ = std::max(last_delivery_.value_or(entry.at), entry.at);
+    forget_failures(entry.stamp);
+  } else if (entry.stamp > failures_after_) {
+    failures_.insert(entry.stamp);
+    if (entry.stamp != *failures_.rbegin()) return;
+    last_failure_ = {{"utc_ms", milliseconds_of(entry.at)}, {"gateway", gateway}, {"why", failure}};
+  }
+}
+
+void Webhook::apply_handled(const LedgerEntry& entry) {
+  for (const Json& raise : entry.body) handled_[raise] = entry.at;
+  version_searched_.reset();
+}
+
+void Webhook::give_turn(LamportStamp stamp, int gateway) {
+  if (stamp <= turn_stamp_) return;
+  turn_stamp_ = stamp;
+  first_in_turn_ = gateway % ledger_.gateways();
+  turn_began_ = loop_.now();
+}
+
+void Webhook::forget_failures(LamportStamp until) {
+  failures_after_ = std::max(failures_after_, until);
+  failures_.erase(failures_.begin(), failures_.upper_bound(failures_after_));
+}
+
+// Only one message is undelivered at a time, so all that is raised during an outage makes one more.
+void Webhook::advance() {
+  const LocalTime now = loop_.now();
+  if (now < next_review_ || is_catching_up()) return;
+  next_review_ = now + review_period;
+  monitoring_.set_webhook_failing(is_failing());
+  find_unsent();
+  if (settings_.url.empty() || is_busy_ || !transport_) return;
+
+  const int place = (gateway_ + ledger_.gateways() - first_in_turn_) % ledger_.gateways();
+  const auto is_due = [&](LocalTime at) { return now >= at + place * handover; };
+  if (!over_on_shelf_.empty()) mark_handled(over_on_shelf_, {});
+  if (const auto* message = undelivered()) {
+    if (!is_due(turn_began_ + back_off(failures_.size()))) return;
+    const std::string& id = message->first;
+    post(id, message->second.body, std::bind_front(&Webhook::record_attempt, this, id));
+  } else if (!unsent_.empty()) {
+    const LocalTime gathered =
+        std::min(last_unsent_at_ + quiet_before_sending, first_unsent_at_ + longest_gathering);
+    if (is_due(std::max(turn_began_, gathered))) compose();
+  }
+}
+
+// A shelved alarm is sent only if it is still active when it comes off the shelf.
+void Webhook::find_unsent() {
+  const AlarmTable& table = monitoring_.alarms().table();
+  const ClockReadings now = monitoring_.clocks();
+  if (const auto version = table.version(now);
+      std::exchange(version_searched_, version) == version) {
+    return;
+  }
+  unsent_.clear();
+  over_on_shelf_.clear();
+  const auto is_new = [&, oldest = oldest_to_send()](const Occurrence& one) {
+    const auto is_handled = [&](const AlarmEvent& raise) {
+      return handled_.contains(id_of(raise));
+    };
+    return one.raised().utc >= oldest && std::ranges::none_of(one.raises, is_handled);
+  };
+  std::size_t occurrences = 0;
+  for (const Alarm& alarm : table.alarms()) {
+    const AlarmTraits& traits = alarm.traits();
+    if (traits.priority > settings_.priority || traits.kind == AlarmKind::webhook_failing) continue;
+    Alarm part{alarm.id};
+    std::ranges::copy_if(alarm.occurrences, std::back_inserter(part.occurrences), is_new);
+    if (part.occurrences.empty()) continue;
+    if (table.shelf_of(alarm, now) == nullptr) {
+      occurrences += part.occurrences.size();
+      unsent_.push_back(std::move(part));
+    } else if (!part.is_active()) {
+      over_on_shelf_.push_back(std::move(part));
+    }
+  }
+  if (unsent_occurrences_ == 0) first_unsent_at_ = loop_.now();
+  if (occurrences > unsent_occurrences_) last_unsent_at_ = loop_.now();
+  unsent_occurrences_ = occurrences;
+}
+
+// The message is written first, so that a crash in between loses no alarm. It is sent once the
+// other gateways have it.
+void Webhook::compose() {
+  std::ranges::stable_sort(unsent_, {}, [](const Alarm& one) { return one.traits().priority; });
+  std::string raises;
+  for (const Alarm& alarm : unsent_) {
+    for (const Occurrence& one : alarm.occurrences) raises += id_of(one.raised());
+  }
+  const Json message{
+      {"id", message_id(raises)},
+      {"gateway", gateway_},
+      {"alarms", unsent_.size()},
+      {"body", message_body(unsent_, monitoring_.alarms().list(), monitoring_.clocks())}};
+  ledger_.append(message_kind, message, entries_kept);
+  is_busy_ = true;
+  mark_handled(std::exchange(unsent_, {}), [this](LedgerReceipt) { is_busy_ = false; });
+  unsent_occurrences_ = 0;
+
+  const UtcTime expired = loop_.utc() - entries_kept;
+  std::erase_if(messages_, [&](const auto& one) { return one.second.at < expired; });
+  std::erase_if(handled_, [&](const auto& one) { return one.second < expired; });
+}
+
+void Webhook::mark_handled(std::span<const Alarm> alarms, const Ledger::Settled& settled) {
+  Json raises = Json::array();
+  for (const Alarm& alarm : alarms) {
+    for (const Occurrence& one : alarm.occurrences) {
+      if (raises.size() == raises_per_entry) {
+        ledger_.append(handled_kind, std::exchange(raises, Json::array()), entries_kept);
+      }
+      raises.push_back(id_of(one.raised()));
+    }
+  }
+  ledger_.append(handled_kind, raises, entries_kept, settled);
+}
+
+void Webhook::post(const std::string& id, std::string body, const PostEnded& ended) {
+  is_busy_ = true;
+  const WebhookUrl url = parse_webhook_url(settings_.url).value_or(WebhookUrl{});
+  transport_(signed_post(url, settings_.secret, id, loop_.utc(), std::move(body)),
+             [this, ended](const std::string& failure) {
+               is_busy_ = false;
+               ended(failure);
+             });
+}
+
+void Webhook::record_attempt(const std::string& id, const std::string& failure) {
+  ledger_.append(attempt_kind, {{"id", id}, {"gateway", gateway_}, {"failure", failure}},
+                 entries_kept);
+}
+
+void Webhook::configure(const WebhookSettings& settings, const Ledger::Settled& settled) {
+  find_unsent();
+  UtcTime since = loop_.utc();
+  if (const auto* message = undelivered()) since = std::min(since, message->second.at);
+  for (const Alarm& alarm : unsent_) {
+    for (const Occurrence& one : alarm.occurrences) since = std::min(since, one.raised().utc);
+  }
+  const Json body{{"url", settings.url},
+                  {"secret", settings.secret},
+                  {"priority", settings.priority},
+                  {"since_utc_ms", milliseconds_of(since)},
+                  {"gateway", gateway_}};
+  ledger_.append(settings_kind, body, forever, settled);
+}
+
+// A test that gets through ends the back-off, so that whatever waits is sent at once.
+void Webhook::send_test(const std::string& by, const PostEnded& ended) {
+  if (!transport_) return ended("this gateway has no network");
+  if (is_busy_) return ended("another message is on its way; try again in ten seconds");
+  const std::string id = message_id(std::to_string(os::random_bits()));
+  const Json body{{"type", "test"},
+                  {"text", fmt::format("Tidal: a test of the webhook, by {}", by)},
+                  {"count", 0},
+                  {"alarms", Json::array()}};
+  post(id, body.dump(), [this, id, ended](const std::string& failure) {
+    if (failure.empty()) record_attempt(id, failure);
+    ended(failure);
+  });
+}
+
+Json Webhook::status() const {
+  const auto* message = undelivered();
+  Json json{{"state", is_failing()            ? "failing"
+                      : settings_.url.empty() ? "off"
+                                              : "on"},
+            {"waiting", unsent_.size() + (message != nullptr ? message->second.alarms : 0)}};
+  if (last_delivery_) json["delivered_utc_ms"] = milliseconds_of(*last_delivery_);
+  if (is_failing()) {
+    json["failure"] = last_failure_;
+    json["failure"]["attempts"] = failures_.size();
+  }
+  return json;
+}
+
+UtcTime Webhook::oldest_to_send() const {
+  if (settings_.url.empty()) return UtcTime::max();
+  return std::max<UtcTime>(since_, loop_.utc() - give_up_after);
+}
+
+const Webhook::Messages::value_type* Webhook::undelivered() const {
+  const auto found = std::ranges::find_if(messages_, [oldest = oldest_to_send()](const auto& one) {
+    return !one.second.is_delivered && one.second.at >= oldest;
+  });
+  return found == messages_.end() ? nullptr : &*found;
+}
+
+}  // namespace tidal::gateway

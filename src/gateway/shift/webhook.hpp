@@ -1,0 +1,102 @@
+// The webhook, which tells somebody who is not at a console about new alarms.
+//
+// New alarms are gathered until they stop coming, and become one message. The message goes into the
+// ledger before it is sent, and so does the result of each attempt. So any gateway can finish what
+// another began, with the same message id.
+//
+// Gateways cannot elect a sender, because two have no majority. Instead they take turns, in an
+// order that the newest of those entries gives: first its writer, or the next gateway if it records
+// a failure. Each waits one `handover` longer than the one before it, and every new entry starts
+// the wait again. So a gateway acts only when those before it are dead, cut off, or of a build that
+// has no webhook. A message can be delivered twice, but is never lost.
+#pragma once
+
+#include "gateway/monitoring/monitoring.hpp"
+#include "gateway/shift/outgoing_post.hpp"
+
+namespace tidal::gateway {
+
+struct WebhookSettings {
+  std::string url;  // empty while it is off
+  std::string secret;
+  Priority priority = Priority::medium;  // the lowest that is sent
+};
+
+class Webhook {
+ public:
+  Webhook(EventLoop& loop, Ledger& ledger, Monitoring& monitoring, std::uint16_t gateway,
+          WebhookTransport transport);
+
+  // Call this after Monitoring::advance.
+  void advance();
+
+  // What is still to be sent goes to the new URL. Turning it off drops that.
+  void configure(const WebhookSettings& settings, const Ledger::Settled& settled);
+
+  // One attempt, from this gateway.
+  void send_test(const std::string& by, const PostEnded& ended);
+
+  [[nodiscard]] const WebhookSettings& settings() const { return settings_; }
+  [[nodiscard]] bool is_catching_up() const { return ledger_.status().is_catching_up(); }
+
+  // How its deliveries are going.
+  [[nodiscard]] nlohmann::json status() const;
+
+ private:
+  struct WebhookMessage {
+    UtcTime at;
+    std::string body;  // empty once delivered
+    std::size_t alarms = 0;
+    bool is_delivered = false;
+  };
+  using Messages = std::map<std::string, WebhookMessage>;  // by id
+
+  void apply_settings(const LedgerEntry& entry);
+  void apply_message(const LedgerEntry& entry);
+  void apply_attempt(const LedgerEntry& entry);
+  void apply_handled(const LedgerEntry& entry);
+  void give_turn(LamportStamp stamp, int gateway);
+  void forget_failures(LamportStamp until);
+
+  void find_unsent();
+  void compose();
+  void mark_handled(std::span<const Alarm> alarms, const Ledger::Settled& settled);
+  void post(const std::string& id, std::string body, const PostEnded& ended);
+  void record_attempt(const std::string& id, const std::string& failure);
+
+  [[nodiscard]] bool is_failing() const { return !failures_.empty() && !settings_.url.empty(); }
+  [[nodiscard]] UtcTime oldest_to_send() const;
+  [[nodiscard]] const Messages::value_type* undelivered() const;
+
+  EventLoop& loop_;
+  Ledger& ledger_;
+  Monitoring& monitoring_;
+  std::uint16_t gateway_;
+  WebhookTransport transport_;
+
+  // From the ledger.
+  WebhookSettings settings_;
+  LamportStamp settings_stamp_;
+  UtcTime since_;  // older alarms are not sent
+  Messages messages_;
+  std::map<std::string, UtcTime> handled_;  // by raise: what is in a message, or was on the shelf
+  std::set<LamportStamp> failures_;         // since the last delivery or change of settings
+  LamportStamp failures_after_;
+  nlohmann::json last_failure_;
+  std::optional<UtcTime> last_delivery_;
+  LamportStamp turn_stamp_;
+  int first_in_turn_ = 0;
+
+  // This gateway's own.
+  LocalTime turn_began_;
+  LocalTime next_review_ = LocalTime::min();
+  std::optional<std::uint64_t> version_searched_;  // of the alarm table
+  std::vector<Alarm> unsent_;
+  std::vector<Alarm> over_on_shelf_;
+  std::size_t unsent_occurrences_ = 0;
+  LocalTime first_unsent_at_;
+  LocalTime last_unsent_at_;
+  bool is_busy_ = false;  // saving a message, or sending one
+};
+
+}  // namespace tidal::gateway

@@ -1,0 +1,114 @@
+#include "gateway/shift/webhook_routes.hpp"
+
+#include "gateway/http/fields.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr std::size_t shortest_secret = 16;
+constexpr std::size_t longest_secret = 200;
+
+// What a viewer and the audit trail may know of the settings.
+Json public_part(const WebhookSettings& settings) {
+  const std::optional<WebhookUrl> url = parse_webhook_url(settings.url);
+  if (!url) return Json::object();
+  return {{"origin", url->origin()},
+          {"priority", name_of(settings.priority)},
+          {"signed", !settings.secret.empty()}};
+}
+
+// A field that is left out stays as it is.
+WebhookSettings changed_by(std::string_view body, WebhookSettings settings) {
+  Fields fields{body};
+  const Json url = fields.take("url").value_or(settings.url);
+  const Json secret = fields.take("secret").value_or(settings.secret);
+  const Json priority = fields.take("priority").value_or(name_of(settings.priority));
+  fields.expect_no_more();
+  if (!url.is_string() || !parse_webhook_url(url)) {
+    reject("url",
+           "must be like https://host/path or http://host:8080/path, in 1,000 bytes at most");
+  }
+  const std::size_t length = secret.is_string() ? secret.get<std::string>().size() : 1;
+  if (length > 0 && (length < shortest_secret || length > longest_secret)) {
+    reject("secret", "must be from 16 to 200 bytes of text, or empty for no signature");
+  }
+  for (const Priority each : {Priority::high, Priority::medium, Priority::low}) {
+    if (priority == Json(name_of(each))) return {url, secret, each};
+  }
+  reject("priority", "must be high, medium or low");
+}
+
+}  // namespace
+
+WebhookRoutes::WebhookRoutes(Router& router, Webhook& webhook) : webhook_(webhook) {
+  const std::string path = "/api/v1/webhook";
+  router.add("GET", path, AccessRole::view, &WebhookRoutes::get_webhook, this);
+  router.add("POST", path, AccessRole::engineer, &WebhookRoutes::post_webhook, this);
+  router.add("DELETE", path, AccessRole::engineer, &WebhookRoutes::delete_webhook, this);
+  router.add("POST", path + "/test", AccessRole::engineer, &WebhookRoutes::post_test, this);
+}
+
+void WebhookRoutes::get_webhook(const Call& call) const {
+  require_caught_up();
+  call.respond(json_response(describe(call.caller.role).dump()));
+}
+
+void WebhookRoutes::post_webhook(const Call& call) {
+  require_caught_up();
+  change(call, "webhook.set", changed_by(call.request.body, webhook_.settings()));
+}
+
+void WebhookRoutes::delete_webhook(const Call& call) {
+  require_caught_up();
+  change(call, "webhook.off", {});
+}
+
+void WebhookRoutes::post_test(const Call& call) {
+  if (!call.request.body.empty()) Fields{call.request.body}.expect_no_more();
+  require_caught_up();
+  if (webhook_.settings().url.empty()) {
+    throw HttpError(HttpStatus::conflict, "the webhook is off; give it a URL first");
+  }
+  const auto test = [this, by = call.caller.name,
+                     respond = call.respond](const AuditLog::Conclude& conclude) {
+    webhook_.send_test(by, [=](const std::string& failure) {
+      conclude({AuditOutcome::done, failure.empty() ? "delivered" : "not delivered: " + failure});
+      Json answer{{"delivered", failure.empty()}};
+      if (!failure.empty()) answer["why"] = failure;
+      respond(json_response(answer.dump()));
+    });
+  };
+  call.audit({.action = "webhook.test", .subject = "webhook"}, test);
+}
+
+void WebhookRoutes::change(const Call& call, std::string action, const WebhookSettings& settings) {
+  AuditEvent event{.action = std::move(action),
+                   .subject = "webhook",
+                   .before = public_part(webhook_.settings()),
+                   .after = public_part(settings)};
+  call.audit(std::move(event), [this, settings,
+                                respond = call.respond](const AuditLog::Conclude& conclude) {
+    webhook_.configure(settings, [this, respond, conclude](LedgerReceipt receipt) {
+      conclude({receipt.saved ? AuditOutcome::saved : AuditOutcome::done});
+      respond(json_response(with_receipt(describe(AccessRole::engineer), receipt).dump()));
+    });
+  });
+}
+
+void WebhookRoutes::require_caught_up() const {
+  if (!webhook_.is_catching_up()) return;
+  throw HttpError(HttpStatus::service_unavailable,
+                  "this gateway is catching up on the webhook; try another, or again shortly", 1s);
+}
+
+Json WebhookRoutes::describe(AccessRole reader) const {
+  const WebhookSettings& settings = webhook_.settings();
+  Json json = webhook_.status();
+  json.update(public_part(settings));
+  if (reader == AccessRole::engineer && !settings.url.empty()) json["url"] = settings.url;
+  return json;
+}
+
+}  // namespace tidal::gateway

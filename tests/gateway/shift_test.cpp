@@ -1,0 +1,257 @@
+// The logbook and the webhook at two gateways, in virtual time.
+#include "gateway/site.hpp"
+
+namespace tidal::gateway {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+using testing::SizeIs;
+
+class TheLogbook : public Site {
+ protected:
+  std::vector<std::string> texts(int gateway, const std::string& query = "") {
+    std::vector<std::string> found;
+    const Json page = call(gateway, "GET", "logbook?" + query).body;
+    for (const Json& entry : page.at("entries")) found.push_back(entry["text"]);
+    return found;
+  }
+};
+
+TEST_F(TheLogbook, OutlivesTheGatewayThatWroteItAndIsAudited) {
+  add_account(0, "ada", "operator");
+  const Json entry =
+      call(0, "POST", "logbook", {{"text", " Noisy\n"}, {"turbine", 1}}, log_in(0, "ada")).body;
+  EXPECT_EQ(entry["outcome"], "saved");
+  EXPECT_EQ(trail(1, "action=logbook.write&turbine=1")[0]["who"], "ada");
+  kill(0);
+  EXPECT_EQ(call(1, "POST", "logbook", {{"text", "Alone"}}).body["outcome"], "one_copy");
+  kill(1);
+  std::filesystem::remove_all(folder(0));
+  start(1, /*waits=*/false);
+  start(0);
+  EXPECT_THAT(texts(0), ElementsAre("Alone", "Noisy"));
+  const Json kept = call(0, "GET", "logbook?turbine=1").body["entries"][0];
+  EXPECT_EQ(kept["author"], "ada");
+  EXPECT_EQ(kept["utc_ms"], entry["utc_ms"]);
+}
+
+TEST_F(TheLogbook, ShowsACallThatWentToBothGatewaysOnceAndPagesThroughTheRest) {
+  cut(0, 1);
+  for (const int gateway : {0, 1})
+    call(gateway, "POST", "logbook", {{"text", "Once"}, {"key", "k"}});
+  for (const int gateway : {0, 1}) call(gateway, "POST", "logbook", {{"text", "Twice"}});
+  heal();
+  pass(2s);
+  for (const int gateway : {0, 1}) {
+    EXPECT_TRUE(until([&] { return texts(gateway).size() == 3; }));
+    EXPECT_THAT(texts(gateway), ElementsAre("Twice", "Twice", "Once"));
+  }
+  EXPECT_THAT(texts(1, "search=oNC"), ElementsAre("Once"));
+  const Json page = call(0, "GET", "logbook?limit=2").body;
+  EXPECT_EQ(page["more"], true);
+  EXPECT_THAT(texts(1, "before=" + page["entries"][1].value("id", "")), ElementsAre("Once"));
+}
+
+TEST_F(TheLogbook, RefusesBadEntriesAndKeepsNone) {
+  for (const Json& body : {Json{{"text", " \n"}}, Json{{"text", 7}}, Json{{"turbine", 0}},
+                           Json{{"text", std::string(2'001, 'x')}}, Json{{"text", "a\x1b[2J"}},
+                           Json{{"text", "a\u009b2J"}}, Json{{"text", "a"}, {"turbine", 2}},
+                           Json{{"text", "a"}, {"author", "somebody else"}}}) {
+    EXPECT_EQ(call(0, "POST", "logbook", body).status, 400) << body;
+  }
+  EXPECT_THAT(texts(0), IsEmpty());
+}
+
+class TheWebhook : public Site {
+ protected:
+  struct Received {
+    int gateway;
+    LocalTime at;
+    std::string id;
+    Json body;
+  };
+
+  TheWebhook() {
+    for (Machine& machine : machines) {
+      for (TurbineId turbine = 0; turbine < 2; ++turbine) {
+        machine.array.for_unit(
+            turbine, [](auto& one) { one.report.membership.members.fill({.present = true}); });
+      }
+    }
+    on_webhook_post = [this](int gateway, const OutgoingPost& post, const PostEnded& ended) {
+      received.push_back({gateway, machines[0].array.now,
+                          std::string{header_in(post.headers, "webhook-id")},
+                          Json::parse(post.body)});
+      if (const auto failure = answer(gateway)) {
+        machines[gateway].loop.post([=] { ended(*failure); });
+      }
+    };
+  }
+
+  // With only high alarms, which a lost gateway is not.
+  void turn_on() {
+    const Json settings{{"url", "https://pager.example/key-in-path"},
+                        {"secret", "sixteen or more bytes"},
+                        {"priority", "high"}};
+    ASSERT_EQ(call(0, "POST", "webhook", settings).body["outcome"], "saved");
+  }
+
+  void stop(TurbineId turbine) {
+    const Latch latch{machines[0].array.cycle(), StopCause::overspeed};
+    for (Machine& machine : machines) {
+      machine.array.for_unit(turbine, [&](auto& one) { one.report.sample.feedback.latch = latch; });
+    }
+  }
+
+  std::vector<int> senders() {
+    std::vector<int> gateways;
+    for (const Received& one : received) gateways.push_back(one.gateway);
+    return gateways;
+  }
+
+  Json status(int gateway) { return call(gateway, "GET", "webhook").body; }
+
+  // Why a gateway's post fails: empty if it does not, and none if the receiver hangs.
+  std::function<std::optional<std::string>(int)> answer = [](int) { return ""; };
+  std::vector<Received> received;
+};
+
+TEST_F(TheWebhook, SendsAFloodOnceFromOneGatewayAndNothingFromBeforeItWasOn) {
+  stop(0);
+  pass(3s);
+  turn_on();
+  for (int step = 0; step < 6; ++step) {
+    pass(1500ms);
+    stop(static_cast<TurbineId>(step % 2));
+  }
+  pass(25s);
+  ASSERT_THAT(senders(), ElementsAre(0));
+  EXPECT_EQ(received[0].body["count"], 6);
+  EXPECT_THAT(received[0].body["text"], HasSubstr("[high] Turbine 1: safe stop (overspeed)"));
+
+  kill(0);
+  start(0);
+  pass(22s);
+  EXPECT_THAT(received, SizeIs(1)) << "a restart repeats nothing";
+}
+
+TEST_F(TheWebhook, DoesNotWaitForTheEndOfAFloodThatHasNone) {
+  turn_on();
+  for (int step = 0; step < 11; ++step) {
+    stop(0);
+    pass(3s);
+  }
+  EXPECT_THAT(received, SizeIs(1));
+}
+
+TEST_F(TheWebhook, BacksOffTakesTurnsAndAlarmsUntilItGetsThrough) {
+  turn_on();
+  answer = [](int) { return "it answered 503"; };
+  stop(0);
+  pass(20s);
+  stop(1);
+  pass(25s);
+  ASSERT_THAT(senders(), ElementsAre(0, 1, 0, 1));
+  for (std::size_t retry = 1; retry < received.size(); ++retry) {
+    EXPECT_EQ((received[retry].at - received[retry - 1].at) / 1s, 5 << (retry - 1));
+    EXPECT_EQ(received[retry].id, received[0].id);
+  }
+  EXPECT_EQ(status(0)["failure"]["why"], "it answered 503");
+  EXPECT_EQ(status(1)["waiting"], 2);
+  const auto alarm = [&] { return call(1, "GET", "alarms?search=webhook").body["alarms"][0]; };
+  EXPECT_EQ(alarm()["active"], true);
+
+  answer = [](int) { return ""; };
+  call(1, "POST", "webhook", {{"url", "http://corrected.example"}});
+  pass(7s);
+  ASSERT_THAT(received, SizeIs(6));
+  EXPECT_EQ(received[4].id, received[0].id);
+  EXPECT_EQ(received[5].body["alarms"][0]["turbines"], Json{1});
+  EXPECT_EQ(status(0)["state"], "on");
+  EXPECT_EQ(status(0)["waiting"], 0);
+  EXPECT_EQ(alarm()["active"], false);
+}
+
+TEST_F(TheWebhook, IsSentByTheOtherGatewayIfOneDiesBeforeOrWhileSending) {
+  turn_on();
+  stop(0);
+  pass(1s);
+  kill(0);
+  pass(21s);
+  ASSERT_THAT(senders(), ElementsAre(1));
+
+  start(0);
+  answer = [](int gateway) { return gateway == 1 ? std::nullopt : std::optional<std::string>{""}; };
+  stop(1);
+  pass(12s);
+  ASSERT_THAT(senders(), ElementsAre(1, 1));
+  kill(1);
+  pass(12s);
+  ASSERT_THAT(senders(), ElementsAre(1, 1, 0));
+  EXPECT_EQ(received[2].id, received[1].id);
+  EXPECT_EQ(received[2].body, received[1].body);
+}
+
+TEST_F(TheWebhook, IsNotRepeatedByAGatewayThatWakesFromAPause) {
+  turn_on();
+  stop(0);
+  pass(1s);
+  machines[0].is_paused = true;
+  pass(25s);
+  machines[0].is_paused = false;
+  pass(25s);
+  EXPECT_THAT(senders(), ElementsAre(1));
+}
+
+TEST_F(TheWebhook, LeavesOutAShelvedAlarmUntilItComesOffTheShelf) {
+  turn_on();
+  stop(0);
+  pass(1s);
+  const std::string id = call(0, "GET", "alarms").body["alarms"][0]["id"];
+  call(0, "POST", "alarms/" + id + "/shelve", {{"for_s", 10}});
+  pass(9s);
+  EXPECT_THAT(received, IsEmpty());
+  pass(8s);
+  EXPECT_THAT(received, SizeIs(1));
+}
+
+TEST_F(TheWebhook, DropsWhatWaitsWhenItIsTurnedOff) {
+  turn_on();
+  answer = [](int) { return "it answered 503"; };
+  stop(0);
+  pass(9s);
+  EXPECT_EQ(call(1, "DELETE", "webhook").body["state"], "off");
+  EXPECT_EQ(call(0, "POST", "webhook/test").status, 409);
+  turn_on();
+  pass(10s);
+  EXPECT_THAT(received, SizeIs(1));
+}
+
+TEST_F(TheWebhook, RefusesBadSettingsAndShowsViewersNoSecret) {
+  turn_on();
+  for (const Json& body :
+       {Json{{"url", "ftp://a"}}, Json{{"url", "http://a/b\r\nHost: c"}}, Json{{"url", 1}},
+        Json{{"url", "http://a:65536"}}, Json{{"url", "http://me:word@a"}},
+        Json{{"secret", "short"}}, Json{{"priority", "urgent"}}, Json{{"uri", "http://a"}}}) {
+    EXPECT_EQ(call(0, "POST", "webhook", body).status, 400) << body;
+  }
+  EXPECT_EQ(status(1)["url"], "https://pager.example/key-in-path");
+  EXPECT_THAT(status(1).dump(), Not(HasSubstr("sixteen")));
+
+  add_account(0, "ada", "operator");
+  const std::string token = log_in(0, "ada");
+  for (const char* path : {"webhook", "webhook/test"}) {
+    EXPECT_EQ(call(0, "POST", path, Json::object(), token).status, 403);
+  }
+  for (const char* path : {"webhook", "audit"}) {
+    EXPECT_THAT(call(1, "GET", path, {}, token).body.dump(),
+                testing::AllOf(HasSubstr("https://pager.example"), Not(HasSubstr("key-in-path")),
+                               Not(HasSubstr("sixteen"))));
+  }
+}
+
+}  // namespace
+}  // namespace tidal::gateway
