@@ -40,6 +40,7 @@ injected fault, usually of `scenarios/calm.toml`.
 - [acknowledgement](acknowledgement.md): three reasons why an operator waited
 - [monitoring](monitoring.md): alarms that no one gateway owns, and recording a stop that no replica saw
 - [ledger](ledger.md): accounts and an audit trail on two gateways, with no majority
+- [locks-and-allowances](locks-and-allowances.md): maintenance locks and export caps, in a datagram that was full
 - [console](console.md): a page that never shows old data as current
 - [modbus](modbus.md): a library that blocks, on a thread that may not
 - [records](records.md): 3.5 billion commands a day, and a full disk

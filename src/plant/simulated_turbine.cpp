@@ -21,6 +21,7 @@ void TurbineModel::advance(Duration cycle, const Demand& next) {
     const double step_s = in_s(std::min(left, Rotor::longest_step));
     sea_.advance(step_s);
     rotor_.advance(step_s, sea_.flow_m_s());
+    energy_j_ += rotor_.power_w() * step_s;
   }
   rotor_.obey(next);
 }

@@ -35,6 +35,7 @@ class TurbineModel {
   void set_sensor_fault(SensorFault fault) { fault_ = fault; }
 
   [[nodiscard]] double speed_rad_s() const { return rotor_.speed_rad_s(); }
+  [[nodiscard]] std::uint64_t energy_j() const { return static_cast<std::uint64_t>(energy_j_); }
   [[nodiscard]] const Rotor& rotor() const { return rotor_; }
 
  private:
@@ -46,6 +47,7 @@ class TurbineModel {
   SensorFault fault_ = SensorFault::none;
   std::int32_t speed_reading_urad_s_ = 0;
   std::uint64_t readings_ = 0;
+  double energy_j_ = 0;
 };
 
 extern template class TurbineNode<TurbineModel>;

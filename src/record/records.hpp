@@ -93,9 +93,10 @@ struct SlowSaveFinished {
 // Written by the simulator when a deferred pause takes effect.
 struct DeferredPauseBegan {};
 
-using Record = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured,
-                            LawFailed, SampleRecord, CommandRecord, LatchChanged, ClockProbe,
-                            TrafficTotals, Requested, Fault, SlowSaveFinished, DeferredPauseBegan>;
+using Record =
+    std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured, LawFailed,
+                 SampleRecord, CommandRecord, LatchChanged, ClockProbe, TrafficTotals, Requested,
+                 Fault, SlowSaveFinished, DeferredPauseBegan, AllowanceGranted>;
 
 struct Entry {
   TrueTime at;  // for a node's log entry, the `now` of the `advance` that produced it

@@ -105,5 +105,14 @@ TEST(Codec, TellsWhetherAFormatLosesAnything) {
 
 static_assert(max_encoded_bytes<Example>() == 2 + 1 + 1 + 3 + 2 + 9);
 
+TEST(Codec, AnUnusedNewFieldCostsOneByteAndHasOneEncoding) {
+  using Field = Since<10, std::uint32_t>;
+  EXPECT_EQ(Encoded(Field{}, 9).bytes().size(), 0);
+  EXPECT_EQ(Encoded(Field{}, 10).bytes().size(), 1);
+  EXPECT_EQ(Encoded(Field{7}, 10).bytes().size(), max_encoded_bytes<Field>());
+  EXPECT_EQ(decode<Field>(Encoded{Field{7}}.bytes()), Field{7});
+  EXPECT_EQ(decode<Field>(Encoded{std::optional<std::uint32_t>{0}}.bytes()), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tidal

@@ -78,6 +78,11 @@ Request random_request(const GroundState& state, Random& random) {
   if (random.chance(0.2)) request.start = state.cycle + static_cast<int>(random.below(30));
   if (random.chance(0.3)) request.seen = state.setpoint_state.version.revision - 1;
   if (random.chance(0.8)) request.known_stop = state.setpoint_state.last_stop;
+  if (state.setpoint_state.configuration.format < 10) return request;
+  const auto holder = static_cast<LockId>(1 + random.below(2));
+  if (random.chance(0.1)) request.change.export_share_w = {static_cast<int>(random.below(500'000))};
+  if (random.chance(0.1)) request.change.lock.value.push_back(holder);
+  if (random.chance(0.2)) request.change.unlock = {holder};
   return request;
 }
 
@@ -103,12 +108,17 @@ Inputs random_inputs(const GroundState& state, Random& random) {
   while (!inputs.requests.full() && random.chance(0.5)) {
     inputs.requests.push_back(random_request(state, random));
   }
+  if (state.setpoint_state.configuration.format >= 10 && random.chance(0.05)) {
+    inputs.allowance = {Allowance{static_cast<std::int32_t>(random.below(500'000)),
+                                  state.cycle + static_cast<int>(random.below(400)),
+                                  static_cast<std::uint32_t>(random.below(3))}};
+  }
   return inputs;
 }
 
 // A law of the test's own, so that a change to the installed law does not change the pinned steps.
 Actuation law_that_remembers_its_inputs(LawMemory& memory, const LawInput& input) {
-  memory[0] = memory[0] * 31 + static_cast<std::uint64_t>(hash_of(input));
+  memory[0] = memory[0] * 31 + static_cast<std::uint64_t>(hash_of(input, first_format));
   return {.trip = input.sensors.flow_mm_s < 30 ? Trip::overspeed : Trip::none};
 }
 
@@ -142,7 +152,7 @@ Pins pins_of_this_build() {
   }
   // These are read before their format is known, or are signed by one node for a third.
   pin("every", "envelopes",
-      shapes_of<Header, Tag, Command, ChunkHeader, ProbeRequest, ProbeReply>(newest_format));
+      shapes_of<Header, Tag, Command, ChunkHeader, ProbeRequest, ProbeReply>(first_format));
   pin("every", "store_size", hash_of(os::StoreOf<DiskState>::file_bytes()));
   return pins;
 }

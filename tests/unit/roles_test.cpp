@@ -54,7 +54,7 @@ class Roles : public testing::Test {
   }
 
   Proposal propose() {
-    leader.propose(replicas[0], endpoint, leader.sample_and_membership(replicas[0], true), false);
+    leader.propose(replicas[0], endpoint, leader.inputs_of_cycle(replicas[0], true), false);
     return sent_by<Proposal>(0).value();
   }
 

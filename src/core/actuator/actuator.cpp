@@ -28,8 +28,12 @@ bool agree(const CommandRecord& one, const CommandRecord& other) {
 
 }  // namespace
 
-Actuator::Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable)
-    : timing_(timing), ratings_(ratings), feedback_{.durable = durable}, stop_(timing, latch) {}
+Actuator::Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable,
+                   const LockSet& locks)
+    : timing_(timing),
+      ratings_(ratings),
+      feedback_{.durable = durable, .locks = {locks}},
+      stop_(timing, latch) {}
 
 void Actuator::raise_fence(Epoch epoch) { feedback_.fence = std::max(feedback_.fence, epoch); }
 
@@ -86,6 +90,9 @@ void Actuator::receive(const MajorityCommand& frame, const CommandArrival& arriv
     feedback_.relayed.by.at(*record.relayer) = true;
     // Tracked even during a stop, because operators keep changing setpoints.
     feedback_.durable = std::max(feedback_.durable, command.durable);
+    LockSet& locks = feedback_.locks.value;
+    if (command.locks.value.changed >= locks.changed || !locks.is_locked())
+      locks = command.locks.value;
     if (!stop_.permits(command, log)) record.verdict = Verdict::latched;
   }
   log.emplace_back(record);
@@ -131,7 +138,8 @@ void Actuator::check_overspeed(double speed_rad_s, Cycle next, TurbineLogEntries
 Demand Actuator::demand(double speed_rad_s) const {
   const Actuation& last = obeyed_.actuation;
   const auto torque_nm = static_cast<double>(last.torque_nm);
-  if (is_armed()) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
+  const bool obeys = is_armed() && !feedback_.locks.value.is_locked();
+  if (obeys) return {last.pitch_mdeg / 1e3, torque_nm, last.brake};
   if (speed_rad_s < Ratings::braking_speed_rad_s) return Demand{};
   return {Ratings::feathered_deg, std::max(torque_nm, overspeed_torque_nm(ratings_, speed_rad_s)),
           false};

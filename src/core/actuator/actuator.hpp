@@ -1,6 +1,6 @@
 // The actuator decides which command the turbine follows. It is the last line of defence: a leader
 // can be paused between its last check and its send, so no replica can police itself, and when all
-// three replicas are gone none is left to ask for a stop. Three mechanisms cover that.
+// three replicas are gone none is left to ask for a stop. Four mechanisms cover that.
 //
 // The fence. A command's epoch is a fencing token (Kleppmann, "Designing Data-Intensive
 // Applications", chapter 8; Chubby calls it a sequencer). The actuator accepts at most one command
@@ -10,6 +10,9 @@
 // The watchdog. It stops the turbine when commands cease, or no longer come from a majority.
 //
 // The latch. It holds a safe stop until the stop is released (safe_stop.hpp).
+//
+// The interlock. While the actuator knows of a maintenance lock, it stops the turbine whatever is
+// commanded. Only a majority's newer set of locks changes that (core/unit/interlock.hpp).
 //
 // The actuator is also the voter of the triple redundancy. The first command that two replicas have
 // computed is accepted at once. A solo command, from one replica alone, waits for the end of the
@@ -43,8 +46,9 @@ struct CommandArrival {
 
 class Actuator {
  public:
-  // Starts parked, with the latch and the version that were saved before a restart.
-  Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable);
+  // Starts parked, with the latch, the version and the locks that were saved before a restart.
+  Actuator(const Timing& timing, const Ratings& ratings, Latch latch, Version durable,
+           const LockSet& locks = {});
 
   // Rejects every epoch below this one from now on.
   void raise_fence(Epoch epoch);
@@ -74,6 +78,7 @@ class Actuator {
 
   // The feedback for the next sample. The caller fills in `hears` and `losing_records`.
   [[nodiscard]] ActuatorFeedback feedback() const;
+  [[nodiscard]] const LockSet& locks() const { return feedback_.locks.value; }
 
  private:
   // One of the watchdog's timers: it counts consecutive cycles that lacked something.

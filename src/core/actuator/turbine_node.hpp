@@ -25,7 +25,8 @@ template <typename T>
 concept ControlledObject = requires(T object, Duration cycle, Demand demand) {
   object.advance(cycle, demand);  // one cycle has passed; follow `demand` from now on
   { object.read_sensors() } -> std::same_as<Sensors>;
-  { object.speed_rad_s() } -> std::same_as<double>;  // independent of the speed sensor
+  { object.speed_rad_s() } -> std::same_as<double>;      // independent of the speed sensor
+  { object.energy_j() } -> std::same_as<std::uint64_t>;  // its meter
 };
 
 // What must survive a restart, so that cycles and epochs never go back and a stop stays latched.
@@ -35,6 +36,7 @@ struct TurbineDiskState {
   Latch latch;
   Version durable;
   Assignment assignment;
+  Since<10, LockSet> locks;
 
   friend bool operator==(const TurbineDiskState&, const TurbineDiskState&) = default;
 };
@@ -71,6 +73,9 @@ class TurbineNode {
   // every second, soon after a LatchChanged entry, and while `awaits_save`. Once a state is synced,
   // the shell passes its `used` to `on_saved`.
   [[nodiscard]] TurbineDiskState disk_state() const;
+  [[nodiscard]] const LockSet& locks() const {
+    return actuator_.locks();
+  }  // save any change at once
   [[nodiscard]] bool awaits_save() const { return lease_.awaits_save(); }
   void on_saved(Cycle used) { lease_.on_saved(used); }
 
@@ -138,7 +143,8 @@ TurbineNode<Object>::TurbineNode(const NodeConfig& node_config, const TurbineSta
       clock_(node_config, start.now, guess, timetable_.start_of(timetable_.sanitized(saved.used)),
              start.sync),
       object_(std::move(object)),
-      actuator_(timetable_.timing, node_config.ratings, saved.latch, saved.durable),
+      actuator_(timetable_.timing, node_config.ratings, saved.latch, saved.durable,
+                saved.locks.value),
       black_box_(timetable_.timing),
       fence_lost_(start.disk_state.has_value()),
       lease_(timetable_.timing.cycle, timetable_.sanitized(saved.used),
@@ -203,8 +209,9 @@ std::optional<Datagram> TurbineNode<Object>::transmit(LocalTime now) {
 template <ControlledObject Object>
 TurbineDiskState TurbineNode<Object>::disk_state() const {
   const Cycle ceiling = lease_.is_leaping() ? ceiling_above(lease_.to_save()) : ceiling_;
-  return {lease_.to_save(), ceiling, actuator_.feedback().latch, actuator_.feedback().durable,
-          endpoint_.assignment(id_)};
+  return {lease_.to_save(),           ceiling,
+          actuator_.feedback().latch, actuator_.feedback().durable,
+          endpoint_.assignment(id_),  actuator_.feedback().locks};
 }
 
 template <ControlledObject Object>
@@ -256,13 +263,15 @@ Sample TurbineNode<Object>::open(Cycle cycle, LocalTime now) {
       [&](const PlantInput& each) { return cycle - each.cycle >= limits::lead_time_cycles; });
   if (recent_.full()) recent_.pop_front();
   recent_.push_back(sample.input());
+  sample.feedback.energy_j = {object_.energy_j()};
   sample.feedback.losing_records = losing_records_;
   for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
     const std::optional<LocalTime>& arrived = last_frame_[index];
     sample.feedback.hears[index] = arrived && now - *arrived <= 2 * timing.cycle;
   }
   log_.emplace_back(SampleRecord{cycle, sample.sensors, sample.feedback.latch.since, late, on_time,
-                                 sample.feedback.durable, sample.feedback.latch.cause});
+                                 sample.feedback.durable, sample.feedback.latch.cause,
+                                 sample.feedback.locks});
   return sample;
 }
 

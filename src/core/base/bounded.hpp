@@ -16,6 +16,8 @@ class Bounded {
   using value_type = T;
   static constexpr std::size_t capacity = Capacity;
 
+  constexpr Bounded() noexcept = default;  // GCC 12 crashes if it has to deduce this
+
   [[nodiscard]] constexpr std::size_t size() const { return size_; }
   [[nodiscard]] constexpr bool empty() const { return size_ == 0; }
   [[nodiscard]] constexpr bool full() const { return size_ == Capacity; }

@@ -12,6 +12,7 @@
 //   optional            a bool, then the value if there is one
 //   variant             an index byte, then that alternative
 //   Since<F, T>         the T, or nothing in a format before F; see core/base/format.hpp
+//   a sparse type       a bool, then the value unless it is T{}; likewise
 //
 // The encoding is canonical: equal values have equal bytes, and the decoder accepts only what the
 // encoder could have produced.
@@ -72,6 +73,20 @@ inline constexpr bool is_since = false;
 template <Format F, typename T>
 inline constexpr bool is_since<Since<F, T>> = true;
 
+template <typename T>
+constexpr Format sparse_format() {
+  if constexpr (is_since<T>) {
+    using Value = decltype(T::value);
+    const bool is_one_byte = is_a<Value, std::optional> || Counted<Value> || sizeof(Value) == 1;
+    return T::new_in >= 10 && !is_one_byte ? T::new_in : 0;
+  }
+  return sparse_from<T>;
+}
+
+template <typename T>
+concept Sparse = sparse_format<T>()
+!= 0;
+
 }  // namespace codec_detail
 
 // The size of the longest encoding of a T.
@@ -83,7 +98,8 @@ constexpr std::size_t max_encoded_bytes() {
   } else if constexpr (Counted<T>) {
     return 1 + T::capacity * max_encoded_bytes<typename T::value_type>();
   } else if constexpr (Array<T>) {
-    return std::tuple_size_v<T> * max_encoded_bytes<typename T::value_type>();
+    return std::size_t{Sparse<T>} +
+           std::tuple_size_v<T> * max_encoded_bytes<typename T::value_type>();
   } else if constexpr (is_a<T, std::optional>) {
     return 1 + max_encoded_bytes<typename T::value_type>();
   } else if constexpr (is_a<T, std::variant>) {
@@ -93,7 +109,8 @@ constexpr std::size_t max_encoded_bytes() {
     (std::make_index_sequence<std::variant_size_v<T>>{});
   } else {
     return []<std::size_t... I>(std::index_sequence<I...>) {
-      return (std::size_t{0} + ... + max_encoded_bytes<boost::pfr::tuple_element_t<I, T>>());
+      return (std::size_t{Sparse<T>} + ... +
+              max_encoded_bytes<boost::pfr::tuple_element_t<I, T>>());
     }
     (std::make_index_sequence<boost::pfr::tuple_size_v<T>>{});
   }
@@ -107,6 +124,13 @@ class Encoder {
   template <typename T>
   void put(const T& value) {
     using namespace codec_detail;
+    if constexpr (Sparse<T>) {
+      if (format_ >= sparse_format<T>()) {
+        const bool is_used = value != T{};
+        put(is_used);
+        if (!is_used) return;
+      }
+    }
     if constexpr (Scalar<T>) {
       put_raw(std::as_bytes(std::span{&value, 1}));
     } else if constexpr (Counted<T> || Array<T>) {
@@ -161,6 +185,25 @@ class Decoder {
   // Returns false on bad input. `value` is then valid but meaningless, and later calls fail too.
   template <typename T>
   bool get(T& value) {
+    if constexpr (codec_detail::Sparse<T>) {
+      if (format_ >= codec_detail::sparse_format<T>()) {
+        value = {};
+        // A default value that is marked as used would not be canonical.
+        if (get_byte_up_to(1) == 1 && get_plain(value) && value == T{}) ok_ = false;
+        return ok_;
+      }
+    }
+    return get_plain(value);
+  }
+
+  // Switches format after a header that names the format of the rest.
+  void set_format(Format format) { format_ = format; }
+
+  [[nodiscard]] Bytes rest() const { return rest_; }
+
+ private:
+  template <typename T>
+  bool get_plain(T& value) {
     using namespace codec_detail;
     if constexpr (std::is_same_v<T, bool>) {
       value = get_byte_up_to(1) == 1;
@@ -185,12 +228,6 @@ class Decoder {
     return ok_;
   }
 
-  // Switches format after a header that names the format of the rest.
-  void set_format(Format format) { format_ = format; }
-
-  [[nodiscard]] Bytes rest() const { return rest_; }
-
- private:
   template <typename T>
   void get_scalar(T& value) {
     ok_ = ok_ && rest_.size() >= sizeof(T);

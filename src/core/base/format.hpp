@@ -13,8 +13,8 @@ namespace tidal {
 
 using Format = std::uint8_t;
 
-inline constexpr Format first_format = 8;   // earlier builds had no rolling upgrade
-inline constexpr Format newest_format = 9;  // adds the count of operators' restarts
+inline constexpr Format first_format = 8;    // earlier builds had no rolling upgrade
+inline constexpr Format newest_format = 10;  // adds locks, the export limit and the energy meter
 
 // The formats that one build supports. Tests lower `newest` to imitate the previous build.
 struct Formats {
@@ -45,5 +45,10 @@ struct Since {
 
   friend constexpr bool operator==(const Since&, const Since&) = default;
 };
+
+// From this format on, a T is encoded as an optional that is empty for T{}, so that it costs one
+// byte while it is unused. Zero means never. Every new field is so, unless it is one byte anyway.
+template <typename T>
+inline constexpr Format sparse_from = 0;
 
 }  // namespace tidal

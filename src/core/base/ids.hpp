@@ -32,6 +32,7 @@ using Revision = Ordinal<struct RevisionTag>;  // counts a turbine's setpoint ch
 enum class Hash : std::uint64_t {};
 enum class Incarnation : std::uint64_t {};  // one run of one node, drawn at random
 enum class RequestId : std::uint64_t {};
+enum class LockId : std::uint32_t {};  // stands for the holder of a maintenance lock; zero for none
 enum class StopId : std::uint32_t {};  // an operator's stop of one turbine; zero for none
 
 using TurbineId = std::uint16_t;

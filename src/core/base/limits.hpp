@@ -68,6 +68,11 @@ inline constexpr std::size_t waiting_requests = 256;  // at one replica, not yet
 // many cycles.
 inline constexpr std::size_t disk_stagger_cycles = 24;
 
+// How many people can lock one turbine at once.
+inline constexpr std::size_t locks = 6;
+// The longest lease of an export allowance.
+inline constexpr std::int64_t allowance_cycles = 300;
+
 // ---- How often frames are sent ----
 
 inline constexpr std::int64_t report_period_cycles = 10;   // each replica to each gateway

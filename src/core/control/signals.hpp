@@ -3,7 +3,9 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
+#include "core/base/format.hpp"
 #include "core/schedule/ratings.hpp"
 
 namespace tidal {
@@ -20,6 +22,8 @@ struct Sensors {
 
 // The values of a law's parameters, in the order of its list. Zero stands for the default.
 using Tuning = std::array<std::uint16_t, 8>;
+template <>
+inline constexpr Format sparse_from<Tuning> = 10;
 
 // Identifies a set of laws that give each element of a Tuning the same meaning.
 enum class LawFamily : std::uint16_t {};
@@ -30,6 +34,8 @@ struct Setpoints {
   bool run = true;
   Tuning tuning{};
   LawFamily tuned_for{};
+  // Its part of the farm's export limit. A law need not look: `power_limit_w` allows for it.
+  Since<10, std::optional<std::int32_t>> export_share_w;
 
   // A law of any other family runs with its defaults.
   [[nodiscard]] Tuning tuning_for(LawFamily family) const {

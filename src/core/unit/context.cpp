@@ -52,7 +52,8 @@ Command command_of(Epoch epoch, const GroundState& state, Version durable) {
           .revision = setpoints.revision_in_force(),
           .generation = setpoints.version.generation,
           .durable = durable,
-          .released_stop = setpoints.in_force.released_stop};
+          .released_stop = setpoints.in_force.released_stop,
+          .locks = setpoints.locks};
 }
 
 void ReplicaContext::send_solo_command(const Command& command) {

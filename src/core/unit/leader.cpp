@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/unit/export_allowance.hpp"
 #include "core/unit/reconfiguration.hpp"
 
 namespace tidal {
@@ -28,6 +29,9 @@ void log_step(ReplicaContext& replica, const GroundState& base) {
     const Receipt& receipt = *(after.receipts.end() - back);
     replica.log.push_back(RevisionAssigned{
         hash, receipt.request, after.version.revision + (1 - back), after.start_of(receipt)});
+  }
+  if (const Allowances& granted = state.allowances.value; granted != base.allowances.value) {
+    replica.log.push_back(AllowanceGranted{hash, granted.newest, granted.newest_from});
   }
   if (after.configuration != before.configuration) {
     replica.log.push_back(Configured{hash, after.configuration});
@@ -104,7 +108,7 @@ Leader::Duty Leader::duty(const ReplicaContext& replica) {
   return is_adopted ? Duty::propose_adopted_value : Duty::none;
 }
 
-Inputs Leader::sample_and_membership(const ReplicaContext& replica, bool is_healthy) const {
+Inputs Leader::inputs_of_cycle(const ReplicaContext& replica, bool is_healthy) const {
   const GroundState& base = replica.agreement.accepted().state;
   const FailureDetector& detector = replica.detector;
   Inputs inputs{.sample = replica.sample.input(),
@@ -125,6 +129,10 @@ Inputs Leader::sample_and_membership(const ReplicaContext& replica, bool is_heal
   if (drain_order_ &&
       may_drain(base.membership, *drain_order_, detector.healthy(base.cycle, is_healthy))) {
     inputs.drain = drain_order_;
+  }
+  if (allowance_ && *allowance_ != base.allowances.value.newest &&
+      may_grant(base, *allowance_, replica.cycle())) {
+    inputs.allowance = {allowance_};
   }
   return inputs;
 }
@@ -149,6 +157,7 @@ void Leader::propose(ReplicaContext& replica, Endpoint& endpoint,
   const Command own = command(replica);
   proposal_.signature = endpoint.sign(NodeId::turbine(replica.self.unit), own);
   drain_order_.reset();  // obeyed or not: its gateway repeats it for as long as it is wanted
+  if (inputs && inputs->allowance.value) allowance_.reset();
   replica.round.proposed = true;
   if (inputs) log_step(replica, proposal_.base);
   replica.broadcast(proposal_);
@@ -212,7 +221,16 @@ void Leader::on_relayed(ReplicaContext& replica, const Relayed& relayed) const {
   }
 }
 
+// Of those that arrive between two proposals, the highest priority wins, and then the latest.
+void Leader::on_allowance(const Allowance& allowance, Cycle now) {
+  const auto order = [](const Allowance& each) { return std::pair{each.priority, each.until}; };
+  if (!allowance_ || allowance_->until < now || order(allowance) >= order(*allowance_)) {
+    allowance_ = allowance;
+  }
+}
+
 void Leader::on_following() {
+  allowance_.reset();  // or it might one day replace a newer one that the other leader granted
   stood_down_ = false;
   drain_order_.reset();
 }

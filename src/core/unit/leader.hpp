@@ -54,7 +54,7 @@ class Leader {
 
   void check_health(ReplicaContext& replica);
   [[nodiscard]] static Duty duty(const ReplicaContext& replica);
-  [[nodiscard]] Inputs sample_and_membership(const ReplicaContext& replica, bool is_healthy) const;
+  [[nodiscard]] Inputs inputs_of_cycle(const ReplicaContext& replica, bool is_healthy) const;
 
   // Without inputs, proposes the accepted value again under this leader's epoch.
   void propose(ReplicaContext& replica, Endpoint& endpoint, const std::optional<Inputs>& inputs,
@@ -69,6 +69,7 @@ class Leader {
   void on_vote(ReplicaContext& replica, ReplicaIndex from, const Vote& vote);
   void on_relayed(ReplicaContext& replica, const Relayed& relayed) const;
   void on_drain_order(const DrainOrder& order) { drain_order_ = order; }
+  void on_allowance(const Allowance& allowance, Cycle now);
   void on_following();  // this replica has accepted another leader's proposal
   void on_reincarnation();
 
@@ -99,6 +100,7 @@ class Leader {
   bool stood_down_ = false;
   JoinerBackoff joiner_backoff_;
   std::optional<Cosignature> cosignature_;
+  std::optional<Allowance> allowance_;  // waiting to be proposed
   std::optional<DrainOrder> drain_order_;
   Proposal proposal_;
 };

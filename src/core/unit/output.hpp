@@ -102,6 +102,14 @@ struct LawFailed {
   LawFault fault = LawFault::none;
 };
 
+// The step with this hash granted an export allowance, from that cycle. Comes after its Stepped.
+struct AllowanceGranted {
+  static constexpr Format new_in = 10;
+  Hash step{};
+  Allowance allowance;
+  Cycle from;
+};
+
 // This replica holds this cycle's value, and knows that it is decided. For a follower it is also
 // the record of its vote.
 struct Decided {
@@ -138,8 +146,8 @@ struct Event {
   ReplicaIndex subject = 0;
 };
 
-using ReplicaLogEntry =
-    std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event, Configured, LawFailed>;
+using ReplicaLogEntry = std::variant<Stepped, RevisionAssigned, ColdStarted, Decided, Event,
+                                     Configured, LawFailed, AllowanceGranted>;
 
 // ---- Rare paths, counted so that a test campaign can show that it has reached each ----
 

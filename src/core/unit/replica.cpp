@@ -6,6 +6,7 @@
 #include "core/base/hash.hpp"
 #include "core/base/overloaded.hpp"
 #include "core/base/random.hpp"
+#include "core/unit/interlock.hpp"
 
 namespace tidal {
 
@@ -27,7 +28,10 @@ Wake Replica::advance(LocalTime now) {
     follow(reached(Slot::vote) ? round.cycle() : round.cycle() - 1);
     if (reached(Slot::proposal)) {
       leader_.check_health(context_);
-      if (cold_start_.try_to_complete(context_, learner_, endpoint_)) leader_.begin(context_);
+      if (cold_start_.try_to_complete(context_, learner_, endpoint_)) {
+        learner_.on_cold_start(context_);
+        leader_.begin(context_);
+      }
       lead();
       take_over(time);
     }
@@ -109,10 +113,16 @@ void Replica::lead() {
 Inputs Replica::gather_inputs() const {
   const GroundState& base = context_.agreement.accepted().state;
   const bool is_healthy = learner_.is_healthy(context_);
-  Inputs inputs = leader_.sample_and_membership(context_, is_healthy);
+  Inputs inputs = leader_.inputs_of_cycle(context_, is_healthy);
   inputs.law_diverged = divergence_.blames_law(context_.cycle());
   if (is_healthy && !inputs.admission && !inputs.drain) {
     inputs.reconfiguration = reconfiguration_.agreed_change(context_);
+  }
+  // Lost locks come back before any other request is taken.
+  const LockSet& at_turbine = context_.sample.feedback.locks.value;
+  if (const auto relock = relock_request(base.setpoint_state, at_turbine, context_.cycle())) {
+    inputs.requests.push_back(*relock);
+    return inputs;
   }
   if (requests_.is_empty()) return inputs;
   const Encoded<Message> so_far{Proposal{.base = base, .inputs = inputs}};
@@ -328,6 +338,7 @@ void Replica::on_gateway_frame(const Delivery& frame, Cycle now) {
           requests_.receive(request, frame.from, now);
         }
       },
+      [&](const ExportAllowance& lease) { leader_.on_allowance(lease.allowance, now); },
       [&](const DrainOrder& order) { leader_.on_drain_order(order); },
       [&](const Reconfiguration& order) { reconfiguration_.on_order(order, now); },
       [&](const ForceColdStart& order) { cold_start_.on_force(context_, order, now); },

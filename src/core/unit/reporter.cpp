@@ -82,6 +82,7 @@ void Reporter::send_reports(ReplicaContext& replica, const Learner& learner,
       .configuration = replica.configuration(),
       .configuration_saved = persister.on_disk().configuration == replica.configuration().since,
       .restarts = {persister.state().counted_restarts()},
+      .allowance = {decided.allowance},
       .recorded = black_box_entries_};
   replica.outbox.post(replica.topology.gateways, report);
   black_box_entries_.clear();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/unit/interlock.hpp"
 #include "core/unit/setpoint_state.hpp"
 
 namespace tidal {
@@ -35,7 +36,9 @@ std::optional<Answer> answer_to(const Request& request, const SetpointPersister&
   }
   const std::optional<Outcome> refusal = refusal_of(request, persister);
   if (!refusal) return std::nullopt;
-  return Answer{.request = request.id, .outcome = *refusal, .newest = newest};
+  const bool has_expired = *refusal == Outcome::expired || *refusal == Outcome::stopped_since;
+  const bool locked = has_expired && is_barred_by_locks(newest.locks.value, request.change);
+  return Answer{.request = request.id, .outcome = *refusal, .newest = newest, .locked = {locked}};
 }
 
 enum class Urgency : std::uint8_t { stop, timed, plain };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/unit/interlock.hpp"
+
 namespace tidal {
 namespace {
 
@@ -11,6 +13,7 @@ void for_each_named(auto& last_set, const Change& change, auto visit) {
   if (change.speed_limit_urad_s) visit(last_set.speed_limit);
   if (change.run) visit(last_set.run);
   if (change.tuning != Tuning{}) visit(last_set.tuning);
+  if (change.export_share_w.value) visit(last_set.export_share.value);
 }
 
 // Another gateway, cut off from the rest, may have used its key in an earlier generation, and the
@@ -45,6 +48,9 @@ Orders with(Orders orders, const Change& change) {
   setpoints.power_limit_w = change.power_limit_w.value_or(setpoints.power_limit_w);
   setpoints.speed_limit_urad_s = change.speed_limit_urad_s.value_or(setpoints.speed_limit_urad_s);
   setpoints.run = change.run.value_or(setpoints.run);
+  if (const std::optional<std::int32_t> share = change.export_share_w.value) {
+    setpoints.export_share_w = {*share == no_export_share ? std::nullopt : share};
+  }
   if (change.tuning != Tuning{}) {
     setpoints.tuning = setpoints.tuning_for(change.tuned_for);
     setpoints.tuned_for = change.tuned_for;
@@ -57,6 +63,10 @@ Orders with(Orders orders, const Change& change) {
 }
 
 bool is_within(const Ratings& ratings, const Change& change) {
+  if (is_lock(change) && (!is_stop(change) || is_unlock(change))) return false;
+  if (is_unlock(change) && (change.run || change.release_stop)) return false;
+  if (std::ranges::count(change.lock.value, LockId{}) > 0) return false;
+  if (change.export_share_w.value.value_or(0) < 0) return false;
   const Setpoints asked = with({unlimited(ratings)}, change).setpoints;
   return 0 <= asked.power_limit_w && asked.power_limit_w <= ratings.power_w &&
          ratings.lowest_speed_urad_s <= asked.speed_limit_urad_s &&
@@ -72,7 +82,9 @@ bool is_valid(const Change& change, const Ratings& ratings, Laws laws) {
 
 bool is_stop(const Change& change) { return !change.run.value_or(true); }
 
-bool is_start(const Change& change) { return change.run.value_or(change.release_stop.has_value()); }
+bool is_start(const Change& change) {
+  return change.run.value_or(change.release_stop.has_value() || is_unlock(change));
+}
 
 bool would_undo_a_stop(const SetpointState& state, const Request& request) {
   return is_start(request.change) && state.last_stop != StopId{} &&
@@ -98,6 +110,9 @@ bool is_within_reach(const Request& request, Cycle cycle) {
 
 bool is_due(const SetpointState& state, const Request& request, Cycle cycle) {
   const bool is_early = cycle + limits::lead_time_cycles < request.start;
+  if (format_to_save(request.change) > std::max(state.configuration.format, oldest_format))
+    return false;
+  if (is_barred_by_locks(state.locks.value, request.change)) return false;
   return cycle <= request.expiry && is_within_reach(request, cycle) &&
          !revision_of(state, request.id) && (!is_early || is_stop(request.change)) &&
          !conflict_of(state, request) && !may_have_conflicted(state, request) &&
@@ -137,6 +152,7 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   if (state.counted_restarts() && pending.orders.released_stop != released_before)
     ++state.restarts.value;
   ++pending.revisions;
+  apply_to_locks(state.locks.value, request.change, cycle);
 
   if (state.receipts.full()) drop_oldest_receipt(state);
   state.newest_start = start;
@@ -144,7 +160,9 @@ void assign_revision(SetpointState& state, const Request& request, Cycle cycle) 
   state.version.revision = state.version.revision + 1;
   for_each_named(state.last_set, request.change,
                  [&](Revision& set) { set = state.version.revision; });
-  if (is_stop(request.change)) state.last_stop = stop_decided_in(cycle);
+  // The last unlock counts as a stop too, or it would let in a start that was sent while locked.
+  const bool is_last_unlock = is_unlock(request.change) && !state.locks.value.is_locked();
+  if (is_stop(request.change) || is_last_unlock) state.last_stop = stop_decided_in(cycle);
   if (request.key && request.key->alone)
     record_isolated_use(state.isolated_use, request.key->gateway, cycle);
 }

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "core/base/hash.hpp"
+#include "core/unit/export_allowance.hpp"
 #include "core/unit/membership.hpp"
 #include "core/unit/setpoint_state.hpp"
 
@@ -47,6 +48,7 @@ GroundState StateMachine::step(const GroundState& base, Hash base_hash,
   next.parent = base_hash;
   next.membership = next_membership(base.membership, inputs);
   if (inputs.reconfiguration) reconfigure(next, *inputs.reconfiguration, inputs.proposer);
+  if (inputs.allowance.value) grant(next, *inputs.allowance.value);
   for (const Request& request : inputs.requests) {
     if (is_within(ratings, request.change))
       assign_revision(next.setpoint_state, request, next.cycle);
@@ -80,7 +82,7 @@ void StateMachine::run_law(GroundState& state, const PlantInput& sample) const {
   state.cycle = sample.cycle;
   advance_to(state.setpoint_state, sample.cycle);
   LawInput input{.sensors = sample.sensors,
-                 .setpoints = state.setpoint_state.in_force.setpoints,
+                 .setpoints = effective_setpoints(state),
                  .stop_latched = sample.stop != StopCause::none,
                  .elapsed = is_initial(state) ? 0ns : cycles * cycle_length,
                  .ratings = ratings};

@@ -13,12 +13,34 @@ constexpr Duration challenge_spacing = 2ms;
 // machines that claim to be the same instance cannot keep taking the link from each other.
 constexpr Duration silence_before_readdress = 500ms;
 
-// A proposal is the longest message. It carries only the requests that fit, and two always do.
-static_assert(max_frame_bytes - (limits::requests_per_cycle - 2) * max_encoded_bytes<Request>() <=
-              limits::datagram_bytes);
+// A proposal is the longest message. It carries only the requests that fit, and one always does. If
+// it has a new configuration, it has neither an admission nor a drain, which are shorter. No
+// request both locks and unlocks.
+constexpr std::size_t never_sent_bytes =
+    (limits::requests_per_cycle - 1) * max_encoded_bytes<Request>() +
+    max_encoded_bytes<Admission>() + max_encoded_bytes<DrainOrder>() + sizeof(LockId);
+static_assert(max_frame_bytes - never_sent_bytes <= limits::datagram_bytes);
 
-// A command is too short to be a frame, so its signature can never pass for a frame's tag.
-static_assert(max_encoded_bytes<Command>() < max_encoded_bytes<Header>());
+// What a command's signature covers. Builds that speak different formats must agree on it, so it is
+// the command in format 9, unless it has locks to carry. It can never pass for a frame: the short
+// form is shorter than a header, and the long form begins with a zero where a frame has its mark.
+class SignedBytes {
+ public:
+  SignedBytes(const Command& command, Format turbine_format) {
+    const bool has_locks = command.locks.value != LockSet{} && turbine_format >= 10;
+    Encoder encoder{buffer_, has_locks ? Format{10} : Format{9}};
+    if (has_locks) encoder.put(std::uint8_t{0});
+    encoder.put(command);
+    size_ = encoder.bytes().size();
+  }
+  [[nodiscard]] Bytes bytes() const { return {buffer_.data(), size_}; }
+
+ private:
+  std::array<std::byte, 1 + max_encoded_bytes<Command>()> buffer_;
+  std::size_t size_;
+};
+static_assert(max_encoded_bytes<Command>() - max_encoded_bytes<decltype(Command::locks)>() <
+              max_encoded_bytes<Header>());
 
 bool is_plausible(const Header& header) {
   return header.mark == frame_mark && is_within_max_duration(header.held) &&
@@ -258,11 +280,14 @@ std::optional<Datagram> Endpoint::next_challenge(LocalTime now, Stamp stamp) {
 }
 
 Tag Endpoint::sign(NodeId peer, const Command& command) {
-  return authenticate(link_to(peer).peer.key, Encoded{command}.bytes());
+  const Link& link = link_to(peer);
+  const Format theirs = link.newest.formats.newest;  // zero until it has been heard
+  return authenticate(link.peer.key,
+                      SignedBytes{command, theirs == 0 ? newest_format : theirs}.bytes());
 }
 
 bool Endpoint::is_signed_by(NodeId peer, const Command& command, const Tag& signature) {
-  return link_to(peer).peer.has_sealed(Encoded{command}.bytes(), signature);
+  return link_to(peer).peer.has_sealed(SignedBytes{command, newest_format}.bytes(), signature);
 }
 
 // ---- Which instance of each replica is assigned ----

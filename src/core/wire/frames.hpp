@@ -58,6 +58,8 @@ struct ActuatorFeedback {
   std::uint32_t deputy_commands = 0;
   std::uint32_t released_stops = 0;  // by ride-through
   Cycle last_missed;
+  Since<10, LockSet> locks;           // that the actuator enforces
+  Since<10, std::uint64_t> energy_j;  // the turbine's meter; zero if it has none
 };
 
 struct Obeyed {
@@ -94,6 +96,7 @@ struct Command {
   Cycle generation;     // if it changes, the unit has lost the law's memory
   Version durable;      // the newest known to be on two disks; a cold start checks against it
   Cycle released_stop;  // the stop that an operator has released, if any
+  Since<10, LockSet> locks;
 };
 
 // A command with two replicas behind it: its sender, and one whose signature it carries. One of
@@ -203,6 +206,7 @@ struct Answer {
   Cycle start;
   VersionedSetpoints newest;        // so that a gateway never shows less than it has acknowledged
   std::optional<Setpoints> before;  // just before the revision, if the sender knows them
+  Since<10, bool> locked;           // it has expired, and locks stand in its way
 };
 
 // The newest operator's stop on the sender's disk. It goes to every gateway as soon as it is there,
@@ -233,6 +237,12 @@ struct Reconfiguration {
   Configuration wanted;
 };
 
+// Unanswered: the gateway renews it before it lapses, and sees it in the reports.
+struct ExportAllowance {
+  static constexpr Format new_in = 10;
+  Allowance allowance;
+};
+
 // One replica's view, sent to every gateway on a fixed period.
 struct Report {
   Cycle cycle;  // by the sender's clock
@@ -259,6 +269,7 @@ struct Report {
   Configuration configuration;
   bool configuration_saved = false;
   Since<9, std::optional<std::uint32_t>> restarts;
+  Since<10, std::optional<Allowance>> allowance;  // in force
   // What samples have brought since the last report.
   Bounded<BlackBoxEntry, limits::report_period_cycles> recorded;
 };
@@ -270,9 +281,9 @@ struct MissingReplicas {
   std::optional<ReplicaIndex> drained;
 };
 
-using Message =
-    std::variant<Challenge, TimeOnly, Sample, MajorityCommand, SoloCommand, SafeStop, Proposal,
-                 Vote, Prepare, Promise, ColdStartPromise, Heartbeat, Request, ForceColdStart,
-                 Answer, Report, DrainOrder, SavedStop, Reconfiguration, MissingReplicas>;
+using Message = std::variant<Challenge, TimeOnly, Sample, MajorityCommand, SoloCommand, SafeStop,
+                             Proposal, Vote, Prepare, Promise, ColdStartPromise, Heartbeat, Request,
+                             ForceColdStart, Answer, Report, DrainOrder, SavedStop, Reconfiguration,
+                             MissingReplicas, ExportAllowance>;
 
 }  // namespace tidal

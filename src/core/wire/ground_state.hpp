@@ -4,6 +4,7 @@
 // core/unit/state_machine.hpp says how it changes.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -23,6 +24,21 @@ struct Orders {
   friend bool operator==(const Orders&, const Orders&) = default;
 };
 
+using Locks = Bounded<LockId, limits::locks>;
+
+// Who has locked the turbine; see core/unit/interlock.hpp.
+struct LockSet {
+  Cycle changed;  // by the last lock or unlock. It orders the copies, even across cold starts
+  Locks held;
+
+  [[nodiscard]] bool is_locked() const { return !held.empty(); }
+  [[nodiscard]] bool holds(LockId id) const { return std::ranges::count(held, id) > 0; }
+  friend bool operator==(const LockSet&, const LockSet&) = default;
+};
+
+// As Change::export_share_w: lifts the share.
+inline constexpr std::int32_t no_export_share = INT32_MAX;
+
 // What one request alters. The rest stays as it is.
 struct Change {
   std::optional<std::int32_t> power_limit_w;
@@ -31,6 +47,9 @@ struct Change {
   std::optional<Cycle> release_stop;
   Tuning tuning{};        // a zero leaves that parameter as it is
   LawFamily tuned_for{};  // if that is not the setpoints' own, their tuning is dropped first
+  Since<10, std::optional<std::int32_t>> export_share_w;
+  Since<10, Locks> lock;     // only with a stop
+  Since<10, LockId> unlock;  // never with a lock or a start
 
   friend bool operator==(const Change&, const Change&) = default;
 };
@@ -75,6 +94,7 @@ struct VersionedSetpoints {
   Version version;
   Setpoints setpoints;
   Cycle start;
+  Since<10, LockSet> locks;
 };
 
 // Proof that a request became a revision. Every proposal carries some, so they are small.
@@ -96,6 +116,7 @@ struct LastSet {
   Revision speed_limit;
   Revision run;
   Revision tuning;
+  Since<10, Revision> export_share;
 };
 
 // When keyed requests were last taken from isolated gateways.
@@ -141,6 +162,7 @@ struct SetpointState {
   IsolatedUse isolated_use;
   Configuration configuration;
   Since<9, std::uint32_t> restarts;  // of the turbine, by operators; new in format 9
+  Since<10, LockSet> locks;          // as of the newest revision, so they bar starts at once
 
   [[nodiscard]] std::optional<std::uint32_t> counted_restarts() const {
     return configuration.format >= 9 ? std::optional{restarts.value} : std::nullopt;
@@ -160,7 +182,7 @@ struct SetpointState {
     return pending.empty() ? in_force : pending.back().orders;
   }
   [[nodiscard]] VersionedSetpoints newest_setpoints() const {
-    return {version, newest().setpoints, newest_start};
+    return {version, newest().setpoints, newest_start, locks};
   }
 };
 
@@ -216,6 +238,27 @@ struct LawState {
   friend bool operator==(const LawState&, const LawState&) = default;
 };
 
+// A gateway's lease of export capacity to one turbine; see core/unit/export_allowance.hpp.
+struct Allowance {
+  std::int32_t power_w = 0;
+  Cycle until;  // its last cycle
+  std::uint32_t priority = 0;
+
+  friend bool operator==(const Allowance&, const Allowance&) = default;
+};
+
+struct Allowances {
+  Allowance previous;
+  Allowance newest;
+  Cycle newest_from;
+
+  [[nodiscard]] std::optional<Allowance> in_force(Cycle cycle) const {
+    const Allowance& latest = cycle >= newest_from ? newest : previous;
+    return latest.until != Cycle{} && cycle <= latest.until ? std::optional{latest} : std::nullopt;
+  }
+  friend bool operator==(const Allowances&, const Allowances&) = default;
+};
+
 struct GroundState {
   Cycle cycle;
   Hash parent{};  // of the state before, so that one hash covers the entire history
@@ -223,6 +266,7 @@ struct GroundState {
   LawState law;
   Actuation actuation;  // this cycle's
   SetpointState setpoint_state;
+  Since<10, Allowances> allowances;
 };
 
 // In the state's own format, so that every build which speaks that gets the same hash.
@@ -273,6 +317,7 @@ struct Inputs {
   std::optional<Configuration> reconfiguration;
   Requests requests;
   bool law_diverged = false;  // see DivergenceDetector
+  Since<10, std::optional<Allowance>> allowance;
 };
 
 }  // namespace tidal

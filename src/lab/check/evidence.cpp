@@ -16,11 +16,13 @@ auto lists_of(UnitEvidence& unit) {
   return std::tie(unit.steps, unit.revisions, unit.cold_starts, unit.decisions, unit.events,
                   unit.configurations, unit.law_faults, unit.samples, unit.commands, unit.latches,
                   unit.probes, unit.traffic, unit.requests, unit.faults, unit.held_saves,
-                  unit.held_commands);
+                  unit.held_commands, unit.allowances);
 }
 
 bool is_possible(const Entry& entry) {
-  const bool is_from_replica = entry.record.index() < std::variant_size_v<ReplicaLogEntry>;
+  const bool is_from_replica = std::visit(
+      []<typename T>(const T& /*record*/) { return std::is_constructible_v<ReplicaLogEntry, T>; },
+      entry.record);
   return entry.node.unit < limits::turbines &&
          (is_from_replica ? entry.node.is_replica() : entry.node.index <= gateway_node_index);
 }
@@ -35,6 +37,7 @@ struct RangeCheck {
   void take(Duration span) { is_possible &= is_within_a_run(span); }
   void take(TrueTime time) { take(time.time_since_epoch()); }
   void take(ArrayTime time) { is_possible &= is_within_max_duration(time.time_since_epoch()); }
+  void take(const Locks& /*only ids*/) {}
   void take(const Change& /*what an operator asked for may be anything*/) {}
 
   template <typename T>

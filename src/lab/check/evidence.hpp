@@ -42,6 +42,7 @@ struct UnitEvidence {
   RecordList<SlowSaveFinished> held_saves;
   RecordList<DeferredPauseBegan> held_commands;
   RecordList<LawFailed> law_faults;
+  RecordList<AllowanceGranted> allowances;
   std::uint32_t count = 0;
 };
 

@@ -135,7 +135,8 @@ void TurbineProcess::record_log_entries() {
   for (const TurbineLogEntry& entry : turbine_->log_entries()) {
     if (std::holds_alternative<LatchChanged>(entry)) save_soon();
   }
-  if (turbine_->awaits_save()) save_soon();
+  const LockSet& locks = turbine_->locks();
+  if (std::exchange(last_locks_, locks) != locks || turbine_->awaits_save()) save_soon();
   record_log_entries_of(*turbine_);
 }
 

@@ -78,6 +78,7 @@ class TurbineProcess final : public SimulatedProcess {
 
   std::unique_ptr<SimulatedTurbine> turbine_;
   std::optional<TurbineDiskState> disk_;
+  LockSet last_locks_;
   SensorFault sensor_fault_ = SensorFault::none;
 };
 

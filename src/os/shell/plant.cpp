@@ -118,7 +118,9 @@ class HostedTurbine {
     // If the saving thread holds the lock just now, try again in the next cycle.
     if (const std::unique_lock lock{mutex_, std::try_to_lock}) {
       const TurbineDiskState before = std::exchange(to_save_.state, turbine_.disk_state());
-      if (before.latch != to_save_.state.latch || turbine_.awaits_save()) saver.post();
+      const bool is_urgent =
+          before.latch != to_save_.state.latch || before.locks != to_save_.state.locks;
+      if (is_urgent || turbine_.awaits_save()) saver.post();
     }
   }
 

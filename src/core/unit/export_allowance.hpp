@@ -1,0 +1,45 @@
+// A turbine's part of the farm's export limit.
+//
+// Its *share* is a setpoint, and so is saved. The shares sum to no more than the limit, which keeps
+// the farm under it with no gateway alive. But turbines in a weak flow cannot use their shares. So
+// a gateway that watches the farm's output grants each turbine an *allowance*, which overrides the
+// share. That is a lease: it is replicated but never saved, and lapses unless it is renewed.
+//
+// Neither touches the turbine's own power limit. The control law gets whichever is lower.
+#pragma once
+
+#include <algorithm>
+
+#include "core/wire/ground_state.hpp"
+
+namespace tidal {
+
+// Like a setpoint, an allowance takes effect after the lead time, and there is room for only one
+// that is waiting. A gateway cannot displace the allowance of a higher priority until that has
+// lapsed.
+inline bool may_grant(const GroundState& state, const Allowance& allowance, Cycle cycle) {
+  const Allowances& allowances = state.allowances.value;
+  const Allowance& newest = allowances.newest;
+  return state.setpoint_state.configuration.format >= 10 && allowance.power_w >= 0 &&
+         allowances.newest_from <= cycle && allowance.until >= cycle + limits::lead_time_cycles &&
+         (allowance.priority >= newest.priority || newest.until < cycle);
+}
+
+inline void grant(GroundState& state, Allowance allowance) {
+  if (!may_grant(state, allowance, state.cycle)) return;
+  Allowances& allowances = state.allowances.value;
+  allowance.until = std::min(allowance.until, state.cycle + limits::allowance_cycles);
+  allowances = {allowances.newest, allowance, state.cycle + limits::lead_time_cycles};
+}
+
+// The setpoints that the control law gets in the state's cycle.
+inline Setpoints effective_setpoints(const GroundState& state) {
+  Setpoints setpoints = state.setpoint_state.in_force.setpoints;
+  const std::optional<Allowance> allowance = state.allowances.value.in_force(state.cycle);
+  const std::int32_t cap_w =
+      allowance ? allowance->power_w : setpoints.export_share_w.value.value_or(no_export_share);
+  setpoints.power_limit_w = std::min(setpoints.power_limit_w, cap_w);
+  return setpoints;
+}
+
+}  // namespace tidal

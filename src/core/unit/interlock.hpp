@@ -1,0 +1,34 @@
+// Maintenance locks: the software's part of lockout-tagout. While anyone holds a lock on a turbine,
+// nothing starts it.
+//
+// A lock is a stop that also adds its holder to the unit's LockSet, which is replicated and saved
+// with the setpoints. While that set is not empty, the unit takes no request that would start the
+// turbine. An unlock only removes a holder. Like a start it must name the newest stop, and every
+// lock is one, so an unlock that was delayed cannot remove a lock that was taken after it was sent.
+//
+// Disks can be lost, and a control law can be wrong. So each command carries the set to the
+// turbine, whose actuator saves it, and holds the turbine stopped whatever is commanded. If the
+// unit then cold-starts from disks that are older than the turbine's set, its leader takes those
+// locks again.
+#pragma once
+
+#include <optional>
+
+#include "core/wire/ground_state.hpp"
+
+namespace tidal {
+
+inline bool is_lock(const Change& change) { return !change.lock.value.empty(); }
+inline bool is_unlock(const Change& change) { return change.unlock.value != LockId{}; }
+
+// Whether the change would start a locked turbine, or add more locks than there is room for.
+bool is_barred_by_locks(const LockSet& locks, const Change& change);
+
+// For a change that is not barred, and is decided in `cycle`.
+void apply_to_locks(LockSet& locks, const Change& change, Cycle cycle);
+
+// The request with which a leader restores the locks that the turbine knows and `state` has lost.
+std::optional<Request> relock_request(const SetpointState& state, const LockSet& at_turbine,
+                                      Cycle cycle);
+
+}  // namespace tidal

@@ -1,0 +1,58 @@
+#include "core/unit/export_allowance.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidal {
+namespace {
+
+class AnExportAllowance : public testing::Test {
+ protected:
+  AnExportAllowance() {
+    state.setpoint_state.configuration.format = 10;
+    setpoints.power_limit_w = 400;
+    setpoints.export_share_w = {100};
+  }
+
+  std::int32_t limit_in(std::uint64_t cycle) {
+    state.cycle = {cycle};
+    return effective_setpoints(state).power_limit_w;
+  }
+
+  GroundState state{.cycle = Cycle{1'000}};
+  Setpoints& setpoints = state.setpoint_state.in_force.setpoints;
+};
+
+TEST_F(AnExportAllowance, OverridesTheShareFromTheLeadTimeUntilItLapses) {
+  grant(state, {.power_w = 250, .until = Cycle{1'100}});
+  EXPECT_EQ(limit_in(1'002), 100);
+  EXPECT_EQ(limit_in(1'003), 250);
+  EXPECT_EQ(limit_in(1'100), 250);
+  EXPECT_EQ(limit_in(1'101), 100);
+}
+
+TEST_F(AnExportAllowance, NeverLiftsTheTurbinesOwnLimitAndCannotBeMadeToLast) {
+  grant(state, {.power_w = 500'000, .until = Cycle{1'000'000}});
+  EXPECT_EQ(limit_in(1'000 + limits::allowance_cycles), 400);
+  EXPECT_EQ(limit_in(1'001 + limits::allowance_cycles), 100);
+}
+
+// A deputy must be able to rely on what it knows of the next cycles.
+TEST_F(AnExportAllowance, IsNotReplacedBeforeItHasTakenEffect) {
+  grant(state, {.power_w = 250, .until = Cycle{1'100}});
+  state.cycle = {1'002};
+  grant(state, {.power_w = 50, .until = Cycle{1'100}});
+  EXPECT_EQ(limit_in(1'003), 250);
+  grant(state, {.power_w = 50, .until = Cycle{1'100}});
+  EXPECT_EQ(limit_in(1'005), 250);
+  EXPECT_EQ(limit_in(1'006), 50);
+}
+
+TEST_F(AnExportAllowance, KeepsOutALowerPriorityUntilItLapses) {
+  grant(state, {.power_w = 250, .until = Cycle{1'100}, .priority = 2});
+  const Allowance lower{.power_w = 50, .until = Cycle{1'200}, .priority = 1};
+  EXPECT_FALSE(may_grant(state, lower, Cycle{1'100}));
+  EXPECT_TRUE(may_grant(state, lower, Cycle{1'101}));
+}
+
+}  // namespace
+}  // namespace tidal

@@ -1,0 +1,125 @@
+// Maintenance locks: first the rules, and then a running unit with its turbine.
+#include "core/unit/interlock.hpp"
+
+#include <gtest/gtest.h>
+
+#include "core/unit/setpoint_state.hpp"
+#include "fuzz/insider.hpp"
+
+namespace tidal {
+namespace {
+
+constexpr LockId ann{1};
+constexpr LockId bob{2};
+constexpr Change start{.run = true};
+
+Change lock(LockId holder) {
+  Change change{.run = false};
+  change.lock.value.push_back(holder);
+  return change;
+}
+Change unlock(LockId holder) { return {.unlock = {holder}}; }
+
+class Interlock : public testing::Test {
+ protected:
+  // As from a gateway that has heard of every stop so far.
+  Request request(const Change& change) {
+    return {RequestId{++requests}, cycle + 45, change, {}, {}, {}, state.last_stop};
+  }
+
+  // Whether it becomes a revision in the next cycle.
+  bool takes(const Request& asked) {
+    cycle = cycle + 1;
+    advance_to(state, cycle);
+    if (is_within(reference_model, asked.change)) assign_revision(state, asked, cycle);
+    return revision_of(state, asked.id).has_value();
+  }
+  bool takes(const Change& change) { return takes(request(change)); }
+
+  std::uint64_t requests = 0;
+  Cycle cycle{1'000};
+  SetpointState state{.configuration = {.format = 10}};
+};
+
+TEST_F(Interlock, BarsStartsAndRestartsUntilItsLastHolderHasUnlocked) {
+  ASSERT_TRUE(takes(lock(ann)) && takes(lock(bob)));
+  EXPECT_FALSE(takes(start));
+  EXPECT_FALSE(takes(Change{.release_stop = Cycle{900}}));
+  EXPECT_FALSE(takes(Change{.run = false, .release_stop = Cycle{900}}));
+  EXPECT_TRUE(takes(Change{.power_limit_w = 5}));
+
+  ASSERT_TRUE(takes(unlock(ann)));
+  EXPECT_FALSE(takes(start));
+  const Request sent_while_locked = request(start);
+  ASSERT_TRUE(takes(unlock(bob)));
+  EXPECT_FALSE(takes(sent_while_locked));
+  EXPECT_FALSE(state.newest().setpoints.run) << "an unlock starts nothing";
+  EXPECT_TRUE(takes(start));
+}
+
+TEST_F(Interlock, IsNotRemovedByAnUnlockThatWasSentBeforeIt) {
+  ASSERT_TRUE(takes(lock(ann)));
+  const Request delayed = request(unlock(ann));
+  ASSERT_TRUE(takes(unlock(ann)) && takes(lock(ann)));
+  EXPECT_FALSE(takes(delayed));
+}
+
+TEST_F(Interlock, RefusesALockThatItHasNoRoomForButNotOneThatItHolds) {
+  for (std::uint32_t holder = 1; holder <= limits::locks; ++holder) {
+    ASSERT_TRUE(takes(lock(LockId{holder})));
+  }
+  EXPECT_FALSE(takes(lock(LockId{99})));
+  EXPECT_TRUE(takes(lock(ann)));
+}
+
+TEST_F(Interlock, TakesNoLockThatDoesNotStopAndNoneInAnOlderFormat) {
+  Change running = lock(ann);
+  running.run.reset();
+  EXPECT_FALSE(takes(running));
+  state.configuration.format = 9;
+  EXPECT_FALSE(takes(lock(ann)));
+}
+
+TEST_F(Interlock, IsRestoredFromTheTurbineOnlyIfTheTurbinesSetIsTheNewer) {
+  const SetpointState old_disk = state;
+  ASSERT_TRUE(takes(lock(ann)));
+  const LockSet at_turbine = state.locks.value;
+  ASSERT_TRUE(takes(unlock(ann)));
+  EXPECT_FALSE(relock_request(state, at_turbine, cycle + 1));
+
+  state = old_disk;
+  ASSERT_TRUE(takes(relock_request(state, at_turbine, cycle + 1).value()));
+  EXPECT_TRUE(state.locks.value.holds(ann));
+  EXPECT_FALSE(relock_request(state, at_turbine, cycle + 1));
+}
+
+TEST(ALockedUnit, TakesItsLockBackAfterAForcedColdStartFromEmptyDisks) {
+  using namespace fuzz;
+  Insider unit = Insider::running();
+  unit.perform(lock(ann));
+  unit.run(100ms);
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    unit.perform(Restart{.index = index, .keeps_disk = false});
+  }
+  unit.run(500ms);
+
+  int proposals = 0;
+  const auto observe = [&](const Rig::Frame& /*frame*/, const Message& message) {
+    if (const auto* sample = std::get_if<Sample>(&message)) {
+      EXPECT_TRUE(sample->feedback.locks.value.holds(ann));
+    }
+    const auto* proposal = std::get_if<Proposal>(&message);
+    if (proposal == nullptr || is_initial(proposal->base)) return;
+    ++proposals;
+    EXPECT_TRUE(proposal->base.setpoint_state.locks.value.holds(ann));
+    EXPECT_FALSE(proposal->base.setpoint_state.newest().setpoints.run);
+  };
+  for (ReplicaIndex index = 0; index < replicas_per_unit; ++index) {
+    unit.perform(Forge{.from = Insider::gateway_id, .to = index, .message = ForceColdStart{}});
+  }
+  unit.run(200ms, observe);
+  EXPECT_GT(proposals, 10);
+}
+
+}  // namespace
+}  // namespace tidal
