@@ -120,8 +120,8 @@ describe("on a shift", () => {
     const page = await visit("array", (blank) =>
       blank.addInitScript((token) => sessionStorage.setItem("token", token), session.token),
     );
-    await button(page, "Sound blocked: allow").click();
-    await button(page, "Sound blocked: allow").waitFor({ state: "detached" });
+    await button(page, "Sound blocked").click();
+    await button(page, "Sound blocked").waitFor({ state: "detached" });
   });
 
   it("sets and tests the webhook, which retries an alarm after its gateway is killed", async () => {
@@ -179,8 +179,13 @@ describe("on a shift", () => {
     for (const moved of [20, 40, 60]) await touch("touchMove", y + 20 - moved);
     await touch("touchEnd");
     assert.equal(await page.getByRole("gridcell", { selected: true }).count(), 0);
+
+    // A button that appeared under the finger would be pressed by the same tap.
+    await cell(page, "A05").evaluate((box) => box.scrollIntoView({ block: "end" }));
+    const place = await button(page, "Stop").boundingBox();
     await cell(page, "A05").tap();
     await panel(page, "Selection").getByText("Turbine A05").waitFor();
+    assert.deepEqual(await button(page, "Stop").boundingBox(), place);
 
     await page.getByRole("navigation").getByText("Alarms").tap();
     const alarm = page.getByRole("row").filter({ hasText: "Turbine A05: safe stop" });

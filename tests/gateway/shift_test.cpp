@@ -99,8 +99,8 @@ class TheWebhook : public Site {
     ASSERT_EQ(call(0, "POST", "webhook", settings).body["outcome"], "saved");
   }
 
-  void stop(TurbineId turbine) {
-    const Latch latch{machines[0].array.cycle(), StopCause::overspeed};
+  void stop(TurbineId turbine, std::int64_t cycles_ago = 0) {
+    const Latch latch{machines[0].array.cycle() + -cycles_ago, StopCause::overspeed};
     for (Machine& machine : machines) {
       machine.array.for_unit(turbine, [&](auto& one) { one.report.sample.feedback.latch = latch; });
     }
@@ -136,6 +136,13 @@ TEST_F(TheWebhook, SendsAFloodOnceFromOneGatewayAndNothingFromBeforeItWasOn) {
   start(0);
   pass(22s);
   EXPECT_THAT(received, SizeIs(1)) << "a restart repeats nothing";
+}
+
+TEST_F(TheWebhook, SendsAStopThatBeganJustBeforeItWasOnAndLatchedAfter) {
+  turn_on();
+  stop(0, /*cycles_ago=*/50);
+  pass(9s);
+  EXPECT_THAT(received, SizeIs(1));
 }
 
 TEST_F(TheWebhook, DoesNotWaitForTheEndOfAFloodThatHasNone) {

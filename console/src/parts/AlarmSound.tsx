@@ -57,9 +57,9 @@ export function AlarmSound() {
   const isAnyWaiting = useComputed(() => newest.value?.frame.alarms?.unacknowledged !== 0).value;
   if (isAllowed.value) return isAnyWaiting ? <Sounding /> : null;
   return (
-    <button class="marked sound" title="The browser allows no sound until you click this page">
+    <button class="marked sound" title="Click to let the browser play alarms">
       <Mark severity="medium" />
-      Sound blocked: allow
+      Sound blocked
     </button>
   );
 }

@@ -27,6 +27,9 @@ constexpr Duration longest_retry = 5min;
 constexpr Duration handover = 15s;
 static_assert(handover > Ledger::usual_timeout + post_timeout + peer_timeout);
 
+// A stop is dated from its first cycle, but raised only once it can no longer be ridden through.
+constexpr auto longest_backdating = 2s;
+
 constexpr auto give_up_after = 7 * 24h;
 constexpr auto entries_kept = 2 * give_up_after;
 
@@ -236,7 +239,9 @@ void Webhook::record_attempt(const std::string& id, const std::string& failure) 
 
 void Webhook::configure(const WebhookSettings& settings, const Ledger::Settled& settled) {
   find_unsent();
-  UtcTime since = loop_.utc();
+  // Alarms that were of too low a priority until now are not sent in hindsight.
+  const bool takes_more = settings_.url.empty() || settings.priority > settings_.priority;
+  UtcTime since = takes_more ? loop_.utc() - longest_backdating : since_;
   if (const auto* message = undelivered()) since = std::min(since, message->second.at);
   for (const Alarm& alarm : unsent_) {
     for (const Occurrence& one : alarm.occurrences) since = std::min(since, one.raised().utc);
